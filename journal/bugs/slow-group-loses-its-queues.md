@@ -15,7 +15,7 @@ and `with_locking_convoys_run_beside_interactive_clients_and_nobody_fails`. No a
 
 **Fix.** The gateway's three times grow with its median verdict. The manager judges a turn by the quickest other member's, so one slow member among quick ones is mostly passed over as soon as before.
 Both tests are unchanged. With those 25 ms each passed three runs of three, all at once on four cores, within 30 s.
-We could not make the first fail again by overloading cores alone. Beside 24 busy loops it took 50 to 75 s both before and after, so for that case the fix is not shown to help.
+We could not make the first fail again by overloading cores alone. Beside 24 busy loops it took 50 to 75 s both before and after, so for that case the fix is not shown to help. [Later causes](queues-for-several-rows-never-settle.md) explain it.
 
 **Test.** `a_turn_is_late_by_the_measure_of_the_quickest_other_member` in `locks`, and `a_loss_with_every_other_verdict_heats_a_row_however_slow_they_are` and that of `pace.rs` in `gateway`.
 The convoy's limit has no test of its own, other than the second above on a slow disk.

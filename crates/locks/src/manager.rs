@@ -78,6 +78,8 @@ pub struct Manager {
     deferred: Vec<(MemberId, LockRequest)>,
     /// How far the log had been read at the last flush.
     certified: Position,
+    /// How far the log was committed at the last tick.
+    commit_index: u64,
     has_opened: bool,
     ticks: u32,
     /// The table's count of waits at the last time to probe.
@@ -98,6 +100,7 @@ impl Manager {
             table: Table::default(),
             deferred: Vec::new(),
             certified: epoch,
+            commit_index: 0,
             has_opened: false,
             ticks: 0,
             waits_at_probe: 0,
@@ -227,6 +230,12 @@ impl Manager {
     /// The log has been read up to that index, and this is its last commit.
     pub fn date_releases(&mut self, last_commit: Position) {
         self.table.releases.date(last_commit);
+    }
+
+    /// Takes in the log's indexes before a tick. A majority commits, so no one member can stall it.
+    pub fn see_log(&mut self, commit_index: u64, last_index: u64) {
+        let has_moved = std::mem::replace(&mut self.commit_index, commit_index) != commit_index;
+        self.table.is_log_stalled = commit_index < last_index && !has_moved;
     }
 
     /// Returns the evictions to propose. `hears_majority` says whether one has spoken just now.
@@ -538,6 +547,16 @@ mod tests {
         }
         let victims = graph.jobs_in_cycles(&manager.table).into_iter().map(|it| it.1);
         assert_eq!(victims.collect::<Vec<_>>(), [key(2), key(3)]);
+    }
+
+    #[test]
+    fn the_log_is_stalled_only_while_it_has_entries_and_commits_none() {
+        let (mut manager, _) = start();
+        let stalls = [(5, 5), (5, 5), (5, 7), (7, 9), (7, 9), (9, 9)].map(|(commit, last)| {
+            manager.see_log(commit, last);
+            manager.table.is_log_stalled
+        });
+        assert_eq!(stalls, [false, false, true, false, true, false]);
     }
 
     #[test]

@@ -43,6 +43,9 @@ pub struct Decision {
 /// A turn is late at its second look, or later where all members' turns take long, but never after this one.
 const TURN_LOOKS_MAX: u32 = 8;
 
+/// While the log stands still it is late only at this one.
+const TURN_LOOKS_STALLED_MAX: u32 = 40;
+
 type Resource = (Kind, Key);
 
 fn resource(lock: Lock) -> Resource {
@@ -150,11 +153,11 @@ impl Entry {
         run.flatten().filter(|last| !has_begun(last)).map_or(self.queue.len(), |last| last + 1)
     }
 
-    fn enqueue(&mut self, party: Party, mode: LockMode) {
+    fn enqueue(&mut self, party: Party, mode: LockMode, place: Option<usize>) {
         if stands_aside(mode) {
             self.found.insert(party, self.conflicting_holders(party, mode).collect());
         }
-        self.queue.insert(self.place_for(party, mode), (party, mode));
+        self.queue.insert(place.unwrap_or_else(|| self.place_for(party, mode)), (party, mode));
     }
 
     fn is_held_by(&self, party: Party) -> bool {
@@ -179,6 +182,8 @@ struct Waiting {
     next: usize,
     /// The table's count of waits when this one began.
     since: u64,
+    /// That count when its request first had to wait.
+    arrival: u64,
 }
 
 /// Whom a party waits for.
@@ -198,6 +203,8 @@ pub struct Table {
     skipped_for: BTreeSet<MemberId>,
     /// For each member, through how many looks its recent turns have lasted.
     turn_lengths: FxHashMap<MemberId, u32>,
+    /// Whether the log has entries that are not committed, and has committed none since the last look.
+    pub is_log_stalled: bool,
     /// Resources whose queues may be able to move.
     changed: Vec<Resource>,
     /// Parties that have begun to wait while they hold locks, and so may have closed a cycle.
@@ -220,7 +227,7 @@ impl Table {
         self.withdraw(party);
         self.settle();
         let granted_max = match request.policy {
-            WaitPolicy::Block => return self.advance(party, request, 0, false),
+            WaitPolicy::Block => return self.advance(party, request, 0, None),
             WaitPolicy::Skip { granted_max } => granted_max,
             WaitPolicy::FirstFree { .. } => 1,
             WaitPolicy::AllOrNone | WaitPolicy::Again { .. } => {
@@ -270,7 +277,8 @@ impl Table {
     /// either, it is the group that is slow, and a holder is given longer.
     ///
     /// A holder that still queues for its next turn has not begun, and is not late. Whoever waits
-    /// for it is kept waiting by the holder of that turn.
+    /// for it is kept waiting by the holder of that turn. Nor is one late while the log stands
+    /// still: its end is probably in there, and those who went ahead could only lose to it.
     pub fn expire_turns(&mut self) {
         let wanted = self.waiting.values().map(|it| resource(it.request.locks[it.next]));
         let wanted: FxHashSet<_> = wanted.filter(|it| it.0 == Kind::Turn).collect();
@@ -284,7 +292,11 @@ impl Table {
             let Some(holder) = holder.filter(|_| in_the_way.contains(&turn)) else { continue };
             let others = self.turn_lengths.iter().filter(|it| *it.0 != holder.member);
             let quickest = others.map(|it| *it.1).min().unwrap_or(0);
-            if entry.looks < TURN_LOOKS_MAX.min(2 + 2 * quickest) {
+            let late_at = match self.is_log_stalled {
+                true => TURN_LOOKS_STALLED_MAX,
+                false => TURN_LOOKS_MAX.min(2 + 2 * quickest),
+            };
+            if entry.looks < late_at {
                 continue;
             }
             let waiters = entry.queue.iter().map(|it| it.0);
@@ -421,27 +433,36 @@ impl Table {
         self.held.entry(party).or_default().push(held);
     }
 
-    /// Takes a request's locks from index `from` on, until one must be waited for.
-    fn advance(&mut self, party: Party, request: LockRequest, from: usize, has_waited: bool) {
+    /// Takes a request's locks from index `from` on, until one must be waited for. It has an
+    /// `arrival` if it has waited for an earlier one.
+    fn advance(&mut self, party: Party, request: LockRequest, from: usize, arrival: Option<u64>) {
         for (next, &lock) in request.locks.iter().enumerate().skip(from) {
             if self.admits(party, lock) {
                 self.hold(party, Held { number: request.number, scope: request.scope, lock });
                 continue;
             }
-            self.entries.entry(resource(lock)).or_default().enqueue(party, lock.mode);
-            self.waiting.insert(party, Waiting { request, next, since: self.waits });
+            let entry = self.entries.entry(resource(lock)).or_default();
+            // It passes those who came while it waited for its earlier turns. At the back it would
+            // keep all who queue for those waiting through this whole queue, one after the other.
+            let place = arrival.filter(|_| lock.mode == LockMode::Turn).map(|arrival| {
+                let is_earlier = |it: &(Party, _)| self.waiting[&it.0].arrival < arrival;
+                entry.queue.iter().rposition(is_earlier).map_or(0, |last| last + 1)
+            });
+            entry.enqueue(party, lock.mode, place);
+            let (since, arrival) = (self.waits, arrival.unwrap_or(self.waits));
+            self.waiting.insert(party, Waiting { request, next, since, arrival });
             self.waits += 1;
             return self.unchecked.extend(self.held.contains_key(&party).then_some(party));
         }
         let outcome = Ok((0..request.locks.len() as u32).collect());
-        self.decisions.push(Decision { party, request, has_waited, outcome });
+        self.decisions.push(Decision { party, request, has_waited: arrival.is_some(), outcome });
     }
 
     /// Gives a party that has left the queue the lock that it waited for.
-    fn grant(&mut self, party: Party, Waiting { request, next, .. }: Waiting) {
+    fn grant(&mut self, party: Party, Waiting { request, next, arrival, .. }: Waiting) {
         let lock = request.locks[next];
         self.hold(party, Held { number: request.number, scope: request.scope, lock });
-        self.advance(party, request, next + 1, true);
+        self.advance(party, request, next + 1, Some(arrival));
     }
 
     fn withdraw(&mut self, party: Party) -> Option<Waiting> {
@@ -628,6 +649,32 @@ mod tests {
             table.expire_turns();
             assert_eq!(answered(&mut table), [serial]);
             end(&mut table, serial);
+        }
+    }
+
+    /// Six clients want each pair of three rows, and ask again as soon as they have had their turn.
+    #[test]
+    fn those_who_wait_for_a_first_turn_are_not_starved_at_their_second() {
+        let (mut table, mut served) = (Table::default(), [0; 3]);
+        let pair = |serial: u64| serial as usize % 10 / 2;
+        let ask = |table: &mut Table, it| ask_for(table, it, &[[2, 4], [2, 6], [4, 6]][pair(it)]);
+        (10..40).filter(|it| it % 10 < 6).for_each(|serial| ask(&mut table, serial));
+        for _ in 0..600 {
+            let [serial] = answered(&mut table)[..] else { panic!("any two share a row") };
+            served[pair(serial)] += 1;
+            end(&mut table, serial);
+            ask(&mut table, serial);
+        }
+        assert!(served.iter().all(|&count| count >= 120), "{served:?}");
+    }
+
+    #[test]
+    fn a_turn_outlasts_a_stall_of_the_log_but_not_for_ever() {
+        for (stalled_looks, is_late) in [(20, false), (TURN_LOOKS_STALLED_MAX, true)] {
+            let mut table = Table { is_log_stalled: true, ..Table::default() };
+            [11, 12, 21].into_iter().for_each(|serial| ask(&mut table, serial));
+            (0..stalled_looks).for_each(|_| table.expire_turns());
+            assert_eq!(answered(&mut table) != [11], is_late);
         }
     }
 

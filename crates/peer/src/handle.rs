@@ -185,6 +185,11 @@ impl Peer {
         self.shared.commit_index.load(Relaxed)
     }
 
+    /// Where this member's log ends, committed or not.
+    pub fn last_index(&self) -> Index {
+        self.shared.last_index.load(Relaxed)
+    }
+
     pub fn log_figures(&self) -> LogFigures {
         let Shared { storage, network, progress, last_index, .. } = &*self.shared;
         LogFigures {

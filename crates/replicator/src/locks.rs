@@ -533,7 +533,10 @@ impl LockService {
         // A manager that is cut off hears nobody. Its proposals would land when it is back.
         let is_in_touch = shared.has_leader.load(Relaxed);
         let manager = self.manager.as_mut().filter(|_| is_in_touch);
-        let evictions = manager.map(|it| it.tick(health, hears_majority(shared)));
+        let evictions = manager.map(|manager| {
+            manager.see_log(shared.peer.commit_index(), shared.peer.last_index());
+            manager.tick(health, hears_majority(shared))
+        });
         for command in own.into_iter().chain(evictions.into_iter().flatten()) {
             if let RosterCommand::Evict { registration, .. } = command
                 && let Some(member) = self.lookout.member_with(registration)

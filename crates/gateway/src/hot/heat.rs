@@ -14,12 +14,16 @@ const PERIOD: Duration = Duration::from_millis(250);
 /// loses one now and then, and is better off without a queue.
 const HOT_LOSSES_MIN: u32 = 4;
 
-/// A hot row that nobody has had to wait for in this long is forgotten.
+/// A hot row that nobody has had to wait for in this long is forgotten, or later at a slow [`Pace`].
 pub const COOLS_AFTER: Duration = Duration::from_secs(1);
 
 /// Rows and cues that are remembered. Further ones are ignored until the period ends.
 const ROWS_MAX: usize = 4096;
 const LEADS_MAX: usize = 8192;
+
+/// Leads that have come only once are dropped when a period ends with more leads than this. In a
+/// long queue a client's next transaction may be many periods away, so time cannot tell.
+const LEADS_CROWDED: usize = 1024;
 
 /// Rows that one cue leads to, and so turns that one transaction takes. Each costs a round.
 const KEYS_MAX: usize = 3;
@@ -49,8 +53,16 @@ struct Row {
 #[derive(Default)]
 struct Lead {
     sightings: u32,
-    hits: Vec<(Key, u32)>,
+    hits: Vec<Hits>,
     alone_until: Duration,
+}
+
+/// How often a cue has led to one row.
+struct Hits {
+    key: Key,
+    count: u32,
+    /// The cue's sightings since the first of them. The row may not have been hot before that.
+    chances: u32,
 }
 
 #[derive(Default)]
@@ -77,7 +89,7 @@ impl Heat {
             let row = self.rows.entry(claim.key()).or_default();
             row.losses += 1;
             if row.losses >= HOT_LOSSES_MIN {
-                (row.hot_until, self.any_hot) = (now + COOLS_AFTER, true);
+                (row.hot_until, self.any_hot) = (now + self.pace.stretch(COOLS_AFTER), true);
             }
         }
     }
@@ -88,10 +100,16 @@ impl Heat {
         self.lost(Claim::exclusive(key), now);
     }
 
-    /// Somebody has had to wait for a turn at this row.
+    /// Like [`Self::lost`], for one that had its turns. Once is enough: a queue lets so few run
+    /// that their losses may never be frequent, though each wastes the time of all who wait.
+    pub fn lost_in_turn(&mut self, claim: Claim, now: Duration) {
+        (0..HOT_LOSSES_MIN).for_each(|_| self.lost(claim, now));
+    }
+
+    /// Somebody has had to wait for a turn at this row, or for one in which it wrote this row.
     pub fn contended(&mut self, key: Key, now: Duration) {
         if let Some(row) = self.rows.get_mut(&key).filter(|row| row.hot_until > now) {
-            row.hot_until = now + COOLS_AFTER;
+            row.hot_until = now + self.pace.stretch(COOLS_AFTER);
         }
     }
 
@@ -120,9 +138,8 @@ impl Heat {
     pub fn advise(&mut self, cues: &Cues, retry: Retry, now: Duration) -> Vec<Key> {
         self.sweep(now);
         let likely = cues.iter().filter_map(|cue| self.leads.get(&cue)).flat_map(|lead| {
-            let is_likely = |hits| hits >= HITS_MIN && 4 * hits >= 3 * lead.sightings;
-            let hits = lead.hits.iter().filter(move |&&(_, hits)| is_likely(hits));
-            hits.map(|&(key, _)| key)
+            let is_likely = |it: &&Hits| it.count >= HITS_MIN && 4 * it.count >= 3 * it.chances;
+            lead.hits.iter().filter(is_likely).map(|it| it.key)
         });
         let lost_to = match retry {
             Retry::No => None,
@@ -147,7 +164,7 @@ impl Heat {
 
     fn best_guess(&self, cues: &Cues) -> Option<Key> {
         let shares = cues.iter().filter_map(|cue| self.leads.get(&cue)).flat_map(|lead| {
-            lead.hits.iter().map(|&(key, hits)| (1000 * hits / (lead.sightings + 1), key))
+            lead.hits.iter().map(|it| (1000 * it.count / (lead.sightings + 1), it.key))
         });
         shares.max().map(|(_, key)| key)
     }
@@ -167,9 +184,10 @@ impl Heat {
         });
         self.any_hot = !self.rows.is_empty();
         // A value that came once, such as an id, will not come again.
+        let is_crowded = self.leads.len() > LEADS_CROWDED;
         self.leads.retain(|_, lead| {
-            lead.hits.retain(|(key, _)| self.rows.contains_key(key));
-            lead.sightings > 1 && !lead.hits.is_empty()
+            lead.hits.retain(|it| self.rows.contains_key(&it.key));
+            (lead.sightings > 1 || !is_crowded) && !lead.hits.is_empty()
         });
     }
 }
@@ -186,18 +204,21 @@ fn in_order(keys: impl Iterator<Item = Key>) -> Vec<Key> {
 impl Lead {
     fn count(&mut self, hot: &[Key]) {
         for &key in hot {
-            match self.hits.iter().position(|&(known, _)| known == key) {
-                Some(at) => self.hits[at].1 += 1,
-                None if self.hits.len() < KEYS_MAX => self.hits.push((key, 1)),
+            match self.hits.iter().position(|it| it.key == key) {
+                Some(at) => self.hits[at].count += 1,
+                None if self.hits.len() < KEYS_MAX => {
+                    self.hits.push(Hits { key, count: 1, chances: 0 });
+                }
                 None => {}
             }
         }
         self.sightings += 1;
+        self.hits.iter_mut().for_each(|it| it.chances += 1);
         if self.sightings == SIGHTINGS_MAX {
             self.sightings /= 2;
-            self.hits.retain_mut(|(_, hits)| {
-                *hits /= 2;
-                *hits > 0
+            self.hits.retain_mut(|it| {
+                (it.count, it.chances) = (it.count / 2, it.chances / 2);
+                it.count > 0
             });
         }
     }
@@ -260,6 +281,31 @@ mod tests {
             }
             assert!(heat.any_hot(), "{pace:?}");
         }
+    }
+
+    /// In a queue of a hundred, each client gets to run once in so many verdicts.
+    #[test]
+    fn a_client_that_seldom_gets_to_run_learns_its_rows_however_slow_verdicts_are() {
+        for pace in [0, 24, 56].map(Pace) {
+            let mut heat = Heat { pace, ..Heat::default() };
+            (0..HOT_LOSSES_MIN).for_each(|_| heat.lost(Claim::exclusive(MAP), START));
+            for round in 1..=HITS_MIN {
+                let now = 100 * round * pace.verdict_time();
+                heat.contended(MAP, now);
+                heat.learn(&[&cues("CALL sell()")], &[Claim::exclusive(MAP)], now);
+                let advice = heat.advise(&cues("CALL sell()"), Retry::No, now);
+                assert_eq!(advice == [MAP], round == HITS_MIN, "{pace:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_second_row_is_soon_queued_for_once_a_holder_has_lost_it() {
+        let mut heat = with_hot(&[MAP]);
+        run(&mut heat, 20, "CALL sell()", &[MAP, OTHER_MAP]);
+        heat.lost_in_turn(Claim::exclusive(OTHER_MAP), START);
+        run(&mut heat, HITS_MIN, "CALL sell()", &[MAP, OTHER_MAP]);
+        assert_eq!(heat.advise(&cues("CALL sell()"), Retry::No, START), [OTHER_MAP, MAP]);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use interlock_replicator::{CommitError, Fence, Turn, Undecided};
-use interlock_writeset::{Claim, FenceId, Key, Verdict, WriteSet, codec};
+use interlock_writeset::{Claim, FenceId, Key, Mode, Verdict, WriteSet, codec};
 use parking_lot::Mutex;
 use tokio::time::{Sleep, sleep, timeout};
 
@@ -22,8 +22,8 @@ use crate::hot::{COOLS_AFTER, Cues, Enclosure, Heat, Lines, Pace, Retry, Siege};
 use crate::{Cause, Stage};
 
 /// A transaction that has not reached its commit by then goes on without its turns. Other members
-/// take a turn away only later, and that empties this member's whole queue. If two verdicts
-/// take longer, it has that long.
+/// take a turn away only later, and that empties this member's whole queue. See
+/// [`HotRows::turn_time_max`] for a slow member.
 const TURN_TIME_MAX: Duration = Duration::from_millis(40);
 
 /// Likewise for a batch and its fence, which keeps others waiting for as long as it stands.
@@ -39,6 +39,8 @@ pub struct HotRows {
     /// Spares ordinary transactions the lock.
     any: AtomicBool,
     pace: AtomicU8,
+    /// The [`Pace`] of transactions from the start of their turns to their commits.
+    holders_pace: AtomicU8,
     pub lines: Mutex<Lines<Route, Rider>>,
 }
 
@@ -57,12 +59,19 @@ impl HotRows {
         Pace(self.pace.load(Relaxed))
     }
 
-    /// In a quick group it writes nothing, so the loops do not fight over this word.
-    fn note_verdict(&self, took: Duration) {
-        let pace = self.pace();
-        if pace.after(took) != pace {
-            self.pace.store(pace.after(took).0, Relaxed);
-        }
+    /// A holder has the time of two verdicts, and of five like itself. If most holders ran out of
+    /// time, they would hold up the next ones at the row, who would then run out of time too.
+    fn turn_time_max(&self) -> Duration {
+        let holders_pace = Pace(self.holders_pace.load(Relaxed));
+        holders_pace.stretch(TURN_TIME_MAX).max(2 * self.pace().verdict_time())
+    }
+}
+
+/// In a quick group it writes nothing, so the loops do not fight over this word.
+fn note_time(word: &AtomicU8, took: Duration) {
+    let pace = Pace(word.load(Relaxed));
+    if pace.after(took) != pace {
+        word.store(pace.after(took).0, Relaxed);
     }
 }
 
@@ -74,6 +83,8 @@ pub struct Contender {
     retry: Retry,
     /// The last row that the running transaction has waited for.
     awaited: Option<Key>,
+    /// When the running transaction got its turns, even if it has given them up since.
+    turn_began: Option<Duration>,
     pub siege: Siege,
     advantage: Option<Box<Advantage>>,
 }
@@ -100,7 +111,10 @@ impl Contender {
     }
 
     pub fn waited(&mut self, hot: &HotRows, row: Key) {
-        hot.with(|heat| heat.waited(row, now()));
+        hot.with(|heat| match self.turn_began {
+            Some(_) => heat.lost_in_turn(Claim::exclusive(row), now()),
+            None => heat.waited(row, now()),
+        });
         self.awaited = Some(row);
     }
 
@@ -161,7 +175,7 @@ pub async fn commit_past_fences(
         // The replicator holds this verdict back until the fence has fallen, or for a second.
         let outcome = replicator.commit_in_turn(write_set.clone(), turn.take(), rows.take()).await;
         if matches!(outcome, Ok(Verdict::Commit)) {
-            hot.note_verdict(now() - began);
+            note_time(&hot.pace, now() - began);
         }
         // A schema change must start again, and so must one whose own fence or advisory locks have fallen.
         let must_restart = |set: WriteSet| {
@@ -202,6 +216,7 @@ impl Client<'_> {
     pub(super) async fn contend(&mut self, role: &PoolRole) -> bool {
         let hot = &self.attachment.hot;
         (self.contender.advantage, self.contender.awaited) = (None, None);
+        self.contender.turn_began = None;
         if !hot.any.load(Relaxed) && !self.contender.siege.has_begun() {
             return true;
         }
@@ -262,8 +277,8 @@ impl Client<'_> {
         match waited {
             Some(Ok(Ok(turn))) => {
                 turn.hurry(&self.seat.home.vigil);
-                let time_max = TURN_TIME_MAX.max(2 * self.attachment.hot.pace().verdict_time());
-                self.contender.hold(Some(turn), None, time_max);
+                self.contender.turn_began = Some(now());
+                self.contender.hold(Some(turn), None, self.attachment.hot.turn_time_max());
             }
             Some(Ok(Err(_))) => {}
             Some(Err(_)) => return !self.conversation.shed(),
@@ -281,7 +296,20 @@ impl Client<'_> {
         let cues = std::mem::take(&mut self.contender.cues);
         if !cues.is_empty() {
             let claims = claims_of(&write_set);
-            hot.with(|heat| heat.learn(&[&cues], &claims, now()));
+            let turn = self.contender.advantage.as_ref().and_then(|it| it.turn.as_ref());
+            hot.with(|heat| {
+                let now = now();
+                heat.learn(&[&cues], &claims, now);
+                // A row that is not predicted yet would otherwise cool before it is.
+                if turn.is_some_and(Turn::contended) {
+                    let written = claims.iter().filter(|it| it.mode() == Mode::Exclusive);
+                    written.for_each(|it| heat.contended(it.key(), now));
+                }
+            });
+        }
+        let turn_began = self.contender.turn_began.take();
+        if let Some(began) = turn_began {
+            note_time(&hot.holders_pace, now() - began);
         }
         let (turn, mut fence) =
             self.contender.advantage.take().map(|it| (it.turn, it.fence)).unwrap_or_default();
@@ -305,7 +333,10 @@ impl Client<'_> {
             Ok(Verdict::Conflict { claim, key, .. }) => {
                 let set = decode(&write_set);
                 if let Some((_, claim)) = set.all_claims().nth(claim as usize) {
-                    hot.with(|heat| heat.lost(claim, now()));
+                    hot.with(|heat| match turn_began {
+                        Some(_) => heat.lost_in_turn(claim, now()),
+                        None => heat.lost(claim, now()),
+                    });
                 }
                 self.contender.retry = Retry::AfterConflict(key);
                 self.contender.siege.lost(&set.claims);
@@ -314,5 +345,24 @@ impl Client<'_> {
             _ => self.contender.siege = Siege::default(),
         }
         Some(outcome)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_holder_has_longer_where_most_are_slow_though_verdicts_are_quick() {
+        let (hot, millis) = (HotRows::default(), Duration::from_millis);
+        let time_max_after = |count, took| {
+            (0..count).for_each(|_| note_time(&hot.holders_pace, millis(took)));
+            hot.turn_time_max()
+        };
+        assert_eq!(time_max_after(100, 5), TURN_TIME_MAX);
+        assert!(time_max_after(1, 5000) < millis(50));
+        assert_eq!(time_max_after(30, 50), millis(250));
+        assert_eq!(time_max_after(100, 5000), millis(320));
+        assert_eq!(time_max_after(30, 1), TURN_TIME_MAX);
     }
 }
