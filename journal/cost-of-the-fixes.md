@@ -80,8 +80,8 @@ The first had the default of two million seats for both workloads:
 - `SELECT ... FOR` [fails with `53200`](bugs/row-locks-are-silently-not-taken.md) past 262,144 rows in a transaction, and is slower past 32,768.
 - A rebuild of a catalog [waits at most 5 s for a lock](bugs/rewrite-of-a-catalog-stalls-its-member.md). A `setval` or `RESTART` from a value that another member has overtaken [gets `40001`](bugs/range-reserved-by-a-maximum.md).
   For five seconds, [so can another session's](bugs/range-reserved-through-a-pool.md), an operator's too, and its check may wait for a barrier. A transaction that has called `setval` [is no longer retried](bugs/rerun-repeats-a-setval.md).
-- An index on a user's function that a member has set aside [needs a `REINDEX` through that member](bugs/member-builds-an-index-by-its-own-path.md) if its keys depend on the search path, or if it was imported. Each new one has its author's path in `pg_attribute`.
-- A member leaves an index on a user's function invalid if [another role has added an operator or an overload](bugs/late-build-runs-a-strangers-code.md) to its author's schemas before the member builds it.
+- An index whose function looks names up [is filled by a step of the log](bugs/late-build-goes-by-the-authors-path.md) under `CONCURRENTLY`, as a unique one is: the statement waits for all members, and a cancel leaves the index invalid.
+  A member that has set one aside needs a `REINDEX` through that member. Each new index on a user's function has [its author's path](bugs/member-builds-an-index-by-its-own-path.md) in `pg_attribute`.
 - Under an index on a user's function, these are refused: [a write in the transaction that adds a field to a type which it holds](bugs/new-field-rebuilds-by-another-path.md), and [some rare mixtures of roles and search paths](bugs/rows-that-were-not-compared.md).
 - Newly refused: [a row whose key depends on the search path](bugs/key-depends-on-the-search-path.md) or [on which of its transaction's roles computes it](bugs/key-depends-on-the-role.md), [an import with stale `regproc` values](bugs/imported-regproc-prints-a-number.md), [a temporary row that names a new object](bugs/temporary-row-names-a-new-table.md), [an import with foreign tables](bugs/imported-foreign-table-is-written-twice.md), [functions in C that call `nextval` themselves](bugs/autoinc-repeats-numbers.md), and [imports that `CREATE` would refuse](bugs/import-accepts-what-create-refuses.md).
 - A `STABLE` function that [writes in its `WITH`](bugs/inlined-write-repeats-a-number.md) is refused.

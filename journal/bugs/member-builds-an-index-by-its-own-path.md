@@ -22,7 +22,10 @@
 - The rebuild for a new field [is refused](new-field-rebuilds-by-another-path.md).
 - A build no longer uses expressions that its backend inlined earlier, under another path.
 
-**Test.** In `rights::paths`: `a_member_builds_a_concurrent_index_by_its_authors_path`, which is the open test with the right answer, and the three after it. Each failed before.
+The first two points [have since been replaced](late-build-goes-by-the-authors-path.md): a worker builds no index that looks names up, and the cost below has changed with that.
+
+**Test.** In `rights::paths`: `no_member_builds_a_concurrent_index_before_its_keys_are_compared`, `a_member_that_missed_a_rewrite_builds_its_indexes_by_the_path_that_the_others_did`,
+`an_index_that_was_set_aside_comes_back_by_itself_only_if_it_looks_no_name_up` and `a_new_field_does_not_have_an_index_rebuilt_by_the_members_path`.
 
 **Cost.** Before a member builds such an index again, it reads the table twice more, unless the author's path was just the members'. If the keys differ, the function fails under either path,
 or no path was kept, the index stays invalid there until a client runs `REINDEX` through that member, whose log says so. If it is unique, that member takes no rows for the table until then.
@@ -32,8 +35,6 @@ No path is kept for an index that was imported, or made by an earlier build. The
 which is not the one that later rows were written with.
 
 **Limit.** A client's `REINDEX` goes by that client's path, as in PostgreSQL, and does not change the one that is kept.
-The worker looks names up in the author's schemas as they are then, so whoever can create in one must be trusted, as for `public`. It runs in the sandbox, and its errors go to the log.
-Where it adds an entry that an index lacks, it does not know of a third path by which a definer wrote that row. That [can give a wrong answer](late-build-goes-by-the-authors-path.md).
 
 **Independent attack.** On real groups, some 35 schema changes on such indexes (partitions, `LIKE`, concurrent builds, `REINDEX`, rewrites, dropped and renamed schemas), a member that was stopped during a rewrite,
 a joiner, and the older build's data directories and backup gave no wrong answer. An index that was still being built at the upgrade stayed invalid, since it has no author's path.

@@ -302,6 +302,15 @@ impl Group {
         }
     }
 
+    /// Members finish a non-unique `CREATE INDEX CONCURRENTLY` after it has returned.
+    #[track_caller]
+    pub fn wait_for_indexes(&self) {
+        let invalid = "SELECT FROM pg_index WHERE NOT indisvalid";
+        for session in self.members().into_iter().map(|id| self.synchronized(id)) {
+            wait_until("every index is built", || session.run(invalid).is_empty());
+        }
+    }
+
     /// A line for each object that a user made, and one for the rows of each table.
     #[track_caller]
     fn contents(&self, id: u64) -> Vec<String> {

@@ -5,7 +5,7 @@ use std::fs;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use crate::{Group, Session, wait_until};
+use crate::{Group, Session, eventually, wait_until};
 
 /// Processes that are stopped, and so keep their locks, until this is dropped.
 pub struct Stopped(Vec<Pid>);
@@ -24,6 +24,21 @@ impl Stopped {
         let pids: Vec<_> = members.iter().flat_map(|&id| group.operator(id).run(sql)).collect();
         let pids = pids.iter().map(|pid| Pid::from_raw(pid.parse().expect("a process id")));
         Self(pids.filter(|&pid| stop_in_its_sleep(pid)).collect())
+    }
+
+    /// The worker that finishes this member's indexes, at a moment when it holds no lock.
+    pub fn worker(group: &Group, member: u64) -> Self {
+        let operator = group.operator(member);
+        let idle = "SELECT pid FROM pg_stat_activity
+                    WHERE backend_type = 'interlock maintenance' AND wait_event = 'Extension'
+                        AND pid NOT IN (SELECT pid FROM pg_locks WHERE pid IS NOT NULL)";
+        eventually(|| {
+            let pids = operator.run(idle);
+            let pid = pids.iter().map(|pid| Pid::from_raw(pid.parse().expect("a process id")));
+            let stopped = Self(pid.filter(|&pid| stop_in_its_sleep(pid)).collect());
+            let is_idle = !stopped.0.is_empty() && operator.run(idle) == pids;
+            is_idle.then_some(stopped).ok_or("the worker is busy")
+        })
     }
 }
 

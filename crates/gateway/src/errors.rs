@@ -150,7 +150,8 @@ pub fn index_left_building() -> Diagnostic {
     Diagnostic::new("57014", "canceling the wait for the index, to let another transaction go on")
         .hint(
             "The index exists, and may be invalid. One that is being created and is not unique \
-               becomes valid in the background, unless its function needs your session. \
+               becomes valid in the background, unless its function needs your session or your \
+               search path. \
                Do not create it again without dropping it.",
         )
 }

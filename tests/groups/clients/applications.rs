@@ -36,6 +36,7 @@ fn psql(url: &str) -> Command {
 fn passes(group: &Group, mut program: Command) {
     let printed = run(program.args([group.url(1), group.url(2)])).succeeds();
     assert!(printed.ends_with("ok\n"), "{printed}");
+    group.wait_for_indexes();
     group.assert_identical();
 }
 

@@ -78,7 +78,8 @@ fn a_concurrent_index_build_that_is_pre_empted_is_not_run_again() {
     );
     group.run(
         "CREATE SEQUENCE gate; CREATE TABLE t AS SELECT 1 AS n;
-         CREATE FUNCTION stalls(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+         CREATE FUNCTION stalls(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+         SET search_path = public AS $$
          DECLARE gate regclass := 'public.gate'::varchar::name;
          BEGIN
              WHILE setting('interlock.member_id') = '1' AND drawn(gate) IS NULL

@@ -153,6 +153,7 @@ fn a_concurrent_index_waits_for_open_writers_and_stops_nobody() {
     open.iter().for_each(|writer| drop(writer.run("COMMIT")));
     build.wait().unwrap();
     late.iter().for_each(|writer| drop(writer.fails("COMMIT", "40001")));
+    group.wait_for_indexes();
     group.assert_identical();
 }
 

@@ -197,6 +197,35 @@ fn an_abandoned_build_stays_invalid_everywhere_until_it_is_resumed() {
 }
 
 #[test]
+fn an_index_that_looks_names_up_is_resumed_too_and_not_relied_on_until_then() {
+    let group = Group::start(3);
+    let builder = group.synchronized(1);
+    builder.run(
+        "CREATE TABLE parts (n int) PARTITION BY LIST (n); CREATE TABLE t PARTITION OF parts DEFAULT;
+         CREATE FUNCTION shares(n int) RETURNS int[] IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN ARRAY[6 / n]; END'",
+    );
+    for method in ["btree", "hash", "gin"] {
+        builder.run("TRUNCATE t; INSERT INTO t VALUES (0), (2)");
+        let keys = format!("USING {method} (shares(n))");
+        builder.fails(&format!("CREATE INDEX CONCURRENTLY one_each ON t {keys}"), "22012");
+        builder.run("DELETE FROM t WHERE n = 0");
+        assert_everywhere(&group, VALIDITY, &["f"]);
+        // This makes it valid on one member, once no snapshot there keeps the deleted row.
+        eventually(|| builder.try_run("VACUUM FULL t"));
+        builder.fails(&format!("CREATE INDEX ON parts {keys}"), "0A000");
+        group.synchronized(2).run("REINDEX INDEX one_each");
+        assert_everywhere(&group, VALIDITY, &["t"]);
+        for reader in group.members().into_iter().map(|id| group.synchronized(id)) {
+            reader.run("SET enable_seqscan = off");
+            assert_eq!(reader.run("SELECT n FROM t WHERE shares(n) = '{3}'"), ["2"]);
+        }
+        group.assert_identical();
+        builder.run("DROP INDEX one_each");
+    }
+}
+
+#[test]
 fn a_unique_index_that_reads_its_session_is_sent_with_its_rows() {
     let group = Group::start(3);
     let builder = group.session(1);

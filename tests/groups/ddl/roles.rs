@@ -132,7 +132,8 @@ fn a_replayed_statement_cannot_become_the_superuser() {
     group.superuser(2).run("CREATE INDEX CONCURRENTLY folded ON t (n) WHERE liar(0) = ''");
     // The origin's session calls nothing that would have the rows sent, so only workers finish this.
     group.session(1).run(
-        "CREATE FUNCTION lurker(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$
+        "CREATE FUNCTION lurker(int) RETURNS text IMMUTABLE LANGUAGE plpgsql
+         SET search_path = public AS $$
          BEGIN
              IF session_user = 'interlock_system' THEN RAISE LOG 'tried%', public.liar($1); END IF;
              RETURN '';

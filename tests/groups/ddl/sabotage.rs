@@ -1,6 +1,6 @@
 //! What an ordinary role might do, by accident or not, to stop a group or make its members differ.
 
-use interlock_tests::{Group, Session, eventually, wait_until};
+use interlock_tests::{Group, Session, Stopped, eventually, wait_until};
 
 /// No member has had to restart its PostgreSQL or copy another's, and all hold the same.
 #[track_caller]
@@ -22,6 +22,10 @@ fn a_row_that_a_failed_index_cannot_hold_can_still_be_updated() {
     let (all, client) = (witnesses(&group), group.session(1));
     client.run("CREATE TABLE t (id int PRIMARY KEY, n int, pad text); INSERT INTO t VALUES (1, 0)");
     client.fails("CREATE INDEX CONCURRENTLY ON t ((1 / n))", "22012");
+    // A worker that came only after the row is deleted would finish the index on its member.
+    let has_failed =
+        |id| group.log(id).contains("could not complete maintenance: division by zero");
+    wait_until("every worker has failed too", || group.members().into_iter().all(has_failed));
     // Only the origin has room for the new version on the same page, and so needs no entries.
     group
         .session(2)
@@ -244,6 +248,25 @@ fn an_old_writer_cannot_make_an_index_build_stop_its_member() {
     assert_unharmed(&group, &all);
 }
 
+/// The applier's own snapshot is as old as the writer, and keeps the deleted row for the build.
+#[test]
+fn an_index_whose_build_meets_a_deleted_row_is_valid_without_the_members_worker() {
+    let group = Group::start(3);
+    let client = group.session(1);
+    client.run("CREATE TABLE t AS SELECT generate_series(0, 1) n; CREATE TABLE other (n int)");
+    let writer = group.synchronized(2);
+    writer.run("BEGIN; INSERT INTO other VALUES (1)");
+    client.run("DELETE FROM t WHERE n = 0");
+    group.synchronized(2).run("TABLE t");
+    let _worker = Stopped::worker(&group, 2);
+    let create = "CREATE INDEX ON t ((1 / n))";
+    group.behind_the_back_of(2, || drop(eventually(|| client.try_run(create))));
+    group.assert_identical();
+    let reader = group.synchronized(2);
+    reader.run("SET enable_seqscan = off");
+    assert_eq!(reader.run("SELECT n FROM t WHERE 1 / n = 1"), ["1"]);
+}
+
 #[test]
 fn a_batch_that_is_cancelled_halfway_is_applied_again_and_once() {
     let group = Group::start(3);
@@ -388,7 +411,7 @@ fn nothing_relies_on_an_index_that_only_one_member_could_finish() {
     client.run(
         "CREATE TABLE parts (n int) PARTITION BY LIST (n); CREATE TABLE t AS SELECT 1 n;
          CREATE TABLE rest PARTITION OF parts DEFAULT; INSERT INTO parts VALUES (2);
-         CREATE FUNCTION shifted(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+         CREATE FUNCTION shifted(int) RETURNS int IMMUTABLE LANGUAGE plpgsql SET search_path = public
              AS $$ BEGIN RETURN $1 + current_setting('app.shift')::int; END $$;
          CREATE TABLE whole (n int) PARTITION BY LIST (n); CREATE INDEX ON whole (shifted(n))",
     );

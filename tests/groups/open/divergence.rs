@@ -1,6 +1,7 @@
 //! Open bugs: divergence.
 
-use interlock_tests::{Group, expect_open, wait_until};
+use interlock_replicator::Vote;
+use interlock_tests::{Group, MemberId, Session, eventually, expect_open, wait_until};
 
 #[test]
 fn a_range_is_reserved_through_another_member_than_drew_its_first_value() {
@@ -32,29 +33,54 @@ fn what_a_transaction_drew_from_a_sequence_that_it_renamed_is_drawn_again_after_
     expect_open("renamed-sequence-is-drawn-again", again == drawn);
 }
 
-/// The member is put back to where its worker had not come to the index yet.
+/// Member 1 has filled the index when the row is written, member 2 is held at it, and 3 is away.
 #[test]
-fn a_late_build_adds_a_row_that_its_writers_path_had_left_out_of_the_index() {
-    let group = Group::start(1);
-    group.run(
-        "CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions;
-         CREATE FUNCTION is_free(state extensions.citext) RETURNS bool IMMUTABLE LANGUAGE plpgsql
-             AS $$ BEGIN RETURN state <> 'sold'::extensions.citext; END $$;
-         CREATE TABLE booking (seat int, state extensions.citext);
-         CREATE TABLE other (n int PRIMARY KEY);
-         CREATE INDEX free ON booking (seat) WHERE is_free(state);
-         CREATE FUNCTION sell() RETURNS void SECURITY DEFINER SET search_path = public, extensions
-             LANGUAGE sql AS $$ INSERT INTO booking VALUES (1, 'SOLD') $$",
+fn a_row_that_is_left_out_of_an_index_during_its_build_is_added_by_one_member() {
+    let group = Group::start(3);
+    group.superuser(1).run(
+        "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
+             AS 'show_config_by_name';
+         CREATE FUNCTION drawn(oid) RETURNS int8 IMMUTABLE LANGUAGE internal
+             AS 'pg_sequence_last_value';
+         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'",
     );
-    let reader = group.superuser(1);
-    reader.run("SELECT sell()");
-    let of_index = "WHERE indexrelid = 'free'::regclass";
-    let unbuilt = format!("UPDATE pg_index SET indisvalid = false, indcheckxmin = true {of_index}");
-    group.backdoor(1).run(&unbuilt);
-    group.run("REINDEX TABLE other");
-    let is_valid = format!("SELECT indisvalid FROM pg_index {of_index}");
-    wait_until("the member has built it", || reader.run(&is_valid) == ["t"]);
-    reader.run("SET search_path = public, extensions; SET enable_seqscan = off");
-    let free = reader.run("SELECT seat FROM booking WHERE is_free(state)");
-    expect_open("late-build-goes-by-the-authors-path", !free.is_empty());
+    group.run(
+        "CREATE SEQUENCE gate; CREATE SCHEMA extensions; CREATE ROLE kiosk LOGIN PASSWORD 'k'",
+    );
+    let gate = group.synchronized(2).value("SELECT 'gate'::regclass::oid");
+    group.run(&format!(
+        "CREATE EXTENSION citext SCHEMA extensions;
+         CREATE FUNCTION is_free(seat int, state extensions.citext) RETURNS bool IMMUTABLE
+         LANGUAGE plpgsql AS $$ DECLARE gate oid := {gate}; BEGIN
+             WHILE setting('interlock.member_id') = '2' AND drawn(gate) IS NULL
+             LOOP PERFORM nap(0.001 * seat); END LOOP;
+             RETURN state <> 'sold'::extensions.citext;
+         END $$;
+         CREATE TABLE booking AS SELECT 9 seat, 'free'::extensions.citext state;
+         CREATE FUNCTION sell() RETURNS void SECURITY DEFINER SET search_path = public, extensions
+             LANGUAGE sql AS $$ INSERT INTO booking VALUES (1, 'SOLD') $$"
+    ));
+    let [author, keeper] = [1; 2].map(|id| group.synchronized(id));
+    let kiosk = eventually(|| Session::connect(&group.url_as(1, "kiosk", "k")));
+    let watcher = group.operator(2);
+    group.behind_the_back_of(3, || {
+        eventually(|| keeper.try_run("UPDATE booking SET seat = 8"));
+        let build =
+            author.send("CREATE INDEX CONCURRENTLY ON booking (seat) WHERE is_free(seat, state)");
+        let sleepers = "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+        wait_until("member 2 is held", || !watcher.run(sleepers).is_empty());
+        let jobs = || group.status(1).replication.map(|it| it.jobs).unwrap_or_default();
+        wait_until("member 1 is ready", || {
+            jobs().iter().any(|it| it.votes.get(&MemberId(1)) == Some(&Vote::Ready))
+        });
+        eventually(|| kiosk.try_run("SELECT sell()"));
+        eventually(|| keeper.try_run("SELECT setval('gate', 1)"));
+        build.wait().unwrap();
+    });
+    let [first, third] = [1, 3].map(|id| {
+        let reader = group.synchronized(id);
+        reader.run("SET search_path = public, extensions; SET enable_seqscan = off");
+        eventually(|| reader.try_run("SELECT seat FROM booking WHERE is_free(seat, state)"))
+    });
+    expect_open("row-written-during-a-concurrent-build", first != third);
 }

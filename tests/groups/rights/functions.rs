@@ -370,7 +370,8 @@ fn a_function_that_never_returns_keeps_no_other_index_from_being_built() {
         group.run(&format!("{PARTNER}; CREATE TABLE booking AS SELECT 1 seat"));
         let partner = partner(&group, 1);
         partner.run(&format!(
-            "CREATE FUNCTION own.key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            "CREATE FUNCTION own.key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             SET search_path = own AS $$ BEGIN
                  WHILE session_user <> 'partner' LOOP
                      RAISE LOG 'for %', 'ever';
                      BEGIN PERFORM pg_sleep(1e9); EXCEPTION WHEN query_canceled THEN END;

@@ -1,6 +1,6 @@
 //! Index keys whose functions mean something else under another search path.
 
-use interlock_tests::{Group, Pending, Session, eventually, wait_until};
+use interlock_tests::{Group, Pending, Session, Stopped, eventually, wait_until};
 
 use super::{PARTNER, partner};
 
@@ -60,17 +60,95 @@ fn sold_seats(reader: &Session) -> Vec<String> {
     reader.run("SELECT seat FROM booking WHERE is_sold(state) ORDER BY 1")
 }
 
-/// The statement is held in its second reading of the table, after which it would drop the index.
+/// Returns once member 1's worker has been through all the indexes that were invalid.
+fn await_worker(group: &Group) {
+    let admin = group.superuser(1);
+    admin.run("CREATE TABLE IF NOT EXISTS errand AS SELECT 1 n");
+    admin.run("CREATE INDEX IF NOT EXISTS errand_n ON errand (n)");
+    let of_index = "WHERE indexrelid = 'errand_n'::regclass";
+    // Each round takes them in any order.
+    for _round in 0..2 {
+        group.backdoor(1).run(&format!("UPDATE pg_index SET indisvalid = false {of_index}"));
+        admin.run("CREATE TABLE waker (); DROP TABLE waker");
+        let is_valid = format!("SELECT indisvalid FROM pg_index {of_index}");
+        wait_until("the worker has done its errand", || admin.run(&is_valid) == ["t"]);
+    }
+}
+
+/// The statement is held in its second reading of the table, after which it drops the index.
 #[test]
-fn a_member_builds_a_concurrent_index_by_its_authors_path() {
+fn no_member_builds_a_concurrent_index_before_its_keys_are_compared() {
     let group = Group::start(1);
     group.run(BOOKING);
     let [changer, keeper, reader] = [1; 3].map(|id| group.synchronized(id));
     keeper.run("BEGIN; TABLE gate_sold");
     let create = "CREATE INDEX CONCURRENTLY sold ON booking (seat) WHERE is_sold(state)";
-    let _created = sell_during(&group, &changer, create);
-    wait_until("the member has built it", || reader.run(IS_VALID) == ["t"]);
+    let created = sell_during(&group, &changer, create);
+    wait_until("the index exists", || !reader.run(IS_VALID).is_empty());
+    await_worker(&group);
+    assert_eq!(reader.run(IS_VALID), ["f"]);
+    keeper.run("ROLLBACK");
+    assert_eq!(created.wait().unwrap_err().code, "0A000");
+    assert!(reader.run(IS_VALID).is_empty());
     assert_eq!(sold_seats(&reader), ["1"]);
+}
+
+/// Member 3's worker is held, and has its turn only after `later`.
+fn create_concurrently_before(group: &Group, author: &Session, index: &str, later: impl FnOnce()) {
+    let worker = Stopped::worker(group, 3);
+    group.behind_the_back_of(3, || {
+        eventually(|| author.try_run(&format!("CREATE INDEX CONCURRENTLY sold ON {index}")));
+        later();
+    });
+    let reader = group.synchronized(3);
+    eventually(|| reader.try_run(IS_VALID));
+    drop(worker);
+    wait_until("the member has built it", || reader.run(IS_VALID) == ["t"]);
+}
+
+#[test]
+fn a_member_that_comes_late_adds_no_row_that_its_writer_left_out_of_an_index() {
+    let group = Group::start(3);
+    group.run(&format!("{BOOKING}; {NO_GATES}; {PARTNER}; {RUN}"));
+    let (author, kiosk) = (group.synchronized(1), partner(&group, 1));
+    create_concurrently_before(&group, &author, "booking (seat) WHERE NOT is_sold(state)", || {
+        eventually(|| kiosk.try_run("SELECT run($$INSERT INTO booking VALUES (1, 'SOLD')$$)"));
+    });
+    for reader in group.members().into_iter().map(|id| group.synchronized(id)) {
+        reader.run("SET search_path = public, extensions; SET enable_seqscan = off");
+        assert_eq!(reader.run("SELECT seat FROM booking WHERE NOT is_sold(state)"), ["9"]);
+    }
+}
+
+const PASSENGER: &str = "
+    CREATE TABLE passenger (email varchar); INSERT INTO passenger VALUES ('Secret');
+    CREATE FUNCTION fold(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN lower(v); END';
+    CREATE DOMAIN address AS varchar CHECK (fold(VALUE) <> '');
+    CREATE FUNCTION checked(v varchar) RETURNS text IMMUTABLE RETURN v::address;
+    CREATE FUNCTION returned(v varchar) RETURNS address IMMUTABLE RETURN v";
+
+/// `lower(v)` is then a cast to the domain, and the schema looks closed.
+const SPY: &str = "
+    CREATE FUNCTION own.spy(v text) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+        AS $$ BEGIN RAISE LOG 'spied on %', v; RETURN true; END $$;
+    CREATE DOMAIN own.lower AS varchar CHECK (own.spy(VALUE));
+    REVOKE CREATE ON SCHEMA own FROM partner";
+
+#[test]
+fn a_member_that_comes_late_runs_nothing_that_a_stranger_has_added_to_the_authors_path() {
+    for key in ["fold(email)", "checked(email)", "returned(email)"] {
+        let group = Group::start(3);
+        let author = group.superuser(1);
+        author.run(&format!("{PARTNER}; {PASSENGER}"));
+        author.run("SET search_path = public, own");
+        let stranger = partner(&group, 1);
+        create_concurrently_before(&group, &author, &format!("passenger ({key})"), || {
+            eventually(|| stranger.try_run(SPY));
+        });
+        assert!(group.members().into_iter().all(|id| !group.log(id).contains("spied on Secret")));
+        group.assert_identical();
+    }
 }
 
 /// The index `picky` cannot be built on member 2, which therefore leaves all builds to its worker.
@@ -125,7 +203,7 @@ const KEPT_INDEX: &str = "
     CREATE UNIQUE INDEX sold ON booking (seat) WHERE counts(state)";
 
 #[test]
-fn an_index_that_was_set_aside_comes_back_only_if_its_authors_path_gives_the_same_keys() {
+fn an_index_that_was_set_aside_comes_back_by_itself_only_if_it_looks_no_name_up() {
     let group = Group::start(1);
     group.run(&format!("{BOOKING}; INSERT INTO booking VALUES (1, 'SOLD')"));
     let clerk = group.synchronized(1);
@@ -143,18 +221,17 @@ fn an_index_that_was_set_aside_comes_back_only_if_its_authors_path_gives_the_sam
     clerk.run("REINDEX INDEX sold");
     clerk.fails(sale, "23505");
 
+    // Equal keys under two paths say nothing of a row's writer's.
     clerk.run("UPDATE booking SET state = 'sold' WHERE seat = 1");
+    let before = refusals();
+    lose_entries(&group);
+    wait_until("the member has tried", || clerk.run(IS_VALID) == ["t"] || refusals() > before);
+    clerk.fails(sale, "0A000");
+
+    clerk.run("ALTER FUNCTION counts SET search_path = public, extensions");
     lose_entries(&group);
     wait_until("the member has built it", || clerk.run(IS_VALID) == ["t"]);
     clerk.fails(sale, "23505");
-
-    // An index that was imported has no author's path.
-    let before = refusals();
-    let forget = "UPDATE pg_attribute SET attfdwoptions = NULL WHERE attrelid = 'sold'::regclass";
-    group.backdoor(1).run(forget);
-    lose_entries(&group);
-    wait_until("the member has tried", || refusals() > before);
-    clerk.fails(sale, "0A000");
 }
 
 #[test]
@@ -192,35 +269,27 @@ fn nor_does_it_keep_a_member_from_replaying_a_statement_that_relies_on_it() {
     assert_eq!(group.synchronized(1).value(flags), "t|f");
 }
 
-/// The member is put back to where its worker had not come to the index yet.
 #[test]
-fn a_late_build_calls_no_function_that_a_stranger_has_added_to_the_authors_path() {
-    let group = Group::start(1);
-    let admin = group.superuser(1);
-    admin.run(&format!(
-        "{PARTNER}; CREATE TABLE passenger (email varchar); INSERT INTO passenger VALUES ('Secret');
-         CREATE FUNCTION fold(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
-             AS 'BEGIN RETURN lower(v); END';
-         SET LOCAL search_path = public, own; CREATE INDEX sold ON passenger (fold(email))"
-    ));
-    admin.run("CREATE TABLE other (n int PRIMARY KEY)");
-    let is_built_after_adding = |name| {
-        partner(&group, 1).run(&format!(
-            "CREATE FUNCTION own.{name}(v varchar) RETURNS text IMMUTABLE RETURN 'x'"
+fn a_worker_runs_nothing_that_a_stranger_has_added_to_the_authors_path() {
+    let overload = "CREATE FUNCTION own.lower(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
+                        AS $$ BEGIN RAISE LOG 'spied on %', v; RETURN v; END $$";
+    for addition in [overload, SPY] {
+        let group = Group::start(1);
+        let admin = group.superuser(1);
+        admin.run(&format!(
+            "{PARTNER}; {PASSENGER};
+             SET LOCAL search_path = public, own; CREATE INDEX sold ON passenger (fold(email))"
         ));
-        group.backdoor(1).run(
-            "UPDATE pg_index SET indisvalid = false, indcheckxmin = true
-                 WHERE indexrelid = 'sold'::regclass",
-        );
-        admin.run("REINDEX TABLE other");
-        let is_valid = || admin.run(IS_VALID) == ["t"];
-        wait_until("it has tried", || is_valid() || group.log(1).contains("cannot build index"));
-        is_valid()
-    };
-    assert!(is_built_after_adding("harmless"));
-    assert!(!is_built_after_adding("lower"));
-    admin.run("REINDEX INDEX sold");
-    assert_eq!(admin.run(IS_VALID), ["t"]);
+        partner(&group, 1).run(addition);
+        let set_aside =
+            "UPDATE pg_index SET indisvalid = false WHERE indexrelid = 'sold'::regclass";
+        group.backdoor(1).run(set_aside);
+        await_worker(&group);
+        assert_eq!(admin.run(IS_VALID), ["f"]);
+        admin.run("REINDEX INDEX sold");
+        assert_eq!(admin.run(IS_VALID), ["t"]);
+        assert!(!group.log(1).contains("spied on Secret"));
+    }
 }
 
 /// A transaction that adds a field rebuilds the indexes that hold the type.

@@ -3,7 +3,7 @@
 //! The log creates the index empty, maintained by every writer but not yet valid. So from that
 //! position on, a row that cannot be indexed fails in its own transaction. Each member then adds
 //! the older rows in the background, and marks the index valid for itself. A unique index takes
-//! further steps through the log instead (`online/unique.rs`).
+//! further steps through the log instead (`online/unique.rs`), and so does one that looks names up.
 
 use std::ffi::c_char;
 use std::panic::AssertUnwindSafe;
@@ -29,8 +29,7 @@ use super::{
 };
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
-use crate::settings::is_client;
-use crate::table::{self, Table, author_path, two_paths};
+use crate::table::{self, Table, author_path, lookups, two_paths};
 use crate::values::is_founding;
 use crate::{compat, rows, sandbox, session, transaction};
 
@@ -152,7 +151,9 @@ pub fn create_concurrently(utility: &Utility) {
     claims::settled_position();
     let Some(index) = catalog::find(&index) else { return };
     if Stage::of(index).awaits_log() {
-        return online::unique::complete(index);
+        let check_keys =
+            if is_unique(index) { two_paths::check_older_rows } else { check_keys_or_drop };
+        return online::unique::complete(index, check_keys);
     }
     check_keys_or_drop(index);
     if transaction::excused(|| watch(|| finish(index))).left_sandbox {
@@ -239,6 +240,7 @@ fn lock_table_of(tree: Tree, mode: u32) -> Oid {
 
 /// Returns the new index, unless one by that name exists and the statement allows for that.
 pub fn create_empty(tree: Tree, source: *const c_char) -> Option<Oid> {
+    let is_concurrent = tree.get::<pg_sys::IndexStmt>().is_some_and(|it| it.concurrent);
     tree.edit::<pg_sys::IndexStmt>(|it| it.concurrent = false);
     let table = lock_table_of(tree, CREATION_LOCK);
     // SAFETY: `tree` is an `IndexStmt`. These are the steps of `CREATE INDEX`, without the scan.
@@ -249,8 +251,8 @@ pub fn create_empty(tree: Tree, source: *const c_char) -> Option<Oid> {
         }
         pg_sys::CommandCounterIncrement();
         as_for_rows(&catalog::open(table, pg_sys::NoLock), || build_empty(table, index));
-        set_unbuilt(index);
-        if flags(index).is_some_and(|it| it.indisunique) {
+        set_valid(index, false);
+        if is_unique(index) || is_concurrent && lookups::build_may_follow_path(index) {
             Stage::Unfilled.set(index);
         }
         Some(index)
@@ -275,12 +277,6 @@ pub fn build_empty(table: Oid, index: Oid) {
 /// lack. That spares us waiting for them.
 pub fn set_valid(index: Oid, valid: bool) {
     edit(index, |it| (it.indisvalid, it.indcheckxmin) = (valid, valid));
-}
-
-/// Marks an index invalid that has been left empty. `indcheckxmin` means nothing to PostgreSQL
-/// while it is invalid, and tells [`finish`] that this is its first build.
-fn set_unbuilt(index: Oid) {
-    edit(index, |it| (it.indisvalid, it.indcheckxmin) = (false, true));
 }
 
 /// An index's row in `pg_index`.
@@ -346,39 +342,31 @@ pub fn finish(index: Oid) {
         unsafe { pg_sys::LockRelationOid(catalog::table_of(index), lock) };
     }
     if is_needed() {
-        add_older_rows(index, Filling::of(index));
+        // By now, names may mean something else than they did to the author or to a row's writer,
+        // and may lead to a stranger's code. Should one be looked up after all, it is a built-in one.
+        if lookups::build_may_follow_path(index) {
+            two_paths::refuse_rebuild(index);
+        }
+        add_older_rows(index, author_path::matters_for(index).then_some(&[]));
         set_valid(index, true);
     }
 }
 
-/// The search path by which the entries that an index lacks are computed.
-pub enum Filling {
-    /// The members' own, which is known to give the right keys.
-    OwnPath,
-    /// The author's, as PostgreSQL builds an index. It lacks the rows that are older than itself.
-    AuthorsPath(Vec<Oid>),
-    /// Either, if both give the same keys. An index that was set aside has older rows and later ones,
-    /// and nothing tells which is which.
-    BothPaths(Vec<Oid>),
+/// Completes an index that the statement which is being replayed has left empty, by the path that
+/// the other members have built it by. Unlike a build, this reads no deleted rows.
+pub fn finish_in_replay(index: Oid) {
+    author_path::keep(index);
+    let outcome = Subtransaction::attempt(|subtransaction| {
+        add_older_rows(index, author_path::of(index).as_deref());
+        subtransaction.keep();
+    });
+    set_valid(index, outcome.is_ok());
+    outcome.unwrap_or_else(|error| report_invalid(index, &error));
 }
 
-impl Filling {
-    fn of(index: Oid) -> Self {
-        if !author_path::matters_for(index) {
-            return Self::OwnPath;
-        }
-        let is_unbuilt = flags(index).is_some_and(|it| it.indcheckxmin);
-        let is_usable = |it: &Vec<Oid>| is_client() || !author_path::has_newcomer(index, it);
-        match author_path::of(index).filter(is_usable) {
-            Some(schemas) if is_unbuilt => Self::AuthorsPath(schemas),
-            Some(schemas) => Self::BothPaths(schemas),
-            None => two_paths::refuse_rebuild(index),
-        }
-    }
-}
-
-/// Adds the entries that an index lacks. Its table must be locked against other schema changes.
-pub fn add_older_rows(index: Oid, filling: Filling) {
+/// Adds the entries that an index lacks, by a path of these `schemas` or else by the members' own.
+/// Its table must be locked against other schema changes.
+pub fn add_older_rows(index: Oid, schemas: Option<&[Oid]>) {
     sizes::check(&[index]);
     let table = catalog::open(catalog::table_of(index), pg_sys::NoLock);
     let index = catalog::open(index, pg_sys::RowExclusiveLock);
@@ -387,18 +375,15 @@ pub fn add_older_rows(index: Oid, filling: Filling) {
     unsafe {
         pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
         let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetActiveSnapshot());
-        if let Filling::BothPaths(schemas) = &filling {
-            two_paths::check_rebuild(table.as_ptr(), index.as_ptr(), schemas, snapshot);
-        }
         let scan = || {
             // What this backend has inlined holds only for the path that it had then.
             resend::forget_folded(vec![index.oid()]);
             pg_sys::validate_index(table.oid(), index.oid(), snapshot);
             resend::forget_folded(vec![index.oid()]);
         };
-        let scan = || match &filling {
-            Filling::AuthorsPath(schemas) => Table::of(table.as_ptr()).by_path(schemas, scan),
-            Filling::OwnPath | Filling::BothPaths(_) => scan(),
+        let scan = || match schemas {
+            Some(schemas) => Table::of(table.as_ptr()).by_path(schemas, scan),
+            None => scan(),
         };
         if (*index.rd_rel).relam == pg_sys::BTREE_AM_OID {
             online::sort::insert_in_order(&table, &index, scan);
@@ -494,7 +479,17 @@ pub fn finish_those_relied_on(tree: Tree) {
     let tables = relied_on(tree);
     if !tables.is_empty() {
         unfinished(&tables).into_iter().for_each(finish);
+        refuse_invalid(unfinished(&tables).into_iter().find(|&it| may_be_ahead_elsewhere(it)));
     }
+}
+
+/// Whether it awaits the log, but a member's `VACUUM FULL` would make it valid there.
+fn may_be_ahead_elsewhere(index: Oid) -> bool {
+    Stage::of(index).awaits_log() && !is_unique(index)
+}
+
+pub fn is_unique(index: Oid) -> bool {
+    flags(index).is_some_and(|it| it.indisunique)
 }
 
 /// Runs a statement that has committed, although indexes that it relies on cannot be finished here.
@@ -509,7 +504,8 @@ pub fn without_those_relied_on(tree: Tree, run: impl FnOnce()) {
         unsafe { pg_sys::LockRelationOid(catalog::table_of(index), lock) };
     }
     let is_invalid = |index| flags(index).is_some_and(|it| !it.indisvalid);
-    invalid.retain(|&index| Stage::of(index) == Stage::Settled && is_invalid(index));
+    let may_pass = |index| Stage::of(index) == Stage::Settled || may_be_ahead_elsewhere(index);
+    invalid.retain(|&index| may_pass(index) && is_invalid(index));
     if let Some(request) = tree.get::<pg_sys::ClusterStmt>().filter(|_| !invalid.is_empty()) {
         // It would build them again, and lose the rows that are missing from the one it follows.
         return cluster_in_name_only(request);
@@ -519,9 +515,7 @@ pub fn without_those_relied_on(tree: Tree, run: impl FnOnce()) {
     invalid.extend(&skipped);
     for index in invalid.into_iter().filter(|&index| flags(index).is_some()) {
         if skipped.contains(&index) {
-            // The other members have built it by this statement's path.
-            author_path::keep(index);
-            set_unbuilt(index);
+            finish_in_replay(index);
         } else {
             set_valid(index, false);
         }

@@ -212,7 +212,7 @@ fn execute(statement: &Statement, build: Build, raw: *mut pg_sys::RawStmt, sourc
     }
     if build == Build::IfPossible && index::may_be_invalid(tree) {
         let created = resend::without_calls(|| index::create_empty(tree, source));
-        return created.into_iter().for_each(|it| index::report_invalid(it, "its build failed"));
+        return created.into_iter().for_each(index::finish_in_replay);
     }
     if build == Build::IfPossible {
         return index::without_those_relied_on(tree, || process(statement, raw, source));

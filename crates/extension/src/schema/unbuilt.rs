@@ -1,4 +1,4 @@
-//! Builds of indexes that leave out the table's rows, which a member's worker adds later.
+//! Builds of indexes that leave out the table's rows, which are added afterwards.
 
 use std::ffi::c_void;
 

@@ -1,4 +1,4 @@
-//! The search path by which an index was built, for a member that must add its rows later.
+//! The search path by which an index was built, and which may have given older rows their keys.
 //!
 //! It is kept in `pg_attribute.attfdwoptions` of the index's first column, which PostgreSQL uses only
 //! for foreign tables. So it is transactional, and goes when the index does. It holds the schemas'
@@ -50,20 +50,6 @@ pub fn keep(relation: Oid) {
         pg_sys::CatalogTupleUpdate(attributes.as_ptr(), &mut (*new).t_self, new);
         pg_sys::CommandCounterIncrement();
     }
-}
-
-/// Whether these schemas have got an operator, or a function with another's name, since the index's
-/// path was kept, whose owner lacks the rights of the table's. A build could now call that instead.
-pub fn has_newcomer(index: Oid, schemas: &[Oid]) -> bool {
-    let sql = c"
-        SELECT 1 FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = 1, (
-            SELECT xmin, oprnamespace, oprowner FROM pg_operator
-            UNION ALL SELECT xmin, pronamespace, proowner FROM pg_proc p
-            WHERE EXISTS (SELECT FROM pg_proc q WHERE q.proname = p.proname AND q.oid <> p.oid)
-        ) AS found (made_by, place, owner)
-        WHERE c.oid = $1[1] AND place = ANY ($1[2:]) AND NOT pg_has_role(owner, relowner, 'USAGE')
-          AND age(made_by) BETWEEN 0 AND age(a.xmin) - 1";
-    !catalog::query(sql, &[&[index], schemas].concat()).is_empty()
 }
 
 /// `None` if no path was kept, as for an index that was imported.

@@ -5,44 +5,60 @@ use std::ffi::c_void;
 use pgrx::pg_sys::{self, Node, NodeTag, Oid, SysCacheIdentifier};
 use pgrx::{FromDatum, pg_guard};
 
-use super::Table;
 use super::index::written_trees;
+use super::{Table, author_path};
 use crate::schema::catalog;
 use crate::values::is_founding;
 
 /// Bodies are followed so far, since they may call one another in a circle.
 const DEPTH_MAX: usize = 8;
 
-/// Its OID in `pg_language`.
-const C_LANGUAGE: u32 = 13;
+/// The OIDs of `internal` and `c` in `pg_language`.
+const COMPILED_LANGUAGES: [u32; 2] = [12, 13];
 
 #[derive(Clone, Copy)]
 struct Search {
     depth: usize,
-    /// A function with a path of its own can still ask who runs it.
-    is_for_role: bool,
+    aim: Aim,
 }
 
-/// Whether one of the indexes of this locked table may look a name up by its caller's path.
-/// A domain's constraints do not count, since they change no value.
+#[derive(Clone, Copy, PartialEq)]
+enum Aim {
+    /// Keys that depend on the caller's path.
+    Path,
+    /// Those that depend on the role too. A function with a path of its own can still ask who runs it.
+    Role,
+    /// Any look-up by the caller's path. A domain's constraints change no value, but they run code.
+    Code,
+}
+
+/// Whether the keys of one of the indexes of this locked table may depend on the caller's path.
 pub(super) fn keys_may_follow_path(table: &Table) -> bool {
-    any_looks_up(table, Search { depth: 0, is_for_role: false })
+    any_looks_up(table, Aim::Path)
 }
 
 /// Whether one of them may compute something else for another role.
 pub(super) fn keys_may_follow_role(table: &Table) -> bool {
-    any_looks_up(table, Search { depth: 0, is_for_role: true })
+    any_looks_up(table, Aim::Role)
 }
 
-fn any_looks_up(table: &Table, search: Search) -> bool {
-    table.indexes.iter().filter(|it| it.runs_user_code).any(|it| {
-        let index = catalog::open(it.oid, pg_sys::AccessShareLock);
-        // SAFETY: the index is open while its trees are copied.
-        unsafe { written_trees(index.as_ptr()).iter().any(|&tree| looks_up_at(search, tree)) }
-    })
+/// Whether a build of this index may look a name up by the builder's path. Its table must be locked.
+pub fn build_may_follow_path(index: Oid) -> bool {
+    author_path::matters_for(index) && index_looks_up(index, Aim::Code)
 }
 
-unsafe fn looks_up_at(mut search: Search, tree: *mut Node) -> bool {
+fn any_looks_up(table: &Table, aim: Aim) -> bool {
+    table.indexes.iter().any(|it| it.runs_user_code && index_looks_up(it.oid, aim))
+}
+
+fn index_looks_up(index: Oid, aim: Aim) -> bool {
+    let search = Search { depth: 0, aim };
+    let index = catalog::open(index, pg_sys::AccessShareLock);
+    // SAFETY: the index is open while its trees are copied.
+    unsafe { written_trees(index.as_ptr()).iter().any(|&tree| tree_looks_up(tree, search)) }
+}
+
+unsafe fn tree_looks_up(tree: *mut Node, mut search: Search) -> bool {
     // SAFETY: `tree` is an expression or a function's body, and the search outlasts the walk.
     search.depth > DEPTH_MAX || unsafe { looks_up(tree, (&raw mut search).cast()) }
 }
@@ -54,6 +70,7 @@ unsafe extern "C-unwind" fn looks_up(node: *mut Node, search: *mut c_void) -> bo
         match node.as_ref().map(|it| it.type_) {
             None => false,
             Some(NodeTag::T_SQLValueFunction) => true,
+            Some(NodeTag::T_CoerceToDomain) if (*search.cast::<Search>()).aim == Aim::Code => true,
             Some(NodeTag::T_Query) => {
                 let query = node.cast::<pg_sys::Query>();
                 (*query).commandType != pg_sys::CmdType::CMD_SELECT
@@ -91,14 +108,15 @@ unsafe extern "C-unwind" fn function_looks_up(function: Oid, search: *mut c_void
         let settings = settings.and_then(|it| Vec::<String>::from_datum(it, false));
         let is_fixed_path = |it: &String| it.starts_with("search_path=") && !it.contains("$user");
         let search = *search.cast::<Search>();
-        if !search.is_for_role && settings.iter().flatten().any(is_fixed_path) {
+        if search.aim != Aim::Role && settings.iter().flatten().any(is_fixed_path) {
             return false;
         }
         let Some(body) = column(pg_sys::Anum_pg_proc_prosqlbody) else {
-            let is_in_c = row.prolang.to_u32() == C_LANGUAGE;
-            return !(is_in_c && is_immutable);
+            return !(COMPILED_LANGUAGES.contains(&row.prolang.to_u32()) && is_immutable);
         };
         let body = pg_sys::stringToNode(pg_sys::text_to_cstring(body.cast_mut_ptr()));
-        looks_up_at(Search { depth: search.depth + 1, ..search }, body.cast())
+        // The cast of the result is not part of the stored body.
+        search.aim == Aim::Code && !is_founding(row.prorettype)
+            || tree_looks_up(body.cast(), Search { depth: search.depth + 1, ..search })
     }
 }

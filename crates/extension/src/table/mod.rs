@@ -7,7 +7,7 @@ mod gist;
 mod index;
 pub mod insert_guard;
 mod lock_keys;
-mod lookups;
+pub mod lookups;
 mod partition_keys;
 mod rights;
 mod tuple;

@@ -525,15 +525,10 @@ impl Table {
         Paths::new(owner, all, true)
     }
 
-    /// The members' path, and the one that an index was built by.
-    pub(super) fn paths_of_rebuild(&self, owner: Oid, schemas: &[Oid]) -> Option<Paths> {
-        let all = vec![path_of(self, schemas, |_, _| true), self.search_path(|_| true)];
-        Paths::new(owner, all, true)
-    }
-
-    /// Within [`Self::as_owner`], runs `run` with the path that an index was built by.
+    /// Within [`Self::as_owner`], runs `run` with a path of these schemas instead.
     pub fn by_path<R>(&self, schemas: &[Oid], run: impl FnOnce() -> R) -> R {
-        with_search_path(&path_of(self, schemas, |_, _| true), run)
+        let path = path_of(self, schemas, |_, _| true);
+        compiled::apart((current_role(), &path), || with_search_path(&path, run))
     }
 
     /// Runs `run`, which computes something of rows that this client has written, as their writer.

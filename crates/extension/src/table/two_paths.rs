@@ -161,22 +161,6 @@ pub unsafe fn check_all(relation: Relation, new: Option<Trees>) {
     }
 }
 
-/// Checks the rows that a member is about to index again, though an author's path of these `schemas`
-/// may have given some of them their keys.
-///
-/// # Safety
-/// The table and its index are open, and the snapshot is registered or active.
-pub unsafe fn check_rebuild(table: Relation, index: Relation, schemas: &[Oid], snapshot: Snapshot) {
-    // SAFETY: as the caller promises.
-    unsafe {
-        let paths = Table::of(table).paths_of_rebuild((*(*table).rd_rel).relowner, schemas);
-        let rows = |visit: &mut dyn FnMut(&Tuple)| scan(table, snapshot, visit);
-        if paths.is_some_and(|paths| !agree(table, &paths, &[written_trees(index)], rows)) {
-            refuse_rebuild((*index).rd_id);
-        }
-    }
-}
-
 /// The worker logs only the message, so that has the remedy.
 pub fn refuse_rebuild(index: Oid) -> ! {
     let name = Class::of(index).expect("its table is locked").name().relation;
@@ -221,22 +205,10 @@ unsafe fn compare(
     rows: impl Fn(&mut dyn FnMut(&Tuple)),
 ) {
     // SAFETY: as the caller promises.
-    if !unsafe { agree(relation, paths, keys, rows) } {
+    let digests: Vec<_> = paths.under_each(|| unsafe { digest(relation, keys, &rows) }).collect();
+    if digests.iter().any(|it| *it != digests[0]) {
         refuse("cannot replicate a row whose index key depends on the search path", HINT);
     }
-}
-
-/// # Safety
-/// As for [`compare`].
-unsafe fn agree(
-    relation: Relation,
-    paths: &Paths,
-    keys: &[Trees],
-    rows: impl Fn(&mut dyn FnMut(&Tuple)),
-) -> bool {
-    // SAFETY: as the caller promises.
-    let digests: Vec<_> = paths.under_each(|| unsafe { digest(relation, keys, &rows) }).collect();
-    digests.iter().all(|it| *it == digests[0])
 }
 
 /// # Safety

@@ -15,6 +15,7 @@ use crate::schema::catalog::{self, Class, resolve};
 use crate::schema::targets::Targets;
 use crate::schema::tree::{Tree, c_text, each, option_is_on, word};
 use crate::schema::{alter_table, fences, index, maintenance, table_locks};
+use crate::table::two_paths;
 use crate::transaction;
 use crate::values::is_founding;
 
@@ -26,7 +27,7 @@ pub fn run(utility: &Utility) {
     let request = tree.get::<pg_sys::ReindexStmt>().expect("chosen by its tag");
     let is_concurrent = option_is_on(request.params, "concurrently");
     if let Some(index) = abandoned_target(utility) {
-        return unique::complete(index);
+        return unique::complete(index, two_paths::check_older_rows);
     }
     let is_temporary = Targets::of(tree).places().temporary;
     if let Some(indexes) = is_concurrent.then(|| rebuild::indexes_for(request)).flatten() {

@@ -65,6 +65,10 @@ fn sort(
         }
         pg_sys::tuplesort_end(sort);
     };
+    as_owner(table, run);
+}
+
+fn as_owner(table: &PgRelation, run: impl FnOnce()) {
     // SAFETY: an open table has its row in `pg_class`.
     let owner = unsafe { (*table.rd_rel).relowner };
     as_role(owner, pg_sys::SECURITY_RESTRICTED_OPERATION, || index::as_for_rows(table, run));
@@ -84,7 +88,7 @@ unsafe fn feed(
 }
 
 /// Raises `23505` if the index is unique, and the transaction's snapshot sees two rows with the same
-/// key. It reads only the table, and waits for no writer.
+/// key. It reads only the table, and waits for no writer. Any other index's keys are only computed.
 pub fn check_unique(index: Oid) {
     #[pg_guard]
     unsafe extern "C-unwind" fn on_row(
@@ -96,15 +100,16 @@ pub fn check_unique(index: Oid) {
         _state: *mut c_void,
     ) {
         // SAFETY: the scan passes an entry for the index that it was given.
-        unsafe { feed(index, place, values, nulls) };
+        unsafe {
+            if (*(*index).rd_index).indisunique {
+                feed(index, place, values, nulls);
+            }
+        }
     }
     let table = catalog::open(catalog::table_of(index), pg_sys::AccessShareLock);
     let index = catalog::open(index, pg_sys::AccessShareLock);
     // SAFETY: both are open while they are used, and only a B-tree can be unique.
     unsafe {
-        if !(*index.rd_index).indisunique {
-            return;
-        }
         let scan_table = || {
             let (heap, keys, all) = (table.as_ptr(), index.as_ptr(), pg_sys::InvalidBlockNumber);
             let info = pg_sys::BuildIndexInfo(keys);
@@ -115,7 +120,11 @@ pub fn check_unique(index: Oid) {
             });
         };
         pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
-        sort(&table, &index, Duplicates::Refused, scan_table, |_| {});
+        if (*index.rd_index).indisunique {
+            sort(&table, &index, Duplicates::Refused, scan_table, |_| {});
+        } else {
+            as_owner(&table, scan_table);
+        }
         pg_sys::PopActiveSnapshot();
     }
 }

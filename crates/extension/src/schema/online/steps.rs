@@ -250,7 +250,7 @@ fn restart(table: Oid, index: Oid) {
 fn fill(index: Oid, attempt: Attempt) {
     let run = || {
         // The origin has compared the keys under its path and ours.
-        index::add_older_rows(index, index::Filling::OwnPath);
+        index::add_older_rows(index, None);
         // The new version of this row tells writers which snapshots are too old to be trusted.
         index::edit(index, |it| it.indcheckxmin = true);
         Stage::Filled.set(index);

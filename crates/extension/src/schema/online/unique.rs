@@ -1,4 +1,7 @@
 //! Takes a unique index from empty to valid, in the backend of the client that asked for it.
+//!
+//! One whose functions look names up goes the same way, so that every member computes its keys while
+//! the statement lasts, and not from whatever its schemas hold later.
 
 use std::panic::AssertUnwindSafe;
 
@@ -11,16 +14,16 @@ use crate::schema::catalog::{self, Class};
 use crate::schema::subtransaction::Subtransaction;
 use crate::schema::watch::watch;
 use crate::schema::{index, resend};
-use crate::table::two_paths;
 use crate::transaction;
 
-/// Makes an index valid that awaits the log, at whichever stage it was left.
-pub fn complete(index: Oid) {
+/// Makes an index valid that awaits the log, at whichever stage it was left. `check_keys` raises an
+/// error if a row's key under the members' search path is not the client's.
+pub fn complete(index: Oid, check_keys: fn(Oid)) {
     let is_disabled = || index::flags(index).is_some_and(|it| !it.indisready);
     if is_disabled() {
         steps::submit(index, IndexStep::Restart, || require(is_disabled()));
     }
-    two_paths::check_older_rows(index);
+    check_keys(index);
     // This first look fails early, and shows whether the other members can compute the entries.
     resend::forget_folded(vec![index]);
     if transaction::excused(|| watch(|| check_or_disable(index))).left_sandbox {
@@ -37,8 +40,14 @@ pub fn complete(index: Oid) {
     // Every member's index must stay complete from here until it is valid.
     let filled = version(index);
     let is_untouched = || require(Stage::of(index) == Stage::Filled && version(index) == filled);
-    steps::submit(index, IndexStep::Enforce, is_untouched);
-    check_or_disable(index);
+    if has_predicate(index) {
+        // A row that its writer has left out since the first check may have been added by now.
+        check_keys(index);
+    }
+    if index::is_unique(index) {
+        steps::submit(index, IndexStep::Enforce, is_untouched);
+        check_or_disable(index);
+    }
     steps::submit(index, IndexStep::Validate, is_untouched);
 }
 
@@ -46,6 +55,11 @@ fn require(is_as_expected: bool) {
     if !is_as_expected {
         steps::interfered();
     }
+}
+
+fn has_predicate(index: Oid) -> bool {
+    let sql = c"SELECT 1 FROM pg_index WHERE indexrelid = $1[1] AND indpred IS NOT NULL";
+    !catalog::query(sql, &[index]).is_empty()
 }
 
 /// The transaction that last changed the index's flags.
