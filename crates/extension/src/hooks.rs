@@ -574,6 +574,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             schema::claim_weak_locks();
             session::before_commit();
             if !hand_off::is_needed() {
+                sequences::confirm_draws();
                 transaction::read_committed::release_snapshot();
                 session::before_local_commit();
             } else if in_place::is_in_procedure()

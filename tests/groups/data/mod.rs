@@ -8,5 +8,6 @@ mod large;
 mod malformed;
 mod rows;
 mod sequences;
+mod sequences_set;
 mod unfit_entries;
 mod values;

@@ -1,7 +1,26 @@
 //! Open bugs: divergence.
 
 use interlock_replicator::Vote;
-use interlock_tests::{Group, MemberId, Session, eventually, expect_open, wait_until};
+use interlock_tests::{Group, MemberId, Session, Stopped, eventually, expect_open, wait_until};
+
+#[test]
+fn what_a_block_drew_from_a_voided_lease_is_drawn_again_after_its_rollback() {
+    let group = Group::start(3);
+    group.run("CREATE SEQUENCE number");
+    let (operator, seller) = (group.synchronized(1), group.session(2));
+    let mut last = 0;
+    wait_until("its lease has values left", || {
+        last = seller.number("SELECT max(nextval('number')) FROM generate_series(1, 5)");
+        last < seller.number("SELECT last_value FROM number")
+    });
+    let appliers = Stopped::appliers(&group, &[2]);
+    operator.run(&format!("SELECT setval('number', {last})"));
+    let drawn = seller.number("BEGIN; SELECT nextval('number')");
+    drop(appliers);
+    seller.run("ROLLBACK");
+    let again = operator.number("SELECT nextval('number')");
+    expect_open("rolled-back-draw-from-a-voided-lease", again == drawn);
+}
 
 #[test]
 fn a_range_is_reserved_through_another_member_than_drew_its_first_value() {

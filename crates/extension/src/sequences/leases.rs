@@ -20,7 +20,8 @@ use super::{class_of, limits, private, ranges, stored};
 use crate::backend::{now, random};
 use crate::error::fail;
 use crate::schema::{claims, table_locks};
-use crate::{convoy, session};
+use crate::table::LockKeys;
+use crate::{convoy, position, session};
 
 /// Sequences in use at once, in sets of [`WAYS`]. Past it the oldest lease goes, leaving a gap.
 const SETS: usize = 256;
@@ -92,6 +93,16 @@ impl Leases {
     }
 }
 
+/// Why the mark moves.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Lease,
+    /// A `setval` beyond the transaction's own draw from the newest lease. Older leases stay harmless.
+    Range,
+    /// Any other `setval`. A member that has yet to apply it must not sell from its lease.
+    Reset,
+}
+
 /// A schema change is in the way of a lease.
 pub struct Reserved;
 
@@ -111,8 +122,16 @@ pub fn draw(sequence: &PgRelation) -> Result<Option<Leased>, Reserved> {
     if is_under_lock && is_first() && !has_newest_lease(sequence) {
         void(sequence.oid());
     }
+    // This comes first: an applier voids the lease before it shows the position of a `setval`.
+    let before = position::visible();
     let leased = draw_or_lease(sequence)?;
-    Ok(leased.inspect(|it| draws::note(sequence, Draw { value: it.value, is_under_lock })))
+    Ok(leased.inspect(|it| {
+        let since = if it.is_first { position::visible() } else { before };
+        draws::note(sequence, since, Draw { value: it.value, is_under_lock });
+        if !it.is_first && !session::has_message_passed_barrier() {
+            draws::note_doubt(sequence);
+        }
+    }))
 }
 
 /// Whether no other member has leased values beyond this one's.
@@ -171,7 +190,7 @@ fn lease_more(sequence: &PgRelation) -> Result<i64, Reserved> {
                 ),
             )
         };
-        Ok(publish(sequence, seen, (lease.last(), true), false)?.then(|| {
+        Ok(publish(sequence, seen, (lease.last(), true), Purpose::Lease)?.then(|| {
             let value = lease.draw().expect("no lease is empty");
             let file = class_of(sequence).0.relfilenode;
             let mut leases = LEASES.exclusive();
@@ -197,13 +216,23 @@ pub fn set(sequence: &PgRelation, state: (i64, bool), is_repair: bool) -> Result
         }
     };
     check();
+    let is_range = |it: Draw| !is_repair && ranges::lies_beyond(sequence, state, (it.value, true));
+    let is_range = draws::last(sequence).is_some_and(is_range);
+    let purpose = if is_range { Purpose::Range } else { Purpose::Reset };
     draws::set_last(sequence, None);
+    let check_snapshot = || {
+        if !is_range {
+            ranges::check_snapshot(sequence, state);
+        }
+    };
     if private::take_if_out_of_reach(sequence) {
+        check_snapshot();
         return Ok(false);
     }
     // The value may rest on what was read under a table lock. Only the verdict shows that the lock held.
     if table_locks::holds_any() {
         private::take(sequence);
+        check_snapshot();
         return Ok(false);
     }
     persevere(sequence, |seen| {
@@ -213,10 +242,16 @@ pub fn set(sequence: &PgRelation, state: (i64, bool), is_repair: bool) -> Result
             true => ranges::repaired(sequence, state),
             false => {
                 ranges::check(sequence, state);
+                check_snapshot();
                 state
             }
         };
-        Ok(publish_setval(sequence, seen, state)?.then_some(true))
+        let are_draws_sound = draws::is_unchanged(sequence);
+        let is_set = publish_setval(sequence, seen, state, purpose)?;
+        if is_set && are_draws_sound {
+            draws::pass_own_setval(sequence);
+        }
+        Ok(is_set.then_some(true))
     })
 }
 
@@ -226,9 +261,10 @@ fn publish_setval(
     sequence: &PgRelation,
     seen: Position,
     state: (i64, bool),
+    purpose: Purpose,
 ) -> Result<bool, Reserved> {
     convoy::refuse_at_once();
-    let outcome = PgTryBuilder::new(AssertUnwindSafe(|| publish(sequence, seen, state, true)))
+    let outcome = PgTryBuilder::new(AssertUnwindSafe(|| publish(sequence, seen, state, purpose)))
         .catch_others(|error| {
             session::effects::before_acting();
             error.rethrow()
@@ -266,12 +302,17 @@ fn publish(
     sequence: &PgRelation,
     seen: Position,
     state: (i64, bool),
-    voids_leases: bool,
+    purpose: Purpose,
 ) -> Result<bool, Reserved> {
     let name = class_of(sequence).name();
     let claims = vec![Claim::exclusive(name.key()), Claim::shared(keys::SCHEMA_EPOCH)];
+    let drawers = || (Position::FUTURE, Claim::exclusive(LockKeys::named(&name).drawers()));
+    let late_claims = (purpose == Purpose::Reset).then(drawers).into_iter().collect();
+    let voids_leases = purpose != Purpose::Lease;
     let change = Sequence { name, last_value: state.0, is_called: state.1, voids_leases };
-    let set = WriteSet { snapshot: seen, claims, ..WriteSet::default() };
+    // No rollback undoes a write to the page. A lease that runs ahead of earlier commits only leaves a gap.
+    let alone = voids_leases;
+    let set = WriteSet { snapshot: seen, claims, late_claims, alone, ..WriteSet::default() };
     match claims::commit_apart(&Change::Sequence(change), set) {
         // The schema change may be waiting for one of our locks, which no deadlock check can see.
         Verdict::Fenced { .. } | Verdict::Reserved { .. } => Err(Reserved),

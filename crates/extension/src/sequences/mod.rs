@@ -18,7 +18,7 @@ use interlock_link::{Answer, Ask, Lock, LockMode};
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid, SysCacheIdentifier};
 use pgrx::{PgRelation, PgSqlErrorCode};
 
-pub use self::draws::claim as claim_draws;
+pub use self::draws::{claim as claim_draws, confirm as confirm_draws};
 use self::leases::Reserved;
 pub use self::leases::{attach_memory, request_memory};
 pub use self::ranges::{before_query, before_rows_are_told, check_restarts};

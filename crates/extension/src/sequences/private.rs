@@ -118,6 +118,8 @@ pub fn ship_changed() {
             let (last_value, is_called) = stored(&sequence);
             let state = Sequence { name: class.name(), last_value, is_called, voids_leases: true };
             transaction::push(&Change::Sequence(state));
+            // The page may be written in place, so all earlier commits must be visible first.
+            transaction::set_alone();
         }
     }
 }

@@ -17,6 +17,8 @@ use crate::backend::{Local, now, pointers};
 use crate::error::raise;
 use crate::schema::tree::{Tree, all, word};
 use crate::schema::{catalog, table_locks};
+use crate::table::LockKeys;
+use crate::transaction::{self, snapshot};
 use crate::{link, position, session};
 
 /// For this long after a client was told a value, another session's `setval` may be building on it.
@@ -143,11 +145,38 @@ fn progress(sequence: &PgRelation, (last_value, is_called): (i64, bool)) -> i128
 }
 
 /// What a repair sets. On one server the session's value would have been past all that others drew
-/// and have yet to commit, so the sequence is not set back below those.
+/// and have yet to commit, so the sequence is not set back below those. Nor is it if the snapshot
+/// misses rows, which may hold a higher maximum.
 pub fn repaired(sequence: &PgRelation, state: (i64, bool)) -> (i64, bool) {
     let mark = stored(sequence);
-    let goes_back = progress(sequence, state) < progress(sequence, mark);
-    if goes_back && overtaken_value(sequence, state).is_some() { mark } else { state }
+    let is_unsafe = || overtaken_value(sequence, state).is_some() || misses_rows();
+    if lies_beyond(sequence, mark, state) && is_unsafe() { mark } else { state }
+}
+
+pub fn lies_beyond(sequence: &PgRelation, state: (i64, bool), other: (i64, bool)) -> bool {
+    progress(sequence, state) > progress(sequence, other)
+}
+
+/// Whether others have written, after the snapshot, to a table that the transaction has used.
+fn misses_rows() -> bool {
+    let tables = snapshot::used().into_iter().filter_map(LockKeys::of);
+    let checks: Vec<_> = tables.map(|it| Claim::exclusive(it.writers)).collect();
+    !checks.is_empty() && transaction::has_rival(checks)
+}
+
+/// Fails a `setval` that goes back, if its value may rest on a snapshot that misses a sale.
+pub fn check_snapshot(sequence: &PgRelation, state: (i64, bool)) {
+    let drawers = || Claim::exclusive(LockKeys::named(&class_of(sequence).name()).drawers());
+    let goes_back = lies_beyond(sequence, stored(sequence), state);
+    if goes_back && misses_rows() && transaction::has_rival(vec![drawers()]) {
+        let code = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
+        let message = format!("could not set sequence \"{}\" back", sequence.name());
+        raise(
+            ErrorReport::new(code, message, "interlock")
+                .set_detail("Another transaction has used it since this one began.")
+                .set_hint("Retry the transaction, or lock the table first."),
+        );
+    }
 }
 
 /// Does [`check`] for each `RESTART` in a schema change. Call before that has raised a fence.
