@@ -33,12 +33,15 @@ The test is unchanged. It needs a stretch with at most one loss for two sales on
 | Four groups and 12 busy loops on two cores, 10 ms more for each flush, frequent stalls of 60 ms | 21 to 66 s | 16 to 19 s |
 | Eight groups, 30 ms more for each flush, stalls of 200 ms for two fifths of the time | 1 of 8 gave up, the others 26 to 66 s | 25 to 28 s |
 
+Eight more runs of the first line took 17 to 23 s, and twelve groups at once on two cores with the last line's disk took 41 to 53 s.
+
 **Test.** In `locks`: `those_who_wait_for_a_first_turn_are_not_starved_at_their_second` and `a_turn_outlasts_a_stall_of_the_log_but_not_for_ever`. In `gateway`:
 `a_client_that_seldom_gets_to_run_learns_its_rows_however_slow_verdicts_are`, `a_second_row_is_soon_queued_for_once_a_holder_has_lost_it` and `a_holder_has_longer_where_most_are_slow_though_verdicts_are_quick`.
 That the shell feeds these decisions is shown only by the runs above.
 
 **Cost.** Where most holders that reach their commit take over 8 ms, an idle one keeps its turn for up to 320 ms, unless the manager takes it away sooner. A transaction that was wrongly predicted to write a hot row
 may wait 2 s for each holder while the log stands still. A merely popular row can stay hot if the holders of another keep writing it.
+Four hot rows beside a hundred popular ones sold 260 a second both before and after, on two cores and a busy disk. A release build was not measured.
 
-**What remains.** The test still needs about 200 commits, one after the other, within its two minutes. `each_rider_keeps_its_own_errors_checks_clock_settings_and_sequences` needs more than the
-9 a second of the last line above, and gave up there both before and after.
+**What remains.** The test still needs about 250 commits, one after the other, within its two minutes. `each_rider_keeps_its_own_errors_checks_clock_settings_and_sequences` needs about 600,
+since its convoys hold three riders at most. With the disk of the last line above it gave up both before and after.
