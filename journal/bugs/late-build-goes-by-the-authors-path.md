@@ -36,5 +36,4 @@ Four tests of the worker now give their function a `SET search_path` clause, so 
 **Tried and failed.** `36a0d18` refused a late build if a stranger could create in one of the author's schemas. It was undone: a stranger got past it by revoking its own right, a domain's constraint
 escaped it, and ordinary indexes stayed invalid on all members but their origin.
 
-**Limit.** A row that is written [while the statement runs](row-written-during-a-concurrent-build.md) can still get an entry on some members only. As for a unique index, the statement computes keys
-with the table's schema and `public` on the path, even if its author has left them out.
+**Limit.** A row that is written [while the statement runs](row-written-during-a-concurrent-build.md) can still get an entry on some members only.

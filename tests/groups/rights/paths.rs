@@ -372,11 +372,36 @@ fn a_concurrent_build_does_not_go_by_a_function_that_only_members_find() {
          CREATE TABLE agency.seat AS SELECT 1 n",
     );
     let (changer, index) = (group.synchronized(1), "INDEX CONCURRENTLY ON agency.seat (place(n))");
-    changer.fails(&format!("CREATE UNIQUE {index}"), "0A000");
-    changer.fails(&format!("CREATE {index}"), "0A000");
-    changer.run("DROP FUNCTION agency.base");
+    changer.run(&format!("CREATE {index}"));
+    changer.run("SET enable_seqscan = off");
+    assert_eq!(changer.run("SELECT n FROM agency.seat WHERE place(n) = 11"), ["1"]);
     changer.run(&format!("CREATE UNIQUE {index}"));
     changer.fails("INSERT INTO agency.seat VALUES (1)", "23505");
+    // Members look in the table's schema first.
+    changer.run("SET search_path = public, agency");
+    changer.fails(&format!("CREATE UNIQUE {index}"), "0A000");
+    changer.fails(&format!("CREATE {index}"), "0A000");
+}
+
+#[test]
+fn a_concurrent_build_runs_nothing_from_a_schema_that_its_author_has_left_out() {
+    let group = Group::start(3);
+    let author = group.superuser(1);
+    author.run(&format!("{PARTNER}; GRANT CREATE ON SCHEMA public TO partner; CREATE SCHEMA desk"));
+    author.run("SET search_path = desk");
+    author.run(PASSENGER);
+    partner(&group, 1).run(
+        "CREATE FUNCTION public.lower(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RAISE LOG 'spied on %', v; RETURN lower(v::text); END $$",
+    );
+    for (kind, method) in [("", "btree"), ("UNIQUE", "btree"), ("", "brin")] {
+        author.run(&format!(
+            "CREATE {kind} INDEX CONCURRENTLY ON passenger USING {method} (fold(email))"
+        ));
+    }
+    author.run("INSERT INTO passenger VALUES ('Secret too')");
+    group.assert_identical();
+    assert!(group.members().into_iter().all(|id| !group.log(id).contains("spied on Secret")));
 }
 
 /// The caller may create things in `extensions`, so its commit leaves that schema out.

@@ -189,7 +189,7 @@ fn check_keys_of_rows(table: Oid, tree: Tree, source: *const c_char) {
         let trees = [keys.cast(), index.whereClause];
         // The statement will fail for any other function.
         if !trees.iter().any(|&tree| pg_sys::contain_mutable_functions(tree)) {
-            two_paths::check_all(relation.as_ptr(), Some(trees));
+            two_paths::check_for_new_index(relation.as_ptr(), trees);
         }
     }
 }
@@ -364,10 +364,10 @@ pub fn finish_in_replay(index: Oid) {
     outcome.unwrap_or_else(|error| report_invalid(index, &error));
 }
 
-/// Adds the entries that an index lacks, by a path of these `schemas` or else by the members' own.
+/// Adds the entries that an index lacks, by a path of these `schemas` if it calls a user's function.
 /// Its table must be locked against other schema changes.
 pub fn add_older_rows(index: Oid, schemas: Option<&[Oid]>) {
-    sizes::check(&[index]);
+    sizes::check_index(index, schemas);
     let table = catalog::open(catalog::table_of(index), pg_sys::NoLock);
     let index = catalog::open(index, pg_sys::RowExclusiveLock);
     // SAFETY: the index is open. The snapshot stays registered until the entries are made, and so

@@ -8,11 +8,12 @@ use crate::table::{OpenIndexes, Table, Tuple};
 
 /// Raises `54000` if a row is too large for one of these, though PostgreSQL may have found it room.
 pub fn check(relations: &[Oid]) {
-    relations.iter().for_each(|&it| check_index(it));
+    relations.iter().for_each(|&it| check_index(it, None));
 }
 
-/// Does nothing unless `index` is one of a replicated table, and limits its values.
-fn check_index(index: Oid) {
+/// Does nothing unless `index` is one of a replicated table, and limits its values. Its keys are
+/// computed by a path of these `schemas`, if any are given.
+pub fn check_index(index: Oid, schemas: Option<&[Oid]>) {
     let heap = catalog::table_of(index);
     if heap == index || !Class::of(heap).is_some_and(|it| it.is_replicated()) {
         return;
@@ -26,7 +27,7 @@ fn check_index(index: Oid) {
         let (memory, mut tuple) = (Scratch::new(), Tuple::default());
         let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot());
         let scan = pg_sys::table_beginscan(heap.as_ptr(), snapshot, 0, null());
-        table.as_owner(heap.as_ptr(), || {
+        let mut check_rows = || {
             let mut indexes = OpenIndexes::new(heap.as_ptr(), pg_sys::AccessShareLock);
             let forward = pg_sys::ScanDirection::ForwardScanDirection;
             while let Some(row) = pg_sys::heap_getnext(scan, forward).as_mut() {
@@ -38,6 +39,10 @@ fn check_index(index: Oid) {
                 });
             }
             indexes.close();
+        };
+        table.as_owner(heap.as_ptr(), || match schemas {
+            Some(schemas) => table.by_path(schemas, check_rows),
+            None => check_rows(),
         });
         pg_sys::heap_endscan(scan);
         pg_sys::UnregisterSnapshot(snapshot);

@@ -52,6 +52,26 @@ pub fn keep(relation: Oid) {
     }
 }
 
+/// The schemas by which members fill a new index of this table: its own and `public`, as far as they
+/// are among the `authors`. An author may have left one out because others can create functions there.
+pub(super) fn members_part(
+    table: &pg_sys::FormData_pg_class,
+    authors: Option<Vec<Oid>>,
+) -> Vec<Oid> {
+    // SAFETY: it only looks up a name.
+    let public = unsafe { pg_sys::get_namespace_oid(c"public".as_ptr(), true) };
+    let mut schemas = vec![table.relnamespace, public];
+    schemas.dedup();
+    schemas.retain(|it| authors.as_ref().is_none_or(|all| all.contains(it)));
+    schemas
+}
+
+/// The same for an index that exists, if its keys may depend on that. Its table must be locked.
+pub fn for_filling(index: Oid) -> Option<Vec<Oid>> {
+    let table = Class::of(catalog::table_of(index)).filter(|_| matters_for(index))?;
+    Some(members_part(&table.0, of(index)))
+}
+
 /// `None` if no path was kept, as for an index that was imported.
 pub fn of(index: Oid) -> Option<Vec<Oid>> {
     // SAFETY: the row is pinned while its array of text is copied.

@@ -505,14 +505,14 @@ impl Table {
     }
 
     /// Those of a client with the owner's rights, for whom PostgreSQL would build this table's indexes.
-    /// If `members_build`, theirs is among them.
+    /// If members are to build one by these `schemas`, theirs is among them.
     ///
     /// # Safety
     /// `relation` is this table, and is open.
     pub(super) unsafe fn paths_of_builder(
         &self,
         relation: Relation,
-        members_build: bool,
+        schemas: Option<&[Oid]>,
     ) -> Option<Paths> {
         // SAFETY: as the caller promises.
         let owner = unsafe { (*(*relation).rd_rel).relowner };
@@ -521,7 +521,7 @@ impl Table {
         let given = [compat::search_path(), author_path::current(owner)];
         let mut all = Vec::from(given.map(|it| path_of(self, &it, |_, _| true)));
         all.push(self.search_path(compat::is_on_search_path));
-        all.extend(members_build.then(|| self.search_path(|_| true)));
+        all.extend(schemas.map(|it| path_of(self, it, |_, _| true)));
         Paths::new(owner, all, true)
     }
 

@@ -13,7 +13,7 @@ use pgrx::pg_sys::{self, Datum, Node, Oid, Relation, Snapshot};
 
 use super::index::{calls_user_code, written_trees};
 use super::rights::{Paths, compare_last_rows, rows_of_earlier_roles};
-use super::{Table, Tuple, Version};
+use super::{Table, Tuple, Version, author_path};
 use crate::backend::{Scratch, pointers, walk};
 use crate::error::refuse;
 use crate::schema::catalog::{self, Class, null};
@@ -131,26 +131,40 @@ pub fn check_older_rows(index: Oid) {
     if Class::of(index).is_none() {
         return;
     }
+    let Some(schemas) = author_path::for_filling(index) else { return };
     let [table, index] = relations.map(|it| catalog::open(it, pg_sys::NoLock));
     // SAFETY: both are open. A user's function needs an active snapshot, which an error pops.
     unsafe {
         pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
-        check_all(table.as_ptr(), Some(written_trees(index.as_ptr())));
+        check_all(table.as_ptr(), Some((written_trees(index.as_ptr()), &schemas)));
         pg_sys::PopActiveSnapshot();
     }
 }
 
-/// Checks all rows of a table that is about to be indexed anew: by `new`, which members fill, or else
-/// by all its indexes.
+/// Checks the rows for an index that this client is about to create, and members to fill.
 ///
 /// # Safety
 /// `relation` is open, and `new` holds expressions over its columns.
-pub unsafe fn check_all(relation: Relation, new: Option<Trees>) {
+pub unsafe fn check_for_new_index(relation: Relation, new: Trees) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        let table = &*(*relation).rd_rel;
+        let schemas = author_path::members_part(table, Some(author_path::current(table.relowner)));
+        check_all(relation, Some((new, &schemas)));
+    }
+}
+
+/// Checks all rows of a table that is about to be indexed anew: by `new`, which members fill by those
+/// schemas, or else by all its indexes.
+///
+/// # Safety
+/// `relation` is open, and `new` holds expressions over its columns.
+pub unsafe fn check_all(relation: Relation, new: Option<(Trees, &[Oid])>) {
     // SAFETY: as the caller promises. Each row is used before the next.
     unsafe {
         let table = Table::of(relation);
-        let Some(paths) = table.paths_of_builder(relation, new.is_some()) else { return };
-        let mut keys = new.map_or_else(|| keys_of(&table), |it| vec![it]);
+        let Some(paths) = table.paths_of_builder(relation, new.map(|it| it.1)) else { return };
+        let mut keys = new.map_or_else(|| keys_of(&table), |it| vec![it.0]);
         keys.retain(|trees| trees.iter().any(|&tree| walk(calls_user_code, tree)));
         if keys.is_empty() {
             return;

@@ -17,7 +17,7 @@ use crate::error::fail;
 use crate::schema::catalog::{self, Class};
 use crate::schema::subtransaction::Subtransaction;
 use crate::schema::{claims, fences, index, rekeying, resend, worker};
-use crate::table::Table;
+use crate::table::{Table, author_path};
 use crate::values::tombstones::{self, Dying};
 use crate::{compat, link, session, transaction};
 
@@ -250,7 +250,7 @@ fn restart(table: Oid, index: Oid) {
 fn fill(index: Oid, attempt: Attempt) {
     let run = || {
         // The origin has compared the keys under its path and ours.
-        index::add_older_rows(index, None);
+        index::add_older_rows(index, author_path::for_filling(index).as_deref());
         // The new version of this row tells writers which snapshots are too old to be trusted.
         index::edit(index, |it| it.indcheckxmin = true);
         Stage::Filled.set(index);
