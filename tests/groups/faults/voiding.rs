@@ -2,7 +2,8 @@
 
 use interlock_dev::MemberId;
 use interlock_tests::{
-    Group, Load, Output, Pending, Session, State, Stopped, eventually, interlock, wait_until,
+    Group, Load, Machine, Output, Pending, Session, State, Stopped, eventually, interlock,
+    wait_until,
 };
 
 pub const FAILS: &str = "postgres.settings.interlock.rehearse_error_on=poison";
@@ -209,6 +210,59 @@ fn an_order_also_voids_what_saw_the_commit_and_the_member_that_applied_it_is_rep
     assert_eq!(outcome(&group.session(3), &name), "aborted");
     assert!(group.log(3).contains(TRANSFER));
     group.assert_identical();
+}
+
+/// The second failing commit has not seen the first, so it takes an order of its own.
+#[test]
+fn a_commit_that_saw_two_which_are_voided_by_order_is_voided_once() {
+    let group = start(3, &[FAILS]);
+    restart_with(&group, 3, IS_CURED);
+    let [ann, bob] = [3, 3].map(|id| group.session(id));
+    bob.run("BEGIN; INSERT INTO poison VALUES (2)");
+    let (stopped, origin) = (Stopped::appliers(&group, &[1, 2]), Stopped::appliers(&group, &[3]));
+    let (_, anns) = commit_poison(&group, 3, &ann);
+    let certified = || group.status(3).replication.unwrap().tally.commits;
+    let (before, bobs) = (certified(), bob.send("COMMIT"));
+    wait_until("it is certified", || certified() > before);
+    drop(origin);
+    [anns, bobs].into_iter().for_each(|commit| drop(commit.wait().unwrap()));
+    ann.run("INSERT INTO seat VALUES (1, 'bob')");
+    group.stop(3);
+    wait_for_silence(&group, &[1, 2], 3);
+    drop(stopped);
+
+    let first = wait_stuck(&group, &[1, 2]);
+    let said = command(&group, 1, &["void", &first, "--accept-loss"]).succeeds();
+    assert!(said.contains("voided: 2"), "{said}");
+    wait_until("both are stuck at the next", || {
+        let stuck = |id| group.status(id).replication?.stuck;
+        [1, 2].into_iter().all(|id| stuck(id).is_some_and(|it| it.position.to_string() != first))
+    });
+    let second = wait_stuck(&group, &[1, 2]);
+    let said = command(&group, 1, &["void", &second, "--accept-loss"]).succeeds();
+    assert!(said.contains("voided: 1"), "{said}");
+    group.wait_online(&[1, 2]);
+    group.restart(3);
+    let first = format!("{SUMMARY}|t");
+    assert_voided(&group, &[&first, "1 insert in public.poison|t", "1 insert in public.seat|t"]);
+    group.assert_identical();
+}
+
+/// A member shows that it has left out a voided commit by a row with the void's position.
+#[test]
+fn no_void_in_a_backup_can_pass_for_one_of_the_restored_group() {
+    let group = start(1, &[FAILS]);
+    group.session(1).fails(POISONED, "58000");
+    assert_voided(&group, &[&format!("{SUMMARY}|f")]);
+    group.run("ALTER ROLE app PASSWORD 'secret'");
+    group.superuser(1).run("GRANT SELECT ON interlock.voided TO app");
+    let mut machine = Machine::bare();
+    let backup = machine.path("backup").display().to_string();
+    command(&group, 1, &["backup", &backup]).succeeds();
+    machine.init(&["--from", &backup]).succeeds();
+    machine.start();
+    machine.wait_for_state(State::Online);
+    assert_eq!(machine.session("secret").run("SELECT voided_at > 0 FROM interlock.voided"), ["f"]);
 }
 
 /// Checks of constraints read the newest rows, so these commits rely on one that their snapshots lack.

@@ -230,6 +230,26 @@ fn an_event_trigger_does_not_keep_a_backup_from_an_older_build_from_starting() {
     );
 }
 
+#[test]
+fn a_backup_from_a_build_that_imported_unchecked_is_held_to_the_rules() {
+    let group = Group::start(1);
+    // Until then, single-user mode would give out the OIDs of built-in objects.
+    group.run("CREATE TABLE seat ()");
+    let (machine, scratch) = (Machine::bare(), scratch_dir());
+    let (backup, config) = (scratch.path().join("backup"), group.dev().config_path(MemberId(1)));
+    let backup_name = backup.to_str().unwrap();
+    interlock(&["backup", backup_name, "--config", config.to_str().unwrap()]).succeeds();
+    if nix::unistd::geteuid().is_root() {
+        run(Command::new("chown").args(["-R", "postgres:", backup_name])).succeeds();
+    }
+    let older = "ALTER TABLE interlock.applied DROP digest;
+                 CREATE TYPE public.route AS ENUM ('north');
+                 CREATE TABLE public.booking (route public.route) PARTITION BY HASH (route)";
+    let arguments = ["--single", "-j", "-F", "-c", "exit_on_error=on", "interlock"];
+    plain_postgres(&backup, "postgres", &arguments, older);
+    machine.init(&["--from", backup_name]).fails_with("table public.booking: cannot partition");
+}
+
 fn restore_a_backup_from_an_older_build(schema: &str) {
     let group = Group::start(1);
     let objects = "SELECT pg_describe_object(classid, objid, 0), proacl FROM pg_depend

@@ -25,6 +25,9 @@ const REFUSALS: &str = "
           WHERE relkind IN ('i', 'I', 'p') AND oid >= 16384 AND relpersistence = 'p'
           OFFSET 0) _ WHERE obstacle <> ''";
 
+/// The builds that kept no digest let in some of what [`REFUSALS`] lists.
+const HAS_DIGEST: &str = "SELECT 1 FROM pg_attribute WHERE (attrelid, attname) = ('interlock.applied'::regclass, 'digest')";
+
 /// Has objects numbered from 15000, as in a new database. The extension knows its own by their being below 16384.
 const LOWER_OIDS: &str = "
     CREATE FUNCTION pg_temp.swap_next_oid(oid) RETURNS oid AS 'interlock', 'interlock_swap_next_oid' LANGUAGE c STRICT;\n
@@ -88,10 +91,13 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
             // One transaction each, because there may be more tables than room for locks.
             let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");
             run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;
+        } else if run(HAS_DIGEST)?.is_empty() {
+            survey(REFUSALS)?;
         }
-        // The new group's log starts from nothing.
+        // The new group's log starts from nothing, and no old void may pass for one of its own.
         run("ALTER TABLE interlock.applied ADD COLUMN IF NOT EXISTS digest int8")?;
         run("UPDATE interlock.applied SET position = 0, digest = 0")?;
+        run("UPDATE interlock.voided SET voided_at = -voided_at WHERE voided_at > 0")?;
         Ok(findings)
     })
 }

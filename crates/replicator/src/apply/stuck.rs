@@ -234,6 +234,9 @@ impl Follower {
     fn impasse(&self, scout: &Scout, since: Duration, report: &Report, summary: &str) -> Impasse {
         let (position, reports) = (report.victim.position, &scout.ledger.reports);
         let reported = reports.reporters(position);
+        // One that saw an earlier failing commit too has gone with that, and is recorded only once.
+        let stands = |it: &Victim| self.voids.of(it.position).is_none();
+        let dependents: Vec<_> = scout.dependents.iter().copied().filter(stands).collect();
         let commit = StuckCommit {
             position,
             error: report.error.clone(),
@@ -246,11 +249,11 @@ impl Follower {
                 .collect(),
             reported,
             is_provable: reports.is_provable(position),
-            dependents: scout.dependents.len(),
+            dependents: dependents.len(),
         };
         let order = Force {
             position,
-            dependents: scout.dependents.clone(),
+            dependents,
             read_through: scout.ledger.certifier.position(),
             quorum: self.shared.peer.status().borrow().voters.len() / 2 + 1,
         };
