@@ -16,7 +16,25 @@ pub fn stop_hazard(id: MemberId, group: &[Listing]) -> Option<String> {
         }
         _ => Some((voter, None)),
     };
-    hazard(id, voters, &voters.iter().copied().filter_map(absence).collect::<Vec<_>>())
+    let missing: Vec<_> = voters.iter().copied().filter_map(absence).collect();
+    let misses = |one, other| {
+        let replication = status(one).and_then(|it| it.replication.as_ref());
+        replication.is_some_and(|it| it.cut_off_from.contains(&other))
+    };
+    let stays = |voter: &MemberId| *voter != id && missing.iter().all(|it| it.0 != *voter);
+    let left: Vec<_> = voters.iter().copied().filter(stays).collect();
+    let is_cut = |one, other| misses(one, other) || misses(other, one);
+    hazard(id, voters, &missing).or_else(|| {
+        (voters.contains(&id) && !has_hub(&left, voters.len(), is_cut)).then(|| {
+            format!("links are down, so without member {id} no member reaches a majority, and the group takes no writes")
+        })
+    })
+}
+
+/// Whether one of those that are `left` reaches a majority of all voters directly, itself included.
+fn has_hub(left: &[MemberId], voters: usize, is_cut: impl Fn(MemberId, MemberId) -> bool) -> bool {
+    let reach = |&hub: &MemberId| left.iter().filter(|&&other| !is_cut(hub, other)).count();
+    left.iter().map(reach).any(|reached| 2 * reached > voters)
 }
 
 /// A voter that cannot be counted on, with its state unless it is out of reach or a suspect. To

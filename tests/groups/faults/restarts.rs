@@ -206,3 +206,14 @@ fn the_log_may_have_a_volume_of_its_own_and_lose_it() {
     assert_eq!(group.synchronized(3).run("SELECT sum(n) FROM t"), ["3"]);
     group.assert_identical();
 }
+
+#[test]
+fn a_member_cannot_stop_while_the_others_reach_each_other_only_through_it() {
+    let group = Group::start(3);
+    let can_stop = || super::voiding::command(&group, 1, &["can-stop"]);
+    wait_until("it can be spared", || can_stop().code == Some(0));
+    group.dev().cut(&[(MemberId(2), MemberId(3))]).unwrap();
+    wait_until("it names the links", || can_stop().stderr.contains("links are down"));
+    group.heal();
+    wait_until("it can be spared again", || can_stop().code == Some(0));
+}
