@@ -179,6 +179,12 @@ pub fn asks_if_read_only(text: &[u8]) -> bool {
     words.take("show transaction_read_only") && words.at_end() && words.is_last()
 }
 
+pub fn is_call(text: &[u8]) -> bool {
+    let mut words = Words(text);
+    words.skip_empty_statements();
+    words.take("call")
+}
+
 /// The names that a string deallocates one by one. Some may merely be inside a literal.
 pub fn deallocated_names(text: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     text.split(|&byte| byte == b';').filter_map(|piece| match Housekeeping::alone(piece)? {

@@ -558,6 +558,18 @@ fn the_unnamed_statement_keeps_its_types_across_a_migration() {
 }
 
 #[test]
+fn a_prepared_call_keeps_its_columns_across_a_migration() {
+    let group = one_loop("CREATE PROCEDURE fare(OUT pence int) LANGUAGE sql AS 'SELECT 4900'");
+    let mut client = Raw::connect(&group.url(1));
+    client.exchange(&[parse("", "CALL fare(NULL)"), describe(""), Sync]);
+    assert_eq!(row(&client.exchange(&[bind(""), EXECUTE, Sync])), "4900");
+    group.run(
+        "DROP PROCEDURE fare; CREATE PROCEDURE fare(OUT pence real) LANGUAGE sql AS 'SELECT 49'",
+    );
+    assert_eq!(client.exchange(&[bind(""), EXECUTE, Sync]), "E:0A000, Z:I");
+}
+
+#[test]
 fn a_statement_whose_type_got_another_oid_at_its_commit_asks_to_be_prepared_again() {
     let group = one_loop("SELECT");
     let mut client = Raw::connect(&group.url(1));

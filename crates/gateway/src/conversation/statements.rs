@@ -124,9 +124,9 @@ impl Statement {
         }
     }
 
-    /// PostgreSQL holds only queries to their first result type, not FETCH or EXECUTE.
+    /// PostgreSQL holds only queries and CALL to their first result type, not FETCH or EXECUTE.
     pub fn is_query(&self) -> bool {
-        matches!(self.kind, Kind::Select | Kind::Modify)
+        matches!(self.kind, Kind::Select | Kind::Modify) || sql::is_call(&self.text)
     }
 
     pub fn has_other_columns_than(&self, columns: &[u8]) -> bool {
