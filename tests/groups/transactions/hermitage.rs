@@ -3,7 +3,8 @@
 //! The results are snapshot isolation's. One thing differs from a single PostgreSQL: a writer does
 //! not wait for another on another member, and learns later that it lost.
 
-use interlock_tests::{Group, Session};
+use interlock_tests::requests::{self, pipeline, query};
+use interlock_tests::{Group, Raw, Session};
 
 const ROWS: &str = "SELECT string_agg(id || '=' || value, ' ' ORDER BY id) FROM test";
 
@@ -231,4 +232,24 @@ fn no_route_leads_to_another_isolation_level() {
     assert_eq!(level(&Session::connect(&url("read%5C%20committed")).unwrap()), "repeatable read");
     let refused = Session::connect(&url("serializable")).and_then(|it| it.try_run("SELECT"));
     assert_eq!(refused.unwrap_err().code, "0A000");
+}
+
+#[test]
+fn nothing_commits_that_was_sent_behind_a_refused_begin() {
+    const PAY: &str = "INSERT INTO payment VALUES (1)";
+    let group = Group::start(1);
+    group.run("CREATE TABLE payment (pence int)");
+    let mut raw = Raw::connect(&group.url(1));
+    for begin in ["BEGIN", "START TRANSACTION READ WRITE,"] {
+        let begin = &*format!("{begin} ISOLATION LEVEL SERIALIZABLE");
+        for mut first in [vec![query(begin)], [pipeline(&[begin]), vec![requests::Sync]].concat()] {
+            first.extend([query(PAY), query("COMMIT")]);
+            raw.send(&first);
+            let replies = [(); 3].map(|()| raw.replies_through("Z"));
+            assert!(replies[0].contains("0A000") && replies[1].contains("25P02"), "{replies:?}");
+            assert_eq!(replies[2], "C:ROLLBACK, Z:I");
+        }
+    }
+    assert_eq!(raw.query(PAY), "C:INSERT 0 1, Z:I");
+    assert_eq!(group.session(1).number("SELECT count(*) FROM payment"), 1);
 }
