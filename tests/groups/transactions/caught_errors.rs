@@ -229,3 +229,24 @@ fn a_foreign_key_never_contradicts_what_the_transaction_reads() {
     stage.overtake("BEGIN", "INSERT INTO meal VALUES (1)");
     bob.fails("DELETE FROM train; COMMIT", "40001");
 }
+
+#[test]
+fn a_caught_refusal_of_a_member_that_was_cut_off_fails_the_commit() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE payment (n int); CREATE SEQUENCE ticket");
+    let cut_off = group.follower();
+    for begin in ["BEGIN", ASKING] {
+        let session = group.session(cut_off);
+        session.run(begin);
+        session.run("INSERT INTO payment VALUES (1)");
+        group.behind_the_back_of(cut_off, || {
+            session.run(&ignoring("others", "PERFORM nextval('ticket')"));
+        });
+        session.fails("COMMIT", "40001");
+    }
+    // PostgreSQL gives this one too.
+    let session = group.session(cut_off);
+    session.run("BEGIN READ ONLY");
+    session.run(&ignoring("others", "PERFORM nextval('ticket')"));
+    session.run("COMMIT");
+}

@@ -3,6 +3,9 @@
 //! A program written for READ COMMITTED never meets `40001`. If its savepoint or its
 //! `EXCEPTION WHEN others` swallows one, it would commit without the write that PostgreSQL would
 //! have made. One that asked for REPEATABLE READ knows what the error means, and may go on.
+//!
+//! No program expects a member to refuse a lease, a lock or a barrier while it is cut off. So that
+//! counts as a conflict at every level.
 
 use std::ffi::c_void;
 use std::ptr::null_mut;
@@ -13,8 +16,8 @@ use pgrx::{PgSqlErrorCode, pg_guard};
 
 use crate::backend::{Local, text};
 use crate::error::raise;
-use crate::isolation;
 use crate::settings::is_client;
+use crate::{isolation, sandbox};
 
 /// After this many, the transaction is taken to be retrying in a loop, which cannot succeed under
 /// the same snapshot. Before that a handler may run, and may roll back and start afresh.
@@ -55,9 +58,7 @@ pub fn listen() {
 #[pg_guard]
 unsafe extern "C-unwind" fn on_error(_argument: *mut c_void) {
     // SAFETY: an error is being reported.
-    let is_conflict = unsafe {
-        pg_sys::IsSubTransaction() && !isolation::asked_for_repeatable_read() && is_conflict()
-    };
+    let is_conflict = unsafe { pg_sys::IsSubTransaction() && is_unexpected() };
     if is_conflict {
         CAUGHT.with(|count| *count += 1);
     }
@@ -67,21 +68,29 @@ unsafe extern "C-unwind" fn on_error(_argument: *mut c_void) {
     }
 }
 
-/// Whether the error comes of a commit that the snapshot does not see.
+/// Whether the error is one that PostgreSQL would not have given.
 ///
 /// # Safety
 /// An error is being reported, within a transaction.
-unsafe fn is_conflict() -> bool {
+unsafe fn is_unexpected() -> bool {
+    use PgSqlErrorCode::*;
     // SAFETY: as the caller promises. The copy must not be made in the error's own context.
-    unsafe {
-        if pg_sys::geterrcode() != PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE as i32 {
-            return false;
-        }
+    let is_raised_by = |routine: &str| unsafe {
         let context = pg_sys::MemoryContextSwitchTo(pg_sys::CurTransactionContext);
         let error = &*pg_sys::CopyErrorData();
         pg_sys::MemoryContextSwitchTo(context);
+        !error.funcname.is_null() && text(error.funcname) == routine
+    };
+    // SAFETY: likewise.
+    match unsafe { pg_sys::geterrcode() }.into() {
         // A `RAISE` is the program's own doing, and would have happened in PostgreSQL too.
-        error.funcname.is_null() || text(error.funcname) != "exec_stmt_raise"
+        ERRCODE_T_R_SERIALIZATION_FAILURE => {
+            !isolation::asked_for_repeatable_read() && !is_raised_by("exec_stmt_raise")
+        }
+        ERRCODE_READ_ONLY_SQL_TRANSACTION | ERRCODE_CANNOT_CONNECT_NOW => {
+            !sandbox::is_read_only() && is_raised_by("interlock")
+        }
+        _ => false,
     }
 }
 
@@ -105,7 +114,7 @@ pub fn check() {
     if CAUGHT.get() > 0 {
         let code = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
         let message = "could not serialize access due to concurrent update";
-        let detail = "A savepoint or an exception block caught a conflict in this transaction.";
+        let detail = "A savepoint or an exception block caught a conflict in this transaction, or a refusal by a member that was out of service.";
         let hint = "Retry the transaction. To handle conflicts within it, ask for REPEATABLE READ.";
         raise(ErrorReport::new(code, message, "interlock").set_detail(detail).set_hint(hint));
     }
