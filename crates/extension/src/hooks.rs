@@ -636,7 +636,11 @@ unsafe extern "C-unwind" fn resources_released(
     if is_top_level && phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS {
         schema::interrupted::after_transaction(transaction::statement::is_in_utility());
         position::after_locks_released(has_committed);
-        session::before_next_transaction();
+        // This is also called for each of its children, such as PL/pgSQL's, and before it.
+        // SAFETY: plain globals.
+        if unsafe { pg_sys::CurrentResourceOwner == pg_sys::TopTransactionResourceOwner } {
+            session::before_next_transaction();
+        }
     }
     if phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS {
         locks::confirm_releases();

@@ -66,6 +66,8 @@ pub enum Ask<'a> {
     /// The earliest position that this member knows to cover all that was acknowledged anywhere before
     /// this time on `CLOCK_MONOTONIC`. Answered once that is visible here.
     Covering(Duration),
+    /// Like [`Self::Synchronize`], unless a snapshot taken now is within the staleness bound.
+    BeFresh,
 }
 
 /// The table locks of one backend.

@@ -76,7 +76,8 @@ impl Backend {
 
     async fn answer(&mut self, ask: Ask<'_>) -> Result<Answer, CommitError> {
         Ok(match ask {
-            Ask::Synchronize => match self.replicator.synchronize().await {
+            Ask::BeFresh if self.replicator.fresh() => Answer::Done,
+            Ask::Synchronize | Ask::BeFresh => match self.replicator.synchronize().await {
                 Ok(()) => Answer::Done,
                 Err(why) => Answer::Failed { sqlstate: "57P03".into(), message: why.to_string() },
             },

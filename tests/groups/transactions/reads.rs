@@ -1,6 +1,8 @@
 //! Promises 4 and 7: what a read may and may not miss.
 
 use interlock_tests::{Group, Load, wait_until};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 const COUNTER: &str =
     "CREATE TABLE counter (id int PRIMARY KEY, n int); INSERT INTO counter VALUES (1, 0)";
@@ -62,6 +64,33 @@ fn uncommitted_and_rolled_back_writes_are_seen_nowhere() {
     writer.run("ROLLBACK TO s; COMMIT");
     for id in group.members() {
         assert_eq!(group.session(id).number("SELECT n FROM counter"), 1);
+    }
+}
+
+#[test]
+fn a_transaction_that_follows_another_in_one_message_keeps_the_staleness_bound() {
+    let group = Group::start(3);
+    group.run(COUNTER);
+    group.run(
+        "CREATE FUNCTION pause() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+            LOOP PERFORM pg_sleep(0.005); END LOOP; EXCEPTION WHEN query_canceled THEN END $$;
+         CREATE PROCEDURE read_later(OUT seen int) LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM pause(); COMMIT; seen := n FROM counter; END $$",
+    );
+    for way in ["BEGIN; SELECT pause(); COMMIT; SELECT n FROM counter", "CALL read_later(NULL)"] {
+        let cut_off = group.follower();
+        let (reader, operator) = (group.session(cut_off), group.backdoor(cut_off));
+        let (reading, sleepers) =
+            (reader.send(way), "pg_stat_activity WHERE wait_event = 'PgSleep'");
+        let pid = || operator.run(&format!("SELECT pid FROM {sleepers}")).pop();
+        let pid = interlock_tests::eventually(|| pid().ok_or("it does not sleep yet"));
+        group.partition(&[cut_off]);
+        // The bound, and as much again.
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        kill(Pid::from_raw(pid.parse().unwrap()), Signal::SIGINT).unwrap();
+        assert_eq!(reading.wait().map_err(|it| it.code), Err("57P03".into()), "{way}");
+        group.heal();
+        group.wait_online(&group.members());
     }
 }
 

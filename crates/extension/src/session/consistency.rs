@@ -216,13 +216,14 @@ pub fn expect_another(follows: bool) {
 pub fn before_next_transaction() {
     let goes_on = ANOTHER_FOLLOWS.with(std::mem::take) || statement::is_procedure_running();
     // A commit in place ends with one more transaction, after its verdict.
-    let is_due = goes_on
-        && !in_place::is_under_way()
-        && super::pooled_settings().is_some_and(|it| of(&it) == Some(Consistency::Synchronized));
-    let passes = || {
-        matches!(link::ask_until_canceled(&Ask::Synchronize, BARRIER_PATIENCE), Ok(Answer::Done))
-    };
-    BARRIER_FAILED.set(is_due && !passes());
+    let settings = (goes_on && !in_place::is_under_way()).then(super::pooled_settings).flatten();
+    let ask = settings.and_then(|it| match of(&it) {
+        Some(Consistency::Local) => None,
+        Some(Consistency::Synchronized) => Some(Ask::Synchronize),
+        None => Some(Ask::BeFresh),
+    });
+    let fails = |ask| !matches!(link::ask_until_canceled(&ask, BARRIER_PATIENCE), Ok(Answer::Done));
+    BARRIER_FAILED.set(ask.is_some_and(fails));
 }
 
 /// The gateway knows the setting of a session that it has just moved here.
