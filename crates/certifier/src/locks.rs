@@ -118,7 +118,7 @@ mod tests {
                 registration: certifier.roster().registration_of(MEMBER, 1).unwrap(),
                 owner: LockOwner { pid: 1, serial: 1 },
                 last_request: 1,
-                confirms_release: false,
+                has_advisory_locks: false,
                 guards_work: false,
             };
             let set = WriteSet { locks: Some(held), ..WriteSet::default() };

@@ -335,7 +335,7 @@ pub fn registration() -> Option<HeldLocks> {
         registration: held.registration,
         owner,
         last_request: 0,
-        confirms_release: false,
+        has_advisory_locks: false,
         guards_work: false,
     })
 }
@@ -373,7 +373,7 @@ pub fn held() -> Option<HeldLocks> {
                 registration: state.registration?,
                 owner: state.owner(),
                 last_request: state.last_ask,
-                confirms_release: state.has_advisory_locks,
+                has_advisory_locks: state.has_advisory_locks,
                 guards_work: has_guards || state.has_advisory_locks || state.session_requests > 0,
             })
         })

@@ -589,7 +589,7 @@ mod tests {
             registration: proxy.registration().unwrap(),
             owner: LockOwner { pid: 1, serial: 1 },
             last_request: 1,
-            confirms_release: true,
+            has_advisory_locks: true,
             guards_work: true,
         };
         assert!(!proxy.keep(&held));
@@ -608,7 +608,7 @@ mod tests {
             registration,
             owner,
             last_request: 1,
-            confirms_release: false,
+            has_advisory_locks: false,
             guards_work: false,
         };
         assert!(proxy.keep(&held));

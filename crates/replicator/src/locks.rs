@@ -160,15 +160,13 @@ impl Locks {
 
     /// Releases the locks of a write set that has its verdict, even if it will be submitted again:
     /// a waiter for them may be what its obstacle waits for.
+    ///
+    /// The verdict may be known here before the manager has it, as when the leader's disk is slow.
+    /// So this waits for the manager's word, since the client may next tell another that they are free.
     pub async fn release_decided(&self, held: Option<HeldLocks>, has_committed: bool) {
         let Some(held) = held else { return };
-        let release = LockRelease::of_write_set(&held, has_committed);
-        if held.confirms_release {
-            let _ = tokio::time::timeout(CONFIRMATION_PATIENCE, self.release_and_confirm(release))
-                .await;
-        } else {
-            self.with(|proxy| proxy.release(release));
-        }
+        let confirmed = self.release_and_confirm(LockRelease::of_write_set(&held, has_committed));
+        let _ = tokio::time::timeout(CONFIRMATION_PATIENCE, confirmed).await;
     }
 
     /// Tells the search for deadlocks, for as long as the result lives, that whoever holds `key`

@@ -29,9 +29,8 @@ pub struct HeldLocks {
     /// The owner's last request. What it and earlier ones got for the transaction ends with the
     /// write set.
     pub last_request: u64,
-    /// The client is answered only when the lock manager has confirmed their release, because it
-    /// may next tell another client that they are free.
-    pub confirms_release: bool,
+    /// Some are advisory locks. A write set that a fence turns away does not take those again.
+    pub has_advisory_locks: bool,
     /// Its session has an advisory lock, a row's or that of a `LOCK TABLE`. The next holder may look at
     /// anything and leave no claim, so it must not commit once that lock has gone to another.
     pub guards_work: bool,

@@ -330,3 +330,20 @@ fn all_members_serve_although_cuts_leave_none_in_touch_with_all() {
     wait_until("all links are direct", || !(1..=4).any(warns));
     group.assert_identical();
 }
+
+/// The followers commit without the leader's flush, and the holder's own word takes a while to reach it.
+#[test]
+fn a_row_is_free_once_its_holder_is_told_of_its_commit_though_the_leaders_disk_is_slow() {
+    let group = Group::start_rigged(5, &[Rig::Disks, Rig::Links]);
+    group.run(TABLES);
+    let leader = group.leader();
+    let others = group.others(&[leader]);
+    let (ann, bob) = (group.session(others[0]), group.session(others[1]));
+    bob.run("SELECT FROM train");
+    ann.run(&format!("{LOCK}; UPDATE train SET sold = 1 WHERE id = 1"));
+    group.dev().set_link(MemberId(others[0]), Link { delay_ms: 100, ..Link::default() }).unwrap();
+    group.dev().set_disk(MemberId(leader), Disk { flush_delay_ms: 600, failure: None }).unwrap();
+    bob.run("UPDATE train SET sold = 1 WHERE id = 2");
+    ann.run("COMMIT");
+    assert_eq!(bob.run("SELECT sold FROM train WHERE id = 1 FOR UPDATE SKIP LOCKED"), ["1"]);
+}

@@ -181,7 +181,7 @@ pub async fn commit_past_fences(
         let must_restart = |set: WriteSet| {
             set.fence.is_some()
                 || set.job.is_some()
-                || set.locks.is_some_and(|it| it.confirms_release)
+                || set.locks.is_some_and(|it| it.has_advisory_locks)
         };
         if !matches!(outcome, Ok(Verdict::Fenced { .. })) || must_restart(decode(&write_set)) {
             return outcome;

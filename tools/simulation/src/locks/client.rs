@@ -224,7 +224,7 @@ impl Client {
             registration,
             owner,
             last_request,
-            confirms_release: false,
+            has_advisory_locks: false,
             guards_work: false,
         };
         if !at.proxy.keep(&held) {
