@@ -25,5 +25,5 @@ pub mod plain_locks;
 mod procedures;
 mod reads;
 pub mod row_locks;
-mod snapshots;
+pub mod snapshots;
 mod twins;

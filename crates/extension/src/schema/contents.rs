@@ -14,7 +14,7 @@ use super::targets::{self, Targets};
 use super::text::{describe, source_text};
 use super::tree::Tree;
 use super::watch::{Effects, watch};
-use super::{claims, fences, index, refusals, resend, table_locks, temporary};
+use super::{claims, discards, fences, index, refusals, resend, table_locks, temporary};
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
@@ -173,6 +173,7 @@ pub fn truncate(utility: &Utility) {
     sequences::private::note_changed(&locked);
     claims::claim_locked(&[]);
     fences::confirm_locks(&[]);
+    tables.iter().for_each(|table| discards::check(table.0.oid, &table.name()));
 }
 
 /// Appliers check no rights. So these must be tables that PostgreSQL has let the user lock, and not

@@ -15,7 +15,7 @@ use super::catalog::{self, Class};
 use super::targets::{self, Targets};
 use super::tree::{Tree, word};
 use super::watch::Effects;
-use super::{claims, rekeying, statement};
+use super::{claims, discards, rekeying, statement};
 use crate::transaction;
 
 /// Adds the claims for a statement that has just run.
@@ -58,7 +58,10 @@ pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects) {
     }
     for table in dependents.iter().filter(|it| it.is_replicated()) {
         let name = table.name();
-        former(&name).into_iter().for_each(|it| claims::stop_writers_of(table.0.oid, it));
+        if let Some(former) = former(&name) {
+            discards::check(table.0.oid, &former);
+            claims::stop_writers_of(table.0.oid, former);
+        }
         let values = Claim::exclusive(keys::values(name.key()));
         transaction::claim_from(Position::FUTURE, values, &name.relation);
         claims::stop_writers_of(table.0.oid, name);

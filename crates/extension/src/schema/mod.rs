@@ -8,6 +8,7 @@ pub mod catalog;
 mod catalog_rebuilds;
 pub mod claims;
 mod contents;
+mod discards;
 pub mod event_triggers;
 mod extensions;
 pub mod fences;

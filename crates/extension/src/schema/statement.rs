@@ -12,8 +12,8 @@ use super::text::{describe, parse_again, source_text};
 use super::tree::{self, Tree};
 use super::watch::{Effects, watch};
 use super::{
-    alter_table, claims, contents, event_triggers, extensions, fences, in_flight, index, outcome,
-    refusals, resend, roles, sizes, temporary, type_oids,
+    alter_table, claims, contents, discards, event_triggers, extensions, fences, in_flight, index,
+    outcome, refusals, resend, roles, sizes, temporary, type_oids,
 };
 use crate::backend::Local;
 use crate::error::refuse;
@@ -188,6 +188,7 @@ fn claim_against_writers(tree: Tree, targets: &Targets, effects: &Effects, trace
         );
     }
     claims::claim_former_names(effects);
+    discards::check_statement(tree, targets, effects);
     if tree.tag() == NodeTag::T_RenameStmt {
         claims::claim_index_names(&targets.relations);
     }

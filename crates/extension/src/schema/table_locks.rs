@@ -230,6 +230,12 @@ pub fn note_first_use(relation: Oid) {
     }
 }
 
+/// The position of the first READ COMMITTED statement that used this relation in any mode.
+pub fn first_use(relation: Oid) -> Option<Position> {
+    let in_mode = |mode| FIRST_USES.with(|all| all.get(&(relation, mode)).copied());
+    (pg_sys::AccessShareLock..=pg_sys::RowExclusiveLock).filter_map(in_mode).min()
+}
+
 /// `LOCK TABLE` has these in a weak mode. Under READ COMMITTED later statements see all that came before.
 pub fn note_weakly_locked(tables: &[Class], mode: u32) {
     if isolation::is_read_committed() {

@@ -4,6 +4,7 @@
 
 use interlock_changes::schema::Name;
 use pgrx::pg_sys::{self, ObjectAccessType, Oid};
+use rustc_hash::FxHashSet;
 
 use super::catalog::{self, Class};
 use super::temporary::Places;
@@ -27,6 +28,8 @@ pub struct Effects {
     /// Columns that it added to existing relations, each by its number.
     pub new_columns: Vec<(Oid, i16)>,
     pub truncated: Vec<Oid>,
+    /// Tables and views that it dropped, or dropped a column of.
+    pub discarded: FxHashSet<Oid>,
     pub dropped_any: bool,
     /// The permanent objects that it dropped, if values can refer to such.
     pub dropped: Vec<Dying>,
@@ -129,7 +132,10 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
             note_if_immutable(catalog, object);
             let places = Places::of(catalog, object);
             let relation = (catalog == pg_sys::RelationRelationId).then_some(object);
-            let former = catalog::lockable(relation).pop().map(|class| (object, class.name()));
+            let class = catalog::lockable(relation).pop();
+            let former = class.as_ref().map(|class| (object, class.name()));
+            let is_table = class.is_some_and(|it| !it.is(pg_sys::RELKIND_SEQUENCE));
+            let discarded = (is_table && access == ObjectAccessType::OAT_DROP).then_some(object);
             let is_dying = access == ObjectAccessType::OAT_DROP && part == 0 && places.permanent;
             let dying = is_dying.then(|| Dying::of(catalog, object)).flatten();
             note(|effects| {
@@ -137,6 +143,7 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
                 effects.places.add(places);
                 effects.changed.push((catalog, object));
                 effects.former.extend(former);
+                effects.discarded.extend(discarded);
                 effects.dropped_any |= access == ObjectAccessType::OAT_DROP;
             });
         }
