@@ -13,6 +13,9 @@ transaction's writes. Both commit. On PostgreSQL the migration would wait. A par
 
 **Tried.** Reading the backend's own locks, which mended the other cases. The lock table shows that a lock is held, and not why.
 
+**Tried and failed.** Excusing the parent's lock only if the backend has in fact worked out the partition's bounds. That gave `40001` in the test's case, in a fresh backend. Both still committed if the backend had written the partition
+in an earlier transaction, as a pooled one has, or if the Describe followed the write. It would have turned the test green and left the bug, so it was not kept.
+
 **Not tried.** Having the gateway tell the backend of each Bind and Describe that no Execute follows.
 
 **Test.** `open::lock_holders::a_described_parent_is_not_held_by_a_sale_that_writes_its_partition`.

@@ -13,7 +13,10 @@ outside the database may. PostgreSQL does that only after an `ALTER SEQUENCE` th
 
 **Tried.** The backend remembers how far it drew, which mended the same case for savepoints. That memory belongs to one backend, so it cannot tell other members after a whole rollback.
 
-**Not tried.** A lease under the old name that the applier records without the sequence's lock. Refusing the draw would fail migrations that rename a table and then fill it.
+**Tried and failed.** A lease under the old name, for which the applier opens the sequence without a lock. The draw then got `40001` with no other client, in groups of one and of three, since the applier still needed the transaction's lock.
+It stores the mark by PostgreSQL's `setval`, which takes that lock itself.
+
+**Not tried.** Writing the page and its WAL record by our own code, which every lease would then go through. The rename's claim would also have to pass its own lease. Refusing the draw would fail migrations that rename a table and then fill it.
 
 **Test.** `open::divergence::what_a_transaction_drew_from_a_sequence_that_it_renamed_…`.
 

@@ -11,7 +11,11 @@ Only one of them commits, but a number was sold twice through second connections
 
 **Cause.** The lock's key hashes the object's name, since OIDs differ between members. No dependency leads from an object to the rows that name it, so the change does not know whom to wait for.
 
-**Tried and failed.** No fix was tried. Every rename and drop would have to wait for the holders of all tables with such a key.
+**Tried, and not kept.** Every rename, move and drop took the tables that have a `regclass`, `regrole` or `regnamespace` in a unique index, as the rename of an enum's label does. The rename then waited for Ann.
+But so did the drop of an unrelated table, and while that drop's transaction was open, nobody could lock a row of such a table. So any migration would stop the sales that number themselves there, which is far more likely than the bug.
+It also left out tables without a key, and domains, arrays and composites of those types.
+
+**Not tried.** Having each locker share a lock on the names that its key holds, which a rename or a drop would then take.
 
 **Test.** `a_row_whose_key_names_a_renamed_table_gets_a_second_holder`, in `open/lock_holders.rs`.
 
