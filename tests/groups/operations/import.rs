@@ -250,7 +250,7 @@ fn a_backup_from_a_build_that_imported_unchecked_is_held_to_the_rules() {
     machine.init(&["--from", backup_name]).fails_with("table public.booking: cannot partition");
 }
 
-fn restore_a_backup_from_an_older_build(schema: &str) {
+fn restore_a_backup_from_an_older_build(schema: &str) -> Machine {
     let group = Group::start(1);
     let objects = "SELECT pg_describe_object(classid, objid, 0), proacl FROM pg_depend
                    LEFT JOIN pg_proc ON oid = objid WHERE deptype = 'e' ORDER BY 1";
@@ -276,6 +276,18 @@ fn restore_a_backup_from_an_older_build(schema: &str) {
     machine.start();
     machine.wait_for_state(State::Online);
     assert_eq!(machine.session("secret").run(objects), all);
+    machine
+}
+
+#[test]
+fn the_tables_that_an_upgrade_adds_are_guarded_like_the_others() {
+    let machine = restore_a_backup_from_an_older_build(
+        "CREATE TABLE public.seat (); ALTER ROLE app SUPERUSER",
+    );
+    let superuser = machine.session("secret");
+    superuser.fails("ALTER TABLE interlock.locales RENAME name TO other", "0A000");
+    superuser.fails("ALTER TABLE interlock.dropped RENAME TO other", "0A000");
+    superuser.fails("TRUNCATE interlock.dropped", "0A000");
 }
 
 #[test]

@@ -19,7 +19,6 @@ use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::table::LockKeys;
-use crate::values::is_founding;
 use crate::{compat, isolation, locks, rows, sequences, transaction};
 
 /// A statement is filling a relation, and will be logged only when it has.
@@ -146,7 +145,8 @@ pub fn truncate(utility: &Utility) {
     let tree = Tree(utility.node());
     let foothold = fences::clear_the_way(tree, &Targets::of(tree));
     let truncated = run_watched(utility).truncated;
-    if let Some(own) = truncated.iter().filter(|&&it| is_founding(it)).find_map(|&it| Class::of(it))
+    if let Some(own) =
+        truncated.iter().filter(|&&it| super::refusals::is_system(it)).find_map(|&it| Class::of(it))
     {
         refuse(
             format!("cannot truncate system table \"{}\"", own.name().relation),

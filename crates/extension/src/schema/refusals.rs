@@ -55,6 +55,17 @@ pub fn check_statement(tree: Tree) {
     }
 }
 
+/// Whether a relation is PostgreSQL's or Interlock's own. One that an upgrade has added has an ordinary OID.
+pub fn is_system(relation: Oid) -> bool {
+    // SAFETY: any OID and any name may be looked up.
+    is_founding(relation)
+        || unsafe {
+            let extension = pg_sys::getExtensionOfObject(pg_sys::RelationRelationId, relation);
+            extension != Oid::INVALID
+                && extension == pg_sys::get_extension_oid(c"interlock".as_ptr(), true)
+        }
+}
+
 /// Every member relies on the names and the columns of Interlock's own tables.
 pub fn check_system_tables(tree: Tree) {
     let hint = "The members could no longer use it.";
@@ -64,7 +75,7 @@ pub fn check_system_tables(tree: Tree) {
         refuse("cannot rename system schema \"interlock\"", hint);
     }
     // SAFETY: it only compares the number.
-    let is_ours = |&it: &Oid| is_founding(it) && unsafe { !pg_sys::IsCatalogRelationOid(it) };
+    let is_ours = |&it: &Oid| is_system(it) && unsafe { !pg_sys::IsCatalogRelationOid(it) };
     let locked = catalog::locked_at_least(pg_sys::AccessExclusiveLock).into_iter().filter(is_ours);
     if let Some(table) = locked.filter_map(Class::of).find(|it| it.is(pg_sys::RELKIND_RELATION)) {
         refuse(format!("cannot alter system table \"{}\"", table.name().relation), hint);
