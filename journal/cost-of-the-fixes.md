@@ -59,6 +59,7 @@ The first had the default of two million seats for both workloads:
 
 ## Availability
 
+- psycopg 3 [loses its connection](bugs/psycopg-gets-out-of-step.md) when a pipeline that has fetched outside a block fails at its commit. `COMMIT AND CHAIN` [leaves a lost block failed](bugs/lost-chain-begins-no-block.md).
 - Clients that try their hosts in one order, as with libpq before 16, are [no longer spread](bugs/logins-refused-for-balance.md) until their first member is overloaded or full.
 - A member that is 3 s behind [loses its locks](bugs/hung-member-keeps-its-locks.md), and the sessions that held them, if another wants one.
 - A member that stays slow [is given a database again and again](bugs/slow-member-fills-its-disk.md), and a disk needs room for twice `log_retention`.

@@ -128,6 +128,12 @@ pub fn closed_after_commit() -> Diagnostic {
         .hint("Ask any member with interlock.outcome().")
 }
 
+pub fn out_of_step() -> Diagnostic {
+    Diagnostic::new("08006", "terminating connection because a pipeline failed at its commit")
+        .detail("After that, psycopg would give each statement the result of an earlier one.")
+        .hint("Connect again, and run such a pipeline inside a transaction block.")
+}
+
 pub fn canceled() -> Diagnostic {
     Diagnostic::new("57014", "canceling statement due to user request")
 }

@@ -10,9 +10,9 @@ use interlock_tests::{Group, Plain, Raw, State, eventually, wait_until};
 use interlock_wire::frontend::Target;
 use tokio_postgres::config::Host;
 
-const TAKE_SEAT: &str = "UPDATE seat SET buyer = 'ann'";
+pub const TAKE_SEAT: &str = "UPDATE seat SET buyer = 'ann'";
 
-fn box_office() -> Group {
+pub fn box_office() -> Group {
     let group = Group::start(3);
     group.run(
         "CREATE TABLE seat (id int PRIMARY KEY, buyer text); INSERT INTO seat VALUES (1);
@@ -22,7 +22,7 @@ fn box_office() -> Group {
 }
 
 /// Returns once member 1 has applied a rival's commit, and so has pre-empted whoever held the seat.
-fn lose_the_seat(group: &Group) {
+pub fn lose_the_seat(group: &Group) {
     let rival = group.session(2).value("UPDATE seat SET buyer = gen_random_uuid() RETURNING buyer");
     assert_eq!(group.synchronized(1).value("SELECT buyer FROM seat"), rival);
 }
@@ -68,6 +68,76 @@ fn every_driver_reports_the_conflict() {
     ];
     assert_eq!(said, ["40001"; 6]);
     assert_eq!(told(&group, &java, "WithJdbc.java", &["rollback"]), "rolled back");
+    assert_eq!(group.synchronized(1).number("SELECT count(*) FROM booking"), 0);
+}
+
+#[test]
+fn psycopg_confirms_nothing_after_a_pipeline_has_lost_at_its_sync() {
+    let group = box_office();
+    let said = told(&group, &["/usr/bin/python3", "-B", "-u"], "with_psycopg_pipeline.py", &[]);
+    assert_eq!(said, "closed");
+    assert_eq!(group.synchronized(1).number("SELECT count(*) FROM booking"), 0);
+}
+
+#[test]
+fn a_sync_that_fails_after_a_flush_closes_no_session_but_that_of_psycopg() {
+    let group = box_office();
+    group.run("CREATE TABLE payment (id int UNIQUE DEFERRABLE INITIALLY DEFERRED)");
+    let flushed = |name: &str, sql: &str| {
+        let mut client = Raw::connect(&group.url(1));
+        client.send(&[parse(name, sql), bind(name), EXECUTE, Flush]);
+        let replies = client.replies_through("C");
+        (client, replies)
+    };
+    for (name, ending) in [("s", "Z:I"), ("_pg3_0", "E:08006, closed")] {
+        let (mut preempted, _) = flushed(name, TAKE_SEAT);
+        lose_the_seat(&group);
+        assert_eq!(preempted.exchange(&[Sync]), format!("E:40001, {ending}"));
+
+        let (mut disowned, replies) =
+            flushed(name, "INSERT INTO booking VALUES (1) RETURNING interlock.transaction_id()");
+        let id = replies.split(", ").find_map(|it| it.strip_prefix("D:")).unwrap();
+        assert_eq!(group.session(1).value(&format!("SELECT interlock.outcome('{id}')")), "aborted");
+        assert_eq!(disowned.exchange(&[Sync]), format!("E:40001, {ending}"));
+
+        let (mut refused, _) = flushed(name, "INSERT INTO payment VALUES (1), (1)");
+        assert_eq!(refused.exchange(&[Sync]), format!("E:23505, {ending}"));
+    }
+
+    // psycopg keeps in step where the Sync succeeds, or the error answers a statement.
+    let (mut client, _) = flushed("_pg3_0", TAKE_SEAT);
+    assert_eq!(client.exchange(&[Sync]), "Z:I");
+    for (opening, status) in [("", "I"), ("BEGIN", "E")] {
+        client.query(opening);
+        client.send(&[bind("_pg3_0"), EXECUTE, Flush]);
+        client.replies_through("C");
+        lose_the_seat(&group);
+        client.send(&[bind("_pg3_0"), EXECUTE, Flush]);
+        assert_eq!(client.replies_through("E"), "E:40001");
+        assert_eq!(client.exchange(&[Sync]), format!("Z:{status}"));
+    }
+    client.query("ROLLBACK");
+    client.send(&[Flush]);
+    let refused = extended(&mut client, &["INSERT INTO payment VALUES (1), (1)"]);
+    assert!(refused.ends_with("E:23505, Z:I"), "{refused}");
+    assert_eq!(group.synchronized(1).number("SELECT count(*) FROM booking"), 0);
+}
+
+#[test]
+fn nothing_commits_by_itself_behind_the_chain_of_a_failed_block() {
+    let group = box_office();
+    let mut client = Raw::connect(&group.url(1));
+    let senders: [fn(&mut Raw, &str) -> String; 2] =
+        [|client, sql| client.query(sql), |client, sql| extended(client, &[sql])];
+    for send in senders {
+        client.query(&format!("BEGIN; {TAKE_SEAT}; SAVEPOINT s"));
+        lose_the_seat(&group);
+        assert_eq!(client.query(TAKE_SEAT), "E:40001, Z:E");
+        assert!(send(&mut client, "COMMIT AND CHAIN").ends_with("E:40001, Z:E"));
+        assert_eq!(send(&mut client, "INSERT INTO booking VALUES (1)"), "E:40001, Z:E");
+        assert!(send(&mut client, "ROLLBACK TO s").ends_with("Z:E"));
+        assert!(send(&mut client, "ROLLBACK").ends_with("C:ROLLBACK, Z:I"));
+    }
     assert_eq!(group.synchronized(1).number("SELECT count(*) FROM booking"), 0);
 }
 

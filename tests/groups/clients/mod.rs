@@ -6,7 +6,7 @@ mod fairness;
 mod leftovers;
 mod limits;
 mod logins;
-mod losers;
+pub mod losers;
 mod notifications;
 mod pgbench;
 mod pipelines;

@@ -3,6 +3,7 @@
 
 mod disks;
 mod divergence;
+mod drivers;
 mod hangs;
 mod lock_holders;
 mod logins;

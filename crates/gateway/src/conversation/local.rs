@@ -185,12 +185,16 @@ impl Conversation {
             }
             // Drivers take the tag ROLLBACK for success, and may have swallowed the first error.
             (
-                Control::Commit { .. },
+                Control::Commit { chain },
                 Transaction::Doomed { error, .. } | Transaction::Failed(error),
             ) if !(errors::is_cancel(error)
                 && matches!(self.transaction, Transaction::Failed(_))) =>
             {
-                self.fail(message.at, Diagnostic::clone(error), false);
+                // PostgreSQL chains from a failed block, so what follows must not run as if it stood alone.
+                let in_block = chain && matches!(self.transaction, Transaction::Failed(_));
+                let error = Diagnostic::clone(error);
+                self.forget_block();
+                self.fail(message.at, error, in_block);
                 return false;
             }
             (Control::Commit { chain }, Transaction::Deferred) => ("COMMIT", chain),

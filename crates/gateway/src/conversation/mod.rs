@@ -160,6 +160,8 @@ pub struct Conversation {
     is_error_due: bool,
     /// No message has been looked at since the last ReadyForQuery.
     is_ready: bool,
+    /// Since the last ReadyForQuery there has been a Flush, and after it at most Closes and a Sync.
+    follows_flush: bool,
     closures: Closures,
     unit: Option<Unit>,
     /// Since the last ReadyForQuery, a transaction has committed or may have.
@@ -243,6 +245,7 @@ impl Conversation {
             has_own_parsing: false,
             is_error_due: false,
             is_ready: true,
+            follows_flush: false,
             closures: Closures::default(),
             unit: None,
             may_have_committed: false,
@@ -465,7 +468,7 @@ impl Conversation {
     fn ready(&mut self) {
         self.output.release();
         self.follows_commit = std::mem::take(&mut self.may_have_committed);
-        (self.is_canceled, self.is_ready) = (false, true);
+        (self.is_canceled, self.is_ready, self.follows_flush) = (false, true, false);
         if self.parameters != self.parameters_told {
             self.parameters.put_news(&self.parameters_told, &mut self.output.bytes);
             self.parameters_told = self.parameters.clone();

@@ -527,6 +527,7 @@ impl Conversation {
         let Some(&Expected { at, ref reply }) = front else { return self.on_flush_error(frame) };
         let (was_begin, was_parse) =
             (matches!(reply, Reply::Begin { .. }), matches!(reply, Reply::Parse { .. }));
+        let was_sync = matches!(reply, Reply::Sync);
         let was_preparing = matches!(reply, Reply::Prepare(_) | Reply::Refusal(_));
         let refusal = match reply {
             Reply::Refusal(error) => Some(Diagnostic::clone(error)),
@@ -592,6 +593,9 @@ impl Conversation {
         }
         self.show();
         (self.running().errored, self.running().executed) = (true, true);
+        if was_sync && self.is_misled_by_failed_sync() {
+            return self.close(Some(&errors::out_of_step()));
+        }
         if skipped {
             self.statements.undo_from(at);
             if was_parse {

@@ -126,6 +126,9 @@ impl Conversation {
             return Step::Wait(Need::Nothing);
         }
         self.is_ready = false;
+        if !matches!(message.request, Request::Sync | Request::Close(_)) {
+            self.follows_flush = message.request == Request::Flush;
+        }
         if !message.is_sync() && !matches!(message.request, Request::Close(_)) {
             self.output.release();
         }
@@ -282,6 +285,9 @@ impl Conversation {
         }
         match (self.skip, message.request) {
             (_, Terminate) => return Some(self.close_in_turn(None)),
+            (Skip::Failed, Sync) if self.is_misled_by_failed_sync() => {
+                self.close(Some(&errors::out_of_step()));
+            }
             (Skip::Answered | Skip::Failed, Query { .. } | FunctionCall { .. } | Sync) => {
                 self.skip = Skip::Nothing;
                 self.ready();

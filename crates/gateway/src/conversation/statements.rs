@@ -168,6 +168,8 @@ pub struct Statements {
     by_name: HashMap<Box<[u8]>, Rc<Statement>>,
     bytes: usize,
     changes: VecDeque<Change>,
+    /// One of them has had a name that psycopg 3 gives.
+    pub are_of_psycopg: bool,
 }
 
 struct Change {
@@ -212,6 +214,7 @@ impl Statements {
     /// Defines or removes a statement for the message at `at`.
     pub fn set(&mut self, at: u64, name: &[u8], statement: Option<Rc<Statement>>) {
         let defines = statement.is_some();
+        self.are_of_psycopg |= name.starts_with(b"_pg3_");
         let before = self.replace(name, statement);
         if defines || before.is_some() {
             self.changes.push_back(Change { at, name: name.into(), before });

@@ -1,0 +1,27 @@
+# The statements behind a `COMMIT AND CHAIN` that has lost commit one by one
+
+**State:** open, where that `COMMIT` is the first to get the error. Mended for a block that had already failed.
+
+**Scripts:** none
+
+**Found by** an independent tester of clients and connectors, as a lead, and the author, while following it.
+
+**How it showed.** `COMMIT AND CHAIN` got `40001`, and began no block. A client that did not stop at the error sent an `INSERT` and `ROLLBACK`, and the row was stored. It takes a script that
+ignores errors, or a pipeline with a Sync after each statement. What follows in the same query string, or before the same Sync, is skipped.
+
+**Cause.** There were two cases. From a failed block PostgreSQL rolls back and chains, where the gateway repeated the error and ended the block. When the commit itself fails, as for a deferred constraint,
+PostgreSQL begins no block either. But there a rival does not fail a commit, and here it does.
+
+**Mended in part.** In a block that has failed, `COMMIT AND CHAIN` gets the error and leaves a failed block (`conversation/local.rs`). It cannot say `ROLLBACK` as PostgreSQL does, since
+[drivers take that for success](driver-confirms-a-lost-sale.md).
+
+**Cost.** What follows it fails until the block is ended, where PostgreSQL would run it in a new block.
+
+**Considered, and not built.** For the other case, either way to stay in a block breaks a client that relies on PostgreSQL's rule, and ours, that a failed `COMMIT` ends its transaction.
+In a sound block its next writes would be confirmed and never committed. In a failed one its retry would fail for ever, unless it sent `ROLLBACK`.
+
+**Tests.** `clients::losers::nothing_commits_by_itself_behind_the_chain_of_a_failed_block`. `open::drivers::a_conflict_at_a_chain_stores_no_part_of_the_next_transaction` is expected to fail, and shows PostgreSQL's behaviour too.
+
+## What to avoid
+
+Wait for the answer to `COMMIT AND CHAIN`, and run scripts with `ON_ERROR_STOP`. Or send `COMMIT` and `BEGIN` as separate requests, each with its own Sync.
