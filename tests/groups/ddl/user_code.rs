@@ -1,6 +1,6 @@
 //! Functions that behave otherwise in a replay, and values that come out otherwise on each member.
 
-use interlock_tests::{Group, Session, wait_until};
+use interlock_tests::{Group, Session, SqlError, eventually, wait_until};
 
 fn sessions(group: &Group) -> Vec<Session> {
     group.members().into_iter().map(|id| group.synchronized(id)).collect()
@@ -138,14 +138,19 @@ fn a_rewrite_that_comes_out_otherwise_in_a_replay_is_aborted() {
     all[0].run(IS_REPLAY);
     all[0].run(
         "CREATE TYPE class AS ENUM ('first'); CREATE TABLE t AS SELECT 'first'::class c;
-         CREATE FUNCTION number() RETURNS int IMMUTABLE LANGUAGE sql AS $$ SELECT 't'::regclass::int $$",
+         CREATE FUNCTION number() RETURNS int IMMUTABLE LANGUAGE sql AS $$ SELECT 't'::regclass::int $$;
+         CREATE FUNCTION inlined(class) RETURNS int IMMUTABLE LANGUAGE sql
+             AS $$ SELECT 't'::regclass::int + ($1 IS NULL)::int $$",
     );
-    for value in ["is_replay()::int", "hashenum(c)", "number()"] {
+    for value in ["is_replay()::int", "hashenum(c)", "inlined(c)"] {
         let change = format!("ALTER TABLE t ADD n int GENERATED ALWAYS AS ({value}) STORED");
         let error = all[0].fails(&format!("DO $$ BEGIN {change}; END $$"), "0A000");
         assert!(error.message.contains("different on each member"), "{error:?}");
     }
     all[0].run("ALTER TABLE t ADD n bool GENERATED ALWAYS AS (is_replay() IS NULL) STORED");
+    // The origin sees what this function does, and sends its own values.
+    all[0].run("ALTER TABLE t ADD sent int GENERATED ALWAYS AS (number()) STORED");
+    assert_eq!(all[1].value("SELECT sent FROM t"), all[0].value("SELECT number()"));
     group.assert_identical();
 }
 
@@ -308,6 +313,63 @@ fn each_member_computes_its_own_entries_for_a_function_that_exposes_an_oid() {
     all[0].run("DELETE FROM t; CREATE UNIQUE INDEX ON t ((nested(c) + 2))");
     all[0].fails("INSERT INTO t VALUES ('first', 'fare')", "0A000");
     group.assert_identical();
+}
+
+/// Makes `voted(n)`, which is `n` on all members but the third, where it fails by an OID.
+fn create_a_function_on_which_two_members_agree(group: &Group) {
+    let all = sessions(group);
+    all[2].run(
+        "DO $$ BEGIN
+             FOR i IN 1..100 LOOP CREATE TEMP TABLE burnt (); DROP TABLE burnt; END LOOP;
+         END $$",
+    );
+    all[0].run("CREATE TABLE late ()");
+    let oids: Vec<_> = all.iter().map(|it| it.number("SELECT 'late'::regclass::int")).collect();
+    assert!(!oids[..2].contains(&oids[2]), "{oids:?}");
+    all[0].run(&format!(
+        "CREATE FUNCTION voted(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+             IF 'public.late'::regclass::int = {} THEN RAISE 'not here'; END IF; RETURN n;
+         END $$",
+        oids[2]
+    ));
+}
+
+/// Sends `change` while the third member is away, and expects that one to follow the log afterwards.
+fn change_while_a_member_is_away(change: &str) -> (Group, Result<Vec<String>, SqlError>) {
+    let group = Group::start(3);
+    group.run("CREATE TABLE t AS SELECT 1 n");
+    create_a_function_on_which_two_members_agree(&group);
+    let (session, mut outcome) = (group.synchronized(1), Ok(Vec::new()));
+    group.behind_the_back_of(3, || {
+        eventually(|| session.try_run("CREATE TABLE IF NOT EXISTS two_take_writes ()"));
+        outcome = session.try_run(change);
+    });
+    eventually(|| group.try_session(3)?.try_run("SELECT"));
+    group.assert_identical();
+    assert!(!group.log(3).contains("could not apply a commit"), "{change}");
+    (group, outcome)
+}
+
+#[test]
+fn a_constraint_is_not_built_on_rows_whose_keys_expose_an_oid() {
+    for change in [
+        "CREATE UNIQUE INDEX ON t (voted(n))",
+        "CREATE UNIQUE INDEX CONCURRENTLY ON t (n) WHERE voted(n) > 0",
+        "ALTER TABLE t ADD EXCLUDE (voted(n) WITH =)",
+    ] {
+        let error = change_while_a_member_is_away(change).1.expect_err(change);
+        assert_eq!(error.code, "0A000", "{change}: {error:?}");
+    }
+}
+
+#[test]
+fn a_rewrite_by_a_function_that_exposes_an_oid_sends_its_rows() {
+    let (group, outcome) = change_while_a_member_is_away(
+        "ALTER TABLE t ALTER n TYPE int USING voted(n) + 1;
+         ALTER TABLE t ADD m int GENERATED ALWAYS AS (voted(n)) STORED",
+    );
+    outcome.unwrap();
+    assert_eq!(group.synchronized(3).run("TABLE t"), ["2|2"]);
 }
 
 #[test]

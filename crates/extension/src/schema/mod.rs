@@ -68,7 +68,9 @@ pub use self::replay::before_function;
 pub use self::statement::as_role;
 pub use self::subtransaction::Subtransaction;
 use self::tree::Tree;
-pub use self::watch::{is_watching, note_call, note_left_sandbox, on_object_access};
+pub use self::watch::{
+    is_watching, note_call, note_exposed_oid, note_left_sandbox, on_object_access,
+};
 use crate::hooks::Utility;
 use crate::sequences;
 use crate::settings::{is_background, is_client, refuse_in_background};

@@ -250,7 +250,10 @@ fn run_tentatively(utility: &Utility, nonce: u64) -> Effects {
             true => type_oids::tentatively(nonce, || alter_table::run(utility)),
             false => alter_table::run(utility),
         };
-        let effects = watch(|| as_role(role, lock_on_role(tree), run));
+        let mut effects = watch(|| as_role(role, lock_on_role(tree), run));
+        if effects.exposed_oid && needs_results_for_rows(tree) {
+            (effects.impure, effects.left_sandbox) = (true, true);
+        }
         effects.created.iter().for_each(|&table| rows::attach(table));
         crate::values::tombstones::record(&effects.dropped, nonce);
         effects
@@ -271,6 +274,16 @@ fn run_tentatively(utility: &Utility, nonce: u64) -> Effects {
         );
     }
     effects
+}
+
+/// Whether a replay that called users' functions for rows could not do without their results. It can
+/// leave an index invalid that is not unique, and a partition's bounds travel as values.
+fn needs_results_for_rows(tree: Tree) -> bool {
+    match tree.tag() {
+        NodeTag::T_AlterTableStmt => outcome::attachment(tree).is_none(),
+        NodeTag::T_AlterDomainStmt | NodeTag::T_ClusterStmt => true,
+        _ => tree.get::<pg_sys::IndexStmt>().is_some_and(|it| it.unique),
+    }
 }
 
 /// The flag that stops code within a statement from changing role. Storing a setting for a role

@@ -37,6 +37,9 @@ pub struct Effects {
     pub impure: bool,
     /// A user's function did what no applier would let it.
     pub left_sandbox: bool,
+    /// A user's function computed with an OID. Members that vote may agree with it by chance, and one
+    /// that is away cannot abort the statement.
+    pub exposed_oid: bool,
     /// It changed a function that an index may call.
     pub changed_immutable: bool,
     /// The users' functions that it called or inlined.
@@ -170,6 +173,10 @@ pub fn note_call(function: Oid) {
 
 pub fn note_left_sandbox() {
     note(|effects| (effects.impure, effects.left_sandbox) = (true, true));
+}
+
+pub fn note_exposed_oid() {
+    note(|effects| effects.exposed_oid = true);
 }
 
 fn note_if_immutable(catalog: Oid, object: Oid) {

@@ -17,7 +17,8 @@ use pgrx::pg_sys::{self, Node, NodeTag, Oid, PLpgSQL_plugin, SysCacheIdentifier}
 use super::oids::node_exposes_oids;
 use super::{Type, Variance, exposes_oids, is_founding};
 use crate::backend::{Local, walk};
-use crate::schema::catalog;
+use crate::sandbox;
+use crate::schema::{self, catalog};
 use crate::settings::is_client;
 
 /// A marked plan claims to depend on a function whose OID has this hash.
@@ -133,6 +134,9 @@ pub unsafe fn examine(query: *mut pg_sys::Query, source: *const c_char) -> bool 
         }
         let exposes = looks_up || exposes_oids(query.cast());
         IS_EXPOSED.with(|it| *it |= exposes && IS_WATCHING.get());
+        if exposes && sandbox::is_inside() {
+            schema::note_exposed_oid();
+        }
         let is_marked = exposes || walk(calls_users_sql, query.cast());
         HAS_UNCHECKED_PLANS.with(|it| *it |= exposes || is_marked && !IS_WATCHING.get());
         is_marked

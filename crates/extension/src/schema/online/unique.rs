@@ -26,7 +26,8 @@ pub fn complete(index: Oid, check_keys: fn(Oid)) {
     check_keys(index);
     // This first look fails early, and shows whether the other members can compute the entries.
     resend::forget_folded(vec![index]);
-    if transaction::excused(|| watch(|| check_or_disable(index))).left_sandbox {
+    let effects = transaction::excused(|| watch(|| check_or_disable(index)));
+    if effects.left_sandbox || effects.exposed_oid && index::is_unique(index) {
         return index::send_entries(index, || {
             sort::check_unique(index);
             let index = Class::of(index).unwrap_or_else(|| steps::interfered()).name();
