@@ -10,8 +10,10 @@
 
 **Cause.** The refusal came from within the `BEGIN`, and PostgreSQL then forgets the block.
 
-**Fix.** The block is entered before it is refused, so it is left failed, as after the gateway's own refusals of a `BEGIN` (`isolation.rs`).
+**Fix.** The gateway answers such a `BEGIN` itself, like the others, and the refusal comes with the block's first statement. That leaves a failed block, of which the driver knows.
 
 **Test.** `transactions::hermitage::nothing_commits_that_was_sent_behind_a_refused_begin`.
 
-**Cost.** A client that wants to go on after that refusal must send `ROLLBACK`.
+**Cost.** The error comes a statement later, and not at all in an empty block. A `BEGIN` that also says `DEFERRABLE`, or is in the middle of a pipeline's batch, is still refused at once.
+
+**Tried first.** Refusing the `BEGIN` and leaving a failed block. An independent tester showed that this broke a pooled connection for good, under SQLAlchemy and Go: no driver rolls back after a `BEGIN` that failed.

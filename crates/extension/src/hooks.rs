@@ -445,7 +445,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             let news = schema::outdated_plans::news_count();
             sandbox::before_plan(&*(*query).plannedstmt);
             session::before_settings_are_used();
-            session::before_query();
+            session::before_query(!(*(*query).plannedstmt).relationOids.is_null());
             crate::rows::foreign_keys::read_own_snapshot(&mut *query);
             transaction::read_committed::before_statement();
             schema::widened::before_plan(&*(*query).plannedstmt);

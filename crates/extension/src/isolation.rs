@@ -59,9 +59,6 @@ struct Chain {
 
 static CHAIN: Local<Chain> = Local::new(Chain { running: None, last: None, next: None });
 
-/// Whether a `BEGIN` is setting its transaction's modes.
-static IS_BEGINNING: Local<bool> = Local::new(false);
-
 pub fn enforce() {
     GucRegistry::define_bool_guc(
         c"interlock.locking",
@@ -132,20 +129,6 @@ pub fn stands_in_for_read_committed() -> bool {
 
 pub fn after_transaction() {
     ASKED.set(None);
-}
-
-/// Runs a `BEGIN`.
-pub fn around_begin(run: impl FnOnce()) {
-    IS_BEGINNING.during(true, run);
-}
-
-/// PostgreSQL forgets a block whose `BEGIN` fails. What a client has sent behind it, without waiting
-/// for the answer, would then commit statement by statement. So the block is entered first, and fails.
-fn enter_block_if_beginning() {
-    if IS_BEGINNING.get() {
-        // SAFETY: `BEGIN` has asked for the block, and in a block this only ends the command.
-        unsafe { pg_sys::CommitTransactionCommand() };
-    }
 }
 
 /// Runs a COMMIT or a ROLLBACK with `AND CHAIN`. The transaction itself ends only afterwards.
@@ -287,7 +270,6 @@ unsafe extern "C-unwind" fn check_current(
     unsafe {
         let asked = *level;
         if !is_allowed(asked, source) {
-            enter_block_if_beginning();
             return false;
         }
         if !is_own_choice(source) {

@@ -313,9 +313,11 @@ impl<'a> Words<'a> {
         self.0.strip_prefix(&[sign]).map(|rest| self.0 = rest).is_some()
     }
 
-    /// SERIALIZABLE is left to the extension, which may refuse it.
+    /// The extension refuses SERIALIZABLE, but only with the block's first statement. After a BEGIN that
+    /// failed, what was sent behind it would stand alone, and no driver would roll a failed block back.
     fn begin(&mut self, tag: &'static str) -> Kind {
-        const MODES: [&str; 4] = [
+        const MODES: [&str; 5] = [
+            "isolation level serializable",
             "isolation level repeatable read",
             "isolation level read committed",
             "read write",
@@ -420,7 +422,8 @@ mod tests {
             ("BEGIN", begin("BEGIN", true)),
             (" /* a /* b */ */ begin -- c\n work;; ", begin("BEGIN", true)),
             ("start transaction read only, read write", begin("START TRANSACTION", false)),
-            ("BEGIN ISOLATION LEVEL SERIALIZABLE", Kind::OtherBegin),
+            ("BEGIN ISOLATION LEVEL SERIALIZABLE", begin("BEGIN", false)),
+            ("BEGIN DEFERRABLE", Kind::OtherBegin),
             ("BEGIN READ ONLY,", Kind::OtherBegin),
             ("BEGIN , READ ONLY", Kind::OtherBegin),
             ("BEGIN /* open", Kind::OtherBegin),

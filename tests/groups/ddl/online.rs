@@ -580,3 +580,19 @@ fn a_reindex_of_many_tables_does_not_lose_to_another_members_writer() {
     writer.run("INSERT INTO ticket VALUES (102, 102)");
     group.assert_identical();
 }
+
+#[test]
+fn a_concurrent_build_has_a_snapshot_for_the_functions_that_it_calls() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE trip (id int, status text); INSERT INTO trip VALUES (1, 'sold');
+         CREATE FUNCTION sold() RETURNS text IMMUTABLE SET search_path = '' LANGUAGE sql AS $$ SELECT 'sold' $$;
+         CREATE FUNCTION span(n int) RETURNS numrange IMMUTABLE SET search_path = '' LANGUAGE sql
+             AS 'SELECT numrange(n, n + 1)'",
+    );
+    let session = group.synchronized(1);
+    session.run("CREATE INDEX CONCURRENTLY ON trip USING gist (span(id))");
+    session.run("CREATE UNIQUE INDEX CONCURRENTLY ON trip (id) WHERE status = sold()");
+    let valid = "SELECT count(*) FROM pg_index WHERE indrelid = 'trip'::regclass AND indisvalid";
+    assert_eq!(session.number(valid), 2);
+}

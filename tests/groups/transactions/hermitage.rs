@@ -246,8 +246,9 @@ fn nothing_commits_that_was_sent_behind_a_refused_begin() {
             first.extend([query(PAY), query("COMMIT")]);
             raw.send(&first);
             let replies = [(); 3].map(|()| raw.replies_through("Z"));
-            assert!(replies[0].contains("0A000") && replies[1].contains("25P02"), "{replies:?}");
-            assert_eq!(replies[2], "C:ROLLBACK, Z:I");
+            assert!(replies[0].ends_with("Z:T") && !replies[0].contains("E:"), "{replies:?}");
+            assert_eq!(replies[1], "E:0A000, Z:E");
+            assert_eq!(replies[2], "E:0A000, Z:I");
         }
     }
     assert_eq!(raw.query(PAY), "C:INSERT 0 1, Z:I");

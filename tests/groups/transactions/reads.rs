@@ -95,6 +95,23 @@ fn a_transaction_that_follows_another_in_one_message_keeps_the_staleness_bound()
 }
 
 #[test]
+fn what_follows_a_rollback_on_a_cut_off_member_fails_only_if_it_would_be_stale() {
+    let group = Group::start(3);
+    group.run(COUNTER);
+    let cut_off = group.follower();
+    let [pooled, local, patient] = [(); 3].map(|()| group.session(cut_off));
+    for session in [&pooled, &local, &patient] {
+        session.run("BEGIN; TABLE counter");
+    }
+    group.behind_the_back_of(cut_off, || {
+        pooled.run("ROLLBACK; SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL");
+        local.run("ROLLBACK; SET interlock.consistency = local; TABLE counter");
+        patient.run("ROLLBACK; BEGIN");
+    });
+    assert_eq!(patient.value("SELECT n FROM counter"), "0");
+}
+
+#[test]
 fn each_transaction_of_a_procedure_or_a_query_string_is_synchronized() {
     let group = Group::start(3);
     group.run(COUNTER);

@@ -121,7 +121,7 @@ pub fn create_concurrently(utility: &Utility) {
         let table = Class::of(catalog::table_of(index))?.name();
         Some((Class::of(index)?.name(), table, trace, locales))
     };
-    let Some((index, table, trace, locales)) = rehearse() else { return };
+    let Some((index, table, trace, locales)) = with_snapshot(rehearse) else { return };
 
     let mut late_claims = trace.claims();
     late_claims.push((seen, Claim::exclusive(table.key())));
@@ -203,6 +203,20 @@ pub fn start_afresh() {
         }
         pg_sys::CommitTransactionCommand();
         pg_sys::StartTransactionCommand();
+    }
+}
+
+/// Runs what may call a user's function. That needs an active snapshot, and [`start_afresh`] leaves none.
+pub fn with_snapshot<R>(run: impl FnOnce() -> R) -> R {
+    // SAFETY: a transaction is running, and an error pops the snapshot.
+    unsafe {
+        if pg_sys::ActiveSnapshotSet() {
+            return run();
+        }
+        pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
+        let result = run();
+        pg_sys::PopActiveSnapshot();
+        result
     }
 }
 
@@ -367,7 +381,7 @@ pub fn finish_in_replay(index: Oid) {
 /// Adds the entries that an index lacks, by a path of these `schemas` if it calls a user's function.
 /// Its table must be locked against other schema changes.
 pub fn add_older_rows(index: Oid, schemas: Option<&[Oid]>) {
-    sizes::check_index(index, schemas);
+    with_snapshot(|| sizes::check_index(index, schemas));
     let table = catalog::open(catalog::table_of(index), pg_sys::NoLock);
     let index = catalog::open(index, pg_sys::RowExclusiveLock);
     // SAFETY: the index is open. The snapshot stays registered until the entries are made, and so

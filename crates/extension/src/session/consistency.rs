@@ -46,6 +46,16 @@ static ANOTHER_FOLLOWS: Local<bool> = Local::new(false);
 /// Whether the wait before this transaction failed, so that it may read nothing.
 static BARRIER_FAILED: Local<bool> = Local::new(false);
 
+/// Whether this transaction began beyond the staleness bound, in a session that is not `synchronized`.
+static STALE: Local<Option<Stale>> = Local::new(None);
+
+#[derive(Clone, Copy)]
+enum Stale {
+    /// It has run no query since the message of this time. The gateway checks any later one.
+    Since(pg_sys::TimestampTz),
+    Snapshot,
+}
+
 /// The longest wait between two transactions.
 const BARRIER_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -184,15 +194,29 @@ pub fn around_copy(is_from: bool, run: impl FnOnce()) {
     COPIED.during(is_from.then_some(-1), run);
 }
 
-pub fn before_query() {
+/// A query that `uses_tables` fails on a stale snapshot. Others pass, such as a pool's reset.
+fn check_staleness(uses_tables: bool) {
+    let holds = |it: &Stale| !matches!(*it, Stale::Since(at) if at != message_start());
+    STALE.set(STALE.get().filter(holds).map(|_| Stale::Snapshot));
+    if STALE.get().is_some() && uses_tables && !is_local() {
+        fail_to_catch_up();
+    }
+}
+
+fn fail_to_catch_up() {
+    pgrx::check_for_interrupts!();
+    fail(PgSqlErrorCode::ERRCODE_CANNOT_CONNECT_NOW, "could not catch up with the group");
+}
+
+pub fn before_query(uses_tables: bool) {
     if is_client() {
         before_statement();
     }
     before_late_query();
     if BARRIER_FAILED.get() {
-        pgrx::check_for_interrupts!();
-        fail(PgSqlErrorCode::ERRCODE_CANNOT_CONNECT_NOW, "could not catch up with the group");
+        fail_to_catch_up();
     }
+    check_staleness(uses_tables);
     if is_barrier_due() {
         let report = ErrorReport::new(
             PgSqlErrorCode::ERRCODE_ACTIVE_SQL_TRANSACTION,
@@ -222,8 +246,11 @@ pub fn before_next_transaction() {
         Some(Consistency::Synchronized) => Some(Ask::Synchronize),
         None => Some(Ask::BeFresh),
     });
-    let fails = |ask| !matches!(link::ask_until_canceled(&ask, BARRIER_PATIENCE), Ok(Answer::Done));
-    BARRIER_FAILED.set(ask.is_some_and(fails));
+    let fails =
+        |ask: &Ask| !matches!(link::ask_until_canceled(ask, BARRIER_PATIENCE), Ok(Answer::Done));
+    let failed = ask.filter(fails);
+    BARRIER_FAILED.set(matches!(failed, Some(Ask::Synchronize)));
+    STALE.set(matches!(failed, Some(Ask::BeFresh)).then(|| Stale::Since(message_start())));
 }
 
 /// The gateway knows the setting of a session that it has just moved here.

@@ -199,15 +199,10 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                 consistency::after_set();
             }
             T_TransactionStmt => {
-                use pg_sys::TransactionStmtKind::{
-                    TRANS_STMT_BEGIN, TRANS_STMT_COMMIT, TRANS_STMT_ROLLBACK, TRANS_STMT_START,
-                };
+                use pg_sys::TransactionStmtKind::{TRANS_STMT_COMMIT, TRANS_STMT_ROLLBACK};
                 let pg_sys::TransactionStmt { kind, chain, .. } = *node.cast();
                 match chain {
                     true => isolation::around_chain(kind == TRANS_STMT_COMMIT, run),
-                    false if matches!(kind, TRANS_STMT_BEGIN | TRANS_STMT_START) => {
-                        isolation::around_begin(run)
-                    }
                     false => run(),
                 }
                 if matches!(kind, TRANS_STMT_COMMIT | TRANS_STMT_ROLLBACK) && utility.is_top_level()
@@ -218,7 +213,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                 }
             }
             T_CopyStmt => {
-                before_query();
+                before_query(true);
                 let copy = &*node.cast::<pg_sys::CopyStmt>();
                 if copy.is_program {
                     effects::before_acting();
