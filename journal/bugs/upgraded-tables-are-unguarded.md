@@ -10,8 +10,10 @@
 
 **Cause.** [The guard](altering-our-table-stops-the-group.md) knew our tables by their low OIDs, and those that an upgrade adds have ordinary ones.
 
-**Fix.** The guards against `ALTER` and `TRUNCATE` also take any table of the extension's for ours. Nobody alters those in ordinary use.
+**Fix.** The guards against `ALTER` and `TRUNCATE` also know those two tables. Nobody alters those in ordinary use.
 
 **Test.** `operations::import::the_tables_that_an_upgrade_adds_are_guarded_like_the_others`.
 
-**Cost.** A look-up in `pg_depend` for each table that a schema change has locked outright.
+**Cost.** Two look-ups by name for each schema change.
+
+**Tried first.** Asking `pg_depend` about every locked table. `a_statement_does_not_walk_again_what_its_transaction_has_claimed` showed that a long migration then took the square of its length.

@@ -145,9 +145,8 @@ pub fn truncate(utility: &Utility) {
     let tree = Tree(utility.node());
     let foothold = fences::clear_the_way(tree, &Targets::of(tree));
     let truncated = run_watched(utility).truncated;
-    if let Some(own) =
-        truncated.iter().filter(|&&it| super::refusals::is_system(it)).find_map(|&it| Class::of(it))
-    {
+    let is_system = refusals::is_system();
+    if let Some(own) = truncated.iter().filter(|&&it| is_system(it)).find_map(|&it| Class::of(it)) {
         refuse(
             format!("cannot truncate system table \"{}\"", own.name().relation),
             "It would be emptied on this member only.",

@@ -1,5 +1,6 @@
 //! Definitions that every member could repeat, but that would not mean the same on each.
 
+use interlock_changes::schema::Name;
 use pgrx::pg_sys::{self, NodeTag, ObjectType, Oid};
 
 use super::catalog::{self, Class};
@@ -55,15 +56,21 @@ pub fn check_statement(tree: Tree) {
     }
 }
 
-/// Whether a relation is PostgreSQL's or Interlock's own. One that an upgrade has added has an ordinary OID.
-pub fn is_system(relation: Oid) -> bool {
+/// Tells whether a relation is PostgreSQL's or Interlock's own. Those that an upgrade adds have ordinary OIDs.
+pub fn is_system() -> impl Fn(Oid) -> bool {
+    let find =
+        |table: &str| catalog::find(&Name { schema: "interlock".into(), relation: table.into() });
+    let added = ["locales", "dropped"].map(find);
     // SAFETY: any OID and any name may be looked up.
-    is_founding(relation)
-        || unsafe {
-            let extension = pg_sys::getExtensionOfObject(pg_sys::RelationRelationId, relation);
-            extension != Oid::INVALID
-                && extension == pg_sys::get_extension_oid(c"interlock".as_ptr(), true)
-        }
+    let is_of_extension = |relation| unsafe {
+        let ours = pg_sys::get_extension_oid(c"interlock".as_ptr(), true);
+        ours != Oid::INVALID
+            && ours == pg_sys::getExtensionOfObject(pg_sys::RelationRelationId, relation)
+    };
+    // One that is not found may just have been renamed.
+    move |it| {
+        is_founding(it) || added.contains(&Some(it)) || added.contains(&None) && is_of_extension(it)
+    }
 }
 
 /// Every member relies on the names and the columns of Interlock's own tables.
@@ -74,6 +81,7 @@ pub fn check_system_tables(tree: Tree) {
     if renamed.is_some_and(|it| word(it.subname) == "interlock") {
         refuse("cannot rename system schema \"interlock\"", hint);
     }
+    let is_system = is_system();
     // SAFETY: it only compares the number.
     let is_ours = |&it: &Oid| is_system(it) && unsafe { !pg_sys::IsCatalogRelationOid(it) };
     let locked = catalog::locked_at_least(pg_sys::AccessExclusiveLock).into_iter().filter(is_ours);
