@@ -146,3 +146,16 @@ and a commit after its fault has ended, and every assertion stands.
 ## A limit that was put back
 
 The fix for [an unfinished job](bugs/unfinished-job-keeps-its-tables.md) came with a test that lowers a new setting, in place of one that allows 10 s under the default. That is less strict, so the old test is back beside it, unchanged and expected to fail, and the bug is open.
+
+## The last day's changes, judged by a second reader
+
+The tests that expected a worker to build an index that looks names up were made obsolete by [the fix](bugs/late-build-goes-by-the-authors-path.md), and their replacements in `rights::paths` are as strict.
+So is `…_only_members_find`, which now demands the right keys and keeps a refused case, and `a_rewrite_that_comes_out_otherwise_in_a_replay_is_aborted`, whose mended case must now give the origin's value.
+The three tests that now wait for workers before they compare members had a race, and keep their assertions. The open tests that went have ordinary successors.
+Four tests gave their function a `SET search_path` clause, and so **no longer covered** one without it. That case is back for the function that never returns and for the one that tries to leave the sandbox.
+`an_index_that_looks_names_up_is_resumed_too_…` covers the third in part. Nothing pre-empts such a build, which takes the steps of a unique index.
+The sale that gives its lock back with a savepoint had been hidden from `LOCK TABLE` by `local` reads, and now also runs unhidden.
+
+The new tests were read for races, and nine were run with stalls of 6 s at their delicate points. Those that draw from a sequence on a member whose appliers are stopped failed with a stall of 3 s, since the member
+then refused writes. They now lift the staleness bound, and assert the same. `create_concurrently_before` now drops what a failed try has left; we did not see that fail.
+One assumption remains: `a_row_is_free_once_its_holder_is_told_…` needs a release to arrive within the second that a commit waits for it. Pausing the leader did not make it fail.

@@ -143,6 +143,18 @@ fn a_replayed_statement_cannot_become_the_superuser() {
     for id in [2, 3] {
         wait_until("the worker has tried every way out", || group.log(id).contains("tried"));
     }
+    // Without a path of its own, the function is called by a step of the log.
+    group.session(1).run(
+        "CREATE FUNCTION prowler(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$
+         BEGIN
+             IF session_user = 'interlock_system' THEN RAISE LOG 'prowled%', public.liar($1); END IF;
+             RETURN '';
+         END $$",
+    );
+    group.session(1).run("CREATE INDEX CONCURRENTLY ON u (prowler(n))");
+    for id in [2, 3] {
+        wait_until("the step has tried every way out", || group.log(id).contains("prowled"));
+    }
     for session in group.members().into_iter().map(|id| group.session(id)) {
         let invalid = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
         wait_until("the indexes are valid", || session.number(invalid) == 0);

@@ -3,9 +3,11 @@
 use interlock_replicator::Vote;
 use interlock_tests::{Group, MemberId, Session, Stopped, eventually, expect_open, wait_until};
 
+use crate::transactions::snapshots::PATIENT;
+
 #[test]
 fn what_a_block_drew_from_a_voided_lease_is_drawn_again_after_its_rollback() {
-    let group = Group::start(3);
+    let group = Group::start_with(3, &[PATIENT]);
     group.run("CREATE SEQUENCE number");
     let (operator, seller) = (group.synchronized(1), group.session(2));
     let mut last = 0;

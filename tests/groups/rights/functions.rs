@@ -362,16 +362,18 @@ fn a_definer_keeps_the_schemas_that_its_caller_cannot_fill() {
 
 #[test]
 fn a_function_that_never_returns_keeps_no_other_index_from_being_built() {
-    for (setup, work) in [
-        ("", "CREATE INDEX CONCURRENTLY ON own.note (own.key(n))"),
-        ("CREATE STATISTICS own.s ON (own.key(n)) FROM own.note", "ANALYZE own.note"),
+    let build = "CREATE INDEX CONCURRENTLY ON own.note (own.key(n))";
+    // Without a path of its own, the function is called by a step of the log and not by a worker.
+    for (path, setup, work) in [
+        ("SET search_path = own", "", build),
+        ("", "", build),
+        ("", "CREATE STATISTICS own.s ON (own.key(n)) FROM own.note", "ANALYZE own.note"),
     ] {
         let group = Group::start(3);
         group.run(&format!("{PARTNER}; CREATE TABLE booking AS SELECT 1 seat"));
         let partner = partner(&group, 1);
         partner.run(&format!(
-            "CREATE FUNCTION own.key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
-             SET search_path = own AS $$ BEGIN
+            "CREATE FUNCTION own.key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql {path} AS $$ BEGIN
                  WHILE session_user <> 'partner' LOOP
                      RAISE LOG 'for %', 'ever';
                      BEGIN PERFORM pg_sleep(1e9); EXCEPTION WHEN query_canceled THEN END;

@@ -97,7 +97,11 @@ fn no_member_builds_a_concurrent_index_before_its_keys_are_compared() {
 fn create_concurrently_before(group: &Group, author: &Session, index: &str, later: impl FnOnce()) {
     let worker = Stopped::worker(group, 3);
     group.behind_the_back_of(3, || {
-        eventually(|| author.try_run(&format!("CREATE INDEX CONCURRENTLY sold ON {index}")));
+        eventually(|| {
+            // A try that fails between two steps leaves its index behind.
+            author.try_run("DROP INDEX IF EXISTS sold")?;
+            author.try_run(&format!("CREATE INDEX CONCURRENTLY sold ON {index}"))
+        });
         later();
     });
     let reader = group.synchronized(3);

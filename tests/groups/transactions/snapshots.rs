@@ -534,6 +534,7 @@ fn a_sale_holds_the_tables_that_it_has_only_parsed_or_planned_against() {
          CREATE VIEW sold AS TABLE booking",
     );
     const KEEP: &str = "INSERT INTO pending VALUES (1)";
+    const LOCKED: &str = "BEGIN; LOCK booking; DELETE FROM pending WHERE seat < 0; COMMIT";
     for locking in ["off", "on"] {
         set_locking(&group, locking);
         let outcome = |before: &str, sale: &str| {
@@ -542,7 +543,7 @@ fn a_sale_holds_the_tables_that_it_has_only_parsed_or_planned_against() {
             // The sale's own statement is to be the first that takes a snapshot.
             clerk.run("SELECT");
             clerk.run(&format!("BEGIN; SET LOCAL interlock.consistency = local; {sale}"));
-            commit(&group, "BEGIN; LOCK booking; DELETE FROM pending WHERE seat < 0; COMMIT");
+            commit(&group, LOCKED);
             clerk.try_run("COMMIT").map(drop).map_err(|it| it.code)
         };
         for lock in [
@@ -563,6 +564,11 @@ fn a_sale_holds_the_tables_that_it_has_only_parsed_or_planned_against() {
         assert_eq!(outcome(&prepare, "EXECUTE keep"), Err("40001".into()), "{locking}");
         let released = format!("SAVEPOINT s; EXPLAIN TABLE sold; ROLLBACK TO s; {KEEP}");
         assert_eq!(outcome("SELECT", &released), Ok(()), "{locking}");
+        // Nor does the lock wait for such a sale if that is not hidden from it.
+        let clerk = group.synchronized(2);
+        clerk.run(&format!("BEGIN; {released}"));
+        commit(&group, &format!("SET lock_timeout = '100s'; {LOCKED}"));
+        clerk.run("COMMIT");
     }
 }
 
