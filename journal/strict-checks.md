@@ -151,6 +151,7 @@ The fix for [an unfinished job](bugs/unfinished-job-keeps-its-tables.md) came wi
 
 The tests that expected a worker to build an index that looks names up were made obsolete by [the fix](bugs/late-build-goes-by-the-authors-path.md), and their replacements in `rights::paths` are as strict.
 So is `…_only_members_find`, which now demands the right keys and keeps a refused case, and `a_rewrite_that_comes_out_otherwise_in_a_replay_is_aborted`, whose mended case must now give the origin's value.
+`nothing_commits_that_was_sent_behind_a_refused_begin` follows its fix: the refusal comes a statement later, and it still demands that no payment is stored.
 The three tests that now wait for workers before they compare members had a race, and keep their assertions. The open tests that went have ordinary successors.
 Four tests gave their function a `SET search_path` clause, and so **no longer covered** one without it. That case is back for the function that never returns and for the one that tries to leave the sandbox.
 `an_index_that_looks_names_up_is_resumed_too_…` covers the third in part. Nothing pre-empts such a build, which takes the steps of a unique index.
