@@ -618,6 +618,21 @@ fn a_migration_that_a_rival_has_done_meanwhile_fails_with_a_conflict() {
     loser.fails("CREATE TABLE job (a int)", "42P07");
 }
 
+/// The rival stands in for a replay that is about to commit.
+#[test]
+fn a_migration_that_has_waited_for_a_rivals_row_in_a_catalog_fails_with_a_conflict() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE migration (id int PRIMARY KEY)");
+    let (loser, rival, watcher) = (group.session(1), group.backdoor(1), group.superuser(1));
+    loser.run("BEGIN; INSERT INTO migration VALUES (1)");
+    rival.run("BEGIN; CREATE TABLE public.job (a int)");
+    let creation = loser.send("CREATE TABLE job (a int)");
+    let waiters = "SELECT count(*) FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted";
+    wait_until("it waits", || creation.is_answered() || watcher.number(waiters) > 0);
+    rival.run("COMMIT");
+    assert_eq!(creation.wait().unwrap_err().code, "40001");
+}
+
 /// Sends `before` in a block, has a rival send `rival` and change the schema, and then sends
 /// `failing`, whose error has nothing to do with that.
 fn error_beside_a_migration(before: &str, rival: &str, failing: &str) -> SqlError {

@@ -39,7 +39,8 @@ pub(super) fn forget() {
 
 /// An error is ending the client's statement. It may well be true, so the detail tells it.
 pub fn on_uncaught_error(error: &mut pg_sys::ErrorData) {
-    if !is_of_schema(error.sqlerrcode) || !has_inserted_beside_a_migration() {
+    let is_overtaken = is_of_schema(error.sqlerrcode) && has_inserted_beside_a_migration();
+    if !is_overtaken && !has_met_rival_in_catalog(error) {
         return;
     }
     // SAFETY: an error's texts are null or terminated, and stay while it is reported.
@@ -64,6 +65,19 @@ pub fn on_uncaught_error(error: &mut pg_sys::ErrorData) {
 fn is_of_schema(code: c_int) -> bool {
     let class = code & 0xfff;
     ["0A000", "2B000", "3F000", "42000"].map(sqlstate).contains(&class) || code == sqlstate("55000")
+}
+
+/// Whether the statement has waited for a rival's row in a catalog, after an insert at which it might
+/// have waited instead. That rival's commit may be too recent to have been recorded.
+fn has_met_rival_in_catalog(error: &pg_sys::ErrorData) -> bool {
+    // SAFETY: an error's texts are null or terminated.
+    let is_of_catalog = !error.schema_name.is_null()
+        && unsafe { CStr::from_ptr(error.schema_name) } == c"pg_catalog";
+    error.sqlerrcode == sqlstate("23505")
+        && is_of_catalog
+        && is_client()
+        && isolation::holds()
+        && KEYED.with(|it| !it.is_empty())
 }
 
 /// The copy is made among the error's other texts, and freed with them.
