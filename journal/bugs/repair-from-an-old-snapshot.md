@@ -19,4 +19,6 @@ The repair still returns the maximum of its snapshot. A number beyond the mark t
 
 **Cost.** Up to two more entries in the log for a `setval` that goes back in a transaction that has used a table. Beside other writers, a gap or `40001`. With none, nothing changes.
 
+**Attacked** by an independent tester, who found that a transaction [lost to its own earlier `setval`](second-setval-loses-to-the-first.md). That is mended.
+
 **Rejected.** `40001` for a repair too: beside steady sales it would never succeed.

@@ -23,4 +23,6 @@ A value counts only once its transaction has committed. What a block drew in tha
 **Cost.** Transactions that have drawn and are in flight at a `setval` get `40001`, even if they drew before it. A `setval` can get it beside a large transaction that has drawn and is being voted on.
 A lone `SELECT nextval(...)` costs a round trip to a majority, and fails on a member that is cut off. Sales cost no more.
 
+**Attacked** by an independent tester, who found that it [failed sales needlessly with locking on](forward-setval-fails-sales-with-locking-on.md). That is mended.
+
 **Rejected.** A repair that never goes below the mark would not reset an emptied table's sequence, and would not help a constant. Waiting for all members to apply a `setval` would stop it while one is dead.

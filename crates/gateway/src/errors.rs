@@ -38,7 +38,8 @@ pub fn fenced(table: Option<&str>) -> Diagnostic {
 
 pub fn sequence_changed(sequence: Option<&str>) -> Diagnostic {
     let name = sequence.unwrap_or_default();
-    let detail = format!("This transaction drew from sequence \"{name}\", which another alters.");
+    let detail =
+        format!("This transaction drew from sequence \"{name}\", which another alters or sets.");
     serialization_failure("concurrent schema change", detail, sequence)
 }
 

@@ -134,6 +134,84 @@ fn the_only_client_sets_a_sequence_back_between_its_own_sales() {
     assert_eq!(client.number(SALE), 3);
 }
 
+#[test]
+fn a_setval_does_not_lose_to_an_earlier_one_of_its_own_transaction() {
+    let group = start(&[]);
+    group.run("CREATE SEQUENCE line; CREATE TABLE report (line int)");
+    let (job, seller) = (group.synchronized(1), group.synchronized(2));
+    seller.run(SALE);
+    job.run("BEGIN");
+    for _ in 0..3 {
+        job.run("SELECT setval('line', 1, false)");
+        job.run("INSERT INTO report SELECT nextval('line') FROM ticket");
+        seller.run(SALE);
+    }
+    job.run("COMMIT");
+    assert_eq!(job.number("SELECT count(*) FROM report WHERE line = 1"), 3);
+}
+
+#[test]
+fn an_earlier_setval_of_its_own_does_not_hide_a_sale_from_a_transaction() {
+    let group = start(&[]);
+    let (operator, seller) = (group.synchronized(1), group.synchronized(2));
+    let forward = "SELECT setval('number', last_value + 1000) FROM number";
+    for is_sold_first in [true, false] {
+        seller.run(SALE);
+        let maximum = operator.number("BEGIN; SELECT max(n) FROM ticket");
+        for is_sale in [is_sold_first, !is_sold_first] {
+            drop(if is_sale { seller.run(SALE) } else { operator.run(forward) });
+        }
+        operator.fails(&format!("SELECT setval('number', {maximum})"), "40001");
+        operator.run("ROLLBACK");
+    }
+}
+
+fn start_locking() -> Group {
+    let group = start(&[]);
+    group.run("ALTER DATABASE interlock SET interlock.locking = on");
+    group
+}
+
+#[test]
+fn with_locking_on_a_sale_in_flight_outlives_a_setval_that_gives_nothing_back() {
+    let group = start_locking();
+    let seller = group.session(1);
+    let careful =
+        "SELECT setval('number', greatest((SELECT max(n) FROM ticket), last_value)) FROM number";
+    for operator in [1, 2].map(|id| group.session(id)) {
+        for set in ["SELECT setval('number', last_value + 1000) FROM number", careful] {
+            for level in ["READ COMMITTED", "REPEATABLE READ"] {
+                seller.run(&format!("BEGIN ISOLATION LEVEL {level}"));
+                seller.run("INSERT INTO ticket SELECT FROM generate_series(1, 5)");
+                operator.run(set);
+                seller.run("COMMIT");
+            }
+        }
+    }
+    seller.run(SALE);
+    assert_eq!(seller.number(REPEATS), 0);
+}
+
+#[test]
+fn with_locking_on_no_number_is_sold_twice_beside_a_setval() {
+    let group = start_locking();
+    let (operator, seller) = (group.session(1), group.session(2));
+    seller.run(SALE);
+    seller.run(&format!("BEGIN; {SALE}"));
+    operator.run(REPAIR);
+    seller.fails("COMMIT", "40001");
+
+    // Such a session passes no barrier.
+    sell_until_values_are_left(&seller);
+    seller.run("SET interlock.consistency = local");
+    seller.run("BEGIN");
+    let appliers = Stopped::appliers(&group, &[2]);
+    operator.run("SELECT setval('number', last_value + 1000) FROM number");
+    seller.run("SELECT nextval('number')");
+    drop(appliers);
+    seller.fails("COMMIT", "40001");
+}
+
 /// A backup or a void would keep whatever state the member is in.
 #[test]
 fn a_sequence_is_not_set_back_before_the_earlier_commits_are_applied() {

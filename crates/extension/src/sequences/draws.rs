@@ -14,16 +14,26 @@ use super::class_of;
 use crate::backend::{Local, now};
 use crate::error::fail;
 use crate::table::LockKeys;
-use crate::{last_change, link, transaction};
+use crate::{isolation, last_change, link, session, transaction};
 
+#[derive(Clone)]
 struct Draws {
     keys: LockKeys,
     /// The sequence was as of this position at the first draw.
     since: Position,
     /// It drew from an earlier lease, on a member that may have been behind.
     is_in_doubt: bool,
+    /// It did so with locking on, where only a session that asks for it goes without barriers.
+    is_unsynchronized: bool,
     /// None once `setval` has followed it.
     last: Option<Draw>,
+}
+
+impl Draws {
+    fn claims(&self) -> impl Iterator<Item = Claim> + use<> {
+        let second = self.is_unsynchronized.then(|| self.keys.unsynchronized_drawers());
+        std::iter::once(self.keys.drawers()).chain(second).map(Claim::shared)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -45,14 +55,21 @@ pub fn note(sequence: &PgRelation, since: Position, draw: Draw) {
         // An applier releases the sequence's lock just before it shows its position.
         let since = since.max(last_change::of_lock(sequence.oid()));
         let keys = LockKeys::named(&class_of(sequence).name());
-        let draws = Draws { keys, since, is_in_doubt: false, last: Some(draw) };
+        let draws =
+            Draws { keys, since, is_in_doubt: false, is_unsynchronized: false, last: Some(draw) };
         DRAWS.with(|all| all.insert(sequence.oid().to_u32(), draws));
     }
 }
 
 /// The value that was just noted may have come from a lease that is void on other members.
 pub fn note_doubt(sequence: &PgRelation) {
-    DRAWS.with(|all| all.get_mut(&sequence.oid().to_u32()).map(|it| it.is_in_doubt = true));
+    let is_unsynchronized = isolation::is_locking() && session::is_local();
+    DRAWS.with(|all| {
+        if let Some(draws) = all.get_mut(&sequence.oid().to_u32()) {
+            draws.is_in_doubt = true;
+            draws.is_unsynchronized |= is_unsynchronized;
+        }
+    });
 }
 
 /// Returns whether the transaction had drawn from it before.
@@ -79,8 +96,10 @@ pub fn pass_own_setval(sequence: &PgRelation) {
 /// Called when the transaction is handed off.
 pub fn claim() {
     DRAWS.with(|all| {
-        for Draws { keys, since, .. } in all.values() {
-            transaction::claim_from(*since, Claim::shared(keys.drawers()), &keys.name);
+        for draws in all.values() {
+            draws
+                .claims()
+                .for_each(|it| transaction::claim_from(draws.since, it, &draws.keys.name));
         }
     });
 }
@@ -89,16 +108,16 @@ pub fn claim() {
 pub fn confirm() {
     let doubted: Vec<_> = DRAWS.with(|all| {
         let doubted = all.iter().filter(|(_, it)| it.is_in_doubt);
-        doubted.map(|(&oid, it)| (Oid::from(oid), it.since, it.keys.clone())).collect()
+        doubted.map(|(&oid, it)| (Oid::from(oid), it.clone())).collect()
     });
     if doubted.is_empty() {
         return;
     }
     link::ask(&Ask::Covering(now()));
-    for (sequence, since, keys) in doubted {
-        let claim = Claim::shared(keys.drawers());
-        if changed_at(sequence) > since && transaction::has_rival_after(since, vec![claim]) {
-            let message = format!("could not reserve values of sequence \"{}\"", keys.name);
+    for (sequence, draws) in doubted {
+        let (since, claims) = (draws.since, draws.claims().collect());
+        if changed_at(sequence) > since && transaction::has_rival_after(since, claims) {
+            let message = format!("could not reserve values of sequence \"{}\"", draws.keys.name);
             fail(PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE, message);
         }
     }

@@ -21,7 +21,7 @@ use crate::backend::{now, random};
 use crate::error::fail;
 use crate::schema::{claims, table_locks};
 use crate::table::LockKeys;
-use crate::{convoy, position, session};
+use crate::{convoy, isolation, position, session};
 
 /// Sequences in use at once, in sets of [`WAYS`]. Past it the oldest lease goes, leaving a gap.
 const SETS: usize = 256;
@@ -99,8 +99,12 @@ enum Purpose {
     Lease,
     /// A `setval` beyond the transaction's own draw from the newest lease. Older leases stay harmless.
     Range,
+    /// With locking on, a `setval` that gives no value back. Whoever drew behind a barrier either
+    /// knew of it or came before it, and need not fail.
+    Advance,
     /// Any other `setval`. A member that has yet to apply it must not sell from its lease.
-    Reset,
+    /// It loses if others have used the sequence after this position.
+    Reset(Position),
 }
 
 /// A schema change is in the way of a lease.
@@ -218,7 +222,6 @@ pub fn set(sequence: &PgRelation, state: (i64, bool), is_repair: bool) -> Result
     check();
     let is_range = |it: Draw| !is_repair && ranges::lies_beyond(sequence, state, (it.value, true));
     let is_range = draws::last(sequence).is_some_and(is_range);
-    let purpose = if is_range { Purpose::Range } else { Purpose::Reset };
     draws::set_last(sequence, None);
     let check_snapshot = || {
         if !is_range {
@@ -235,6 +238,9 @@ pub fn set(sequence: &PgRelation, state: (i64, bool), is_repair: bool) -> Result
         check_snapshot();
         return Ok(false);
     }
+    // The first attempt also finds out whether anybody has drawn, which its own claim would hide
+    // from a later `setval` of this transaction.
+    let mut is_first_attempt = true;
     persevere(sequence, |seen| {
         // This member may only now have learned of a later lease.
         check();
@@ -246,10 +252,25 @@ pub fn set(sequence: &PgRelation, state: (i64, bool), is_repair: bool) -> Result
                 state
             }
         };
+        let is_checked = std::mem::take(&mut is_first_attempt);
+        let purpose = if is_range {
+            Purpose::Range
+        } else if isolation::is_locking() && !ranges::goes_back(sequence, state) {
+            Purpose::Advance
+        } else {
+            Purpose::Reset(if is_checked {
+                ranges::known_up_to(sequence)
+            } else {
+                Position::FUTURE
+            })
+        };
         let are_draws_sound = draws::is_unchanged(sequence);
         let is_set = publish_setval(sequence, seen, state, purpose)?;
         if is_set && are_draws_sound {
             draws::pass_own_setval(sequence);
+        }
+        if is_set && is_checked && matches!(purpose, Purpose::Reset(_)) {
+            ranges::note_own_setval(sequence);
         }
         Ok(is_set.then_some(true))
     })
@@ -306,8 +327,14 @@ fn publish(
 ) -> Result<bool, Reserved> {
     let name = class_of(sequence).name();
     let claims = vec![Claim::exclusive(name.key()), Claim::shared(keys::SCHEMA_EPOCH)];
-    let drawers = || (Position::FUTURE, Claim::exclusive(LockKeys::named(&name).drawers()));
-    let late_claims = (purpose == Purpose::Reset).then(drawers).into_iter().collect();
+    let keys = LockKeys::named(&name);
+    let late_claims = match purpose {
+        Purpose::Lease | Purpose::Range => vec![],
+        Purpose::Advance => {
+            vec![(Position::FUTURE, Claim::exclusive(keys.unsynchronized_drawers()))]
+        }
+        Purpose::Reset(since) => vec![(since, Claim::exclusive(keys.drawers()))],
+    };
     let voids_leases = purpose != Purpose::Lease;
     let change = Sequence { name, last_value: state.0, is_called: state.1, voids_leases };
     // No rollback undoes a write to the page. A lease that runs ahead of earlier commits only leaves a gap.

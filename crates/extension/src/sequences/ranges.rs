@@ -3,6 +3,7 @@
 //! On one server that is safe if clients take turns by any means, even ones that no member can see.
 //! Here the first value may be *overtaken*: it comes from a lease below another member's.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use interlock_link::{Answer, Ask};
@@ -19,7 +20,7 @@ use crate::schema::tree::{Tree, all, word};
 use crate::schema::{catalog, table_locks};
 use crate::table::LockKeys;
 use crate::transaction::{self, snapshot};
-use crate::{link, position, session};
+use crate::{last_change, link, position, session};
 
 /// For this long after a client was told a value, another session's `setval` may be building on it.
 /// Nothing tells that from an operator's, which must succeed in the end.
@@ -31,6 +32,9 @@ const LEASE_WAIT_MAX: Duration = Duration::from_millis(500);
 
 /// The sequences whose value was overtaken when this transaction altered them, which ended their leases.
 static OVERTAKEN_AND_ALTERED: Local<Vec<Oid>> = Local::new(Vec::new());
+
+/// By sequence, this transaction's last `setval` up to which nobody else had used it since the snapshot.
+static OWN_SETVALS: Local<BTreeMap<u32, Position>> = Local::new(BTreeMap::new());
 
 /// When a value was drawn.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -136,6 +140,7 @@ fn is_draw_overtaken(sequence: &PgRelation, first: i64, drawn: Moment) -> bool {
 
 pub fn on_transaction_end() {
     OVERTAKEN_AND_ALTERED.with(Vec::clear);
+    OWN_SETVALS.with(BTreeMap::clear);
 }
 
 /// The value that follows `last_value` and `is_called`, negated if the sequence descends.
@@ -157,6 +162,23 @@ pub fn lies_beyond(sequence: &PgRelation, state: (i64, bool), other: (i64, bool)
     progress(sequence, state) > progress(sequence, other)
 }
 
+pub fn goes_back(sequence: &PgRelation, state: (i64, bool)) -> bool {
+    lies_beyond(sequence, stored(sequence), state)
+}
+
+/// The position up to which the transaction misses no sale that drew from the sequence.
+pub fn known_up_to(sequence: &PgRelation) -> Position {
+    let own = OWN_SETVALS.with(|all| all.get(&sequence.oid().to_u32()).copied());
+    let snapshot = snapshot::position();
+    own.map_or(snapshot, |it| it.max(snapshot))
+}
+
+/// The `setval` that has just been applied found that nobody had drawn after [`known_up_to`].
+pub fn note_own_setval(sequence: &PgRelation) {
+    let position = last_change::of_rows(sequence.oid());
+    OWN_SETVALS.with(|all| all.insert(sequence.oid().to_u32(), position));
+}
+
 /// Whether others have written, after the snapshot, to a table that the transaction has used.
 fn misses_rows() -> bool {
     let tables = snapshot::used().into_iter().filter_map(LockKeys::of);
@@ -167,8 +189,8 @@ fn misses_rows() -> bool {
 /// Fails a `setval` that goes back, if its value may rest on a snapshot that misses a sale.
 pub fn check_snapshot(sequence: &PgRelation, state: (i64, bool)) {
     let drawers = || Claim::exclusive(LockKeys::named(&class_of(sequence).name()).drawers());
-    let goes_back = lies_beyond(sequence, stored(sequence), state);
-    if goes_back && misses_rows() && transaction::has_rival(vec![drawers()]) {
+    let is_used = || transaction::has_rival_after(known_up_to(sequence), vec![drawers()]);
+    if goes_back(sequence, state) && misses_rows() && is_used() {
         let code = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
         let message = format!("could not set sequence \"{}\" back", sequence.name());
         raise(

@@ -50,6 +50,11 @@ impl LockKeys {
         self.row_lockers
     }
 
+    /// For a sequence with locking on, the key that is shared by those who draw without a barrier.
+    pub fn unsynchronized_drawers(&self) -> Key {
+        self.readers
+    }
+
     /// The key that a lock of `ROW EXCLUSIVE` mode or a weaker one shares.
     pub fn shared_by(&self, mode: u32) -> Key {
         match mode {
