@@ -14,7 +14,7 @@
 
 **Test.** `transactions::reads::a_transaction_that_follows_another_in_one_message_keeps_the_staleness_bound`.
 
-**Cost.** A question over a new local socket for each such `COMMIT`: 20,000 of them, with nothing written, took 5 s on busy cores and 0.3 s before. A procedure now gets an error where it read old data.
+**Cost.** A question over a new local socket for each such `COMMIT`: 20,000 of them, with nothing written, took 4 to 5 s on busy cores and 0.3 s before. A procedure now gets an error where it read old data.
 
 **Independent attack.** At first a failed check also failed a pool's reset, a `local` read, and the next message of a block that had only begun. It now fails only a query that uses tables under a snapshot from that message.
 The test is `what_follows_a_rollback_on_a_cut_off_member_fails_only_if_it_would_be_stale`.

@@ -14,6 +14,7 @@
 
 **Test.** `transactions::hermitage::nothing_commits_that_was_sent_behind_a_refused_begin`.
 
-**Cost.** The error comes a statement later, and not at all in an empty block. A `BEGIN` that also says `DEFERRABLE`, or is in the middle of a pipeline's batch, is still refused at once.
+**Cost.** The error comes a statement later, and not at all in an empty block. A `BEGIN` that shares its query string, or is in the middle of a pipeline's batch, is still refused at once. The rest of that string or batch is skipped, but a further one that was sent without waiting stands alone.
+The first form of this fix also missed `DEFERRABLE`, as a tester showed.
 
 **Tried first.** Refusing the `BEGIN` and leaving a failed block. An independent tester showed that this broke a pooled connection for good, under SQLAlchemy and Go: no driver rolls back after a `BEGIN` that failed.

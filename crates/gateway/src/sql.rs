@@ -316,12 +316,14 @@ impl<'a> Words<'a> {
     /// The extension refuses SERIALIZABLE, but only with the block's first statement. After a BEGIN that
     /// failed, what was sent behind it would stand alone, and no driver would roll a failed block back.
     fn begin(&mut self, tag: &'static str) -> Kind {
-        const MODES: [&str; 5] = [
+        const MODES: [&str; 7] = [
             "isolation level serializable",
             "isolation level repeatable read",
             "isolation level read committed",
             "read write",
             "read only",
+            "deferrable",
+            "not deferrable",
         ];
         let mut plain = true;
         while !self.at_end() {
@@ -423,7 +425,8 @@ mod tests {
             (" /* a /* b */ */ begin -- c\n work;; ", begin("BEGIN", true)),
             ("start transaction read only, read write", begin("START TRANSACTION", false)),
             ("BEGIN ISOLATION LEVEL SERIALIZABLE", begin("BEGIN", false)),
-            ("BEGIN DEFERRABLE", Kind::OtherBegin),
+            ("BEGIN READ ONLY NOT DEFERRABLE", begin("BEGIN", false)),
+            ("BEGIN ISOLATION LEVEL READ UNCOMMITTED", Kind::OtherBegin),
             ("BEGIN READ ONLY,", Kind::OtherBegin),
             ("BEGIN , READ ONLY", Kind::OtherBegin),
             ("BEGIN /* open", Kind::OtherBegin),

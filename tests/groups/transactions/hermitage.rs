@@ -240,7 +240,7 @@ fn nothing_commits_that_was_sent_behind_a_refused_begin() {
     let group = Group::start(1);
     group.run("CREATE TABLE payment (pence int)");
     let mut raw = Raw::connect(&group.url(1));
-    for begin in ["BEGIN", "START TRANSACTION READ WRITE,"] {
+    for begin in ["BEGIN", "START TRANSACTION READ WRITE,", "BEGIN NOT DEFERRABLE"] {
         let begin = &*format!("{begin} ISOLATION LEVEL SERIALIZABLE");
         for mut first in [vec![query(begin)], [pipeline(&[begin]), vec![requests::Sync]].concat()] {
             first.extend([query(PAY), query("COMMIT")]);
