@@ -689,3 +689,22 @@ This is the present server code, in a release build. Someone who wrote none of i
 An author of some of the fixes then ran those fifteen reproductions, and 15 passed. `interlock bench demo` passed.
 
 **Not run on this code:** `tools/audit/corners`, the whole audit with locking off, and PostgreSQL's isolation specs.
+
+## Three more testers at `a68a482`
+
+Each had the code, the promises and the known bugs, and wrote none of it. They worked for about 45 minutes on the release build, at a load of 75 to 190.
+
+| Part | What was run | New bugs |
+|---|---|---|
+| The core | The recorder's runs with new seeds, cut short: 310 faults and 210,653 acknowledged commits. A checker of their own: 79 faults, 90,425 commits and 1,020 migrations. 116 reproductions. | [A copy before a `TRUNCATE`](bugs/copy-then-truncate-loses-a-sale.md), [a voided lease](bugs/voided-lease-is-drawn-after-setval.md), [a repair from an old snapshot](bugs/repair-from-an-old-snapshot.md), [a caught refusal](bugs/caught-refusal-commits-half-a-sale.md), [a row that stayed locked](bugs/row-stays-locked-after-its-commit.md), [a stale procedure](bugs/procedure-reads-stale-after-a-commit.md) |
+| Clients and connectors | About 20 libraries, nine of them under 14 faults. 11,500 tests of psycopg2 and SQLAlchemy. 288 races of migrations. | [knex](bugs/knex-confirms-a-lost-commit.md), [psycopg](bugs/psycopg-gets-out-of-step.md), [Prisma](bugs/prisma-6-runs-out-of-connections.md), [`CALL`](bugs/prepared-call-changes-its-columns.md), [a refused `BEGIN`](bugs/refused-begin-commits-what-follows.md) |
+| The operator's tools | 77,553 sales beside 22 restores, 11 replacements, 8 forced recoveries and 13 voids | [A second void](bugs/second-void-stops-the-group.md), [`setval` in a backup](bugs/backup-has-a-later-setval.md), [an upgrade](bugs/upgrade-skips-the-refusals.md), [`can-stop`](bugs/can-stop-ignores-cut-links.md), [an old void](bugs/restored-void-hides-a-new-one.md), [unguarded tables](bugs/upgraded-tables-are-unguarded.md) |
+
+Again 17 bugs, and none showed in a record under faults. The first tester counted 29 promises broken, 41 held and 15 not checked.
+
+**Two of the recorder's runs failed,** and neither was run again. In seed 5110 nothing committed for two minutes, by [an open bug](bugs/failing-commit-waits-for-a-dead-member.md). In seed 5117 the recorder raised an exception of its own,
+after one of its clients had waited 56 s behind an insert of 10,000 rows with locking on.
+
+Five other testers then attacked the fixes. They found about 15 more faults, half of them caused by the fixes. **So the search has not run dry.**
+
+The tests had failed twice at `8eb604d`, on a machine whose host took up to half of its processors' time: [in the fuzzer](bugs/true-error-passes-for-a-conflict.md) and [at hot rows](bugs/queues-for-several-rows-never-settle.md). Both were faults of the system, and both tests are unchanged.

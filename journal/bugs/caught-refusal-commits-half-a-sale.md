@@ -15,3 +15,5 @@
 **Test.** `transactions::caught_errors::a_caught_refusal_of_a_member_that_was_cut_off_fails_the_commit`.
 
 **Cost.** Such a transaction must be run again whole. Going back to a savepoint is not enough.
+
+**Independent attack.** The finder's script passes. Transactions that only read were not tried.

@@ -15,3 +15,5 @@
 **Test.** `ddl::online::a_concurrent_build_has_a_snapshot_for_the_functions_that_it_calls`.
 
 **Cost.** None.
+
+**Independent attack.** The finder ran both scripts and the matrix again, and nothing crashed.

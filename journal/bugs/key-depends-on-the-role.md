@@ -25,3 +25,5 @@ An earlier role that has only updated other columns now needs the right to call 
 
 **Tried first.** Such a clause no longer counts as a fixed path. That refuses the transaction if the definer's own path has its schema (`a_path_that_names_the_role_…`), and missed it if that path is only `public`.
 It costs a `0A000` for a harmless function with `FROM CURRENT` too, if a definer with a schema of its own and its caller both write the table. An independent tester confirmed all of this.
+
+**Independent attack.** Of 972 cases, 96 differed from the build before, all by the right to call the function that is named above.

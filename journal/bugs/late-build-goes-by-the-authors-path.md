@@ -37,3 +37,5 @@ Four tests of the worker now give their function a `SET search_path` clause, so 
 escaped it, and ordinary indexes stayed invalid on all members but their origin.
 
 **Limit.** A row that is written [while the statement runs](row-written-during-a-concurrent-build.md) can still get an entry on some members only.
+
+**Independent attack.** 45 mixtures of index and path, 12 sequences after a failed build and about 20 builds under load and faults gave no wrong answer, and no members that differed. A rival `TRUNCATE` or rewrite can now give the builder `55000`. The tester also found [a crash](concurrent-build-crashes-its-member.md) that was older.

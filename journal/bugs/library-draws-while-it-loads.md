@@ -19,3 +19,5 @@
 **Limit.** By reading: a constructor that the system's loader runs comes earlier still, before PostgreSQL has even checked that the library was built for it.
 
 **Tried first.** Searching for new libraries before every statement and call, which mended the draws of their hooks and came too late for this.
+
+**Independent attack.** Every available extension was created, and three libraries loaded, on the release build, all as before. No hostile library was tried.

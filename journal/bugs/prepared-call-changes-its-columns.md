@@ -15,3 +15,5 @@
 **Test.** `clients::leftovers::a_prepared_call_keeps_its_columns_across_a_migration`.
 
 **Cost.** As [for a query](unnamed-statement-changes-its-types.md).
+
+**Independent attack.** The finder's script passes, and seven other forms of `CALL` answer as before.

@@ -45,3 +45,5 @@ Four hot rows beside a hundred popular ones sold 260 a second both before and af
 
 **What remains.** The test still needs about 250 commits, one after the other, within its two minutes. `each_rider_keeps_its_own_errors_checks_clock_settings_and_sequences` needs about 600,
 since its convoys hold three riders at most. With the disk of the last line above it gave up both before and after.
+
+**Independent attack.** Six runs of five members under pauses, kills, cuts and slow disks and links lost nothing, and stalled about as the older build's did. A log that stands still on a majority was not tried.

@@ -15,3 +15,5 @@
 **Test.** `faults::voiding::no_void_in_a_backup_can_pass_for_one_of_the_restored_group`. It checks the rows. To make two positions meet took the tester 150 voids and several rounds.
 
 **Cost.** None.
+
+**Independent attack.** The finder's script passes. Nothing more was tried.

@@ -15,3 +15,5 @@
 **Test.** `faults::slow_members::a_row_is_free_once_its_holder_is_told_of_its_commit_though_the_leaders_disk_is_slow`.
 
 **Cost.** One more round trip to the leader before such a commit is answered. The next holder does not wait for it. As for a rollback, the wait ends after a second, so a manager that is slower still can call the row locked.
+
+**Independent attack.** The finder's script passes. Under about 100 faults, half of them on the older build, nothing was lost or wrongly skipped. One handover of the lead took over 6 s on this code, and that did not come again.

@@ -15,3 +15,5 @@
 **Test.** `faults::voiding::a_commit_that_saw_two_which_are_voided_by_order_is_voided_once`.
 
 **Cost.** None.
+
+**Independent attack.** The finder's script passes. So did five orders with restarts between them, after which all members agreed.

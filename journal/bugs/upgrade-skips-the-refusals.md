@@ -15,3 +15,5 @@
 **Test.** `operations::import::a_backup_from_a_build_that_imported_unchecked_is_held_to_the_rules`.
 
 **Cost.** Such a table or index must be changed under the old build, before the backup is taken. A group that was upgraded before this fix is not examined again.
+
+**Independent attack.** The finder's script passes. An ordinary upgrade of about 310 tables from `ed69019` still works, and so does a second restore.

@@ -17,3 +17,5 @@
 **Cost.** Two look-ups by name for each schema change.
 
 **Tried first.** Asking `pg_depend` about every locked table. `a_statement_does_not_walk_again_what_its_transaction_has_claimed` showed that a long migration then took the square of its length.
+
+**Independent attack.** The finder's script passed on the first form of the fix, which was otherwise only read.
