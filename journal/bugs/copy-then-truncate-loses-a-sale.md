@@ -19,7 +19,18 @@ With locking on, each statement has a barrier and a snapshot of its own, so only
 The other three hold what must still commit.
 
 **Cost.** That `40001` also comes if the write followed the copy, where PostgreSQL would lose the sale, if the table was used for another purpose, and at `REPEATABLE READ`. On a table that is never quiet it can come at every try:
-lock the table before reading it. As elsewhere, a write to a table whose OID is the same modulo 65,536 counts too.
+lock the table before reading it ([backfill-then-drop-loses-to-sales](backfill-then-drop-loses-to-sales.md)). As elsewhere, a write to a table whose OID is the same modulo 65,536 counts too.
 
-**Limit.** By reading, these are not checked: a copy in an earlier transaction, which is a stale read like any other unless it is `synchronized`; `ALTER COLUMN ... TYPE` with a `USING` that throws values away; the drop of a field of a composite type;
+**Limit.** A copy in an earlier transaction is not checked, and [can still lose a sale](stale-copy-commits-before-a-truncate.md). By reading, nor are these: `ALTER COLUMN ... TYPE` with a `USING` that throws values away; the drop of a field of a composite type;
 and a view or a column that is swapped for a stale copy, which destroys nothing. Checking every strong lock so would keep a migration that reads a busy table from ever adding a column to it.
+
+## The attack on the fix
+
+An independent tester of this fix found four things. The last two are open.
+
+- **`TRUNCATE` of a table that was never read got `40001`,** if the snapshot could not move (`xcopy-truncate-of-an-unread-table-fails.py`). The fix caused it: PostgreSQL counts a truncation as a write, so every truncated table seemed used.
+  Now only a table that a plan or a `COPY` has named counts. `a_table_that_was_not_read_is_truncated_beside_a_sale` failed before, and `a_truncation_goes_by_every_kind_of_read` holds what must still fail.
+- **A `DROP` or a rename of a busy table that had been read never won on a retry** (`xcopy-drop-or-rename-never-wins-on-retry.py`). The fix caused it: the fence for the third try went by the catalog after the statement, which had the new name or none.
+  Now it gets the former names of all the statement's tables. `a_busy_table_is_discarded_when_that_is_retried` failed before.
+- [A migration that reconnects for each try](backfill-then-drop-loses-to-sales.md) never gets that fence. We kept the fix, since a lost sale is worse.
+- [A copy in a transaction of its own](stale-copy-commits-before-a-truncate.md) still loses a sale.

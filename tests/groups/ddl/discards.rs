@@ -1,6 +1,6 @@
 //! A transaction that copies a table and then discards it loses no sale that its snapshot lacks.
 
-use interlock_tests::{Group, Session};
+use interlock_tests::{Group, Session, wait_until};
 
 use crate::transactions::snapshots::{PATIENT, set_locking};
 
@@ -85,6 +85,72 @@ fn a_migration_that_discards_nothing_which_it_has_missed_commits_beside_a_sale()
     ] {
         assert_eq!(migrate(&group, &admin, SALE, &migration), None, "{migration}");
     }
+    group.assert_identical();
+}
+
+/// The snapshot cannot move, since the transaction has used another table that has changed.
+#[test]
+fn a_table_that_was_not_read_is_truncated_beside_a_sale() {
+    let group = Group::start(2);
+    let admin = group.synchronized(2);
+    for migration in [
+        "TABLE s.child; TRUNCATE s.sale",
+        "INSERT INTO s.child VALUES (2); TRUNCATE s.sale",
+        "TABLE s.child; TRUNCATE s.sale; DROP TABLE s.sale",
+    ] {
+        assert_eq!(migrate(&group, &admin, SALE, migration), None, "{migration}");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_truncation_goes_by_every_kind_of_read() {
+    let group = Group::start(2);
+    let admin = group.superuser(2);
+    admin.run(
+        "SET interlock.consistency = synchronized;
+         ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO PUBLIC;
+         ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO PUBLIC",
+    );
+    for read in [
+        "SELECT table_to_xml('s.early', true, true, '')",
+        "COPY s.early TO '/dev/null'",
+        "DECLARE c CURSOR FOR TABLE s.sale; FETCH ALL c; CLOSE c",
+        "WITH gone AS (DELETE FROM s.sale RETURNING id) INSERT INTO s.other TABLE gone",
+        "SAVEPOINT p; TABLE s.sale; ROLLBACK TO p",
+    ] {
+        let error = migrate(&group, &admin, SALE, &format!("{read}; TRUNCATE s.sale"));
+        assert_eq!(error.as_deref(), Some("40001"), "{read}");
+    }
+}
+
+/// A sale to each table comes between every copy and its discard, unless that table is fenced.
+#[test]
+fn a_busy_table_is_discarded_when_that_is_retried() {
+    let group = Group::start(2);
+    let fenced = || group.status(1).replication.map_or(0, |it| it.tally.fenced);
+    let starves = |discard: &&str| {
+        let admin = group.synchronized(2);
+        admin.run(TABLES);
+        let sellers = ["s.sale", "s.child"].map(|table| (group.synchronized(1), table));
+        (0..10).all(|_| {
+            admin.run(&format!("BEGIN; {COPY}"));
+            let sales = sellers.each_ref().map(|(seller, table)| {
+                let before = fenced();
+                let sale = seller.send(&format!("INSERT INTO {table} VALUES (1)"));
+                wait_until("the sale has tried", || sale.is_answered() || fenced() > before);
+                sale
+            });
+            group.synchronized(2).run("SELECT");
+            let error = admin.try_run(&format!("{discard}; COMMIT")).err();
+            if error.is_some() {
+                admin.run("ROLLBACK");
+            }
+            sales.into_iter().for_each(|sale| drop(sale.wait()));
+            error.inspect(|it| assert_eq!(it.code, "40001")).is_some()
+        })
+    };
+    assert_eq!(DISCARDS.into_iter().filter(starves).collect::<Vec<_>>(), [""; 0]);
     group.assert_identical();
 }
 

@@ -172,7 +172,7 @@ pub fn truncate(utility: &Utility) {
     sequences::private::note_changed(&locked);
     claims::claim_locked(&[]);
     fences::confirm_locks(&[]);
-    tables.iter().for_each(|table| discards::check(table.0.oid, &table.name()));
+    discards::check_in_place(&tables);
 }
 
 /// Appliers check no rights. So these must be tables that PostgreSQL has let the user lock, and not

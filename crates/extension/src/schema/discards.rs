@@ -18,23 +18,34 @@ use super::{alter_table, snapshots, table_locks};
 use crate::transaction::{self, snapshot};
 use crate::{isolation, last_change, session};
 
-/// The rows of this table have just been discarded, in whole or in part, or are no longer found where
-/// they were. Its writers know it by `name`.
-pub fn check(table: Oid, name: &Name) {
-    let Some(seen) = read_at(table) else { return };
-    // The claim comes first. It meets the writers that are not yet visible, and the others are recorded.
-    transaction::claim_late(Claim::exclusive(name.key()), &name.relation);
-    if last_change::of_rows(table) > seen {
-        transaction::abandoned::note_overtaken();
+/// The rows of these tables have just been discarded, in whole or in part, or are no longer found where
+/// they were. Each comes with the name that its writers know it by.
+pub fn check(tables: impl IntoIterator<Item = (Oid, Name)>) {
+    let mut overtaken = Vec::new();
+    for (table, name) in tables {
+        let Some(seen) = read_at(table) else { continue };
+        // The claim comes first. It meets the writers that are not yet visible, and the others are recorded.
+        transaction::claim_late(Claim::exclusive(name.key()), &name.relation);
+        if last_change::of_rows(table) > seen {
+            overtaken.push((table, name));
+        }
+    }
+    if let Some((_, name)) = overtaken.first() {
+        transaction::abandoned::note_overtaken(&overtaken);
         snapshots::lose_to_change_of(&name.relation);
     }
+}
+
+/// The same for tables that have kept their names.
+pub fn check_in_place(tables: &[Class]) {
+    check(tables.iter().map(|table| (table.0.oid, table.name())));
 }
 
 /// The position at which the transaction has used a table, if that may lack an acknowledged commit.
 fn read_at(table: Oid) -> Option<Position> {
     // A transaction's own `setval` counts as a later change.
     let is_sequence = || Class::of(table).is_some_and(|it| it.is(pg_sys::RELKIND_SEQUENCE));
-    if !snapshot::has_used(table) || table_locks::has_created(table) || is_sequence() {
+    if !snapshot::has_planned(table) || table_locks::has_created(table) || is_sequence() {
         return None;
     }
     match isolation::is_read_committed() {
@@ -46,17 +57,18 @@ fn read_at(table: Oid) -> Option<Position> {
 
 /// Checks the tables that a statement has dropped, taken a column from, renamed, or parted from a parent.
 pub fn check_statement(tree: Tree, targets: &Targets, effects: &Effects) {
-    let mut moved = parted(tree, targets);
+    let (mut discarded, mut moved) = (Vec::new(), parted(tree, targets));
     for (relation, name) in &effects.former {
         let is_renamed = Class::of(*relation).is_some_and(|now| now.name() != *name);
         if is_renamed || effects.discarded.contains(relation) {
-            check(*relation, name);
+            discarded.push((*relation, name.clone()));
         }
         if is_renamed {
             moved.extend(catalog::family(*relation).into_iter().filter(|it| it != relation));
         }
     }
-    catalog::replicated(moved).iter().for_each(|table| check(table.0.oid, &table.name()));
+    check(discarded);
+    check_in_place(&catalog::replicated(moved));
 }
 
 /// The tables whose rows an `ALTER TABLE` has taken out of a parent.

@@ -56,10 +56,11 @@ pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects) {
     if schema_rename.is_some() || drops_field || is_of_values {
         rekeying::before_new_values(&dependents, former);
     }
-    for table in dependents.iter().filter(|it| it.is_replicated()) {
+    let tables = dependents.iter().filter(|it| it.is_replicated());
+    discards::check(tables.clone().filter_map(|it| Some((it.0.oid, former(&it.name())?))));
+    for table in tables {
         let name = table.name();
         if let Some(former) = former(&name) {
-            discards::check(table.0.oid, &former);
             claims::stop_writers_of(table.0.oid, former);
         }
         let values = Claim::exclusive(keys::values(name.key()));

@@ -222,7 +222,7 @@ pub fn lose_to_change_of(table: &str) -> ! {
     raise(
         ErrorReport::new(code, message, "interlock")
             .set_detail(detail)
-            .set_hint("Retry the transaction. If it locks a busy table, let it do so first."),
+            .set_hint("Retry the transaction. If the table is busy, begin with LOCK TABLE."),
     )
 }
 

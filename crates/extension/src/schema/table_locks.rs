@@ -194,7 +194,7 @@ pub fn note_stale_read() {
         lost = has_rival.then(|| lagging[0].1.clone());
     }
     if let Some(table) = lost {
-        transaction::abandoned::note_overtaken();
+        transaction::abandoned::note_overtaken(&[]);
         snapshots::lose_to_change_of(&table);
     }
 }

@@ -1,9 +1,11 @@
 //! Tells the gateway which tables a batch was writing when it was rolled back. A batch among busy
 //! rows seldom gets as far as a write set, and the gateway has nothing else to fence off for it.
 
+use interlock_changes::schema::Name;
 use interlock_link::{Abandoned, BATCH_ROWS_MIN, Report};
 use interlock_writeset::Key;
 use pgrx::pg_sys;
+use rustc_hash::FxHashMap;
 
 use super::snapshot;
 use crate::backend::{Local, pointers};
@@ -17,11 +19,15 @@ static WRITING: Local<bool> = Local::new(false);
 static OVERTAKEN: Local<Vec<(u32, Key)>> = Local::new(Vec::new());
 
 /// The transaction is about to fail, because it used a busy table before it took a table lock. It
-/// would do so at every try, unless that table were fenced from the start.
-pub fn note_overtaken() {
+/// would do so at every try, unless that table were fenced from the start. `former` has the names
+/// of those that the catalog no longer has, or has under a name that their writers do not know.
+pub fn note_overtaken(former: &[(pg_sys::Oid, Name)]) {
     let has_changed = |&table: &pg_sys::Oid| last_change::of_rows(table) > snapshot::position();
     let tables = snapshot::used().into_iter().filter(has_changed);
-    OVERTAKEN.set(tables.filter_map(|it| Some((it.to_u32(), LockKeys::of(it)?.writers))).collect());
+    let mut keys: FxHashMap<_, _> =
+        tables.filter_map(|it| Some((it.to_u32(), LockKeys::of(it)?.writers))).collect();
+    keys.extend(former.iter().map(|(table, name)| (table.to_u32(), name.key())));
+    OVERTAKEN.set(keys.into_iter().collect());
 }
 
 /// Describes the tables now, since an abort may not read the catalog.

@@ -235,9 +235,14 @@ pub fn note_drawn(sequence: Oid) {
     STATE.with(|it| it.drawn.insert(sequence));
 }
 
-/// Whether an earlier statement has read or written this relation.
+/// Whether an earlier statement could read this relation: its plan or its `COPY` named it.
+pub fn has_planned(relation: Oid) -> bool {
+    STATE.with(|it| it.used.contains(&relation))
+}
+
+/// Whether an earlier statement has read or written this relation. A truncation is a write.
 pub fn has_used(relation: Oid) -> bool {
-    let mut found = STATE.with(|it| it.used.contains(&relation));
+    let mut found = has_planned(relation);
     compat::written_tables(|table, _| found |= table == relation);
     found
 }
