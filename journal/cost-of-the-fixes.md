@@ -87,7 +87,7 @@ The first had the default of two million seats for both workloads:
 - Newly refused: [a row whose key depends on the search path](bugs/key-depends-on-the-search-path.md) or [on which of its transaction's roles computes it](bugs/key-depends-on-the-role.md), [an import with stale `regproc` values](bugs/imported-regproc-prints-a-number.md), [a temporary row that names a new object](bugs/temporary-row-names-a-new-table.md), [an import with foreign tables](bugs/imported-foreign-table-is-written-twice.md), [functions in C that call `nextval` themselves](bugs/autoinc-repeats-numbers.md), and [imports that `CREATE` would refuse](bugs/import-accepts-what-create-refuses.md).
 - A `setval` [gives `40001` to transactions in flight that have drawn](bugs/voided-lease-is-drawn-after-setval.md), and a transaction that only draws passes a barrier at its commit.
   One that goes back [costs up to two more entries in the log](bugs/repair-from-an-old-snapshot.md), and beside sales may leave a gap or get `40001`. Each is [applied alone](bugs/backup-has-a-later-setval.md).
-  Beside sales a `setval` [takes one more attempt](bugs/second-setval-loses-to-the-first.md). With locking on, a transaction that draws without a barrier [has one more claim](bugs/forward-setval-fails-sales-with-locking-on.md).
+  `RESTART` with a value [can get `40001` in the same way](bugs/restart-from-an-old-snapshot.md). Beside sales a `setval` [takes one more attempt](bugs/second-setval-loses-to-the-first.md). With locking on, a transaction that draws without a barrier [has one more claim](bugs/forward-setval-fails-sales-with-locking-on.md).
 - A transaction that has used a table [cannot truncate, drop or rename it](bugs/copy-then-truncate-loses-a-sale.md) if another has written it since the snapshot. On a busy table it must lock first, or try three times on one connection. So [a Django migration that backfills and then removes a field](bugs/backfill-then-drop-loses-to-sales.md) fails at every run unless it begins with `LOCK TABLE`.
 - A `STABLE` function that [writes in its `WITH`](bugs/inlined-write-repeats-a-number.md) is refused.
 - [Types have OIDs above 2^30](bugs/type-oids-differ-between-members.md), in no order, and `interlock.dropped` keeps a row for each that is dropped. Those of an older build stay as they are.

@@ -19,6 +19,7 @@ The repair still returns the maximum of its snapshot. A number beyond the mark t
 
 **Cost.** Up to two more entries in the log for a `setval` that goes back in a transaction that has used a table. Beside other writers, a gap or `40001`. With none, nothing changes.
 
-**Attacked** by an independent tester, who found that a transaction [lost to its own earlier `setval`](second-setval-loses-to-the-first.md). That is mended.
+**Attacked** by an independent tester, who found that a transaction [lost to its own earlier `setval`](second-setval-loses-to-the-first.md), and that [`RESTART`, and a `setval` after a sale of its own](restart-from-an-old-snapshot.md), were not checked. Those are mended.
+Sales that [draw in a transaction of their own](old-snapshot-misses-numbers-drawn-apart.md) are still missed by all but a repair.
 
 **Rejected.** `40001` for a repair too: beside steady sales it would never succeed.

@@ -166,6 +166,42 @@ fn an_earlier_setval_of_its_own_does_not_hide_a_sale_from_a_transaction() {
     }
 }
 
+/// A table of its own for each trial, whose first sale is the last that the operator's snapshot has.
+fn set_back_from_an_old_snapshot(group: &Group, member: u64, first: &str, set: &str) {
+    group.run(&format!("DROP TABLE ticket; {TICKET}"));
+    let (seller, operator) = (group.synchronized(1), group.synchronized(member));
+    seller.run(SALE);
+    operator.run(&format!("BEGIN; {first}"));
+    seller.run("INSERT INTO ticket SELECT FROM generate_series(1, 3)");
+    operator.fails(set, "40001");
+    operator.run("ROLLBACK");
+    operator.run(&format!("BEGIN; LOCK ticket; {first}; {set}; COMMIT"));
+    seller.run(SALE);
+    assert_eq!(seller.number(REPEATS), 0, "{set}");
+}
+
+#[test]
+fn a_sequence_is_not_restarted_below_sales_that_the_snapshot_misses() {
+    let group = start(&[]);
+    for (member, alter) in [(1, "SEQUENCE number"), (2, "TABLE ticket ALTER n")] {
+        let restart = format!(
+            "DO $$BEGIN EXECUTE 'ALTER {alter} RESTART ' || (SELECT max(n) + 1 FROM ticket); END$$"
+        );
+        set_back_from_an_old_snapshot(&group, member, "SELECT 1", &restart);
+    }
+}
+
+#[test]
+fn a_sale_of_its_own_does_not_let_a_transaction_set_a_sequence_back_below_later_ones() {
+    let group = start(&[]);
+    set_back_from_an_old_snapshot(
+        &group,
+        1,
+        SALE,
+        "SELECT setval('number', max(n) + 2) FROM ticket",
+    );
+}
+
 fn start_locking() -> Group {
     let group = start(&[]);
     group.run("ALTER DATABASE interlock SET interlock.locking = on");

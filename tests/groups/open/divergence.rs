@@ -25,6 +25,24 @@ fn what_a_block_drew_from_a_voided_lease_is_drawn_again_after_its_rollback() {
 }
 
 #[test]
+fn a_maximum_from_an_old_snapshot_sets_a_sequence_back_below_numbers_that_were_drawn_apart() {
+    let group = Group::start(1);
+    group.run("CREATE SEQUENCE number; CREATE TABLE ticket (n int)");
+    let (operator, seller) = (group.synchronized(1), group.synchronized(1));
+    let sell = || {
+        let number = seller.number("SELECT nextval('number')");
+        seller.run(&format!("INSERT INTO ticket VALUES ({number})"));
+        number
+    };
+    sell();
+    operator.run("BEGIN; SELECT 1");
+    let sold = sell();
+    let maximum = operator.number("SELECT max(n) FROM ticket");
+    let set = operator.try_run(&format!("SELECT setval('number', {maximum}); COMMIT"));
+    expect_open("old-snapshot-misses-numbers-drawn-apart", set.is_ok() && sell() == sold);
+}
+
+#[test]
 fn a_range_is_reserved_through_another_member_than_drew_its_first_value() {
     let group = Group::start(3);
     group.run("CREATE SEQUENCE number");

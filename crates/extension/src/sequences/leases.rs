@@ -221,7 +221,10 @@ pub fn set(sequence: &PgRelation, state: (i64, bool), is_repair: bool) -> Result
     };
     check();
     let is_range = |it: Draw| !is_repair && ranges::lies_beyond(sequence, state, (it.value, true));
-    let is_range = draws::last(sequence).is_some_and(is_range);
+    // Other sessions may have drawn from the same lease since.
+    let last_drawn = LEASES.exclusive().lease(sequence).and_then(|it| it.last_drawn());
+    let gives_back = last_drawn.is_some_and(|it| ranges::lies_beyond(sequence, (it, true), state));
+    let is_range = draws::last(sequence).is_some_and(is_range) && !gives_back;
     draws::set_last(sequence, None);
     let check_snapshot = || {
         if !is_range {

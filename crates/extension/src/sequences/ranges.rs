@@ -20,7 +20,7 @@ use crate::schema::tree::{Tree, all, word};
 use crate::schema::{catalog, table_locks};
 use crate::table::LockKeys;
 use crate::transaction::{self, snapshot};
-use crate::{last_change, link, position, session};
+use crate::{isolation, last_change, link, position, session};
 
 /// For this long after a client was told a value, another session's `setval` may be building on it.
 /// Nothing tells that from an operator's, which must succeed in the end.
@@ -201,7 +201,7 @@ pub fn check_snapshot(sequence: &PgRelation, state: (i64, bool)) {
     }
 }
 
-/// Does [`check`] for each `RESTART` in a schema change. Call before that has raised a fence.
+/// Checks each `RESTART` in a schema change as a `setval`. Call before that has raised a fence.
 pub fn check_restarts(statement: Tree) {
     if let Some(alter) = statement.get::<pg_sys::AlterSeqStmt>() {
         catalog::resolve(Tree::of(alter.sequence)).inspect(|&it| check_restart(it, alter.options));
@@ -220,7 +220,12 @@ pub fn check_restarts(statement: Tree) {
 }
 
 fn check_restart(sequence: Oid, options: *mut pg_sys::List) {
-    if memory::told_draw(sequence).is_none() && told_to_another(sequence).is_none() {
+    let option = |name| all::<pg_sys::DefElem>(options).find(|it| word(it.defname) == name);
+    let may_rest_on_snapshot = option("restart").is_some_and(|it| !it.arg.is_null())
+        && !isolation::is_read_committed()
+        && !snapshot::used().is_empty();
+    let is_told = memory::told_draw(sequence).is_some() || told_to_another(sequence).is_some();
+    if !is_told && !may_rest_on_snapshot {
         return;
     }
     // SAFETY: any OID may be tried. The statement is about to lock it more strongly.
@@ -232,7 +237,6 @@ fn check_restart(sequence: Oid, options: *mut pg_sys::List) {
     if !private::is_private(&sequence) && is_overtaken(&sequence) {
         OVERTAKEN_AND_ALTERED.with(|it| it.push(sequence.oid()));
     }
-    let option = |name| all::<pg_sys::DefElem>(options).find(|it| word(it.defname) == name);
     let Some(restart) = option("restart") else { return };
     let given = Some(restart).filter(|it| !it.arg.is_null()).or_else(|| option("start"));
     // SAFETY: it only reads the option. One that is no number raises the statement's own error.
@@ -240,6 +244,11 @@ fn check_restart(sequence: Oid, options: *mut pg_sys::List) {
     let state = (value.unwrap_or_else(|| definition(&sequence).start), false);
     check(&sequence, state);
     check_other_sessions(&sequence, state);
+    if may_rest_on_snapshot && !private::is_private(&sequence) {
+        // Until then the page may lack the lease of an acknowledged sale.
+        link::ask(&Ask::Covering(now()));
+        check_snapshot(&sequence, state);
+    }
 }
 
 /// Fails a change to `state` that goes on from an overtaken value, and does so until the session

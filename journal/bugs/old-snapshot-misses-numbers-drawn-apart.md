@@ -1,0 +1,19 @@
+# A maximum from an old snapshot sets a sequence back below numbers that were drawn in transactions of their own
+
+**State:** open
+
+**Scripts:** `xseq-old-snapshot-still-sets-a-sequence-back.py`, case "nextval apart"
+
+**Found by** an independent tester of the fix of [repair-from-an-old-snapshot](repair-from-an-old-snapshot.md). It is older than that fix.
+
+**How it shows.** With locking off, a seller commits `SELECT nextval(...)`, and inserts the number in another transaction. A transaction whose snapshot misses that sale reads the maximum, and passes it to `setval` through a variable or its client, or to `RESTART`.
+The number is sold again. A block is not needed: a lone `DO` on a member 5 ms away did it 12 times in 3,330 operations.
+
+**Cause.** Such a `setval` fails only if a table that it used was written and somebody has drawn. A transaction that only draws is not in the log, so nobody seems to have.
+
+**Not tried.** Two mends were weighed, and neither was built. Failing on the written table alone would stop every job that resets a counter of its own beside sales.
+An entry in the log for each lone `nextval` would still miss a number that is drawn before the snapshot and inserted after it.
+
+**Test.** `open::divergence::a_maximum_from_an_old_snapshot_sets_a_sequence_back_below_numbers_that_were_drawn_apart`.
+
+**What to do.** Write `SELECT setval(s, max(id)) FROM t`, which is not set back from an old snapshot, or lock the table first.
