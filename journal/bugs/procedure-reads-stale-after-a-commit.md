@@ -18,3 +18,4 @@
 
 **Independent attack.** At first a failed check also failed a pool's reset, a `local` read, and the next message of a block that had only begun. It now fails only a query that uses tables under a snapshot from that message.
 The test is `what_follows_a_rollback_on_a_cut_off_member_fails_only_if_it_would_be_stale`.
+A second tester found that a `DO` or a `CALL` which ran no query still took a stale snapshot for its block. Any statement now counts, and that test has the case.

@@ -18,3 +18,5 @@
 The first form of this fix also missed `DEFERRABLE`, as a tester showed.
 
 **Tried first.** Refusing the `BEGIN` and leaving a failed block. An independent tester showed that this broke a pooled connection for good, under SQLAlchemy and Go: no driver rolls back after a `BEGIN` that failed.
+
+**Independent attack.** A second tester poisoned no pool of five, and nothing that was refused was stored. A `ROLLBACK AND CHAIN` after the refusal opens a block at the usual level.

@@ -99,15 +99,19 @@ fn what_follows_a_rollback_on_a_cut_off_member_fails_only_if_it_would_be_stale()
     let group = Group::start(3);
     group.run(COUNTER);
     let cut_off = group.follower();
-    let [pooled, local, patient] = [(); 3].map(|()| group.session(cut_off));
-    for session in [&pooled, &local, &patient] {
+    let [pooled, local, patient, hasty] = [(); 4].map(|()| group.session(cut_off));
+    for session in [&pooled, &local, &patient, &hasty] {
         session.run("BEGIN; TABLE counter");
     }
     group.behind_the_back_of(cut_off, || {
         pooled.run("ROLLBACK; SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL");
         local.run("ROLLBACK; SET interlock.consistency = local; TABLE counter");
         patient.run("ROLLBACK; BEGIN");
+        // Past the bound, this takes a snapshot that is too old.
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        hasty.run("ROLLBACK; BEGIN; DO 'BEGIN END'");
     });
+    hasty.fails("TABLE counter", "57P03");
     assert_eq!(patient.value("SELECT n FROM counter"), "0");
 }
 

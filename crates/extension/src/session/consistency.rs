@@ -157,6 +157,7 @@ pub fn before_statement() {
         pass_barrier();
         let _ = snapshot::advance();
     }
+    check_staleness(false);
     snapshot::before_statement();
     locks::before_statement(isolation::is_locking() && level != LOCAL);
 }
