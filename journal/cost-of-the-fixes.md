@@ -94,6 +94,7 @@ The first had the default of two million seats for both workloads:
 - A turn at a hot row [may last 320 ms](bugs/queues-for-several-rows-never-settle.md) on a member whose holders are mostly slow, and 2 s while the log stands still.
 - A schema change that calls [a function which computes with OIDs](bugs/voters-agree-on-an-oid-by-chance.md) sends its rows, or is refused if it builds or checks a constraint.
 - `40001` can now come [at a Parse](bugs/lost-block-forgets-its-settings.md), and [in place of an error about the schema](bugs/rival-migration-fails-with-another-error.md).
+- A copy of a whole table [is synchronized](bugs/stale-copy-commits-before-a-truncate.md).
 - A commit that holds locks [makes one more round trip to the leader](bugs/row-stays-locked-after-its-commit.md) before it is answered.
 - A procedure [fails on a member that is cut off](bugs/procedure-reads-stale-after-a-commit.md), and so does the commit of a transaction that [has caught such a refusal](bugs/caught-refusal-commits-half-a-sale.md).
 - `SERIALIZABLE` [is refused a statement after its `BEGIN`](bugs/refused-begin-commits-what-follows.md). A backup from `ed69019` [may be refused](bugs/upgrade-skips-the-refusals.md) for what an import is.

@@ -11,10 +11,13 @@ and nobody got an error: in 3 of 30 tries without a fault, and in 5 of 5 through
 
 **Cause.** By default a read may miss the newest commits of other members. The copy is such a read, and commits. The `TRUNCATE` is a new transaction that has read nothing, so there is nothing to check.
 
-**Considered, and not built.** No fix was tried, and none is shown to be impossible.
+**Mended in part.** A transaction that begins with a copy of a whole table is now synchronized. That is an `INSERT` or a `CREATE TABLE` that reads a table, or a `COPY TO`, with no `WHERE` or `VALUES` in its text (`gateway/src/sql.rs`).
+It costs such a statement a round trip to a majority, and makes it wait on a member that is behind. The finder's script passes, and so does `ddl::discards::a_copy_in_a_transaction_of_its_own_has_every_acknowledged_sale`, which failed before.
+
+**Still open:** a copy with a condition, one within a function or later in a block, and a plain `SELECT` whose rows the client keeps. These fixes for them were considered, and not built:
 
 - A barrier before every transaction mends it. That is `synchronized`, and as the default it would add a round trip to a majority to every sale.
-- A barrier only before writes that read another table would cost many sales as much, and would miss a copy that the client keeps, as with `COPY TO`.
+- A barrier before all writes that read a table would cost many sales as much, and would miss the plain `SELECT`.
 - The gateway could remember what a connection has read, and fail its `TRUNCATE`. But a retry repeats only the `TRUNCATE`, which must then fail for ever or lose the sale after all.
 
 **Test.** `open::discards::a_copy_that_commits_before_the_truncation_has_every_acknowledged_sale` is expected to fail.

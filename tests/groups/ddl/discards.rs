@@ -178,6 +178,24 @@ fn a_member_that_is_behind_moves_every_acknowledged_sale_or_none() {
 }
 
 #[test]
+fn a_copy_in_a_transaction_of_its_own_has_every_acknowledged_sale() {
+    let group = Group::start_with(3, &[PATIENT]);
+    group.run("CREATE TABLE sale (id int); CREATE TABLE archive (id int)");
+    let (seller, admin) = (group.synchronized(1), group.session(2));
+    admin.run("TABLE sale");
+    group.slow(2, 10);
+    for (copy, to) in [
+        ("INSERT INTO archive TABLE sale", "archive"),
+        ("CREATE TABLE old AS SELECT * FROM sale", "old"),
+    ] {
+        (0..5).for_each(|_| drop(seller.run("INSERT INTO sale VALUES (1)")));
+        admin.run(copy);
+        admin.run("TRUNCATE sale");
+        assert_eq!(seller.number(&format!("SELECT count(*) FROM {to}")), 5, "{copy}");
+    }
+}
+
+#[test]
 fn a_transaction_does_not_lose_to_its_own_writes() {
     let group = Group::start(1);
     let admin = group.synchronized(1);

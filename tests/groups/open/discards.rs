@@ -4,6 +4,7 @@ use interlock_tests::{Group, Stopped, expect_open, wait_until};
 
 use crate::transactions::snapshots::PATIENT;
 
+/// Without its condition the copy would be synchronized.
 #[test]
 fn a_copy_that_commits_before_the_truncation_has_every_acknowledged_sale() {
     let group = Group::start_with(3, &[PATIENT]);
@@ -12,7 +13,7 @@ fn a_copy_that_commits_before_the_truncation_has_every_acknowledged_sale() {
     admin.run("TABLE sale");
     let stopped = Stopped::appliers(&group, &[2]);
     seller.run("INSERT INTO sale VALUES (1)");
-    let copy = admin.send("INSERT INTO archive SELECT array_agg(id) FROM sale");
+    let copy = admin.send("INSERT INTO archive SELECT array_agg(id) FROM sale WHERE id > 0");
     wait_until("the copy is made", || seller.number("SELECT count(*) FROM archive") == 1);
     drop(stopped);
     copy.wait().unwrap();
