@@ -11,7 +11,10 @@ The number is sold again. A block is not needed: a lone `DO` on a member 5 ms aw
 
 **Cause.** Such a `setval` fails only if a table that it used was written and somebody has drawn. A transaction that only draws is not in the log, so nobody seems to have.
 
-**Not tried.** Two mends were weighed, and neither was built. Failing on the written table alone would stop every job that resets a counter of its own beside sales.
+**Mended in part.** If the table that was read and written owns the sequence, as with `serial` and identity columns, that alone now gives `40001` (`sequences/ranges.rs`). It costs one more entry in the log.
+The finder's script passes, and so does `data::sequences_set::a_tables_own_sequence_is_not_set_back_below_numbers_that_were_drawn_apart`, which failed before.
+
+**Still open** for a sequence that no such table owns. Two mends were weighed, and neither was built. Failing on the written table alone would stop every job that resets a counter of its own beside sales.
 An entry in the log for each lone `nextval` would still miss a number that is drawn before the snapshot and inserted after it.
 
 **Test.** `open::divergence::a_maximum_from_an_old_snapshot_sets_a_sequence_back_below_numbers_that_were_drawn_apart`.

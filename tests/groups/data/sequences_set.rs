@@ -272,3 +272,24 @@ fn a_sequence_is_not_set_back_before_the_earlier_commits_are_applied() {
     group.wait_online(&group.members());
     group.assert_identical();
 }
+
+#[test]
+fn a_tables_own_sequence_is_not_set_back_below_numbers_that_were_drawn_apart() {
+    let group = Group::start(1);
+    let (operator, seller) = (group.synchronized(1), group.synchronized(1));
+    for table in [TICKET, "CREATE TABLE ticket (n int); CREATE SEQUENCE number OWNED BY ticket.n"] {
+        group.run(&format!("DROP TABLE IF EXISTS ticket; {table}"));
+        let sell = || {
+            let number = seller.number("SELECT nextval('number')");
+            seller.run(&format!("INSERT INTO ticket VALUES ({number})"));
+        };
+        sell();
+        operator.run("BEGIN; SELECT 1");
+        sell();
+        let maximum = operator.number("SELECT max(n) FROM ticket");
+        operator.fails(&format!("SELECT setval('number', {maximum})"), "40001");
+        operator.run("ROLLBACK");
+        sell();
+        assert_eq!(seller.number(REPEATS), 0);
+    }
+}

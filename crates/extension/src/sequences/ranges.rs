@@ -181,16 +181,34 @@ pub fn note_own_setval(sequence: &PgRelation) {
 
 /// Whether others have written, after the snapshot, to a table that the transaction has used.
 fn misses_rows() -> bool {
-    let tables = snapshot::used().into_iter().filter_map(LockKeys::of);
+    misses_rows_of(snapshot::used())
+}
+
+fn misses_rows_of(tables: impl IntoIterator<Item = Oid>) -> bool {
+    let tables = tables.into_iter().filter_map(LockKeys::of);
     let checks: Vec<_> = tables.map(|it| Claim::exclusive(it.writers)).collect();
     !checks.is_empty() && transaction::has_rival(checks)
+}
+
+/// The same for the table that owns the sequence. Its writer may have drawn in a transaction of
+/// its own, which leaves nothing in the log.
+fn misses_rows_of_owner(sequence: &PgRelation) -> bool {
+    use pg_sys::DependencyType::{DEPENDENCY_AUTO, DEPENDENCY_INTERNAL};
+    let (mut table, mut column) = (Oid::INVALID, 0);
+    // SAFETY: it only reads the catalog, and fills in those two.
+    let is_owned = [DEPENDENCY_AUTO, DEPENDENCY_INTERNAL].into_iter().any(|how| unsafe {
+        pg_sys::sequenceIsOwned(sequence.oid(), how as _, &raw mut table, &raw mut column)
+    });
+    is_owned
+        && misses_rows_of(catalog::family(table).into_iter().filter(|&it| snapshot::has_used(it)))
 }
 
 /// Fails a `setval` that goes back, if its value may rest on a snapshot that misses a sale.
 pub fn check_snapshot(sequence: &PgRelation, state: (i64, bool)) {
     let drawers = || Claim::exclusive(LockKeys::named(&class_of(sequence).name()).drawers());
     let is_used = || transaction::has_rival_after(known_up_to(sequence), vec![drawers()]);
-    if goes_back(sequence, state) && misses_rows() && is_used() {
+    if goes_back(sequence, state) && misses_rows() && (is_used() || misses_rows_of_owner(sequence))
+    {
         let code = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
         let message = format!("could not set sequence \"{}\" back", sequence.name());
         raise(
