@@ -15,7 +15,15 @@ Five members and the driver on one machine of 32 cores that ran nothing else, wi
 | `36a0d18` | 14,949 / 18,117 / 15,704 | 24 / 20 / 22 | 656 / 713 / 715 | 807 / 754 / 713 | 64 / 64 / 64 |
 
 **The plain sale's median fell by 1%, within the noise, and the contended one's by 12%.** The processors waited 13, 34 and 32 s for their host in the older build's runs, and 30, 3 and 19 s in the later one's.
-The present code differs from `36a0d18` only in which late index builds it refuses. Before the last fixes:
+
+Later fixes [added a round trip](bugs/row-stays-locked-after-its-commit.md) to each commit that holds locks. So the contended workload was run again, for 12 s, with both builds made without link-time optimization:
+
+| | Quota with locking, a second | p50, ms | p99, ms | With its load, s |
+|---|--:|--:|--:|--:|
+| `ed69019` | 697 / 730 / 697 | 27 / 26 / 26 | 856 / 872 / 623 | 21 / 20 / 20 |
+| `3f0408d` | 601 / 581 / 618 | 36 / 32 / 30 | 909 / 827 / 766 | 36 / 33 / 33 |
+
+**Its median is now 14% lower.** The plain sale was run on that code too, and passed its audits, but by a mistake its rates were not kept. An earlier state of the code:
 
 | | Plain sales a second | p99, ms | Quota with locking, a second | p99, ms |
 |---|--:|--:|--:|--:|

@@ -705,6 +705,6 @@ Again 17 bugs, and none showed in a record under faults. The first tester counte
 **Two of the recorder's runs failed,** and neither was run again. In seed 5110 nothing committed for two minutes, by [an open bug](bugs/failing-commit-waits-for-a-dead-member.md). In seed 5117 the recorder raised an exception of its own,
 after one of its clients had waited 56 s behind an insert of 10,000 rows with locking on.
 
-Five other testers then attacked the fixes. They found about 15 more faults, half of them caused by the fixes. **So the search has not run dry.**
+Six other testers then attacked the fixes. They found about 20 more faults, nearly half of them caused by the fixes. Nobody attacked the last two changes to sequences. **So the search has not run dry.**
 
 The tests had failed twice at `8eb604d`, on a machine whose host took up to half of its processors' time: [in the fuzzer](bugs/true-error-passes-for-a-conflict.md) and [at hot rows](bugs/queues-for-several-rows-never-settle.md). Both were faults of the system, and both tests are unchanged.

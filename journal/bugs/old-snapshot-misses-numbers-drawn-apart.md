@@ -17,6 +17,8 @@ The finder's script passes, and so does `data::sequences_set::a_tables_own_seque
 **Still open** for a sequence that no such table owns. Two mends were weighed, and neither was built. Failing on the written table alone would stop every job that resets a counter of its own beside sales.
 An entry in the log for each lone `nextval` would still miss a number that is drawn before the snapshot and inserted after it.
 
-**Test.** `open::divergence::a_maximum_from_an_old_snapshot_sets_a_sequence_back_below_numbers_that_were_drawn_apart`.
+**Also open,** as a second tester found: a transaction that has already altered the sequence is not checked at all, however the numbers were drawn. `START n RESTART` in one statement was missed too, and is mended. No fix of the rest was tried.
+
+**Test.** In `open::divergence`: `a_maximum_from_an_old_snapshot_sets_a_sequence_back_below_numbers_that_were_drawn_apart` and `…_back_that_its_transaction_has_altered`.
 
 **What to do.** Write `SELECT setval(s, max(id)) FROM t`, which is not set back from an old snapshot, or lock the table first.

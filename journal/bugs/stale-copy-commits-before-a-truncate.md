@@ -11,10 +11,10 @@ and nobody got an error: in 3 of 30 tries without a fault, and in 5 of 5 through
 
 **Cause.** By default a read may miss the newest commits of other members. The copy is such a read, and commits. The `TRUNCATE` is a new transaction that has read nothing, so there is nothing to check.
 
-**Mended in part.** A transaction that begins with a copy of a whole table is now synchronized. That is an `INSERT` or a `CREATE TABLE` that reads a table, or a `COPY TO`, with no `WHERE` or `VALUES` in its text (`gateway/src/sql.rs`).
+**Mended in part.** A transaction whose first message begins with a copy of a whole table is now synchronized. That is an `INSERT` or a `CREATE TABLE` that reads a table, or a `COPY TO`, with no `WHERE` or `VALUES` in its text (`gateway/src/sql.rs`).
 It costs such a statement a round trip to a majority, and makes it wait on a member that is behind. The finder's script passes, and so does `ddl::discards::a_copy_in_a_transaction_of_its_own_has_every_acknowledged_sale`, which failed before.
 
-**Still open:** a copy with a condition, one within a function or later in a block, and a plain `SELECT` whose rows the client keeps. These fixes for them were considered, and not built:
+**Still open:** a copy with a condition, one within a function or later in a block, and a plain `SELECT` whose rows the client keeps. A second tester also lost sales by `SELECT INTO`, `CREATE TEMP TABLE`, `WITH`, `MERGE`, a copy that is not first in its query string, and a "where" in a comment. So reading the text does not mend it. These fixes for them were considered, and not built:
 
 - A barrier before every transaction mends it. That is `synchronized`, and as the default it would add a round trip to a majority to every sale.
 - A barrier before all writes that read a table would cost many sales as much, and would miss the plain `SELECT`.

@@ -25,3 +25,5 @@ A function that computes with OIDs is not immutable, and PostgreSQL's users rare
 If the voters agree by chance, a member that was away stops and copies another's database, which is a [documented difference](../../docs/differences.md).
 
 **Tried.** At first it counted in every statement. That refused a partition whose bound came from such a function, although bounds travel as values. An existing test showed it.
+
+**Independent attack.** Of 336 mixtures of function and schema change, one kind got worse: a harmless function with `'english'::regconfig` in a variable counts as exposing an OID. A domain's new constraint that calls it is refused, and a rewrite took up to twice as long.

@@ -183,9 +183,13 @@ fn set_back_from_an_old_snapshot(group: &Group, member: u64, first: &str, set: &
 #[test]
 fn a_sequence_is_not_restarted_below_sales_that_the_snapshot_misses() {
     let group = start(&[]);
-    for (member, alter) in [(1, "SEQUENCE number"), (2, "TABLE ticket ALTER n")] {
+    for (member, alter) in [
+        (1, "SEQUENCE number RESTART"),
+        (2, "TABLE ticket ALTER n RESTART"),
+        (1, "SEQUENCE number RESTART START"),
+    ] {
         let restart = format!(
-            "DO $$BEGIN EXECUTE 'ALTER {alter} RESTART ' || (SELECT max(n) + 1 FROM ticket); END$$"
+            "DO $$BEGIN EXECUTE 'ALTER {alter} ' || (SELECT max(n) + 1 FROM ticket); END$$"
         );
         set_back_from_an_old_snapshot(&group, member, "SELECT 1", &restart);
     }

@@ -239,7 +239,8 @@ pub fn check_restarts(statement: Tree) {
 
 fn check_restart(sequence: Oid, options: *mut pg_sys::List) {
     let option = |name| all::<pg_sys::DefElem>(options).find(|it| word(it.defname) == name);
-    let may_rest_on_snapshot = option("restart").is_some_and(|it| !it.arg.is_null())
+    let may_rest_on_snapshot = option("restart")
+        .is_some_and(|it| !it.arg.is_null() || option("start").is_some())
         && !isolation::is_read_committed()
         && !snapshot::used().is_empty();
     let is_told = memory::told_draw(sequence).is_some() || told_to_another(sequence).is_some();
