@@ -676,7 +676,7 @@ A run of the fuzzer got `57P01`, because it waited for a `COPY` with an empty qu
 
 ## At `a68a482`
 
-This is the present server code, in a release build. Someone who wrote none of it ran each check once, unchanged. The machine's load was 35 to 137 for the first two, and up to 280 for the rest.
+This was a release build. Someone who wrote none of it ran each check once, unchanged. The machine's load was 35 to 137 for the first two, and up to 280 for the rest.
 
 | Check | Result |
 |---|---|
@@ -708,3 +708,19 @@ after one of its clients had waited 56 s behind an insert of 10,000 rows with lo
 Six other testers then attacked the fixes. They found about 20 more faults, nearly half of them caused by the fixes. Nobody attacked the last two changes to sequences. **So the search has not run dry.**
 
 The tests had failed twice at `8eb604d`, on a machine whose host took up to half of its processors' time: [in the fuzzer](bugs/true-error-passes-for-a-conflict.md) and [at hot rows](bugs/queues-for-several-rows-never-settle.md). Both were faults of the system, and both tests are unchanged.
+
+## At `5ebb7f5`
+
+This was a release build. The present code differs from it by two small checks of a sequence that is set back. Someone who wrote none of it ran each check once, unchanged, at a load of 45 to 100.
+
+| Check | Result |
+|---|---|
+| The recorder's 17 runs | No violation. 398 faults, 638,040 transactions, 348,224 acknowledged commits. All 137 doctored histories were caught. They drew only one blackout. |
+| The 225 reproductions | 221 passed, and the two open ones failed. Two lacked PL/Python or PostGIS. |
+| The interleavings, 7,535 in each mode | None was wrong, hung or came out otherwise when repeated. |
+| `tools/audit/corners`, in both modes | 20 faults and 103,481 acts. All 16 checks held. |
+| 17 real drivers, at `12d1da5` | No wrong answer. |
+
+The fuzzer's test passed 31 more runs at `437f429`.
+
+**Not run on this code:** `tools/audit/run`, PostgreSQL's isolation specs, and the two seeds that had failed at `a68a482`.
