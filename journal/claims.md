@@ -1,7 +1,7 @@
 # Claims: five ways past a constraint or a lock, and ranges
 
 All five were wrong answers or a stopped group with no fault injected. The argument that we should have
-written first is now in [keys/README.md](../crates/extension/src/keys/README.md).
+written first is now in [keys/README.md](../crates/extension/src/data/keys/README.md).
 
 ## A seat sold twice
 

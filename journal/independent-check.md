@@ -83,7 +83,7 @@ and it was heard often enough to stay elected.
 over distant sites, would pass the lead around for ever. *Timing the gossip* was too, since it is read
 only at each tick. Instead the leader pings five times a second while there are commits, and has the
 others measure only while its own round trip to a majority is over 20 ms. It hands over when most are
-four times better placed (`crates/replicator/src/flow/reach.rs`). Under the same fault the lead moved
+four times better placed (`crates/replicator/src/flow/quorum_rtt.rs`). Under the same fault the lead moved
 after 1.9 s, and after 1.7 s with only the delay or only the cap. `interlock bench slow-link` has since
 brought that fault to one machine ([flow-control.md](flow-control.md)).
 

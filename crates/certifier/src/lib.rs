@@ -9,8 +9,8 @@
 mod claim_set;
 mod fences;
 mod history;
-mod locks;
 mod reservations;
+mod roster;
 mod window;
 
 use std::ops::{Range, RangeInclusive};
@@ -20,8 +20,8 @@ pub use history::{Escalation, Forgotten, Segment};
 use interlock_writeset::{
     Claim, FenceId, JobId, Key, MemberId, Outcome, Position, TransactionId, Verdict, WriteSet,
 };
-pub use locks::{Epoch, Roster, RosterCommand};
 pub use reservations::{BULK_CLAIMS_MAX, Bulk, JOBS_MAX};
+pub use roster::{Epoch, Roster, RosterCommand};
 use serde::{Deserialize, Serialize};
 pub use window::WindowSize;
 

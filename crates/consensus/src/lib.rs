@@ -9,22 +9,22 @@
 
 #![forbid(unsafe_code)]
 
+mod deduplicator;
 mod membership;
 mod message;
 mod node;
 mod proposal;
 mod proposer;
 mod quorum;
-mod repeats;
 mod store;
 mod timing;
 pub mod transfer;
 
+pub use deduplicator::Repeats;
 pub use interlock_logstore::{Index, Term};
 pub use membership::{Change, LogBase, MEMBERS_MAX, Membership, RecoveryOrder};
 pub use message::{Body, Heartbeat, Lane, Message, Parcel};
 pub use node::{InstallError, Node, Output, Status, TERMS_SKIPPED_AFTER_LOSS, VouchError, Waiting};
 pub use proposal::{COMMAND_BYTES_MAX, Committed, MalformedEntry, Proposal};
 pub use quorum::{Trust, is_quorum};
-pub use repeats::Repeats;
 pub use timing::Timing;

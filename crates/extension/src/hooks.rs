@@ -6,14 +6,16 @@ use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{SubXactEvent, XactEvent};
 use pgrx::{pg_guard, pg_sys};
 
-use crate::backend::Local;
+use crate::capture::convoy;
+use crate::capture::transaction::{self, hand_off, in_place};
+use crate::data::values::oid_watch;
+use crate::data::{position, sandbox};
 use crate::locks::{recheck, rerun, running};
-use crate::passage;
-use crate::settings::{is_background, is_client};
-use crate::transaction::{self, hand_off, in_place};
-use crate::values::oid_watch;
-use crate::{convoy, executors, link, locks, memory, position, session, wal_writer};
-use crate::{sandbox, schema, sequences, small_tables};
+use crate::pg::backend::Local;
+use crate::pg::settings::{is_background, is_client};
+use crate::pg::{link, rethrow};
+use crate::tuning::{executors, memory, small_tables, wal_writer};
+use crate::{locks, schema, sequences, session};
 
 /// The hooks that other libraries installed before ours.
 #[derive(Clone, Copy)]
@@ -116,9 +118,9 @@ pub fn install() {
         pg_sys::RegisterResourceReleaseCallback(Some(resources_released), std::ptr::null_mut());
         pg_sys::RegisterSubXactCallback(Some(subtransaction_event), std::ptr::null_mut());
     }
-    schema::renames::watch();
-    schema::fresh_plans::watch();
-    schema::outdated_plans::watch();
+    schema::claims::renames::watch();
+    schema::claims::fresh_plans::watch();
+    schema::claims::outdated_plans::watch();
 }
 
 #[pg_guard]
@@ -128,10 +130,10 @@ unsafe extern "C-unwind" fn memory_request() {
         unsafe { pg_guard_ffi_boundary(|| next()) };
     }
     position::request_memory();
-    crate::last_change::request_memory();
-    crate::busy_rows::request_memory();
+    crate::data::last_change::request_memory();
+    crate::tuning::busy_rows::request_memory();
     wal_writer::request_memory();
-    crate::hand_offs::request_memory();
+    crate::capture::undecided::request_memory();
     locks::users::request_memory();
     sequences::request_memory();
     schema::request_memory();
@@ -145,10 +147,10 @@ unsafe extern "C-unwind" fn memory_startup() {
         unsafe { pg_guard_ffi_boundary(|| next()) };
     }
     position::attach_memory();
-    crate::last_change::attach_memory();
-    crate::busy_rows::attach_memory();
+    crate::data::last_change::attach_memory();
+    crate::tuning::busy_rows::attach_memory();
     wal_writer::attach_memory();
-    crate::hand_offs::attach_memory();
+    crate::capture::undecided::attach_memory();
     locks::users::attach_memory();
     sequences::attach_memory();
     schema::attach_memory();
@@ -221,7 +223,7 @@ impl Utility {
         // SAFETY: these are the arguments that the hook was called with.
         unsafe {
             let next = PREVIOUS.get().process_utility.unwrap_or(standard_ProcessUtility);
-            passage::call(|| {
+            rethrow::call(|| {
                 next(
                     planned,
                     source,
@@ -259,7 +261,7 @@ unsafe extern "C-unwind" fn process_utility(
         completion,
     };
     convoy::mark_unfit();
-    schema::interrupted::before_utility(utility.tag());
+    schema::record::interrupted::before_utility(utility.tag());
     let run = || {
         transaction::read_committed::before_statement();
         // A read-only tree belongs to a cached plan, which is freed if the statement aborts a
@@ -272,7 +274,7 @@ unsafe extern "C-unwind" fn process_utility(
         });
     };
     // SAFETY: this is the outermost Rust frame, and it owns nothing.
-    unsafe { passage::hook(run) };
+    unsafe { rethrow::hook(run) };
 }
 
 #[pg_guard]
@@ -294,7 +296,7 @@ unsafe extern "C-unwind" fn object_access(
         transaction::workers::before_function(object);
         executors::before_function(object);
         rerun::before_function(object);
-        schema::fresh_plans::before_function(object);
+        schema::claims::fresh_plans::before_function(object);
     }
     if access == pg_sys::ObjectAccessType::OAT_NAMESPACE_SEARCH {
         // SAFETY: that is the argument for this kind of access.
@@ -337,7 +339,7 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
     session::before_inlining(function);
     session::inlined::before_function(function);
     before_call(function);
-    schema::event_triggers::is_of_interest(function)
+    schema::record::event_triggers::is_of_interest(function)
         || sandbox::needs_hook(function)
         || oid_watch::forbids_inlining(function)
         || PREVIOUS.get().needs_call_hook.is_some_and(asks)
@@ -357,7 +359,7 @@ unsafe extern "C-unwind" fn call_hook(
         if event == pg_sys::FmgrHookEventType::FHET_START {
             before_call((*function).fn_oid);
         }
-        schema::event_triggers::on_call(event, (*function).fn_oid);
+        schema::record::event_triggers::on_call(event, (*function).fn_oid);
         sandbox::on_call(event, &mut *function, &mut *private);
     }
 }
@@ -370,7 +372,7 @@ unsafe extern "C-unwind" fn log(report: *mut pg_sys::ErrorData) {
         if (*report).elevel == pgrx::PgLogLevel::ERROR as c_int {
             transaction::overtaken::on_uncaught_error(&mut *report);
             session::on_uncaught_error((*report).sqlerrcode);
-            schema::interrupted::on_uncaught_error((*report).sqlerrcode);
+            schema::record::interrupted::on_uncaught_error((*report).sqlerrcode);
         }
         if let Some(next) = PREVIOUS.get().log {
             pg_guard_ffi_boundary(|| next(report));
@@ -393,8 +395,8 @@ unsafe extern "C-unwind" fn analyzed(
         session::portals::watch_message();
         session::query_text::after_analysis((*state).p_sourcetext);
         session::after_analysis((*state).p_sourcetext);
-        schema::fresh_plans::after_analysis();
-        schema::named_tables::after_analysis(query);
+        schema::claims::fresh_plans::after_analysis();
+        schema::claims::named_tables::after_analysis(query);
         transaction::statement::before_rules((*state).p_sourcetext, (*query).commandType);
     }
 }
@@ -414,20 +416,23 @@ unsafe extern "C-unwind" fn planner(
         });
         let is_marked = pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::examine(query, source));
         pg_sys::panic::pgrx_extern_c_guard(session::before_planning);
-        let named = pg_sys::panic::pgrx_extern_c_guard(|| schema::named_tables::entries_of(query));
-        let writes = schema::inlined_writes::declared(&*query);
+        let named =
+            pg_sys::panic::pgrx_extern_c_guard(|| schema::claims::named_tables::entries_of(query));
+        let writes = schema::record::inlined_writes::declared(&*query);
         let was_planning = session::IS_PLANNING.with(|it| std::mem::replace(it, true));
-        let news = schema::outdated_plans::news_count();
+        let news = schema::claims::outdated_plans::news_count();
         let guarded_calls = session::guarded_calls();
         let plan =
             PREVIOUS.get().planner.unwrap_or(standard_planner)(query, source, options, params);
         session::IS_PLANNING.set(was_planning);
         (*plan).dependsOnRole |= session::guarded_calls() != guarded_calls;
-        schema::outdated_plans::after_planning(news);
-        pg_sys::panic::pgrx_extern_c_guard(|| schema::inlined_writes::check(&*plan, writes));
+        schema::claims::outdated_plans::after_planning(news);
         pg_sys::panic::pgrx_extern_c_guard(|| {
-            schema::named_tables::after_planning(&*plan, source, !params.is_null());
-            schema::named_tables::complete(&mut *plan, named);
+            schema::record::inlined_writes::check(&*plan, writes)
+        });
+        pg_sys::panic::pgrx_extern_c_guard(|| {
+            schema::claims::named_tables::after_planning(&*plan, source, !params.is_null());
+            schema::claims::named_tables::complete(&mut *plan, named);
         });
         if is_marked {
             pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::mark(plan));
@@ -439,30 +444,31 @@ unsafe extern "C-unwind" fn planner(
 unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags: c_int) {
     // SAFETY: these are the arguments that the hook was called with, and this frame owns nothing.
     unsafe {
-        passage::hook(|| {
+        rethrow::hook(|| {
             session::libraries::redirect_if_loaded();
-            let mut outset = schema::fresh_plans::outset(&*query);
-            let news = schema::outdated_plans::news_count();
+            let mut outset = schema::claims::fresh_plans::outset(&*query);
+            let news = schema::claims::outdated_plans::news_count();
             sandbox::before_plan(&*(*query).plannedstmt);
             session::before_settings_are_used();
             session::before_query(!(*(*query).plannedstmt).relationOids.is_null());
-            crate::rows::foreign_keys::read_own_snapshot(&mut *query);
+            crate::capture::rows::foreign_keys::read_own_snapshot(&mut *query);
             transaction::read_committed::before_statement();
-            schema::widened::before_plan(&*(*query).plannedstmt);
+            schema::replay::widened_types::before_plan(&*(*query).plannedstmt);
             rerun::before_start(query);
             if is_client() {
-                schema::renames::refresh();
-                outset = schema::fresh_plans::before_start(&mut *query, outset);
+                schema::claims::renames::refresh();
+                outset = schema::claims::fresh_plans::before_start(&mut *query, outset);
             }
-            let note_plan = || schema::outdated_plans::before_start(&*(*query).plannedstmt, news);
+            let note_plan =
+                || schema::claims::outdated_plans::before_start(&*(*query).plannedstmt, news);
             let planned_at = transaction::is_capturing().then(note_plan).flatten();
             transaction::workers::refuse_nested(&*query);
             let readied = transaction::workers::before_start(&*(*query).plannedstmt);
             let build = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
             if keeps_executors() {
-                passage::call(|| executors::start(&mut *query, flags, |query| build(query, flags)));
+                rethrow::call(|| executors::start(&mut *query, flags, |query| build(query, flags)));
             } else {
-                passage::call(|| build(query, flags));
+                rethrow::call(|| build(query, flags));
             }
             if flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int != 0 {
                 return;
@@ -472,10 +478,10 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
                 locks::plain::before_run(&*(*query).plannedstmt, planned_at);
             }
             if is_client() {
-                schema::snapshots::check_query(&*query);
-                schema::fresh_plans::check_since(&*query, outset);
+                schema::claims::snapshots::check_query(&*query);
+                schema::claims::fresh_plans::check_since(&*query, outset);
                 sequences::before_query(&*(*query).plannedstmt);
-                crate::rows::routing::omit_detaching(&*query);
+                crate::capture::rows::routing::omit_detaching(&*query);
             }
             if transaction::is_capturing() {
                 transaction::guard::check_plan((*query).plannedstmt);
@@ -503,16 +509,16 @@ unsafe extern "C-unwind" fn executor_run(
     // SAFETY: these are the arguments that the hook was called with, and this frame owns nothing.
     unsafe {
         // A portal that is taken up again passes no other hook.
-        schema::fresh_plans::note_statement();
+        schema::claims::fresh_plans::note_statement();
         if (*query).already_executed && is_client() {
-            passage::hook(|| locks::before_statement(false));
+            rethrow::hook(|| locks::before_statement(false));
         }
         let is_exhaustive = count == 0 && direction == pg_sys::ScanDirection::ForwardScanDirection;
         let execute = move |query| {
             running::around(query, is_exhaustive, || next(query, direction, count, once))
         };
         if rerun::before_run(query, direction, is_last) {
-            passage::hook(|| rerun::run(query, execute));
+            rethrow::hook(|| rerun::run(query, execute));
         } else {
             execute(query);
         }
@@ -567,7 +573,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
     match event {
         XactEvent::XACT_EVENT_PRE_COMMIT if is_client() => {
             session::on_commit_begun();
-            transaction::doom::check();
+            transaction::caught_conflicts::check();
             schema::before_client_commit();
             sequences::private::ship_changed();
             schema::claims::before_commit();
@@ -584,7 +590,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
                 in_place::commit();
             } else {
                 link::send_report(&hand_off::encode(session::before_hand_off(), None));
-                schema::fences::on_hand_off();
+                schema::claims::fences::on_hand_off();
                 locks::handed_off();
                 return true;
             }
@@ -598,7 +604,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             session::terminate::at_commit();
             position::at_commit();
             transaction::end();
-            if !schema::fences::outlasts_commit() {
+            if !schema::claims::fences::outlasts_commit() {
                 locks::end();
             }
             schema::on_transaction_end();
@@ -618,7 +624,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
         _ => {}
     }
     if event == XactEvent::XACT_EVENT_PRE_COMMIT {
-        crate::checkpoints::delay_until_committed();
+        crate::data::checkpoints::delay_until_committed();
     }
     false
 }
@@ -634,7 +640,7 @@ unsafe extern "C-unwind" fn resources_released(
         position::before_locks_released();
     }
     if is_top_level && phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS {
-        schema::interrupted::after_transaction(transaction::statement::is_in_utility());
+        schema::record::interrupted::after_transaction(transaction::statement::is_in_utility());
         position::after_locks_released(has_committed);
         // This is also called for each of its children, such as PL/pgSQL's, and before it.
         // SAFETY: plain globals.
@@ -662,10 +668,10 @@ unsafe extern "C-unwind" fn subtransaction_event(
             transaction::statement::at_savepoint_abort();
             locks::roll_back_to(id);
             schema::on_savepoint_rollback(id);
-            schema::interrupted::on_unknown_error();
+            schema::record::interrupted::on_unknown_error();
             session::after_savepoint_rollback(id);
             convoy::after_savepoint_rollback();
-            crate::deadline::after_savepoint_rollback();
+            crate::pg::deadline::after_savepoint_rollback();
         }
         _ => {}
     }

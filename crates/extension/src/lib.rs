@@ -5,40 +5,20 @@
 //! applier commits replicated data. Any other commit that changed some is handed off or refused.
 
 mod apply;
-mod backend;
-mod busy_rows;
-mod checkpoints;
-mod compat;
-mod constant;
-mod convoy;
-mod deadline;
-mod digest;
-mod error;
-mod executors;
-mod hand_offs;
+mod capture;
+mod data;
 mod hooks;
-mod isolation;
-mod keys;
-mod last_change;
-mod link;
 mod locks;
-mod memory;
-mod pacing;
-mod passage;
-mod position;
-mod rewrites;
-mod rows;
-mod sandbox;
+mod pg;
 mod schema;
 mod sequences;
 mod session;
-mod settings;
-mod small_tables;
-mod table;
-mod transaction;
-mod values;
-mod wal_writer;
+mod tuning;
 
+use self::capture::{rows, transaction};
+use self::data::{rewrites, table, values};
+use self::pg::{isolation, settings};
+use self::tuning::{busy_rows, executors, memory};
 use pgrx::{pg_guard, pg_sys};
 
 pgrx::pg_module_magic!();
@@ -50,7 +30,7 @@ pub extern "C-unwind" fn _PG_init() {
         pgrx::error!("interlock must be loaded through shared_preload_libraries");
     }
     settings::define();
-    apply::rehearsal::define();
+    apply::fault_injection::define();
     session::define();
     settings::protect_builtins();
     isolation::enforce();
@@ -68,8 +48,8 @@ pub extern "C-unwind" fn _PG_init() {
     session::libraries::install();
     busy_rows::install();
     table::watch_catalog();
-    schema::unbuilt::install();
-    schema::worker::register();
+    schema::replay::unbuilt::install();
+    schema::online::worker::register();
     executors::watch_catalog();
     memory::arrange();
     // SAFETY: the name is copied. A misspelled setting is now an error, not a silent placeholder.

@@ -15,7 +15,7 @@
 
 #![forbid(unsafe_code)]
 
-mod ask;
+mod backend_rpc;
 mod batch;
 mod clock;
 mod locales;
@@ -23,7 +23,7 @@ mod lock;
 mod report;
 pub mod resumed;
 
-pub use ask::{
+pub use backend_rpc::{
     ASK_SOCKET_NAME, Answer, Ask, Canceler, HeldTables, OFFERED_EXTENSIONS_SQL, RoleEvent,
     SessionAsk,
 };

@@ -13,10 +13,10 @@
 mod disk;
 mod frame;
 mod log;
-mod outline;
+mod metadata;
 mod receipt;
 mod segment;
-mod shelf;
+mod segment_set;
 mod witness;
 
 use std::io;
@@ -24,8 +24,8 @@ use std::io;
 use bytes::Bytes;
 pub use disk::{Directory, Disk, File};
 pub use log::{Log, Opened, Repair, Write};
-pub use outline::{Ballot, Outline};
-pub use shelf::{Limits, Shelf};
+pub use metadata::{Ballot, Outline};
+pub use segment_set::{Limits, Shelf};
 pub use witness::{Continuity, Evidence};
 
 /// Counts log entries from 1. An entry packs many commands, so this is not a position.

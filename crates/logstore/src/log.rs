@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use crate::frame::Frame;
 use crate::receipt::{Place, Receipt};
 use crate::segment::{Name, SegmentReader, preamble};
-use crate::shelf::{Catalog, SPARE, Segment, Spare};
+use crate::segment_set::{Catalog, SPARE, Segment, Spare};
 use crate::witness::{Mark, Witness, remove_marker};
 use crate::{
     Ballot, Continuity, Disk, Entry, Evidence, File, Index, Limits, LogError, Outline, Shelf,

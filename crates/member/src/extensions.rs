@@ -7,7 +7,7 @@ use interlock_link::{Answer, OFFERED_EXTENSIONS_SQL};
 
 use crate::error::{Result, failed};
 use crate::member::Member;
-use crate::visit::{self, Request};
+use crate::peer_rpc::{self, Request};
 
 /// A member that has not answered by then is passed over. It waits for the files if it lacks them.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -21,10 +21,10 @@ pub async fn offered_here(member: &Member) -> Result<Vec<String>> {
 /// A majority must answer, so that those who might have to wait cannot hold up the group.
 pub async fn ask_others(member: &Member) -> Answer {
     let ask = async |id| {
-        let mut stream = visit::begin(&member.peer()?, id, Request::Extensions).await?;
-        Ok((id, visit::receive(&mut stream).await?))
+        let mut stream = peer_rpc::begin(&member.peer()?, id, Request::Extensions).await?;
+        Ok((id, peer_rpc::receive(&mut stream).await?))
     };
-    let asked = member.others().into_iter().map(|id| visit::within(ANSWER_WAIT_MAX, ask(id)));
+    let asked = member.others().into_iter().map(|id| peer_rpc::within(ANSWER_WAIT_MAX, ask(id)));
     let answers: Vec<_> = join_all(asked).await.into_iter().flatten().collect();
     let voters = member.status().voters;
     let is_known = |id| id == member.config.id || answers.iter().any(|(other, _)| *other == id);

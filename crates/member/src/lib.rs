@@ -8,6 +8,7 @@
 
 mod additions;
 pub mod admin;
+mod can_stop;
 mod certificates;
 mod check;
 pub mod config;
@@ -22,9 +23,9 @@ mod http;
 mod inventory;
 mod landmarks;
 mod locales;
-mod margin;
 mod member;
 mod owner;
+mod peer_rpc;
 mod postgres;
 mod process;
 mod provenance;
@@ -37,15 +38,14 @@ mod status;
 mod supervisor;
 mod transfer;
 mod tripwires;
-mod visit;
 mod wiring;
 
+pub use can_stop::stop_hazard;
 pub use certificates::Expiries;
 pub use check::{CheckReport, Difference};
 pub use config::Config;
 pub use error::{Error, Result};
 pub use interlock_replicator::StuckCommit;
-pub use margin::stop_hazard;
 pub use owner::Owner;
 pub use process::run;
 pub use stall::{Stall, StallCause};

@@ -14,9 +14,9 @@ use parking_lot::Mutex;
 use crate::check::Marks;
 use crate::data_dir::DataDir;
 use crate::error::{Error, Result, failed};
+use crate::peer_rpc::{self, Request};
 use crate::postgres::Postgres;
 use crate::transfer::Donations;
-use crate::visit::{self, Request};
 use crate::{Config, Expiries, Listing, Stall, StallCause, State, Status, Transfer};
 
 /// Within the time that a client gives its own member.
@@ -238,12 +238,14 @@ impl Member {
     /// Asks every member for its status.
     pub async fn group(&self) -> Vec<Listing> {
         let ask = async |id| {
-            let mut stream = visit::begin(&self.peer()?, id, Request::Status).await?;
-            let json: String = visit::receive(&mut stream).await?;
+            let mut stream = peer_rpc::begin(&self.peer()?, id, Request::Status).await?;
+            let json: String = peer_rpc::receive(&mut stream).await?;
             serde_json::from_str(&json).map_err(failed("understand it"))
         };
-        let listing =
-            async |id| Listing { id, status: visit::within(STATUS_WAIT_MAX, ask(id)).await.ok() };
+        let listing = async |id| Listing {
+            id,
+            status: peer_rpc::within(STATUS_WAIT_MAX, ask(id)).await.ok(),
+        };
         let mut group = join_all(self.others().into_iter().map(listing)).await;
         group.push(Listing { id: self.config.id, status: Some(self.status()) });
         group.sort_by_key(|listing| listing.id);

@@ -20,7 +20,7 @@ use crate::files::in_background;
 use crate::member::Member;
 use crate::postgres::{Cause, Hangs, Server, space_checkpoints, wal, watch_for_hang};
 use crate::relapses::{Relapses, STEADY_AFTER};
-use crate::{State, stop_hazard, transfer, visit, wiring};
+use crate::{State, peer_rpc, stop_hazard, transfer, wiring};
 
 /// The pause after a failure doubles from the first of these to the second.
 const PAUSE_MIN: Duration = Duration::from_millis(50);
@@ -219,7 +219,7 @@ impl Supervisor {
         }
         (self.log_has_opened, self.files) = (true, Some(files));
         self.member.replace_peer(Some(peer.clone()));
-        self.errands.spawn(visit::receive_visits(self.member.clone(), peer.clone()));
+        self.errands.spawn(peer_rpc::receive_visits(self.member.clone(), peer.clone()));
         Ok(peer)
     }
 

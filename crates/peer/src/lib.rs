@@ -7,6 +7,7 @@
 
 #![deny(unsafe_code)]
 
+mod busy_poll;
 mod config;
 mod credentials;
 mod driver;
@@ -20,9 +21,9 @@ mod scheduling;
 mod shared;
 mod status;
 mod storage;
-mod vigil;
 mod witness;
 
+pub use busy_poll::Vigil;
 pub use config::{DiskTrust, GroupId, PeerConfig};
 pub use credentials::{Authority, Credentials, Facts};
 pub use error::PeerError;
@@ -37,4 +38,3 @@ pub use offline::{Recovery, force_recover, found};
 pub use reader::Reader;
 pub use scheduling::{Priority, make_real_time};
 pub use status::{LogFigures, PeerStatus};
-pub use vigil::Vigil;

@@ -14,9 +14,9 @@ use interlock_writeset::{Position, codec};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::Failure;
-use crate::ledger::Ledger;
 use crate::postgres::Connection;
-use crate::shared::Shared;
+use crate::state::Shared;
+use crate::state_machine::Ledger;
 
 const FILE_NAME: &str = "checkpoint";
 

@@ -7,7 +7,7 @@ use interlock_writeset::{FenceId, Key};
 
 use crate::CommitError;
 use crate::command::Command;
-use crate::shared::Shared;
+use crate::state::Shared;
 
 /// Keeps other write sets off some keys, until the verdict on a write set that names it.
 pub struct Fence {

@@ -1,5 +1,5 @@
 //! Which of this member's transactions have been handed off and await their verdicts, so that other
-//! writers of their rows can wait for them. See `extension/src/hand_offs.rs`.
+//! writers of their rows can wait for them. See `extension/src/capture/undecided.rs`.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

@@ -13,7 +13,7 @@
 #![forbid(unsafe_code)]
 
 mod apply;
-mod asks;
+mod backend_rpc;
 mod checkpoint;
 mod command;
 mod config;
@@ -23,13 +23,13 @@ mod guards;
 mod hand_offs;
 mod history;
 mod jobs;
-mod ledger;
-mod lineage;
 mod locks;
 mod postgres;
-mod shared;
 mod soundings;
+mod state;
+mod state_machine;
 mod stats;
+mod timeline;
 mod voiding;
 
 use std::sync::Arc;
@@ -58,7 +58,7 @@ pub use voiding::{Crashes, Lives, StuckCommit, VoidError, tell_absence};
 use crate::command::{Command, Reply};
 use crate::history::Listings;
 use crate::locks::Locks;
-use crate::shared::{Shared, next_ticket};
+use crate::state::{Shared, next_ticket};
 
 /// How long the news of losing to a fence is held back while that fence stands. A client that
 /// retries at once would otherwise fill the log with losers.
@@ -82,7 +82,7 @@ impl Replicator {
         hooks: Hooks,
     ) -> Result<Self, Failure> {
         let ledger = checkpoint::load(&config.dir, config.group).await?;
-        let asks = asks::listen(&config.socket_dir, ASK_SOCKET_NAME)?;
+        let asks = backend_rpc::listen(&config.socket_dir, ASK_SOCKET_NAME)?;
         let (locks, lock_notes) = Locks::new(config.member, peer.clone());
         let (ledgers, ledger_requests) = mpsc::channel(1);
         let shared = Arc::new(Shared::new(config, peer, hooks, locks, ledgers));
@@ -94,7 +94,7 @@ impl Replicator {
         shared.spawn(flow::control(shared.clone()));
         shared.spawn(flow::watch_reach(shared.clone()));
         shared.spawn(voiding::log_absences(shared.clone()));
-        shared.spawn(asks::serve(replicator.clone(), asks));
+        shared.spawn(backend_rpc::serve(replicator.clone(), asks));
         shared.spawn(locks::answer_manager(shared.clone()));
         Ok(replicator)
     }

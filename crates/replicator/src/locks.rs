@@ -21,9 +21,9 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::command::Command;
 use crate::hand_offs::HandOffs;
-use crate::ledger::Ledger;
 use crate::postgres::Connection;
-use crate::shared::{Shared, next_ticket};
+use crate::state::{Shared, next_ticket};
+use crate::state_machine::Ledger;
 use crate::{CommitError, Failure, JobError, Standing};
 
 /// The peer channel that the lock manager's notes travel on.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::Reply;
 use crate::jobs::{self, JobStatus};
-use crate::shared::Shared;
+use crate::state::Shared;
 use crate::{Standing, StuckCommit};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

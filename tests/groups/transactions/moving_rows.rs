@@ -1,7 +1,7 @@
 //! A constraint check and an applier meet at each point where one could miss the other.
 //!
 //! One of the two is stopped inside a function that an index calls, while the other goes on.
-//! `crates/extension/src/keys/README.md` explains why each interleaving is safe.
+//! `crates/extension/src/data/keys/README.md` explains why each interleaving is safe.
 
 use interlock_tests::{Group, Pending, Session, eventually, wait_until};
 

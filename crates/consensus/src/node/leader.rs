@@ -7,9 +7,9 @@ use interlock_writeset::MemberId;
 use raft::eraftpb::MessageType as Kind;
 use raft::{Progress, ProgressState};
 
+use super::all_voter_check::RollCall;
+use super::batching::Rounds;
 use super::reads::Confirming;
-use super::roll_call::RollCall;
-use super::rounds::Rounds;
 use super::translate::raft_message;
 use super::{APPEND_BYTES_MAX, Node};
 use crate::quorum::reached;

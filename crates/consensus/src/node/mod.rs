@@ -3,7 +3,10 @@
 //! raft-rs keeps terms, votes and log matching, and tracks each follower's progress. It is never
 //! ticked: the timers are ours. So is every count of heads, because it knows nothing of suspects.
 
+mod adaptive_timeout;
 mod admin;
+mod all_voter_check;
+mod batching;
 mod durability;
 mod election;
 mod follower;
@@ -11,9 +14,6 @@ mod forks;
 mod leader;
 mod progress;
 mod reads;
-mod roll_call;
-mod rounds;
-mod slowness;
 mod status;
 mod translate;
 
@@ -98,7 +98,7 @@ pub struct Node {
     following: follower::Following,
     leading: Option<leader::Leading>,
     election: election::Election,
-    slowness: slowness::Slowness,
+    slowness: adaptive_timeout::Slowness,
     progress: progress::Progress,
     proposer: Proposer,
     reads: reads::Asking,
@@ -153,7 +153,7 @@ impl Node {
             following: follower::Following::default(),
             leading: None,
             election: election::Election::new(incarnation, timing, is_alone),
-            slowness: slowness::Slowness::default(),
+            slowness: adaptive_timeout::Slowness::default(),
             progress: progress::Progress::default(),
             proposer: Proposer::new(id, incarnation),
             reads: reads::Asking::default(),

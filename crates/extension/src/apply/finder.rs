@@ -8,10 +8,10 @@ use pgrx::itemptr::item_pointer_get_block_number_no_check as place_block;
 use pgrx::pg_sys::{self, Relation, ScanDirection, ScanKeyData, Snapshot};
 use rustc_hash::FxHashMap;
 
-use crate::backend::{Local, Scratch};
-use crate::keys::BTREE_COMPARISON;
-use crate::table::{OpenIndexes, Table, Tuple, place_of, tid_of};
-use crate::values::fields;
+use crate::data::keys::BTREE_COMPARISON;
+use crate::data::table::{OpenIndexes, Table, Tuple, place_of, tid_of};
+use crate::data::values::fields;
+use crate::pg::backend::{Local, Scratch};
 
 /// A page with room for fewer rows than this is pruned, so that an update can stay on it.
 const ROOM_ROWS_MIN: usize = 4;

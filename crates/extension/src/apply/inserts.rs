@@ -2,7 +2,7 @@
 
 use pgrx::pg_sys::{self, ItemPointerData, Relation};
 
-use crate::table::Tuple;
+use crate::data::table::Tuple;
 
 /// A run ends at about a few pages. All its rows are in memory at once.
 const ROWS_MAX: usize = 256;

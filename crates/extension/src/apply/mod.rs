@@ -1,32 +1,31 @@
 //! Writes batches of certified changes. Several appliers work side by side, and commit in order.
 
-mod blockers;
+pub mod fault_injection;
 mod finder;
 mod inserts;
-mod lock_queue;
 mod patience;
 mod prefetch;
-pub mod rehearsal;
 mod target;
 mod voided;
 
 use std::collections::VecDeque;
 
-pub use blockers::{holders, open_relation};
+pub use crate::data::blockers::{holders, open_relation};
+use crate::data::position;
+use crate::data::values::{mismatch, well_formed};
+use crate::pg::backend::{Local, Scratch};
+pub use crate::pg::lock_queue::{awaits_against, holds_against, relation_tag};
+use crate::pg::settings::require_applier;
+use crate::tuning::wal_writer;
+use crate::{schema, sequences, session, sql_function};
 pub use finder::scan_keys;
 use interlock_changes::{Change, Row, Rows, stream};
 use interlock_link::{Attempt, Batch, Changes, Fragment};
 use interlock_writeset::codec;
-pub use lock_queue::{awaits_against, holds_against, relation_tag};
 use pgrx::pg_sys::{self, Datum};
 use prefetch::Walk;
 use rustc_hash::FxHashMap;
 use target::Target;
-
-use crate::backend::{Local, Scratch};
-use crate::settings::require_applier;
-use crate::values::{mismatch, well_formed};
-use crate::{position, schema, sequences, session, sql_function, wal_writer};
 
 sql_function!("interlock_apply", apply);
 sql_function!("interlock_replay", replay);
@@ -67,7 +66,7 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
         applier.close();
         schema::before_commit(batch.upto);
         position::store(batch.upto, batch.digest);
-        crate::last_change::record_rows(batch.upto);
+        crate::data::last_change::record_rows(batch.upto);
         IS_UNDER_WAY.set(false);
     }
     Datum::null()
@@ -78,7 +77,7 @@ unsafe fn replay(call: pg_sys::FunctionCallInfo) -> Datum {
     require_applier("interlock.replay()");
     // SAFETY: the function is strict, and takes one `bytea`.
     let fragment: Fragment = well_formed(codec::decode(unsafe { argument(call) }));
-    schema::lock_transfer::before_replay();
+    schema::claims::lock_transfer::before_replay();
     let mut applier = Applier::new(fragment.attempt);
     applier.is_job = true;
     applier.apply_all(&[fragment.changes]);
@@ -126,7 +125,7 @@ impl<'a> Applier<'a> {
                 Change::Rows(rows) => self.apply_rows(rows),
                 Change::Schema(change) => {
                     self.prepare_for_schema_change();
-                    crate::pacing::pausable(|| schema::apply(&change, self.attempt));
+                    crate::tuning::pacing::pausable(|| schema::apply(&change, self.attempt));
                 }
                 Change::Terminate(termination) => session::terminate::apply(&termination),
                 Change::Sequence(change) => sequences::apply(&change, self.is_job),

@@ -10,8 +10,8 @@ use std::time::Duration;
 use pgrx::PgTryBuilder;
 use pgrx::pg_sys::panic::CaughtError;
 
-use crate::backend::{Local, now};
-use crate::deadline;
+use crate::pg::backend::{Local, now};
+use crate::pg::deadline;
 use crate::schema::Subtransaction;
 
 /// How long users' functions may take in one batch. Past it, their indexes are set aside.

@@ -10,9 +10,9 @@ use std::ffi::c_int;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, BlockNumber, Relation};
 
-use crate::backend::Local;
-use crate::compat::{self, BtreePage};
-use crate::table::Entry;
+use crate::data::table::Entry;
+use crate::pg::backend::Local;
+use crate::pg::compat::{self, BtreePage};
 
 /// Rows of one batch that are prefetched. More would push the first pages out again, and a
 /// transaction that large mostly writes neighbouring rows.

@@ -9,16 +9,18 @@ use interlock_changes::net::Place;
 use interlock_changes::{Row, Rows, stream};
 use pgrx::pg_sys::{self, Oid, Relation, Snapshot};
 
-use super::blockers::{open_relation, report_holders};
 use super::finder::{Finder, lock_version};
 use super::inserts::{InsertRun, insert_all};
 use super::prefetch::{self, Walk};
 use super::{Attempt, patience};
-use crate::backend::{Local, Scratch};
-use crate::schema::{Subtransaction, set_aside, widened};
-use crate::table::{Entry, OpenIndexes, Table, Tuple, Version, tid_of};
-use crate::values::{fields, mismatch, well_formed};
-use crate::{busy_rows, compat};
+use crate::data::blockers::{open_relation, report_holders};
+use crate::data::table::{Entry, OpenIndexes, Table, Tuple, Version, tid_of};
+use crate::data::values::{fields, mismatch, well_formed};
+use crate::pg::backend::{Local, Scratch};
+use crate::pg::compat;
+use crate::schema::replay::widened_types;
+use crate::schema::{Subtransaction, set_aside};
+use crate::tuning::busy_rows;
 
 /// The command that began the rows which are being applied. Their pieces all look for rows as of then.
 static FIRST_COMMAND: Local<pg_sys::CommandId> = Local::new(0);
@@ -46,7 +48,7 @@ impl Target {
     /// The current memory context lasts until [`Self::close`].
     pub unsafe fn open(schema: &str, name: &str, attempt: Attempt) -> Self {
         let is_wary = attempt == Attempt::Retry;
-        super::rehearsal::before_writing(name);
+        super::fault_injection::before_writing(name);
         let c_string = |name| CString::new(name).unwrap_or_else(|error| mismatch(error));
         // SAFETY: the lock keeps the table as it is until the transaction ends.
         unsafe {
@@ -56,7 +58,7 @@ impl Target {
                 mismatch(format_args!("table \"{schema}.{name}\" does not exist"));
             }
             let relation = open_relation(oid, pg_sys::RowExclusiveLock);
-            widened::before_applying(oid, attempt == Attempt::Trial);
+            widened_types::before_applying(oid, attempt == Attempt::Trial);
             Self {
                 relation,
                 table: Table::of(relation),

@@ -8,8 +8,8 @@ use interlock_changes::schema::Name;
 use interlock_writeset::Position;
 use pgrx::{IntoDatum, PgSqlErrorCode, pg_sys};
 
-use crate::error::fail;
-use crate::schema::catalog;
+use crate::pg::catalog;
+use crate::pg::error::fail;
 
 pub fn record(voided: &Voided) {
     let name = Name { schema: "interlock".into(), relation: "voided".into() };

@@ -8,8 +8,8 @@ use pgrx::pg_sys;
 
 use super::held::{self, Outcome};
 use super::tables::{self, table_mode};
-use crate::schema::catalog::Class;
-use crate::schema::snapshots;
+use crate::pg::catalog::Class;
+use crate::schema::claims::snapshots;
 
 /// A table's key, and one of PostgreSQL's modes.
 pub type TableLock = (Key, u32);

@@ -19,13 +19,13 @@ use super::rerun::{self, Missed};
 use super::rows::{self, Attempt, Intent, OnDuplicate, Operation, Outcome};
 use super::twin_search::TwinSearch;
 use super::{Unused, held, local, pages, recheck, tables, upsert};
-use crate::backend::{Local, text};
-use crate::error::fail;
-use crate::keys::Strength;
-use crate::rows::{is_replicated, kept_values};
-use crate::table::{Table, place_of};
-use crate::transaction::snapshot;
-use crate::{constant, isolation, table, transaction};
+use crate::capture::rows::{is_replicated, kept_values};
+use crate::capture::transaction::{self, snapshot};
+use crate::data::keys::Strength;
+use crate::data::table::{self, Table, place_of};
+use crate::pg::backend::{Local, text};
+use crate::pg::error::fail;
+use crate::pg::{constant, isolation};
 
 /// The heap's methods as they were before these wrappers.
 static HEAP: Local<*const TableAmRoutine> = Local::new(std::ptr::null());
@@ -44,7 +44,7 @@ macro_rules! heap {
     };
 }
 
-/// Wraps the heap's methods in place, as [`crate::rows::locks::install`] does.
+/// Wraps the heap's methods in place, as [`crate::capture::rows::locks::install`] does.
 pub fn install() {
     macro_rules! wrap {
         ($methods:ident: $($method:ident),*) => {$(

@@ -9,9 +9,10 @@ use pgrx::pg_sys::{self, SubTransactionId};
 use rustc_hash::FxBuildHasher;
 
 use super::{Unused, twins};
-use crate::backend::Local;
-use crate::error::fail;
-use crate::{convoy, position, transaction};
+use crate::capture::{convoy, transaction};
+use crate::data::position;
+use crate::pg::backend::Local;
+use crate::pg::error::fail;
 
 /// In the order in which they were granted, each with the subtransaction that asked. The member's
 /// share of the lock table bounds it.

@@ -5,9 +5,10 @@ use interlock_writeset::Key;
 use pgrx::pg_sys::{self, ItemPointerData, MultiXactStatus, Relation, TransactionId, XLTW_Oper};
 
 use super::rows::newest_version;
-use crate::keys::{Claimant, Precision, Strength};
-use crate::table::{OpenIndexes, Table, Tuple, Version, place_of};
-use crate::{apply, hand_offs};
+use crate::apply;
+use crate::capture::undecided;
+use crate::data::keys::{Claimant, Precision, Strength};
+use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
 
 /// Waits for the running transactions that keep a row from being locked so strongly.
 ///
@@ -55,7 +56,7 @@ pub unsafe fn after_writer<R>(
                     }
                     pg_sys::XactLockTableWait(xid, relation, &mut tid, what);
                 }
-                hand_offs::wait(xid, || row_key(relation, tid));
+                undecided::wait(xid, || row_key(relation, tid));
                 awaited = Some(xid);
             }
         });
@@ -79,8 +80,8 @@ pub unsafe fn wait_for_verdict(relation: Relation, tid: ItemPointerData, may_wai
             .map(|it| it.0)
             .filter(|&xid| !pg_sys::TransactionIdIsInProgress(xid))
         {
-            Some(xid) if may_wait => hand_offs::wait(xid, || row_key(relation, tid)),
-            Some(xid) => return !hand_offs::is_undecided(xid),
+            Some(xid) if may_wait => undecided::wait(xid, || row_key(relation, tid)),
+            Some(xid) => return !undecided::is_undecided(xid),
             None => {}
         }
     }

@@ -12,9 +12,9 @@ use pgrx::pg_sys::{self, ItemPointerData, Node, NodeTag, PlanState, Relation, Se
 use super::held::{self, Batch};
 use super::rows::{self, mode_of};
 use super::{local, running};
-use crate::backend::{Local, Scratch, pointers, walk};
-use crate::keys::Strength;
-use crate::table::{Table, Version, place_of};
+use crate::data::keys::Strength;
+use crate::data::table::{Table, Version, place_of};
+use crate::pg::backend::{Local, Scratch, pointers, walk};
 
 /// The rows whose locks the running query has in the group, and not yet in the heap.
 struct Ahead {

@@ -10,8 +10,8 @@ use pgrx::PgSqlErrorCode::ERRCODE_ADMIN_SHUTDOWN;
 use pgrx::pg_sys::panic::pgrx_extern_c_guard;
 use pgrx::{ereport, pg_sys};
 
-use crate::backend::Local;
-use crate::link::{CommMethods, PqCommMethods};
+use crate::pg::backend::Local;
+use crate::pg::link::{CommMethods, PqCommMethods};
 
 const EMPTY_QUERY_RESPONSE: u8 = b'I';
 const FUNCTION_CALL_RESPONSE: u8 = b'V';

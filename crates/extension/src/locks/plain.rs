@@ -11,13 +11,16 @@ use pgrx::pg_sys::{self, Oid};
 
 use super::tables::{self, table_mode};
 use super::{held, users};
-use crate::backend::{Local, pointers};
-use crate::error::fail;
-use crate::schema::catalog::{self, Class};
-use crate::schema::{outdated_plans, snapshots};
-use crate::table::LockKeys;
-use crate::transaction::{self, snapshot};
-use crate::{convoy, isolation, link, position, session};
+use crate::capture::convoy;
+use crate::capture::transaction::{self, snapshot};
+use crate::data::position;
+use crate::data::table::LockKeys;
+use crate::pg::backend::{Local, pointers};
+use crate::pg::catalog::{self, Class};
+use crate::pg::error::fail;
+use crate::pg::{isolation, link};
+use crate::schema::claims::{outdated_plans, snapshots};
+use crate::session;
 
 /// When the message began in which the transaction first ran a statement other than `BEGIN`.
 static FIRST_MESSAGE: Local<Option<pg_sys::TimestampTz>> = Local::new(None);

@@ -7,8 +7,9 @@ use pgrx::pg_sys::{self, Datum, LOCKMODE, LockInstanceData};
 use pgrx::{FromDatum, IntoDatum};
 
 use crate::apply::{awaits_against, holds_against};
-use crate::settings::require_applier;
-use crate::{compat, sql_function};
+use crate::pg::compat;
+use crate::pg::settings::require_applier;
+use crate::sql_function;
 
 sql_function!("interlock_waits", waits);
 sql_function!("interlock_let_pass", let_pass);

@@ -17,9 +17,9 @@ use pgrx::pg_sys::{
 
 use super::rerun::{self, Missed};
 use super::rows::{is_outdated, newest_version};
-use crate::backend::{Local, pointers, walk};
-use crate::error::fail;
-use crate::table::place_of;
+use crate::data::table::place_of;
+use crate::pg::backend::{Local, pointers, walk};
+use crate::pg::error::fail;
 
 /// `ExecLockRows`, which PostgreSQL does not export.
 static LOCK_ROWS: Local<pg_sys::ExecProcNodeMtd> = Local::new(None);

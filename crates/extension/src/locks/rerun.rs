@@ -12,11 +12,11 @@ use std::ptr::null_mut;
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::{self, DestReceiver, Oid, QueryDesc, ScanDirection};
 
-use crate::backend::Local;
-use crate::error::fail;
-use crate::schema::catalog;
-use crate::transaction::snapshot;
-use crate::{convoy, isolation, passage};
+use crate::capture::convoy;
+use crate::capture::transaction::snapshot;
+use crate::pg::backend::Local;
+use crate::pg::error::fail;
+use crate::pg::{catalog, isolation, rethrow};
 
 /// Runs of one query. Each keeps the rows that it has locked, so the second is mostly the last.
 const RUNS_MAX: u32 = 32;
@@ -85,7 +85,7 @@ pub fn forgo() {
 
 /// Whether the transaction has one snapshot, but would rather have a newer one than an error.
 pub fn applies() -> bool {
-    crate::transaction::is_capturing()
+    crate::capture::transaction::is_capturing()
         && isolation::stands_in_for_read_committed()
         && !convoy::is_running()
 }
@@ -153,7 +153,7 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
         let run_once = |query: *mut QueryDesc| {
             let destination = (&raw mut (*query).dest).replace(store);
             let missed = MISSED.during(Some(Missed::Nothing), || {
-                passage::call(|| execute(query));
+                rethrow::call(|| execute(query));
                 MISSED.get()
             });
             (*query).dest = destination;
@@ -203,7 +203,7 @@ unsafe fn start_again(query: *mut QueryDesc, used_before: usize) -> Option<*mut 
                 0,
             );
             // With this flag it is built anew, and so shows its functions.
-            passage::call(|| ExecutorStart(again, pg_sys::EXEC_FLAG_SKIP_TRIGGERS as c_int));
+            rethrow::call(|| ExecutorStart(again, pg_sys::EXEC_FLAG_SKIP_TRIGGERS as c_int));
             STARTED.set(None);
             again
         };
@@ -244,11 +244,11 @@ unsafe fn send(rows: *mut pg_sys::Tuplestorestate, query: *mut QueryDesc) {
             unreachable!("a receiver lacks a function")
         };
         let slot = pg_sys::MakeSingleTupleTableSlot(layout, &raw const pg_sys::TTSOpsMinimalTuple);
-        passage::call(|| start(dest, operation as c_int, layout));
+        rethrow::call(|| start(dest, operation as c_int, layout));
         while pg_sys::tuplestore_gettupleslot(rows, true, false, slot)
-            && passage::call(|| take(slot, dest))
+            && rethrow::call(|| take(slot, dest))
         {}
-        passage::call(|| stop(dest));
+        rethrow::call(|| stop(dest));
         pg_sys::ExecDropSingleTupleTableSlot(slot);
     }
 }

@@ -16,13 +16,14 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 pub use super::held::Outcome;
 use super::held::{self, Mark, lock_for};
 use super::{twins, values};
-use crate::backend::{Local, Scratch};
-use crate::error::raise;
-use crate::keys::{Claimant, Precision, Strength};
-use crate::sequences::memory::is_current_value;
-use crate::table::{OpenIndexes, Table, Tuple, Version, place_of};
-use crate::transaction::{self, read_committed};
-use crate::{compat, isolation, position};
+use crate::capture::transaction::{self, read_committed};
+use crate::data::keys::{Claimant, Precision, Strength};
+use crate::data::position;
+use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
+use crate::pg::backend::{Local, Scratch};
+use crate::pg::error::raise;
+use crate::pg::{compat, isolation};
+use crate::sequences::currval::is_current_value;
 
 /// A statement that has locked this many rows of one table is a bulk statement. If it changes rows
 /// there, it locks the whole table instead. It asks for no further locks on new values, or on the

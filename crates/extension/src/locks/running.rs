@@ -2,7 +2,7 @@
 
 use pgrx::pg_sys::{self, QueryDesc, SubTransactionId};
 
-use crate::backend::Local;
+use crate::pg::backend::Local;
 
 /// Innermost last, each with the subtransaction in which it runs, and whether all its rows are wanted.
 static QUERIES: Local<Vec<(*mut QueryDesc, SubTransactionId, bool)>> = Local::new(Vec::new());

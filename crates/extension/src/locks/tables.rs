@@ -8,13 +8,14 @@ use pgrx::pg_sys::{self, Oid, RowMarkType};
 
 use super::held::{self, Outcome};
 use super::{Unused, plain};
-use crate::backend::pointers;
-use crate::error::fail;
-use crate::schema::catalog::{self, Class};
-use crate::schema::{outdated_plans, snapshots};
-use crate::table::{LockKeys, Table};
-use crate::transaction::snapshot;
-use crate::{convoy, isolation};
+use crate::capture::convoy;
+use crate::capture::transaction::snapshot;
+use crate::data::table::{LockKeys, Table};
+use crate::pg::backend::pointers;
+use crate::pg::catalog::{self, Class};
+use crate::pg::error::fail;
+use crate::pg::isolation;
+use crate::schema::claims::{outdated_plans, snapshots};
 
 /// `mode` is one of PostgreSQL's, which count from 1.
 pub(super) fn table_mode(mode: u32) -> TableMode {

@@ -9,11 +9,11 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::rows::{is_outdated, mode_of};
 use super::{held, local, rerun, running, twins};
-use crate::backend::Local;
-use crate::error::fail;
-use crate::isolation;
-use crate::keys::Strength;
-use crate::table::{Table, Tuple, Version, place_of};
+use crate::data::keys::Strength;
+use crate::data::table::{Table, Tuple, Version, place_of};
+use crate::pg::backend::Local;
+use crate::pg::error::fail;
+use crate::pg::isolation;
 
 /// Sets whose skipped rows are remembered: as many as a member can have locked.
 const SKIPPED_SETS_MAX: usize = 256 << 10;

@@ -10,9 +10,11 @@ use interlock_writeset::{Claim, Key, consolidate};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::held::{self, lock_for};
-use crate::backend::Local;
-use crate::table::Table;
-use crate::{convoy, isolation, position, transaction};
+use crate::capture::{convoy, transaction};
+use crate::data::position;
+use crate::data::table::Table;
+use crate::pg::backend::Local;
+use crate::pg::isolation;
 
 /// Rows that a transaction numbers, apart from those of `SELECT ... FOR`. Further ones share number 0.
 const NUMBERED_MAX: usize = 8 << 10;

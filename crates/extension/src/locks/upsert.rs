@@ -8,9 +8,9 @@ use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::{self, EState, IndexInfo, NodeTag, Relation, ResultRelInfo, TupleTableSlot};
 
 use super::running;
-use crate::backend::pointers;
-use crate::error::fail;
-use crate::isolation;
+use crate::pg::backend::pointers;
+use crate::pg::error::fail;
+use crate::pg::isolation;
 
 /// Whether the running query takes locks, and has an `INSERT ... ON CONFLICT DO NOTHING`.
 pub fn is_skipping_conflicts() -> bool {

@@ -13,8 +13,8 @@ use pgrx::pg_sys::{self, Datum, Oid, SubTransactionId};
 use pgrx::{FromDatum, IntoDatum};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use crate::backend::Local;
-use crate::settings::require_applier;
+use crate::pg::backend::Local;
+use crate::pg::settings::require_applier;
 use crate::sql_function;
 
 sql_function!("interlock_watch", watch);

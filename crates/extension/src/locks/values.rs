@@ -10,10 +10,10 @@ use pgrx::pg_sys::{self, Datum, IndexUniqueCheck, Relation};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::held::{self, Outcome};
-use crate::backend::Local;
-use crate::position;
-use crate::table::{Entry, Table};
-use crate::transaction::read_committed;
+use crate::capture::transaction::read_committed;
+use crate::data::position;
+use crate::data::table::{Entry, Table};
+use crate::pg::backend::Local;
 
 /// Past so many values that are put off, further ones are waited for at once.
 const PUT_OFF_MAX: usize = 8 << 10;
@@ -70,7 +70,7 @@ pub unsafe fn before_check(
 ) -> bool {
     // SAFETY: both relations are open, and there is a value for each of the index's columns.
     let (table, key) = unsafe {
-        if (*(*index).rd_index).indimmediate || !crate::rows::is_replicated(relation) {
+        if (*(*index).rd_index).indimmediate || !crate::capture::rows::is_replicated(relation) {
             return false;
         }
         let (table, mut entry) = (Table::of(relation), Entry::NULLS);

@@ -2,9 +2,9 @@
 
 use pgrx::pg_sys::{self, NodeTag, ObjectType};
 
-use super::catalog::{Class, resolve};
-use super::tree::{Tree, option_is_on, word};
-use crate::error::refuse;
+use crate::pg::catalog::{Class, resolve};
+use crate::pg::error::refuse;
+use crate::pg::tree::{Tree, option_is_on, word};
 
 pub enum Kind {
     /// It changes only the session, or only through statements that pass here themselves.
@@ -41,7 +41,9 @@ impl Kind {
             T_TruncateStmt => Self::Truncate,
             T_CreateTableAsStmt => Self::CreateAs,
             T_RefreshMatViewStmt => Self::Refresh,
-            T_IndexStmt if super::index::is_built_in_background(tree) => Self::ConcurrentIndex,
+            T_IndexStmt if super::online::index::is_built_in_background(tree) => {
+                Self::ConcurrentIndex
+            }
             T_DropStmt if super::online::is_concurrent_drop(tree) => Self::ConcurrentDrop,
             T_AlterTableStmt if super::online::detach::is_concurrent(tree) => {
                 Self::ConcurrentDetach

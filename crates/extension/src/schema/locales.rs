@@ -18,11 +18,11 @@ use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid};
 use pgrx::{IntoDatum, pg_getarg};
 
-use super::catalog::{self, Class};
-use super::tree::{c_text, tokens, word};
-use crate::backend::Local;
-use crate::error::refuse;
-use crate::settings::MEMBER_ID;
+use crate::pg::backend::Local;
+use crate::pg::catalog::{self, Class};
+use crate::pg::error::refuse;
+use crate::pg::settings::MEMBER_ID;
+use crate::pg::tree::{c_text, tokens, word};
 use crate::sql_function;
 
 sql_function!("interlock_locale_hash", locale_hash);

@@ -1,79 +1,40 @@
 //! Schema changes: each is replicated so that every member can apply it, or refused.
 //! README.md has the argument.
 
-mod alter_table;
-mod announcement;
-mod attempts;
-pub mod catalog;
-mod catalog_rebuilds;
 pub mod claims;
-mod contents;
-mod discards;
-pub mod event_triggers;
-mod extensions;
-pub mod fences;
-mod footprint;
-pub mod fresh_plans;
-mod imported;
-mod in_flight;
-mod index;
-mod index_storage;
-pub mod inlined_writes;
-pub mod interrupted;
 mod kinds;
 mod locales;
-pub mod lock_transfer;
-mod maintenance;
-pub mod named_tables;
-mod online;
-mod order;
-mod outcome;
-pub mod outdated_plans;
-mod races;
-mod redefined;
-mod refusals;
-mod rekeying;
-pub mod renames;
-mod replay;
-mod resend;
-mod roles;
-mod settings;
-mod sizes;
-pub mod snapshots;
-mod statement;
-mod subtransaction;
-pub mod table_locks;
-mod targets;
-mod temporary;
-mod text;
-pub mod tree;
-pub mod type_oids;
-pub mod unbuilt;
-pub mod validation;
-mod watch;
-pub mod widened;
-pub mod worker;
+pub mod online;
+pub mod record;
+pub mod replay;
 
 use interlock_changes::schema::Schema;
 use interlock_link::Attempt;
 use pgrx::pg_sys;
 
-pub use self::announcement::before_commit;
-pub use self::contents::before_commit as claim_weak_locks;
-pub use self::index::{keep_user_code_in_process, set_aside};
+use self::claims::{
+    fences, footprint, fresh_plans, lock_transfer, named_tables, outdated_plans, renames,
+    snapshots, table_locks,
+};
 use self::kinds::Kind;
 pub use self::online::Stage;
+pub use self::online::index::{keep_user_code_in_process, set_aside};
 pub use self::online::reindex::before_commit as before_client_commit;
-pub use self::replay::before_function;
-pub use self::statement::as_role;
-pub use self::subtransaction::Subtransaction;
-use self::tree::Tree;
-pub use self::watch::{
+use self::online::{index, maintenance, worker};
+pub use self::record::as_role;
+pub use self::record::contents::before_commit as claim_weak_locks;
+pub use self::record::effects::{
     is_watching, note_call, note_exposed_oid, note_left_sandbox, on_object_access,
 };
+use self::record::{alter_table, catalog_rebuilds, contents, effects, event_triggers, races};
+pub use self::replay::at_commit::before_commit;
+pub use self::replay::before_function;
+use self::replay::{at_commit, index_storage, order, redefined, type_oids, widened_types};
 use crate::hooks::Utility;
+use crate::pg::settings::{is_background, is_client, refuse_in_background};
+pub use crate::pg::subtransaction::Subtransaction;
+use crate::pg::tree::Tree;
 use crate::sequences;
-use crate::settings::{is_background, is_client, refuse_in_background};
 
 pub fn request_memory() {
     worker::request_memory();
@@ -103,8 +64,10 @@ fn dispatch(utility: &Utility) {
     // SAFETY: a plain global.
     let is_scripted = unsafe { pg_sys::creating_extension } && !event_triggers::is_running();
     let tree = Tree(utility.node());
-    if crate::settings::is_applier() && utility.tag() == pg_sys::NodeTag::T_VacuumStmt {
-        return crate::pacing::pausable(|| crate::transaction::bloat::vacuum(utility));
+    if crate::pg::settings::is_applier() && utility.tag() == pg_sys::NodeTag::T_VacuumStmt {
+        return crate::tuning::pacing::pausable(|| {
+            crate::capture::transaction::bloat::vacuum(utility)
+        });
     }
     if is_part || is_scripted || !(is_client() || is_background()) {
         return utility.run();
@@ -116,7 +79,7 @@ fn dispatch(utility: &Utility) {
     let may_create = !matches!(kind, Kind::Local | Kind::Copy | Kind::Lock);
     let as_client = || catalog_rebuilds::limit_waits(tree, || run_as(kind, utility));
     let run = || if is_client() { as_client() } else { utility.run() };
-    watch::with_right_to_create(may_create, run);
+    effects::with_right_to_create(may_create, run);
 }
 
 fn run_as(kind: Kind, utility: &Utility) {
@@ -139,7 +102,7 @@ fn run_as(kind: Kind, utility: &Utility) {
             if copy.is_some_and(|it| !it.is_from) {
                 sequences::before_rows_are_told();
             }
-            crate::rows::routing::around_copy(copy, || sequences::identity::copy(utility));
+            crate::capture::rows::routing::around_copy(copy, || sequences::identity::copy(utility));
         }
         Kind::Lock => contents::lock(utility),
         Kind::Vacuum => maintenance::vacuum(utility),
@@ -152,7 +115,7 @@ fn run_as(kind: Kind, utility: &Utility) {
         Kind::ConcurrentDetach => online::detach::run(utility),
         Kind::Definition => {
             sequences::check_restarts(Tree(utility.node()));
-            races::as_conflicts(|| statement::define(utility))
+            races::as_conflicts(|| record::define(utility))
         }
     }
     if locks_unseen {
@@ -165,13 +128,13 @@ pub fn on_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
     claims::on_savepoint_rollback();
     table_locks::on_savepoint_rollback(savepoint);
     contents::forget_locks();
-    widened::on_savepoint_rollback();
+    widened_types::on_savepoint_rollback();
     sequences::private::on_savepoint_rollback();
 }
 
 pub fn on_transaction_end() {
     type_oids::on_transaction_end();
-    announcement::on_transaction_end();
+    at_commit::on_transaction_end();
     claims::on_transaction_end();
     fences::on_transaction_end();
     footprint::on_transaction_end();
@@ -182,7 +145,7 @@ pub fn on_transaction_end() {
     renames::on_transaction_end();
     contents::on_transaction_end();
     snapshots::on_transaction_end();
-    widened::on_transaction_end();
+    widened_types::on_transaction_end();
     table_locks::on_transaction_end();
     lock_transfer::on_transaction_end();
     sequences::private::on_transaction_end();
@@ -190,7 +153,7 @@ pub fn on_transaction_end() {
 
 /// Applies a certified change.
 pub fn apply(change: &Schema, attempt: Attempt) {
-    announcement::note_change();
+    at_commit::note_change();
     // SAFETY: we are in the applier's transaction; after an error, the abort pops the snapshot.
     unsafe {
         pg_sys::CommandCounterIncrement();

@@ -7,10 +7,9 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
 use super::identity;
-use crate::compat;
-use crate::error::refuse;
-use crate::schema::catalog;
-use crate::schema::tree::word;
+use crate::pg::error::refuse;
+use crate::pg::tree::word;
+use crate::pg::{catalog, compat};
 
 const INTERNAL_LANGUAGE: Oid = Oid::from_u32(12);
 

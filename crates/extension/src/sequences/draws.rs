@@ -11,10 +11,13 @@ use pgrx::{PgRelation, PgSqlErrorCode};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::class_of;
-use crate::backend::{Local, now};
-use crate::error::fail;
-use crate::table::LockKeys;
-use crate::{isolation, last_change, link, session, transaction};
+use crate::capture::transaction;
+use crate::data::last_change;
+use crate::data::table::LockKeys;
+use crate::pg::backend::{Local, now};
+use crate::pg::error::fail;
+use crate::pg::{isolation, link};
+use crate::session;
 
 #[derive(Clone)]
 struct Draws {

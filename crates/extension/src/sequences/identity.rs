@@ -6,12 +6,12 @@ use std::ffi::{c_char, c_int, c_void};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, CoercionForm, Node, Oid};
 
-use crate::backend::{text, walk};
-use crate::error::refuse;
 use crate::hooks::Utility;
-use crate::schema::catalog::{self, null};
-use crate::schema::tree::{self, Tree};
-use crate::{compat, passage};
+use crate::pg::backend::{text, walk};
+use crate::pg::catalog::{self, null};
+use crate::pg::error::refuse;
+use crate::pg::tree::{self, Tree};
+use crate::pg::{compat, rethrow};
 
 unsafe extern "C-unwind" {
     fn CopyFrom(state: pg_sys::CopyFromState) -> u64;
@@ -153,7 +153,7 @@ pub fn copy(utility: &Utility) {
             options,
         );
         redirect_defaults(state);
-        let rows = passage::call(|| CopyFrom(state));
+        let rows = rethrow::call(|| CopyFrom(state));
         pg_sys::EndCopyFrom(state);
         if let Some(completion) = utility.completion.as_mut() {
             (completion.commandTag, completion.nprocessed) =

@@ -17,11 +17,14 @@ use pgrx::{
 use super::draws::{self, Draw};
 use super::ranges::Moment;
 use super::{class_of, limits, private, ranges, stored};
-use crate::backend::{now, random};
-use crate::error::fail;
-use crate::schema::{claims, table_locks};
-use crate::table::LockKeys;
-use crate::{convoy, isolation, position, session};
+use crate::capture::convoy;
+use crate::data::position;
+use crate::data::table::LockKeys;
+use crate::pg::backend::{now, random};
+use crate::pg::error::fail;
+use crate::pg::isolation;
+use crate::schema::claims::{self, table_locks};
+use crate::session;
 
 /// Sequences in use at once, in sets of [`WAYS`]. Past it the oldest lease goes, leaving a gap.
 const SETS: usize = 256;

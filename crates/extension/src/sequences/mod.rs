@@ -2,10 +2,10 @@
 //! README.md has the argument.
 
 pub mod bypass;
+pub mod currval;
 mod draws;
 pub mod identity;
 mod leases;
-pub mod memory;
 pub mod private;
 mod ranges;
 pub mod repairs;
@@ -22,13 +22,15 @@ pub use self::draws::{claim as claim_draws, confirm as confirm_draws};
 use self::leases::Reserved;
 pub use self::leases::{attach_memory, request_memory};
 pub use self::ranges::{before_query, before_rows_are_told, check_restarts};
-use crate::error::fail;
-use crate::schema::catalog::{self, Class};
-use crate::schema::snapshots;
-use crate::schema::tree::Tree;
-use crate::settings::{is_client, refuse_in_background};
+use crate::capture::convoy;
+use crate::locks;
+use crate::pg::catalog::{self, Class};
+use crate::pg::error::fail;
+use crate::pg::settings::{is_client, refuse_in_background};
+use crate::pg::tree::Tree;
+use crate::pg::{isolation, link};
+use crate::schema::claims::snapshots;
 use crate::sql_function;
-use crate::{convoy, isolation, link, locks};
 
 sql_function!("interlock_nextval", nextval);
 sql_function!("interlock_setval", setval);
@@ -95,7 +97,7 @@ fn is_shared(sequence: &PgRelation, function: &std::ffi::CStr) -> bool {
         let code = PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED;
         fail(code, "cannot access temporary tables of other sessions");
     }
-    crate::sandbox::before_write();
+    crate::data::sandbox::before_write();
     let is_shared = is_client() && !sequence.rd_islocaltemp && !private::is_private(sequence);
     if is_shared {
         // SAFETY: both only raise an error or return.
@@ -170,19 +172,19 @@ fn try_nextval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Res
     }
     let leased = is_shared(sequence, c"nextval()").then(|| {
         snapshots::check_sequence(&class_of(sequence));
-        crate::transaction::snapshot::note_drawn(sequence.oid());
+        crate::capture::transaction::snapshot::note_drawn(sequence.oid());
         leases::draw(sequence)
     });
     let leased = leased.transpose()?.flatten();
     let value = leased.map(|it| it.value).unwrap_or_else(|| {
         private::note_changed(&[sequence.oid()]);
-        let value = crate::compat::next_value(sequence.oid());
+        let value = crate::pg::compat::next_value(sequence.oid());
         private::note_state(sequence);
         value
     });
-    memory::remember(sequence.oid(), value, true);
+    currval::remember(sequence.oid(), value, true);
     if leased.is_some_and(|it| !it.is_first) {
-        memory::note_leased(sequence.oid(), value, ranges::Moment::now(), ranges::is_telling());
+        currval::note_leased(sequence.oid(), value, ranges::Moment::now(), ranges::is_telling());
     }
     Ok(value)
 }
@@ -208,7 +210,7 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
         ranges::check_other_sessions(sequence, (value, is_called));
     }
     if is_shared {
-        crate::transaction::before_immediate_effect();
+        crate::capture::transaction::before_immediate_effect();
     }
     if !(is_shared && leases::set(sequence, (value, is_called), is_repair)?) {
         private::note_changed(&[sequence.oid()]);
@@ -216,7 +218,7 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
         private::note_state(sequence);
     }
     if is_called {
-        memory::remember(sequence.oid(), value, false);
+        currval::remember(sequence.oid(), value, false);
     }
     Ok(value)
 }
@@ -224,8 +226,8 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
 fn currval(call: FunctionCallInfo) -> Datum {
     let sequence = sequence_argument(call);
     require(&sequence, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
-    memory::note_told(|it| it == sequence.oid());
-    memory::current(sequence.oid()).map(Datum::from).unwrap_or_else(|| {
+    currval::note_told(|it| it == sequence.oid());
+    currval::current(sequence.oid()).map(Datum::from).unwrap_or_else(|| {
         fail(
             PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
             format!(
@@ -237,13 +239,13 @@ fn currval(call: FunctionCallInfo) -> Datum {
 }
 
 fn lastval(_: FunctionCallInfo) -> Datum {
-    let Some((sequence, value)) = memory::last().filter(|&(it, _)| Class::of(it).is_some()) else {
+    let Some((sequence, value)) = currval::last().filter(|&(it, _)| Class::of(it).is_some()) else {
         let code = PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE;
         fail(code, "lastval is not yet defined in this session")
     };
     let sequence = open(sequence);
     require(&sequence, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
-    memory::note_told(|it| it == sequence.oid());
+    currval::note_told(|it| it == sequence.oid());
     value.into()
 }
 
@@ -303,13 +305,13 @@ fn store(sequence: &PgRelation, last_value: i64, is_called: bool) {
 pub fn apply(change: &Sequence, is_job: bool) {
     let sequence = catalog::open_named(&change.name, pg_sys::RowExclusiveLock);
     if is_job && !private::is_private(&sequence) {
-        crate::compat::copy_to_new_file(sequence.oid());
+        crate::pg::compat::copy_to_new_file(sequence.oid());
         // SAFETY: a transaction is running.
         unsafe { pg_sys::CommandCounterIncrement() };
     }
     store(&sequence, change.last_value, change.is_called);
     if change.voids_leases {
         leases::forget(sequence.oid());
-        crate::last_change::note_set(sequence.oid());
+        crate::data::last_change::note_set(sequence.oid());
     }
 }

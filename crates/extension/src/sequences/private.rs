@@ -10,11 +10,12 @@ use pgrx::PgRelation;
 use pgrx::pg_sys::{self, Oid};
 
 use super::{class_of, leases, store, stored};
-use crate::backend::Local;
-use crate::schema::catalog::{self, Class};
+use crate::capture::transaction;
+use crate::pg::backend::Local;
+use crate::pg::catalog::{self, Class};
+use crate::pg::compat;
+use crate::pg::settings::is_client;
 use crate::schema::{as_role, claims};
-use crate::settings::is_client;
-use crate::{compat, transaction};
 
 /// Sequences that may be private, each with whether it changed since its state was last shipped.
 static TOUCHED: Local<Vec<(Oid, bool)>> = Local::new(Vec::new());

@@ -13,14 +13,16 @@ use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{PgRelation, PgSqlErrorCode, pg_sys};
 use serde::{Deserialize, Serialize};
 
-use super::{RESERVATION_POLL, class_of, definition, leases, limits, memory, private, stored};
-use crate::backend::{Local, now, pointers};
-use crate::error::raise;
-use crate::schema::tree::{Tree, all, word};
-use crate::schema::{catalog, table_locks};
-use crate::table::LockKeys;
-use crate::transaction::{self, snapshot};
-use crate::{isolation, last_change, link, position, session};
+use super::{RESERVATION_POLL, class_of, currval, definition, leases, limits, private, stored};
+use crate::capture::transaction::{self, snapshot};
+use crate::data::table::LockKeys;
+use crate::data::{last_change, position};
+use crate::pg::backend::{Local, now, pointers};
+use crate::pg::error::raise;
+use crate::pg::tree::{Tree, all, word};
+use crate::pg::{catalog, isolation, link};
+use crate::schema::claims::table_locks;
+use crate::session;
 
 /// For this long after a client was told a value, another session's `setval` may be building on it.
 /// Nothing tells that from an operator's, which must succeed in the end.
@@ -89,7 +91,7 @@ fn copies_out(portal: &pg_sys::PortalData) -> bool {
 
 /// Rows go to the client, which may find among them any value that the session has inserted.
 pub fn before_rows_are_told() {
-    memory::note_told(|_| true);
+    currval::note_told(|_| true);
 }
 
 /// A query that returns rows of a table may read back any value that the session has inserted.
@@ -109,7 +111,7 @@ pub unsafe fn before_query(planned: &pg_sys::PlannedStmt) {
 
 /// The session's value, if it is overtaken and the sequence would go on from it or from beyond it.
 fn overtaken_value(sequence: &PgRelation, state: (i64, bool)) -> Option<i64> {
-    let first = memory::current(sequence.oid())?;
+    let first = currval::current(sequence.oid())?;
     (goes_on_from(sequence, state, first) && is_overtaken(sequence)).then_some(first)
 }
 
@@ -119,7 +121,7 @@ fn goes_on_from(sequence: &PgRelation, state: (i64, bool), value: i64) -> bool {
 
 fn is_overtaken(sequence: &PgRelation) -> bool {
     let oid = sequence.oid();
-    let Some((first, drawn)) = memory::current(oid).zip(memory::told_draw(oid)) else {
+    let Some((first, drawn)) = currval::current(oid).zip(currval::told_draw(oid)) else {
         return false;
     };
     if private::is_private(sequence) {
@@ -243,7 +245,7 @@ fn check_restart(sequence: Oid, options: *mut pg_sys::List) {
         .is_some_and(|it| !it.arg.is_null() || option("start").is_some())
         && !isolation::is_read_committed()
         && !snapshot::used().is_empty();
-    let is_told = memory::told_draw(sequence).is_some() || told_to_another(sequence).is_some();
+    let is_told = currval::told_draw(sequence).is_some() || told_to_another(sequence).is_some();
     if !is_told && !may_rest_on_snapshot {
         return;
     }
@@ -286,7 +288,7 @@ pub fn check(sequence: &PgRelation, state: (i64, bool)) {
 fn told_to_another(sequence: Oid) -> Option<leases::Told> {
     let is_recent = |it: &leases::Told| now() < it.told_at + HAND_OVER_MAX;
     leases::last_told(sequence)
-        .filter(|it| is_recent(it) && memory::current(sequence) != Some(it.value))
+        .filter(|it| is_recent(it) && currval::current(sequence) != Some(it.value))
 }
 
 /// Like [`check`], for a value that the client may have drawn through another connection to this member.

@@ -6,8 +6,8 @@
 
 use pgrx::pg_sys::{self, Aggref, Const, FuncExpr, FunctionCallInfo, Oid, Query, TargetEntry};
 
-use crate::schema::catalog;
-use crate::schema::tree::{Tree, all, each, word};
+use crate::pg::catalog;
+use crate::pg::tree::{Tree, all, each, word};
 
 /// As sql/20-sequences.sql installs them.
 const SETVAL: [Oid; 2] = [Oid::from_u32(9903), Oid::from_u32(9904)];

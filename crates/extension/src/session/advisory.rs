@@ -11,10 +11,11 @@ use interlock_writeset::Claim;
 use pgrx::pg_getarg;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, LOCKMODE, LOCKTAG, LockAcquireResult};
 
-use crate::backend::Local;
-use crate::error::refuse;
-use crate::settings::is_client;
-use crate::{locks, sql_function, transaction};
+use crate::capture::transaction;
+use crate::pg::backend::Local;
+use crate::pg::error::refuse;
+use crate::pg::settings::is_client;
+use crate::{locks, sql_function};
 
 #[derive(Clone, Copy)]
 struct Lock {
@@ -142,7 +143,7 @@ impl Lock {
         if !is_client() {
             refuse("cannot take an advisory lock outside a client's session", "Remove the call.");
         }
-        crate::convoy::refuse_at_once();
+        crate::capture::convoy::refuse_at_once();
         let statement = Some(statement_start());
         if LOCKING_STATEMENT.with(|known| std::mem::replace(known, statement)) != statement {
             SESSION_LOCKS.with(|held| held.values_mut().for_each(|it| it.count_before = it.count));

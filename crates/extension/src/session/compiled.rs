@@ -15,8 +15,8 @@ use pgrx::pg_sys::{self, PLpgSQL_execstate, PLpgSQL_function, PLpgSQL_plugin, Tr
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::settings::{OF_PARSING, Settings};
-use crate::backend::Local;
-use crate::settings::builtin;
+use crate::pg::backend::Local;
+use crate::pg::settings::builtin;
 
 /// Hashes of the settings by which a function's source is read.
 #[derive(Clone, Copy, PartialEq)]
@@ -203,6 +203,6 @@ unsafe extern "C-unwind" fn on_statement<const IS_DONE: bool>(
         }
     };
     if chains {
-        crate::isolation::on_chain_in_procedure(IS_DONE);
+        crate::pg::isolation::on_chain_in_procedure(IS_DONE);
     }
 }

@@ -13,11 +13,12 @@ use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_guard, pg_sys};
 
 use super::settings::Settings;
-use crate::backend::Local;
-use crate::error::{fail, raise};
-use crate::settings::is_client;
-use crate::transaction::{in_place, snapshot, statement};
-use crate::{isolation, link, locks};
+use crate::capture::transaction::{in_place, snapshot, statement};
+use crate::locks;
+use crate::pg::backend::Local;
+use crate::pg::error::{fail, raise};
+use crate::pg::settings::is_client;
+use crate::pg::{isolation, link};
 
 const CONSISTENCY_NAME: &CStr = c"interlock.consistency";
 const RETRIES_NAME: &CStr = c"interlock.retries";

@@ -7,10 +7,10 @@ use interlock_link::{DOUBTFUL_NAME_REMARK, Report, UNKNOWN_STATEMENT_SQLSTATE, W
 use pgrx::{PgSqlErrorCode, pg_sys};
 
 use super::{is_pooled, pins, tell_gateway};
-use crate::backend::Local;
-use crate::error::fail;
 use crate::hooks::Utility;
-use crate::link::{self, VerdictSocket};
+use crate::pg::backend::Local;
+use crate::pg::error::fail;
+use crate::pg::link::{self, VerdictSocket};
 
 /// When the last message began that has deallocated something.
 static LAST_IN: Local<pg_sys::TimestampTz> = Local::new(0);

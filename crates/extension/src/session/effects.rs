@@ -4,9 +4,10 @@ use interlock_link::Report;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
 use super::libraries::file_of;
-use crate::schema::catalog::{self, C_LANGUAGE};
-use crate::settings::is_client;
-use crate::{convoy, link};
+use crate::capture::convoy;
+use crate::pg::catalog::{self, C_LANGUAGE};
+use crate::pg::link;
+use crate::pg::settings::is_client;
 
 /// Nothing says what a volatile function in C does, so it counts as acting outside unless its library
 /// is one of these, whose functions do no harm if they are run again.

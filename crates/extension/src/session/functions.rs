@@ -8,9 +8,11 @@ use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use pgrx::{IntoDatum, PgSqlErrorCode, pg_getarg};
 
 use super::notify;
-use crate::backend::{Local, now, random};
-use crate::error::fail;
-use crate::{isolation, link, sql_function, transaction};
+use crate::capture::transaction;
+use crate::pg::backend::{Local, now, random};
+use crate::pg::error::fail;
+use crate::pg::{isolation, link};
+use crate::sql_function;
 
 sql_function!("interlock_open_session", open_session);
 sql_function!("interlock_adopt", adopt);

@@ -9,9 +9,9 @@ use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, GucSource, Oid};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
 
-use crate::backend::{Local, text};
-use crate::schema::tree::c_text;
-use crate::settings::{builtin, is_client};
+use crate::pg::backend::{Local, text};
+use crate::pg::settings::{builtin, is_client};
+use crate::pg::tree::c_text;
 
 pub const AUTHORIZATION: &CStr = c"session_authorization";
 

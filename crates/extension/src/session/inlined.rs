@@ -11,11 +11,11 @@ use std::ffi::{c_int, c_void};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid, ResourceReleasePhase, SysCacheIdentifier};
 
-use crate::backend::Local;
-use crate::schema::catalog;
-use crate::schema::validation::{self, Constraint};
-use crate::settings::{builtin, is_client};
-use crate::{compat, sandbox};
+use crate::data::sandbox;
+use crate::pg::backend::Local;
+use crate::pg::settings::{builtin, is_client};
+use crate::pg::{catalog, compat};
+use crate::schema::replay::validation::{self, Constraint};
 
 /// The functions whose dependents have been looked up, and whether any of those is kept.
 static IS_BUILT_IN: Local<BTreeMap<u32, bool>> = Local::new(BTreeMap::new());

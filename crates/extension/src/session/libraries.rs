@@ -10,9 +10,8 @@ use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::notify;
-use crate::backend::{Local, text};
-use crate::constant;
-use crate::schema::catalog;
+use crate::pg::backend::{Local, text};
+use crate::pg::{catalog, constant};
 use crate::sequences::bypass;
 
 const MAGIC: &CStr = c"Pg_magic_func";
@@ -86,7 +85,7 @@ pub fn before_call(function: Oid) {
     if file == "interlock" || KNOWN.with(|known| known.contains(&file)) {
         return;
     }
-    let name = crate::schema::tree::c_text(&file);
+    let name = crate::pg::tree::c_text(&file);
     // SAFETY: PostgreSQL is about to load this file itself. Every library has this function.
     unsafe { pg_sys::load_external_function(name, MAGIC.as_ptr(), true, catalog::null()) };
     redirect_links();

@@ -12,7 +12,6 @@ pub mod effects;
 mod functions;
 mod identity;
 pub mod inlined;
-mod kept;
 pub mod libraries;
 pub mod notify;
 mod pins;
@@ -20,13 +19,13 @@ mod placeholders;
 mod plans;
 pub mod portals;
 pub mod query_text;
+mod saved;
 pub mod search_path;
 mod settings;
 mod startup;
 mod temporary;
 pub mod terminate;
 mod timeout;
-pub mod unbound;
 
 use std::ffi::CStr;
 
@@ -40,24 +39,25 @@ pub use self::advisory::{after_statement, on_commit_begun};
 pub use self::consistency::{
     before_next_transaction, before_query, has_message_passed_barrier, is_local,
 };
-pub use self::kept::Kept;
 pub use self::placeholders::are_new as has_new_custom_settings;
 pub use self::placeholders::before_use as before_settings_are_used;
 pub use self::plans::{
     IS_PLANNING, after_analysis, before_inlining, guarded_calls, note_settings as before_planning,
 };
+pub use self::saved::Kept;
 use self::settings::Settings;
 pub use self::settings::{has_set_parsing, present_reading};
 pub use self::temporary::note_created;
 pub use self::temporary::touch as after_temporary_definition;
-use crate::backend::{Local, text};
-use crate::error::{fail, sqlstate};
+use crate::capture::transaction::{self, statement};
 use crate::hooks::Utility;
-use crate::schema::catalog::{self, C_LANGUAGE};
-use crate::sequences::memory::{self, Memory};
-use crate::settings::is_client;
-use crate::transaction::{self, statement};
-use crate::{isolation, link, locks};
+use crate::locks;
+use crate::pg::backend::{Local, text};
+use crate::pg::catalog::{self, C_LANGUAGE};
+use crate::pg::error::{fail, sqlstate};
+use crate::pg::settings::is_client;
+use crate::pg::{isolation, link};
+use crate::sequences::currval::{self, Memory};
 
 /// What travels.
 #[derive(Serialize, Deserialize)]
@@ -102,7 +102,7 @@ pub fn login_role() -> u64 {
     // SAFETY: a transaction is running. A role that has been dropped has no name.
     let name = unsafe {
         let name = pg_sys::GetUserNameFromId(pg_sys::GetAuthenticatedUserId(), true);
-        if name.is_null() { "" } else { crate::backend::text(name) }
+        if name.is_null() { "" } else { crate::pg::backend::text(name) }
     };
     interlock_changes::keys::role(name).bits()
 }
@@ -131,7 +131,7 @@ fn adopt(bytes: &[u8]) {
             fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
         }),
     };
-    memory::restore(state.sequences);
+    currval::restore(state.sequences);
     if forget().as_ref() != Some(&state.settings) {
         state.settings.install();
         consistency::changed_client();
@@ -166,7 +166,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
         return run();
     }
     placeholders::before_use();
-    crate::schema::fresh_plans::note_statement();
+    crate::schema::claims::fresh_plans::note_statement();
     let node = utility.node();
     match utility.tag() {
         // Drivers send some of these by themselves, and ignore their errors.
@@ -177,7 +177,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
         }
         _ => {
             consistency::before_statement();
-            crate::schema::fresh_plans::before_utility(utility.tag());
+            crate::schema::claims::fresh_plans::before_utility(utility.tag());
         }
     }
     // SAFETY: the tag says which statement the node is.
@@ -270,10 +270,10 @@ fn discarded(target: pg_sys::DiscardMode::Type) {
     }
     // A pool sends `DISCARD ALL`, and the client may go on through another connection.
     if target == pg_sys::DiscardMode::DISCARD_SEQUENCES {
-        memory::disclaim();
+        currval::disclaim();
     }
     if matches!(target, pg_sys::DiscardMode::DISCARD_ALL | pg_sys::DiscardMode::DISCARD_SEQUENCES) {
-        memory::discard();
+        currval::discard();
     }
     temporary::touch();
     consistency::after_set();
@@ -368,9 +368,9 @@ pub fn before_hand_off() -> Option<Session> {
         pending.filter(|pending| backend.pooled && Some(pending) != backend.settings.as_ref())
     });
     let settings = settings.inspect(Settings::announce);
-    match memory::with_names() {
+    match currval::with_names() {
         Some(sequences) => Some(describe(settings.or_else(pooled_settings)?, sequences)),
-        None => settings.map(|settings| describe(settings, memory::saved())),
+        None => settings.map(|settings| describe(settings, currval::saved())),
     }
 }
 
@@ -414,9 +414,9 @@ fn report_if_stale() {
         BACKEND.with(|backend| backend.settings.as_mut().map(|it| it.placeholders = names));
     }
     // A convoy leaves the sequence memory of whichever rider ran last.
-    if memory::take_changed()
+    if currval::take_changed()
         || has_new_names
-        || crate::convoy::is_running()
+        || crate::capture::convoy::is_running()
         || BACKEND.with(|backend| backend.known.1) != pins::any()
     {
         report_if_changed();
@@ -429,7 +429,7 @@ fn pooled_settings() -> Option<Settings> {
 
 fn report_if_changed() {
     let Some(settings) = pooled_settings() else { return };
-    let session = describe(settings, memory::saved());
+    let session = describe(settings, currval::saved());
     let now = (session.state.clone(), session.pinned);
     if BACKEND.with(|backend| std::mem::replace(&mut backend.known, now) != backend.known) {
         link::report(&Report::Session(session));

@@ -10,11 +10,11 @@ use pgrx::PgSqlErrorCode::{
 use pgrx::pg_sys;
 use rustc_hash::FxHashSet;
 
-use super::unbound;
-use crate::backend::Local;
-use crate::error::fail;
-use crate::settings::{LISTENER_LAG_KB_MAX, is_client};
-use crate::{compat, transaction};
+use crate::capture::transaction;
+use crate::pg::backend::Local;
+use crate::pg::error::fail;
+use crate::pg::settings::{LISTENER_LAG_KB_MAX, is_client};
+use crate::pg::{compat, unbound};
 
 /// PostgreSQL's limits. They are checked here because an entry that certifies must apply.
 const CHANNEL_BYTES_MAX: usize = pg_sys::NAMEDATALEN as usize - 1;

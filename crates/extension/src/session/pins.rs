@@ -5,9 +5,10 @@ use std::ffi::{CStr, CString, c_char};
 
 use pgrx::pg_sys;
 
-use super::{advisory, temporary, unbound};
-use crate::backend::Local;
-use crate::schema::tree::c_text;
+use super::{advisory, temporary};
+use crate::pg::backend::Local;
+use crate::pg::tree::c_text;
+use crate::pg::unbound;
 
 struct Pins {
     /// Statements prepared by SQL. Some may have been deallocated since.

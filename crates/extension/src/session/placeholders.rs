@@ -11,8 +11,8 @@ use std::ptr;
 use pgrx::pg_sys::{self, GucAction, GucContext, GucSource, config_generic};
 
 use super::BACKEND;
-use crate::backend::Local;
-use crate::compat;
+use crate::pg::backend::Local;
+use crate::pg::compat;
 
 /// Whether the running transaction has yet to look.
 static IS_DUE: Local<bool> = Local::new(false);

@@ -14,9 +14,9 @@ use interlock_link::{Reading, Report, may_have_literal, may_read_the_clock};
 use pgrx::{pg_guard, pg_sys};
 
 use super::settings::{OF_ANALYSIS, Settings};
-use crate::backend::Local;
-use crate::schema::catalog::{self, C_LANGUAGE, SQL_LANGUAGE};
-use crate::settings::{builtin, is_client};
+use crate::pg::backend::Local;
+use crate::pg::catalog::{self, C_LANGUAGE, SQL_LANGUAGE};
+use crate::pg::settings::{builtin, is_client};
 
 /// A hash of the settings under which the cached statements were analyzed.
 static ANALYZED_UNDER: Local<Option<u64>> = Local::new(None);

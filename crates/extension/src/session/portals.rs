@@ -8,7 +8,7 @@ use std::ffi::c_void;
 
 use pgrx::pg_sys;
 
-use crate::backend::Local;
+use crate::pg::backend::Local;
 
 /// Whether the memory of the current message has the callback.
 static IS_WATCHED: Local<bool> = Local::new(false);

@@ -6,8 +6,8 @@ use interlock_link::{DOUBTFUL_NAME_REMARK, resumed};
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use pgrx::{IntoDatum, pg_guard};
 
-use crate::backend::Local;
-use crate::compat;
+use crate::pg::backend::Local;
+use crate::pg::compat;
 
 /// Whether the current message begins with what has been run.
 static IS_RESUMED: Local<bool> = Local::new(false);

@@ -4,7 +4,7 @@
 
 use pgrx::pg_sys::{self, Oid};
 
-use crate::backend::text;
+use crate::pg::backend::text;
 
 /// Answers PostgreSQL's question whether a schema may be searched. Ours is left out of a search path
 /// that does not name it.

@@ -14,8 +14,8 @@ use pgrx::pg_sys::{
 use serde::{Deserialize, Serialize};
 
 use super::identity::{self, AUTHORIZATION};
-use crate::backend::Local;
-use crate::compat;
+use crate::pg::backend::Local;
+use crate::pg::compat;
 
 /// These belong to one transaction, and `seed` is a command in the guise of a setting.
 const NOT_OF_THE_SESSION: [&CStr; 4] =
@@ -50,7 +50,7 @@ pub const OF_PARSING: [&CStr; 6] = [
 
 /// Whether the running transaction has set any of the above. A function's `SET` clause does not count.
 pub fn has_set_parsing() -> bool {
-    let mut records = OF_ANALYSIS.into_iter().chain(OF_PARSING).map(crate::settings::builtin);
+    let mut records = OF_ANALYSIS.into_iter().chain(OF_PARSING).map(crate::pg::settings::builtin);
     // SAFETY: records live as long as the process, and their stacks until the transaction's cleanup.
     records.any(|record| unsafe {
         std::iter::successors((*record).stack.as_ref(), |it| it.prev.as_ref())

@@ -6,8 +6,8 @@ use pgrx::PgSqlErrorCode::{ERRCODE_PROTOCOL_VIOLATION, ERRCODE_SYNTAX_ERROR};
 use pgrx::pg_sys::{self, GucContext, GucSource, Oid};
 
 use super::settings::{self, Settings};
-use super::unbound;
-use crate::error::{fail, refuse};
+use crate::pg::error::{fail, refuse};
+use crate::pg::unbound;
 
 /// `pg_db_role_setting`.
 const ROLE_SETTINGS: Oid = Oid::from_u32(2964);

@@ -15,13 +15,15 @@ use pgrx::pg_sys::{self, Datum, FunctionCallInfo, ObjectAccessType, Oid};
 use pgrx::{IntoDatum, pg_getarg};
 
 use super::identity::name_of;
-use crate::backend::{Local, random, text};
-use crate::error::fail;
+use crate::capture::transaction;
 use crate::hooks::Utility;
-use crate::schema::tree::{Tree, c_text};
-use crate::schema::{catalog, claims};
-use crate::settings::is_client;
-use crate::{link, sql_function, transaction};
+use crate::pg::backend::{Local, random, text};
+use crate::pg::error::fail;
+use crate::pg::settings::is_client;
+use crate::pg::tree::{Tree, c_text};
+use crate::pg::{catalog, link};
+use crate::schema::claims;
+use crate::sql_function;
 
 sql_function!("interlock_terminate_backend", terminate_backend);
 sql_function!("interlock_terminate_sessions", terminate_sessions);

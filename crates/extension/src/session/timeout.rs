@@ -16,8 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use pgrx::pg_sys;
 
 use super::settings::Settings;
-use super::unbound;
-use crate::compat;
+use crate::pg::{compat, unbound};
 
 /// `interlock.open_session` and `interlock.adopt`, as `sql/30-session.sql` numbers them.
 const SESSION_FUNCTIONS: [u32; 2] = [16001, 16002];
@@ -31,7 +30,7 @@ const IDLE_TIMEOUT: &CStr = c"idle_session_timeout";
 /// another client is given it, and no client with it.
 pub fn leave_idle_sessions_to_gateway() {
     static mut VALUE_MS: c_int = 0;
-    let setting = crate::settings::builtin(IDLE_TIMEOUT).cast::<pg_sys::config_int>();
+    let setting = crate::pg::settings::builtin(IDLE_TIMEOUT).cast::<pg_sys::config_int>();
     // SAFETY: the setting is of this kind, and PostgreSQL assigns it only through this pointer.
     unsafe {
         VALUE_MS = (*setting).variable.replace(0);

@@ -8,8 +8,8 @@ use interlock_wire::backend::*;
 use interlock_wire::frontend::Request;
 use interlock_wire::{Frame, diagnostic_field};
 
+use super::rider::{Arrival, Trip, name_of};
 use super::statements::{Form, Statement};
-use super::trip::{Arrival, Trip, name_of};
 use super::{Conversation, Parameters};
 
 const BOARD_NAME: &[u8] = b"board";

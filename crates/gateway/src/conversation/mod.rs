@@ -27,13 +27,13 @@ mod preview;
 mod quantum;
 mod replies;
 mod requests;
+mod rider;
 mod spare;
 mod statements;
 mod step_limit;
 #[cfg(test)]
 mod tests;
 mod transaction;
-mod trip;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -46,7 +46,7 @@ use interlock_replicator::Standing;
 use interlock_wire::Diagnostic;
 use interlock_wire::backend::{Status, put_ready_for_query};
 use interlock_writeset::{FenceId, HeldLocks, Key};
-pub use trip::{Arrival, Trip};
+pub use rider::{Arrival, Trip};
 
 use self::buffers::{Outbox, Place, Tape};
 use self::ending::Ending;
@@ -115,7 +115,7 @@ enum Phase {
     /// The backend is being brought back to idle, and the client sees none of it.
     Unwinding(Box<Ending>),
     Certifying(HandedOff),
-    Riding(Box<trip::Ride>),
+    Riding(Box<rider::Ride>),
     Closed,
 }
 

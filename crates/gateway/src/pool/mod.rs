@@ -10,9 +10,9 @@
 //! - `eviction` takes backends back.
 
 mod admission;
-mod door;
 mod eviction;
 mod load;
+mod login_throttle;
 mod queue;
 mod share;
 mod shedding;
@@ -24,9 +24,9 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 pub use self::admission::RESERVED_BACKENDS;
-pub use self::door::Entry;
 pub use self::eviction::Displaced;
 use self::load::Load;
+pub use self::login_throttle::Entry;
 use self::queue::{Position, Queue, Waiter};
 pub use self::share::Usage;
 pub use self::shedding::HEAD_COUNT_PERIOD;

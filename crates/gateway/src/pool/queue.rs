@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::door::Door;
+use super::login_throttle::Door;
 use super::shedding::Shedding;
 use super::{PoolLimits, Purpose, User};
 

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::error::{Error, Result, failed};
 use crate::member::Member;
-use crate::visit::{self, Request, receive, send, within};
+use crate::peer_rpc::{self, Request, receive, send, within};
 
 /// A member that is further behind than this is left out.
 const MARK_WAIT_MAX: Duration = Duration::from_secs(60);
@@ -85,7 +85,7 @@ pub async fn check_group(member: &Member) -> Result<CheckReport> {
 }
 
 async fn invite(peer: &Peer, other: MemberId, token: u64) -> Result<Stream> {
-    let mut stream = visit::begin(peer, other, Request::Digests { token }).await?;
+    let mut stream = peer_rpc::begin(peer, other, Request::Digests { token }).await?;
     within(SILENCE_MAX, hear(&mut stream)).await?;
     Ok(stream)
 }

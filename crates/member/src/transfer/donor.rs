@@ -19,7 +19,7 @@ use crate::data_dir::PG;
 use crate::error::{Error, Result, failed};
 use crate::files::in_background;
 use crate::member::Member;
-use crate::visit::{receive, send, within};
+use crate::peer_rpc::{receive, send, within};
 
 /// A recipient that neither asks nor reads for this long is given up, with the WAL that is kept for it.
 const SILENCE_MAX: Duration = Duration::from_secs(30);

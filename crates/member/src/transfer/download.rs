@@ -17,7 +17,7 @@ use super::pages::{self, PAGE_BYTES};
 use super::{ListedFile, Listing, PIECE_BYTES_MAX, Part, Want};
 use crate::error::{Error, Result};
 use crate::files::{self, in_background};
-use crate::visit::{receive_patiently, send};
+use crate::peer_rpc::{receive_patiently, send};
 
 /// A donor from which no byte comes for this long is given up.
 const SILENCE_MAX: Duration = Duration::from_secs(10);

@@ -20,8 +20,8 @@ use crate::data_dir::{CERTIFIER, PG};
 use crate::error::{Error, Result, failed};
 use crate::files::in_background;
 use crate::member::Member;
+use crate::peer_rpc::{self, GREETING_WAIT_MAX, Request, receive, within};
 use crate::postgres::wal;
-use crate::visit::{self, GREETING_WAIT_MAX, Request, receive, within};
 use crate::{State, Transfer};
 
 /// A search that has lasted this long says in the status and the log what the others answer.
@@ -178,7 +178,7 @@ fn explain_wait(member: &Member, need: Need) -> String {
 
 async fn ask(peer: Peer, candidate: MemberId) -> (MemberId, Option<Willingness>) {
     let answer = async {
-        let mut stream = visit::begin(&peer, candidate, Request::Willingness).await?;
+        let mut stream = peer_rpc::begin(&peer, candidate, Request::Willingness).await?;
         within(GREETING_WAIT_MAX, receive(&mut stream)).await
     };
     let log = |error: &Error| tracing::debug!("no answer from member {candidate}: {error}");
@@ -194,7 +194,7 @@ async fn fetch(
     offer_wait_max: Duration,
 ) -> Result<bool> {
     let started = Instant::now();
-    let mut stream = visit::begin(peer, donor, request).await?;
+    let mut stream = peer_rpc::begin(peer, donor, request).await?;
     let Some(offer) = within(offer_wait_max, receive::<Option<Offer>>(&mut stream)).await? else {
         return Ok(false);
     };

@@ -15,7 +15,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
-use super::patience::Patience;
+use super::timeouts::Patience;
 use super::{Network, Stream, tls};
 use crate::generations::Known;
 use crate::{GroupId, PeerError};

@@ -5,8 +5,8 @@ mod frame;
 mod handshake;
 mod inbound;
 mod link;
-mod patience;
 mod relay;
+mod timeouts;
 pub mod tls;
 
 use std::collections::BTreeMap;
@@ -58,7 +58,7 @@ struct State {
     links: BTreeMap<MemberId, Arc<Link>>,
     callers: BTreeMap<MemberId, inbound::Caller>,
     /// By address, for those of the members and seeds that have been slow.
-    patience: BTreeMap<String, patience::Patience>,
+    patience: BTreeMap<String, timeouts::Patience>,
     blocked: Vec<MemberId>,
     /// The connections that this member carries for others, oldest first.
     relayed: Vec<AbortHandle>,

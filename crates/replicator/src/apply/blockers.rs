@@ -21,7 +21,7 @@ use tokio::sync::Notify;
 
 use super::schedule::Batch;
 use crate::postgres::Connection;
-use crate::shared::Shared;
+use crate::state::Shared;
 use crate::{Failure, SlowApplier};
 
 /// A backend that is still in the way after this long is terminated.

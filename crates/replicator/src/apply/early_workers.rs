@@ -1,5 +1,5 @@
 //! Workers that are opened on a job's origin before the job is prepared, to take over its table
-//! locks from the client's backend. See `extension/src/schema/lock_transfer.rs`.
+//! locks from the client's backend. See `extension/src/schema/claims/lock_transfer.rs`.
 //!
 //! This is only for progress. If there is no such worker at the trial, a new one queues for the locks.
 

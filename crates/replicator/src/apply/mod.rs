@@ -3,9 +3,9 @@
 mod applier;
 mod blockers;
 mod early_workers;
+mod failed_batch;
 mod job_session;
 mod schedule;
-mod stuck;
 mod voids;
 mod worker;
 
@@ -32,11 +32,11 @@ use self::schedule::{Batch, Next, Schedule};
 use self::voids::Voids;
 use self::worker::Workers;
 use crate::command::{Reply, Ticket};
-use crate::ledger::{Ledger, Step};
 use crate::locks::{Inbox, LockService};
 use crate::postgres::Connection;
-use crate::shared::{Applied, Shared};
-use crate::{Failure, JobError, Standing, Tally, asks};
+use crate::state::{Applied, Shared};
+use crate::state_machine::{Ledger, Step};
+use crate::{Failure, JobError, Standing, Tally, backend_rpc};
 
 /// Log read at one go. Certifying more than this between batches would leave appliers idle.
 const READ_BYTES: usize = 128 << 10;
@@ -66,8 +66,8 @@ pub async fn start(
             make_real_time(&shared.config.real_time_cores, Priority::Replicator);
             tokio::spawn(shared.vigil.keep());
             // Grants are decided on this thread, and others wait while one is on its way.
-            let lock_asks = asks::listen(&shared.config.socket_dir, LOCK_SOCKET_NAME)?;
-            shared.spawn(asks::serve_locks(shared.clone(), lock_asks));
+            let lock_asks = backend_rpc::listen(&shared.config.socket_dir, LOCK_SOCKET_NAME)?;
+            shared.spawn(backend_rpc::serve_locks(shared.clone(), lock_asks));
             let follower = Follower::connect(shared, ledger, lock_notes).await?;
             let _ = ready.send(());
             follower.run(requested).await

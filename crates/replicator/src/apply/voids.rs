@@ -16,7 +16,7 @@ use super::worker::Workshop;
 use super::{Ended, Follower};
 use crate::command::{Command, Reply};
 use crate::jobs::{Pieces, Source};
-use crate::shared::Shared;
+use crate::state::Shared;
 use crate::voiding::{Event, Lives, Void};
 use crate::{Failure, JobError};
 

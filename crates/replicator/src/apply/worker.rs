@@ -22,7 +22,7 @@ use crate::Failure;
 use crate::command::Command;
 use crate::jobs::{Job, JobCommand, JobError, Pieces, Source, Vote};
 use crate::postgres::SqlError;
-use crate::shared::Shared;
+use crate::state::Shared;
 
 /// A trial that took less than this is cheap to repeat, after an error that may pass.
 const BRIEF: Duration = Duration::from_millis(100);

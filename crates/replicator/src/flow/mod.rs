@@ -4,12 +4,12 @@
 mod backlog;
 mod cuts;
 mod fences;
+mod lag;
 mod monitor;
 mod pace;
-mod reach;
+mod quorum_rtt;
 #[cfg(test)]
 mod simulation;
-mod trail;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -24,9 +24,9 @@ use self::backlog::Backlog;
 use self::fences::FenceWatch;
 use self::monitor::Observation;
 use self::pace::Pace;
-use self::reach::{PING_PERIOD, Probe, Reach};
+use self::quorum_rtt::{PING_PERIOD, Probe, Reach};
 use crate::command::Command;
-use crate::shared::{Shared, has_leader};
+use crate::state::{Shared, has_leader};
 use crate::{Failure, jobs, voiding};
 
 /// The peer channels that gossip and probes travel on.

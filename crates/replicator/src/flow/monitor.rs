@@ -13,7 +13,7 @@ use interlock_writeset::{MemberId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::cuts::Hearing;
-use super::trail::Trail;
+use super::lag::Trail;
 use crate::MemberProgress;
 use crate::jobs::Feedback;
 

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 
 use crate::Failure;
 use crate::postgres::Connection;
-use crate::shared::Shared;
+use crate::state::Shared;
 
 /// How often to ask PostgreSQL for its oldest transaction, while anything is being committed.
 const LOOK_PERIOD: Duration = Duration::from_secs(1);

@@ -6,15 +6,15 @@
 //! and submits it with that position as its snapshot. The other members need none of this.
 
 mod archive;
-mod evidence;
+mod search;
 
+use crate::state::Shared;
 pub use archive::{Archive, keep};
-pub use evidence::{Evidence, Listings};
 use interlock_writeset::{Claim, Position, Verdict, WriteSet};
 use rustc_hash::FxHashMap;
+pub use search::{Evidence, Listings};
 
 use crate::CommitError;
-use crate::shared::Shared;
 
 /// Checks of one write set. Each starts where the last ended, and so takes much less time.
 const PASSES_MAX: usize = 4;

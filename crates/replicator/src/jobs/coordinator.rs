@@ -155,8 +155,8 @@ impl Timers {
 
 #[cfg(test)]
 mod tests {
-    use super::super::board::tests::Log;
     use super::*;
+    use crate::jobs::open_jobs::tests::Log;
 
     /// Looks ten times a second as member 2, and says in which second it first decides what.
     fn first_decision(log: &Log, online: &[u64]) -> Option<(u64, JobCommand<'static>)> {

@@ -1,23 +1,24 @@
 //! Jobs: transactions that commit in two phases, so that they can neither fail in an applier nor
 //! hold up the commits behind them. `README.md` has the argument.
 
-mod board;
 mod coordinator;
+mod open_jobs;
 mod origin;
 mod pacing;
 mod pieces;
-mod reclaim;
 mod spool;
 mod throttle;
 mod upload;
+mod vacuum;
 
 use std::collections::BTreeMap;
 
-pub use board::{Board, Ending, Job, Proposer, Source};
+use crate::state::Shared;
 pub use coordinator::{Coordinator, GroupView};
 use interlock_certifier::Bulk;
 use interlock_link::{Answer, Canceler};
 use interlock_writeset::{Claim, JobId, MemberId, codec};
+pub use open_jobs::{Board, Ending, Job, Proposer, Source};
 pub use origin::run;
 pub use pacing::Pacing;
 pub use pieces::Pieces;
@@ -26,7 +27,6 @@ pub use spool::sweep_spools;
 pub use throttle::Feedback;
 
 use crate::command::{Command, Ticket};
-use crate::shared::Shared;
 use crate::{CommitError, Standing};
 
 /// Longer texts in an error are cut, since every member logs and keeps them.

@@ -7,14 +7,14 @@ use std::time::Duration;
 use interlock_writeset::{Claim, FenceId, JobId, Position, Verdict, WriteSet, codec};
 use tokio::sync::oneshot;
 
-use super::reclaim::reclaim;
 use super::spool::SpoolReader;
 use super::upload::Upload;
+use super::vacuum::reclaim;
 use super::{Job, JobCommand, JobError, Prepare, Vote};
 use crate::command::{Command, Reply};
 use crate::history::{self, Listings};
 use crate::locks::WorkerEdge;
-use crate::shared::{Shared, next_ticket};
+use crate::state::{Shared, next_ticket};
 use crate::{CommitError, Fence};
 
 /// How often in a row a job may be told that its snapshot is too old, and be checked here instead.

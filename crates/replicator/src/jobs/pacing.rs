@@ -10,7 +10,7 @@ use nix::unistd::Pid;
 use parking_lot::Mutex;
 
 use super::throttle::{Feedback, Throttle, Window};
-use crate::shared::Shared;
+use crate::state::Shared;
 
 /// Longer work counts as only this long. It was probably a wait, and a pause must end soon once
 /// the share has risen.
@@ -19,7 +19,7 @@ const WORK_MAX: Duration = Duration::from_millis(100);
 /// How long a backend works between two pauses within one statement.
 const SLICE: Duration = Duration::from_millis(10);
 
-/// A backend sleeps for a little longer than this after each signal. See `extension/src/pacing.rs`.
+/// A backend sleeps for a little longer than this after each signal. See `extension/src/tuning/pacing.rs`.
 const SIGNAL_PERIOD: Duration = Duration::from_millis(2);
 
 /// A statement that ends sooner is never paused.

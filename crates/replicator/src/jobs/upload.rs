@@ -14,7 +14,7 @@ use super::spool::{SpoolReader, escalated_tables};
 use super::{Boundary, JobCommand, JobError};
 use crate::command::{Command, Reply};
 use crate::history::{Evidence, Listings};
-use crate::shared::{Shared, next_ticket};
+use crate::state::{Shared, next_ticket};
 
 const FRAGMENT_BYTES: u64 = 256 << 10;
 

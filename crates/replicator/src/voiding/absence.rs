@@ -11,7 +11,7 @@ use interlock_writeset::codec;
 
 use super::VoidCommand;
 use crate::command::Command;
-use crate::shared::Shared;
+use crate::state::Shared;
 use crate::{Failure, Standing};
 
 const ABSENCE_CHANNEL: u8 = 12;

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use super::{Force, VoidCommand};
 use crate::command::Command;
-use crate::shared::Shared;
+use crate::state::Shared;
 
 /// A void that needs no operator takes milliseconds, and clients are not turned away meanwhile.
 const GRACE: Duration = Duration::from_secs(1);

@@ -9,12 +9,15 @@ use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, AlterTableType, Oid};
 
 use super::steps;
-use crate::error::{fail, refuse};
+use crate::capture::transaction;
 use crate::hooks::Utility;
-use crate::schema::catalog::{self, Class, resolve};
-use crate::schema::tree::{self, Tree, c_text, word};
-use crate::schema::{alter_table, claims, fences, redefined, statement, targets};
-use crate::{compat, transaction};
+use crate::pg::catalog::{self, Class, resolve};
+use crate::pg::compat;
+use crate::pg::error::{fail, refuse};
+use crate::pg::tree::{self, Tree, c_text, word};
+use crate::schema::claims::{self, fences};
+use crate::schema::record::{self, alter_table, targets};
+use crate::schema::replay::redefined;
 
 /// A partition and its table.
 struct Pair {
@@ -250,7 +253,7 @@ fn finalize(utility: &Utility, names: &[Name; 2]) {
     });
     // SAFETY: a transaction is running. After an error, the abort pops the snapshot.
     unsafe { pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot()) };
-    statement::define(&Utility { planned: planned.0.cast(), source, ..*utility });
+    record::define(&Utility { planned: planned.0.cast(), source, ..*utility });
     // SAFETY: pushed above.
     unsafe { pg_sys::PopActiveSnapshot() };
 }
@@ -313,7 +316,7 @@ fn add_check(table: Oid, constraint: Tree) {
         let (relid, source) = (table, c"".as_ptr());
         let mut context =
             pg_sys::AlterTableUtilityContext { relid, queryString: source, ..Default::default() };
-        statement::as_role(class.0.relowner, pg_sys::SECURITY_RESTRICTED_OPERATION, || {
+        record::as_role(class.0.relowner, pg_sys::SECURITY_RESTRICTED_OPERATION, || {
             pg_sys::AlterTable(alter.0.cast(), pg_sys::AccessExclusiveLock as _, &mut context);
         });
     }

@@ -5,12 +5,13 @@ use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, ObjectType, Oid};
 
 use super::{Stage, steps};
-use crate::error::{fail, refuse};
 use crate::hooks::Utility;
-use crate::schema::catalog::{self, Class};
-use crate::schema::targets::Targets;
-use crate::schema::tree::{Tree, c_text};
-use crate::schema::{claims, index};
+use crate::pg::catalog::{self, Class};
+use crate::pg::error::{fail, refuse};
+use crate::pg::tree::{Tree, c_text};
+use crate::schema::claims;
+use crate::schema::online::index;
+use crate::schema::record::targets::Targets;
 
 /// Whether this drops an existing index of a replicated table concurrently. All other forms lock
 /// nothing that is replicated, or end in an error.

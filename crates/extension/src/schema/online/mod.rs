@@ -3,15 +3,18 @@
 //! PostgreSQL's own commit several times, so they cannot be handed off. Ours are sequences of small
 //! jobs, which the client's backend submits one after another. README.md has the argument.
 
+pub mod attempts;
 pub mod detach;
 mod drop;
+pub mod index;
+pub mod maintenance;
 mod rebuild;
 pub mod reindex;
 pub mod sort;
-mod stage;
 pub mod steps;
 pub mod unique;
+pub mod worker;
 
 pub use self::drop::{drop_in_steps, drop_index, is_concurrent_drop};
-pub use self::stage::Stage;
 pub use self::steps::apply;
+pub use crate::data::table::stage::Stage;

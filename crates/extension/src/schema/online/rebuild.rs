@@ -6,9 +6,10 @@
 use pgrx::pg_sys::{self, ObjectType, Oid, ReindexObjectType, SysCacheIdentifier};
 
 use super::{Stage, steps};
-use crate::schema::catalog::{self, Class, null, resolve};
-use crate::schema::tree::{Tree, c_text, word};
-use crate::schema::{claims, fences, index, worker};
+use crate::pg::catalog::{self, Class, null, resolve};
+use crate::pg::tree::{Tree, c_text, word};
+use crate::schema::claims::{self, fences};
+use crate::schema::online::{index, worker};
 
 /// How often the exchange of the files waits for the table's users, in the hope that no new ones
 /// have come by then. After that it rolls the new ones back.
@@ -80,7 +81,7 @@ fn require_owner(is_owner: bool, kind: ObjectType::Type, name: &str) {
 
 /// The indexes of these tables and of their TOAST tables, but for those that PostgreSQL skips.
 fn indexes_of(mut tables: Vec<Oid>) -> Vec<Oid> {
-    tables.retain(|&it| !crate::values::is_founding(it));
+    tables.retain(|&it| !crate::data::values::is_founding(it));
     let sql =
         c"SELECT indexrelid FROM pg_class t JOIN pg_index ON indrelid IN (t.oid, t.reltoastrelid)
                 WHERE t.oid = ANY ($1) AND relkind <> 'p' AND relpersistence = 'p' ORDER BY 1";

@@ -8,16 +8,18 @@ use interlock_changes::schema::Schema;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
 use super::{Stage, rebuild, steps, unique};
-use crate::backend::Local;
-use crate::error::refuse;
+use crate::capture::transaction;
+use crate::data::table::two_paths;
+use crate::data::values::is_founding;
 use crate::hooks::Utility;
-use crate::schema::catalog::{self, Class, resolve};
-use crate::schema::targets::Targets;
-use crate::schema::tree::{Tree, c_text, each, option_is_on, word};
-use crate::schema::{alter_table, fences, index, maintenance, table_locks};
-use crate::table::two_paths;
-use crate::transaction;
-use crate::values::is_founding;
+use crate::pg::backend::Local;
+use crate::pg::catalog::{self, Class, resolve};
+use crate::pg::error::refuse;
+use crate::pg::tree::{Tree, c_text, each, option_is_on, word};
+use crate::schema::claims::{fences, table_locks};
+use crate::schema::online::{index, maintenance};
+use crate::schema::record::alter_table;
+use crate::schema::record::targets::Targets;
 
 /// PostgreSQL is running a `REINDEX`.
 static IS_RUNNING: Local<bool> = Local::new(false);

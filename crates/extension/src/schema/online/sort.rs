@@ -6,11 +6,12 @@ use std::ffi::c_void;
 use pgrx::pg_sys::{self, Datum, IndexUniqueCheck, Oid};
 use pgrx::{PgRelation, pg_guard};
 
-use crate::backend::{Local, Scratch};
-use crate::passage;
-use crate::schema::catalog::{self, null};
-use crate::schema::{as_role, index};
-use crate::table::Entry;
+use crate::data::table::Entry;
+use crate::pg::backend::{Local, Scratch};
+use crate::pg::catalog::{self, null};
+use crate::pg::rethrow;
+use crate::schema::as_role;
+use crate::schema::online::index;
 
 type Sort = *mut pg_sys::Tuplesortstate;
 
@@ -57,9 +58,9 @@ fn sort(
             0,
         );
         FED.during(sort, scan);
-        passage::call(|| tuplesort_performsort(sort));
+        rethrow::call(|| tuplesort_performsort(sort));
         // Sorted runs on disk meet only as they are read.
-        while let Some(entry) = passage::call(|| tuplesort_getindextuple(sort, true)).as_mut() {
+        while let Some(entry) = rethrow::call(|| tuplesort_getindextuple(sort, true)).as_mut() {
             pgrx::check_for_interrupts!();
             take(entry);
         }
@@ -84,7 +85,7 @@ unsafe fn feed(
 ) {
     let sort = FED.get();
     // SAFETY: as the caller promises.
-    unsafe { passage::call(|| tuplesort_putindextuplevalues(sort, index, place, values, nulls)) };
+    unsafe { rethrow::call(|| tuplesort_putindextuplevalues(sort, index, place, values, nulls)) };
 }
 
 /// Raises `23505` if the index is unique, and the transaction's snapshot sees two rows with the same
@@ -115,7 +116,7 @@ pub fn check_unique(index: Oid) {
             let info = pg_sys::BuildIndexInfo(keys);
             (*info).ii_Concurrent = true;
             let scan = (*table.rd_tableam).index_build_range_scan.expect("a heap can be scanned");
-            passage::call(|| {
+            rethrow::call(|| {
                 scan(heap, keys, info, true, false, false, 0, all, Some(on_row), null(), null())
             });
         };

@@ -13,13 +13,17 @@ use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
 use super::Stage;
 use crate::apply::relation_tag;
-use crate::error::fail;
-use crate::schema::catalog::{self, Class};
-use crate::schema::subtransaction::Subtransaction;
-use crate::schema::{claims, fences, index, rekeying, resend, worker};
-use crate::table::{Table, author_path};
-use crate::values::tombstones::{self, Dying};
-use crate::{compat, link, session, transaction};
+use crate::capture::transaction;
+use crate::data::table::{Table, author_path};
+use crate::data::values::tombstones::{self, Dying};
+use crate::pg::catalog::{self, Class};
+use crate::pg::error::fail;
+use crate::pg::subtransaction::Subtransaction;
+use crate::pg::{compat, link};
+use crate::schema::claims::{self, fences, rekeying};
+use crate::schema::online::{index, worker};
+use crate::schema::replay::resend;
+use crate::session;
 
 /// A step loses only to other schema changes. It is submitted this often before the client is told.
 const TRIES_MAX: usize = 100;
@@ -50,7 +54,7 @@ pub fn submit(index: Oid, step: IndexStep, check: impl Fn()) {
         let job = Some(transaction::job_spec(label(step)));
         let fence = transaction::fence();
         let set = WriteSet { snapshot: seen, late_claims, fence, job, ..WriteSet::default() };
-        if commit(Schema::Index { index: name, step, nonce: crate::backend::random() }, set) {
+        if commit(Schema::Index { index: name, step, nonce: crate::pg::backend::random() }, set) {
             // From now on the gateway must not run the client's statement again.
             return session::tell_gateway(&Report::IndexLogged);
         }
@@ -177,7 +181,7 @@ pub fn apply_await_writers(table: &Name, attempt: Attempt) {
 pub fn lock_by_force(table: Oid, mode: u32) -> bool {
     fences::behind_lock([table]);
     (0..FORCED_TRIES_MAX).any(|_| {
-        let (before, seen_at) = (compat::lock_holders(table, mode), crate::backend::now());
+        let (before, seen_at) = (compat::lock_holders(table, mode), crate::pg::backend::now());
         if lock_briefly(table, mode) {
             return true;
         }

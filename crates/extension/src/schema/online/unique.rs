@@ -10,11 +10,12 @@ use pgrx::pg_sys::{Oid, SysCacheIdentifier, TransactionId};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
 use super::{Stage, sort, steps};
-use crate::schema::catalog::{self, Class};
-use crate::schema::subtransaction::Subtransaction;
-use crate::schema::watch::watch;
-use crate::schema::{index, resend};
-use crate::transaction;
+use crate::capture::transaction;
+use crate::pg::catalog::{self, Class};
+use crate::pg::subtransaction::Subtransaction;
+use crate::schema::online::index;
+use crate::schema::record::effects::watch;
+use crate::schema::replay::resend;
 
 /// Makes an index valid that awaits the log, at whichever stage it was left. `check_keys` raises an
 /// error if a row's key under the members' search path is not the client's.

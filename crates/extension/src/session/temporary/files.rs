@@ -5,9 +5,9 @@ use std::ffi::c_int;
 use pgrx::pg_sys::{self, Oid, RelFileNode};
 use pgrx::{PgSqlErrorCode, pg_guard};
 
-use super::image::Image;
-use crate::backend::Local;
-use crate::error::fail;
+use super::catalog_copy::Image;
+use crate::pg::backend::Local;
+use crate::pg::error::fail;
 
 /// Files that no catalog may know of, so that nothing else would remove them at the backend's exit.
 /// It is `None` until the callback for that is registered.

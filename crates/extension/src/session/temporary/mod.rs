@@ -4,23 +4,23 @@
 //! rollback, and after the verdict makes their catalog rows and their tuples those of a local
 //! transaction. No statement is run again, and every object keeps its OID. `../README.md` has the argument.
 
+mod catalog_copy;
 mod files;
-mod image;
 mod references;
 mod tuples;
 mod values;
 
 use pgrx::pg_sys::{self, Oid};
 
-use self::image::{Image, Object};
+use self::catalog_copy::{Image, Object};
 use self::references::References;
 use self::tuples::Writers;
 pub use self::values::note_created;
-use crate::backend::Local;
-use crate::compat;
 use crate::hooks::Utility;
-use crate::schema::catalog::{self, Class};
-use crate::schema::tree::Tree;
+use crate::pg::backend::Local;
+use crate::pg::catalog::{self, Class};
+use crate::pg::compat;
+use crate::pg::tree::Tree;
 
 /// Whether the last commit left any object, and whether the committing transaction leaves any.
 static COMMITTED: Local<bool> = Local::new(false);
@@ -37,7 +37,7 @@ pub fn any() -> bool {
 /// Removes PostgreSQL's check of `temp_buffers`, which turns down a change once the backend has
 /// used a temporary table, even for another client. The number is read only at that first use.
 pub fn allow_any_buffer_count() {
-    let setting = crate::settings::builtin(c"temp_buffers").cast::<pg_sys::config_int>();
+    let setting = crate::pg::settings::builtin(c"temp_buffers").cast::<pg_sys::config_int>();
     // SAFETY: the setting is of this kind, and its check leaves nothing for an assign hook.
     unsafe { (*setting).check_hook = None };
 }

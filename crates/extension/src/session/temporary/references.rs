@@ -9,10 +9,9 @@ use std::collections::BTreeSet;
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Oid};
 
-use super::image::{Image, Object, PG_CLASS, PG_DEPEND, PG_INHERITS, PG_SHDEPEND, PG_TYPE};
-use crate::compat;
-use crate::error::{fail, refuse};
-use crate::schema::catalog;
+use super::catalog_copy::{Image, Object, PG_CLASS, PG_DEPEND, PG_INHERITS, PG_SHDEPEND, PG_TYPE};
+use crate::pg::error::{fail, refuse};
+use crate::pg::{catalog, compat};
 
 #[derive(Default)]
 pub struct References {

@@ -8,7 +8,7 @@ use pgrx::PgRelation;
 use pgrx::pg_sys::{self, HeapTupleHeaderData, Oid, TransactionId};
 use rustc_hash::FxHashSet;
 
-use crate::schema::catalog;
+use crate::pg::catalog;
 
 /// The ids of a transaction and of its subtransactions that were not rolled back.
 pub struct Writers(FxHashSet<u32>);

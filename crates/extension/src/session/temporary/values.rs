@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use pgrx::PgMemoryContexts;
 use pgrx::pg_sys::{self, Datum, Oid};
 
-use super::image::{Image, Object};
-use crate::backend::Local;
-use crate::compat;
-use crate::error::refuse;
-use crate::schema::catalog::{self, Class, null};
-use crate::table::Tuple;
-use crate::values::Type;
+use super::catalog_copy::{Image, Object};
+use crate::data::table::Tuple;
+use crate::data::values::Type;
+use crate::pg::backend::Local;
+use crate::pg::catalog::{self, Class, null};
+use crate::pg::compat;
+use crate::pg::error::refuse;
 
 const PG_REWRITE: Oid = Oid::from_u32(2618);
 

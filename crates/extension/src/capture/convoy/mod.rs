@@ -1,0 +1,198 @@
+//! Runs several clients' transactions one after the other within one of PostgreSQL's.
+//!
+//! The gateway calls `interlock.board` before each rider and after the last. That call does for a
+//! rider what a commit would have, and gives the next a fresh start. A rider that does anything
+//! which this cannot keep apart makes the call fail, and is then run alone.
+//! `crates/gateway/src/hot/README.md` has the argument.
+
+mod reads;
+
+use std::ffi::CStr;
+
+use crate::capture::transaction;
+use crate::pg::backend::Local;
+use crate::pg::catalog::{self, C_LANGUAGE};
+use crate::pg::error::{fail, fail_with};
+use crate::sequences::currval;
+use crate::sql_function;
+use interlock_link::{BOARD_SQL, CANNOT_RIDE_SQLSTATE, CLIENTS_BOARD_SQL};
+use interlock_writeset::codec;
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid};
+use pgrx::{IntoDatum, PgSqlErrorCode, pg_getarg};
+pub use reads::take_checks;
+
+sql_function!("interlock_board", board);
+
+/// `nextval`, `currval` and `lastval`, as `sql/20-sequences.sql` numbers them.
+const SEQUENCE_FUNCTIONS: [u32; 3] = [9901, 9902, 9905];
+
+/// Built-in functions that tell of the transaction, or leave something behind in it.
+const TRANSACTION_FUNCTIONS: [u32; 9] = [
+    pg_sys::F_SET_CONFIG,
+    pg_sys::F_SETSEED,
+    pg_sys::F_TXID_CURRENT,
+    pg_sys::F_TXID_CURRENT_IF_ASSIGNED,
+    pg_sys::F_TXID_CURRENT_SNAPSHOT,
+    pg_sys::F_PG_CURRENT_XACT_ID,
+    pg_sys::F_PG_CURRENT_XACT_ID_IF_ASSIGNED,
+    pg_sys::F_PG_CURRENT_SNAPSHOT,
+    pg_sys::F_PG_EXPORT_SNAPSHOT,
+];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    /// This is an ordinary transaction.
+    Outside,
+    /// The first rider sees a true snapshot.
+    Leading,
+    Following,
+}
+
+static PLACE: Local<Place> = Local::new(Place::Outside);
+static BOARD_FUNCTION: Local<Oid> = Local::new(Oid::INVALID);
+static BOARDING: Local<bool> = Local::new(false);
+
+/// Not raised on the spot, where the rider's own exception handler could catch it.
+static UNFIT: Local<bool> = Local::new(false);
+
+/// Takes the next rider's sequence memory, and returns the last one's if that has changed.
+unsafe fn board(call: FunctionCallInfo) -> Datum {
+    // SAFETY: plain globals, and the function is strict and takes a `bytea`.
+    let next = unsafe {
+        let sql = pg_sys::debug_query_string;
+        // Deferred triggers may be fired only at the top level. There, a client that makes this
+        // call itself affects nothing but its own transaction.
+        if sql.is_null()
+            || !(is_gateways_call()
+                || CStr::from_ptr(sql).to_bytes() == CLIENTS_BOARD_SQL.as_bytes())
+            || BOARDING.get()
+            || pg_sys::IsSubTransaction()
+        {
+            let code = PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE;
+            fail(code, "only the gateway may run a convoy");
+        }
+        BOARD_FUNCTION.set((*(*call).flinfo).fn_oid);
+        codec::decode(pg_getarg(call, 0).unwrap_or_default()).unwrap_or_else(|error| {
+            fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
+        })
+    };
+    if is_running() {
+        BOARDING.during(true, finish_rider);
+        transaction::read_committed::after_rider(!is_following());
+        PLACE.set(Place::Following);
+    } else {
+        PLACE.set(Place::Leading);
+    }
+    let mut left = Vec::new();
+    if is_gateways_call() {
+        if currval::take_changed() {
+            left = codec::encode(&currval::saved());
+        }
+        currval::restore(next);
+    }
+    // SAFETY: it only reads the clock.
+    let now = unsafe { pg_sys::GetCurrentTimestamp() };
+    crate::pg::compat::set_start_times(now, now);
+    left.into_datum().expect("bytes are never null")
+}
+
+/// Whether the running statement was prepared by a Parse message with a text that the gateway passes
+/// on for no client. A cursor can have that text too, but has no prepared statement.
+fn is_gateways_call() -> bool {
+    // SAFETY: plain globals, and an active portal has its text.
+    unsafe {
+        pg_sys::ActivePortal.as_ref().is_some_and(|portal| {
+            !portal.prepStmtName.is_null()
+                && CStr::from_ptr(portal.sourceText).to_bytes() == BOARD_SQL.as_bytes()
+        })
+    }
+}
+
+fn finish_rider() {
+    unsafe extern "C-unwind" {
+        fn ThereAreNoReadyPortals() -> bool;
+    }
+    // SAFETY: a plain SELECT is no query to the trigger manager, so to it this is between queries.
+    let leaves_something = unsafe {
+        pg_sys::AfterTriggerFireDeferred();
+        pg_sys::MyXactFlags & pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32 != 0
+            || !pg_guard_ffi_boundary(|| ThereAreNoReadyPortals())
+    };
+    if leaves_something || UNFIT.get() || crate::session::has_new_custom_settings() {
+        refuse_at_once();
+    }
+    // Without a cut, a row that one rider inserts and the next deletes would claim nothing.
+    transaction::cut();
+    refuse_job();
+}
+
+/// What followers read is checked when a job is prepared, and could change before its commit.
+pub fn refuse_job() {
+    if is_running() && transaction::has_two_phases() {
+        refuse_at_once();
+    }
+}
+
+pub fn is_running() -> bool {
+    PLACE.get() != Place::Outside
+}
+
+/// Whether the running rider comes after another.
+pub fn is_following() -> bool {
+    PLACE.get() == Place::Following
+}
+
+/// The running rider has done something that could reach the next one.
+pub fn mark_unfit() {
+    UNFIT.set(is_running());
+}
+
+/// Stops the running rider, if there is one, before it does something that others could notice
+/// after the convoy's rollback.
+pub fn refuse_at_once() {
+    if is_running() {
+        mark_unfit();
+        fail_with(CANNOT_RIDE_SQLSTATE, "cannot run this transaction in a convoy");
+    }
+}
+
+/// What an exception handler has learned from an error was read, but has left no trace.
+pub fn after_savepoint_rollback() {
+    if PLACE.get() == Place::Following {
+        mark_unfit();
+    }
+}
+
+/// There is no telling what a function in C reads or keeps, unless it is immutable.
+pub fn before_function(function: Oid) {
+    if !is_running()
+        || function == BOARD_FUNCTION.get()
+        || SEQUENCE_FUNCTIONS.contains(&function.to_u32())
+    {
+        return;
+    }
+    let is_opaque = catalog::function(function).is_none_or(|it| {
+        it.prolang == C_LANGUAGE && it.provolatile as u8 != pg_sys::PROVOLATILE_IMMUTABLE
+    });
+    if is_opaque || TRANSACTION_FUNCTIONS.contains(&function.to_u32()) {
+        mark_unfit();
+    }
+}
+
+/// # Safety
+/// The executor has just started `query`.
+pub unsafe fn after_executor_start(query: *mut pg_sys::QueryDesc) {
+    if PLACE.get() == Place::Following {
+        // SAFETY: as the caller promises.
+        unsafe { reads::watch(query) };
+    }
+}
+
+pub fn after_transaction() {
+    if is_running() {
+        PLACE.set(Place::Outside);
+        UNFIT.set(false);
+        take_checks();
+    }
+}

@@ -1,0 +1,222 @@
+//! Refuses a transaction that wrote something permanent which capture did not see.
+//!
+//! PostgreSQL's statistics count every row that a transaction writes, whatever wrote it, and follow
+//! savepoints. Those counts must match the rows that capture was told about.
+
+use interlock_changes::net::Write;
+use pgrx::pg_sys::{self, Oid};
+use rustc_hash::FxHashMap;
+
+use super::with;
+use crate::pg::backend::{cells, text};
+use crate::pg::error::refuse;
+use crate::pg::{catalog, compat};
+
+/// `pg_largeobject` and `pg_largeobject_metadata`.
+const LARGE_OBJECT_CATALOGS: [u32; 2] = [2613, 2995];
+
+/// How many rows of one table were written in each way. Each only grows, so no write can hide another.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Counts {
+    pub inserted: i64,
+    pub updated: i64,
+    pub deleted: i64,
+}
+
+impl Counts {
+    pub fn add(&mut self, write: Write) {
+        self.inserted += i64::from(write.old.is_none());
+        self.deleted += i64::from(write.new.is_none());
+        self.updated += i64::from(write.old.is_some() && write.new.is_some());
+    }
+}
+
+impl std::ops::Sub for Counts {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self {
+            inserted: self.inserted - other.inserted,
+            updated: self.updated - other.updated,
+            deleted: self.deleted - other.deleted,
+        }
+    }
+}
+
+/// For each table, the writes that are accounted for.
+pub type Ledger = FxHashMap<Oid, Counts>;
+
+/// Accounts for a row that `ON CONFLICT` inserted and took back. PostgreSQL counts an insert and a
+/// delete, and fires no trigger.
+pub fn note_withdrawn(table: Oid) {
+    with(|transaction| {
+        let counts = transaction.ledger.entry(table).or_default();
+        counts.inserted += 1;
+        counts.deleted += 1;
+    });
+}
+
+/// Accounts for a row that we add to a table of our own, and that each replay adds for itself.
+pub fn note_own_insert(table: Oid) {
+    if crate::pg::settings::is_client() {
+        with(|transaction| transaction.ledger.entry(table).or_default().inserted += 1);
+    }
+}
+
+/// When the books are checked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Occasion {
+    /// Triggers of a statement that is still running may not have fired yet.
+    SchemaChange,
+    Commit {
+        ran_ddl: bool,
+    },
+}
+
+pub fn check(occasion: Occasion) {
+    for (table, _) in discrepancies() {
+        // SAFETY: only compares the number.
+        if unsafe { pg_sys::IsCatalogRelationOid(table) } {
+            check_catalog(table, occasion);
+        } else if is_permanent(table) {
+            refuse_uncaptured(table, occasion);
+        }
+    }
+}
+
+/// The writes to permanent tables that are not accounted for, or not yet.
+pub fn outstanding() -> Ledger {
+    // SAFETY: only compares the number.
+    let is_catalog = |table| unsafe { pg_sys::IsCatalogRelationOid(table) };
+    discrepancies()
+        .into_iter()
+        .filter(|&(table, _)| !is_catalog(table) && is_permanent(table))
+        .collect()
+}
+
+/// Accepts what DDL writes without capture: catalogs but for large objects, and the tables that it
+/// fills, except for what is `outstanding`. Only an extension's script may write any table.
+pub fn settle(outstanding: &Ledger, is_script: bool) {
+    let mut written = Vec::new();
+    compat::written_tables(|table, counts| written.push((table, counts)));
+    for (table, counts) in written {
+        let counts = counts - outstanding.get(&table).copied().unwrap_or_default();
+        let is_settled = with(|it| it.ledger.get(&table) == Some(&counts));
+        if !is_settled
+            && !LARGE_OBJECT_CATALOGS.contains(&table.to_u32())
+            && (is_script || may_be_filled_by_ddl(table))
+        {
+            with(|transaction| transaction.ledger.insert(table, counts));
+        }
+    }
+}
+
+fn may_be_filled_by_ddl(table: Oid) -> bool {
+    // SAFETY: only compares the number.
+    if unsafe { pg_sys::IsCatalogRelationOid(table) } || !is_permanent(table) {
+        return true;
+    }
+    let table = catalog::open(table, pg_sys::AccessShareLock);
+    table.is_matview() || compat::has_file_of_this_transaction(&table)
+}
+
+/// Refuses to commit here alone if any permanent table was written, whoever has accounted for that.
+pub fn check_local_commit() {
+    let mut written = Vec::new();
+    compat::written_tables(|table, it| {
+        written.extend((it.inserted != it.deleted || it.updated != 0).then_some(table))
+    });
+    for table in written {
+        // SAFETY: only compares the number.
+        if unsafe { !pg_sys::IsCatalogRelationOid(table) } && is_permanent(table) {
+            refuse_uncaptured(table, Occasion::Commit { ran_ddl: true });
+        }
+    }
+}
+
+fn discrepancies() -> Vec<(Oid, Counts)> {
+    let mut found = Vec::new();
+    compat::written_tables(|table, counts| {
+        let known = with(|it| it.ledger.get(&table).copied().unwrap_or_default());
+        found.extend((known != counts).then(|| (table, counts - known)));
+    });
+    found
+}
+
+fn is_permanent(table: Oid) -> bool {
+    // SAFETY: catalog look-ups. A table has no kind once it is dropped.
+    unsafe {
+        ![0, pg_sys::RELKIND_TOASTVALUE].contains(&(pg_sys::get_rel_relkind(table) as u8))
+            && pg_sys::get_rel_persistence(table) as u8 != pg_sys::RELPERSISTENCE_TEMP
+    }
+}
+
+fn check_catalog(catalog: Oid, occasion: Occasion) {
+    if LARGE_OBJECT_CATALOGS.contains(&catalog.to_u32()) {
+        refuse("cannot replicate large objects", "Store the data in a bytea column.");
+    }
+    // What DDL may do is decided where it runs. The schema for temporary tables can be made by
+    // any look-up of a name, and is emptied when the backend exits.
+    // SAFETY: a plain global.
+    let is_exiting = unsafe { pg_sys::proc_exit_inprogress };
+    if occasion == (Occasion::Commit { ran_ddl: false })
+        && catalog != pg_sys::NamespaceRelationId
+        && !is_exiting
+    {
+        refuse_catalog_write(catalog);
+    }
+}
+
+fn refuse_uncaptured(table: Oid, occasion: Occasion) -> ! {
+    // SAFETY: the table was just found to exist.
+    let name = unsafe { text(pg_sys::get_rel_name(table)) };
+    match occasion {
+        Occasion::SchemaChange => refuse(
+            format!(
+                "cannot change the schema while changes to table \"{name}\" are not yet captured"
+            ),
+            "Change the schema in a statement of its own, not from one that is writing rows.",
+        ),
+        Occasion::Commit { .. } => refuse(
+            format!("cannot replicate changes to table \"{name}\" that were not captured"),
+            "Only ordinary tables of the group's database can be written, and only while Interlock's trigger on them is enabled.",
+        ),
+    }
+}
+
+/// Refuses a query that writes a system catalog. The counts could not tell it from DDL.
+///
+/// # Safety
+/// `planned` is a plan.
+pub unsafe fn check_plan(planned: *const pg_sys::PlannedStmt) {
+    // SAFETY: result relations are indexes into the range table, counting from 1.
+    unsafe {
+        for result in cells((*planned).resultRelations) {
+            let entry = cells((*planned).rtable)[result.int_value as usize - 1].ptr_value;
+            check_target((*entry.cast::<pg_sys::RangeTblEntry>()).relid);
+        }
+    }
+}
+
+/// Interlock's own table counts as a catalog, and `pg_write_all_data` covers it.
+pub fn check_target(table: Oid) {
+    // SAFETY: catalog look-ups, for a table that is locked.
+    let is_ours = || unsafe {
+        text(pg_sys::get_namespace_name(pg_sys::get_rel_namespace(table))) == "interlock"
+    };
+    // SAFETY: only compares the number.
+    if unsafe { pg_sys::IsCatalogRelationOid(table) }
+        || crate::data::values::is_founding(table) && is_ours()
+    {
+        refuse_catalog_write(table);
+    }
+}
+
+fn refuse_catalog_write(table: Oid) -> ! {
+    // SAFETY: catalogs exist.
+    let name = unsafe { text(pg_sys::get_rel_name(table)) };
+    refuse(
+        format!("cannot replicate a direct change to system catalog \"{name}\""),
+        "Use DDL instead.",
+    )
+}

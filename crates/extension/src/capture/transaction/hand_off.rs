@@ -1,0 +1,177 @@
+//! The end of a client's transaction: its write set goes to the member, and it rolls back.
+
+use interlock_changes::keys;
+use interlock_link::{HAND_OFF_SQLSTATE, HandOff, Report, Resume, Session, Waiter};
+use interlock_writeset::{Claim, JobSpec, Position, WriteSet, codec};
+use pgrx::pg_sys;
+
+use super::guard::{self, Occasion};
+use super::statement::{IN_UTILITY, LAST};
+use super::{EXCUSED, KEPT_BYTES_MAX, Transaction, encode_events, has_changes, name, with};
+use crate::capture::convoy;
+use crate::data::position;
+use crate::pg::error::{self, refuse};
+use crate::pg::{compat, isolation};
+
+/// Whether the transaction that is about to commit must be certified. Refuses it if it can be
+/// neither certified nor committed here.
+pub fn is_needed() -> bool {
+    // SAFETY: a transaction is running. Without an id it has written nothing.
+    let has_written = unsafe { pg_sys::GetTopTransactionIdIfAny() } != pg_sys::InvalidTransactionId;
+    if has_written {
+        // Only the first transaction of a `VACUUM` or a `REINDEX` saw it begin.
+        guard::check(Occasion::Commit { ran_ddl: EXCUSED.get() || with(|it| it.ran_ddl) });
+    }
+    let is_needed = has_changes() || name().is_some();
+    if has_written && !is_needed {
+        guard::check_local_commit();
+    }
+    if is_needed {
+        crate::pg::link::require_gateway();
+    }
+    if is_needed && IN_UTILITY.get() && !super::in_place::is_in_procedure() {
+        refuse(
+            "cannot commit replicated changes from within a maintenance command",
+            "Make those changes in a transaction of their own.",
+        );
+    }
+    is_needed
+}
+
+pub fn refuse_to_prepare() -> ! {
+    refuse(
+        "cannot prepare a transaction in a group",
+        "Use COMMIT, which is atomic across all members.",
+    )
+}
+
+/// A trial repeats statements that have each kept within `statement_timeout` here. So it gets that
+/// on top of what they took, as far as pacing can stretch it. Rows alone need no limit: they always end.
+/// Without that timeout it gets `interlock.trial_patience`, and that again for each [`PATIENCE_STEP_MS`].
+fn trial_timeout_ms() -> Option<u64> {
+    const STRETCH_MAX: u64 = 16;
+    // SAFETY: a plain global, and a transaction is running.
+    let (timeout_ms, took_us) = unsafe {
+        let took_us = pg_sys::GetCurrentTimestamp() - pg_sys::GetCurrentTransactionStartTimestamp();
+        (pg_sys::StatementTimeout as u64, took_us.max(0) as u64)
+    };
+    let (took_ms, patience_ms) =
+        (took_us / 1000, crate::pg::settings::TRIAL_PATIENCE_MS.get() as u64);
+    let limit_ms = match (timeout_ms, patience_ms) {
+        (0, 0) => None,
+        (0, _) => Some(patience_ms + patience_ms.saturating_mul(took_ms) / PATIENCE_STEP_MS),
+        _ => Some(timeout_ms + STRETCH_MAX * took_ms),
+    };
+    limit_ms.filter(|_| super::is_job())
+}
+
+/// By default that makes 240 times what the transaction took, which is far more than pacing and a
+/// slower machine need together.
+const PATIENCE_STEP_MS: u64 = 250;
+
+/// Turns the transaction into the report that hands it off.
+pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
+    super::check_late_locks();
+    let snapshot = position::of_transaction();
+    assert!(
+        isolation::holds() || isolation::is_locking(),
+        "a client's transaction escaped snapshot isolation"
+    );
+    // Names in the write set must be no older than that position.
+    // SAFETY: a transaction is running.
+    unsafe { pg_sys::AcceptInvalidationMessages() };
+    encode_events();
+    let snapshot = with(|it| it.encoded_at).map_or(snapshot, |it| it.min(snapshot));
+    crate::schema::claims::renames::check();
+    crate::schema::claims::outdated_plans::claim();
+    crate::schema::claims::named_tables::claim();
+    crate::schema::claims::table_locks::claim_used();
+    let draws_from = with(|it| it.late_claims.len());
+    crate::sequences::claim_draws();
+    let draws_to = with(|it| it.late_claims.len());
+    for lock in with(|it| std::mem::take(&mut it.lock_claims)) {
+        if isolation::is_read_committed() {
+            // Its statements saw the earlier holders' commits, and a lost lock fails it anyway.
+            super::claim_from(Position::FUTURE_RESERVED, lock, "pg_locks");
+        } else {
+            super::claim(lock, "pg_locks");
+        }
+    }
+    convoy::refuse_job();
+    // Even a job that is merely large may wait, with its locks, for another that waits for readers.
+    let job = with(Transaction::take_job_spec);
+    let job = job.map(|spec| JobSpec { running: super::begin_wait_for_workers(), ..spec });
+    let trial_timeout_ms = trial_timeout_ms();
+    let (is_job, locks) = (job.is_some(), crate::locks::held());
+
+    let (write_set, tables, draws) = with(|it| {
+        it.claims.push(Claim::shared(keys::SCHEMA_EPOCH));
+        let set = WriteSet {
+            snapshot,
+            newest: position::newest(),
+            claims: std::mem::take(&mut it.claims),
+            late_claims: it.late_claims.iter().map(|&(from, claim, _)| (from, claim)).collect(),
+            checks: convoy::take_checks(),
+            name: it.name,
+            fence: it.fence,
+            locks,
+            alone: it.alone,
+            job,
+            changes: &it.changes,
+        };
+        let mut bytes =
+            Vec::with_capacity(it.changes.len() + size_of_val(set.claims.as_slice()) + 64);
+        codec::encode_into(&set, &mut bytes);
+        it.claims = set.claims;
+        // The report is one more copy, and a large transaction should not hold three.
+        it.changes.clear();
+        it.changes.shrink_to(KEPT_BYTES_MAX);
+
+        // The epoch belongs to no table, so it is blamed on the last.
+        let mut tables = std::mem::take(&mut it.tables);
+        match tables.last_mut() {
+            Some((length, _)) => *length += 1,
+            None => tables.push((1, "".into())),
+        }
+        let late_from: u32 = tables.iter().map(|&(length, _)| length).sum();
+        tables.extend(it.late_claims.iter().map(|(_, _, table)| (1, table.clone())));
+        (bytes, tables, late_from + draws_from as u32..late_from + draws_to as u32)
+    });
+    if is_job {
+        crate::schema::claims::lock_transfer::offer();
+    }
+    super::abandoned::forget();
+    let last = LAST.get();
+    let (tag, chain) = (last.tag(), last.chain.map(|chain| chain.begin()));
+    codec::encode(&Report::HandOff(HandOff {
+        write_set: &write_set,
+        is_job,
+        trial_timeout_ms,
+        fence: with(|it| it.fence),
+        locks,
+        // A job may wait for the locks of the very transactions that would wait for it.
+        xid: if is_job { None } else { crate::capture::undecided::mark() },
+        tables: tables.iter().map(|(length, table)| (*length, &**table)).collect(),
+        draws,
+        resume: Resume { tag: &tag, rest_at: last.rest_at, chain: chain.as_deref() },
+        session,
+        waiter,
+    }))
+}
+
+/// Raises the error that rolls the transaction back. It is never logged. Nor is it sent, when
+/// ReadyForQuery is sure to follow: an error is flushed on its own, which wakes the gateway twice.
+///
+/// # Safety
+/// As for [`error::jump`].
+pub unsafe fn roll_back() {
+    // SAFETY: as the caller promises. No query string means a Sync or a FunctionCall.
+    unsafe {
+        let is_ready_next = pg_sys::debug_query_string.is_null()
+            || LAST.get().is_simple
+            || compat::next_message() == Some(b'S');
+        let audience =
+            if is_ready_next { error::Audience::Nobody } else { error::Audience::Client };
+        error::jump(error::sqlstate(HAND_OFF_SQLSTATE), c"transaction was handed off", audience);
+    }
+}

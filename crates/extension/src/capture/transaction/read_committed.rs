@@ -1,0 +1,239 @@
+//! The positions from which a READ COMMITTED transaction's claims are checked.
+//!
+//! It has no one snapshot. So each operation on a row makes its claims at once, from a position that
+//! was visible before the heap looked. `../locks/README.md` explains why that is enough.
+
+use indexmap::{IndexMap, IndexSet};
+use interlock_writeset::{Claim, Key, Mode, Position};
+use pgrx::pg_sys;
+use rustc_hash::FxBuildHasher;
+
+use crate::data::position;
+use crate::data::table::Table;
+use crate::pg::backend::Local;
+use crate::pg::isolation;
+
+/// Claims with positions of their own, of a transaction and of one of its tables. The further
+/// claims on a table share one position, but for as many again on rows that have changed since.
+const CLAIMS_MAX: usize = 16 << 10;
+const TABLE_CLAIMS_MAX: usize = 8 << 10;
+
+#[derive(Default)]
+struct Positions {
+    /// That of the first statement's snapshot.
+    first: Option<Position>,
+    tables: IndexMap<Key, Use, FxBuildHasher>,
+    /// Those that are among the write set's late claims, in the same order.
+    claimed: IndexSet<Claim, FxBuildHasher>,
+    /// Those on rows that had changed since their table became full. An earlier insert may have
+    /// the same key and no claim yet, so these stand in for no claim on a new value.
+    recent: IndexSet<Claim, FxBuildHasher>,
+    /// The lengths of the two at each savepoint.
+    savepoints: Vec<[usize; 2]>,
+    /// Keeps the versions that are locked `FOR KEY SHARE` until their keys have been read.
+    snapshot: Option<pg_sys::Snapshot>,
+}
+
+/// What the transaction has done in one table. A rollback to a savepoint leaves it, since an
+/// earlier position is always safe.
+struct Use {
+    /// That of the first statement that wrote or locked a row in it.
+    first: Position,
+    claims: usize,
+    /// From here on, its operations have made no claims of their own.
+    full_at: Option<Position>,
+    /// Whatever was written after that position has this transaction id, or a later one.
+    full_xmin: pg_sys::TransactionId,
+}
+
+static POSITIONS: Local<Option<Positions>> = Local::new(None);
+
+fn with<R>(use_it: impl FnOnce(&mut Positions) -> R) -> R {
+    POSITIONS.with(|positions| use_it(positions.get_or_insert_default()))
+}
+
+/// A statement is about to run, perhaps without a snapshot.
+///
+/// The `ROLLBACK` of a failed transaction finds the failed statement's snapshot still active. The abort
+/// is over by then, so a position that was noted or a lock that was taken would pass to the next.
+pub fn before_statement() {
+    // SAFETY: they only look at the transaction's state and at the stack of snapshots.
+    let has_snapshot = || unsafe { pg_sys::IsTransactionState() && pg_sys::ActiveSnapshotSet() };
+    if isolation::is_read_committed() && has_snapshot() {
+        first_position();
+    }
+}
+
+/// The position of the first statement, for all claims that have no better one.
+pub fn first_position() -> Position {
+    with(|it| it.first).unwrap_or_else(|| {
+        let first = position::of_statement();
+        with(|it| *it.first.insert(first))
+    })
+}
+
+/// Whether an operation in this table is to work out its own claims.
+pub fn takes_claims(table: &Table) -> bool {
+    isolation::is_read_committed()
+        && with(|it| it.tables.get(&table.key).is_none_or(|used| used.full_at.is_none()))
+}
+
+/// A row is about to be written or locked, and every commit up to `visible` is in the heap.
+pub fn before_operation(table: &Table, visible: Position, may_lock_old_version: bool) {
+    if !isolation::is_read_committed() {
+        return;
+    }
+    first_position();
+    if with(|it| !it.tables.contains_key(&table.key)) {
+        let used = Use {
+            first: position::of_statement(),
+            claims: 0,
+            full_at: None,
+            full_xmin: pg_sys::InvalidTransactionId,
+        };
+        with(|it| it.tables.insert(table.key, used));
+    }
+    with(|it| {
+        let used = &mut it.tables[&table.key];
+        let is_full = used.claims >= TABLE_CLAIMS_MAX || it.claimed.len() >= CLAIMS_MAX;
+        if is_full && used.full_at.is_none() {
+            // SAFETY: a plain global: the oldest transaction that ran at the latest snapshot.
+            (used.full_at, used.full_xmin) = (Some(visible), unsafe { pg_sys::RecentXmin });
+        }
+    });
+    if may_lock_old_version && with(|it| it.snapshot.is_none()) {
+        // SAFETY: a query is running. A snapshot that is not marked as a copy is copied to be
+        // registered, and `release_snapshot` or an abort lets go of it.
+        let kept = unsafe {
+            // A cursor that has yet to lock its rows may have an older snapshot than this query.
+            let (xmin, newer) = ((*pg_sys::MyProc).xmin, *pg_sys::GetOldestSnapshot());
+            let mut oldest = pg_sys::SnapshotData { xmin, copied: false, ..newer };
+            pg_sys::RegisterSnapshotOnOwner(&mut oldest, pg_sys::TopTransactionResourceOwner)
+        };
+        with(|it| it.snapshot = Some(kept));
+    }
+}
+
+/// Adds the claims of an operation that has been done, unless it has them from earlier.
+pub fn claim(table: &Table, since: Position, claims: &[Claim]) {
+    if takes_claims(table) {
+        with(|it| {
+            for &claim in claims {
+                if !it.has(claim) {
+                    it.claimed.insert(claim);
+                    it.tables[&table.key].claims += 1;
+                    super::claim_on_from(table, since, claim);
+                }
+            }
+        });
+    }
+}
+
+/// Whether a row in a full table needs claims of its own all the same, because `writer` may have
+/// committed it after the table's shared position. A long job often ends by updating busy rows.
+pub fn is_recent(table: &Table, writer: impl FnOnce() -> pg_sys::TransactionId) -> bool {
+    let since = POSITIONS.with(|positions| {
+        let it = positions.as_ref().filter(|it| it.recent.len() < CLAIMS_MAX)?;
+        it.tables.get(&table.key).filter(|used| used.full_at.is_some()).map(|used| used.full_xmin)
+    });
+    // SAFETY: they only compare ids.
+    since.map(|since| (since, writer())).is_some_and(|(since, writer)| unsafe {
+        !pg_sys::TransactionIdPrecedes(writer, since)
+            && !pg_sys::TransactionIdIsCurrentTransactionId(writer)
+    })
+}
+
+/// Like [`claim`], for a row that [`is_recent`].
+pub fn claim_recent(table: &Table, since: Position, claims: &[Claim]) {
+    with(|it| {
+        for &claim in claims {
+            if !it.has(claim) && it.recent.insert(claim) {
+                super::claim_on_from(table, since, claim);
+            }
+        }
+    });
+}
+
+/// Drops the claims after the first `kept` that [`claim_recent`] has made. They are those of a
+/// lock on a row.
+pub fn drop_recent(claims: &mut Vec<Claim>, kept: usize) {
+    POSITIONS.with(|positions| {
+        if let Some(it) = positions.as_ref().filter(|it| !it.recent.is_empty()) {
+            claims.extract_if(kept.., |claim| it.recent.contains(claim)).for_each(drop);
+        }
+    });
+}
+
+impl Positions {
+    fn has(&self, claim: Claim) -> bool {
+        self.claimed.contains(&claim) || self.claimed.contains(&Claim::exclusive(claim.key()))
+    }
+}
+
+/// Drops those of a cut's claims on rows that operations have made already. Returns the position
+/// from which to check the rest, unless that is the transaction's.
+pub fn complete(table: &Table, claims: &mut Vec<Claim>) -> Option<Position> {
+    POSITIONS.with(|positions| {
+        let positions = positions.as_ref()?;
+        let used = positions.tables.get(&table.key)?;
+        let is_kept_value = |it: Claim| it.mode() == Mode::Shared && positions.recent.contains(&it);
+        claims.retain(|&claim| !positions.has(claim) && !is_kept_value(claim));
+        Some(used.full_at.unwrap_or(used.first))
+    })
+}
+
+/// The position from which a writer claims this table, unless that is the transaction's.
+pub fn first_used_at(table: &Table) -> Option<Position> {
+    POSITIONS.with(|it| Some(it.as_ref()?.tables.get(&table.key)?.first))
+}
+
+/// The position of the first statement that wrote or locked a row in any table.
+pub fn first_operation_at() -> Option<Position> {
+    POSITIONS.with(|it| it.as_ref()?.tables.values().map(|used| used.first).min())
+}
+
+/// A convoy's rider has ended. The next makes its own claims, by which the gateway learns what it wrote.
+///
+/// What followers read is checked from the transaction's position. The first rider may have waited
+/// for a lock, so that position starts anew behind it, and its claims keep the old one.
+pub fn after_rider(was_first: bool) {
+    if !isolation::is_read_committed() {
+        return;
+    }
+    if was_first {
+        super::make_claims_late(position::of_transaction());
+        let first = position::of_statement();
+        with(|it| it.first = Some(first));
+    }
+    with(|it| it.claimed.clear());
+}
+
+pub fn savepoint() {
+    if isolation::is_read_committed() {
+        with(|it| it.savepoints.push([it.claimed.len(), it.recent.len()]));
+    }
+}
+
+/// Ends the innermost savepoint, and forgets the claims since then unless they are `kept`.
+pub fn end_savepoint(are_kept: bool) {
+    POSITIONS.with(|positions| {
+        if let Some(it) = positions
+            && let Some([claimed, recent]) = it.savepoints.pop().filter(|_| !are_kept)
+        {
+            it.claimed.truncate(claimed);
+            it.recent.truncate(recent);
+        }
+    });
+}
+
+/// The transaction commits here, having rolled its row locks back.
+pub fn release_snapshot() {
+    if let Some(kept) = POSITIONS.with(|it| it.as_mut()?.snapshot.take()) {
+        // SAFETY: it was registered with this owner.
+        unsafe { pg_sys::UnregisterSnapshotFromOwner(kept, pg_sys::TopTransactionResourceOwner) };
+    }
+}
+
+pub fn end() {
+    POSITIONS.set(None);
+}

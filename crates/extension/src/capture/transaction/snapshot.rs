@@ -1,0 +1,271 @@
+//! Moves a transaction's snapshot forward, and knows which relations the transaction has used.
+//!
+//! If none of them has changed since the snapshot, a newer snapshot shows the same rows in them. The
+//! transaction may then take that one, and is just a transaction that began later.
+
+use indexmap::IndexSet;
+use interlock_writeset::Position;
+use pgrx::pg_sys::{self, Oid, Snapshot};
+use rustc_hash::FxBuildHasher;
+
+use crate::capture::convoy;
+use crate::data::{last_change, position};
+use crate::pg::backend::Local;
+use crate::pg::catalog::holds_lock;
+use crate::pg::{compat, isolation};
+
+struct State {
+    /// The position of the transaction's snapshot, once that has been asked for.
+    position: Option<Position>,
+    /// The relations that its statements have read or written. A savepoint's rollback removes
+    /// none, because the client has seen what they returned.
+    used: IndexSet<Oid, FxBuildHasher>,
+    /// The sequences that it has drawn from.
+    drawn: IndexSet<Oid, FxBuildHasher>,
+    /// A statement has run with the snapshot. One that was only parsed or prepared has not.
+    has_run: bool,
+    /// When the message began in which a query fixed the snapshot, until a query of another runs.
+    fixed_in: Option<pg_sys::TimestampTz>,
+    has_moved: bool,
+    /// Where the snapshot was before it first moved past a schema change.
+    before_schema_change: Option<Position>,
+    /// The client relies on this very snapshot.
+    is_fixed: bool,
+}
+
+static STATE: Local<State> = Local::new(State {
+    position: None,
+    used: IndexSet::with_hasher(FxBuildHasher),
+    drawn: IndexSet::with_hasher(FxBuildHasher),
+    has_run: false,
+    fixed_in: None,
+    has_moved: false,
+    before_schema_change: None,
+    is_fixed: false,
+});
+
+/// The set of used relations is kept for the next transaction if it has no more room than this.
+const KEPT_RELATIONS_MAX: usize = 64;
+
+/// The position of the transaction's snapshot. Takes the snapshot if there is none yet. Under
+/// READ COMMITTED it is that of the running statement's.
+pub fn position() -> Position {
+    if isolation::is_read_committed() {
+        return position::of_statement();
+    }
+    STATE.with(|it| it.position).unwrap_or_else(|| {
+        // SAFETY: under snapshot isolation this is the transaction's one snapshot.
+        let position = unsafe { position::of_snapshot(pg_sys::GetTransactionSnapshot()) };
+        STATE.with(|it| it.position = Some(position));
+        position
+    })
+}
+
+/// Like [`position`], if that has been asked for. It takes no snapshot.
+pub fn known_position() -> Option<Position> {
+    STATE.with(|it| it.position)
+}
+
+/// Whether a statement has run with a snapshot, other than by being parsed or prepared.
+pub fn has_run() -> bool {
+    STATE.with(|it| it.has_run)
+}
+
+/// A statement is about to run. If it is the first, it sees all that is visible now: PostgreSQL took
+/// the snapshot when it parsed something, which may have been long before the statement's barrier.
+pub fn before_statement() {
+    // SAFETY: a plain global.
+    let is_first = unsafe { pg_sys::FirstSnapshotSet }
+        && !STATE.with(|it| std::mem::replace(&mut it.has_run, true));
+    if is_first && position::visible() > position() {
+        let _ = advance();
+    }
+}
+
+/// Notes that a query reads with this snapshot. Under READ COMMITTED it must then stay as it is,
+/// although it remains the active one for whatever that query calls. Copies inherit the mark.
+///
+/// # Safety
+/// `snapshot` is active or registered, and so a copy of PostgreSQL's own.
+pub unsafe fn note_read_with(snapshot: Snapshot) {
+    // SAFETY: as the caller promises. Only a dirty snapshot has any other use for this field.
+    unsafe { (*snapshot).speculativeToken = IS_READ_WITH };
+}
+
+const IS_READ_WITH: u32 = 1;
+
+/// Moves the snapshot to the newest visible position, unless the transaction could tell the
+/// difference. Returns whether it now sees all that is visible. It may be called in the middle of a
+/// statement, all of whose tables count as used.
+///
+/// Call it once a lock is granted and its earlier holders' commits are visible. The transaction's
+/// ordinary claims are then checked from the new position.
+#[must_use]
+pub fn advance() -> bool {
+    advance_for_rerun(usize::MAX)
+}
+
+/// Like [`advance`], for a client that asked for `REPEATABLE READ`. Its snapshot may still move while
+/// its first message runs and has used no table, as when that only takes a lock.
+#[must_use]
+pub fn advance_in_first_statement() -> bool {
+    if !STATE.with(|it| it.fixed_in.is_some() && it.used.is_empty()) {
+        return false;
+    }
+    STATE.with(|it| it.is_fixed = false);
+    let has_moved = advance();
+    STATE.with(|it| it.is_fixed = true);
+    has_moved
+}
+
+/// How many relations the transaction has used so far.
+pub fn used_count() -> usize {
+    STATE.with(|it| it.used.len())
+}
+
+/// Like [`advance`], for a query whose result is thrown away and which is run again. It began when
+/// [`used_count`] was `used_before`.
+#[must_use]
+pub fn advance_for_rerun(used_before: usize) -> bool {
+    // SAFETY: plain globals.
+    let (is_set, is_parallel) = unsafe { (pg_sys::FirstSnapshotSet, pg_sys::IsInParallelMode()) };
+    if !is_set {
+        return true;
+    }
+    if isolation::is_read_committed() {
+        // Only the statement that is about to read has a snapshot to move.
+        // SAFETY: the active snapshot is a copy, in the transaction's memory.
+        unsafe {
+            if pg_sys::ActiveSnapshotSet() && !is_parallel {
+                if (*pg_sys::GetActiveSnapshot()).speculativeToken == IS_READ_WITH {
+                    return false;
+                }
+                compat::move_snapshot(pg_sys::GetActiveSnapshot(), pg_sys::GetLatestSnapshot());
+            }
+        }
+        return true;
+    }
+    let old = position();
+    // SAFETY: it only reads the transaction's state.
+    let is_shared = STATE.with(|it| it.is_fixed) || unsafe { pg_sys::XactHasExportedSnapshots() };
+    if is_parallel || is_shared || convoy::is_running() {
+        return position::visible() <= old;
+    }
+    // The snapshot comes first. Whatever it sees was recorded before its commit.
+    // SAFETY: a transaction is running. The snapshot is valid until the next such call.
+    let (latest, new) = unsafe {
+        let latest = pg_sys::GetLatestSnapshot();
+        (latest, position::of_snapshot(latest))
+    };
+    if new <= old {
+        return true;
+    }
+    if has_used_what_changed_after(old, used_before) {
+        return false;
+    }
+    STATE.with(|it| {
+        (it.position, it.has_moved) = (Some(new), true);
+        if last_change::of_schema() > old {
+            it.before_schema_change.get_or_insert(old);
+        }
+    });
+    // SAFETY: the transaction's snapshot and the active one are older copies, in its memory.
+    unsafe {
+        compat::move_snapshot(pg_sys::GetTransactionSnapshot(), latest);
+        if pg_sys::ActiveSnapshotSet() {
+            keep_up(pg_sys::GetActiveSnapshot());
+        }
+    }
+    true
+}
+
+fn has_used_what_changed_after(position: Position, used_before: usize) -> bool {
+    let has_changed = |table| last_change::of_rows(table) > position;
+    // PostgreSQL would have kept a migration from redefining a table whose rows are locked.
+    let is_redefined = |table| {
+        last_change::of_meaning(table) > position && holds_lock(table, pg_sys::RowShareLock)
+    };
+    let mut found = STATE.with(|it| {
+        let used = it.used.iter().take(used_before).chain(&it.drawn);
+        used.copied().any(|relation| has_changed(relation) || is_redefined(relation))
+    });
+    // No plan names the partitions that rows were routed to. And a schema change can invalidate
+    // rows of a table that it does not lock, as one of a domain does.
+    compat::written_tables(|table, _| {
+        found |= table.to_u32() >= pg_sys::FirstNormalObjectId
+            && (has_changed(table) || last_change::of_schema() > position);
+    });
+    found
+}
+
+/// Moves a copy of the transaction's snapshot that was made before [`advance`], as a stable
+/// function or a cursor has. Such copies agree on every table that has been used so far.
+///
+/// # Safety
+/// `snapshot` is an active or registered MVCC snapshot.
+pub unsafe fn keep_up(snapshot: Snapshot) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        if STATE.with(|it| it.has_moved) && position::of_snapshot(snapshot) < position() {
+            compat::move_snapshot(snapshot, pg_sys::GetTransactionSnapshot());
+        }
+    }
+}
+
+/// Where the snapshot was before it moved past a schema change, if it has. The transaction may still
+/// hold values and plans from then, as in a variable of a domain's type.
+pub fn before_schema_change() -> Option<Position> {
+    STATE.with(|it| it.before_schema_change)
+}
+
+/// Notes that a statement reads or writes these relations with the transaction's snapshot. At
+/// `REPEATABLE READ`, a client's first query fixes the snapshot even if it names none.
+pub fn note_used(relations: impl Iterator<Item = Oid>) {
+    let fixes = isolation::asked_for_repeatable_read() && !super::is_in_ddl();
+    STATE.with(|it| {
+        // SAFETY: it only reads a global.
+        let message = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };
+        let is_first = if it.is_fixed { it.fixed_in == Some(message) } else { fixes };
+        it.fixed_in = is_first.then_some(message);
+        it.is_fixed |= fixes;
+        relations.for_each(|relation| _ = it.used.insert(relation));
+    });
+}
+
+/// Notes that a value was drawn. A transaction that began after a `setval` could not have drawn it.
+pub fn note_drawn(sequence: Oid) {
+    STATE.with(|it| it.drawn.insert(sequence));
+}
+
+/// Whether an earlier statement could read this relation: its plan or its `COPY` named it.
+pub fn has_planned(relation: Oid) -> bool {
+    STATE.with(|it| it.used.contains(&relation))
+}
+
+/// Whether an earlier statement has read or written this relation. A truncation is a write.
+pub fn has_used(relation: Oid) -> bool {
+    let mut found = has_planned(relation);
+    compat::written_tables(|table, _| found |= table == relation);
+    found
+}
+
+/// The relations that the transaction has used.
+pub fn used() -> Vec<Oid> {
+    STATE.with(|it| it.used.iter().copied().collect())
+}
+
+/// The transaction shares its snapshot with another, so that must stay where it is.
+pub fn note_imported() {
+    STATE.with(|it| it.is_fixed = true);
+}
+
+pub fn forget() {
+    STATE.with(|it| {
+        (it.position, it.has_moved, it.is_fixed) = (None, false, false);
+        (it.before_schema_change, it.has_run, it.fixed_in) = (None, false, None);
+        it.drawn.clear();
+        it.drawn.shrink_to(KEPT_RELATIONS_MAX);
+        it.used.clear();
+        it.used.shrink_to(KEPT_RELATIONS_MAX);
+    });
+}

@@ -1,0 +1,131 @@
+//! The position at which each relation last changed on this member, in shared memory.
+//!
+//! An applier records a position just before it commits, so a relation whose position is not after
+//! a snapshot's is the same now as in that snapshot. Relations share slots by their OIDs. That can
+//! make one seem to have changed, which costs at most a `40001`, and never hides a change.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use interlock_writeset::Position;
+use pgrx::pg_sys::{self, Oid};
+
+use crate::pg::backend::Local;
+use crate::pg::compat;
+
+const SLOTS: usize = 1 << 16;
+
+/// Starts as zeroes. Only the applier whose turn it is to commit writes here.
+#[repr(C)]
+struct Shared {
+    schema: AtomicU64,
+    functions: AtomicU64,
+    /// Every statement reads these, so they share no cache line with what every batch writes.
+    definitions: [AtomicU64; SLOTS],
+    meanings: [AtomicU64; SLOTS],
+    locks: [AtomicU64; SLOTS],
+    rows: [AtomicU64; SLOTS],
+}
+
+static SHARED: Local<*const Shared> = Local::new(std::ptr::null());
+
+/// The sequences that this applier has set since it last committed.
+static SET: Local<BTreeSet<usize>> = Local::new(BTreeSet::new());
+
+fn shared() -> &'static Shared {
+    // SAFETY: `attach_memory` ran in the postmaster, and shared memory outlives every backend.
+    unsafe { &*SHARED.get() }
+}
+
+pub fn request_memory() {
+    // SAFETY: called from the hook that is meant for it.
+    unsafe { pg_sys::RequestAddinShmemSpace(size_of::<Shared>()) };
+}
+
+pub fn attach_memory() {
+    let (name, mut found) = (c"interlock last change".as_ptr(), false);
+    // SAFETY: only the postmaster runs this, and zeroes are valid for every field.
+    unsafe {
+        let shared: *mut Shared =
+            pg_sys::ShmemInitStruct(name, size_of::<Shared>(), &mut found).cast();
+        if !found {
+            shared.write_bytes(0, 1);
+        }
+        SHARED.set(shared);
+    }
+}
+
+fn slot(relation: Oid) -> usize {
+    relation.to_u32() as usize % SLOTS
+}
+
+/// The last commit that wrote rows of this table, emptied it or rewrote it, or set this sequence.
+pub fn of_rows(table: Oid) -> Position {
+    Position(shared().rows[slot(table)].load(SeqCst))
+}
+
+/// The last schema change that held this relation in `ACCESS EXCLUSIVE` mode, as its creation does.
+pub fn of_definition(relation: Oid) -> Position {
+    Position(shared().definitions[slot(relation)].load(SeqCst))
+}
+
+/// An older snapshot's rows may not fit the present definition of this relation or function, although
+/// no lock has said so. `schema/redefined.rs` lists the causes.
+pub fn of_meaning(object: Oid) -> Position {
+    Position(shared().meanings[slot(object)].load(SeqCst))
+}
+
+/// The last schema change that kept this relation's writers out, or redefined it.
+pub fn of_lock(relation: Oid) -> Position {
+    Position(shared().locks[slot(relation)].load(SeqCst))
+}
+
+/// The last schema change of any kind.
+pub fn of_schema() -> Position {
+    Position(shared().schema.load(SeqCst))
+}
+
+/// The last schema change that created, altered or dropped a function.
+pub fn of_functions() -> Position {
+    Position(shared().functions.load(SeqCst))
+}
+
+pub fn record_function_change(position: Position) {
+    shared().functions.store(position.0, SeqCst);
+}
+
+/// Notes that this applier's transaction has set a sequence. A lease does not count.
+pub fn note_set(sequence: Oid) {
+    SET.with(|set| set.insert(slot(sequence)));
+}
+
+/// Records the tables whose rows this applier's transaction has written, and the sequences it has set.
+pub fn record_rows(position: Position) {
+    SET.with(std::mem::take).into_iter().for_each(|at| shared().rows[at].store(position.0, SeqCst));
+    compat::written_tables(|table, _| shared().rows[slot(table)].store(position.0, SeqCst));
+}
+
+/// Records a schema change, and the relations that this applier's transaction has locked or
+/// `redefined` without a lock.
+pub fn record_schema_change(position: Position, redefined: &[(Oid, Position)]) {
+    use crate::pg::catalog;
+    shared().schema.store(position.0, SeqCst);
+    for &(object, at) in redefined {
+        shared().locks[slot(object)].store(position.0, SeqCst);
+        shared().meanings[slot(object)].fetch_max(at.min(position).0, SeqCst);
+    }
+    for class in catalog::lockable(catalog::locked_against_writers()) {
+        shared().locks[slot(class.0.oid)].store(position.0, SeqCst);
+        if !catalog::holds_lock(class.0.oid, pg_sys::AccessExclusiveLock) {
+            continue;
+        }
+        let relation = catalog::open(class.0.oid, pg_sys::NoLock);
+        shared().definitions[slot(class.0.oid)].store(position.0, SeqCst);
+        if compat::has_file_of_this_transaction(&relation)
+            && !compat::is_created_by_this_transaction(&relation)
+        {
+            shared().rows[slot(class.0.oid)].store(position.0, SeqCst);
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! Tables, keys, values and positions, as capture and apply both need them.
+
+pub mod blockers;
+pub mod checkpoints;
+pub mod digest;
+pub mod keys;
+pub mod last_change;
+pub mod position;
+pub mod rewrites;
+pub mod sandbox;
+pub mod table;
+pub mod values;

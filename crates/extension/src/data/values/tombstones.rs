@@ -1,0 +1,131 @@
+//! Tells apart references to dropped objects, alike on every member.
+//!
+//! Such a reference is a number that each member chose for itself, and has no name left to travel by.
+//! So each member notes, under its own number, an *epitaph*: a hash of the object's last name and
+//! signature, and of the nonce of the change that dropped it. Objects that share one, or have none, are `rows/lookalikes.rs`'s affair.
+
+use interlock_changes::keys;
+use interlock_changes::schema::Name;
+use interlock_writeset::Key;
+use pgrx::pg_sys::{self, Datum, Oid};
+
+use super::Type;
+use super::names::Kind;
+use crate::pg::catalog;
+use crate::pg::settings::is_applier;
+use crate::pg::tree::word;
+use crate::schema::replay::type_oids;
+
+/// An object that is about to be dropped.
+pub struct Dying {
+    catalog: Oid,
+    object: Oid,
+    name: Key,
+}
+
+impl Dying {
+    /// None unless a value can refer to such an object.
+    pub fn of(catalog: Oid, object: Oid) -> Option<Self> {
+        Kind::is_kept_in(catalog).then_some(())?;
+        let type_key = |it| name_of(pg_sys::TypeRelationId, it).map_or(0, |it| it.key().bits());
+        let overload = |key, argument| keys::within(key, &type_key(argument).to_le_bytes());
+        let name = name_of(catalog, object)?.key();
+        let name = arguments_of(catalog, object).into_iter().fold(name, overload);
+        Some(Self { catalog, object, name })
+    }
+}
+
+fn name_of(catalog: Oid, object: Oid) -> Option<Name> {
+    // SAFETY: these catalogs have a cache and a column for the name. A schema outlasts its objects.
+    unsafe {
+        let cache = pg_sys::get_object_catcache_oid(catalog);
+        let address = pg_sys::ObjectAddress { classId: catalog, objectId: object, objectSubId: 0 };
+        let name = catalog::with_row(cache as _, object, |row| {
+            let column = pg_sys::get_object_attnum_name(catalog);
+            word(pg_sys::SysCacheGetAttr(cache, row, column, &mut false).cast_mut_ptr()).to_owned()
+        })?;
+        let schema = word(pg_sys::get_namespace_name(pg_sys::get_object_namespace(&address)));
+        Some(Name { schema: schema.into(), relation: name })
+    }
+}
+
+/// The types that tell a function or an operator, which exists, from others of its name.
+fn arguments_of(catalog: Oid, object: Oid) -> Vec<Oid> {
+    let (mut types, mut count, mut sides) = (catalog::null(), 0, [Oid::INVALID; 2]);
+    // SAFETY: catalog look-ups. The first allocates `count` types.
+    unsafe {
+        if catalog == pg_sys::ProcedureRelationId {
+            pg_sys::get_func_signature(object, &mut types, &mut count);
+            (0..count as usize).map(|at| *types.add(at)).collect()
+        } else if catalog == pg_sys::OperatorRelationId {
+            pg_sys::op_input_types(object, &raw mut sides[0], &raw mut sides[1]);
+            sides.into()
+        } else {
+            Vec::new()
+        }
+    }
+}
+
+/// Notes the objects that a change has dropped, at its origin and in each replay.
+pub fn record(dropped: &[Dying], nonce: u64) {
+    let are_all_noted = !dropped.is_empty() && may_hold_references();
+    // A replay must not give such a number out again.
+    let is_retired = |it: &Dying| {
+        is_applier() && it.catalog == pg_sys::TypeRelationId && type_oids::is_common(it.object)
+    };
+    let dropped: Vec<_> = dropped.iter().filter(|it| are_all_noted || is_retired(it)).collect();
+    if dropped.is_empty() {
+        return;
+    }
+    let table = catalog::open_named(&named("dropped"), pg_sys::RowExclusiveLock);
+    for Dying { catalog, object, name } in dropped {
+        let epitaph = keys::within(*name, &nonce.to_le_bytes()).bits().cast_signed();
+        let mut values: [Datum; 3] = [(*catalog).into(), (*object).into(), epitaph.into()];
+        // SAFETY: these are the table's columns, and its index is a plain one.
+        unsafe {
+            let row =
+                pg_sys::heap_form_tuple(table.rd_att, values.as_mut_ptr(), [false; 3].as_mut_ptr());
+            pg_sys::CatalogTupleInsert(table.as_ptr(), row);
+        }
+        crate::capture::transaction::guard::note_own_insert(table.oid());
+    }
+}
+
+/// True on every member if any row refers to an object. Most databases can hold none, and so keep
+/// notes only of types. A user's type that can is made of a built-in one that can.
+fn may_hold_references() -> bool {
+    let sql = c"
+        SELECT part FROM (
+            SELECT atttypid FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
+            UNION SELECT typbasetype FROM pg_type WHERE oid >= 16384
+            UNION SELECT rngsubtype FROM pg_range) _(part)
+        JOIN pg_type ON oid = part WHERE part < 16384 AND typtype <> 'p'";
+    catalog::query_oids(sql, &[]).into_iter().any(|it| Type::of(it).names_objects())
+}
+
+/// The epitaph of a dropped object. The table is only added to, so the last of a number is its newest.
+pub fn epitaph(catalog: Oid, object: Oid) -> Option<u64> {
+    let index = catalog::find(&named("dropped_by_object"))?;
+    let table = catalog::open_named(&named("dropped"), pg_sys::AccessShareLock);
+    let (mut key, mut newest) = (pg_sys::ScanKeyData::default(), None);
+    // SAFETY: the usual scan by an index, of rows that are laid out like this. The catalog caches
+    // have shown that the object is gone, and no other snapshot is sure to be as new.
+    unsafe {
+        let (equal, snapshot) =
+            (pg_sys::BTEqualStrategyNumber as _, &raw mut pg_sys::SnapshotSelfData);
+        pg_sys::ScanKeyInit(&mut key, 2, equal, pg_sys::F_OIDEQ.into(), object.into());
+        let scan = pg_sys::systable_beginscan(table.as_ptr(), index, true, snapshot, 1, &mut key);
+        while let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
+            let row = pg_sys::GETSTRUCT(row);
+            if row.cast::<Oid>().read() == catalog {
+                newest = Some(row.cast::<u64>().add(1).read());
+            }
+        }
+        pg_sys::systable_endscan(scan);
+    }
+    newest
+}
+
+fn named(relation: &str) -> Name {
+    Name { schema: "interlock".into(), relation: relation.into() }
+}

@@ -1,0 +1,573 @@
+//! This backend's locks in the group's lock table. See `crates/locks/README.md`.
+//!
+//! Callers only [`acquire`]. A transaction's locks end by themselves: with the savepoint or the
+//! transaction that took them or, after a hand-off, with the verdict on its write set.
+
+pub mod changes;
+pub mod heap;
+mod held;
+mod local;
+mod pages;
+pub mod pings;
+pub mod plain;
+mod queues;
+pub mod recheck;
+pub mod rerun;
+mod rows;
+pub mod running;
+pub mod tables;
+mod twin_search;
+pub mod twins;
+mod upsert;
+pub mod users;
+pub mod values;
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::ops::RangeInclusive;
+use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use interlock_link::{
+    Grant, LOCK_SOCKET_NAME, Lock, LockAnswer, LockAsk, LockListing, LockMode, LockRefusal,
+    LockRelease, LockRequest, LockScope, Report, WaitPolicy,
+};
+use interlock_writeset::{HeldLocks, Key, LockOwner, Registration, codec};
+use pgrx::PgSqlErrorCode::*;
+use pgrx::pg_sys::panic::ErrorReport;
+use pgrx::{ereport, pg_sys};
+
+use crate::pg::backend::{Local, now};
+use crate::pg::compat::wait_for_socket;
+use crate::pg::error::{fail, fail_with, raise};
+use crate::pg::link::{fail_to_reach_member, socket_path};
+
+/// How long the end of a transaction waits for the group to learn that its locks are free. After
+/// that it learns a little later.
+const RELEASE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Most answers come within this time. Waiting for them takes one system call, where a wait that
+/// also watches the latch takes six.
+const BRIEF_WAIT: Duration = Duration::from_millis(2);
+
+/// The member holds as many locks as it may. The request got none.
+pub struct TableFull;
+
+struct State {
+    connection: Option<Connection>,
+    /// Tells this backend's owners apart: the time at which the present one first asked.
+    serial: Option<u64>,
+    /// The number of the last ask. Those for locks go by theirs.
+    last_ask: u64,
+    /// The registration under which the locks that it holds were granted.
+    registration: Option<Registration>,
+    /// For each subtransaction that has asked for locks, its first request. Both ascend.
+    first_requests: Vec<(pg_sys::SubTransactionId, u64)>,
+    has_advisory_locks: bool,
+    /// When the client's message began that last asked for locks, and its first request.
+    message: (pg_sys::TimestampTz, u64),
+    /// The number of the last request for locks.
+    last_request: u64,
+    /// The message, and the last ask, at which a function may last have used another connection.
+    reached_out: (pg_sys::TimestampTz, u64),
+    /// The transaction is failing before its client has heard of the grants from this request on.
+    unheard_from: Option<u64>,
+    /// When the client's message began for which the locks were last found to stand.
+    checked_in: pg_sys::TimestampTz,
+    /// How many requests hold locks for the session.
+    session_requests: usize,
+    /// The last release, until it is known to be done.
+    unconfirmed: Option<u64>,
+}
+
+static STATE: Local<State> = Local::new(State {
+    connection: None,
+    serial: None,
+    last_ask: 0,
+    registration: None,
+    first_requests: Vec::new(),
+    has_advisory_locks: false,
+    message: (0, 0),
+    last_request: 0,
+    reached_out: (0, 0),
+    unheard_from: None,
+    checked_in: 0,
+    session_requests: 0,
+    unconfirmed: None,
+});
+
+/// Takes locks for the transaction, at the cost of a round trip even if it has them already. It
+/// serves interrupts, and raises PostgreSQL's errors for `lock_timeout` and for a deadlock.
+pub fn acquire(locks: &[Lock], policy: WaitPolicy) -> Result<Grant, TableFull> {
+    let (number, grant) = request(locks, LockScope::Transaction, policy)?;
+    note_grant(locks, number, &grant);
+    Ok(grant)
+}
+
+/// Like [`acquire`], for a lock that the transaction can do without. It gives up after `patience`,
+/// and rather than deadlock.
+fn acquire_within(lock: Lock, patience: Duration) -> Option<Grant> {
+    match try_request(&[lock], LockScope::Transaction, WaitPolicy::Block, Some(patience)) {
+        Ok((number, grant)) => {
+            note_grant(&[lock], number, &grant);
+            Some(grant)
+        }
+        Err(LockRefusal::TimedOut | LockRefusal::Deadlock(_) | LockRefusal::TableFull) => None,
+        Err(refusal) => raise_refusal(refusal),
+    }
+}
+
+/// Waits until a lock could be granted, and does not keep it.
+pub fn await_free(lock: Lock) {
+    let before = last_ask();
+    if acquire(&[lock], WaitPolicy::Block).is_ok() {
+        release_after(before);
+    }
+}
+
+fn last_ask() -> u64 {
+    STATE.with(|state| state.last_ask)
+}
+
+/// Gives back, unused, what the transaction has asked for since [`last_ask`] gave this number.
+fn release_after(ask: u64) {
+    STATE.with(|state| {
+        state.first_requests.retain(|&(_, first)| first <= ask);
+        state.release(LockScope::Transaction, ask + 1..=state.last_ask, false);
+    });
+}
+
+/// Gives back, unused, what one request has got.
+fn release_request(number: u64) {
+    STATE.with(|state| state.release(LockScope::Transaction, number..=number, false));
+}
+
+/// Tells the gateway of a wait for a row, so that its writers can queue before their snapshots.
+pub fn report_contention(row: impl FnOnce() -> Key) {
+    crate::session::tell_gateway(&Report::Contended(row()));
+}
+
+fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
+    let is_to_write = |lock: &&Lock| {
+        matches!(lock.mode.without_write(), LockMode::NoKeyUpdate | LockMode::Update)
+    };
+    if let Some(lock) = locks.iter().find(is_to_write).filter(|_| grant.has_waited) {
+        report_contention(|| lock.key);
+    }
+    // SAFETY: a transaction is running.
+    let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    let is_first_lock = !grant.granted.is_empty() && STATE.with(|it| it.first_requests.is_empty());
+    // SAFETY: it only reads the transaction's state.
+    if is_first_lock
+        && unsafe { pg_sys::IsTransactionBlock() }
+        && !crate::capture::convoy::is_running()
+    {
+        crate::session::tell_gateway(&Report::Locked);
+    }
+    STATE.with(|state| {
+        let is_first = state.first_requests.last().is_none_or(|&(last, _)| last < subtransaction);
+        if is_first && !grant.granted.is_empty() {
+            state.first_requests.push((subtransaction, number));
+        }
+        state.has_advisory_locks |= locks.iter().any(|it| it.mode.is_advisory());
+    });
+}
+
+/// Like [`acquire`], for the session. Returns the number by which a granted lock is released.
+pub fn acquire_for_session(lock: Lock, policy: WaitPolicy) -> Option<(u64, Grant)> {
+    let (number, grant) = request(&[lock], LockScope::Session, policy).ok()?;
+    STATE.with(|state| state.session_requests += grant.granted.len());
+    (!grant.granted.is_empty()).then_some((number, grant))
+}
+
+/// Releases what [`acquire_for_session`] got. [`confirm_releases`] should follow.
+pub fn release_for_session(number: u64) {
+    STATE.with(|state| {
+        state.session_requests -= 1;
+        let was_heard_of = state.unheard_from.is_none_or(|first| number < first);
+        state.release(LockScope::Session, number..=number, was_heard_of);
+    });
+}
+
+fn request(
+    locks: &[Lock],
+    scope: LockScope,
+    policy: WaitPolicy,
+) -> Result<(u64, Grant), TableFull> {
+    try_request(locks, scope, policy, timeout()).map_err(|refusal| match refusal {
+        LockRefusal::TableFull => TableFull,
+        refusal => raise_refusal(refusal),
+    })
+}
+
+fn try_request(
+    locks: &[Lock],
+    scope: LockScope,
+    policy: WaitPolicy,
+    timeout: Option<Duration>,
+) -> Result<(u64, Grant), LockRefusal> {
+    /// Withdraws a request that was not granted, even on an error.
+    struct Open(LockScope, u64);
+    impl Drop for Open {
+        fn drop(&mut self) {
+            STATE.with(|state| state.release(self.0, self.1..=self.1, false));
+        }
+    }
+
+    let sent = STATE.with(|state| {
+        let (owner, number, locks) = (state.owner(), state.last_ask + 1, locks.to_vec());
+        let request = LockRequest { owner, number, scope, policy, locks };
+        if state.message.0 != message_start() {
+            state.message = (message_start(), number);
+        }
+        state.last_request = number;
+        state.send(&LockAsk::Acquire { request, timeout })
+    });
+    let number = sent.unwrap_or_else(|error| lose_connection(error));
+    let open = Open(scope, number);
+    let grant = match wait_for_answer(number) {
+        LockAnswer::Granted(grant) => grant,
+        LockAnswer::Refused(refusal) => return Err(refusal),
+        answer => unreachable!("a request for locks was answered with {answer:?}"),
+    };
+    let is_lost = STATE.with(|state| {
+        if !state.holds_any() {
+            state.registration = Some(grant.registration);
+        }
+        state.registration != Some(grant.registration)
+    });
+    if is_lost {
+        raise_lost();
+    }
+    std::mem::forget(open);
+    Ok((number, grant))
+}
+
+fn wait_for_answer(number: u64) -> LockAnswer {
+    if let Some(socket) = STATE.with(|state| Some(state.connection.as_ref()?.socket.as_raw_fd())) {
+        poll(socket, libc::POLLIN, BRIEF_WAIT);
+    }
+    loop {
+        match STATE.with(|state| state.receive(number)) {
+            Ok(Ok(answer)) => return answer,
+            Ok(Err(socket)) => wait_for_socket(socket, pg_sys::WL_SOCKET_READABLE),
+            Err(error) => lose_connection(error),
+        }
+    }
+}
+
+fn raise_refusal(refusal: LockRefusal) -> ! {
+    match refusal {
+        LockRefusal::TimedOut => {
+            fail(ERRCODE_LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
+        }
+        LockRefusal::Deadlock(cycle) => raise(
+            ErrorReport::new(ERRCODE_T_R_DEADLOCK_DETECTED, "deadlock detected", "interlock")
+                .set_detail(cycle),
+        ),
+        LockRefusal::Failed { sqlstate, message } => fail_with(&sqlstate, &message),
+        LockRefusal::Lost | LockRefusal::TableFull => raise_lost(),
+    }
+}
+
+/// A session cannot be told that it lost a lock in any other way than PostgreSQL's own: it ends.
+pub fn raise_lost() -> ! {
+    let detail = "This member lost touch with its group.";
+    if STATE.with(|state| state.session_requests > 0) {
+        let message = "terminating connection because its advisory lock was lost";
+        ereport!(FATAL, ERRCODE_ADMIN_SHUTDOWN, message, detail);
+    }
+    let message = "could not serialize access because its locks were lost";
+    raise(
+        ErrorReport::new(ERRCODE_T_R_SERIALIZATION_FAILURE, message, "interlock")
+            .set_detail(detail),
+    )
+}
+
+fn lose_connection(error: io::Error) -> ! {
+    let holds_any = STATE.with(|state| {
+        (state.connection, state.registration) = (None, None);
+        state.holds_any()
+    });
+    if holds_any { raise_lost() } else { fail_to_reach_member(error) }
+}
+
+fn message_start() -> pg_sys::TimestampTz {
+    // SAFETY: it only reads a global.
+    unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
+}
+
+/// Raises an error if the group may have taken any of this backend's locks away. A client may act
+/// on a lock without writing, and takes a statement's success to mean that it still has it.
+///
+/// Unless the check `is_exact`, it goes by as much of the log as the member has read. That is
+/// enough after a barrier, and before a verdict.
+pub fn check_not_lost(is_exact: bool) {
+    if is_any_lost(is_exact) {
+        raise_lost();
+    }
+}
+
+fn is_any_lost(is_exact: bool) -> bool {
+    let ask = |state: &mut State| {
+        state.holds_any().then(|| {
+            let owner = state.owner();
+            (state.send(&LockAsk::Registration { owner, is_exact }), state.registration)
+        })
+    };
+    let Some((sent, granted_under)) = STATE.with(ask) else { return false };
+    let answer = wait_for_answer(sent.unwrap_or_else(|error| lose_connection(error)));
+    granted_under.is_none() || answer != LockAnswer::Registration(granted_under)
+}
+
+/// Checks the locks that are older than the client's message, once for each message. A convoy's
+/// riders hear nothing before its verdict.
+pub fn before_statement(has_passed_barrier: bool) {
+    plain::note_statement();
+    if STATE.with(|state| state.checked_in != message_start())
+        && !crate::capture::convoy::is_running()
+    {
+        check_not_lost(!has_passed_barrier);
+        STATE.with(|state| state.checked_in = message_start());
+    }
+}
+
+/// What a write set that is sent apart from the transaction must name, so that it loses if the
+/// backend's locks are lost. Its owner is nobody's, so its verdict releases none.
+pub fn registration() -> Option<HeldLocks> {
+    let owner = LockOwner { pid: std::process::id() as i32, serial: 0 };
+    held().map(|held| HeldLocks {
+        registration: held.registration,
+        owner,
+        last_request: 0,
+        has_advisory_locks: false,
+        guards_work: false,
+    })
+}
+
+/// The locks that are held and wanted in the whole group.
+pub fn list() -> Vec<LockListing> {
+    match ask(&LockAsk::List) {
+        LockAnswer::Listing(rows) => rows,
+        answer => unreachable!("asked for a listing and got {answer:?}"),
+    }
+}
+
+/// Asks for something other than locks, serving interrupts. A refusal is raised as an error.
+pub fn ask(ask: &LockAsk) -> LockAnswer {
+    let sent = STATE.with(|state| state.send(ask));
+    match wait_for_answer(sent.unwrap_or_else(|error| lose_connection(error))) {
+        LockAnswer::Refused(refusal) => raise_refusal(refusal),
+        answer => answer,
+    }
+}
+
+/// The session's `lock_timeout`.
+pub fn timeout() -> Option<Duration> {
+    // SAFETY: a plain global.
+    let millis = unsafe { pg_sys::LockTimeout };
+    (millis > 0).then(|| Duration::from_millis(millis as u64))
+}
+
+/// What the write set must name. [`handed_off`] must follow once it is sure to be sent.
+pub fn held() -> Option<HeldLocks> {
+    let has_guards = held::has_guards();
+    let held = STATE.with(|state| {
+        state.holds_any().then(|| {
+            Some(HeldLocks {
+                registration: state.registration?,
+                owner: state.owner(),
+                last_request: state.last_ask,
+                has_advisory_locks: state.has_advisory_locks,
+                guards_work: has_guards || state.has_advisory_locks || state.session_requests > 0,
+            })
+        })
+    });
+    held.map(|held| held.unwrap_or_else(|| raise_lost()))
+}
+
+/// Leaves the transaction's locks to its write set.
+pub fn handed_off() {
+    STATE.with(|state| {
+        state.first_requests.clear();
+        if state.session_requests == 0 {
+            state.serial = None;
+        }
+    });
+}
+
+/// Releases the locks that were taken since this subtransaction began.
+pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
+    heap::forget_speculation();
+    pages::forget();
+    held::roll_back_to(subtransaction);
+    users::roll_back_to(subtransaction);
+    recheck::roll_back_to(subtransaction);
+    running::roll_back_to(subtransaction);
+    STATE.with(|state| {
+        let kept = state.first_requests.partition_point(|&(it, _)| it < subtransaction);
+        if let Some(&(_, first)) = state.first_requests.get(kept) {
+            state.first_requests.truncate(kept);
+            let last = state.last_ask;
+            if let Some(unheard) = state.unheard_from {
+                state.release(LockScope::Transaction, unheard.max(first)..=last, false);
+            }
+            state.release(
+                LockScope::Transaction,
+                first..=last,
+                !crate::capture::convoy::is_running(),
+            );
+        }
+        state.unheard_from = None;
+    });
+}
+
+/// The transaction has ended in this backend.
+pub fn end() {
+    roll_back_to(0);
+    plain::end();
+    rows::end();
+    twins::end();
+    values::end();
+    twin_search::end();
+    rerun::end_transaction();
+    STATE.with(|state| {
+        state.has_advisory_locks = false;
+        state.serial.take_if(|_| state.session_requests == 0);
+    });
+}
+
+/// The grants under which a failing statement cannot have done anything.
+#[derive(Clone, Copy)]
+pub enum Unused {
+    /// The one that has just come. Under earlier ones a function may have worked through `dblink`.
+    Last,
+    /// Those since this moment, of a query whose rows were held back, unless it has reached out.
+    Since(held::Mark),
+    /// Those of the client's whole message, unless that has called a function which can reach out.
+    OfMessage,
+}
+
+/// The client's statement is about to fail, because it got a lock too late for its snapshot. Locks
+/// that it has not used make no other waiter late. If they did, a queue of waiters would never commit.
+pub fn note_unheard(unused: Unused) {
+    STATE.with(|state| {
+        let first = match unused {
+            Unused::Last => state.last_request,
+            Unused::Since(mark) if state.reached_out.1 > mark.last_ask => return,
+            Unused::Since(mark) => mark.last_ask + 1,
+            Unused::OfMessage if state.reached_out.0 == message_start() => return,
+            Unused::OfMessage => state.message.1,
+        };
+        state.unheard_from = Some(first).filter(|_| state.message.0 == message_start());
+    });
+}
+
+/// A query is about to call a function whose effects no rollback may undo, such as `dblink`'s.
+pub fn before_opaque_function() {
+    STATE.with(|state| state.reached_out = (message_start(), state.last_ask));
+    rerun::forgo();
+}
+
+/// Waits a while until the group knows of the releases so far, because our client may next tell
+/// another that those locks are free. It raises no error and serves no interrupt.
+pub fn confirm_releases() {
+    let Some(number) = STATE.with(|state| state.unconfirmed.take()) else { return };
+    let deadline = now() + RELEASE_PATIENCE;
+    while let Ok(Err(socket)) = STATE.with(|state| state.receive(number))
+        && let Some(left) = deadline.checked_sub(now())
+    {
+        poll(socket, libc::POLLIN, left);
+    }
+}
+
+fn poll(fd: i32, events: i16, timeout: Duration) {
+    let mut watched = libc::pollfd { fd, events, revents: 0 };
+    // SAFETY: it is given the one record.
+    unsafe { libc::poll(&mut watched, 1, timeout.as_millis() as i32 + 1) };
+}
+
+impl State {
+    fn holds_any(&self) -> bool {
+        self.session_requests > 0 || !self.first_requests.is_empty()
+    }
+
+    fn owner(&mut self) -> LockOwner {
+        let serial = *self.serial.get_or_insert_with(|| now().as_nanos() as u64);
+        LockOwner { pid: std::process::id() as i32, serial }
+    }
+
+    /// If it cannot be sent, the connection is gone, and so are the locks.
+    fn release(&mut self, scope: LockScope, requests: RangeInclusive<u64>, is_barrier: bool) {
+        if self.connection.is_some() {
+            let release = LockRelease { owner: self.owner(), scope, requests, is_barrier };
+            self.unconfirmed = self.send(&LockAsk::Release(release)).ok();
+        }
+    }
+
+    /// Returns the ask's number. It serves no interrupt, since the member always reads.
+    fn send(&mut self, ask: &LockAsk) -> io::Result<u64> {
+        let connection = match &mut self.connection {
+            Some(connection) => connection,
+            none => none.insert(Connection::open()?),
+        };
+        (self.last_ask, self.unconfirmed) = (self.last_ask + 1, None);
+        let mut frame = vec![0; 4];
+        codec::encode_into(&(self.last_ask, ask), &mut frame);
+        let length = frame.len() as u32 - 4;
+        frame[..4].copy_from_slice(&length.to_be_bytes());
+        let mut unsent = &frame[..];
+        while !unsent.is_empty() {
+            match connection.socket.write(unsent) {
+                Ok(sent) => unsent = &unsent[sent..],
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    poll(connection.socket.as_raw_fd(), libc::POLLOUT, RELEASE_PATIENCE);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(self.last_ask)
+    }
+
+    /// The answer to this ask, or the socket to wait on. Answers to earlier asks are dropped.
+    fn receive(&mut self, number: u64) -> io::Result<Result<LockAnswer, i32>> {
+        let Connection { socket, received } =
+            self.connection.as_mut().ok_or(ErrorKind::NotConnected)?;
+        loop {
+            if let Some((length, rest)) = received.split_first_chunk()
+                && let Some(frame) = rest.get(..u32::from_be_bytes(*length) as usize)
+            {
+                let (answered, answer): (u64, _) =
+                    codec::decode(frame).map_err(io::Error::other)?;
+                received.drain(..4 + frame.len());
+                if answered == number {
+                    return Ok(Ok(answer));
+                }
+                continue;
+            }
+            let mut buffer = [0; 1024];
+            match socket.read(&mut buffer) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(length) => received.extend_from_slice(&buffer[..length]),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    return Ok(Err(socket.as_raw_fd()));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+struct Connection {
+    socket: UnixStream,
+    /// What has been read of the next answers.
+    received: Vec<u8>,
+}
+
+impl Connection {
+    fn open() -> io::Result<Self> {
+        let socket = UnixStream::connect(socket_path(LOCK_SOCKET_NAME))?;
+        socket.set_nonblocking(true)?;
+        Ok(Self { socket, received: Vec::new() })
+    }
+}

@@ -1,0 +1,329 @@
+//! All that differs between PostgreSQL 15 and 18. Only 15 has been built and tested.
+//!
+//! That includes what pgrx does not bind. Call such a function through `pg_guard_ffi_boundary` if
+//! it can raise an error.
+
+mod btree;
+mod copy;
+mod listeners;
+mod own_locks;
+mod parser;
+mod relations;
+mod statistics;
+
+use std::ffi::c_int;
+
+use pgrx::pg_sys::{self, Oid};
+
+pub use self::btree::*;
+pub use self::copy::*;
+pub use self::listeners::listeners_behind;
+pub use self::own_locks::weakly_locked;
+pub use self::parser::*;
+pub use self::relations::*;
+pub use self::statistics::*;
+use crate::pg::backend::Local;
+
+unsafe extern "C-unwind" {
+    pub static XactLastCommitEnd: pg_sys::XLogRecPtr;
+    pub fn multirange_deserialize(
+        range_type: *mut pg_sys::TypeCacheEntry,
+        value: *const pg_sys::varlena,
+        count: *mut i32,
+        ranges: *mut *mut *mut pg_sys::RangeType,
+    );
+    pub fn make_multirange(
+        of_type: pg_sys::Oid,
+        range_type: *mut pg_sys::TypeCacheEntry,
+        count: i32,
+        ranges: *mut *mut pg_sys::RangeType,
+    ) -> *mut pg_sys::varlena;
+    /// Compares the stored bytes.
+    pub fn datumIsEqual(
+        one: pg_sys::Datum,
+        other: pg_sys::Datum,
+        by_value: bool,
+        length: c_int,
+    ) -> bool;
+    fn BackendIdGetProc(backend: c_int) -> *const pg_sys::PGPROC;
+}
+
+/// Sets the counter of OIDs, and returns what it was.
+///
+/// # Safety
+/// PostgreSQL runs in single-user mode.
+pub unsafe fn swap_next_oid(next: Oid) -> Oid {
+    // SAFETY: nobody else uses the counter. With none in reserve, the next one is logged.
+    unsafe {
+        #[cfg(any(feature = "pg15", feature = "pg16"))]
+        let counters = &mut *pg_sys::ShmemVariableCache;
+        #[cfg(not(any(feature = "pg15", feature = "pg16")))]
+        let counters = &mut *pg_sys::TransamVariables;
+        counters.oidCount = 0;
+        std::mem::replace(&mut counters.nextOid, next)
+    }
+}
+
+/// Where the server's counters are, while this process uses a copy.
+static SHARED_COUNTERS: Local<Option<pg_sys::VariableCache>> = Local::new(None);
+
+/// Has this process draw `next` as its next OID, from a copy of the server's counters.
+///
+/// # Safety
+/// Until [`use_shared_counters`], it draws one OID, and neither takes a snapshot nor begins or ends a transaction.
+pub unsafe fn use_own_counters(next: Oid) {
+    // SAFETY: it holds only numbers.
+    static mut COPY: pg_sys::VariableCacheData = unsafe { std::mem::zeroed() };
+    use_shared_counters();
+    // SAFETY: the pointer is this process's own. With one in reserve, the draw is not logged.
+    unsafe {
+        let shared = pg_sys::ShmemVariableCache;
+        COPY = pg_sys::VariableCacheData { nextOid: next, oidCount: 1, ..shared.read_volatile() };
+        SHARED_COUNTERS.set(Some(shared));
+        pg_sys::ShmemVariableCache = &raw mut COPY;
+        // Serving an interrupt could do anything.
+        pg_sys::InterruptHoldoffCount += 1;
+    }
+}
+
+pub fn use_shared_counters() {
+    if let Some(shared) = SHARED_COUNTERS.with(Option::take) {
+        // SAFETY: plain globals. An error clears the count.
+        unsafe {
+            pg_sys::ShmemVariableCache = shared;
+            pg_sys::InterruptHoldoffCount = pg_sys::InterruptHoldoffCount.saturating_sub(1);
+        }
+    }
+}
+
+/// Has this process call `new` wherever it would call a built-in function through `fmgr`.
+///
+/// # Safety
+/// `function` is the OID of a built-in function, and `new` takes and returns the same.
+pub unsafe fn replace_builtin(
+    function: u32,
+    new: unsafe extern "C-unwind" fn(pg_sys::FunctionCallInfo) -> pg_sys::Datum,
+) -> std::io::Result<()> {
+    let entry = builtin(function).ok_or(std::io::ErrorKind::NotFound)?;
+    // SAFETY: as the caller promises, and PostgreSQL has one thread.
+    unsafe { crate::pg::constant::replace(&raw const (*entry).address, Some(new)).map(drop) }
+}
+
+/// Whether PostgreSQL was built with a function of this OID, whatever `pg_proc` says.
+pub fn is_builtin(function: Oid) -> bool {
+    builtin(function.to_u32()).is_some()
+}
+
+/// `FmgrBuiltin`, of `utils/fmgrtab.h`.
+#[repr(C)]
+struct Builtin {
+    oid: u32,
+    arguments: i16,
+    is_strict: bool,
+    returns_set: bool,
+    name: *const std::ffi::c_char,
+    address: pg_sys::PGFunction,
+}
+
+fn builtin(function: u32) -> Option<*const Builtin> {
+    unsafe extern "C" {
+        static fmgr_builtins: Builtin;
+        static fmgr_nbuiltins: c_int;
+    }
+    // SAFETY: the table has that many entries.
+    unsafe {
+        let mut entries = (0..fmgr_nbuiltins as usize).map(|at| (&raw const fmgr_builtins).add(at));
+        entries.find(|&it| (*it).oid == function)
+    }
+}
+
+/// The type of the client's next message, if it has arrived. Raises no error.
+pub fn next_message() -> Option<u8> {
+    // From 17 on, the first is `pq_buffer_remaining_data`.
+    unsafe extern "C" {
+        fn pq_buffer_has_data() -> bool;
+        fn pq_is_reading_msg() -> bool;
+        fn pq_startmsgread();
+        fn pq_peekbyte() -> c_int;
+        fn pq_endmsgread();
+    }
+    // SAFETY: with data in the buffer, peeking reads nothing from the socket. PostgreSQL expects
+    // even a peek to be announced, which fails only in the middle of a message.
+    unsafe {
+        (pq_buffer_has_data() && !pq_is_reading_msg()).then(|| {
+            pq_startmsgread();
+            let kind = pq_peekbyte() as u8;
+            pq_endmsgread();
+            kind
+        })
+    }
+}
+
+/// Sets what `now()` and `statement_timestamp()` return.
+pub fn set_start_times(transaction: pg_sys::TimestampTz, statement: pg_sys::TimestampTz) {
+    // SAFETY: the setter only assigns two private globals, but asserts that it runs in a parallel
+    // worker. So we are one for as long as that takes, during which no other code runs.
+    unsafe {
+        let worker = pg_sys::ParallelWorkerNumber;
+        pg_sys::ParallelWorkerNumber = 0;
+        pg_sys::SetParallelStartTimestamps(transaction, statement);
+        pg_sys::ParallelWorkerNumber = worker;
+    }
+}
+
+/// # Safety
+/// `layout` outlives the result. From 18 on, the attributes lie after a compact copy of them.
+pub unsafe fn attributes<'a>(layout: pg_sys::TupleDesc) -> &'a [pg_sys::FormData_pg_attribute] {
+    // SAFETY: as the caller promises.
+    unsafe { (*layout).attrs.as_slice((*layout).natts as usize) }
+}
+
+/// # Safety
+/// `relation` is open. From 16 on, the field is `rd_locator.relNumber`.
+pub unsafe fn file_number(relation: pg_sys::Relation) -> u32 {
+    // SAFETY: as the caller promises.
+    unsafe { (*relation).rd_node.relNode.to_u32() }
+}
+
+/// Replaces a version, waiting for whoever holds it. Returns whether the new one needs index
+/// entries. From 16 on, summarizing indexes may need them even when the others do not.
+///
+/// # Safety
+/// `relation` is open, and `new` has its layout.
+pub unsafe fn update_version(
+    relation: pg_sys::Relation,
+    old: pg_sys::ItemPointer,
+    new: pg_sys::HeapTuple,
+) -> bool {
+    // SAFETY: as the caller promises.
+    unsafe {
+        pg_sys::simple_heap_update(relation, old, new);
+        !pg_sys::HeapTupleHeaderIsHeapOnly((*new).t_data)
+    }
+}
+
+/// Deletes a version, waiting for whoever holds it. `has_moved` marks it as an update does that
+/// takes a row to another partition.
+///
+/// # Safety
+/// `relation` is open, and has a version at `tid`.
+pub unsafe fn delete_version(
+    relation: pg_sys::Relation,
+    mut tid: pg_sys::ItemPointerData,
+    has_moved: bool,
+) {
+    let (no_crosscheck, mut failure) = (std::ptr::null_mut(), Default::default());
+    // SAFETY: as the caller promises. These are the arguments that `simple_heap_delete` passes.
+    let result = unsafe {
+        let id = pg_sys::GetCurrentCommandId(true);
+        pg_sys::heap_delete(relation, &mut tid, id, no_crosscheck, true, &mut failure, has_moved)
+    };
+    if result != pg_sys::TM_Result::TM_Ok {
+        pgrx::error!("could not delete a row that was changed concurrently");
+    }
+}
+
+/// From 16 on, this takes a context for soft errors as well.
+pub use pg_sys::range_serialize;
+
+/// Sleeps until `socket` is ready for `event` or the latch is set, then serves interrupts.
+pub fn wait_for_socket(socket: i32, event: u32) {
+    let events = event | pg_sys::WL_LATCH_SET | pg_sys::WL_EXIT_ON_PM_DEATH;
+    // SAFETY: every backend has a latch.
+    unsafe {
+        pg_sys::WaitLatchOrSocket(
+            pg_sys::MyLatch,
+            events as _,
+            socket,
+            -1,
+            pg_sys::PG_WAIT_EXTENSION,
+        );
+        pg_sys::ResetLatch(pg_sys::MyLatch);
+    }
+    pgrx::check_for_interrupts!();
+}
+
+/// The record of every setting, placeholders included. Valid until a setting is next created.
+pub fn guc_variables() -> &'static [*mut pg_sys::config_generic] {
+    // SAFETY: PostgreSQL 15 hands out its own array. Later versions allocate a copy in the
+    // current memory context.
+    unsafe {
+        #[cfg(feature = "pg15")]
+        let (variables, count) = (pg_sys::get_guc_variables(), pg_sys::GetNumConfigOptions());
+        #[cfg(not(feature = "pg15"))]
+        let (variables, count) = {
+            let mut count = 0;
+            (pg_sys::get_guc_variables(&mut count), count)
+        };
+        std::slice::from_raw_parts(variables, count as usize)
+    }
+}
+
+/// The record of one setting. PostgreSQL 15 does not export its own search.
+pub fn find_guc(name: &std::ffi::CStr) -> Option<*mut pg_sys::config_generic> {
+    // SAFETY: the records are sorted by name, without regard to case.
+    let compare = |&variable: &*mut pg_sys::config_generic| unsafe {
+        let known = std::ffi::CStr::from_ptr((*variable).name).to_bytes();
+        let lower = u8::to_ascii_lowercase;
+        known.iter().map(lower).cmp(name.to_bytes().iter().map(lower))
+    };
+    let variables = guc_variables();
+    variables.binary_search_by(compare).ok().map(|found| variables[found])
+}
+
+/// Whether this backend holds the lock in exactly this mode.
+pub fn is_lock_held(tag: &pg_sys::LOCKTAG, mode: pg_sys::LOCKMODE) -> bool {
+    // SAFETY: a look-up in this backend's own lock table.
+    unsafe {
+        #[cfg(any(feature = "pg15", feature = "pg16"))]
+        return pg_sys::LockHeldByMe(tag, mode);
+        #[cfg(not(any(feature = "pg15", feature = "pg16")))]
+        return pg_sys::LockHeldByMe(tag, mode, false);
+    }
+}
+
+/// The process that uses a temporary schema. From 17 on, the number in its name is a `ProcNumber`.
+pub fn owner_of_temporary_schema(schema: Oid) -> Option<i32> {
+    // SAFETY: process records are in shared memory.
+    unsafe { BackendIdGetProc(pg_sys::GetTempNamespaceBackendId(schema)).as_ref().map(|it| it.pid) }
+}
+
+/// From 18 on, the function is `pqsignal_be`.
+pub fn set_signal_handler(signal: c_int, handler: unsafe extern "C-unwind" fn(c_int)) {
+    // SAFETY: it only registers the function.
+    unsafe { pg_sys::pqsignal(signal, Some(handler)) };
+}
+
+/// Has SIGTERM end a background worker at its next safe point, as it does a backend.
+pub fn serve_sigterm_at_interrupts() {
+    unsafe extern "C-unwind" {
+        fn die(signal: c_int);
+    }
+    set_signal_handler(libc::SIGTERM, die);
+}
+
+/// Makes `snapshot` see the commits that `newer` sees. Its `xmin` stays, which is only a lower bound
+/// of the transactions in progress, so it keeps its place among the registered snapshots.
+///
+/// # Safety
+/// Both are MVCC snapshots of the running transaction, and `snapshot` is a copy.
+pub unsafe fn move_snapshot(snapshot: pg_sys::Snapshot, newer: pg_sys::Snapshot) {
+    // SAFETY: as the caller promises. A copy is freed as one chunk, whatever its lists point to.
+    unsafe {
+        let copied = |ids: *const pg_sys::TransactionId, count: usize| {
+            let bytes = count * size_of::<pg_sys::TransactionId>();
+            let copy = pg_sys::MemoryContextAlloc(pg_sys::TopTransactionContext, bytes).cast();
+            if count > 0 {
+                std::ptr::copy_nonoverlapping(ids, copy, count);
+            }
+            copy
+        };
+        let (snapshot, newer) = (&mut *snapshot, &*newer);
+        snapshot.xmax = newer.xmax;
+        snapshot.suboverflowed = newer.suboverflowed;
+        snapshot.xcnt = newer.xcnt;
+        snapshot.subxcnt = if newer.suboverflowed { 0 } else { newer.subxcnt };
+        snapshot.xip = copied(newer.xip, snapshot.xcnt as usize);
+        snapshot.subxip = copied(newer.subxip, snapshot.subxcnt as usize);
+    }
+}

@@ -1,0 +1,81 @@
+//! The lexer, and walks over a tree.
+
+use std::ffi::{c_char, c_int, c_void};
+use std::ptr::null_mut;
+
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::pg_sys::{self};
+
+pub type Mutator = unsafe extern "C-unwind" fn(*mut pg_sys::Node, *mut c_void) -> *mut pg_sys::Node;
+
+/// Copies an expression or a query, with `mutator` applied to each child. From 16 on, the
+/// functions end in `_impl` and declare the callback's arguments.
+pub fn mutate_children(node: *mut pg_sys::Node, mutator: Mutator) -> *mut pg_sys::Node {
+    type Undeclared = unsafe extern "C-unwind" fn() -> *mut pg_sys::Node;
+    // SAFETY: PostgreSQL calls the mutator with a node and the context.
+    unsafe {
+        let mutator = Some(std::mem::transmute::<Mutator, Undeclared>(mutator));
+        if pgrx::is_a(node, pg_sys::NodeTag::T_Query) {
+            pg_sys::query_tree_mutator(node.cast(), mutator, null_mut(), 0).cast()
+        } else {
+            pg_sys::expression_tree_mutator(node, mutator, null_mut())
+        }
+    }
+}
+
+/// Has PostgreSQL's lexer list the identifiers, strings and numbers in `source`.
+pub fn tokens(source: *const c_char) -> Vec<String> {
+    scan(source, c_int::MAX)
+}
+
+/// As [`tokens`], with the keywords too.
+pub fn words(source: *const c_char) -> Vec<String> {
+    // `gram.y` numbers the keywords right after the tokens that `scanner.h` promises.
+    const FIRST_KEYWORD: c_int = 275;
+    scan(source, FIRST_KEYWORD)
+}
+
+fn scan(source: *const c_char, keywords_from: c_int) -> Vec<String> {
+    // `scanner.h` promises these numbers.
+    const IDENT: c_int = 258;
+    const FCONST: c_int = 260;
+    const SCONST: c_int = 261;
+    const ICONST: c_int = 266;
+    unsafe extern "C-unwind" {
+        fn base_yylex(
+            value: *mut pg_sys::core_YYSTYPE,
+            at: *mut c_int,
+            scanner: *mut c_void,
+        ) -> c_int;
+    }
+    /// `base_yy_extra_type`, with room for the parser's look-ahead, which starts as zeroes.
+    #[repr(C)]
+    #[derive(Default)]
+    struct State(pg_sys::core_yy_extra_type, [usize; 16]);
+
+    let (mut state, mut tokens) = (State::default(), Vec::new());
+    // SAFETY: `source` is a C string, the state outlives the scanner, and a token's number says
+    // which member of the union it has filled.
+    unsafe {
+        let (keywords, numbers) =
+            (&raw const pg_sys::ScanKeywords, &raw const pg_sys::ScanKeywordTokens);
+        let scanner =
+            pg_sys::scanner_init(source, (&raw mut state).cast(), keywords, numbers.cast());
+        loop {
+            let (mut value, mut at) = (pg_sys::core_YYSTYPE::default(), 0);
+            match pg_guard_ffi_boundary(|| base_yylex(&mut value, &mut at, scanner)) {
+                0 => break,
+                IDENT | FCONST | SCONST => {
+                    tokens.push(crate::pg::backend::text(value.str_).to_owned())
+                }
+                ICONST => tokens.push(value.ival.to_string()),
+                token if token >= keywords_from => {
+                    tokens.push(crate::pg::backend::text(value.keyword).to_owned());
+                }
+                _ => {}
+            }
+        }
+        pg_sys::scanner_finish(scanner);
+    }
+    tokens
+}

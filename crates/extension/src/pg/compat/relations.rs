@@ -1,0 +1,471 @@
+//! What schema changes and sequences do to a relation.
+
+use std::ffi::{c_char, c_int, c_void};
+
+use pgrx::PgRelation;
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::pg_sys::{self, Oid};
+
+unsafe extern "C-unwind" {
+    fn find_inheritance_children(table: Oid, lock: c_int) -> *mut pg_sys::List;
+    fn RelationGetPartitionKey(table: pg_sys::Relation) -> *const PartitionKey;
+    fn PartitionHasPendingDetach(partition: Oid) -> bool;
+    fn get_partition_parent(partition: Oid, even_if_detached: bool) -> Oid;
+    fn map_partition_varattnos(
+        expressions: *mut pg_sys::List,
+        range_table_index: c_int,
+        to: pg_sys::Relation,
+        from: pg_sys::Relation,
+    ) -> *mut pg_sys::List;
+    fn get_relation_constraint_oid(table: Oid, name: *const c_char, may_miss: bool) -> Oid;
+    fn RelationGetPartitionQual(partition: pg_sys::Relation) -> *mut pg_sys::List;
+    fn nextval_internal(sequence: Oid, check_rights: bool) -> i64;
+    fn SequenceChangePersistence(sequence: Oid, persistence: c_char);
+    fn SetMatViewPopulatedState(view: pg_sys::Relation, populated: bool);
+    fn transformIndexStmt(
+        table: Oid,
+        statement: *mut pg_sys::IndexStmt,
+        source: *const c_char,
+    ) -> *mut pg_sys::IndexStmt;
+    pub fn RangeVarCallbackOwnsTable(
+        name: *const pg_sys::RangeVar,
+        relation: Oid,
+        former: Oid,
+        argument: *mut c_void,
+    );
+    pub fn RangeVarCallbackOwnsRelation(
+        name: *const pg_sys::RangeVar,
+        relation: Oid,
+        former: Oid,
+        argument: *mut c_void,
+    );
+}
+
+/// A list of the OIDs of the tables that inherit directly from one. Takes no lock.
+pub fn children_of(table: Oid) -> *mut pg_sys::List {
+    // SAFETY: any OID may be looked up.
+    unsafe { pg_guard_ffi_boundary(|| find_inheritance_children(table, pg_sys::NoLock as _)) }
+}
+
+/// Drops what this backend alone has cached of a relation, as an invalidation message would.
+pub fn forget_relation(relation: Oid) {
+    /// `SharedInvalRelcacheMsg`, padded to the size of any message.
+    #[repr(C)]
+    struct Message(i8, Oid, Oid, u32);
+    const RELCACHE: i8 = -2;
+    unsafe extern "C-unwind" {
+        fn LocalExecuteInvalidationMessage(message: *const Message);
+    }
+    // SAFETY: PostgreSQL only reads the message, and takes one for any OID at any time.
+    unsafe {
+        let message = Message(RELCACHE, pg_sys::MyDatabaseId, relation, 0);
+        pg_guard_ffi_boundary(|| LocalExecuteInvalidationMessage(&message));
+    }
+}
+
+/// The table from which this one, or a partition that it is part of, is being detached.
+pub fn pending_detach_from(mut table: Oid) -> Option<Oid> {
+    // SAFETY: the functions for partitions are called only for one.
+    unsafe {
+        while pg_sys::get_rel_relispartition(table) {
+            let parent = pg_guard_ffi_boundary(|| get_partition_parent(table, true));
+            if pg_guard_ffi_boundary(|| PartitionHasPendingDetach(table)) {
+                return Some(parent);
+            }
+            table = parent;
+        }
+    }
+    None
+}
+
+/// The tables that are partitions themselves, and that this one is part of.
+pub fn partitions_above(table: Oid) -> Vec<Oid> {
+    // SAFETY: the parent is asked only of a partition.
+    unsafe {
+        let parent = |&table: &Oid| {
+            pg_sys::get_rel_relispartition(table)
+                .then(|| pg_guard_ffi_boundary(|| get_partition_parent(table, true)))
+        };
+        let above = std::iter::successors(parent(&table), parent);
+        above.filter(|&it| pg_sys::get_rel_relispartition(it)).collect()
+    }
+}
+
+/// A table's constraint, or the invalid OID.
+///
+/// # Safety
+/// `name` is a C string.
+pub unsafe fn constraint_named(table: Oid, name: *const c_char) -> Oid {
+    // SAFETY: as the caller promises.
+    unsafe { pg_guard_ffi_boundary(|| get_relation_constraint_oid(table, name, true)) }
+}
+
+/// The partitioned tables above a partition, the nearest first. Any other table has none.
+pub fn ancestors_of(table: Oid) -> impl Iterator<Item = Oid> {
+    // SAFETY: only a partition is asked for its parent.
+    let parent = |&table: &Oid| unsafe {
+        pg_sys::get_rel_relispartition(table)
+            .then(|| pg_guard_ffi_boundary(|| get_partition_parent(table, true)))
+    };
+    std::iter::successors(Some(table), parent).skip(1)
+}
+
+/// Renumbers the columns in expressions over an ancestor, so that they read a partition's rows.
+///
+/// # Safety
+/// Both tables are open, and `expressions` is a list of such expressions.
+pub unsafe fn in_columns_of_partition(
+    expressions: *mut pg_sys::List,
+    ancestor: pg_sys::Relation,
+    partition: pg_sys::Relation,
+) -> *mut pg_sys::List {
+    // SAFETY: as the caller promises.
+    unsafe {
+        pg_guard_ffi_boundary(|| map_partition_varattnos(expressions, 1, partition, ancestor))
+    }
+}
+
+/// Builds an index anew, checking no constraint, in a file that a rollback would discard.
+///
+/// # Safety
+/// The table is locked against writers and its index against all, and no statement is using the index.
+pub unsafe fn build_in_new_file(table: &PgRelation, index: &PgRelation) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        pg_sys::RelationSetNewRelfilenode(index.as_ptr(), (*index.rd_rel).relpersistence);
+        let info = pg_sys::BuildIndexInfo(index.as_ptr());
+        ((*info).ii_Unique, (*info).ii_ExclusionOps) = (false, std::ptr::null_mut());
+        pg_sys::index_build(table.as_ptr(), index.as_ptr(), info, true, false);
+    }
+}
+
+/// Whether a table has this page. The size that was last seen is asked first, since truncating a table
+/// makes every backend forget that.
+///
+/// # Safety
+/// The table is open and locked.
+pub unsafe fn has_block(table: pg_sys::Relation, block: pg_sys::BlockNumber) -> bool {
+    let fork = pg_sys::ForkNumber::MAIN_FORKNUM;
+    // SAFETY: as the caller promises.
+    unsafe {
+        let seen = (*table).rd_smgr.as_ref().map(|it| it.smgr_cached_nblocks[fork as usize]);
+        seen.is_some_and(|blocks| blocks != pg_sys::InvalidBlockNumber && block < blocks)
+            || block < pg_sys::RelationGetNumberOfBlocksInFork(table, fork)
+    }
+}
+
+/// PostgreSQL's own `nextval`, without its check of rights.
+pub fn next_value(sequence: Oid) -> i64 {
+    // SAFETY: it checks that the OID is a sequence's.
+    unsafe { pg_guard_ffi_boundary(|| nextval_internal(sequence, false)) }
+}
+
+/// Moves a sequence's state to a file that a rollback would discard.
+pub fn copy_to_new_file(sequence: Oid) {
+    let persistence = pg_sys::RELPERSISTENCE_PERMANENT as _;
+    // SAFETY: it checks that the OID is a sequence's, and locks it.
+    unsafe { pg_guard_ffi_boundary(|| SequenceChangePersistence(sequence, persistence)) }
+}
+
+/// Gives a relation, which must be locked exclusively, an empty file. From 16 on, the function is
+/// `RelationSetNewRelfilenumber`.
+pub fn set_new_file(relation: &PgRelation) {
+    // SAFETY: the relation is open.
+    unsafe {
+        pg_sys::RelationSetNewRelfilenode(relation.as_ptr(), (*relation.rd_rel).relpersistence)
+    }
+}
+
+pub fn is_created_by_this_transaction(relation: &PgRelation) -> bool {
+    relation.rd_createSubid != 0
+}
+
+/// From 16 on, the second field is `rd_firstRelfilelocatorSubid`.
+pub fn has_file_of_this_transaction(relation: &PgRelation) -> bool {
+    relation.rd_createSubid != 0 || relation.rd_firstRelfilenodeSubid != 0
+}
+
+/// The start of `PartitionKeyData`. From 16 on, the strategy is an enum.
+#[repr(C)]
+pub struct PartitionKey {
+    pub strategy: u8,
+    columns: i16,
+    expressions_and_operators: [*mut c_void; 6],
+    types: *const Oid,
+}
+
+impl PartitionKey {
+    pub fn types(&self) -> &[Oid] {
+        // SAFETY: the key has a type for each of its columns.
+        unsafe { std::slice::from_raw_parts(self.types, self.columns as usize) }
+    }
+}
+
+/// The table must be partitioned.
+pub fn partition_key(table: &PgRelation) -> &PartitionKey {
+    // SAFETY: the key is kept with the open relation.
+    unsafe { pg_guard_ffi_boundary(|| RelationGetPartitionKey(table.as_ptr())).as_ref() }
+        .expect("the table is partitioned")
+}
+
+/// The conditions that all rows of a partition meet, which is being detached from `parent`.
+///
+/// PostgreSQL's own function wants a match for every column of the parent, and such a partition
+/// does not get those that are added meanwhile. No bound can name one of them.
+pub fn detaching_partition_bound(parent: &PgRelation, partition: &PgRelation) -> *mut pg_sys::List {
+    // SAFETY: both relations are open, and a partition has a bound. The map has an entry for each
+    // of the parent's columns.
+    unsafe {
+        let cache = pg_sys::SysCacheIdentifier::RELOID as _;
+        let row = pg_sys::SearchSysCache1(cache, partition.oid().into());
+        let column = pg_sys::Anum_pg_class_relpartbound as _;
+        let text = pg_sys::SysCacheGetAttr(cache, row, column, &mut false);
+        let spec = pg_sys::stringToNode(pg_sys::text_to_cstring(text.cast_mut_ptr()));
+        pg_sys::ReleaseSysCache(row);
+        let own = pg_sys::get_qual_from_partbound(parent.as_ptr(), spec.cast());
+        let inherited = pg_guard_ffi_boundary(|| RelationGetPartitionQual(parent.as_ptr()));
+
+        let columns = super::attributes(parent.rd_att);
+        let map = pg_sys::make_attrmap(columns.len() as _);
+        for (at, column) in columns.iter().enumerate() {
+            *(*map).attnums.add(at) =
+                pg_sys::get_attnum(partition.oid(), column.attname.data.as_ptr());
+        }
+        let bound = pg_sys::list_concat(inherited, own).cast();
+        pg_sys::map_variable_attnos(bound, 1, 0, map, (*partition.rd_rel).reltype, &mut false)
+            .cast()
+    }
+}
+
+pub fn set_populated(view: &PgRelation, populated: bool) {
+    // SAFETY: the view is open.
+    unsafe { pg_guard_ffi_boundary(|| SetMatViewPopulatedState(view.as_ptr(), populated)) }
+}
+
+/// Enters an index in the catalogs and leaves its file unwritten. From 16 on, `DefineIndex` also
+/// takes the number of partitions.
+///
+/// # Safety
+/// `statement` was parsed from `source`, and `table` is its table, locked.
+pub unsafe fn define_unbuilt_index(
+    table: Oid,
+    statement: *mut pg_sys::IndexStmt,
+    source: *const c_char,
+) -> Oid {
+    let (none, altering, check, skip_build, quiet) = (Oid::INVALID, false, true, true, false);
+    // SAFETY: as the caller promises.
+    unsafe {
+        let index = analyze_index(table, statement, source);
+        pg_sys::DefineIndex(
+            table, index, none, none, none, altering, check, check, skip_build, quiet,
+        )
+        .objectId
+    }
+}
+
+/// Looks up the names in an index's expressions and predicate.
+///
+/// # Safety
+/// `statement` was parsed from `source`, and `table` is the one that it names, locked.
+pub unsafe fn analyze_index(
+    table: Oid,
+    statement: *mut pg_sys::IndexStmt,
+    source: *const c_char,
+) -> *mut pg_sys::IndexStmt {
+    // SAFETY: as the caller promises.
+    unsafe { pg_guard_ffi_boundary(|| transformIndexStmt(table, statement, source)) }
+}
+
+/// `FormData_pg_inherits`.
+#[repr(C)]
+struct Inherits {
+    child: Oid,
+    parent: Oid,
+    number: i32,
+    is_detach_pending: bool,
+}
+
+const INHERITS: Oid = Oid::from_u32(2611);
+
+/// Copies of the rows of `pg_inherits` in which this table is the child.
+fn inheritance_of(child: Oid) -> Vec<pg_sys::HeapTuple> {
+    const BY_CHILD: Oid = Oid::from_u32(2680);
+    let inherits = crate::pg::catalog::open(INHERITS, pg_sys::AccessShareLock);
+    let (mut key, mut rows) = (pg_sys::ScanKeyData::default(), Vec::new());
+    // SAFETY: the usual scan of a catalog by its index, and each row is copied before the next.
+    unsafe {
+        let equal = pg_sys::BTEqualStrategyNumber as _;
+        pg_sys::ScanKeyInit(&mut key, 1, equal, pg_sys::F_OIDEQ.into(), child.into());
+        let latest = std::ptr::null_mut();
+        let scan =
+            pg_sys::systable_beginscan(inherits.as_ptr(), BY_CHILD, true, latest, 1, &mut key);
+        while let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
+            rows.push(pg_sys::heap_copytuple(row));
+        }
+        pg_sys::systable_endscan(scan);
+    }
+    rows
+}
+
+/// The tables that this one inherits from directly.
+pub fn parents_of(table: Oid) -> Vec<Oid> {
+    // SAFETY: each is a row of that catalog.
+    let parent = |row| unsafe { (*pg_sys::GETSTRUCT(row).cast::<Inherits>()).parent };
+    inheritance_of(table).into_iter().map(parent).collect()
+}
+
+/// Sets `pg_inherits.inhdetachpending` for a partition, which has exactly one row there.
+pub fn set_detach_pending(partition: Oid) {
+    let inherits = crate::pg::catalog::open(INHERITS, pg_sys::RowExclusiveLock);
+    let row = inheritance_of(partition).pop().expect("the table is a partition");
+    // SAFETY: we change our own copy of the row.
+    unsafe {
+        (*pg_sys::GETSTRUCT(row).cast::<Inherits>()).is_detach_pending = true;
+        pg_sys::CatalogTupleUpdate(inherits.as_ptr(), &mut (*row).t_self, row);
+    }
+}
+
+/// Sets the counts of pages and rows in `pg_class` to those of `class`, in place as a vacuum does.
+///
+/// # Safety
+/// The relation is open, and it or its table is locked in `SHARE UPDATE EXCLUSIVE` mode.
+pub unsafe fn restore_size_estimate(
+    relation: &pgrx::PgRelation,
+    class: &pg_sys::FormData_pg_class,
+) {
+    // SAFETY: as the caller promises. With these last arguments it changes nothing else.
+    unsafe {
+        pg_sys::vac_update_relstats(
+            relation.as_ptr(),
+            class.relpages as _,
+            class.reltuples.into(),
+            class.relallvisible as _,
+            #[cfg(feature = "pg18")]
+            (class.relallfrozen as _),
+            class.relhasindex,
+            pg_sys::InvalidTransactionId,
+            pg_sys::InvalidTransactionId,
+            std::ptr::null_mut(),
+            std::ptr::null_mut(),
+            true,
+        );
+    }
+}
+
+/// A transaction that holds a lock. From 17 on, its first field is `procNumber`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct LockHolder {
+    backend: c_int,
+    transaction: u32,
+    pub pid: i32,
+}
+
+impl LockHolder {
+    /// Waits for the transaction's end as for a lock, so timeouts and the search for deadlocks apply.
+    pub fn await_end(self) {
+        let (backend, transaction) = (self.backend, self.transaction);
+        let id =
+            pg_sys::VirtualTransactionId { backendId: backend, localTransactionId: transaction };
+        // SAFETY: a transaction is running, and the other may have ended.
+        unsafe { pg_sys::VirtualXactLock(id, true) };
+    }
+}
+
+/// The other transactions that hold a lock on a relation which conflicts with `mode`. It leaves out
+/// autovacuum, which gives way to whoever queues behind it.
+pub fn lock_holders(relation: Oid, mode: u32) -> Vec<LockHolder> {
+    const PROC_IS_AUTOVACUUM: u8 = 1;
+    let (tag, mut count) = (crate::apply::relation_tag(relation), 0);
+    // SAFETY: the list has `count` items, and is ours to free. Process records are in shared memory.
+    unsafe {
+        let ids = pg_sys::GetLockConflicts(&tag, mode as _, &mut count);
+        let holders = std::slice::from_raw_parts(ids, count as usize).iter().filter_map(|id| {
+            let process = super::BackendIdGetProc(id.backendId).as_ref()?;
+            let (backend, transaction, pid) = (id.backendId, id.localTransactionId, process.pid);
+            let is_client = process.statusFlags & PROC_IS_AUTOVACUUM == 0;
+            is_client.then_some(LockHolder { backend, transaction, pid })
+        });
+        let holders = holders.collect();
+        pg_sys::pfree(ids.cast());
+        holders
+    }
+}
+
+/// Takes a lock that the backend `pid` holds in the same mode, ahead of all who wait for it.
+///
+/// Members of a lock group do not conflict, so this process poses as one of that backend's for a
+/// moment. It is on no list of members, which only the search for deadlocks and an exit would read.
+/// So [`leave_lock_group`] must be called at an abort, which comes before any exit.
+pub fn lock_beside(pid: i32, relation: Oid, mode: u32) {
+    let (tag, mut lock) = (crate::apply::relation_tag(relation), std::ptr::null_mut());
+    // SAFETY: process records are in shared memory, and `lock` is set unless an error is raised.
+    // Others may read the two leaders at any time, and either value is a valid record.
+    unsafe {
+        OWN_LEADER.set(Some((*pg_sys::MyProc).lockGroupLeader));
+        (*pg_sys::MyProc).lockGroupLeader = pg_sys::BackendPidGetProc(pid);
+        pg_sys::LockAcquireExtended(&tag, mode as _, false, false, true, &mut lock);
+        (*(*lock).proclock).groupLeader = pg_sys::MyProc;
+    }
+    leave_lock_group();
+}
+
+/// Grants a backend and its parallel workers the locks that they wait for, where only the order of a
+/// queue is in their way. PostgreSQL's own search for deadlocks does the like.
+pub fn grant_ahead_of_queue(pid: i32) {
+    // SAFETY: with all partitions of the lock table locked, in their order, no wait begins or ends.
+    // A process is in a queue exactly while it names a lock there.
+    unsafe {
+        let first = pg_sys::MainLWLockArray.add(pg_sys::LOCK_MANAGER_LWLOCK_OFFSET as usize);
+        let partitions =
+            (0..pg_sys::NUM_LOCK_PARTITIONS).map(|at| &raw mut (*first.add(at as _)).lock);
+        for partition in partitions.clone() {
+            pg_sys::LWLockAcquire(partition, pg_sys::LWLockMode::LW_EXCLUSIVE);
+        }
+        let all = &*pg_sys::ProcGlobal;
+        for process in (0..all.allProcCount).map(|at| all.allProcs.add(at as usize)) {
+            let (lock, request) = ((*process).waitLock, (*process).waitProcLock);
+            let mode = (*process).waitLockMode;
+            if !lock.is_null()
+                && (*(*request).groupLeader).pid == pid
+                && !pg_sys::LockCheckConflicts(
+                    pg_sys::GetLocksMethodTable(lock),
+                    mode,
+                    lock,
+                    request,
+                )
+            {
+                pg_sys::GrantLock(lock, request, mode);
+                pg_sys::ProcWakeup(process, pg_sys::ProcWaitStatus::PROC_WAIT_STATUS_OK);
+            }
+        }
+        partitions.rev().for_each(|partition| pg_sys::LWLockRelease(partition));
+    }
+}
+
+/// This process's true leader while it poses. That is itself once it has had parallel workers.
+static OWN_LEADER: crate::pg::backend::Local<Option<*mut pg_sys::PGPROC>> =
+    crate::pg::backend::Local::new(None);
+
+/// Ends what [`lock_beside`] began, if that was cut short.
+pub fn leave_lock_group() {
+    if let Some(leader) = OWN_LEADER.with(Option::take) {
+        // SAFETY: it is this process's own record.
+        unsafe { (*pg_sys::MyProc).lockGroupLeader = leader };
+    }
+}
+
+/// The schemas that the current role's search path leads to, but for the temporary one.
+pub fn search_path() -> Vec<Oid> {
+    let mut path = vec![Oid::INVALID; 64];
+    // SAFETY: no more OIDs are written than there is room for.
+    let count = unsafe { pg_sys::fetch_search_path_array(path.as_mut_ptr(), path.len() as _) };
+    path.truncate(count as usize);
+    path
+}
+
+/// Whether the current role's search path leads to this schema.
+pub fn is_on_search_path(schema: &str) -> bool {
+    // SAFETY: the name is a C string.
+    let schema = unsafe { pg_sys::get_namespace_oid(crate::pg::tree::c_text(schema), true) };
+    search_path().contains(&schema)
+}

@@ -1,0 +1,124 @@
+//! Reads PostgreSQL's lock queues, to find everybody who is ahead of an applier.
+
+use pgrx::pg_sys::{self, Datum, LOCKMODE, LOCKTAG, LockInstanceData, LockTagType, Oid};
+use pgrx::{FromDatum, IntoDatum};
+
+use crate::pg::settings::require_applier;
+use crate::sql_function;
+
+sql_function!("interlock_rivals", rivals);
+
+/// Locks that are held for one step, such as adding a page to a file, and not until a transaction
+/// ends. Their holder is no rival, and rolling it back would free them no sooner.
+const BRIEF_LOCKS: [LockTagType::Type; 4] = [
+    LockTagType::LOCKTAG_RELATION_EXTEND,
+    LockTagType::LOCKTAG_DATABASE_FROZEN_IDS,
+    LockTagType::LOCKTAG_PAGE,
+    LockTagType::LOCKTAG_SPECULATIVE_TOKEN,
+];
+
+/// The tag of the lock on a table or an index.
+pub fn relation_tag(relation: Oid) -> LOCKTAG {
+    LOCKTAG {
+        // SAFETY: a plain global.
+        locktag_field1: unsafe { pg_sys::MyDatabaseId }.to_u32(),
+        locktag_field2: relation.to_u32(),
+        locktag_type: LockTagType::LOCKTAG_RELATION as _,
+        locktag_lockmethodid: pg_sys::DEFAULT_LOCKMETHOD as _,
+        ..LOCKTAG::default()
+    }
+}
+
+/// The tag of the lock that orders those who wait for one version of a row.
+pub fn tuple_tag(relation: Oid, tid: pg_sys::ItemPointerData) -> LOCKTAG {
+    let (block, offset) = pgrx::itemptr::item_pointer_get_both(tid);
+    LOCKTAG {
+        locktag_field3: block,
+        locktag_field4: offset,
+        locktag_type: LockTagType::LOCKTAG_TUPLE as _,
+        ..relation_tag(relation)
+    }
+}
+
+/// Whether any other backend holds this lock. It looks at no other lock, so it is cheap.
+pub fn is_held(tag: &LOCKTAG) -> bool {
+    let mut count = 0;
+    // SAFETY: the tag is whole, and the list that is returned is freed with the current context.
+    unsafe { pg_sys::GetLockConflicts(tag, pg_sys::AccessExclusiveLock as _, &mut count) };
+    count > 0
+}
+
+/// The other backends that would get this lock before a request in `mode` that is made now.
+pub fn ahead_of_request(tag: &LOCKTAG, mode: LOCKMODE) -> Vec<i32> {
+    // SAFETY: the copy has as many items as it counts, and lives in the current context.
+    let (locks, me) = unsafe {
+        let all = &*pg_sys::GetLockStatusData();
+        (std::slice::from_raw_parts(all.locks, all.nelements as usize), pg_sys::MyProcPid)
+    };
+    let queue = locks.iter().filter(|it| is_same(&it.locktag, tag) && it.leaderPid != me);
+    queue.filter(|it| holds_against(it, mode) || awaits_against(it, mode)).map(leader).collect()
+}
+
+/// `interlock.rivals(pid)` is like `pg_blocking_pids`, but leaves out the holders of brief locks.
+/// It learns the kind of lock and its holders in one look, so it cannot mix up two waits.
+unsafe fn rivals(call: pg_sys::FunctionCallInfo) -> Datum {
+    require_applier("interlock.rivals()");
+    let mut rivals = Vec::new();
+    // SAFETY: the function is strict, and takes one `int4`. Each blocked process names a range of
+    // the locks and a range of the waiters.
+    unsafe {
+        let pid = i32::from_datum((*call).args.as_slice(1)[0].value, false).expect("STRICT");
+        let found = &*pg_sys::GetBlockerStatusData(pid);
+        for blocked in std::slice::from_raw_parts(found.procs, found.nprocs as usize) {
+            let queue = found.locks.add(blocked.first_lock as usize);
+            let queue = std::slice::from_raw_parts(queue, blocked.num_locks as usize);
+            let earlier = found.waiter_pids.add(blocked.first_waiter as usize);
+            let earlier = std::slice::from_raw_parts(earlier, blocked.num_waiters as usize);
+            rivals.extend(rivals_in(queue, blocked.pid, earlier));
+        }
+    }
+    rivals.into_datum().expect("an array is never NULL")
+}
+
+/// Those in `queue` whom the process `blocked` waits for. `earlier` began to wait before it.
+fn rivals_in(queue: &[LockInstanceData], blocked: i32, earlier: &[i32]) -> Vec<i32> {
+    let request = queue.iter().find(|it| it.pid == blocked);
+    let is_lasting =
+        |it: &&LockInstanceData| !BRIEF_LOCKS.contains(&it.locktag.locktag_type.into());
+    let Some(request) = request.filter(is_lasting) else { return Vec::new() };
+    let mode = request.waitLockMode;
+    let others = queue.iter().filter(|it| it.leaderPid != request.leaderPid);
+    others
+        .filter(|it| {
+            holds_against(it, mode) || earlier.contains(&it.pid) && awaits_against(it, mode)
+        })
+        .map(leader)
+        .collect()
+}
+
+/// A parallel worker is rolled back through the backend that started it.
+fn leader(lock: &LockInstanceData) -> i32 {
+    lock.leaderPid
+}
+
+pub fn holds_against(lock: &LockInstanceData, mode: LOCKMODE) -> bool {
+    let modes = 1..=pg_sys::AccessExclusiveLock as LOCKMODE;
+    modes.filter(|held| lock.holdMask & (1 << held) != 0).any(|held| conflict(held, mode))
+}
+
+pub fn awaits_against(lock: &LockInstanceData, mode: LOCKMODE) -> bool {
+    conflict(lock.waitLockMode, mode)
+}
+
+fn conflict(one: LOCKMODE, other: LOCKMODE) -> bool {
+    // SAFETY: both come from PostgreSQL, whose table of conflicts also has a row for "no lock".
+    unsafe { pg_sys::DoLockModesConflict(one, other) }
+}
+
+fn is_same(a: &LOCKTAG, b: &LOCKTAG) -> bool {
+    a.locktag_type == b.locktag_type
+        && a.locktag_field1 == b.locktag_field1
+        && a.locktag_field2 == b.locktag_field2
+        && a.locktag_field3 == b.locktag_field3
+        && a.locktag_field4 == b.locktag_field4
+}

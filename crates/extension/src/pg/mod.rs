@@ -1,0 +1,16 @@
+//! Access to PostgreSQL itself: catalogs, errors, settings, and what differs by version.
+
+pub mod backend;
+pub mod catalog;
+pub mod compat;
+pub mod constant;
+pub mod deadline;
+pub mod error;
+pub mod isolation;
+pub mod link;
+pub mod lock_queue;
+pub mod rethrow;
+pub mod settings;
+pub mod subtransaction;
+pub mod tree;
+pub mod unbound;

@@ -1,0 +1,84 @@
+//! Lets PostgreSQL's errors pass through our hooks unchanged.
+//!
+//! pgrx turns an error into a panic and back, and keeps only its message, detail and hint. The
+//! position, the context, the names of the constraint and column, and any SQLSTATE that an
+//! application made up would be lost. So the original is set aside, and thrown again.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::ptr::null_mut;
+
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::pg_sys::panic::{CaughtError, pgrx_extern_c_guard};
+use pgrx::pg_sys::{self, ErrorData};
+
+use crate::pg::backend::Local;
+
+// pgrx's own declarations would catch the jump.
+unsafe extern "C-unwind" {
+    fn CopyErrorData() -> *mut ErrorData;
+    fn FreeErrorData(error: *mut ErrorData);
+    fn ReThrowError(error: *mut ErrorData) -> !;
+    fn pg_re_throw() -> !;
+}
+
+/// The last error that left [`call`]. It is freed when the next one does.
+static LAST: Local<*mut ErrorData> = Local::new(null_mut());
+/// No hook has thrown it again yet.
+static IS_PASSING: Local<bool> = Local::new(false);
+
+/// Calls into PostgreSQL from within [`hook`]. An error unwinds our frames as usual.
+///
+/// # Safety
+/// `function` only calls a C function, not one of pgrx's wrappers, and owns nothing to drop.
+pub unsafe fn call<R>(function: impl FnOnce() -> R) -> R {
+    // SAFETY: this is `PG_TRY` with a handler that throws again. No frame that a jump skips owns
+    // anything, and the boundary around them restores PostgreSQL's stacks.
+    unsafe {
+        pg_guard_ffi_boundary(|| {
+            let (outer, mut result) = (pg_sys::PG_exception_stack, None);
+            cee_scape::call_with_sigsetjmp(false, |buffer| {
+                pg_sys::PG_exception_stack = std::ptr::from_ref(buffer).cast_mut().cast();
+                result = Some(function());
+                0
+            });
+            pg_sys::PG_exception_stack = outer;
+            result.unwrap_or_else(|| {
+                pg_sys::CurrentMemoryContext = pg_sys::TopMemoryContext;
+                let (copy, former) = (CopyErrorData(), LAST.get());
+                LAST.set(copy);
+                IS_PASSING.set(true);
+                if !former.is_null() {
+                    FreeErrorData(former);
+                }
+                pg_re_throw()
+            })
+        })
+    }
+}
+
+/// The body of a hook, in place of `#[pg_guard]`.
+///
+/// # Safety
+/// This is the outermost Rust frame, and its caller owns nothing to drop.
+pub unsafe fn hook<R>(body: impl FnOnce() -> R) -> R {
+    // SAFETY: as the caller promises; all that `body` owned has been dropped before the throw.
+    unsafe {
+        let result = pgrx_extern_c_guard(|| match catch_unwind(AssertUnwindSafe(body)) {
+            Ok(result) => Some(result),
+            Err(panic) if panic.downcast_ref().is_some_and(is_last) => None,
+            Err(panic) => resume_unwind(panic),
+        });
+        result.unwrap_or_else(|| ReThrowError(LAST.get()))
+    }
+}
+
+/// A hook may have handled that error, and met another in a call that sets none aside.
+fn is_last(caught: &CaughtError) -> bool {
+    let CaughtError::PostgresError(report) = caught else { return false };
+    // SAFETY: the copy and its strings live until the next is made.
+    let message = unsafe {
+        let last = LAST.get().as_ref().filter(|last| !last.message.is_null());
+        last.map(|last| std::ffi::CStr::from_ptr(last.message).to_string_lossy())
+    };
+    IS_PASSING.with(std::mem::take) && message.is_some_and(|message| message == report.message())
+}

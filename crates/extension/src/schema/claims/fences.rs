@@ -1,0 +1,434 @@
+//! The fence that lets a transaction with a strong table lock win against other members' writers.
+//!
+//! A fence stands in for that lock on the other members. So it needs the rights that the lock
+//! needs, and falls when the lock does: with the transaction, with a savepoint, or as soon as it
+//! turns out that the statement did not take it.
+
+use std::time::{Duration, Instant};
+
+use interlock_changes::keys;
+use interlock_changes::schema::Name;
+use interlock_link::{Ask, LOCKS_PER_REQUEST_MAX, Lock, LockMode, WaitPolicy};
+use interlock_writeset::{Claim, FenceId, Key};
+use pgrx::PgSqlErrorCode;
+use pgrx::pg_sys::{self, AclMode, Oid, SubTransactionId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::rekeying;
+use crate::capture::transaction;
+use crate::locks::changes::{self, Approach};
+use crate::locks::{self};
+use crate::pg::backend::{Local, random};
+use crate::pg::catalog::{self, Class};
+use crate::pg::error::fail;
+use crate::pg::tree::Tree;
+use crate::pg::{compat, isolation, link};
+use crate::schema::record::targets::{ExpectedLock, Targets};
+
+/// How long a schema change waits for local writers to drain before it queues behind them.
+const CLEARING_TIME_MAX: Duration = Duration::from_millis(250);
+
+/// A lock that is held for longer is taken to last until the end of its transaction.
+const BRIEF_HOLD: Duration = Duration::from_millis(25);
+
+/// Any of these lets a role run `LOCK TABLE` in a mode that stops writers.
+const LOCK_RIGHTS: AclMode = pg_sys::ACL_UPDATE | pg_sys::ACL_DELETE | pg_sys::ACL_TRUNCATE;
+
+/// A key behind this transaction's fence.
+struct Fenced {
+    table: Option<Oid>,
+    /// The subtransaction that put it there.
+    savepoint: SubTransactionId,
+}
+
+static FENCED: Local<Option<FxHashMap<Key, Fenced>>> = Local::new(None);
+static OUTLASTS_COMMITS: Local<bool> = Local::new(false);
+
+fn fenced<R>(use_it: impl FnOnce(&mut FxHashMap<Key, Fenced>) -> R) -> R {
+    FENCED.with(|fenced| use_it(fenced.get_or_insert_default()))
+}
+
+/// Whether this transaction's fence stands around `key`.
+pub fn encloses(key: Key) -> bool {
+    fenced(|fenced| fenced.contains_key(&key))
+}
+
+/// Fences tables that the statement is about to lock, if the user may lock them.
+pub fn ahead_of_lock(tables: impl IntoIterator<Item = Oid>) {
+    if !is_read_only() {
+        raise(&lockable(tables, LOCK_RIGHTS), true);
+    }
+}
+
+fn is_read_only() -> bool {
+    // SAFETY: a plain global.
+    unsafe { pg_sys::XactReadOnly }
+}
+
+/// Fences tables that the transaction has locked against writers.
+pub fn behind_lock(tables: impl IntoIterator<Item = Oid>) {
+    raise(&catalog::lockable(tables), true);
+}
+
+/// Fences further keys of tables that the transaction has locked.
+pub fn around_keys(keys: Vec<(Key, Oid)>) {
+    enclose(keys.into_iter().map(|(key, table)| (key, Some(table))));
+}
+
+/// Queues behind those on any member who have locked these tables against writers. Then it turns
+/// away other writers, and waits for those already certified. Without that, an applier would need
+/// the lock and take it from us. Returns whether it had to queue.
+fn raise(tables: &[Class], may_wait: bool) -> bool {
+    let has_waited = queue(tables, may_wait);
+    // A materialized view has no writers.
+    let written = tables.iter().filter(|table| !table.is(pg_sys::RELKIND_MATVIEW));
+    enclose(written.map(|table| (table.name().key(), Some(table.0.oid))));
+    has_waited
+}
+
+/// Takes these tables' locks in the group. Returns whether it had to wait.
+fn queue(tables: &[Class], may_wait: bool) -> bool {
+    let mut tables: Vec<_> = tables.iter().map(|table| (table.name().key(), table)).collect();
+    tables.retain(|&(key, _)| !encloses(key));
+    // All members take them in one order.
+    tables.sort_unstable_by_key(|&(key, _)| key);
+    let mut has_waited = false;
+    for tables in tables.chunks(LOCKS_PER_REQUEST_MAX) {
+        let lock = |&(key, _): &(Key, _)| Lock { key, mode: LockMode::StrongTable };
+        let locks: Vec<Lock> = tables.iter().map(lock).collect();
+        let policy =
+            if may_wait { WaitPolicy::Block } else { WaitPolicy::Skip { granted_max: u32::MAX } };
+        // If the lock table is full, the claims will decide.
+        let Ok(grant) = locks::acquire(&locks, policy) else { continue };
+        if let Some(at) = (0..tables.len()).find(|&at| grant.granted.get(at) != Some(&(at as u32)))
+        {
+            let message =
+                format!("could not obtain lock on relation \"{}\"", tables[at].1.name().relation);
+            fail(PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE, message);
+        }
+        has_waited |= grant.has_waited;
+        super::snapshots::require(grant.released);
+    }
+    has_waited
+}
+
+/// Queues for a `LOCK TABLE` in a mode that lets writers pass. `SHARE UPDATE EXCLUSIVE` keeps out its
+/// like and all stronger locks. Migration tools hold it while they work through another connection.
+pub fn queue_without_fence(targets: &[Oid], mode: u32, may_wait: bool) {
+    let rights = match mode {
+        pg_sys::AccessShareLock => pg_sys::ACL_SELECT,
+        pg_sys::RowExclusiveLock => LOCK_RIGHTS | pg_sys::ACL_INSERT,
+        _ => LOCK_RIGHTS,
+    };
+    let tables = in_order_of(targets, lockable(targets.iter().copied(), rights));
+    if mode < pg_sys::ShareUpdateExclusiveLock {
+        return locks::tables::approach(&tables, mode, may_wait);
+    }
+    locks::tables::approach_strongly(&tables, mode, may_wait);
+    queue(&tables, may_wait);
+    if !transaction::snapshot::advance() && isolation::stands_in_for_read_committed() {
+        let claim = |table: &Class| Claim::exclusive(keys::maintenance(table.name().key()));
+        transaction::check_before_use(tables.iter().map(claim));
+    }
+}
+
+fn in_order_of(targets: &[Oid], mut tables: Vec<Class>) -> Vec<Class> {
+    let places: FxHashMap<Oid, usize> =
+        targets.iter().enumerate().rev().map(|(at, &it)| (it, at)).collect();
+    tables.sort_by_key(|table| places.get(&table.0.oid).copied().unwrap_or(usize::MAX));
+    tables
+}
+
+/// Puts keys behind the fence, each with the table that it stands for.
+fn enclose(wanted: impl IntoIterator<Item = (Key, Option<Oid>)>) {
+    // SAFETY: a transaction is running.
+    let savepoint = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    // An id is not used again once its fence has fallen, since the lifting may still be on its way.
+    let standing = transaction::fence().filter(|_| fenced(|fenced| !fenced.is_empty()));
+    let mut keys = Vec::new();
+    for (key, table) in wanted {
+        if !encloses(key) {
+            fenced(|fenced| fenced.insert(key, Fenced { table, savepoint }));
+            keys.push(key);
+        }
+    }
+    if keys.is_empty() {
+        return;
+    }
+    let fence = standing.unwrap_or_else(|| FenceId(random()));
+    transaction::set_fence(fence);
+    link::ask(&Ask::Fence { fence, keys });
+    // SAFETY: a transaction is running.
+    unsafe { pg_sys::AcceptInvalidationMessages() };
+}
+
+/// Lowers the fence around every table but these, which the transaction has locked.
+pub fn lower_unless_locked(locked: &[Oid]) {
+    let locked: FxHashSet<Oid> = locked.iter().copied().collect();
+    lower(|fenced| fenced.table.is_some_and(|table| !locked.contains(&table)));
+}
+
+/// Takes some tables out from behind the fence. It raises no error.
+fn lower(is_released: impl Fn(&Fenced) -> bool) {
+    let keys: Vec<Key> =
+        fenced(|fenced| fenced.extract_if(|_, it| is_released(it)).map(|(key, _)| key).collect());
+    if keys.is_empty() {
+        return;
+    }
+    match fenced(|fenced| fenced.is_empty()) {
+        true => link::hang_up(),
+        false => link::narrow_fence(keys),
+    }
+}
+
+/// Those of `tables` whose locks count on every member, and that the user owns or has one of `rights` on. Locking
+/// a table also locks its children, so rights on one of `tables` count for its children too.
+fn lockable(tables: impl IntoIterator<Item = Oid>, rights: AclMode) -> Vec<Class> {
+    // SAFETY: a table that was dropped meanwhile only raises an error.
+    let may_lock = |table: &Class| unsafe {
+        let (user, any) = (pg_sys::GetUserId(), pg_sys::AclMaskHow::ACLMASK_ANY);
+        pg_sys::has_privs_of_role(user, table.0.relowner)
+            || pg_sys::pg_class_aclmask(table.0.oid, user, rights, any) != 0
+    };
+    let (mut allowed, refused): (Vec<_>, Vec<_>) =
+        tables.into_iter().filter_map(Class::of).partition(may_lock);
+    if !refused.is_empty() {
+        let parents = allowed.iter().filter(|table| table.0.relhassubclass);
+        let children: Vec<Oid> = parents.flat_map(|table| catalog::family(table.0.oid)).collect();
+        allowed.extend(refused.into_iter().filter(|table| children.contains(&table.0.oid)));
+    }
+    catalog::lockable(allowed.iter().map(|table| table.0.oid))
+}
+
+/// The rights by which this statement can come to lock a table that its user does not own.
+fn rights_for(tree: Tree, targets: &Targets) -> AclMode {
+    if tree.tag() == pg_sys::NodeTag::T_CreateTrigStmt {
+        return LOCK_RIGHTS | pg_sys::ACL_TRIGGER;
+    }
+    // SAFETY: a `CreateStmt` always has a name. Any error is one that the statement would raise.
+    let may_define = unsafe {
+        let user = pg_sys::GetUserId();
+        let is_own = |it: Class| pg_sys::has_privs_of_role(user, it.0.relowner);
+        match tree.get::<pg_sys::CreateStmt>() {
+            Some(create) => {
+                let schema = pg_sys::RangeVarGetCreationNamespace(create.relation);
+                !pg_sys::isTempNamespace(schema)
+                    && pg_sys::pg_namespace_aclcheck(schema, user, pg_sys::ACL_CREATE)
+                        == pg_sys::AclResult::ACLCHECK_OK
+            }
+            None if targets.relations.is_empty() => false,
+            None => targets.relations.iter().all(|&it| Class::of(it).is_some_and(is_own)),
+        }
+    };
+    // A foreign key locks the table that it refers to.
+    if may_define { LOCK_RIGHTS | pg_sys::ACL_REFERENCES } else { LOCK_RIGHTS }
+}
+
+/// Keeps this member's writers out of some fenced tables while a statement takes its own locks.
+/// After an error, the abort releases it.
+#[must_use]
+#[derive(Default)]
+pub struct Foothold {
+    locks: Vec<ExpectedLock>,
+    approach: Approach,
+    /// It has queued behind another transaction's change to those tables.
+    pub has_waited: bool,
+}
+
+impl Foothold {
+    /// Lets go once the statement has run, and lowers the fence where it has locked nothing.
+    /// A schema change keeps the result until it has [confirmed](confirm_locks) its locks.
+    pub fn release(self) -> Approach {
+        self.unlock();
+        if fenced(|fenced| !fenced.is_empty()) {
+            lower_unless_locked(&catalog::locked_against_writers());
+        }
+        self.approach
+    }
+
+    fn unlock(&self) {
+        // SAFETY: we hold these locks.
+        self.locks
+            .iter()
+            .for_each(|it| unsafe { pg_sys::UnlockRelationOid(it.table, it.mode as _) });
+    }
+}
+
+/// Takes in the group those of the transaction's locks that are stronger than a writer's, under the
+/// names that their tables have, and those in `former`.
+pub fn confirm_locks(former: &[(Oid, Name)]) {
+    let modes = pg_sys::ShareUpdateExclusiveLock..=pg_sys::AccessExclusiveLock;
+    let locked = catalog::lockable(catalog::locked_at_least(*modes.start())).into_iter();
+    let present = locked.filter(|it| !it.is(pg_sys::RELKIND_SEQUENCE));
+    let present = present.map(|it| (it.0.oid, it.name().key()));
+    let tables = present.chain(former.iter().map(|(table, name)| (*table, name.key())));
+    let tables = tables.filter(|&(table, _)| !super::table_locks::has_created(table));
+    let held = |(table, key)| {
+        let modes = modes.clone().rev().filter(move |&mode| catalog::holds_lock(table, mode));
+        modes.map(move |mode| (key, mode))
+    };
+    let mut locks: Vec<_> = tables.flat_map(held).collect();
+    locks.sort_unstable();
+    locks.dedup();
+    changes::confirm(&locks);
+}
+
+/// Waits for the holders of these locks on other members, in the order in which PostgreSQL would.
+fn approach(first: &[Oid], expected: &[ExpectedLock], tables: &[Class]) -> Approach {
+    let modes: FxHashMap<Oid, u32> = expected.iter().map(|it| (it.table, it.mode)).collect();
+    let mut tables = in_order_of(first, tables.to_vec());
+    tables.retain(|it| !super::table_locks::has_created(it.0.oid));
+    let lock = |it: &Class| Some((it.name().key(), *modes.get(&it.0.oid)?));
+    Approach::begin(&tables.iter().filter_map(lock).collect::<Vec<_>>(), &tables)
+}
+
+/// The same for `REINDEX` within a transaction, which keeps its locks.
+pub fn approach_for_reindex(targets: &[Oid]) -> Approach {
+    if is_read_only() {
+        return Approach::default();
+    }
+    let tables = lockable(targets.iter().copied(), LOCK_RIGHTS);
+    let lock = |&table| ExpectedLock { table, mode: pg_sys::ShareLock, is_named: true };
+    approach(targets, &targets.iter().map(lock).collect::<Vec<_>>(), &tables)
+}
+
+/// Prepares for the locks that a statement will probably take: waits for those who hold them on
+/// this member, and then fences the tables.
+pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
+    fence_sequences_to_drop(tree, targets);
+    let mut expected = targets.expected_locks(tree);
+    let lock = tree.get::<pg_sys::LockStmt>();
+    if expected.is_empty() || is_read_only() && lock.is_none() {
+        return Foothold::default();
+    }
+    let tables = lockable(expected.iter().map(|it| it.table), rights_for(tree, targets));
+    let allowed: FxHashSet<Oid> = tables.iter().map(|table| table.0.oid).collect();
+    expected.retain(|it| allowed.contains(&it.table));
+
+    let may_wait = lock.is_none_or(|lock| !lock.nowait);
+    if may_wait && surely_locks_its_tables(tree) {
+        expected.iter().filter(|it| it.is_named).for_each(|it| await_holders(it.table, it.mode));
+    }
+    let mut approach = Approach::default();
+    if let Some(lock) = lock {
+        let tables = in_order_of(&targets.locked_targets(tree), tables.clone());
+        locks::plain::await_users(&tables, lock.mode as u32, may_wait);
+        locks::tables::approach_strongly(&tables, lock.mode as u32, may_wait);
+    } else if surely_locks_its_tables(tree) {
+        let (rekeyed, mut in_group) = (rekeying::expected(tree, &tables), expected.clone());
+        for lock in in_group.iter_mut().filter(|it| rekeyed.contains(&it.table)) {
+            lock.mode = rekeying::ROWS_LOCK;
+            await_holders(lock.table, lock.mode);
+        }
+        approach = self::approach(&targets.locked_targets(tree), &in_group, &tables);
+    }
+    let has_waited = raise(&tables, may_wait) || approach.has_waited;
+    // The statement's own functions and triggers may read rows once it has its locks.
+    let _ = transaction::snapshot::advance();
+    let locks = if may_wait && expected.len() > 1 { lock_at_once(&expected) } else { None };
+    Foothold { has_waited, approach, ..locks.unwrap_or_default() }
+}
+
+/// A sequence is fenced only once it is locked, and one that has been dropped has no name to fence.
+fn fence_sequences_to_drop(tree: Tree, targets: &Targets) {
+    let kind = tree.get::<pg_sys::DropStmt>().map(|it| it.removeType);
+    if kind != Some(pg_sys::ObjectType::OBJECT_SEQUENCE) || is_read_only() {
+        return;
+    }
+    // SAFETY: a transaction is running, and any OID may be locked.
+    let lock_if_own = |it: &Class| unsafe {
+        let is_own = it.is(pg_sys::RELKIND_SEQUENCE)
+            && pg_sys::has_privs_of_role(pg_sys::GetUserId(), it.0.relowner);
+        if is_own {
+            pg_sys::LockRelationOid(it.0.oid, pg_sys::AccessExclusiveLock as _);
+        }
+        is_own
+    };
+    let sequences = catalog::lockable(targets.relations.iter().copied());
+    behind_lock(sequences.into_iter().filter(lock_if_own).map(|it| it.0.oid));
+}
+
+/// Others lock a table only if it has some part that they name, or lock only its index.
+fn surely_locks_its_tables(tree: Tree) -> bool {
+    use pg_sys::ObjectType::{OBJECT_INDEX, OBJECT_TABLE, OBJECT_VIEW};
+    let kinds = [OBJECT_INDEX, OBJECT_TABLE, OBJECT_VIEW];
+    tree.get::<pg_sys::DropStmt>().is_none_or(|drop| kinds.contains(&drop.removeType))
+        && tree.get::<pg_sys::AlterTableStmt>().is_none_or(|alter| alter.objtype != OBJECT_INDEX)
+}
+
+/// Waits for the transactions on this member that are in the way of a lock now. It joins no queue
+/// and has raised no fence, so nobody waits behind it and those transactions can commit.
+pub fn await_holders(table: Oid, mode: u32) {
+    let holders = lasting_holders(table, mode);
+    if !holders.is_empty() {
+        holders.into_iter().for_each(compat::LockHolder::await_end);
+        // The last one's write set has only just been handed off, and should get ahead of the fence.
+        std::thread::sleep(BRIEF_HOLD);
+    }
+}
+
+/// Those who are in the way of a lock now, and still are a moment later. That leaves out whoever
+/// releases it before the end of their transaction, as a look at a table's size does.
+pub fn lasting_holders(table: Oid, mode: u32) -> Vec<compat::LockHolder> {
+    let (start, mut holders) = (Instant::now(), compat::lock_holders(table, mode));
+    while !holders.is_empty() && start.elapsed() < BRIEF_HOLD {
+        pause();
+        let still = compat::lock_holders(table, mode);
+        holders.retain(|holder| still.contains(holder));
+    }
+    holders
+}
+
+/// Waits a while for a moment at which nobody here is in the way of any of these locks, and takes
+/// them. To queue for one while holding another could deadlock with writers that are doomed anyway.
+fn lock_at_once(locks: &[ExpectedLock]) -> Option<Foothold> {
+    let start = Instant::now();
+    while start.elapsed() < CLEARING_TIME_MAX {
+        // SAFETY: any OID may be locked.
+        let is_free = |it: &ExpectedLock| unsafe {
+            pg_sys::ConditionalLockRelationOid(it.table, it.mode as _)
+        };
+        let held = locks.iter().copied().take_while(is_free).collect();
+        let foothold = Foothold { locks: held, ..Foothold::default() };
+        if foothold.locks.len() == locks.len() {
+            return Some(foothold);
+        }
+        foothold.unlock();
+        pause();
+    }
+    None
+}
+
+fn pause() {
+    std::thread::sleep(Duration::from_millis(1));
+    pgrx::check_for_interrupts!();
+}
+
+/// Lowers the fence where the locks have just gone with a savepoint. Ids grow, so those from
+/// `savepoint` on belong to it or to savepoints within it.
+pub fn on_savepoint_rollback(savepoint: SubTransactionId) {
+    if FENCED.with(|fenced| fenced.is_some()) {
+        lower(|fenced| fenced.savepoint >= savepoint);
+    }
+}
+
+/// The verdict will lift the fence, or else the gateway. Closing the socket could overtake the write set.
+pub fn on_hand_off() {
+    FENCED.set(None);
+}
+
+/// Whether the transaction's fence and its place among a table's lockers outlast its commit.
+pub fn outlasts_commit() -> bool {
+    OUTLASTS_COMMITS.get()
+}
+
+/// Keeps the fence up through a statement that commits on its way.
+pub fn across_commits(run: impl FnOnce()) {
+    OUTLASTS_COMMITS.during(true, run);
+}
+
+pub fn on_transaction_end() {
+    if !OUTLASTS_COMMITS.get() && FENCED.with(Option::take).is_some_and(|it| !it.is_empty()) {
+        link::hang_up();
+    }
+}

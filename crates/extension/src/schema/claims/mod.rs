@@ -1,0 +1,277 @@
+//! What a schema change claims.
+
+pub mod discards;
+pub mod fences;
+pub mod footprint;
+pub mod fresh_plans;
+pub mod in_flight;
+pub mod lock_transfer;
+pub mod named_tables;
+pub mod outdated_plans;
+pub mod rekeying;
+pub mod renames;
+pub mod snapshots;
+pub mod table_locks;
+
+use interlock_changes::schema::Name;
+use interlock_changes::{Change, keys};
+use interlock_link::{Answer, Ask, SessionAsk};
+use interlock_writeset::{Claim, Key, Position, Verdict, WriteSet, codec};
+use pgrx::PgSqlErrorCode;
+use pgrx::pg_sys::{self, Oid};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use self::footprint::{Covered, Trace};
+use super::record::effects::Effects;
+use super::record::targets;
+use crate::capture::transaction;
+use crate::data::table::LockKeys;
+use crate::pg::backend::Local;
+use crate::pg::catalog::{self, Class};
+use crate::pg::error::fail;
+use crate::pg::link;
+
+/// What conflicts are blamed on when no table is.
+const SCHEMA: &str = "the schema";
+
+#[derive(Default)]
+struct Held {
+    /// Saves repeating every claim at each statement of a long migration.
+    claimed: FxHashSet<Key>,
+    /// The same for the claims on the schema.
+    checked_from: FxHashMap<Claim, Position>,
+    covered: Covered,
+    /// The names that it has given to schemas by renaming them.
+    schema_names: FxHashSet<String>,
+    /// Tables whose writers are stopped although it has not locked them, by every name they have had.
+    stopped: Vec<(Oid, Name)>,
+}
+
+static HELD: Local<Option<Held>> = Local::new(None);
+
+fn held<R>(use_it: impl FnOnce(&mut Held) -> R) -> R {
+    HELD.with(|held| use_it(held.get_or_insert_default()))
+}
+
+/// An applier holds this lock exclusively while it commits a schema change.
+pub fn lock_replay(mode: u32) {
+    // SAFETY: an advisory tag needs no object behind it.
+    unsafe { pg_sys::LockDatabaseObject(pg_sys::ExtensionRelationId, Oid::INVALID, 0, mode as _) };
+}
+
+/// A position whose schema this backend's caches have caught up with. A commit is visible a
+/// moment before it invalidates them, and locks are released only after that.
+pub fn settled_position() -> Position {
+    let position = transaction::visible_position();
+    lock_replay(pg_sys::ShareLock);
+    // SAFETY: the lock was just taken.
+    unsafe {
+        let mode = pg_sys::ShareLock as _;
+        pg_sys::UnlockDatabaseObject(pg_sys::ExtensionRelationId, Oid::INVALID, 0, mode);
+    }
+    position
+}
+
+/// Claims every table that the transaction has locked against writers. The statement checked
+/// them as they stand now, and nothing can have been applied to them since it took the lock.
+/// If the transaction goes on to use rows, [`table_locks`] claims more.
+pub fn claim_locked(created: &[Oid]) {
+    let locked = catalog::locked_against_writers();
+    let locked = catalog::lockable(locked);
+    let is_new = |table: &&Class| {
+        let key = table.name().key();
+        !created.contains(&table.0.oid) && !held(|held| held.claimed.contains(&key))
+    };
+    fences::behind_lock(locked.iter().filter(is_new).map(|table| table.0.oid));
+    table_locks::note_locked(&locked, created);
+    for table in locked {
+        let name = table.name();
+        if held(|held| held.claimed.insert(name.key())) {
+            transaction::claim_late(Claim::exclusive(name.key()), &name.relation);
+        }
+    }
+}
+
+/// Claims the names that no longer lead to the relations they did.
+pub fn claim_former_names(effects: &Effects) {
+    for (relation, name) in &effects.former {
+        if Class::of(*relation).is_none_or(|now| now.name() != *name) {
+            transaction::claim_late(Claim::exclusive(name.key()), &name.relation);
+            table_locks::note(*relation, &LockKeys::named(name), pg_sys::AccessExclusiveLock);
+        }
+    }
+}
+
+/// Aborts the writers of the tables that have one of `renamed` as an index with an expression or a
+/// predicate. Their write sets name it for each entry, and renaming it does not lock its table.
+pub fn claim_index_names(renamed: &[Oid]) {
+    let sql = c"SELECT indrelid FROM pg_index
+                WHERE indexrelid = ANY ($1) AND (indexprs IS NOT NULL OR indpred IS NOT NULL)";
+    let tables = catalog::query_oids(sql, renamed);
+    catalog::replicated(tables).iter().for_each(|table| stop_writers_of(table.0.oid, table.name()));
+}
+
+/// Takes the record of what earlier statements have claimed. [`claim_footprint`] puts it back.
+pub fn take_covered() -> Covered {
+    HELD.with(|held| held.as_mut().map(|it| std::mem::take(&mut it.covered)).unwrap_or_default())
+}
+
+/// Adds the claims of a statement on the catalogs.
+pub fn claim_footprint(trace: &mut Trace) {
+    for (since, claim) in trace.claims() {
+        let is_new = held(|held| {
+            let known = held.checked_from.get(&claim).copied();
+            // A claim that is checked from an earlier position covers this one.
+            let is_new = known.is_none_or(|known| since < known);
+            held.checked_from.extend(is_new.then_some((claim, since)));
+            is_new
+        });
+        if is_new {
+            transaction::claim_from(since, claim, SCHEMA);
+        }
+    }
+    held(|held| held.covered = std::mem::take(&mut trace.covered));
+}
+
+/// Fails a transaction that has met the result of a concurrent schema change.
+pub fn lose_to_schema_change() -> ! {
+    fail(
+        PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
+        "could not serialize access due to concurrent schema change",
+    )
+}
+
+/// For a statement after which a name in a write set may lead elsewhere, or nowhere.
+pub fn claim_names() {
+    transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::CATALOG), SCHEMA);
+}
+
+/// For a statement that ran against the roles as of `seen`, and set the login attributes or the
+/// settings of `role`. No other schema change depends on those, so none loses to it.
+pub fn claim_login(seen: Position, role: &str) {
+    transaction::claim_from(seen, Claim::shared(keys::ROLES), SCHEMA);
+    // An administrator's change loses to no earlier commit, but must not be open beside another job
+    // that writes that row. The role's own change loses to an administrator's.
+    // SAFETY: a transaction is running.
+    let is_administrator = unsafe { pg_sys::has_createrole_privilege(pg_sys::GetUserId()) };
+    let since = if is_administrator { Position::FUTURE_RESERVED } else { seen };
+    transaction::claim_from(since, Claim::exclusive(keys::login(role)), SCHEMA);
+}
+
+/// For a statement that may change which roles there are, or who may alter them.
+pub fn claim_roles() {
+    transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::ROLES), SCHEMA);
+}
+
+/// For a statement that takes its name from the role called `name`.
+pub fn claim_role_name(name: &str) {
+    transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::role(name)), SCHEMA);
+}
+
+/// Turns away those who know a table or sequence by this name, from when the job is prepared. What
+/// they have committed by then survives the change.
+pub fn stop_writers_of(table: Oid, name: Name) {
+    for claim in against_row_claims(&name) {
+        transaction::claim_from(Position::FUTURE_RESERVED, claim, &name.relation);
+    }
+    held(|held| held.stopped.push((table, name)));
+}
+
+/// The claims that conflict with every write set that has written or locked rows of a table.
+fn against_row_claims(table: &Name) -> impl Iterator<Item = Claim> + use<> {
+    LockKeys::named(table).excluded_by(pg_sys::ExclusiveLock).map(Claim::exclusive)
+}
+
+/// Adds the claims that depend on all that a transaction with a schema change has locked.
+pub fn before_commit() {
+    table_locks::claim_strong();
+    let Some(stopped) = HELD.with(|held| held.as_mut().map(|it| std::mem::take(&mut it.stopped)))
+    else {
+        return;
+    };
+    // The transaction may have used such a table after changing the names or labels that claims on
+    // its rows are hashed from. Others' claims would not meet its own, so it takes the whole table.
+    for (table, name) in stopped {
+        let holds = |mode| catalog::holds_lock(table, mode);
+        // A sequence has no such claims, and the transaction would lose to its own lease. If it drew
+        // from a copy instead, it has the lock that is claimed below.
+        let has_rows = Class::of(table).is_none_or(|it| !it.is(pg_sys::RELKIND_SEQUENCE));
+        if has_rows && (holds(pg_sys::RowShareLock) || holds(pg_sys::RowExclusiveLock)) {
+            for claim in against_row_claims(&name) {
+                match transaction::read_committed::first_operation_at() {
+                    Some(position) => transaction::claim_from(position, claim, &name.relation),
+                    None => transaction::claim(claim, &name.relation),
+                }
+            }
+        } else if (pg_sys::ShareUpdateExclusiveLock..=pg_sys::AccessExclusiveLock).any(holds) {
+            transaction::claim_late(Claim::exclusive(name.key()), &name.relation);
+        }
+    }
+    if transaction::is_job() {
+        stop_writers_behind_locks();
+    }
+}
+
+/// An applier also locks a table's indexes, and the relations that define its composite columns.
+/// If it waited for a job's trial, the trial would be lost on every member, perhaps after its vote.
+fn stop_writers_behind_locks() {
+    let locked = catalog::locked_against_writers();
+    let row_types = locked.iter().filter_map(|&it| Class::of(it)).map(|it| it.0.reltype);
+    let row_types =
+        row_types.filter(|&it| it != Oid::INVALID).map(|it| (pg_sys::TypeRelationId, it));
+    let mut tables = targets::tables_depending_on(row_types);
+    tables.extend(locked.iter().map(|&it| catalog::table_of(it)));
+    for table in catalog::replicated(tables).iter().filter(|it| !locked.contains(&it.0.oid)) {
+        stop_writers_of(table.0.oid, table.name());
+    }
+}
+
+/// Aborts every write set in flight.
+pub fn move_epoch() {
+    transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::SCHEMA_EPOCH), SCHEMA);
+}
+
+pub fn note_renamed_schema(new_name: &str) {
+    held(|held| held.schema_names.insert(new_name.to_owned()));
+}
+
+/// Whether a write set sent apart from this transaction could not reach the relation: it would
+/// run into our own fence, or use a name that only we can see.
+pub fn is_out_of_reach(name: &Name) -> bool {
+    fences::encloses(name.key())
+        || HELD.with(|held| held.as_ref().is_some_and(|it| it.schema_names.contains(&name.schema)))
+}
+
+/// Certifies one change apart from the running transaction, and waits until it is applied here.
+pub fn commit_apart(change: &Change, mut set: WriteSet) -> Verdict {
+    // The gateway does not see this commit.
+    link::ask(&Ask::Sessions(SessionAsk::MayCommit(std::process::id().cast_signed())));
+    set.job.iter_mut().for_each(|job| job.running = transaction::begin_wait_for_workers());
+    let is_setval = matches!(change, Change::Sequence(it) if it.voids_leases);
+    if is_setval || transaction::has_held_advisory_lock() {
+        set.locks = crate::locks::registration();
+    }
+    let mut changes = Vec::new();
+    change.write(&mut changes);
+    let encoded = codec::encode(&WriteSet { changes: &changes, ..set });
+    let ask = if matches!(change, Change::Schema(_)) { link::ask_for_commit } else { link::ask };
+    match ask(&Ask::Commit(&encoded)) {
+        Answer::Verdict(Verdict::LocksLost) => crate::locks::raise_lost(),
+        Answer::Verdict(verdict) => verdict,
+        other => panic!("the member answered a commit with {other:?}"),
+    }
+}
+
+pub fn on_savepoint_rollback() {
+    HELD.with(|held| {
+        if let Some(held) = held {
+            held.claimed.clear();
+            held.checked_from.clear();
+            held.covered = Covered::default();
+        }
+    });
+}
+
+pub fn on_transaction_end() {
+    HELD.set(None);
+}

@@ -1,0 +1,163 @@
+//! Fails a writer whose plan is older than a migration that its snapshot sees.
+//!
+//! On one server a writer waits for the migration's lock, and then looks up its table's name, makes its
+//! plan and checks its rights. Here it has done all that before it waits, or is not kept waiting at all.
+//! So it loses to a strong lock that came with a schema change, between its plan and its snapshot.
+
+use std::collections::BTreeMap;
+use std::ffi::c_int;
+
+use interlock_changes::keys;
+use interlock_writeset::{Claim, Position};
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Datum, Oid, TimestampTz};
+
+use super::{renames, table_locks};
+use crate::capture::transaction;
+use crate::data::last_change;
+use crate::data::table::LockKeys;
+use crate::pg::backend::{Local, pointers};
+use crate::pg::catalog::{self, Class};
+use crate::schema::claims;
+
+/// How often the transaction has heard news of the catalog, and the start of the message in which it last did.
+static NEWS: Local<(u64, Option<TimestampTz>)> = Local::new((0, None));
+
+/// The start of the last message in which news came while a query was being planned.
+static PLANNED_AMID_NEWS: Local<Option<TimestampTz>> = Local::new(None);
+
+/// The tables that it has named to write or to lock rows, by OID and mode.
+static NAMED: Local<BTreeMap<(u32, u32), Known>> = Local::new(BTreeMap::new());
+
+/// The positions up to which a statement knew of every schema change.
+#[derive(Clone, Copy)]
+struct Known {
+    /// When it looked up its names. News that it heard while it was parsed may have come too late for that.
+    when_parsed: Position,
+    when_planned: Position,
+}
+
+/// News of relations and schemas comes through [`note_news`].
+pub fn watch() {
+    #[pg_guard]
+    unsafe extern "C-unwind" fn on_news(_argument: Datum, _cache: c_int, _hash: u32) {
+        note_news();
+    }
+    for cache in [pg_sys::SysCacheIdentifier::PROCOID, pg_sys::SysCacheIdentifier::TYPEOID] {
+        // SAFETY: it only adds to a static table, which every backend inherits.
+        unsafe { pg_sys::CacheRegisterSyscacheCallback(cache as _, Some(on_news), Datum::null()) };
+    }
+}
+
+pub fn note_news() {
+    // SAFETY: these only read globals. A transaction that is still starting has no plan.
+    unsafe {
+        if pg_sys::IsTransactionState() {
+            NEWS.set((news_count() + 1, Some(pg_sys::GetCurrentStatementStartTimestamp())));
+        }
+    }
+}
+
+pub fn news_count() -> u64 {
+    NEWS.get().0
+}
+
+/// The planner may list a table's partitions, and then wait for one that is being redefined.
+pub fn after_planning(news_before: u64) {
+    if news_count() != news_before {
+        PLANNED_AMID_NEWS.set(NEWS.get().1);
+    }
+}
+
+/// Returns the position that the plan knew, if it writes or locks rows.
+///
+/// # Safety
+/// `plan` is about to be started, and was ready when [`news_count`] was `news_before`.
+pub unsafe fn before_start(plan: &pg_sys::PlannedStmt, news_before: u64) -> Option<Position> {
+    // SAFETY: the list is of such entries. Only that of a relation has a mode.
+    let entries = unsafe { pointers::<pg_sys::RangeTblEntry>(plan.rtable).map(|it| &*it) };
+    let is_named = |it: &&pg_sys::RangeTblEntry| {
+        it.requiredPerms != 0 && it.rellockmode >= pg_sys::RowShareLock as c_int
+    };
+    entries.filter(is_named).map(|it| note(it.relid, it.rellockmode as u32, news_before)).min()
+}
+
+/// The running statement has found this table by its name. Returns the position that its plan knew.
+pub fn note(table: Oid, mode: u32, news_before: u64) -> Position {
+    let announced = renames::hear();
+    // SAFETY: these only read globals, and an active portal is running.
+    let began = Some(unsafe {
+        let portal = pg_sys::ActivePortal.as_ref();
+        portal.map_or_else(|| pg_sys::GetCurrentStatementStartTimestamp(), |it| it.creation_time)
+    });
+    let (count, heard_in) = NEWS.get();
+    let unless = |is_late| if is_late { renames::known().min(announced) } else { announced };
+    let is_late = heard_in > began || count != news_before || PLANNED_AMID_NEWS.get() >= began;
+    let known = Known { when_parsed: unless(heard_in >= began), when_planned: unless(is_late) };
+    let key = (table.to_u32(), mode);
+    if NAMED.with(|all| !all.contains_key(&key)) {
+        NAMED.with(|all| all.insert(key, known));
+        if is_late && was_locked_after(table, mode, known.when_planned) {
+            claims::lose_to_schema_change();
+        }
+    }
+    known.when_planned
+}
+
+/// Asks now what the commit would tell, since a statement that finds no row has nothing to commit.
+fn was_locked_after(table: Oid, mode: u32, position: Position) -> bool {
+    let is_in_doubt = last_change::of_schema() > position && !table_locks::holds_any();
+    is_in_doubt
+        && LockKeys::of(table).is_some_and(|keys| {
+            transaction::has_rival_after(position, vec![Claim::shared(keys.shared_by(mode))])
+        })
+}
+
+/// A statement has been granted its tables, which were last released at `released`. It too fails at once.
+pub fn check_after_wait(planned_at: Position, released: Position) {
+    if released > planned_at && last_change::of_schema() > planned_at {
+        claims::lose_to_schema_change();
+    }
+}
+
+/// The transaction is about to be handed off.
+pub fn claim() {
+    for ((table, mode), known) in NAMED.with(std::mem::take) {
+        let table = Oid::from(table);
+        if last_change::of_schema() > known.when_parsed
+            && catalog::holds_lock(table, mode)
+            && let Some(class) = Class::of(table).filter(Class::is_lockable)
+        {
+            claim_table(&class, mode, known);
+        }
+    }
+}
+
+fn claim_table(table: &Class, mode: u32, Known { when_parsed, when_planned }: Known) {
+    let keys = LockKeys::named(&table.name());
+    let since = if is_hidden(table, when_parsed) { when_parsed } else { when_planned };
+    if last_change::of_schema() > since {
+        transaction::claim_from(since, Claim::shared(keys.shared_by(mode)), &keys.name);
+    }
+    // Its defaults are built in before it is planned.
+    if last_change::of_meaning(table.0.oid) > when_parsed {
+        for name in catalog::replicated(catalog::family(table.0.oid)).iter().map(Class::name) {
+            let values = Claim::shared(keys::values(name.key()));
+            transaction::claim_from(when_parsed, values, &name.relation);
+        }
+    }
+}
+
+/// Whether its name has come to lead to another table after `position`.
+fn is_hidden(table: &Class, position: Position) -> bool {
+    // SAFETY: a look-up on the search path, of a name that ends with a NUL.
+    let found = unsafe { pg_sys::RelnameGetRelid(table.0.relname.data.as_ptr()) };
+    ![Oid::INVALID, table.0.oid].contains(&found)
+        && last_change::of_definition(found).max(last_change::of_meaning(found)) > position
+}
+
+pub fn on_transaction_end() {
+    NEWS.set((0, None));
+    PLANNED_AMID_NEWS.set(None);
+    NAMED.with(BTreeMap::clear);
+}

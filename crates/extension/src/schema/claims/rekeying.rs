@@ -1,0 +1,57 @@
+//! Has a schema change wait for the holders of locks whose keys it changes.
+//!
+//! The group knows a lock by a hash of its table's name and its row's key. PostgreSQL lets some changes
+//! to those pass the holders, and afterwards nobody would find their locks.
+
+use interlock_changes::schema::Name;
+use pgrx::pg_sys::{self, Oid};
+
+use super::{fences, table_locks};
+use crate::data::table::Table;
+use crate::locks::changes;
+use crate::pg::catalog::{self, Class};
+use crate::pg::tree::Tree;
+
+/// The mode that keeps out whoever locks rows.
+pub const ROWS_LOCK: u32 = pg_sys::ExclusiveLock;
+
+/// The values of these tables will be written otherwise, or they have left a schema's `former` name.
+pub fn before_new_values(tables: &[Class], former: impl Fn(&Name) -> Option<Name>) {
+    let is_shared =
+        |it: &&Class| !it.is(pg_sys::RELKIND_SEQUENCE) && !table_locks::has_created(it.0.oid);
+    let lock = |table: &Class| match former(&table.name()) {
+        Some(name) => Some((name.key(), pg_sys::AccessExclusiveLock)),
+        None => table.is_replicated().then(|| (table.name().key(), ROWS_LOCK)),
+    };
+    let locks = || tables.iter().filter(is_shared).filter_map(|it| Some((it.0.oid, lock(it)?)));
+    let await_local = || locks().for_each(|(table, (_, mode))| fences::await_holders(table, mode));
+    changes::retire_keys(&locks().map(|it| it.1).collect::<Vec<_>>(), await_local);
+}
+
+/// These tables gain or lose a unique index. Without a primary key, the columns of all of those make a row's key.
+pub fn before_new_unique_columns(tables: impl IntoIterator<Item = Oid>) {
+    let mut tables = catalog::replicated(tables);
+    tables.retain(|table| {
+        table.is(pg_sys::RELKIND_RELATION) && !table_locks::has_created(table.0.oid) && {
+            let relation = catalog::open(table.0.oid, pg_sys::AccessShareLock);
+            // SAFETY: the table is open and locked.
+            unsafe { Table::of(relation.as_ptr()) }.row_index().is_none()
+        }
+    });
+    before_new_values(&tables, |_| None);
+}
+
+/// Whether the statement is a `CREATE INDEX` that may do so.
+pub fn adds_unique_columns(tree: Tree) -> bool {
+    tree.get::<pg_sys::IndexStmt>().is_some_and(|it| it.unique && it.whereClause.is_null())
+}
+
+/// Those of `tables` whose rows the statement will probably give other keys. It takes no lock.
+pub fn expected(tree: Tree, tables: &[Class]) -> Vec<Oid> {
+    let sql = c"SELECT it FROM unnest($1) it
+                WHERE NOT EXISTS (SELECT FROM pg_index WHERE indrelid = it AND indisprimary)";
+    match adds_unique_columns(tree) {
+        true => catalog::query_oids(sql, &tables.iter().map(|it| it.0.oid).collect::<Vec<_>>()),
+        false => Vec::new(),
+    }
+}

@@ -1,0 +1,259 @@
+//! Makes a statement see whatever committed before it got its table locks, as it would under `READ
+//! COMMITTED`. Either the transaction's snapshot moves forward, or the transaction gets `40001`
+//! when it uses a table that has changed since.
+//!
+//! This runs before each statement that uses rows. It has work to do only if the transaction has
+//! just locked a table against writers, or if a relation or a function has had a schema change since the snapshot.
+
+use interlock_writeset::Position;
+use pgrx::pg_sys::panic::ErrorReport;
+use pgrx::pg_sys::{self, Oid};
+use pgrx::{PgSqlErrorCode, pg_sys::Snapshot};
+
+use super::{named_tables, table_locks};
+use crate::capture::transaction::snapshot;
+use crate::data::{last_change, position};
+use crate::pg::backend::{Local, pointers};
+use crate::pg::catalog::{self, Class, null};
+use crate::pg::error::raise;
+use crate::pg::isolation;
+use crate::pg::tree::Tree;
+
+/// Relations that the transaction uses although they were redefined after its snapshot, each with
+/// the position of that change and, if it had not used them before, the one to claim them from.
+static ADOPTED: Local<Vec<(Oid, Position, Option<Position>)>> = Local::new(Vec::new());
+
+/// The transaction has met a schema change that its snapshot could not move past. That change may
+/// have moved rows between any tables, so it may now use only those that are the same as before.
+static IS_BEHIND: Local<bool> = Local::new(false);
+
+/// What the snapshot must have reached before it reads a table that has changed: the last schema
+/// change that defined a function which it has called, or the last release of a table's lock.
+static REQUIRED: Local<Position> = Local::new(Position(0));
+
+/// Notes that a function is about to be called or inlined. Its definition is always the newest.
+pub fn note_call(function: Oid) {
+    require(meaning_changed_at(function));
+}
+
+/// From now on the transaction must not miss a commit up to `position`, if it expects READ COMMITTED.
+pub fn require(position: Position) {
+    if position > REQUIRED.get() && !isolation::asked_for_repeatable_read() {
+        REQUIRED.set(position);
+    }
+}
+
+/// Under `REPEATABLE READ`, PostgreSQL too pairs new definitions with old rows, and `pg_dump` must
+/// not fail for that.
+fn meaning_changed_at(object: Oid) -> Position {
+    let at = last_change::of_meaning(object);
+    if at == Position(0) || isolation::asked_for_repeatable_read() { Position(0) } else { at }
+}
+
+/// The position from which the transaction claims this relation, if that is after its snapshot.
+pub fn adopted_at(relation: Oid) -> Option<Position> {
+    ADOPTED.with(|all| all.iter().find(|it| it.0 == relation).and_then(|it| it.2))
+}
+
+/// The last of a relation's redefinitions that the transaction has come to terms with.
+fn known_definition(relation: Oid) -> Option<Position> {
+    ADOPTED.with(|all| all.iter().rfind(|it| it.0 == relation).map(|it| it.1))
+}
+
+pub fn on_transaction_end() {
+    IS_BEHIND.set(false);
+    REQUIRED.set(Position(0));
+    ADOPTED.with(Vec::clear);
+}
+
+/// # Safety
+/// The executor has started `query`, and has not yet run it.
+pub unsafe fn check_query(query: &pg_sys::QueryDesc) {
+    if catalog::is_querying() {
+        return;
+    }
+    // SAFETY: a started query has its plan, and a slot for each relation of the range table.
+    unsafe {
+        let opened = (*query.estate).es_relations;
+        let entries = || pointers::<pg_sys::RangeTblEntry>((*query.plannedstmt).rtable).enumerate();
+        // A child that the executor has not opened was pruned. A table that the statement names, as its
+        // rights show, is used even if a rule has sent the rows elsewhere.
+        let is_pruned = |&(at, entry): &(usize, *mut pg_sys::RangeTblEntry)| {
+            named_tables::is_child(&*entry) && (*opened.add(at)).is_null()
+        };
+        for (_, child) in entries().filter(is_pruned) {
+            named_tables::note_pruned((*child).relid, (*child).rellockmode as u32);
+        }
+        let relations = || {
+            let used = entries().filter(|it| !is_pruned(it)).map(|(_, entry)| (*entry).relid);
+            used.filter(|&it| it != Oid::INVALID)
+        };
+        // The check of a foreign key may read the newest rows, and compare them with ours.
+        let own = Some(query.crosscheck_snapshot).filter(|it| !it.is_null());
+        check(relations, own.unwrap_or(query.snapshot));
+    }
+}
+
+/// Called before a value is drawn. A sequence always has its newest state, so the snapshot must not be
+/// from before it was restarted.
+pub fn check_sequence(sequence: &Class) {
+    // SAFETY: a plain global.
+    let is_older = || unsafe { pg_sys::FirstSnapshotSet } && last_change::of_lock(sequence.0.oid) > snapshot::position();
+    let expects_newest =
+        || !isolation::is_read_committed() && !isolation::asked_for_repeatable_read();
+    if expects_newest() && is_older() && !snapshot::advance() && !is_new(sequence) {
+        super::lose_to_schema_change();
+    }
+}
+
+/// `COPY` of a table uses it without a plan.
+pub fn check_copy(tree: Tree) {
+    let Some(copy) = tree.get::<pg_sys::CopyStmt>().filter(|it| !it.relation.is_null()) else {
+        return;
+    };
+    let lock = if copy.is_from { pg_sys::RowExclusiveLock } else { pg_sys::AccessShareLock } as _;
+    // SAFETY: it is the statement's own name for the table, and the lock that it will take.
+    // PostgreSQL has set a snapshot for it.
+    unsafe {
+        let table = pg_sys::RangeVarGetRelidExtended(copy.relation, lock, 0, None, null());
+        if copy.is_from {
+            super::outdated_plans::note(table, lock as u32, super::outdated_plans::news_count());
+        }
+        crate::locks::plain::before_copy(table, lock as u32);
+        check(|| std::iter::once(table), pg_sys::GetActiveSnapshot());
+        if copy.is_from {
+            crate::schema::replay::widened_types::before_writing(table);
+        }
+    }
+}
+
+/// # Safety
+/// The relations are locked, and `reads_with` is the active or registered snapshot of their reader.
+unsafe fn check<I: Iterator<Item = Oid>>(relations: impl Fn() -> I, reads_with: Snapshot) {
+    if isolation::is_read_committed() {
+        check_own_snapshot(&relations);
+        named_tables::before_use(relations);
+        // SAFETY: as the caller promises.
+        return unsafe { snapshot::note_read_with(reads_with) };
+    }
+    named_tables::before_use(&relations);
+    let seen = snapshot::position();
+    if IS_BEHIND.get()
+        || REQUIRED.get() > seen
+        || table_locks::watch_reads()
+        || relations().any(|it| last_change::of_lock(it) > seen)
+    {
+        // PostgreSQL validates a new constraint against the newest rows.
+        // SAFETY: as the caller promises.
+        if unsafe { position::of_snapshot(reads_with) } > seen {
+            return;
+        }
+        let mut shared = catalog::lockable(relations());
+        shared.retain(|it| !it.is(pg_sys::RELKIND_SEQUENCE));
+        if !shared.is_empty() {
+            catch_up(&shared, seen);
+        }
+    }
+    if relations().any(|it| it != Oid::INVALID) {
+        crate::capture::transaction::before_use_of_table();
+    }
+    snapshot::note_used(relations());
+    // SAFETY: as the caller promises.
+    unsafe { snapshot::keep_up(reads_with) };
+}
+
+/// Under READ COMMITTED a statement's snapshot is newer than its local locks. It has only to wait
+/// for the rivals on other members, and to claim each relation from its first use.
+fn check_own_snapshot<I: Iterator<Item = Oid>>(relations: impl Fn() -> I) {
+    let uses_rows =
+        || catalog::lockable(relations()).iter().any(|it| !it.is(pg_sys::RELKIND_SEQUENCE));
+    if table_locks::watch_reads() && uses_rows() && table_locks::before_use() && snapshot::advance()
+    {
+        table_locks::note_caught_up();
+    }
+    snapshot::note_used(relations());
+    relations().for_each(table_locks::note_first_use);
+}
+
+/// Moves the snapshot if the statement must see later commits, and fails if it would miss one.
+fn catch_up(relations: &[Class], seen: Position) {
+    let redefined = relations.iter().filter_map(|class| {
+        let at = last_change::of_definition(class.0.oid).max(meaning_changed_at(class.0.oid));
+        (at > known_definition(class.0.oid).unwrap_or(seen).max(seen)).then_some((class, at))
+    });
+    let redefined: Vec<_> = redefined.collect();
+    let has_new_locks = table_locks::before_use();
+    // A writer would lose to a schema change that held its table, as an index build does.
+    let would_lose = |table: Oid| {
+        last_change::of_lock(table) > seen && catalog::holds_lock(table, pg_sys::RowExclusiveLock)
+    };
+    let misses_required = REQUIRED.get() > seen;
+    let must_move =
+        misses_required || !redefined.is_empty() || relations.iter().any(|it| would_lose(it.0.oid));
+    if (has_new_locks || must_move) && snapshot::advance() {
+        on_transaction_end();
+        return table_locks::note_caught_up();
+    }
+    IS_BEHIND.set(IS_BEHIND.get() || misses_required);
+    let has_changed = |class: &Class| last_change::of_rows(class.0.oid) > seen;
+    for (class, at) in redefined {
+        if has_changed(class) {
+            lose_to_change_of(&class.name().relation);
+        }
+        IS_BEHIND.set(IS_BEHIND.get() || !is_new(class));
+        // A table is claimed from its first use, and never from a change that our caches may lack.
+        let since = (!snapshot::has_used(class.0.oid)).then(|| at.min(position::announced()));
+        ADOPTED.with(|all| all.push((class.0.oid, at, since)));
+    }
+    match relations.iter().find(|it| has_changed(it)) {
+        Some(class) if IS_BEHIND.get() => lose_to_change_of(&class.name().relation),
+        Some(_) => table_locks::note_stale_read(),
+        None => {}
+    }
+}
+
+/// Fails a transaction whose snapshot lacks rows of this table that it would have to see.
+pub fn lose_to_change_of(table: &str) -> ! {
+    let code = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
+    let message = "could not serialize access due to a concurrent table lock or schema change";
+    let detail = format!(
+        "Table \"{table}\" has changed since this transaction began, and the transaction had \
+         already used rows that have changed too."
+    );
+    raise(
+        ErrorReport::new(code, message, "interlock")
+            .set_detail(detail)
+            .set_hint("Retry the transaction. If the table is busy, begin with LOCK TABLE."),
+    )
+}
+
+/// Whether a relation was created after the snapshot, and took no other's name. The rows of a table
+/// that it replaced may have gone to where the snapshot cannot see them.
+fn is_new(now: &Class) -> bool {
+    let oid = (pg_sys::Anum_pg_class_oid, pg_sys::F_OIDEQ, now.0.oid.into());
+    let name =
+        (pg_sys::Anum_pg_class_relname, pg_sys::F_NAMEEQ, now.0.relname.data.as_ptr().into());
+    let has_lost_name =
+        |then: &Class| then.0.relnamespace == now.0.relnamespace || Class::of(then.0.oid).is_none();
+    in_snapshot(pg_sys::ClassOidIndexId, oid).is_empty()
+        && !in_snapshot(pg_sys::ClassNameNspIndexId, name).iter().any(has_lost_name)
+}
+
+/// The rows of `pg_class` that the snapshot sees with this value in the first column of an index.
+/// `equals` is the function that compares such values.
+fn in_snapshot(index: u32, (column, equals, value): (u32, u32, pg_sys::Datum)) -> Vec<Class> {
+    let classes = catalog::open(pg_sys::RelationRelationId, pg_sys::AccessShareLock);
+    let (mut key, mut versions) = (pg_sys::ScanKeyData::default(), Vec::new());
+    // SAFETY: the usual scan of a catalog by its index, and rows are copied before the next.
+    unsafe {
+        let strategy = pg_sys::BTEqualStrategyNumber as _;
+        pg_sys::ScanKeyInit(&mut key, column as _, strategy, equals.into(), value);
+        let (index, snapshot) = (index.into(), pg_sys::GetTransactionSnapshot());
+        let scan = pg_sys::systable_beginscan(classes.as_ptr(), index, true, snapshot, 1, &mut key);
+        while let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
+            versions.push(Class(pg_sys::GETSTRUCT(row).cast::<pg_sys::FormData_pg_class>().read()));
+        }
+        pg_sys::systable_endscan(scan);
+    }
+    versions
+}

@@ -1,0 +1,293 @@
+//! Turns a transaction's table locks into claims, so that locks which conflict on one server
+//! conflict across members. README.md has the table of modes and keys.
+
+use std::rc::Rc;
+
+use interlock_writeset::{Claim, Key, Position};
+use pgrx::pg_sys::{self, Oid, SubTransactionId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{fences, snapshots};
+use crate::capture::transaction::{self, snapshot};
+use crate::data::last_change;
+use crate::data::table::LockKeys;
+use crate::pg::backend::Local;
+use crate::pg::catalog::{self, Class};
+use crate::pg::isolation;
+use crate::schema::record::effects;
+
+/// A key that the transaction will claim exclusively, for a lock that keeps writers out.
+struct Strong {
+    table: Oid,
+    name: Rc<str>,
+    /// The subtransaction that took the lock.
+    savepoint: SubTransactionId,
+    /// The position that the claim is checked from.
+    since: Position,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// No statement has used rows since the lock was taken.
+    Unused,
+    /// The snapshot could not move, but all that was used since the lock is the same as in it.
+    Lagging,
+    /// The claim is checked from the snapshot.
+    Settled,
+}
+
+#[derive(Default)]
+struct Locks {
+    strong: FxHashMap<Key, Strong>,
+    /// Nobody else can have held a lock on these.
+    created: FxHashSet<Oid>,
+    /// They are to be claimed even if the transaction changes nothing.
+    make_it_a_write: bool,
+}
+
+static LOCKS: Local<Option<Locks>> = Local::new(None);
+
+/// Under READ COMMITTED, the position at which each relation was first used in each mode.
+static FIRST_USES: Local<FxHashMap<(Oid, u32), Position>> =
+    Local::new(FxHashMap::with_hasher(rustc_hash::FxBuildHasher));
+
+/// Whether any of the strong locks may not be settled.
+static ANY_UNSETTLED: Local<bool> = Local::new(false);
+
+/// The running schema change has itself read a table that changed after the snapshot.
+static STATEMENT_READ_STALE: Local<bool> = Local::new(false);
+
+fn locks<R>(use_it: impl FnOnce(&mut Locks) -> R) -> R {
+    LOCKS.with(|locks| use_it(locks.get_or_insert_default()))
+}
+
+/// Notes the tables that the transaction has locked against writers, which must be fenced by now.
+pub fn note_locked(locked: &[Class], created: &[Oid]) {
+    locks(|it| it.created.extend(created));
+    for table in locked {
+        if table.is(pg_sys::RELKIND_SEQUENCE) {
+            let keys = LockKeys::named(&table.name());
+            note_keys(table.0.oid, &keys, [keys.drawers()]);
+            continue;
+        }
+        let holds = |&mode: &u32| catalog::holds_lock(table.0.oid, mode);
+        let strongest =
+            [pg_sys::AccessExclusiveLock, pg_sys::ExclusiveLock].into_iter().find(holds);
+        note(table.0.oid, &LockKeys::named(&table.name()), strongest.unwrap_or(pg_sys::ShareLock));
+    }
+}
+
+/// Like [`note_locked`], for `REINDEX`. A hand-off would undo its work, so its locks are claimed only
+/// if the transaction has to be handed off anyway.
+pub fn note_locked_for_maintenance(locked: &[Class]) {
+    let before = locks(|it| it.make_it_a_write);
+    note_locked(locked, &[]);
+    locks(|it| it.make_it_a_write = before);
+}
+
+/// Notes one lock, of `SHARE` mode or stronger, under the name that these keys stand for.
+pub fn note(table: Oid, keys: &LockKeys, mode: u32) {
+    note_keys(table, keys, keys.excluded_by(mode));
+}
+
+fn note_keys(table: Oid, keys: &LockKeys, excluded: impl IntoIterator<Item = Key>) {
+    if locks(|it| it.created.contains(&table)) {
+        return;
+    }
+    // SAFETY: a transaction is running.
+    let savepoint = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    for key in excluded {
+        // Until rows are used, it does not matter who has read the table before this commit.
+        let (since, stage) = match key == keys.writers {
+            true if STATEMENT_READ_STALE.get() => (snapshot_for(table), Stage::Unused),
+            true => (transaction::visible_position(), Stage::Unused),
+            false => (Position::FUTURE, Stage::Unused),
+        };
+        let lock = Strong { table, name: keys.name.clone(), savepoint, since, stage };
+        let is_open = locks(|it| {
+            it.make_it_a_write = true;
+            let lock = it.strong.entry(key).or_insert(lock);
+            if lock.stage != Stage::Settled && key == keys.writers {
+                lock.since = lock.since.min(since);
+            }
+            lock.stage != Stage::Settled
+        });
+        ANY_UNSETTLED.set(ANY_UNSETTLED.get() || is_open);
+    }
+}
+
+fn snapshot_for(table: Oid) -> Position {
+    snapshots::adopted_at(table).unwrap_or_default().max(snapshot::position())
+}
+
+/// Whether the transaction has locked a table against writers that others could have written.
+pub fn holds_any() -> bool {
+    LOCKS.with(|locks| locks.as_ref().is_some_and(|it| !it.strong.is_empty()))
+}
+
+/// Those tables.
+pub fn tables() -> FxHashSet<Oid> {
+    LOCKS.with(|locks| locks.iter().flat_map(|it| it.strong.values()).map(|it| it.table).collect())
+}
+
+/// Whether the transaction has created this relation, so that nobody else can wait for it.
+pub fn has_created(relation: Oid) -> bool {
+    LOCKS.with(|locks| locks.as_ref().is_some_and(|it| it.created.contains(&relation)))
+}
+
+/// Whether it matters to a lock that the transaction reads rows now.
+pub fn watch_reads() -> bool {
+    ANY_UNSETTLED.get() || effects::is_watching()
+}
+
+/// A utility statement begins.
+pub fn before_statement() {
+    if !effects::is_watching() {
+        STATEMENT_READ_STALE.set(false);
+    }
+}
+
+/// Called before a statement uses rows. If it is the first since a lock was taken, this fences out
+/// the lock's other rivals, waits until their commits are visible, and returns true.
+pub fn before_use() -> bool {
+    let unused: Vec<(Key, Oid)> = locks(|it| {
+        let unused = it.strong.iter().filter(|(_, lock)| lock.stage == Stage::Unused);
+        unused.map(|(&key, lock)| (key, lock.table)).collect()
+    });
+    if unused.is_empty() {
+        return false;
+    }
+    fences::around_keys(unused);
+    let now = transaction::visible_position();
+    for_each(Stage::Unused, |lock| {
+        (lock.since, lock.stage) = (lock.since.min(now), Stage::Lagging)
+    });
+    true
+}
+
+/// The snapshot has moved past every lock that the transaction holds.
+pub fn note_caught_up() {
+    let now = snapshot::position();
+    for_each(Stage::Lagging, |lock| (lock.since, lock.stage) = (now, Stage::Settled));
+    ANY_UNSETTLED.set(false);
+}
+
+/// A statement is about to use a table that changed after the snapshot. If an earlier holder of one
+/// of our locks committed since then too, the transaction must lose. It does so now, since it may
+/// never commit, and yet its client would believe what it read.
+pub fn note_stale_read() {
+    STATEMENT_READ_STALE.set(effects::is_watching());
+    let lagging: Vec<_> = locks(|it| {
+        let lagging = it.strong.iter().filter(|(_, lock)| lock.stage == Stage::Lagging);
+        let from_snapshot = lagging.filter(|(_, lock)| snapshots::adopted_at(lock.table).is_none());
+        from_snapshot.map(|(&key, lock)| (Claim::exclusive(key), lock.name.clone())).collect()
+    });
+    let mut lost = None;
+    for_each(Stage::Lagging, |lock| {
+        (lock.since, lock.stage) = (lock.since.min(snapshot_for(lock.table)), Stage::Settled);
+        if last_change::of_rows(lock.table) > lock.since {
+            lost = Some(lock.name.clone());
+        }
+    });
+    ANY_UNSETTLED.set(false);
+    if lost.is_none() && !lagging.is_empty() && isolation::stands_in_for_read_committed() {
+        let has_rival = transaction::has_rival(lagging.iter().map(|it| it.0).collect());
+        lost = has_rival.then(|| lagging[0].1.clone());
+    }
+    if let Some(table) = lost {
+        transaction::abandoned::note_overtaken(&[]);
+        snapshots::lose_to_change_of(&table);
+    }
+}
+
+/// Visits the locks that are at one stage. The snapshot's position must be known already.
+fn for_each(stage: Stage, visit: impl FnMut(&mut Strong)) {
+    locks(|it| it.strong.values_mut().filter(|lock| lock.stage == stage).for_each(visit));
+}
+
+/// Claims the strong locks. That makes the transaction a write, even if it changed nothing.
+pub fn claim_strong() {
+    LOCKS.with(|locks| {
+        let claimed = locks.iter().filter(|it| it.make_it_a_write || transaction::has_changes());
+        for (&key, lock) in claimed.flat_map(|it| &it.strong) {
+            transaction::claim_from(lock.since, Claim::exclusive(key), &lock.name);
+        }
+    });
+}
+
+/// The strongest of the locks that statements take on the relations that they use.
+pub fn mode_of_use(relation: Oid) -> Option<u32> {
+    let modes = [pg_sys::RowExclusiveLock, pg_sys::RowShareLock, pg_sys::AccessShareLock];
+    modes.into_iter().find(|&mode| catalog::holds_lock(relation, mode))
+}
+
+/// A READ COMMITTED statement uses this relation. Each of its locks is claimed from the first
+/// statement that held it, so a reader that goes on to write does not lose to an index build before.
+pub fn note_first_use(relation: Oid) {
+    let is_new = |&mode: &u32| FIRST_USES.with(|all| !all.contains_key(&(relation, mode)));
+    if let Some(mode) = mode_of_use(relation).filter(is_new) {
+        let position = snapshot::position();
+        FIRST_USES.with(|all| all.insert((relation, mode), position));
+    }
+}
+
+/// The position of the first READ COMMITTED statement that used this relation in any mode.
+pub fn first_use(relation: Oid) -> Option<Position> {
+    let in_mode = |mode| FIRST_USES.with(|all| all.get(&(relation, mode)).copied());
+    (pg_sys::AccessShareLock..=pg_sys::RowExclusiveLock).filter_map(in_mode).min()
+}
+
+/// `LOCK TABLE` has these in a weak mode. Under READ COMMITTED later statements see all that came before.
+pub fn note_weakly_locked(tables: &[Class], mode: u32) {
+    if isolation::is_read_committed() {
+        let now = crate::data::position::announced();
+        FIRST_USES.with(|all| {
+            tables.iter().for_each(|it| _ = all.entry((it.0.oid, mode)).or_insert(now))
+        });
+    }
+}
+
+/// Makes a claim that stands for a weak lock on this relation.
+pub fn claim_weak(relation: Oid, mode: u32, claim: Claim, name: &str) {
+    match FIRST_USES.with(|all| all.get(&(relation, mode)).copied()) {
+        Some(position) => transaction::claim_from(position, claim, name),
+        None => transaction::claim(claim, name),
+    }
+}
+
+/// Claims the locks that a writer's statements took on the relations that they used.
+pub fn claim_used() {
+    for relation in snapshot::used() {
+        // The rollback to a savepoint may have released them all.
+        let Some(mode) = mode_of_use(relation) else { continue };
+        if let Some(keys) = LockKeys::of(relation) {
+            let claim = Claim::shared(keys.shared_by(mode));
+            let first_use = |mode| FIRST_USES.with(|all| all.get(&(relation, mode)).copied());
+            for weaker in pg_sys::AccessShareLock..mode {
+                let claim = Claim::shared(keys.shared_by(weaker));
+                first_use(weaker).inspect(|&it| transaction::claim_from(it, claim, &keys.name));
+            }
+            match first_use(mode).or_else(|| snapshots::adopted_at(relation)) {
+                Some(position) => transaction::claim_from(position, claim, &keys.name),
+                None if transaction::is_known_to_claim(claim) => {}
+                None => transaction::claim(claim, &keys.name),
+            }
+        }
+    }
+}
+
+/// Forgets the locks that have gone with a savepoint. Ids grow, so those from `savepoint` on belong
+/// to it or to savepoints within it.
+pub fn on_savepoint_rollback(savepoint: SubTransactionId) {
+    LOCKS.with(|locks| {
+        locks.iter_mut().for_each(|it| it.strong.retain(|_, lock| lock.savepoint < savepoint));
+    });
+}
+
+pub fn on_transaction_end() {
+    LOCKS.set(None);
+    FIRST_USES.with(FxHashMap::clear);
+    ANY_UNSETTLED.set(false);
+    STATEMENT_READ_STALE.set(false);
+}

@@ -1,0 +1,110 @@
+//! `VACUUM` and `ANALYZE` change no data, so they run and commit on one member. But every member
+//! plans queries, so the others are advised to vacuum and analyze too.
+
+use interlock_changes::Change;
+use interlock_changes::schema::{Name, Schema};
+use interlock_writeset::{MemberId, WriteSet};
+use pgrx::pg_sys::{self, Oid};
+use pgrx::{PgSqlErrorCode, PgTryBuilder};
+
+use super::worker::Chore;
+use crate::capture::transaction;
+use crate::hooks::Utility;
+use crate::pg::catalog::{self, Class, resolve};
+use crate::pg::settings::MEMBER_ID;
+use crate::pg::tree::{Tree, all, c_text, option_is_on};
+use crate::schema::claims::{self, fences};
+use crate::schema::record;
+use crate::schema::replay::at_commit;
+
+fn this_member() -> MemberId {
+    MemberId(MEMBER_ID.get() as u64)
+}
+
+pub fn vacuum(utility: &Utility) {
+    let request = *Tree(utility.node()).get::<pg_sys::VacuumStmt>().expect("chosen by its tag");
+    let vacuum = request.is_vacuumcmd;
+    let analyze = !vacuum || option_is_on(request.options, "analyze");
+    let relations = if request.rels.is_null() {
+        let all = c"SELECT oid FROM pg_class WHERE oid >= 16384 AND NOT relispartition";
+        catalog::query_oids(all, &[])
+    } else {
+        let named = all::<pg_sys::VacuumRelation>(request.rels);
+        named.filter_map(|it| resolve(Tree::of(it.relation))).collect()
+    };
+    let tables = names_of_own(&relations);
+    if option_is_on(request.options, "full") {
+        fences::ahead_of_lock(relations.into_iter().flat_map(catalog::family));
+    }
+    let utility = &utility.with_own_tree();
+    Tree(utility.node()).edit(keep_file_size);
+    fences::across_commits(|| transaction::excused(|| utility.run()));
+    if tables.is_empty() {
+        return;
+    }
+
+    // Within a transaction, a later hand-off would roll back this member's statistics.
+    let is_alone = utility.is_alone();
+    if !is_alone {
+        fences::confirm_locks(&[]);
+        crate::schema::record::contents::note_weak_lock(pg_sys::ShareUpdateExclusiveLock);
+    }
+    let done_by = is_alone.then(this_member);
+    advise(Schema::Maintain { tables, vacuum, analyze, done_by });
+}
+
+/// Sends advice to the other members, with the transaction if that has changes.
+pub fn advise(advice: Schema) {
+    if transaction::has_changes() {
+        return record::push(advice);
+    }
+    let snapshot = transaction::visible_position();
+    let set = WriteSet { snapshot, alone: true, ..WriteSet::default() };
+    PgTryBuilder::new(|| {
+        claims::commit_apart(&Change::Schema(advice), set);
+    })
+    .catch_when(PgSqlErrorCode::ERRCODE_READ_ONLY_SQL_TRANSACTION, |_| {})
+    .execute();
+}
+
+/// Shrinking a file takes a lock that an applier would soon take away, failing the whole `VACUUM`.
+/// An option that the client gave comes later in the list, and wins.
+fn keep_file_size(request: &mut pg_sys::VacuumStmt) {
+    if request.is_vacuumcmd {
+        // SAFETY: both strings are in the statement's memory context.
+        request.options = unsafe {
+            let off = pg_sys::makeString(c_text("false"));
+            pg_sys::lcons(
+                pg_sys::makeDefElem(c_text("truncate"), off.cast(), -1).cast(),
+                request.options,
+            )
+        };
+    }
+}
+
+/// PostgreSQL skips, with a warning, the tables that the user may not vacuum.
+fn names_of_own(relations: &[Oid]) -> Vec<Name> {
+    let kinds =
+        [pg_sys::RELKIND_RELATION, pg_sys::RELKIND_PARTITIONED_TABLE, pg_sys::RELKIND_MATVIEW];
+    // SAFETY: they only look up roles.
+    let may_vacuum = |table: &Class| unsafe {
+        pg_sys::has_privs_of_role(pg_sys::GetUserId(), table.0.relowner)
+            || pg_sys::has_privs_of_role(
+                pg_sys::GetUserId(),
+                Oid::from(pg_sys::ROLE_PG_DATABASE_OWNER),
+            )
+    };
+    let tables = relations.iter().copied().filter_map(Class::of);
+    tables
+        .filter(|table| kinds.into_iter().any(|kind| table.is(kind)) && !table.is_temporary())
+        .filter(may_vacuum)
+        .map(|table| table.name())
+        .collect()
+}
+
+pub fn apply(tables: &[Name], vacuum: bool, analyze: bool, done_by: Option<MemberId>) {
+    if done_by != Some(this_member()) {
+        let tables = tables.iter().filter_map(catalog::find);
+        tables.for_each(|table| at_commit::note_chore(Chore { table, vacuum, analyze }));
+    }
+}

@@ -1,0 +1,343 @@
+//! `ALTER TABLE` evaluates expressions over rows. Appliers must not repeat those that could come
+//! out differently, so their results travel instead.
+
+use std::ffi::c_void;
+
+use interlock_changes::schema::Statement;
+use pgrx::pg_sys::panic::CaughtError;
+use pgrx::pg_sys::{self, AlterTableType, ConstrType, Oid};
+use pgrx::{PgSqlErrorCode, PgTryBuilder, pg_guard};
+
+use super::effects::Effects;
+use super::targets::{self, Targets};
+use crate::data::values::{Type, Variance, is_founding};
+use crate::hooks::Utility;
+use crate::pg::backend::walk;
+use crate::pg::catalog::{self, Class, null};
+use crate::pg::error::refuse;
+use crate::pg::tree::{self, Tree, all, each, word};
+use crate::schema::replay::digests::EXACT_TEXT;
+use crate::schema::replay::validation::Pending;
+
+fn commands(tree: Tree) -> Vec<Tree> {
+    tree.get::<pg_sys::AlterTableStmt>().into_iter().flat_map(|it| each(it.cmds)).collect()
+}
+
+/// The statement's commands of one kind.
+pub fn of_kind<'a>(tree: Tree, kind: AlterTableType::Type) -> Vec<&'a pg_sys::AlterTableCmd> {
+    let commands = commands(tree).into_iter().filter_map(Tree::get::<pg_sys::AlterTableCmd>);
+    commands.filter(|command| command.subtype == kind).collect()
+}
+
+fn has(tree: Tree, kind: AlterTableType::Type) -> bool {
+    !of_kind(tree, kind).is_empty()
+}
+
+pub fn keeps_names(tree: Tree) -> bool {
+    use AlterTableType::*;
+    let harmless = [
+        AT_AttachPartition,
+        AT_ChangeOwner,
+        AT_ClusterOn,
+        AT_DisableTrig,
+        AT_EnableRowSecurity,
+        AT_ReplicaIdentity,
+        AT_SetStatistics,
+    ];
+    let mut commands = commands(tree).into_iter().filter_map(Tree::get::<pg_sys::AlterTableCmd>);
+    commands.all(|command| harmless.contains(&command.subtype))
+}
+
+/// `USING INDEX` does more: it renames the index.
+pub fn only_adds_constraints(tree: Tree) -> bool {
+    let added = of_kind(tree, AlterTableType::AT_AddConstraint);
+    let constraints = added.iter().filter_map(|it| Tree(it.def).get::<pg_sys::Constraint>());
+    let plain = constraints.filter(|it| it.indexname.is_null()).count();
+    plain > 0 && plain == commands(tree).len()
+}
+
+fn added_columns<'a>(tree: Tree) -> impl Iterator<Item = &'a pg_sys::ColumnDef> {
+    of_kind(tree, AlterTableType::AT_AddColumn).into_iter().filter_map(|it| Tree(it.def).get())
+}
+
+fn declares(column: &pg_sys::ColumnDef, kind: ConstrType::Type) -> bool {
+    all::<pg_sys::Constraint>(column.constraints).any(|constraint| constraint.contype == kind)
+}
+
+/// Changes a statement in the same way on every member, the originating one included.
+pub fn adjust(tree: Tree) {
+    // These forms commit on the way. Only those on temporary tables, or with errors, come here.
+    tree.edit::<pg_sys::IndexStmt>(|it| it.concurrent = false);
+    tree.edit::<pg_sys::DropStmt>(|it| it.concurrent = false);
+    for command in commands(tree) {
+        command.edit::<pg_sys::AlterTableCmd>(|command| {
+            use AlterTableType as Kind;
+            Tree(command.def).edit::<pg_sys::PartitionCmd>(|it| it.concurrent = false);
+            match command.subtype {
+                Kind::AT_EnableTrigAll => command.subtype = Kind::AT_EnableTrigUser,
+                Kind::AT_DisableTrigAll => {
+                    refuse_disabling_foreign_keys(tree);
+                    command.subtype = Kind::AT_DisableTrigUser;
+                }
+                Kind::AT_EnableTrig
+                | Kind::AT_EnableAlwaysTrig
+                | Kind::AT_EnableReplicaTrig
+                | Kind::AT_DisableTrig => {
+                    Targets::of(tree).protect_trigger(word(command.name));
+                }
+                _ => {}
+            }
+        });
+    }
+}
+
+/// To change a column's type, PostgreSQL rebuilds its constraints from their definitions. Unlike
+/// all else in the catalogs, it reads those with the transaction's snapshot.
+pub fn reads_constraints_by_snapshot(tree: Tree) -> bool {
+    has(tree, AlterTableType::AT_AlterColumnType)
+}
+
+/// Runs a statement. A constraint that is newer than the snapshot is a conflict, not a fault.
+pub fn run(utility: &Utility) {
+    if !reads_constraints_by_snapshot(Tree(utility.node())) {
+        return crate::schema::online::detach::without_second_wait(Tree(utility.node()), || {
+            utility.run()
+        });
+    }
+    PgTryBuilder::new(|| utility.run())
+        .catch_when(PgSqlErrorCode::ERRCODE_INTERNAL_ERROR, |error| match &error {
+            CaughtError::PostgresError(it)
+                if it.message().starts_with("could not find tuple for constraint") =>
+            {
+                crate::schema::claims::lose_to_schema_change()
+            }
+            _ => error.rethrow(),
+        })
+        .execute();
+}
+
+fn refuse_disabling_foreign_keys(tree: Tree) {
+    let sql = c"SELECT oid FROM pg_trigger
+                WHERE tgrelid = ANY ($1) AND tgisinternal AND tgconstraint <> 0";
+    if !catalog::query(sql, &Targets::of(tree).relations).is_empty() {
+        refuse(
+            "cannot disable the triggers that enforce constraints",
+            "Use DISABLE TRIGGER USER, and defer or drop the constraints.",
+        );
+    }
+}
+
+/// How things stood before an `ALTER TABLE` ran.
+pub struct Before {
+    family: Vec<Oid>,
+    tables: Vec<Class>,
+    /// Columns that it will add, rather than skip because they exist.
+    new_columns: Vec<String>,
+    /// A column holds `reg*` values, which are other numbers on each member.
+    holds_names: bool,
+    /// A replay could not put a new column's default back as it was: a composite type has none,
+    /// and a child that has the column already keeps its own.
+    keeps_defaults: bool,
+    pub pending_constraints: Pending,
+}
+
+impl Before {
+    pub fn of(tree: Tree, targets: &Targets) -> Option<Self> {
+        tree.get::<pg_sys::AlterTableStmt>()?;
+        let &target = targets.relations.first()?;
+        let mut family = targets.families();
+        let typed = c"SELECT oid FROM pg_class
+                      WHERE reloftype IN (SELECT reltype FROM pg_class WHERE oid = $1[1])";
+        let is_type = Class::of(target)?.is(pg_sys::RELKIND_COMPOSITE_TYPE);
+        if is_type {
+            family
+                .extend(catalog::query_oids(typed, &family).into_iter().flat_map(catalog::family));
+        }
+        // SAFETY: the name is a C string.
+        let has_column =
+            |table, it: &pg_sys::ColumnDef| unsafe { pg_sys::get_attnum(table, it.colname) != 0 };
+        let new_columns: Vec<_> =
+            added_columns(tree).filter(|it| !has_column(target, it)).collect();
+        let keeps_defaults = new_columns
+            .iter()
+            .any(|it| is_type || family.iter().any(|&table| has_column(table, it)));
+        let mut tables = catalog::replicated(family.iter().copied());
+        tables.retain(|table| table.is(pg_sys::RELKIND_RELATION));
+        let validates = has(tree, AlterTableType::AT_ValidateConstraint);
+        let pending_constraints = if validates { Pending::on(&family) } else { Pending::default() };
+        let holds_names = has(tree, AlterTableType::AT_AlterColumnType) && holds_names(&family);
+        Some(Self {
+            family,
+            tables,
+            holds_names,
+            keeps_defaults,
+            new_columns: new_columns.iter().map(|it| word(it.colname).into()).collect(),
+            pending_constraints,
+        })
+    }
+
+    /// The table and those that inherit from it, if the statement has computed values for their
+    /// rows that do not travel as a column's default.
+    pub fn computed_tables(&self) -> Vec<Oid> {
+        let file = |table: &Class| Class::of(table.0.oid).map(|now| now.0.relfilenode);
+        let is_rewritten = self.tables.iter().any(|table| file(table) != Some(table.0.relfilenode));
+        let tables = self.tables.iter().filter(|_| is_rewritten || self.keeps_defaults);
+        tables.map(|it| it.0.oid).collect()
+    }
+
+    /// Records the defaults that must not be evaluated again. Returns the tables that appliers
+    /// must empty first, so that there is nothing to evaluate, and then fill with our rows.
+    pub fn values_to_ship(
+        self,
+        tree: Tree,
+        effects: &Effects,
+        statement: &mut Statement,
+    ) -> Vec<Class> {
+        use AlterTableType::*;
+        let numbers_rows = added_columns(tree).any(|it| declares(it, ConstrType::CONSTR_IDENTITY));
+        let converts_names =
+            has(tree, AT_AlterColumnType) && (self.holds_names || holds_names(&self.family));
+        let is_local =
+            effects.impure || numbers_rows || converts_names || reads_local_numbers(tree);
+        let is_computed = !self.computed_tables().is_empty();
+        let Some(sample) = self.tables.first() else { return Vec::new() };
+        // A rewrite leaves no value behind but in the rows.
+        if !self.keeps_defaults && (is_local || !is_computed) {
+            let new = added_columns(tree)
+                .filter(|it| self.new_columns.contains(&word(it.colname).into()));
+            statement.fills = new.filter_map(|column| fill(sample.0.oid, column)).collect();
+        }
+
+        let validates_new = has(tree, AT_ValidateConstraint) && has(tree, AT_AddConstraint);
+        let evaluates_rows = is_computed || has(tree, AT_AlterColumnType) || validates_new;
+        if !(is_local && evaluates_rows) {
+            return Vec::new();
+        }
+        let mut tables = self.family;
+        if has(tree, AT_AlterColumnType) {
+            // Their foreign keys are checked again, and would not hold against an empty table.
+            let locked = catalog::locked_against_writers();
+            tables.extend(targets::referencing(&tables).iter().filter(|it| locked.contains(it)));
+        }
+        crate::schema::claims::fences::ahead_of_lock(tables.iter().copied());
+        let tables = catalog::replicated(tables);
+        tables.iter().for_each(|table| drop(catalog::open(table.0.oid, pg_sys::ShareLock)));
+        tables
+    }
+}
+
+fn holds_names(tables: &[Oid]) -> bool {
+    let sql = c"SELECT atttypid FROM pg_attribute WHERE attrelid = ANY ($1) AND attnum > 0 AND NOT attisdropped";
+    let types = catalog::query_oids(sql, tables);
+    types.into_iter().any(|it| Type::of(it).variance() == Variance::HashesAndOrder)
+}
+
+/// What a new column's default gave the existing rows; null if the rows themselves travel.
+fn fill(table: Oid, column: &pg_sys::ColumnDef) -> Option<(String, Option<String>)> {
+    if declares(column, ConstrType::CONSTR_IDENTITY)
+        || declares(column, ConstrType::CONSTR_GENERATED)
+    {
+        return None;
+    }
+    // SAFETY: the column was just added, and its value is of its own type.
+    unsafe {
+        let number = pg_sys::get_attnum(table, column.colname);
+        let kind = pg_sys::get_atttype(table, number);
+        if !declares(column, ConstrType::CONSTR_DEFAULT) && pg_sys::get_typdefault(kind).is_null() {
+            return None;
+        }
+        let is_literal = |it: &pg_sys::Constraint| {
+            it.contype == ConstrType::CONSTR_DEFAULT
+                && Tree(it.raw_expr).get::<pg_sys::A_Const>().is_some()
+        };
+        // Only a superuser can define a cast between built-in types.
+        if is_founding(kind) && all(column.constraints).any(is_literal) {
+            return None;
+        }
+        let (relation, mut is_null) = (catalog::open(table, pg_sys::NoLock), false);
+        let value = pg_sys::getmissingattr(relation.rd_att, number.into(), &mut is_null);
+        let text = (!is_null).then(|| {
+            let mut output = Oid::INVALID;
+            pg_sys::getTypeOutputInfo(kind, &mut output, &mut false);
+            catalog::with_settings(&EXACT_TEXT, || {
+                word(pg_sys::OidOutputFunctionCall(output, value)).into()
+            })
+        });
+        Some((word(column.colname).into(), text))
+    }
+}
+
+/// `USING ctid` and `DEFAULT 't'::regclass` call no function, yet differ between members.
+fn reads_local_numbers(tree: Tree) -> bool {
+    #[pg_guard]
+    unsafe extern "C-unwind" fn visit(node: *mut pg_sys::Node, context: *mut c_void) -> bool {
+        const SYSTEM_COLUMNS: [&str; 6] = ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"];
+        if let Some(column) = Tree(node).get::<pg_sys::ColumnRef>() {
+            return each(column.fields)
+                .filter_map(Tree::string)
+                .any(|it| SYSTEM_COLUMNS.contains(&it));
+        }
+        if let Some(name) = Tree(node).get::<pg_sys::TypeName>() {
+            return each(name.names).filter_map(Tree::string).any(|it| it.starts_with("reg"));
+        }
+        // SAFETY: the node is part of a raw expression.
+        unsafe { pg_sys::raw_expression_tree_walker(node, Some(visit), context) }
+    }
+    let columns = of_kind(tree, AlterTableType::AT_AlterColumnType).into_iter();
+    let mut columns = columns.filter_map(|it| Tree(it.def).get::<pg_sys::ColumnDef>());
+    // SAFETY: `raw_default` holds the `USING` expression, if any.
+    let converts = columns.any(|column| unsafe { walk(visit, column.raw_default) });
+    let added = added_columns(tree).flat_map(|it| all::<pg_sys::Constraint>(it.constraints));
+    let mut values = added.filter(|it| it.contype != ConstrType::CONSTR_CHECK);
+    // SAFETY: `raw_expr` holds the default or the generating expression, if any.
+    converts || values.any(|it| unsafe { walk(visit, it.raw_expr) })
+}
+
+/// Prepares a statement for an applier: new constraints are not validated again, and defaults
+/// give way to the values they gave. Returns a statement that then puts the defaults back.
+pub fn spare_evaluation(tree: Tree, fills: &[(String, Option<String>)]) -> Option<Tree> {
+    let trust =
+        |constraint: Tree| constraint.edit::<pg_sys::Constraint>(|it| it.skip_validation = true);
+    of_kind(tree, AlterTableType::AT_AddConstraint).iter().for_each(|it| trust(Tree(it.def)));
+    added_columns(tree).flat_map(|column| each(column.constraints)).for_each(trust);
+
+    let mut restorations = null();
+    for command in of_kind(tree, AlterTableType::AT_AddColumn) {
+        Tree(command.def).edit::<pg_sys::ColumnDef>(|column| {
+            let name = word(column.colname);
+            let Some((_, value)) = fills.iter().find(|(filled, _)| filled == name) else { return };
+            let default = swap_default(column, value.as_deref());
+            if of_kind(tree, AlterTableType::AT_ColumnDefault)
+                .iter()
+                .all(|it| word(it.name) != name)
+            {
+                let restore = tree::make::<pg_sys::AlterTableCmd>(|it| {
+                    (it.subtype, it.name) = (AlterTableType::AT_ColumnDefault, column.colname);
+                    it.def = default.0;
+                });
+                restorations = tree::append(restorations, restore);
+            }
+        });
+    }
+    let alter = tree.get::<pg_sys::AlterTableStmt>().filter(|_| !restorations.is_null())?;
+    Some(tree::make(|it| *it = pg_sys::AlterTableStmt { cmds: restorations, ..*alter }).copy())
+}
+
+/// Makes `value` the column's default, and returns the one it had.
+fn swap_default(column: &mut pg_sys::ColumnDef, value: Option<&str>) -> Tree {
+    let literal = tree::literal(value);
+    if !declares(column, ConstrType::CONSTR_DEFAULT) {
+        let default =
+            tree::make::<pg_sys::Constraint>(|it| it.contype = ConstrType::CONSTR_DEFAULT);
+        column.constraints = tree::append(column.constraints, default);
+    }
+    let mut former = null();
+    for constraint in each(column.constraints) {
+        constraint.edit::<pg_sys::Constraint>(|it| {
+            if it.contype == ConstrType::CONSTR_DEFAULT {
+                former = std::mem::replace(&mut it.raw_expr, literal.0);
+            }
+        });
+    }
+    Tree(former)
+}

@@ -1,0 +1,57 @@
+//! Keeps a client that rebuilds a catalog, by `VACUUM FULL`, `CLUSTER` or `REINDEX`, from waiting long.
+//!
+//! It waits for whoever has used the catalog, and keeps everybody else from it meanwhile. The one that
+//! it waits for may be a trial, whose verdict an applier must bring. That needs the catalog, and so does
+//! the member's look for those who are in an applier's way. PostgreSQL sees no deadlock in that.
+
+use pgrx::pg_sys::{self, ReindexObjectType};
+
+use crate::pg::catalog::resolve;
+use crate::pg::tree::{Tree, all, option_is_on, word};
+
+/// Well over the second after which PostgreSQL cancels an autovacuum that is in the way.
+const PATIENCE_MS: i32 = 5000;
+
+/// Runs a statement. If it may rebuild a catalog, it does so under a `lock_timeout`.
+pub fn limit_waits(tree: Tree, run: impl FnOnce()) {
+    /// `VACUUM` commits on its way, which would end a saved setting.
+    struct Restore(i32);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            // SAFETY: a plain global.
+            unsafe { pg_sys::LockTimeout = self.0 };
+        }
+    }
+    // SAFETY: a plain global.
+    let own = unsafe { pg_sys::LockTimeout };
+    if (1..=PATIENCE_MS).contains(&own) || !rebuilds_a_catalog(tree) {
+        return run();
+    }
+    let _restore = Restore(own);
+    // SAFETY: a plain global.
+    unsafe { pg_sys::LockTimeout = PATIENCE_MS };
+    run();
+}
+
+fn rebuilds_a_catalog(tree: Tree) -> bool {
+    let is_catalog = |name: *mut pg_sys::RangeVar| {
+        // SAFETY: it only compares the OID.
+        resolve(Tree::of(name)).is_some_and(|it| unsafe { pg_sys::IsCatalogRelationOid(it) })
+    };
+    if let Some(vacuum) = tree.get::<pg_sys::VacuumStmt>() {
+        let mut named = all::<pg_sys::VacuumRelation>(vacuum.rels);
+        return option_is_on(vacuum.options, "full")
+            && (vacuum.rels.is_null() || named.any(|it| is_catalog(it.relation)));
+    }
+    if let Some(reindex) = tree.get::<pg_sys::ReindexStmt>() {
+        use ReindexObjectType::*;
+        return match reindex.kind {
+            // It passes over the catalogs, and is meant to wait for long transactions.
+            _ if option_is_on(reindex.params, "concurrently") => false,
+            REINDEX_OBJECT_DATABASE | REINDEX_OBJECT_SYSTEM => true,
+            REINDEX_OBJECT_SCHEMA => word(reindex.name) == "pg_catalog",
+            _ => is_catalog(reindex.relation),
+        };
+    }
+    tree.get::<pg_sys::ClusterStmt>().is_some_and(|it| is_catalog(it.relation))
+}

@@ -1,0 +1,341 @@
+//! Statements that replace what a table holds. Their triggers and queries run once, here; the
+//! other members get the outcome.
+
+use interlock_changes::schema::{Name, Schema, Statement};
+use interlock_changes::{Change, keys};
+use interlock_writeset::Claim;
+use pgrx::PgRelation;
+use pgrx::pg_sys::{self, Oid};
+
+use super::effects::{Effects, watch};
+use super::targets::{self, Targets};
+use super::text::{describe, source_text};
+use super::{push, refusals, temporary};
+use crate::capture::{rows, transaction};
+use crate::data::table::LockKeys;
+use crate::hooks::Utility;
+use crate::pg::backend::Local;
+use crate::pg::catalog::{self, Class, null};
+use crate::pg::error::refuse;
+use crate::pg::tree::Tree;
+use crate::pg::{compat, isolation};
+use crate::schema::claims::footprint::{self, Mark, Trace};
+use crate::schema::claims::{self, discards, fences, table_locks};
+use crate::schema::online::index;
+use crate::schema::record;
+use crate::schema::replay::resend;
+use crate::{locks, sequences};
+
+/// A statement is filling a relation, and will be logged only when it has.
+static FILLING: Local<bool> = Local::new(false);
+
+/// The tables that `LOCK TABLE` has closed to readers since the transaction's last schema change.
+static LOCKED: Local<Vec<Name>> = Local::new(Vec::new());
+
+/// The modes below `SHARE` that the transaction's `LOCK TABLE` and `ANALYZE` have used, a bit for each.
+static WEAK_MODES: Local<u32> = Local::new(0);
+
+pub fn is_filling() -> bool {
+    FILLING.get()
+}
+
+/// Locks that conflict on this member must conflict across members too.
+pub fn lock(utility: &Utility) {
+    let tree = Tree(utility.node());
+    let lock = tree.get::<pg_sys::LockStmt>().expect("it is a LOCK TABLE");
+    let (mode, may_wait) = (lock.mode as u32, !lock.nowait);
+    if mode < pg_sys::ShareLock {
+        note_weak_lock(mode);
+        if is_dump(mode) {
+            return utility.run();
+        }
+        fences::queue_without_fence(&Targets::of(tree).locked_targets(tree), mode, may_wait);
+        utility.run();
+        let tables = locked_by(tree, mode);
+        locks::tables::confirm(&tables, mode, may_wait);
+        return table_locks::note_weakly_locked(&tables, mode);
+    }
+    let foothold = fences::clear_the_way(tree, &Targets::of(tree));
+    utility.run();
+    foothold.release();
+    let locked = catalog::locked_against_writers();
+    if mode == pg_sys::AccessExclusiveLock {
+        let tables = Targets::of(tree).families().into_iter().filter(|it| locked.contains(it));
+        // Parents come first, as in a query, which reads its list of partitions under that lock.
+        let tables = tables.filter_map(Class::of).filter(Class::is_lockable);
+        let names: Vec<Name> = tables.map(|it| it.name()).collect();
+        LOCKED.with(|pending| {
+            pending.retain(|name| !names.contains(name));
+            pending.extend(names);
+        });
+    }
+    // Locking a view locks its tables too.
+    fences::behind_lock(locked.iter().copied());
+    locks::tables::confirm(&locked_by(tree, mode), mode, may_wait);
+    table_locks::note_locked(&catalog::lockable(locked), &[]);
+}
+
+/// `pg_dump` locks tables only to keep their definitions, for which its own member's lock is enough.
+/// A lock in the group could be lost, and would take the dump with it.
+fn is_dump(mode: u32) -> bool {
+    // SAFETY: a plain global.
+    let is_read_only = unsafe { pg_sys::XactReadOnly };
+    mode == pg_sys::AccessShareLock && is_read_only && isolation::asked_for_repeatable_read()
+}
+
+/// The tables that a `LOCK TABLE` has just locked.
+fn locked_by(tree: Tree, mode: u32) -> Vec<Class> {
+    let mut tables = catalog::lockable(Targets::of(tree).locked_targets(tree));
+    tables.retain(|it| catalog::holds_lock(it.0.oid, mode) && !it.is(pg_sys::RELKIND_SEQUENCE));
+    tables
+}
+
+pub fn note_weak_lock(mode: u32) {
+    WEAK_MODES.with(|modes| *modes |= 1 << mode);
+}
+
+/// Claims the locks that let writers pass, unless the transaction only reads, as `pg_dump` does.
+pub fn before_commit() {
+    let modes = WEAK_MODES.get();
+    if modes != 0 && transaction::has_changes() {
+        (1..pg_sys::ShareLock).filter(|mode| modes & (1 << mode) != 0).for_each(claim_locks);
+    }
+}
+
+pub fn on_transaction_end() {
+    WEAK_MODES.set(0);
+    forget_locks();
+}
+
+/// Claims every relation that is locked in a weak `mode`, whether or not it holds rows. The claims are
+/// checked from the snapshot with which the holder goes on to read.
+fn claim_locks(mode: u32) {
+    let locked = catalog::locked_at_least(mode).into_iter();
+    for class in catalog::lockable(locked.filter(|&it| catalog::holds_lock(it, mode))) {
+        let name = class.name();
+        let claim = |it| table_locks::claim_weak(class.0.oid, mode, it, &name.relation);
+        claim(Claim::shared(LockKeys::named(&name).shared_by(mode)));
+        // The only weak mode that conflicts with itself.
+        if mode == pg_sys::ShareUpdateExclusiveLock {
+            claim(Claim::exclusive(keys::maintenance(name.key())));
+        }
+    }
+}
+
+/// Has the replay take the locks of `LOCK TABLE` before the schema change that is pushed next.
+/// Otherwise it could go from a weaker lock to a stronger one where its author did not, and
+/// deadlock with a reader that goes on to write. A transaction without a schema change sends none.
+pub fn push_locks() {
+    for table in LOCKED.with(std::mem::take) {
+        transaction::push(&Change::Schema(Schema::Lock(table)));
+    }
+}
+
+/// Called when locks may have been released, and their tables' names may no longer hold.
+pub fn forget_locks() {
+    LOCKED.with(Vec::clear);
+}
+
+pub fn apply_lock(name: &Name) {
+    // The lock outlasts the open table.
+    drop(catalog::open_named(name, pg_sys::AccessExclusiveLock));
+}
+
+fn run_watched(utility: &Utility) -> Effects {
+    record::refuse_if_nested(Tree(utility.node()));
+    transaction::excused(|| watch(|| utility.run()))
+}
+
+pub fn truncate(utility: &Utility) {
+    let tree = Tree(utility.node());
+    let foothold = fences::clear_the_way(tree, &Targets::of(tree));
+    let truncated = run_watched(utility).truncated;
+    let is_system = refusals::is_system();
+    if let Some(own) = truncated.iter().filter(|&&it| is_system(it)).find_map(|&it| Class::of(it)) {
+        refuse(
+            format!("cannot truncate system table \"{}\"", own.name().relation),
+            "It would be emptied on this member only.",
+        );
+    }
+    let tables = catalog::replicated(truncated);
+    let _approach = foothold.release();
+    // A partitioned table has its sequences even while it has no partition.
+    let locked = catalog::locked_against_writers();
+    let is_sequence = |it: &Class| it.is(pg_sys::RELKIND_SEQUENCE);
+    if tables.is_empty() && !catalog::replicated(locked.clone()).iter().any(is_sequence) {
+        return fences::confirm_locks(&[]);
+    }
+    if tables.iter().any(|table| transaction::has_uncut_rows(table.0.oid)) {
+        refuse(
+            "cannot replicate a TRUNCATE whose trigger writes to a table being truncated",
+            "Write those rows in a statement of their own.",
+        );
+    }
+    push_truncations(&tables);
+    // Rows that a trigger put back can have been cut already, ahead of the truncation.
+    tables.iter().for_each(|table| rows::capture_all(table.0.oid));
+    sequences::private::note_changed(&locked);
+    claims::claim_locked(&[]);
+    fences::confirm_locks(&[]);
+    discards::check_in_place(&tables);
+}
+
+/// Appliers check no rights. So these must be tables that PostgreSQL has let the user lock, and not
+/// merely what a name led to at some moment.
+pub fn push_truncations(tables: &[Class]) {
+    let is_locked = |table: &Class| {
+        (pg_sys::ShareLock..=pg_sys::AccessExclusiveLock)
+            .any(|it| catalog::holds_lock(table.0.oid, it))
+    };
+    if !tables.iter().all(is_locked) {
+        claims::lose_to_schema_change();
+    }
+    tables.iter().for_each(|table| push(Schema::Truncate(table.name())));
+}
+
+/// `CREATE TABLE AS`, `SELECT INTO` and `CREATE MATERIALIZED VIEW`.
+pub fn create_as(utility: &Utility) {
+    let tree = Tree(utility.node());
+    if let Some(name) = targets::filled_by(tree).filter(|_| !targets::creates_temporary(tree)) {
+        footprint::wait_for_related(&name, tree);
+    }
+    let (seen, mark) = (claims::settled_position(), Mark::now());
+    record::refuse_if_nested(tree);
+    // No cut may follow the statement: the rows that its triggers wrote may name its table.
+    let created = transaction::excused(|| {
+        let created = FILLING.during(true, || watch(|| utility.run())).created;
+        created.iter().for_each(|&table| rows::attach(table));
+        created
+    });
+    let Some(class) = catalog::replicated(created.iter().copied()).pop() else {
+        return;
+    };
+    let table = class.0.oid;
+    record::refuse_unlogged();
+
+    let is_view = class.is(pg_sys::RELKIND_MATVIEW);
+    let text = if is_view { source_text(utility) } else { definition_of(table) };
+    let mention = if is_view { temporary::mentioned_in(&text, tree) } else { None };
+    if mention.is_some() || has_temporary_column_type(table) {
+        record::refuse_temporary(tree, mention);
+    }
+    if is_view {
+        refusals::check_numbered_objects(&text);
+    }
+    let mut trace = Trace::since(mark, seen, claims::take_covered(), &text, tree, &[]);
+    let outline = Some(trace.outline.clone());
+    push(Schema::Statement(Box::new(Statement { outline, ..describe(text, tree) })));
+    if is_view {
+        push(Schema::Refresh { view: class.name(), populated: class.0.relispopulated });
+    }
+    rows::capture_all(table);
+    claims::claim_footprint(&mut trace);
+    claims::claim_locked(&created);
+}
+
+fn has_temporary_column_type(table: Oid) -> bool {
+    let sql = c"
+        SELECT attname FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+        LEFT JOIN pg_collation c ON c.oid = attcollation
+        WHERE attrelid = $1[1] AND pg_my_temp_schema() IN (typnamespace, collnamespace)";
+    !catalog::query(sql, &[table]).is_empty()
+}
+
+/// The query may have parameters or read temporary tables, so its text cannot travel.
+fn definition_of(table: Oid) -> String {
+    let sql = c"
+        SELECT format('CREATE TABLE %s (%s) USING %I%s', c.oid::regclass, columns, amname,
+                      ' WITH (' || options || ')')
+        FROM pg_class c JOIN pg_am ON pg_am.oid = relam,
+        LATERAL (
+            SELECT string_agg(format('%I %s%s', attname, qualified, collated), ', ' ORDER BY attnum)
+            FROM pg_attribute, format_type(atttypid, atttypmod) qualified,
+            LATERAL (SELECT ' COLLATE ' || nullif(attcollation, 0)::regcollation) _(collated)
+            WHERE attrelid = c.oid AND attnum > 0) a(columns),
+        LATERAL (
+            SELECT string_agg(format('%s%I = %L', prefix, option_name, option_value), ', ')
+            FROM (VALUES ('', c.oid), ('toast.', c.reltoastrelid)) parts(prefix, part)
+            JOIN pg_class ON oid = part, pg_options_to_table(reloptions)) o(options)
+        WHERE c.oid = $1[1]";
+    catalog::query(sql, &[table]).pop().expect("the table was just created")
+}
+
+pub fn refresh(utility: &Utility) {
+    let tree = Tree(utility.node());
+    // SAFETY: a plain global. The concurrent form's scratch tables are gone when it ends.
+    let flags = unsafe { pg_sys::MyXactFlags };
+    fences::ahead_of_lock(Targets::of(tree).relations);
+    // The rows of an older snapshot could replace those of a refresh that has committed since.
+    let _ = transaction::snapshot::advance();
+    let utility = &utility.with_own_tree();
+    let view = lock_view_of(Tree(utility.node()));
+    FILLING.during(true, || run_watched(utility));
+    // SAFETY: as above.
+    unsafe { pg_sys::MyXactFlags &= flags | !(pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32) };
+    let Some(view) = catalog::replicated([view]).pop() else {
+        refuse("cannot replicate a temporary materialized view", "Use a temporary table.")
+    };
+    if !view.is(pg_sys::RELKIND_MATVIEW) {
+        // Its schema has traded names with another.
+        claims::lose_to_schema_change();
+    }
+    push(Schema::Refresh { view: view.name(), populated: view.0.relispopulated });
+    rows::capture_all(view.0.oid);
+    claims::claim_locked(&[]);
+}
+
+/// Locks the view of a `REFRESH`, which the user must own, and has the statement name it in full.
+/// Its name may lead elsewhere by the time that its query has run.
+fn lock_view_of(tree: Tree) -> Oid {
+    let refresh = tree.get::<pg_sys::RefreshMatViewStmt>().expect("chosen by its tag");
+    let mode = if refresh.concurrent { pg_sys::ExclusiveLock } else { pg_sys::AccessExclusiveLock };
+    let owns = Some(compat::RangeVarCallbackOwnsTable as _);
+    // SAFETY: it is the statement's own name for the view, which is then locked.
+    unsafe {
+        pg_sys::PreventCommandIfReadOnly(c"REFRESH MATERIALIZED VIEW".as_ptr());
+        let view = pg_sys::RangeVarGetRelidExtended(refresh.relation, mode as _, 0, owns, null());
+        let schema = pg_sys::get_namespace_name(pg_sys::get_rel_namespace(view));
+        (*refresh.relation).schemaname = schema;
+        view
+    }
+}
+
+pub fn apply_truncate(name: &Name) {
+    discard_storage(&catalog::open_named(name, pg_sys::AccessExclusiveLock));
+}
+
+fn discard_storage(table: &PgRelation) {
+    compat::set_new_file(table);
+    // SAFETY: the table is open and locked exclusively; these are the steps of `TRUNCATE`.
+    unsafe {
+        let toast = (*table.rd_rel).reltoastrelid;
+        if toast != Oid::INVALID {
+            compat::set_new_file(&catalog::open(toast, pg_sys::AccessExclusiveLock));
+        }
+        let flags = pg_sys::REINDEX_REL_PROCESS_TOAST as _;
+        index::as_for_rows(table, || {
+            let options = &mut pg_sys::ReindexParams::default();
+            resend::without_calls(|| pg_sys::reindex_relation(table.oid(), flags, options));
+        });
+        pg_sys::pgstat_count_truncate(table.as_ptr());
+    }
+}
+
+/// Rows are deleted one by one, so that readers are not disturbed and never find the view empty.
+pub fn apply_refresh(name: &Name, populated: bool) {
+    let view = catalog::open_named(name, pg_sys::ExclusiveLock);
+    // SAFETY: the view is open and locked against other writers, and stored as a heap.
+    unsafe {
+        let scan = pg_sys::table_beginscan(view.as_ptr(), pg_sys::GetActiveSnapshot(), 0, null());
+        let forward = pg_sys::ScanDirection::ForwardScanDirection;
+        while let Some(row) = pg_sys::heap_getnext(scan, forward).as_mut() {
+            pg_sys::simple_heap_delete(view.as_ptr(), &mut row.t_self);
+        }
+        pg_sys::table_endscan(scan);
+        if (*view.rd_rel).relispopulated != populated {
+            // An older snapshot would find it empty, where it should be unreadable or full.
+            pg_sys::LockRelationOid(view.oid(), pg_sys::AccessExclusiveLock as _);
+            compat::set_populated(&view, populated);
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! Makes PostgreSQL itself faster.
+
+pub mod busy_rows;
+pub mod executors;
+pub mod memory;
+pub mod pacing;
+pub mod small_tables;
+pub mod wal_writer;

@@ -1,0 +1,430 @@
+//! What the replicator's tasks and its callers have in common.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use interlock_certifier::Fence;
+use interlock_peer::{Index, Peer, PeerStatus, Vigil};
+use interlock_writeset::{FenceId, JobId, Key, MemberId, Position, Timeline, codec};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+
+use crate::apply::EarlyWorkers;
+use crate::command::{Command, Reply, Ticket};
+use crate::flow::{Cuts, GOSSIP_CHANNEL, Monitor};
+use crate::history::Archive;
+use crate::jobs::{Coordinator, GroupView, Job, Pacing};
+use crate::locks::{KeptLocks, Locks};
+use crate::soundings::{self, Soundings};
+use crate::state_machine::Ledger;
+use crate::stats::SlowAppliers;
+use crate::voiding::Voiding;
+use crate::{CommitError, Failure, Hooks, ReplicatorConfig, Standing, Tally};
+
+/// This member's commands that are proposed and not yet answered. Further ones wait their turn,
+/// and a larger one goes alone.
+const IN_FLIGHT_BYTES_MAX: usize = 32 << 20;
+
+/// What a command counts for beyond its own bytes, which bounds their number too.
+const COMMAND_OVERHEAD_BYTES: usize = 1 << 10;
+
+/// One sequence for the process. A replicator reads the commands of its predecessors again, and
+/// must not take them for its own.
+static NEXT_TICKET: AtomicU64 = AtomicU64::new(0);
+
+/// How much of the log is visible in PostgreSQL.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Applied {
+    pub position: Position,
+    /// The last entry whose commands are all applied.
+    pub index: Index,
+}
+
+/// A command that is on its way. It keeps its room until it is seen in the log, even if nobody
+/// waits for it any more, because the proposer holds on to it for as long.
+struct InFlight {
+    waiter: Option<oneshot::Sender<Reply>>,
+    /// None for the end of a job, which is no command of its own.
+    room: Option<OwnedSemaphorePermit>,
+    /// A write set's locks, which are kept for as long.
+    locks: Option<KeptLocks>,
+    /// A time of [`soundings::now`] before the command, or the job, was proposed.
+    began: Duration,
+}
+
+pub fn next_ticket() -> Ticket {
+    Ticket(NEXT_TICKET.fetch_add(1, Relaxed))
+}
+
+pub fn has_leader(status: &PeerStatus) -> bool {
+    status.has_quorum && status.leader.is_some()
+}
+
+pub struct Shared {
+    pub config: ReplicatorConfig,
+    pub peer: Peer,
+    pub hooks: Hooks,
+    pub applied: watch::Sender<Applied>,
+    /// Writers are answered up to this position.
+    pub pace: watch::Sender<Position>,
+    pub fences: watch::Sender<Vec<(FenceId, MemberId)>>,
+    /// The same with their keys. It is a hint, and misses an exchange of keys within one round.
+    fenced: Mutex<Vec<Fence>>,
+    /// The open jobs, as far as the log has been read.
+    pub jobs: watch::Sender<Vec<Job>>,
+    pub coordinator: Mutex<Coordinator>,
+    pub pacing: Pacing,
+    pub early_workers: EarlyWorkers,
+    ledgers: mpsc::Sender<oneshot::Sender<Ledger>>,
+    pub archive: Archive,
+    pub locks: Arc<Locks>,
+    pub voiding: Voiding,
+    /// The timeline of the last entry that was read.
+    pub timeline: Mutex<Timeline>,
+    /// The one that the replicator's thread keeps.
+    pub vigil: Vigil,
+    /// Whether the last turn had its round to itself.
+    pub is_log_quiet: AtomicBool,
+    pub standings: watch::Sender<Standing>,
+    pub monitor: Mutex<Monitor>,
+    gossip: Mutex<mpsc::Receiver<(MemberId, Bytes)>>,
+    pub tally: Mutex<Tally>,
+    pub soundings: Mutex<Soundings>,
+    pub slow_appliers: Mutex<SlowAppliers>,
+    pub apply_rate: AtomicU64,
+    pub is_unresponsive: AtomicBool,
+    pub cuts: Mutex<Cuts>,
+    /// Copies of what the hot path asks, which take no lock to read.
+    standing: AtomicU8,
+    pub has_leader: AtomicBool,
+    fresh_until_micros: AtomicU64,
+    started: Instant,
+    room: Arc<Semaphore>,
+    in_flight: Mutex<FxHashMap<Ticket, InFlight>>,
+    failure: watch::Sender<Option<Failure>>,
+    /// Each task holds a receiver while it runs.
+    running: watch::Sender<()>,
+}
+
+impl Shared {
+    pub fn new(
+        config: ReplicatorConfig,
+        peer: Peer,
+        hooks: Hooks,
+        locks: Arc<Locks>,
+        ledgers: mpsc::Sender<oneshot::Sender<Ledger>>,
+    ) -> Self {
+        Self {
+            monitor: Mutex::new(Monitor::new(config.member, config.staleness_max)),
+            cuts: Mutex::new(Cuts::new(config.member)),
+            gossip: Mutex::new(peer.listen(GOSSIP_CHANNEL)),
+            config,
+            peer,
+            hooks,
+            applied: watch::Sender::default(),
+            pace: watch::Sender::new(Position(u64::MAX)),
+            fences: watch::Sender::default(),
+            fenced: Mutex::default(),
+            jobs: watch::Sender::default(),
+            coordinator: Mutex::default(),
+            pacing: Pacing::default(),
+            early_workers: EarlyWorkers::default(),
+            ledgers,
+            archive: Archive::default(),
+            locks,
+            voiding: Voiding::default(),
+            timeline: Mutex::default(),
+            vigil: Vigil::default(),
+            is_log_quiet: AtomicBool::new(false),
+            standings: watch::Sender::new(Standing::Recovering),
+            tally: Mutex::default(),
+            soundings: Mutex::default(),
+            slow_appliers: Mutex::default(),
+            apply_rate: AtomicU64::new(0),
+            is_unresponsive: AtomicBool::new(false),
+            standing: AtomicU8::new(Standing::Recovering as u8),
+            has_leader: AtomicBool::new(false),
+            fresh_until_micros: AtomicU64::new(0),
+            started: Instant::now(),
+            room: Arc::new(Semaphore::new(IN_FLIGHT_BYTES_MAX)),
+            in_flight: Mutex::default(),
+            failure: watch::Sender::default(),
+            running: watch::Sender::default(),
+        }
+    }
+
+    /// The clock that the flow control cores are fed.
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    pub fn standing(&self) -> Standing {
+        Standing::ALL[usize::from(self.standing.load(SeqCst))]
+    }
+
+    /// Stopping is final.
+    pub fn set_standing(&self, standing: Standing) {
+        self.standings.send_if_modified(|current| {
+            let changes = *current != standing && *current != Standing::Stopped;
+            if changes {
+                *current = standing;
+                self.standing.store(standing as u8, SeqCst);
+            }
+            changes
+        });
+    }
+
+    /// Waits until the member is not online, and says what it is instead.
+    pub async fn out_of_service(&self) -> Standing {
+        let mut standings = self.standings.subscribe();
+        let found = standings.wait_for(|&standing| standing != Standing::Online).await;
+        found.map_or(Standing::Stopped, |standing| *standing)
+    }
+
+    pub fn fresh(&self) -> bool {
+        (self.now().as_micros() as u64) < self.fresh_until_micros.load(Relaxed)
+    }
+
+    pub fn keep_fresh_until(&self, time: Duration) {
+        self.fresh_until_micros.fetch_max(time.as_micros() as u64, Relaxed);
+    }
+
+    /// Waits until all that was committed before this call is applied.
+    pub async fn barrier(&self) {
+        let (began, on_the_machines_clock) = (self.now(), soundings::now());
+        self.applied_through(self.peer.read_index().await).await;
+        self.keep_fresh_until(began + self.config.staleness_max);
+        let position = self.applied.borrow().position;
+        self.soundings.lock().note(on_the_machines_clock, position);
+    }
+
+    /// A copy of the ledger as far as the log has been read, unless the replicator has stopped.
+    pub async fn ledger(&self) -> Option<Ledger> {
+        let (request, answer) = oneshot::channel();
+        self.ledgers.send(request).await.ok()?;
+        answer.await.ok()
+    }
+
+    pub async fn applied_through(&self, index: Index) {
+        let _ = self.applied.subscribe().wait_for(|applied| applied.index >= index).await;
+    }
+
+    /// Proposes a command, and waits until it is applied here.
+    pub async fn submit(&self, command: Command<'_>) -> Result<Reply, CommitError> {
+        let (bytes, reply) = self.enroll(next_ticket(), command, None).await?;
+        self.peer.propose(bytes);
+        reply.await.map_err(|_| CommitError::Unknown)
+    }
+
+    /// Makes ready a command, which the caller must then propose. The receiver fails if its fate
+    /// can no longer be learned.
+    pub async fn enroll(
+        &self,
+        ticket: Ticket,
+        command: Command<'_>,
+        locks: Option<KeptLocks>,
+    ) -> Result<(Bytes, oneshot::Receiver<Reply>), CommitError> {
+        let bytes = command.encode(ticket);
+        let room = self.admit(bytes.len()).await.map_err(CommitError::Refused)?;
+        let (waiter, reply) = oneshot::channel();
+        {
+            // Checked under the lock, so that `abandon` either finds this command or is seen here.
+            let mut in_flight = self.in_flight.lock();
+            match self.standing() {
+                Standing::Online => {}
+                standing => return Err(CommitError::Refused(standing)),
+            }
+            let (waiter, room) = (Some(waiter), Some(room));
+            in_flight.insert(ticket, InFlight { waiter, room, locks, began: soundings::now() });
+        }
+        Ok((bytes, reply))
+    }
+
+    /// Waits for an answer that the log will address to `ticket`. As with [`enroll`](Self::enroll),
+    /// the receiver fails if that can no longer be learned.
+    /// `locks` are kept until the answer comes, whether or not anybody still waits for it.
+    pub fn expect_answer(
+        &self,
+        ticket: Ticket,
+        locks: Option<KeptLocks>,
+    ) -> oneshot::Receiver<Reply> {
+        let (waiter, reply) = oneshot::channel();
+        let mut in_flight = self.in_flight.lock();
+        let waiter = (self.standing() == Standing::Online).then_some(waiter);
+        in_flight.insert(ticket, InFlight { waiter, room: None, locks, began: soundings::now() });
+        reply
+    }
+
+    /// Waits for room, and for a leader: a command that was never proposed can be refused
+    /// cleanly if this turns out to be a minority side.
+    async fn admit(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Standing> {
+        let cost = (bytes + COMMAND_OVERHEAD_BYTES).min(IN_FLIGHT_BYTES_MAX) as u32;
+        if self.has_leader.load(Relaxed)
+            && let Ok(room) = self.room.clone().try_acquire_many_owned(cost)
+        {
+            return Ok(room);
+        }
+        let ready = async {
+            let room = self.room.clone().acquire_many_owned(cost).await.ok()?;
+            self.peer.status().wait_for(has_leader).await.ok()?;
+            Some(room)
+        };
+        tokio::select! {
+            biased;
+            standing = self.out_of_service() => Err(standing),
+            room = ready => room.ok_or(Standing::Stopped),
+        }
+    }
+
+    /// Each reply comes with the position that gave it, which is visible.
+    pub fn answer(&self, replies: impl ExactSizeIterator<Item = (Position, Ticket, Reply)>) {
+        if replies.len() == 0 {
+            return;
+        }
+        let found: Vec<_> = {
+            let mut in_flight = self.in_flight.lock();
+            replies
+                .filter_map(|(at, ticket, reply)| Some((at, in_flight.remove(&ticket)?, reply)))
+                .collect()
+        };
+        for (at, command, reply) in found {
+            // A commit itself must count as later than all that went before it on this member.
+            if matches!(reply, Reply::Verdict(_)) {
+                self.soundings.lock().note(command.began, Position(at.0 - 1));
+            }
+            drop(command.locks);
+            if let Some(waiter) = command.waiter {
+                let _ = waiter.send(reply);
+            }
+        }
+    }
+
+    /// Tells everyone who waits for a verdict that it is unknown.
+    pub fn abandon(&self) {
+        self.in_flight.lock().values_mut().for_each(|command| command.waiter = None);
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.in_flight.lock().values().filter(|command| command.room.is_some()).count()
+    }
+
+    /// Proposes a command that nobody waits for. Each undoes one that had to wait for room.
+    pub fn announce(&self, command: Command) {
+        self.peer.propose(command.encode(next_ticket()));
+    }
+
+    /// A turn has ended, in a round with this many commits. The next round is then probably
+    /// awaited by a whole queue. If there were others, the threads are busy anyway.
+    pub fn turn_passed(&self, commits: usize) {
+        self.is_log_quiet.store(commits <= 1, Relaxed);
+        if commits <= 1 && self.peer.status().borrow().leader == Some(self.config.member) {
+            self.peer.vigil().call();
+        }
+    }
+
+    pub fn set_fences(&self, fences: &[Fence]) {
+        let standing: Vec<_> = fences.iter().map(|fence| (fence.id, fence.holder)).collect();
+        if *self.fences.borrow() != standing {
+            self.fences.send_replace(standing);
+        }
+        let (mut fenced, outline) = (self.fenced.lock(), |it: &Fence| (it.id, it.keys().len()));
+        if !fenced.iter().map(outline).eq(fences.iter().map(outline)) {
+            *fenced = fences.to_vec();
+        }
+    }
+
+    /// Whether another member has fenced this key. On this one, PostgreSQL's own lock is in the way.
+    pub fn is_fenced(&self, key: Key) -> bool {
+        let is_foreign = |fence: &&Fence| fence.holder != self.config.member;
+        self.fenced.lock().iter().filter(is_foreign).any(|fence| fence.keys().contains(&key))
+    }
+
+    pub fn set_jobs(&self, open: &[Job]) {
+        if *self.jobs.borrow() != open {
+            self.jobs.send_replace(open.to_vec());
+        }
+    }
+
+    pub async fn job_ended(&self, job: JobId) {
+        let _ = self.jobs.subscribe().wait_for(|open| open.iter().all(|it| it.id() != job)).await;
+    }
+
+    /// Which members serve, as far as this one knows. It counts itself as online.
+    pub fn group_view(&self) -> GroupView {
+        self.hear_gossip();
+        let members: Vec<_> = self.peer.status().borrow().addresses.keys().copied().collect();
+        let (monitor, me, now) = (self.monitor.lock(), self.config.member, self.now());
+        let that_are = |standing| {
+            let standing_of = |&id: &_| {
+                if id == me { Some(Standing::Online) } else { monitor.standing_of(now, id) }
+            };
+            members.iter().copied().filter(|id| standing_of(id) == Some(standing)).collect()
+        };
+        GroupView {
+            me,
+            incarnation: self.peer.incarnation(),
+            online: that_are(Standing::Online),
+            lagging: that_are(Standing::Lagging),
+            is_disk_short: false,
+        }
+    }
+
+    /// Takes in the gossip that has arrived. It wakes nobody, and waits until someone asks.
+    pub fn hear_gossip(&self) {
+        let mut arrived = self.gossip.lock();
+        while let Ok((member, bytes)) = arrived.try_recv() {
+            if let Ok(heard) = codec::decode(&bytes) {
+                self.monitor.lock().hear(self.now(), member, heard);
+            }
+        }
+    }
+
+    /// Stops the replicator. The first reason is the one that is kept.
+    pub fn fail(&self, failure: Failure) {
+        self.set_standing(Standing::Stopped);
+        self.abandon();
+        self.failure.send_modify(|first| *first = first.take().or(Some(failure)));
+    }
+
+    pub async fn failed(&self) -> Failure {
+        let mut failure = self.failure.subscribe();
+        let found = failure.wait_for(Option::is_some).await;
+        found.ok().and_then(|failure| failure.clone()).unwrap_or(Failure::Stopped)
+    }
+
+    /// Wraps a task so that it ends when the replicator stops, and stops it by failing.
+    pub fn guard<T: Future<Output = Result<(), Failure>>>(
+        self: &Arc<Self>,
+        task: T,
+    ) -> impl Future<Output = ()> + use<T> {
+        let (shared, running) = (self.clone(), self.running());
+        async move {
+            tokio::select! {
+                biased;
+                _ = shared.failed() => {}
+                ended = task => ended.unwrap_or_else(|failure| shared.fail(failure)),
+            }
+            drop(running);
+        }
+    }
+
+    pub fn spawn(
+        self: &Arc<Self>,
+        task: impl Future<Output = Result<(), Failure>> + Send + 'static,
+    ) {
+        tokio::spawn(self.guard(task));
+    }
+
+    /// A token that keeps [`finished`](Self::finished) waiting.
+    pub fn running(&self) -> watch::Receiver<()> {
+        self.running.subscribe()
+    }
+
+    pub async fn finished(&self) {
+        self.running.closed().await;
+    }
+}

@@ -1,0 +1,191 @@
+//! Everything that is a function of the log alone, at one index of it.
+
+use bytes::Bytes;
+use interlock_certifier::{Certifier, Roster};
+use interlock_link::LockRelease;
+use interlock_peer::{Committed, Index, Repeats};
+use interlock_writeset::{MemberId, Position, Registration, Verdict, WriteSet, codec};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::apply::{Task, Work, confirmation_of};
+use crate::command::{Caller, Command, Reply};
+use crate::jobs::{Board, Ending, Proposer};
+use crate::timeline::Lineage;
+use crate::voiding::{Event, Reports};
+
+/// The state a checkpoint holds.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The last entry that was read.
+    pub index: Index,
+    /// The last position that PostgreSQL had to store. A PostgreSQL that is behind it is missing
+    /// commits that reading on from `index` would not bring back.
+    pub stored: Position,
+    /// Names the commits up to `stored`. PostgreSQL keeps it with its position, which alone would
+    /// not show that the two went the same way there.
+    pub digest: u64,
+    pub certifier: Certifier,
+    pub lineage: Lineage,
+    pub jobs: Board,
+    pub reports: Reports,
+    repeats: Repeats,
+}
+
+/// What one command came to.
+pub struct Step {
+    pub position: Position,
+    pub caller: Caller,
+    pub effect: Effect,
+}
+
+#[derive(Default)]
+pub struct Effect {
+    /// Nothing, if the caller is to go on waiting or does not wait.
+    pub reply: Option<Reply>,
+    pub task: Option<Task>,
+    /// Locks that end here.
+    pub release: Option<(Registration, LockRelease)>,
+    /// The roster, if this command may have changed it.
+    pub roster: Option<Box<Roster>>,
+    /// The jobs that this command ended, or refused.
+    pub endings: Vec<Ending>,
+    pub voiding: Option<Box<Event>>,
+}
+
+impl Ledger {
+    /// The ledger of the empty log of the group with this id.
+    pub fn of_group(group: u128) -> Self {
+        Self { lineage: Lineage::of_group(group), ..Self::default() }
+    }
+
+    /// The log can be trimmed up to this entry, once this state is saved.
+    pub fn log_needed_after(&self) -> Index {
+        self.jobs.first_needed().map_or(self.index, |first| first - 1)
+    }
+
+    /// Reads the next entry, and passes on a step for each command that is not a repeat.
+    pub fn read(
+        &mut self,
+        entry: &Committed,
+        mut each: impl FnMut(Step),
+    ) -> Result<(), codec::Malformed> {
+        assert!(entry.index > self.index, "entry {} is not after {}", entry.index, self.index);
+        self.index = entry.index;
+        self.lineage.read(entry);
+        let Some(proposal) = entry.proposal.as_ref().filter(|it| self.repeats.admit(it)) else {
+            return Ok(());
+        };
+        for bytes in &proposal.commands {
+            let (ticket, command) = Command::decode(bytes)?;
+            let caller = Caller { incarnation: proposal.incarnation, ticket };
+            // No snapshot is the worse for missing a pulse, and no database.
+            let is_pulse = command == Command::Pulse;
+            let mut effect = self.decide(proposal.member, caller, command, bytes)?;
+            let position = self.certifier.position();
+            if let Some(Task::Apply(work)) = &mut effect.task {
+                if !is_pulse {
+                    // An incarnation is random, so with these it names one command for ever.
+                    let name = [position.0, proposal.incarnation, proposal.sequence];
+                    let name = name.map(u64::to_le_bytes);
+                    // One bit less, because PostgreSQL's integers are signed.
+                    self.digest = xxh3_64_with_seed(name.as_flattened(), self.digest) >> 1;
+                    self.stored = position;
+                }
+                work.digest = self.digest;
+            }
+            each(Step { position, caller, effect });
+        }
+        Ok(())
+    }
+
+    fn decide(
+        &mut self,
+        member: MemberId,
+        caller: Caller,
+        command: Command,
+        bytes: &Bytes,
+    ) -> Result<Effect, codec::Malformed> {
+        let mut effect = Effect::default();
+        match command {
+            Command::Write(encoded) => {
+                let set: WriteSet = codec::decode(encoded)?;
+                let certified = self.certifier.certify(&set);
+                effect.reply = Some(Reply::Verdict(certified.verdict));
+                effect.release = set.locks.map(|held| {
+                    let has_committed = certified.verdict == Verdict::Commit;
+                    (held.registration, LockRelease::of_write_set(&held, has_committed))
+                });
+                // A commit that only locked rows is applied too. Until snapshots have moved past
+                // it, every writer of those rows would lose to it.
+                effect.task = (certified.verdict == Verdict::Commit).then(|| {
+                    self.reports.committed(self.certifier.position(), || set.saw());
+                    let changes = bytes.slice_ref(set.changes);
+                    Task::Apply(Work {
+                        changes,
+                        write_set: bytes.slice_ref(encoded),
+                        depends_on: certified.depends_on,
+                        alone: set.alone,
+                        ..Work::default()
+                    })
+                });
+            }
+            Command::Job(job, command) => {
+                effect.reply = command.is_answered().then_some(Reply::Done);
+                let from = Proposer { member, incarnation: caller.incarnation, index: self.index };
+                effect.endings = self.jobs.decide(&mut self.certifier, from, job, command)?;
+                effect.task =
+                    effect.endings.iter().find_map(|it| it.source.clone()).map(Task::commit_of);
+            }
+            Command::Settle(name) => {
+                if let Some(job) = self.certifier.job_named(name) {
+                    let ending = self.jobs.abort(&mut self.certifier, job, Ok(Verdict::Disowned));
+                    effect.endings.extend(ending);
+                }
+                let outcome = match self.lineage.timeline.has_issued(name) {
+                    true => self.certifier.settle(name),
+                    false => self.certifier.recall(name),
+                };
+                effect.reply = Some(Reply::Outcome(name, outcome));
+                // Names are born at the stored position, which must keep ahead of what is forgotten.
+                effect.task = Some(Task::Apply(Work::default()));
+            }
+            Command::Void(command) => {
+                let event = self.reports.decide(self.certifier.advance(), member, command);
+                if let Some(Event::Voided(void)) = &event {
+                    let names = void.victims.iter().filter_map(|victim| victim.name);
+                    names.for_each(|name| self.certifier.void(name));
+                    if void.is_forced {
+                        self.certifier.distrust_snapshots_from(void.first());
+                    }
+                    effect.task = Some(confirmation_of(void));
+                }
+                effect.voiding = event.map(Box::new);
+            }
+            Command::RaiseFence(id, keys) => {
+                self.certifier.raise_fence(id, member, &keys);
+                effect.reply = Some(Reply::Done);
+            }
+            Command::NarrowFence(id, keys) => self.certifier.narrow_fence(id, &keys),
+            Command::LiftFence(id) => self.certifier.lift_fence(id),
+            Command::Roster(command) => {
+                self.certifier.change_roster(member, command);
+                effect.endings = self.jobs.abort_evicted(&mut self.certifier);
+                effect.roster = Some(Box::new(self.certifier.roster().clone()));
+            }
+            Command::Release(registration, release) => {
+                self.certifier.advance();
+                effect.release = Some((registration, release));
+            }
+            Command::Pulse => {
+                self.certifier.advance();
+                effect.task = Some(Task::Apply(Work::default()));
+            }
+            Command::Mark(token) => {
+                self.certifier.advance();
+                (effect.reply, effect.task) = (Some(Reply::Done), Some(Task::Mark(token)));
+            }
+        }
+        Ok(effect)
+    }
+}
