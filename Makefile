@@ -1,30 +1,41 @@
 # Every target first installs the Debian packages that it needs and the machine lacks.
 
 CARGO ?= cargo
-RELEASE = $(or $(CARGO_TARGET_DIR),target)/release
-# A test of a group spends about a third of its time waiting.
-TEST_THREADS ?= $(shell expr $$(nproc) + 1)
+TARGET = $(or $(CARGO_TARGET_DIR),target)
+RELEASE = $(TARGET)/release
 
-.PHONY: build test audit demo package
+.PHONY: build test check lints test-debug test-release audit demo package
 
 ## Leaves target/release/interlock, and the extension beside it, ready to run.
 build:
 	@scripts/install-packages build
 	$(CARGO) build --release --locked -p interlock -p interlock-extension
 
-## Format, lints and all tests, with real groups, and a few on the release build. Each step names the whole
-## workspace, because another choice of packages means other features, and compiling it all again.
+## Format, lints and all tests, most of them with real groups. The three parts run side by side.
 test:
 	@scripts/install-packages build test
 	@scripts/install-node-postgres
-	$(CARGO) fmt --all --check
-	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
+	@scripts/install-nextest
 	$(CARGO) build --workspace --lib --bins --tests --locked
-	$(CARGO) build --release --locked -p interlock -p interlock-extension
-	INTERLOCK_BUILT=1 INTERLOCK_EXECUTABLE=$(abspath $(RELEASE))/interlock \
-		$(CARGO) test --workspace --locked --test groups -- transactions::outside_effects
-	INTERLOCK_BUILT=1 RUST_TEST_THREADS=$(TEST_THREADS) scripts/failures-last \
-		$(CARGO) test --workspace --locked --no-fail-fast
+	@$(MAKE) --no-print-directory --jobs=3 --keep-going lints test-release test-debug
+
+## Format, lints, the unit tests and a few stories of real groups: under a minute once it is built.
+check:
+	@scripts/install-packages build
+	@$(MAKE) --no-print-directory --jobs=2 lints test-debug NEXTEST_PROFILE=check
+
+# In a directory of its own, so that it waits for no other build.
+lints:
+	$(CARGO) fmt --all --check
+	$(CARGO) clippy --quiet --workspace --all-targets --locked --target-dir $(TARGET)/clippy -- -D warnings
+
+test-debug:
+	scripts/test
+
+# Link-time optimization can break what the extension does with PostgreSQL's symbols.
+test-release:
+	nice $(CARGO) build --quiet --release --locked -p interlock -p interlock-extension
+	INTERLOCK_EXECUTABLE=$(abspath $(RELEASE))/interlock scripts/test transactions::outside_effects
 
 ## Checks the promises again, with a recorder and a checker that share no code with the rest.
 audit: build

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
-use crate::{Turn, executable, run};
+use crate::{executable, run};
 
 /// Ends a test that is expected to fail. `bug` names a file in `journal/bugs`, and `shows` says
 /// whether the test has just met it.
@@ -24,7 +24,6 @@ pub fn expect_open(bug: &str, shows: bool) {
 /// bug and 0 if not. Anything else means that it could not do its work, which fails the test.
 #[track_caller]
 pub fn script_shows_bug(name: &str) -> bool {
-    let _turn = Turn::wait();
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("scripts").join(name);
     // Debian's Python is the one that sees Debian's packages.
     let mut python = Command::new("/usr/bin/python3");

@@ -8,7 +8,7 @@ use interlock_member::{State, Status, admin};
 use interlock_replicator::Standing;
 use tempfile::TempDir;
 
-use crate::turn::Turn;
+use crate::scratch;
 use crate::{PATIENCE, Session, SqlError, eventually, executable, scratch_dir, wait_until};
 
 /// Enough of each member's log to see what led to a failure.
@@ -17,7 +17,6 @@ const LOG_LINES_SHOWN: usize = 40;
 pub struct Group {
     dev: DevGroup,
     dir: TempDir,
-    _turn: Turn,
 }
 
 /// How a member dies: by [`Group::kill`] or by [`Group::cut_power`].
@@ -84,11 +83,11 @@ impl Group {
             is_temporary: !is_kept_on_failure(),
             settings: settings.map(|text| text.parse().expect("a bad setting")).collect(),
             rigs: rigs.to_vec(),
+            template: scratch::template(),
             ..Plan::small(dir.path(), members)
         };
-        let turn = Turn::wait();
         let dev = DevGroup::up(&plan).unwrap_or_else(|error| panic!("{error:#}"));
-        let group = Self { dev, dir, _turn: turn };
+        let group = Self { dev, dir };
         group.wait_until_acquainted();
         group
     }

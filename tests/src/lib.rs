@@ -15,8 +15,8 @@
 //! group.assert_identical();
 //! ```
 //!
-//! `cargo test -p interlock-tests topic::` runs one topic, and builds the executable and the
-//! extension first. With `INTERLOCK_KEEP=1`, a failed test leaves its group running. With
+//! `scripts/test topic::` builds everything, and runs one topic.
+//! With `INTERLOCK_KEEP=1`, a failed test leaves its group running. With
 //! `INTERLOCK_EXECUTABLE`, the tests run against another build, such as one that lacks a fix.
 
 mod defects;
@@ -28,9 +28,9 @@ mod ordeal;
 mod plain;
 mod programs;
 mod raw;
+mod scratch;
 mod session;
 mod stopped;
-mod turn;
 
 use std::fmt::Debug;
 use std::sync::LazyLock;
@@ -45,12 +45,12 @@ pub use load::{Load, LoadReport};
 pub use machine::{Machine, processes_in};
 pub use ordeal::Ordeal;
 pub use plain::Plain;
-pub use programs::{Output, executable, interlock, run, scratch_dir};
+pub use programs::{Output, executable, interlock, run};
 pub use raw::{Raw, requests};
+pub use scratch::scratch_dir;
 pub use session::{Pending, Session, SqlError};
 pub use stopped::Stopped;
 use tokio::runtime::Runtime;
-pub use turn::Turn;
 
 /// How long anything may take before it counts as hung. It says nothing about speed: it must hold
 /// on two busy cores.

@@ -12,7 +12,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tempfile::TempDir;
 
-use crate::{Output, Session, Turn, eventually, executable, run, wait_until};
+use crate::{Output, Session, eventually, executable, run, scratch, wait_until};
 
 pub struct Machine {
     /// Private to this user, as `mktemp -d` makes it, so PostgreSQL's user cannot pass through.
@@ -25,26 +25,19 @@ pub struct Machine {
     /// A directory of compiled locales, which come before the system's.
     pub locales: Option<PathBuf>,
     _reservation: Reservation,
-    _turn: Turn,
 }
 
 impl Machine {
     pub fn bare() -> Self {
-        let turn = Turn::wait();
         let reservation = Reservation::find(3).expect("no free ports");
         let ports = [0, 1, 2].map(|at| reservation.first + at);
-        let mut dir = tempfile::Builder::new();
-        let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
-        let dir = dir.prefix("interlock-test-").permissions(private).tempdir();
-        let dir = dir.expect("could not create a temporary directory");
         Self {
-            dir,
+            dir: scratch::dir_with_mode(0o700),
             ports,
             member: None,
             authority_key: OnceLock::new(),
             locales: None,
             _reservation: reservation,
-            _turn: turn,
         }
     }
 

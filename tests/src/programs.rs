@@ -1,54 +1,27 @@
 //! Our own executable, and other programs that tests run.
 
-use std::fs::{File, Permissions};
+use std::fs::File;
 use std::io::{Read, Seek};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 
-use tempfile::TempDir;
-
 use crate::PATIENCE;
 
-/// The `interlock` executable, built with its extension in the profile of these tests.
+/// The `interlock` executable in the profile of these tests, with its extension beside it.
 pub fn executable() -> &'static Path {
     static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
         if let Some(other) = std::env::var_os("INTERLOCK_EXECUTABLE") {
             return other.into();
         }
+        // Cargo builds neither another package's executable nor a cdylib for a test, and a stale
+        // one would be tested without a word.
+        let is_built = std::env::var_os("INTERLOCK_BUILT").is_some();
+        assert!(is_built, "run these tests with scripts/test, which builds what they start");
         let test = std::env::current_exe().expect("a process knows its executable");
-        let profile_dir = test.ancestors().nth(2).expect("tests are in target/PROFILE/deps");
-        // `make test` has just built both.
-        if std::env::var_os("INTERLOCK_BUILT").is_none() {
-            build(profile_dir.ends_with("release"));
-        }
-        profile_dir.join("interlock")
+        test.ancestors().nth(2).expect("tests are in target/PROFILE/deps").join("interlock")
     });
     &BUILT
-}
-
-/// Cargo builds neither another package's executable nor a cdylib for a test, and a stale one
-/// would be tested without a word.
-fn build(is_release: bool) {
-    let mut cargo = Command::new(env!("CARGO"));
-    cargo.args(["build", "--quiet", "-p", "interlock", "-p", "interlock-extension"]);
-    cargo.args(is_release.then_some("--release"));
-    // Build scripts watch these, and would run again for the values that cargo set for this test.
-    for (name, _) in std::env::vars() {
-        if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") {
-            cargo.env_remove(name);
-        }
-    }
-    let status = cargo.current_dir(env!("CARGO_MANIFEST_DIR")).status();
-    assert!(status.is_ok_and(|status| status.success()), "could not build interlock");
-}
-
-/// A directory that is removed when dropped, and that PostgreSQL's user can enter.
-pub fn scratch_dir() -> TempDir {
-    let mut builder = tempfile::Builder::new();
-    builder.prefix("interlock-test-").permissions(Permissions::from_mode(0o755));
-    builder.tempdir().expect("could not create a temporary directory")
 }
 
 #[derive(Debug)]

@@ -6,9 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use interlock_dev::Reservation;
-use interlock_tests::{
-    Group, Output, Session, Turn, executable, interlock, scratch_dir, wait_until,
-};
+use interlock_tests::{Group, Output, Session, executable, interlock, scratch_dir, wait_until};
 use serde_json::Value;
 
 fn dev(dir: &Path, verb: &str) -> Output {
@@ -40,7 +38,7 @@ impl Drop for Cleanup<'_> {
 
 #[test]
 fn up_starts_separate_groups_and_down_leaves_nothing() {
-    let (_turn, scratch) = (Turn::wait(), scratch_dir());
+    let scratch = scratch_dir();
     let dir = &scratch.path().join("site");
     let _cleanup = Cleanup(dir);
     let ports = Reservation::find(3 * 3 * 2).unwrap();
@@ -153,7 +151,7 @@ fn a_member_whose_port_is_taken_says_so_and_leaves_no_postgres_running() {
 
 #[test]
 fn no_other_group_gets_the_ports_of_members_that_are_down() {
-    let (_turn, scratch) = (Turn::wait(), scratch_dir());
+    let scratch = scratch_dir();
     let dir = &scratch.path().join("site");
     let _cleanup = Cleanup(dir);
     dev(dir, "up --small --members 2 --port 0").succeeds();

@@ -2,7 +2,7 @@
 //! reports each kind of damage that is done to a database from outside.
 
 use interlock_fuzz::{Kind, Log, Round, Summary, Target, Verdict, inspect, replay};
-use interlock_tests::{Group, Plain, Session, Turn, interlock, scratch_dir};
+use interlock_tests::{Group, Plain, Session, interlock, scratch_dir};
 
 /// Gives `plain` the role and the database that a group has, and returns a superuser's URL.
 fn like_a_group(plain: &Plain) -> String {
@@ -21,7 +21,7 @@ fn assert_reports(verdict: &Verdict, kind: Kind, words: &str) {
 
 #[test]
 fn a_group_survives_six_thousand_random_statements() {
-    let (_turn, out) = (Turn::wait(), scratch_dir().keep());
+    let out = scratch_dir().keep();
     let budget = ["fuzz", "--seed=1", "--rounds=2", "--statements=3000", "--out"];
     // What a failure leaves in `out` stays, so that it can be replayed.
     interlock(&[&budget[..], &[out.to_str().unwrap()]].concat()).succeeds();

@@ -3,7 +3,7 @@
 
 use std::process::Command;
 
-use interlock_tests::{Group, Ordeal, Turn, eventually, interlock, run, scratch_dir, wait_until};
+use interlock_tests::{Group, Ordeal, eventually, interlock, run, scratch_dir, wait_until};
 use interlock_verify::check::Anomaly::{self, *};
 use interlock_verify::check::check;
 use interlock_verify::history::{History, Statement, Transaction};
@@ -17,7 +17,7 @@ const FAULTS: &str = "--faults=kill,kill-majority,kill-all,stop,pause,partition,
 
 #[test]
 fn a_short_run_passes_and_its_history_can_be_checked_again() {
-    let (_turn, dir) = (Turn::wait(), scratch_dir());
+    let dir = scratch_dir();
     let out = dir.path().to_str().unwrap();
     let arguments = [
         "verify",
@@ -44,7 +44,7 @@ fn a_short_run_passes_and_its_history_can_be_checked_again() {
 
 #[test]
 fn the_promises_hold_while_a_member_is_half_alive() {
-    let (_turn, dir) = (Turn::wait(), scratch_dir());
+    let dir = scratch_dir();
     for fault in ["large-packets", "hung-disk"] {
         let options =
             "--members=3 --seconds=2 --rate=100 --seed=1 --pause-max=60 --workloads=mutexes";
@@ -58,7 +58,7 @@ fn the_promises_hold_while_a_member_is_half_alive() {
 /// Each of these faults begins with a burst of schema changes, so some are caught in their vote.
 #[test]
 fn constraints_locks_schema_changes_and_a_restore_hold_under_faults() {
-    let (_turn, dir) = (Turn::wait(), scratch_dir());
+    let dir = scratch_dir();
     let faults = "--faults=kill,kill-all,pause,partition,postgres-crash,stutter";
     let arguments = [
         "verify",
@@ -83,7 +83,7 @@ fn constraints_locks_schema_changes_and_a_restore_hold_under_faults() {
 
 #[test]
 fn with_locking_no_increment_is_lost_and_no_two_holders_commit_under_faults() {
-    let (_turn, dir) = (Turn::wait(), scratch_dir());
+    let dir = scratch_dir();
     let faults = "--faults=kill,kill-all,pause,partition,postgres-crash,stutter";
     let arguments = [
         "verify",
@@ -110,7 +110,7 @@ fn with_locking_no_increment_is_lost_and_no_two_holders_commit_under_faults() {
 
 #[test]
 fn promises_hold_when_members_crash_without_a_reboot() {
-    let (_turn, dir) = (Turn::wait(), scratch_dir());
+    let dir = scratch_dir();
     let faults = "--faults=crash,crash-and-roll-back";
     let arguments = [
         "verify",

@@ -24,6 +24,8 @@ pub struct Plan {
     pub rigs: Vec<Rig>,
     /// The `interlock` executable. None means the one that is running.
     pub executable: Option<PathBuf>,
+    /// Where small temporary groups keep one result of `initdb` for all of them.
+    pub template: Option<PathBuf>,
 }
 
 impl Plan {
@@ -39,6 +41,7 @@ impl Plan {
             settings: Vec::new(),
             rigs: Vec::new(),
             executable: None,
+            template: None,
         }
     }
 

@@ -175,7 +175,7 @@ impl Site {
                 group.start_relay()?;
             }
             match plan.is_small && plan.is_temporary {
-                true => found_disposable(&configs, &founding)?,
+                true => found_disposable(&configs, &founding, plan.template.as_deref())?,
                 false => found(&configs, &founding)?,
             }
             group.members().into_iter().try_for_each(|id| group.start(id))

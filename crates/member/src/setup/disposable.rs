@@ -1,13 +1,7 @@
 //! Founds the groups of tests, which need not survive a power cut, at a fraction of the cost.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-
-use parking_lot::Mutex;
+use std::path::Path;
 
 use super::found::{Founding, lay_out};
 use crate::data_dir::{DataDir, INCOMING};
@@ -15,51 +9,34 @@ use crate::error::{Context, Result};
 use crate::postgres::Postgres;
 use crate::{Config, files};
 
-/// Like [`found`](super::found()), but flushes nothing, and runs `initdb` only once in this process.
-pub fn found_disposable(members: &[Config], founding: &Founding) -> Result<()> {
-    /// What `initdb` made, for each `postgres.bin_dir`.
-    static BLANKS: Mutex<BTreeMap<Option<PathBuf>, Arc<Image>>> = Mutex::new(BTreeMap::new());
+/// Like [`found`](super::found()), but flushes nothing. Groups that name one `template` share one
+/// run of `initdb`, whose result is kept there.
+pub fn found_disposable(
+    members: &[Config],
+    founding: &Founding,
+    template: Option<&Path>,
+) -> Result<()> {
     let build = |postgres: &Postgres, dir: &DataDir| {
-        let (bin_dir, path) = (&members[0].postgres.bin_dir, dir.path(INCOMING));
-        founding.furnish(&members[0], postgres, || {
-            let mut blanks = BLANKS.lock();
-            let Some(blank) = blanks.get(bin_dir).cloned() else {
-                postgres.initdb()?;
-                blanks.insert(bin_dir.clone(), Arc::new(Image::of(&path)?));
-                return Ok(());
-            };
-            drop(blanks);
-            files::remove(&path)?;
-            blank.write(&path)?;
-            dir.make_private(INCOMING)
+        founding.furnish(&members[0], postgres, || match template {
+            Some(template) => initdb_once(postgres, dir, template),
+            None => postgres.initdb(),
         })
     };
     lay_out(members, build, |_| Ok(()))
 }
 
-/// A small tree in memory: each path below its root, parents first, with the content of a file.
-struct Image(Vec<(PathBuf, Option<Vec<u8>>)>);
-
-impl Image {
-    fn of(root: &Path) -> Result<Self> {
-        let mut entries = Vec::new();
-        let mut add = |path: &Path| {
-            let content = path.is_file().then(|| fs::read(path)).transpose()?;
-            entries.push((path.strip_prefix(root).map_err(io::Error::other)?.into(), content));
-            Ok(())
-        };
-        files::walk(root, &mut add).on("read", root)?;
-        entries.reverse();
-        Ok(Self(entries))
+fn initdb_once(postgres: &Postgres, dir: &DataDir, template: &Path) -> Result<()> {
+    let (incoming, lock_path) = (dir.path(INCOMING), template.with_extension("lock"));
+    let lock = File::create(&lock_path).on("create", &lock_path)?;
+    lock.lock().on("lock", &lock_path)?;
+    if !template.exists() {
+        postgres.initdb()?;
+        let draft = template.with_extension("draft");
+        files::copy_tree(&incoming, &draft)?;
+        return fs::rename(&draft, template).on("create", template);
     }
-
-    /// Private to its owner, and not flushed.
-    fn write(&self, root: &Path) -> Result<()> {
-        self.0.iter().try_for_each(|(name, content)| {
-            let path = root.join(name);
-            let Some(content) = content else { return files::make_dir(&path, 0o700) };
-            let file = File::options().write(true).create_new(true).mode(0o600).open(&path);
-            file.and_then(|mut file| file.write_all(content)).on("write", &path)
-        })
-    }
+    drop(lock);
+    files::remove(&incoming)?;
+    files::copy_tree(template, &incoming)?;
+    dir.make_private(INCOMING)
 }

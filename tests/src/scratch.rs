@@ -1,0 +1,33 @@
+//! Where tests keep their files.
+//!
+//! `scripts/test` names a directory in memory, since flushes to one disk would bound how many
+//! groups can run at once. The tests in nextest's group `disk` stay on a real disk.
+
+use std::env;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use tempfile::TempDir;
+
+/// A directory that is removed when dropped, and that PostgreSQL's user can enter.
+pub fn scratch_dir() -> TempDir {
+    dir_with_mode(0o755)
+}
+
+pub fn dir_with_mode(mode: u32) -> TempDir {
+    let needs_disk = env::var("NEXTEST_TEST_GROUP").is_ok_and(|group| group == "disk");
+    let parent = in_memory().filter(|_| !needs_disk).unwrap_or_else(env::temp_dir);
+    let mut builder = tempfile::Builder::new();
+    builder.prefix("interlock-test-").permissions(Permissions::from_mode(mode));
+    builder.tempdir_in(parent).expect("could not create a temporary directory")
+}
+
+/// Where the groups of this run share one result of `initdb`.
+pub fn template() -> Option<PathBuf> {
+    in_memory().map(|dir| dir.join("template"))
+}
+
+fn in_memory() -> Option<PathBuf> {
+    env::var_os("INTERLOCK_SCRATCH").map(PathBuf::from)
+}
