@@ -158,10 +158,8 @@ fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
     let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
     let is_first_lock = !grant.granted.is_empty() && STATE.with(|it| it.first_requests.is_empty());
     // SAFETY: it only reads the transaction's state.
-    if is_first_lock
-        && unsafe { pg_sys::IsTransactionBlock() }
-        && !crate::capture::convoy::is_running()
-    {
+    let is_first_in_block = is_first_lock && unsafe { pg_sys::IsTransactionBlock() };
+    if is_first_in_block && !crate::capture::convoy::is_running() {
         crate::session::tell_gateway(&Report::Locked);
     }
     STATE.with(|state| {
