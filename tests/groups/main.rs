@@ -4,6 +4,7 @@
 mod clients;
 mod data;
 mod ddl;
+mod documents;
 mod faults;
 mod interleavings;
 mod open;

@@ -13,6 +13,10 @@ use crate::data::{position, sandbox};
 use crate::locks::{recheck, rerun, running};
 use crate::pg::backend::Local;
 use crate::pg::settings::{is_background, is_client};
+use crate::pg::sys::unguarded::{
+    standard_ExecutorFinish, standard_ExecutorRun, standard_ExecutorStart, standard_ProcessUtility,
+    standard_planner,
+};
 use crate::pg::{link, rethrow};
 use crate::tuning::{executors, memory, small_tables, wal_writer};
 use crate::{locks, schema, sequences, session};
@@ -52,34 +56,6 @@ static PREVIOUS: Local<Previous> = Local::new(Previous {
     memory_request: None,
     memory_startup: None,
 });
-
-// Declared again, because pgrx's wrappers would strip an error that passes through them.
-unsafe extern "C-unwind" {
-    fn standard_ProcessUtility(
-        planned: *mut pg_sys::PlannedStmt,
-        source: *const c_char,
-        read_only_tree: bool,
-        context: pg_sys::ProcessUtilityContext::Type,
-        params: pg_sys::ParamListInfo,
-        environment: *mut pg_sys::QueryEnvironment,
-        destination: *mut pg_sys::DestReceiver,
-        completion: *mut pg_sys::QueryCompletion,
-    );
-    fn standard_planner(
-        query: *mut pg_sys::Query,
-        source: *const c_char,
-        options: c_int,
-        params: pg_sys::ParamListInfo,
-    ) -> *mut pg_sys::PlannedStmt;
-    fn standard_ExecutorStart(query: *mut pg_sys::QueryDesc, flags: c_int);
-    fn standard_ExecutorFinish(query: *mut pg_sys::QueryDesc);
-    fn standard_ExecutorRun(
-        query: *mut pg_sys::QueryDesc,
-        direction: pg_sys::ScanDirection::Type,
-        count: u64,
-        once: bool,
-    );
-}
 
 pub fn install() {
     // SAFETY: the postmaster is loading libraries, which is when hooks are to be set.

@@ -19,6 +19,8 @@ use self::capture::{rows, transaction};
 use self::data::{rewrites, table, values};
 use self::pg::{isolation, settings};
 use self::tuning::{busy_rows, executors, memory};
+// `#[pg_guard]` on an `extern` block looks for this module at the root of the crate.
+use pgrx::pg_sys::ffi;
 use pgrx::{pg_guard, pg_sys};
 
 pgrx::pg_module_magic!();

@@ -7,12 +7,12 @@
 
 use std::ffi::c_int;
 
-use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, BlockNumber, Relation};
 
 use crate::data::table::Entry;
 use crate::pg::backend::Local;
-use crate::pg::compat::{self, BtreePage};
+use crate::pg::compat::BtreePage;
+use crate::pg::sys;
 
 /// Rows of one batch that are prefetched. More would push the first pages out again, and a
 /// transaction that large mostly writes neighbouring rows.
@@ -82,9 +82,9 @@ pub unsafe fn leaf(index: Relation, entry: &mut Entry) {
         );
         // A key ends in the place of its row. That is not known yet, and new rows mostly go last.
         pgrx::itemptr::item_pointer_set_all(&mut (*tuple).t_tid, BlockNumber::MAX - 1, 1);
-        let key = pg_guard_ffi_boundary(|| compat::_bt_mkscankey(index, tuple));
+        let key = sys::_bt_mkscankey(index, tuple);
         let shared = pg_sys::BUFFER_LOCK_SHARE as c_int;
-        let mut buffer = pg_guard_ffi_boundary(|| compat::_bt_getroot(index, shared));
+        let mut buffer = sys::_bt_getroot(index, shared);
         while buffer != pg_sys::InvalidBuffer as pg_sys::Buffer {
             let inner = pg_sys::BufferGetPage(buffer);
             let step = BtreePage::inner(inner).map(|BtreePage { level, children }| {
@@ -92,8 +92,7 @@ pub unsafe fn leaf(index: Relation, entry: &mut Entry) {
                 let (mut low, mut high) = (*children.start(), *children.end());
                 while low < high {
                     let middle = high - (high - low) / 2;
-                    if pg_guard_ffi_boundary(|| compat::_bt_compare(index, key, inner, middle)) >= 0
-                    {
+                    if sys::_bt_compare(index, key, inner, middle) >= 0 {
                         low = middle;
                     } else {
                         high = middle - 1;

@@ -20,6 +20,7 @@ use crate::data::table::{Tuple, place_of, tid_of};
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
 use crate::pg::settings::require_applier;
+use crate::pg::sys;
 use crate::pg::{compat, link};
 use crate::sql_function;
 
@@ -338,7 +339,7 @@ pub fn at_commit() {
         shared.row_place.store(place.0.get(), SeqCst);
         shared.row_file.store(file, SeqCst);
         // SAFETY: a plain global.
-        shared.commit_end.store(unsafe { compat::XactLastCommitEnd }, SeqCst);
+        shared.commit_end.store(unsafe { sys::XactLastCommitEnd }, SeqCst);
         publish(xid, position);
     }
 }

@@ -11,19 +11,20 @@ use pgrx::pg_sys::panic::pgrx_extern_c_guard;
 use pgrx::{ereport, pg_sys};
 
 use crate::pg::backend::Local;
-use crate::pg::link::{CommMethods, PqCommMethods};
+use crate::pg::sys::{PQcommMethods, PqCommMethods};
 
 const EMPTY_QUERY_RESPONSE: u8 = b'I';
 const FUNCTION_CALL_RESPONSE: u8 = b'V';
 
 /// PostgreSQL's methods as they were before the wrapper.
-static SOCKET: Local<*const CommMethods> = Local::new(std::ptr::null());
+static SOCKET: Local<*const PQcommMethods> = Local::new(std::ptr::null());
 
 pub fn install() {
     // SAFETY: the methods are static, and the postmaster has one thread.
     unsafe {
         SOCKET.set(PqCommMethods);
-        PqCommMethods = Box::leak(Box::new(CommMethods { putmessage, ..*PqCommMethods }));
+        PqCommMethods =
+            Box::leak(Box::new(PQcommMethods { putmessage: Some(putmessage), ..*PqCommMethods }));
     }
 }
 
@@ -34,7 +35,7 @@ unsafe extern "C-unwind" fn putmessage(kind: c_char, body: *const c_char, length
         if matches!(kind as u8, EMPTY_QUERY_RESPONSE | FUNCTION_CALL_RESPONSE) {
             pgrx_extern_c_guard(|| before_reply(kind as u8));
         }
-        ((*SOCKET.get()).putmessage)(kind, body, length)
+        (*SOCKET.get()).putmessage.expect("every connection has one")(kind, body, length)
     }
 }
 

@@ -16,6 +16,7 @@ use crate::capture::convoy;
 use crate::capture::transaction::snapshot;
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
+use crate::pg::sys::unguarded::{ExecutorStart, SetTuplestoreDestReceiverParams};
 use crate::pg::{catalog, isolation, rethrow};
 
 /// Runs of one query. Each keeps the rows that it has locked, so the second is mostly the last.
@@ -44,19 +45,6 @@ static MISSED: Local<Option<Missed>> = Local::new(None);
 
 /// Whether a volatile function has been compiled, while that is being watched.
 static HAS_VOLATILE: Local<Option<bool>> = Local::new(None);
-
-// Declared again, because pgrx's wrappers would strip an error that passes through them.
-unsafe extern "C-unwind" {
-    fn ExecutorStart(query: *mut QueryDesc, flags: c_int);
-    fn SetTuplestoreDestReceiverParams(
-        receiver: *mut DestReceiver,
-        rows: *mut pg_sys::Tuplestorestate,
-        memory: pg_sys::MemoryContext,
-        detoasts: bool,
-        layout: pg_sys::TupleDesc,
-        mismatch: *const std::ffi::c_char,
-    );
-}
 
 /// Brings the snapshot up to date, if it can, for a query that locks rows.
 ///

@@ -8,9 +8,9 @@ use std::time::Duration;
 use pgrx::pg_sys;
 
 use crate::pg::backend::Local;
-use crate::pg::unbound;
+use crate::pg::sys;
 
-static TIMER: Local<Option<c_int>> = Local::new(None);
+static TIMER: Local<Option<sys::TimeoutId::Type>> = Local::new(None);
 
 /// A signal handler sets it.
 static HAS_PASSED: AtomicBool = AtomicBool::new(false);
@@ -32,10 +32,10 @@ pub fn within<R>(limit: Duration, run: impl FnOnce() -> R) -> R {
 pub fn set(limit: Duration) {
     // SAFETY: the handler only sets flags.
     unsafe {
-        let register = || unbound::RegisterTimeout(unbound::USER_TIMEOUT, expire);
+        let register = || sys::RegisterTimeout(sys::TimeoutId::USER_TIMEOUT, Some(expire));
         let timer = TIMER.get().unwrap_or_else(register);
         TIMER.set(Some(timer));
-        unbound::enable_timeout_after(timer, limit.as_millis() as c_int + 1);
+        sys::enable_timeout_after(timer, limit.as_millis() as c_int + 1);
     }
 }
 
@@ -47,14 +47,14 @@ pub fn clear() {
     let Some(timer) = TIMER.get() else { return };
     // SAFETY: the timer is ours, and so is a cancel that it has caused.
     unsafe {
-        unbound::disable_timeout(timer, false);
+        sys::disable_timeout(timer, false);
         if HAS_PASSED.swap(false, Relaxed) {
             pg_sys::QueryCancelPending = 0;
         }
     }
 }
 
-extern "C" fn expire() {
+extern "C-unwind" fn expire() {
     HAS_PASSED.store(true, Relaxed);
     // SAFETY: this is what PostgreSQL's handler of a cancel does. That of the timer sets the latch.
     unsafe { (pg_sys::QueryCancelPending, pg_sys::InterruptPending) = (1, 1) };

@@ -3,6 +3,8 @@
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{PgLogLevel, PgSqlErrorCode, pg_sys};
 
+use crate::pg::sys::unguarded::{errcode, errfinish, errmsg_internal, errstart};
+
 /// Refuses what cannot be replicated, with `0A000`.
 #[track_caller]
 pub fn refuse(message: impl Into<String>, hint: impl Into<String>) -> ! {
@@ -39,13 +41,7 @@ pub enum Audience {
 /// # Safety
 /// No frame between here and the nearest PostgreSQL handler may own anything that needs dropping.
 pub unsafe fn jump(code: i32, message: &std::ffi::CStr, audience: Audience) {
-    use std::ffi::{c_char, c_int};
-    unsafe extern "C-unwind" {
-        fn errstart(level: c_int, domain: *const c_char) -> bool;
-        fn errcode(code: c_int) -> c_int;
-        fn errmsg_internal(format: *const c_char, ...) -> c_int;
-        fn errfinish(file: *const c_char, line: c_int, function: *const c_char);
-    }
+    use std::ffi::c_int;
     // SAFETY: this is the expansion of `ereport(ERROR, ...)`.
     unsafe {
         // `errstart` decides who will hear, from these two.

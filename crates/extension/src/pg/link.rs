@@ -1,7 +1,6 @@
 //! The backend's ways to its member: reports on the client connection, asks on a socket, and
 //! another socket for a verdict.
 
-use std::ffi::{c_char, c_int};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::{UnixDatagram, UnixStream};
@@ -16,22 +15,8 @@ use crate::pg::backend::{Local, text};
 use crate::pg::compat::wait_for_socket;
 use crate::pg::error::{fail, fail_with};
 use crate::pg::settings::is_client;
+use crate::pg::sys::PqCommMethods;
 use crate::session;
-
-/// `PQcommMethods`, which pgrx does not bind.
-#[repr(C)]
-pub struct CommMethods {
-    pub comm_reset: unsafe extern "C-unwind" fn(),
-    pub flush: unsafe extern "C-unwind" fn() -> c_int,
-    pub flush_if_writable: unsafe extern "C-unwind" fn() -> c_int,
-    pub is_send_pending: unsafe extern "C-unwind" fn() -> bool,
-    pub putmessage: unsafe extern "C-unwind" fn(c_char, *const c_char, usize) -> c_int,
-    pub putmessage_noblock: unsafe extern "C-unwind" fn(c_char, *const c_char, usize),
-}
-
-unsafe extern "C" {
-    pub static mut PqCommMethods: *const CommMethods;
-}
 
 /// Queues a report. It leaves with PostgreSQL's next flush, at the latest with ReadyForQuery.
 pub fn report(report: &Report) {
@@ -43,7 +28,7 @@ pub fn send_report(body: &[u8]) {
     // SAFETY: `body` outlives the call. A lost connection is noticed at the next read.
     unsafe {
         pg_guard_ffi_boundary(|| {
-            ((*PqCommMethods).putmessage)(
+            (*PqCommMethods).putmessage.expect("every connection has one")(
                 REPORT_MESSAGE_TYPE as _,
                 body.as_ptr().cast(),
                 body.len(),
@@ -55,7 +40,9 @@ pub fn send_report(body: &[u8]) {
 /// Sends what is queued now.
 pub fn flush() {
     // SAFETY: as in `report`.
-    unsafe { pg_guard_ffi_boundary(|| ((*PqCommMethods).flush)()) };
+    unsafe {
+        pg_guard_ffi_boundary(|| (*PqCommMethods).flush.expect("every connection has one")())
+    };
 }
 
 static ASK_SOCKET: Local<Option<UnixStream>> = Local::new(None);

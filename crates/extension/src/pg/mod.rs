@@ -12,5 +12,5 @@ pub mod lock_queue;
 pub mod rethrow;
 pub mod settings;
 pub mod subtransaction;
+pub mod sys;
 pub mod tree;
-pub mod unbound;

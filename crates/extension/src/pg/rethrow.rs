@@ -12,14 +12,7 @@ use pgrx::pg_sys::panic::{CaughtError, pgrx_extern_c_guard};
 use pgrx::pg_sys::{self, ErrorData};
 
 use crate::pg::backend::Local;
-
-// pgrx's own declarations would catch the jump.
-unsafe extern "C-unwind" {
-    fn CopyErrorData() -> *mut ErrorData;
-    fn FreeErrorData(error: *mut ErrorData);
-    fn ReThrowError(error: *mut ErrorData) -> !;
-    fn pg_re_throw() -> !;
-}
+use crate::pg::sys::unguarded::{CopyErrorData, FreeErrorData, ReThrowError, pg_re_throw};
 
 /// The last error that left [`call`]. It is freed when the next one does.
 static LAST: Local<*mut ErrorData> = Local::new(null_mut());

@@ -8,7 +8,7 @@
 //! Time zones count too: those that a key names, and those by which a statement reads its literals.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{CStr, CString, c_char, c_int};
+use std::ffi::{CStr, CString};
 
 use interlock_changes::keys;
 use interlock_changes::schema::Name;
@@ -22,17 +22,12 @@ use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::refuse;
 use crate::pg::settings::MEMBER_ID;
+use crate::pg::sys::unguarded::{iswalpha, str_tolower, str_toupper};
 use crate::pg::tree::{c_text, tokens, word};
 use crate::sql_function;
 
 sql_function!("interlock_locale_hash", locale_hash);
 sql_function!("interlock_zone_hash", zone_hash);
-
-unsafe extern "C-unwind" {
-    fn str_tolower(text: *const c_char, bytes: usize, collation: Oid) -> *mut c_char;
-    fn str_toupper(text: *const c_char, bytes: usize, collation: Oid) -> *mut c_char;
-    fn iswalpha(character: u32) -> c_int;
-}
 
 /// The last of the characters that are tried. No later one has a case.
 const CHARACTER_MAX: char = '\u{1ffff}';

@@ -1,13 +1,15 @@
 //! Keeps compiled code from calling PostgreSQL's own `nextval` or `setval`, as the module `autoinc`
 //! does. No hook sees such a call, and it would change one member's page in place.
 
-use std::ffi::{c_char, c_int};
-
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
 use super::identity;
 use crate::pg::error::refuse;
+use crate::pg::sys::unguarded::{
+    BeginCopyFrom, build_column_default, nextval, nextval_internal, nextval_oid, setval_oid,
+    setval3_oid,
+};
 use crate::pg::tree::word;
 use crate::pg::{catalog, compat};
 
@@ -19,14 +21,6 @@ const HINT: &str = "Call nextval() from SQL, as in a column's default.";
 
 /// The addresses of PostgreSQL's own functions. A library's links to them must lead to [`refuse_call`].
 pub fn originals() -> [usize; 5] {
-    // Declared as what they are. Beside another declaration, an optimized build renames a `static`.
-    unsafe extern "C-unwind" {
-        fn nextval(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum;
-        fn nextval_oid(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum;
-        fn nextval_internal(sequence: Oid, checks_rights: bool) -> i64;
-        fn setval_oid(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum;
-        fn setval3_oid(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum;
-    }
     [
         nextval as *const (),
         nextval_oid as *const (),
@@ -40,19 +34,6 @@ pub fn originals() -> [usize; 5] {
 /// The addresses of PostgreSQL's functions that give a library the default of an identity column, which
 /// calls no function. With each, ours that does the same but has it call our `nextval`.
 pub fn wrappers() -> [(usize, *const ()); 2] {
-    unsafe extern "C-unwind" {
-        fn build_column_default(table: pg_sys::Relation, column: c_int) -> *mut pg_sys::Node;
-        fn BeginCopyFrom(
-            parser: *mut pg_sys::ParseState,
-            table: pg_sys::Relation,
-            filter: *mut pg_sys::Node,
-            file: *const c_char,
-            is_program: bool,
-            source: pg_sys::copy_data_source_cb,
-            columns: *mut pg_sys::List,
-            options: *mut pg_sys::List,
-        ) -> pg_sys::CopyFromState;
-    }
     [
         ((build_column_default as *const ()).addr(), identity::column_default as *const ()),
         ((BeginCopyFrom as *const ()).addr(), identity::begin_copy as *const ()),

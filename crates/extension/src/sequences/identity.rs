@@ -10,12 +10,9 @@ use crate::hooks::Utility;
 use crate::pg::backend::{text, walk};
 use crate::pg::catalog::{self, null};
 use crate::pg::error::refuse;
+use crate::pg::sys::unguarded::CopyFrom;
 use crate::pg::tree::{self, Tree};
 use crate::pg::{compat, rethrow};
-
-unsafe extern "C-unwind" {
-    fn CopyFrom(state: pg_sys::CopyFromState) -> u64;
-}
 
 /// As sql/20-sequences.sql installs it.
 const NEXTVAL: Oid = Oid::from_u32(9901);

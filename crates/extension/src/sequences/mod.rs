@@ -27,6 +27,7 @@ use crate::locks;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
 use crate::pg::settings::{is_client, refuse_in_background};
+use crate::pg::sys;
 use crate::pg::tree::Tree;
 use crate::pg::{isolation, link};
 use crate::schema::claims::snapshots;
@@ -249,37 +250,17 @@ fn lastval(_: FunctionCallInfo) -> Datum {
     value.into()
 }
 
-/// `FormData_pg_sequence`, which pgrx does not bind.
-#[repr(C)]
-struct Definition {
-    relation: Oid,
-    kind: Oid,
-    start: i64,
-    increment: i64,
-    max: i64,
-    min: i64,
-    cache: i64,
-    cycle: bool,
-}
-
-fn definition(sequence: &PgRelation) -> Definition {
+fn definition(sequence: &PgRelation) -> sys::FormData_pg_sequence {
     catalog::row(SysCacheIdentifier::SEQRELID, sequence.oid()).expect("the sequence is open")
 }
 
 fn limits(sequence: &PgRelation) -> Limits {
-    let Definition { increment, max, min, cycle, .. } = definition(sequence);
-    Limits { increment, min, max, cycle }
+    let row = definition(sequence);
+    Limits { increment: row.seqincrement, min: row.seqmin, max: row.seqmax, cycle: row.seqcycle }
 }
 
 /// `last_value` and `is_called`, as the sequence's one page has them.
 fn stored(sequence: &PgRelation) -> (i64, bool) {
-    /// `FormData_pg_sequence_data`, which pgrx does not bind.
-    #[repr(C)]
-    struct State {
-        last_value: i64,
-        log_count: i64,
-        is_called: bool,
-    }
     // SAFETY: a sequence has one page with one tuple, which we read under the page's lock.
     unsafe {
         let buffer = pg_sys::ReadBuffer(sequence.as_ptr(), 0);
@@ -287,7 +268,7 @@ fn stored(sequence: &PgRelation) -> (i64, bool) {
         let page = pg_sys::BufferGetPage(buffer);
         let tuple = pg_sys::PageGetItem(page, pg_sys::PageGetItemId(page, 1));
         let header = (*tuple.cast::<pg_sys::HeapTupleHeaderData>()).t_hoff;
-        let state = tuple.add(header.into()).cast::<State>().read();
+        let state = tuple.add(header.into()).cast::<sys::FormData_pg_sequence_data>().read();
         pg_sys::UnlockReleaseBuffer(buffer);
         (state.last_value, state.is_called)
     }

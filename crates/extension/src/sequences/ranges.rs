@@ -262,7 +262,7 @@ fn check_restart(sequence: Oid, options: *mut pg_sys::List) {
     let given = Some(restart).filter(|it| !it.arg.is_null()).or_else(|| option("start"));
     // SAFETY: it only reads the option. One that is no number raises the statement's own error.
     let value = given.map(|it| unsafe { pg_sys::defGetInt64(std::ptr::from_ref(it).cast_mut()) });
-    let state = (value.unwrap_or_else(|| definition(&sequence).start), false);
+    let state = (value.unwrap_or_else(|| definition(&sequence).seqstart), false);
     check(&sequence, state);
     check_other_sessions(&sequence, state);
     if may_rest_on_snapshot && !private::is_private(&sequence) {

@@ -8,6 +8,7 @@ use crate::capture::convoy;
 use crate::pg::catalog::{self, C_LANGUAGE};
 use crate::pg::link;
 use crate::pg::settings::is_client;
+use crate::pg::sys;
 
 /// Nothing says what a volatile function in C does, so it counts as acting outside unless its library
 /// is one of these, whose functions do no harm if they are run again.
@@ -16,16 +17,6 @@ const HARMLESS_LIBRARIES: &str = "_int amcheck autoinc bloom btree_gin btree_gis
     moddatetime pageinspect pg_buffercache pg_freespacemap pg_prewarm pg_stat_statements pg_trgm \
     pg_visibility pgcrypto pgrowlocks pgstattuple plpgsql postgis-3 postgis_topology-3 refint seg \
     sslinfo tablefunc tcn tsm_system_rows tsm_system_time unaccent uuid-ossp vector";
-
-/// The first columns of `pg_language`.
-#[repr(C)]
-struct Language {
-    oid: Oid,
-    name: pg_sys::NameData,
-    owner: Oid,
-    is_procedural: bool,
-    is_trusted: bool,
-}
 
 /// This function may be about to be called: by an expression, as a trigger, or to run a `DO` block.
 pub fn before_call(function: Oid) {
@@ -52,8 +43,8 @@ fn acts_outside(function: Oid) -> bool {
         return !is_support_function(about.prorettype)
             && !file_of(function).is_some_and(|it| is_harmless(&it));
     }
-    catalog::row::<Language>(SysCacheIdentifier::LANGOID, about.prolang)
-        .is_some_and(|it| it.is_procedural && !it.is_trusted)
+    catalog::row::<sys::FormData_pg_language>(SysCacheIdentifier::LANGOID, about.prolang)
+        .is_some_and(|it| it.lanispl && !it.lanpltrusted)
 }
 
 fn is_harmless(file: &str) -> bool {

@@ -11,6 +11,7 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::notify;
 use crate::pg::backend::{Local, text};
+use crate::pg::sys::unguarded::Async_Notify;
 use crate::pg::{catalog, constant};
 use crate::sequences::bypass;
 
@@ -101,9 +102,6 @@ fn redirect_links() {
 
 /// Does so in the library that holds this address, and in all later ones.
 fn redirect_from(address: usize) {
-    unsafe extern "C-unwind" {
-        fn Async_Notify(channel: *const c_char, payload: *const c_char);
-    }
     let notifying = ((Async_Notify as *const ()).addr(), notify_group as *const ());
     let drawing = bypass::originals().map(|it| (it, bypass::refuse_call as *const ()));
     for (original, ours) in drawing.into_iter().chain(bypass::wrappers()).chain([notifying]) {

@@ -14,7 +14,7 @@ use crate::capture::transaction;
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
 use crate::pg::settings::{LISTENER_LAG_KB_MAX, is_client};
-use crate::pg::{compat, unbound};
+use crate::pg::{compat, sys};
 
 /// PostgreSQL's limits. They are checked here because an entry that certifies must apply.
 const CHANNEL_BYTES_MAX: usize = pg_sys::NAMEDATALEN as usize - 1;
@@ -100,7 +100,7 @@ pub fn apply(notification: &Notification) {
         make_room();
     }
     // SAFETY: it copies its strings.
-    unsafe { unbound::Async_Notify(channel.as_ptr(), payload.as_ptr()) };
+    unsafe { sys::Async_Notify(channel.as_ptr(), payload.as_ptr()) };
 }
 
 /// Ends the listeners that are too far behind. They would fill PostgreSQL's 8 GB queue, and so stop

@@ -7,8 +7,8 @@ use pgrx::pg_sys;
 
 use super::{advisory, temporary};
 use crate::pg::backend::Local;
+use crate::pg::sys;
 use crate::pg::tree::c_text;
-use crate::pg::unbound;
 
 struct Pins {
     /// Statements prepared by SQL. Some may have been deallocated since.
@@ -151,20 +151,20 @@ impl Channels {
     /// Listens before the verdict, or the session would miss its own notifications, and any answer
     /// to its commit. A backend passes none on until it is idle.
     pub fn listen_early(&self) {
-        self.commit_for_added(unbound::Async_Listen);
+        self.commit_for_added(sys::Async_Listen);
     }
 
     pub fn restore(self) {
         self.added.iter().for_each(|channel| listen(channel));
         for channel in &self.removed {
             // SAFETY: it copies the name.
-            unsafe { unbound::Async_Unlisten(c_text(channel)) };
+            unsafe { sys::Async_Unlisten(c_text(channel)) };
             unlisten(Some(channel));
         }
     }
 
     pub fn discard(self) {
-        self.commit_for_added(unbound::Async_Unlisten);
+        self.commit_for_added(sys::Async_Unlisten);
     }
 
     /// No transaction may be running.

@@ -7,7 +7,7 @@ use pgrx::pg_sys::{self, GucContext, GucSource, Oid};
 
 use super::settings::{self, Settings};
 use crate::pg::error::{fail, refuse};
-use crate::pg::unbound;
+use crate::pg::sys;
 
 /// `pg_db_role_setting`.
 const ROLE_SETTINGS: Oid = Oid::from_u32(2964);
@@ -46,7 +46,7 @@ fn apply_catalog() {
             (database, Oid::INVALID, GucSource::PGC_S_DATABASE),
             (Oid::INVALID, Oid::INVALID, GucSource::PGC_S_GLOBAL),
         ] {
-            unbound::ApplySetting(snapshot, database, role, catalog, source);
+            sys::ApplySetting(snapshot, database, role, catalog, source);
         }
         pg_sys::UnregisterSnapshot(snapshot);
         pg_sys::table_close(catalog, lock);

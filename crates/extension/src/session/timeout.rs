@@ -16,7 +16,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use pgrx::pg_sys;
 
 use super::settings::Settings;
-use crate::pg::{compat, unbound};
+use crate::pg::sys::unguarded::StatementCancelHandler;
+use crate::pg::{compat, sys};
 
 /// `interlock.open_session` and `interlock.adopt`, as `sql/30-session.sql` numbers them.
 const SESSION_FUNCTIONS: [u32; 2] = [16001, 16002];
@@ -56,9 +57,6 @@ pub fn shield_adoptions() {
 }
 
 unsafe extern "C-unwind" fn on_cancel(signal: c_int) {
-    unsafe extern "C-unwind" {
-        fn StatementCancelHandler(signal: c_int);
-    }
     // SAFETY: the status entry is null only at exit, and that handler is the one we replaced.
     unsafe {
         let is_function_call = pg_sys::MyBEEntry
@@ -81,7 +79,7 @@ pub fn disarm() {
     // SAFETY: the timer is that client's, and so is a cancel that it has caused.
     unsafe {
         if pg_sys::StatementTimeout > 0 {
-            unbound::disable_timeout(unbound::STATEMENT_TIMEOUT, false);
+            sys::disable_timeout(sys::TimeoutId::STATEMENT_TIMEOUT, false);
             pg_sys::QueryCancelPending = 0;
         }
     }
@@ -91,9 +89,9 @@ pub fn disarm() {
 pub fn drop_unserved() {
     // SAFETY: it is for this backend to say when its timers no longer count.
     unsafe {
-        for timer in [unbound::STATEMENT_TIMEOUT, unbound::LOCK_TIMEOUT] {
-            unbound::disable_timeout(timer, true);
-            if unbound::get_timeout_indicator(timer, true) {
+        for timer in [sys::TimeoutId::STATEMENT_TIMEOUT, sys::TimeoutId::LOCK_TIMEOUT] {
+            sys::disable_timeout(timer, true);
+            if sys::get_timeout_indicator(timer, true) {
                 pg_sys::QueryCancelPending = 0;
             }
         }

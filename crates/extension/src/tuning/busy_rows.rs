@@ -27,6 +27,7 @@ use crate::data::table::{place_of, tid_of};
 use crate::data::values::is_founding;
 use crate::pg::backend::Local;
 use crate::pg::settings::is_client;
+use crate::pg::sys::unguarded::datumIsEqual;
 use crate::pg::{compat, isolation};
 
 /// A row counts as busy once an applier has had to pass this many index entries to find it.
@@ -423,7 +424,7 @@ unsafe fn keeps_key(
     unsafe {
         let is_same = |at: usize, value| {
             let column = &compat::attributes((*index).rd_att)[at];
-            compat::datumIsEqual(value, *values.add(at), column.attbyval, column.attlen.into())
+            datumIsEqual(value, *values.add(at), column.attbyval, column.attlen.into())
         };
         let is_predecessor = |version: &mut HeapTupleData| {
             let header = &*version.t_data;

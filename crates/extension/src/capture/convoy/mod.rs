@@ -13,11 +13,11 @@ use crate::capture::transaction;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, C_LANGUAGE};
 use crate::pg::error::{fail, fail_with};
+use crate::pg::sys;
 use crate::sequences::currval;
 use crate::sql_function;
 use interlock_link::{BOARD_SQL, CANNOT_RIDE_SQLSTATE, CLIENTS_BOARD_SQL};
 use interlock_writeset::codec;
-use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid};
 use pgrx::{IntoDatum, PgSqlErrorCode, pg_getarg};
 pub use reads::take_checks;
@@ -110,14 +110,11 @@ fn is_gateways_call() -> bool {
 }
 
 fn finish_rider() {
-    unsafe extern "C-unwind" {
-        fn ThereAreNoReadyPortals() -> bool;
-    }
     // SAFETY: a plain SELECT is no query to the trigger manager, so to it this is between queries.
     let leaves_something = unsafe {
         pg_sys::AfterTriggerFireDeferred();
         pg_sys::MyXactFlags & pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32 != 0
-            || !pg_guard_ffi_boundary(|| ThereAreNoReadyPortals())
+            || !sys::ThereAreNoReadyPortals()
     };
     if leaves_something || UNFIT.get() || crate::session::has_new_custom_settings() {
         refuse_at_once();

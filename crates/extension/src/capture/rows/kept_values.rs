@@ -11,6 +11,7 @@ use super::duplicates::{Command, command};
 use crate::data::table::{Index, OpenIndexes, Table, Tuple, Version, place_of};
 use crate::pg::backend::{Local, Scratch};
 use crate::pg::compat;
+use crate::pg::sys::unguarded::datumIsEqual;
 use crate::schema::replay::validation::Constraint;
 
 /// The last update of a version that the transaction had written itself.
@@ -56,7 +57,7 @@ unsafe fn kept_indexes(relation: Relation, versions: [ItemPointerData; 2]) -> Ve
         let columns = compat::attributes((*relation).rd_att);
         let differs = |&at: &usize| match (old.get(at), new.get(at)) {
             (Some(old), Some(new)) => {
-                !compat::datumIsEqual(old, new, columns[at].attbyval, columns[at].attlen.into())
+                !datumIsEqual(old, new, columns[at].attbyval, columns[at].attlen.into())
             }
             (old, new) => old.is_some() != new.is_some(),
         };

@@ -7,6 +7,7 @@ use crate::data::table::Table;
 use crate::pg::backend::{Local, pointers};
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
+use crate::pg::sys;
 
 /// The table that the innermost `COPY` is filling, if it is partitioned.
 static COPY_TARGET: Local<Option<pg_sys::Oid>> = Local::new(None);
@@ -47,18 +48,11 @@ pub unsafe fn omit_detaching(query: &pg_sys::QueryDesc) {
 /// # Safety
 /// The node has been initialized, and has routed no row.
 unsafe fn route_afresh(node: *mut pg_sys::ModifyTableState) {
-    unsafe extern "C-unwind" {
-        fn ExecSetupPartitionTupleRouting(
-            state: *mut pg_sys::EState,
-            table: pg_sys::Relation,
-        ) -> *mut pg_sys::PartitionTupleRouting;
-    }
     // SAFETY: as the caller promises. The old routing has opened nothing, and is only memory.
     unsafe {
         if !(*node).mt_partition_tuple_routing.is_null() {
             let (state, table) = ((*node).ps.state, (*(*node).rootResultRelInfo).ri_RelationDesc);
-            let set_up = || ExecSetupPartitionTupleRouting(state, table);
-            (*node).mt_partition_tuple_routing = pg_sys::ffi::pg_guard_ffi_boundary(set_up);
+            (*node).mt_partition_tuple_routing = sys::ExecSetupPartitionTupleRouting(state, table);
         }
     }
 }

@@ -4,20 +4,16 @@
 //! snapshot could see nothing. Ours can move between the building and the first row. Every other
 //! scan of a heap measures the table only when its first row is wanted.
 
-use pgrx::pg_sys::{self, BlockNumber, ForkNumber, Relation, TBMIterateResult, TableScanDesc};
+use pgrx::pg_sys::{self, ForkNumber, TBMIterateResult, TableScanDesc};
 
 use crate::pg::backend::Local;
 use crate::pg::constant;
+use crate::pg::sys::unguarded::RelationGetNumberOfBlocksInFork;
 
 type NextBlock = unsafe extern "C-unwind" fn(TableScanDesc, *mut TBMIterateResult) -> bool;
 
 /// The heap's own function.
 static HEAP_NEXT_BLOCK: Local<Option<NextBlock>> = Local::new(None);
-
-// Declared again, because pgrx's wrapper would strip an error that passes through it.
-unsafe extern "C-unwind" {
-    fn RelationGetNumberOfBlocksInFork(relation: Relation, fork: ForkNumber::Type) -> BlockNumber;
-}
 
 /// Wraps the heap's `scan_bitmap_next_block`, as [`crate::capture::rows::locks::install`] does `tuple_lock`.
 pub fn install() {

@@ -4,7 +4,7 @@
 //! The bytes follow from the very function that the index compares with, and never from the
 //! value's type. No function that a user wrote is called.
 
-use std::ffi::{CStr, c_char};
+use std::ffi::CStr;
 use std::rc::Rc;
 
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
@@ -13,10 +13,7 @@ use pgrx::varlena_to_byte_slice;
 
 use super::comparison::{Characters, Sameness};
 use crate::data::values::{Container, Purpose, Type};
-
-unsafe extern "C-unwind" {
-    fn str_tolower(text: *const c_char, bytes: usize, collation: Oid) -> *mut c_char;
-}
+use crate::pg::sys::unguarded::str_tolower;
 
 /// How one column of an index, or one part of a value, is compared.
 pub struct Equality {

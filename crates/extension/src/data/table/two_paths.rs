@@ -9,7 +9,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use interlock_changes::net::Place;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
-use pgrx::pg_sys::{self, Datum, Node, Oid, Relation, Snapshot};
+use pgrx::pg_sys::{self, Node, Oid, Relation, Snapshot};
 
 use super::index::{calls_user_code, written_trees};
 use super::rights::{Paths, compare_last_rows, rows_of_earlier_roles};
@@ -17,10 +17,7 @@ use super::{Table, Tuple, Version, author_path};
 use crate::pg::backend::{Scratch, pointers, walk};
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::error::refuse;
-
-unsafe extern "C-unwind" {
-    fn datum_image_hash(value: Datum, is_by_value: bool, length: std::ffi::c_int) -> u32;
-}
+use crate::pg::sys::unguarded::datum_image_hash;
 
 const HINT: &str = "Members look names up in the table's schema and in public. Qualify those in the \
                     index's function, or give it a SET search_path clause.";

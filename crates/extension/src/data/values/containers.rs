@@ -7,12 +7,12 @@ use std::slice::from_raw_parts;
 
 use interlock_changes::{Field, stream};
 use interlock_writeset::codec;
-use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, Datum, Oid, TypeCacheEntry};
 
 use super::{Purpose, Type, fields, is_founding, mismatch, well_formed};
 use crate::data::table::Tuple;
 use crate::pg::compat;
+use crate::pg::sys;
 
 pub enum Container {
     /// The element type as declared, which may be a domain, is written into each array.
@@ -161,9 +161,7 @@ impl Container {
                 }
                 Self::Multirange { entry, range } => {
                     let (mut count, mut ranges) = (0, null_mut());
-                    pg_guard_ffi_boundary(|| {
-                        compat::multirange_deserialize(*entry, value, &mut count, &mut ranges)
-                    });
+                    sys::multirange_deserialize(*entry, value.cast(), &mut count, &mut ranges);
                     let values = (0..count as usize).map(|at| Some(Datum::from(*ranges.add(at))));
                     (Vec::new(), values.map(|value| part(range, None, value)).collect())
                 }
@@ -232,8 +230,7 @@ impl Container {
                     }
                     let (count, ranges) = (datums.len() as _, datums.as_mut_ptr().cast());
                     let entry = &mut without_comparison(entry);
-                    pg_guard_ffi_boundary(|| compat::make_multirange(base, entry, count, ranges))
-                        .into()
+                    sys::make_multirange(base, entry, count, ranges).into()
                 }
                 Self::Composite => unreachable!("a composite has no one inner type"),
             }

@@ -15,8 +15,8 @@ pub mod tombstones;
 use std::rc::Rc;
 
 use crate::pg::backend::Local;
-use crate::pg::compat;
 use crate::pg::error::fail;
+use crate::pg::sys::unguarded::datumIsEqual;
 pub use containers::Container;
 use interlock_changes::{Field, stream};
 use interlock_writeset::codec::Malformed;
@@ -252,7 +252,7 @@ impl Type {
         match (old, new) {
             // SAFETY: as the caller promises.
             (Some(old), Some(new)) if !self.by_value => unsafe {
-                compat::datumIsEqual(old, new, false, self.length.into())
+                datumIsEqual(old, new, false, self.length.into())
             },
             _ => old == new,
         }

@@ -1,7 +1,4 @@
 //! All that differs between PostgreSQL 15 and 18. Only 15 has been built and tested.
-//!
-//! That includes what pgrx does not bind. Call such a function through `pg_guard_ffi_boundary` if
-//! it can raise an error.
 
 mod btree;
 mod copy;
@@ -23,30 +20,7 @@ pub use self::parser::*;
 pub use self::relations::*;
 pub use self::statistics::*;
 use crate::pg::backend::Local;
-
-unsafe extern "C-unwind" {
-    pub static XactLastCommitEnd: pg_sys::XLogRecPtr;
-    pub fn multirange_deserialize(
-        range_type: *mut pg_sys::TypeCacheEntry,
-        value: *const pg_sys::varlena,
-        count: *mut i32,
-        ranges: *mut *mut *mut pg_sys::RangeType,
-    );
-    pub fn make_multirange(
-        of_type: pg_sys::Oid,
-        range_type: *mut pg_sys::TypeCacheEntry,
-        count: i32,
-        ranges: *mut *mut pg_sys::RangeType,
-    ) -> *mut pg_sys::varlena;
-    /// Compares the stored bytes.
-    pub fn datumIsEqual(
-        one: pg_sys::Datum,
-        other: pg_sys::Datum,
-        by_value: bool,
-        length: c_int,
-    ) -> bool;
-    fn BackendIdGetProc(backend: c_int) -> *const pg_sys::PGPROC;
-}
+use crate::pg::sys::{self, unguarded};
 
 /// Sets the counter of OIDs, and returns what it was.
 ///
@@ -106,7 +80,7 @@ pub unsafe fn replace_builtin(
 ) -> std::io::Result<()> {
     let entry = builtin(function).ok_or(std::io::ErrorKind::NotFound)?;
     // SAFETY: as the caller promises, and PostgreSQL has one thread.
-    unsafe { crate::pg::constant::replace(&raw const (*entry).address, Some(new)).map(drop) }
+    unsafe { crate::pg::constant::replace(&raw const (*entry).func, Some(new)).map(drop) }
 }
 
 /// Whether PostgreSQL was built with a function of this OID, whatever `pg_proc` says.
@@ -114,46 +88,24 @@ pub fn is_builtin(function: Oid) -> bool {
     builtin(function.to_u32()).is_some()
 }
 
-/// `FmgrBuiltin`, of `utils/fmgrtab.h`.
-#[repr(C)]
-struct Builtin {
-    oid: u32,
-    arguments: i16,
-    is_strict: bool,
-    returns_set: bool,
-    name: *const std::ffi::c_char,
-    address: pg_sys::PGFunction,
-}
-
-fn builtin(function: u32) -> Option<*const Builtin> {
-    unsafe extern "C" {
-        static fmgr_builtins: Builtin;
-        static fmgr_nbuiltins: c_int;
-    }
+fn builtin(function: u32) -> Option<*const sys::FmgrBuiltin> {
     // SAFETY: the table has that many entries.
     unsafe {
-        let mut entries = (0..fmgr_nbuiltins as usize).map(|at| (&raw const fmgr_builtins).add(at));
-        entries.find(|&it| (*it).oid == function)
+        let first = (&raw const sys::fmgr_builtins).cast::<sys::FmgrBuiltin>();
+        let mut entries = (0..sys::fmgr_nbuiltins as usize).map(|at| first.add(at));
+        entries.find(|&it| (*it).foid.to_u32() == function)
     }
 }
 
 /// The type of the client's next message, if it has arrived. Raises no error.
 pub fn next_message() -> Option<u8> {
-    // From 17 on, the first is `pq_buffer_remaining_data`.
-    unsafe extern "C" {
-        fn pq_buffer_has_data() -> bool;
-        fn pq_is_reading_msg() -> bool;
-        fn pq_startmsgread();
-        fn pq_peekbyte() -> c_int;
-        fn pq_endmsgread();
-    }
     // SAFETY: with data in the buffer, peeking reads nothing from the socket. PostgreSQL expects
     // even a peek to be announced, which fails only in the middle of a message.
     unsafe {
-        (pq_buffer_has_data() && !pq_is_reading_msg()).then(|| {
-            pq_startmsgread();
-            let kind = pq_peekbyte() as u8;
-            pq_endmsgread();
+        (unguarded::pq_buffer_has_data() && !unguarded::pq_is_reading_msg()).then(|| {
+            unguarded::pq_startmsgread();
+            let kind = unguarded::pq_peekbyte() as u8;
+            unguarded::pq_endmsgread();
             kind
         })
     }
@@ -285,7 +237,9 @@ pub fn is_lock_held(tag: &pg_sys::LOCKTAG, mode: pg_sys::LOCKMODE) -> bool {
 /// The process that uses a temporary schema. From 17 on, the number in its name is a `ProcNumber`.
 pub fn owner_of_temporary_schema(schema: Oid) -> Option<i32> {
     // SAFETY: process records are in shared memory.
-    unsafe { BackendIdGetProc(pg_sys::GetTempNamespaceBackendId(schema)).as_ref().map(|it| it.pid) }
+    unsafe {
+        sys::BackendIdGetProc(pg_sys::GetTempNamespaceBackendId(schema)).as_ref().map(|it| it.pid)
+    }
 }
 
 /// From 18 on, the function is `pqsignal_be`.
@@ -296,10 +250,7 @@ pub fn set_signal_handler(signal: c_int, handler: unsafe extern "C-unwind" fn(c_
 
 /// Has SIGTERM end a background worker at its next safe point, as it does a backend.
 pub fn serve_sigterm_at_interrupts() {
-    unsafe extern "C-unwind" {
-        fn die(signal: c_int);
-    }
-    set_signal_handler(libc::SIGTERM, die);
+    set_signal_handler(libc::SIGTERM, unguarded::die);
 }
 
 /// Makes `snapshot` see the commits that `newer` sees. Its `xmin` stays, which is only a lower bound

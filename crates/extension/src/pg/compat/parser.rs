@@ -36,7 +36,8 @@ pub fn words(source: *const c_char) -> Vec<String> {
 }
 
 fn scan(source: *const c_char, keywords_from: c_int) -> Vec<String> {
-    // `scanner.h` promises these numbers.
+    // `scanner.h` promises these numbers in a comment. They, the function and its state are in no header
+    // that PostgreSQL installs from 16 on, so they alone are declared by hand.
     const IDENT: c_int = 258;
     const FCONST: c_int = 260;
     const SCONST: c_int = 261;

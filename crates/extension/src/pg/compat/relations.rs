@@ -1,65 +1,27 @@
 //! What schema changes and sequences do to a relation.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{c_char, c_int};
 
 use pgrx::PgRelation;
-use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, Oid};
 
-unsafe extern "C-unwind" {
-    fn find_inheritance_children(table: Oid, lock: c_int) -> *mut pg_sys::List;
-    fn RelationGetPartitionKey(table: pg_sys::Relation) -> *const PartitionKey;
-    fn PartitionHasPendingDetach(partition: Oid) -> bool;
-    fn get_partition_parent(partition: Oid, even_if_detached: bool) -> Oid;
-    fn map_partition_varattnos(
-        expressions: *mut pg_sys::List,
-        range_table_index: c_int,
-        to: pg_sys::Relation,
-        from: pg_sys::Relation,
-    ) -> *mut pg_sys::List;
-    fn get_relation_constraint_oid(table: Oid, name: *const c_char, may_miss: bool) -> Oid;
-    fn RelationGetPartitionQual(partition: pg_sys::Relation) -> *mut pg_sys::List;
-    fn nextval_internal(sequence: Oid, check_rights: bool) -> i64;
-    fn SequenceChangePersistence(sequence: Oid, persistence: c_char);
-    fn SetMatViewPopulatedState(view: pg_sys::Relation, populated: bool);
-    fn transformIndexStmt(
-        table: Oid,
-        statement: *mut pg_sys::IndexStmt,
-        source: *const c_char,
-    ) -> *mut pg_sys::IndexStmt;
-    pub fn RangeVarCallbackOwnsTable(
-        name: *const pg_sys::RangeVar,
-        relation: Oid,
-        former: Oid,
-        argument: *mut c_void,
-    );
-    pub fn RangeVarCallbackOwnsRelation(
-        name: *const pg_sys::RangeVar,
-        relation: Oid,
-        former: Oid,
-        argument: *mut c_void,
-    );
-}
+use crate::pg::sys;
 
 /// A list of the OIDs of the tables that inherit directly from one. Takes no lock.
 pub fn children_of(table: Oid) -> *mut pg_sys::List {
     // SAFETY: any OID may be looked up.
-    unsafe { pg_guard_ffi_boundary(|| find_inheritance_children(table, pg_sys::NoLock as _)) }
+    unsafe { sys::find_inheritance_children(table, pg_sys::NoLock as _) }
 }
 
 /// Drops what this backend alone has cached of a relation, as an invalidation message would.
 pub fn forget_relation(relation: Oid) {
-    /// `SharedInvalRelcacheMsg`, padded to the size of any message.
-    #[repr(C)]
-    struct Message(i8, Oid, Oid, u32);
-    const RELCACHE: i8 = -2;
-    unsafe extern "C-unwind" {
-        fn LocalExecuteInvalidationMessage(message: *const Message);
-    }
     // SAFETY: PostgreSQL only reads the message, and takes one for any OID at any time.
     unsafe {
-        let message = Message(RELCACHE, pg_sys::MyDatabaseId, relation, 0);
-        pg_guard_ffi_boundary(|| LocalExecuteInvalidationMessage(&message));
+        let mut message = std::mem::zeroed::<sys::SharedInvalidationMessage>();
+        let id = sys::SHAREDINVALRELCACHE_ID as _;
+        *message.rc.as_mut() =
+            sys::SharedInvalRelcacheMsg { id, dbId: pg_sys::MyDatabaseId, relId: relation };
+        sys::LocalExecuteInvalidationMessage(&mut message);
     }
 }
 
@@ -68,8 +30,8 @@ pub fn pending_detach_from(mut table: Oid) -> Option<Oid> {
     // SAFETY: the functions for partitions are called only for one.
     unsafe {
         while pg_sys::get_rel_relispartition(table) {
-            let parent = pg_guard_ffi_boundary(|| get_partition_parent(table, true));
-            if pg_guard_ffi_boundary(|| PartitionHasPendingDetach(table)) {
+            let parent = sys::get_partition_parent(table, true);
+            if sys::PartitionHasPendingDetach(table) {
                 return Some(parent);
             }
             table = parent;
@@ -83,8 +45,7 @@ pub fn partitions_above(table: Oid) -> Vec<Oid> {
     // SAFETY: the parent is asked only of a partition.
     unsafe {
         let parent = |&table: &Oid| {
-            pg_sys::get_rel_relispartition(table)
-                .then(|| pg_guard_ffi_boundary(|| get_partition_parent(table, true)))
+            pg_sys::get_rel_relispartition(table).then(|| sys::get_partition_parent(table, true))
         };
         let above = std::iter::successors(parent(&table), parent);
         above.filter(|&it| pg_sys::get_rel_relispartition(it)).collect()
@@ -97,15 +58,14 @@ pub fn partitions_above(table: Oid) -> Vec<Oid> {
 /// `name` is a C string.
 pub unsafe fn constraint_named(table: Oid, name: *const c_char) -> Oid {
     // SAFETY: as the caller promises.
-    unsafe { pg_guard_ffi_boundary(|| get_relation_constraint_oid(table, name, true)) }
+    unsafe { sys::get_relation_constraint_oid(table, name, true) }
 }
 
 /// The partitioned tables above a partition, the nearest first. Any other table has none.
 pub fn ancestors_of(table: Oid) -> impl Iterator<Item = Oid> {
     // SAFETY: only a partition is asked for its parent.
     let parent = |&table: &Oid| unsafe {
-        pg_sys::get_rel_relispartition(table)
-            .then(|| pg_guard_ffi_boundary(|| get_partition_parent(table, true)))
+        pg_sys::get_rel_relispartition(table).then(|| sys::get_partition_parent(table, true))
     };
     std::iter::successors(Some(table), parent).skip(1)
 }
@@ -120,9 +80,7 @@ pub unsafe fn in_columns_of_partition(
     partition: pg_sys::Relation,
 ) -> *mut pg_sys::List {
     // SAFETY: as the caller promises.
-    unsafe {
-        pg_guard_ffi_boundary(|| map_partition_varattnos(expressions, 1, partition, ancestor))
-    }
+    unsafe { sys::map_partition_varattnos(expressions, 1, partition, ancestor) }
 }
 
 /// Builds an index anew, checking no constraint, in a file that a rollback would discard.
@@ -157,14 +115,14 @@ pub unsafe fn has_block(table: pg_sys::Relation, block: pg_sys::BlockNumber) -> 
 /// PostgreSQL's own `nextval`, without its check of rights.
 pub fn next_value(sequence: Oid) -> i64 {
     // SAFETY: it checks that the OID is a sequence's.
-    unsafe { pg_guard_ffi_boundary(|| nextval_internal(sequence, false)) }
+    unsafe { sys::nextval_internal(sequence, false) }
 }
 
 /// Moves a sequence's state to a file that a rollback would discard.
 pub fn copy_to_new_file(sequence: Oid) {
     let persistence = pg_sys::RELPERSISTENCE_PERMANENT as _;
     // SAFETY: it checks that the OID is a sequence's, and locks it.
-    unsafe { pg_guard_ffi_boundary(|| SequenceChangePersistence(sequence, persistence)) }
+    unsafe { sys::SequenceChangePersistence(sequence, persistence) }
 }
 
 /// Gives a relation, which must be locked exclusively, an empty file. From 16 on, the function is
@@ -185,27 +143,27 @@ pub fn has_file_of_this_transaction(relation: &PgRelation) -> bool {
     relation.rd_createSubid != 0 || relation.rd_firstRelfilenodeSubid != 0
 }
 
-/// The start of `PartitionKeyData`. From 16 on, the strategy is an enum.
-#[repr(C)]
-pub struct PartitionKey {
-    pub strategy: u8,
-    columns: i16,
-    expressions_and_operators: [*mut c_void; 6],
-    types: *const Oid,
+/// How a table is partitioned.
+pub struct PartitionKey<'a> {
+    /// It is by hash, and not by list or by range.
+    pub is_by_hash: bool,
+    /// The type of each column of the key.
+    pub types: &'a [Oid],
 }
 
-impl PartitionKey {
-    pub fn types(&self) -> &[Oid] {
-        // SAFETY: the key has a type for each of its columns.
-        unsafe { std::slice::from_raw_parts(self.types, self.columns as usize) }
+/// The key of a table, which must be partitioned.
+pub fn partition_key(table: &PgRelation) -> PartitionKey<'_> {
+    // SAFETY: the key is kept with the open relation, and has a type for each of its columns.
+    unsafe {
+        let key = sys::RelationGetPartitionKey(table.as_ptr());
+        let key = key.as_ref().expect("the table is partitioned");
+        let types = std::slice::from_raw_parts(key.parttypid, key.partnatts as usize);
+        let is_by_hash = cfg_select! {
+            pg_before = "16" => key.strategy as u8 == pg_sys::PARTITION_STRATEGY_HASH,
+            _ => key.strategy == pg_sys::PartitionStrategy::PARTITION_STRATEGY_HASH,
+        };
+        PartitionKey { is_by_hash, types }
     }
-}
-
-/// The table must be partitioned.
-pub fn partition_key(table: &PgRelation) -> &PartitionKey {
-    // SAFETY: the key is kept with the open relation.
-    unsafe { pg_guard_ffi_boundary(|| RelationGetPartitionKey(table.as_ptr())).as_ref() }
-        .expect("the table is partitioned")
 }
 
 /// The conditions that all rows of a partition meet, which is being detached from `parent`.
@@ -223,7 +181,7 @@ pub fn detaching_partition_bound(parent: &PgRelation, partition: &PgRelation) ->
         let spec = pg_sys::stringToNode(pg_sys::text_to_cstring(text.cast_mut_ptr()));
         pg_sys::ReleaseSysCache(row);
         let own = pg_sys::get_qual_from_partbound(parent.as_ptr(), spec.cast());
-        let inherited = pg_guard_ffi_boundary(|| RelationGetPartitionQual(parent.as_ptr()));
+        let inherited = sys::RelationGetPartitionQual(parent.as_ptr());
 
         let columns = super::attributes(parent.rd_att);
         let map = pg_sys::make_attrmap(columns.len() as _);
@@ -239,7 +197,7 @@ pub fn detaching_partition_bound(parent: &PgRelation, partition: &PgRelation) ->
 
 pub fn set_populated(view: &PgRelation, populated: bool) {
     // SAFETY: the view is open.
-    unsafe { pg_guard_ffi_boundary(|| SetMatViewPopulatedState(view.as_ptr(), populated)) }
+    unsafe { sys::SetMatViewPopulatedState(view.as_ptr(), populated) }
 }
 
 /// Enters an index in the catalogs and leaves its file unwritten. From 16 on, `DefineIndex` also
@@ -273,32 +231,26 @@ pub unsafe fn analyze_index(
     source: *const c_char,
 ) -> *mut pg_sys::IndexStmt {
     // SAFETY: as the caller promises.
-    unsafe { pg_guard_ffi_boundary(|| transformIndexStmt(table, statement, source)) }
+    unsafe { sys::transformIndexStmt(table, statement, source) }
 }
-
-/// `FormData_pg_inherits`.
-#[repr(C)]
-struct Inherits {
-    child: Oid,
-    parent: Oid,
-    number: i32,
-    is_detach_pending: bool,
-}
-
-const INHERITS: Oid = Oid::from_u32(2611);
 
 /// Copies of the rows of `pg_inherits` in which this table is the child.
 fn inheritance_of(child: Oid) -> Vec<pg_sys::HeapTuple> {
-    const BY_CHILD: Oid = Oid::from_u32(2680);
-    let inherits = crate::pg::catalog::open(INHERITS, pg_sys::AccessShareLock);
+    let inherits = crate::pg::catalog::open(sys::InheritsRelationId, pg_sys::AccessShareLock);
     let (mut key, mut rows) = (pg_sys::ScanKeyData::default(), Vec::new());
     // SAFETY: the usual scan of a catalog by its index, and each row is copied before the next.
     unsafe {
         let equal = pg_sys::BTEqualStrategyNumber as _;
         pg_sys::ScanKeyInit(&mut key, 1, equal, pg_sys::F_OIDEQ.into(), child.into());
         let latest = std::ptr::null_mut();
-        let scan =
-            pg_sys::systable_beginscan(inherits.as_ptr(), BY_CHILD, true, latest, 1, &mut key);
+        let scan = pg_sys::systable_beginscan(
+            inherits.as_ptr(),
+            sys::InheritsRelidSeqnoIndexId,
+            true,
+            latest,
+            1,
+            &mut key,
+        );
         while let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
             rows.push(pg_sys::heap_copytuple(row));
         }
@@ -310,17 +262,18 @@ fn inheritance_of(child: Oid) -> Vec<pg_sys::HeapTuple> {
 /// The tables that this one inherits from directly.
 pub fn parents_of(table: Oid) -> Vec<Oid> {
     // SAFETY: each is a row of that catalog.
-    let parent = |row| unsafe { (*pg_sys::GETSTRUCT(row).cast::<Inherits>()).parent };
+    let parent =
+        |row| unsafe { (*pg_sys::GETSTRUCT(row).cast::<sys::FormData_pg_inherits>()).inhparent };
     inheritance_of(table).into_iter().map(parent).collect()
 }
 
 /// Sets `pg_inherits.inhdetachpending` for a partition, which has exactly one row there.
 pub fn set_detach_pending(partition: Oid) {
-    let inherits = crate::pg::catalog::open(INHERITS, pg_sys::RowExclusiveLock);
+    let inherits = crate::pg::catalog::open(sys::InheritsRelationId, pg_sys::RowExclusiveLock);
     let row = inheritance_of(partition).pop().expect("the table is a partition");
     // SAFETY: we change our own copy of the row.
     unsafe {
-        (*pg_sys::GETSTRUCT(row).cast::<Inherits>()).is_detach_pending = true;
+        (*pg_sys::GETSTRUCT(row).cast::<sys::FormData_pg_inherits>()).inhdetachpending = true;
         pg_sys::CatalogTupleUpdate(inherits.as_ptr(), &mut (*row).t_self, row);
     }
 }
@@ -380,7 +333,7 @@ pub fn lock_holders(relation: Oid, mode: u32) -> Vec<LockHolder> {
     unsafe {
         let ids = pg_sys::GetLockConflicts(&tag, mode as _, &mut count);
         let holders = std::slice::from_raw_parts(ids, count as usize).iter().filter_map(|id| {
-            let process = super::BackendIdGetProc(id.backendId).as_ref()?;
+            let process = sys::BackendIdGetProc(id.backendId).as_ref()?;
             let (backend, transaction, pid) = (id.backendId, id.localTransactionId, process.pid);
             let is_client = process.statusFlags & PROC_IS_AUTOVACUUM == 0;
             is_client.then_some(LockHolder { backend, transaction, pid })

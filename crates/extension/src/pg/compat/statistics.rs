@@ -1,33 +1,17 @@
 //! PostgreSQL's own counts of the rows that a transaction has written.
 
-use std::ffi::c_int;
-
-use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self};
 
 use crate::capture::transaction::guard::Counts;
-
-unsafe extern "C-unwind" {
-    fn pgstat_get_xact_stack_level(nest_level: c_int) -> *const StatisticsLevel;
-}
-
-/// `PgStat_SubXactStatus`.
-#[repr(C)]
-struct StatisticsLevel {
-    nest_level: c_int,
-    outer: *const StatisticsLevel,
-    pending_drops: pg_sys::dlist_head,
-    pending_drops_count: c_int,
-    first: *const pg_sys::PgStat_TableXactStatus,
-}
+use crate::pg::sys;
 
 /// Calls `visit` once for each relation that the transaction has written, with its counts.
 pub fn written_tables(mut visit: impl FnMut(pg_sys::Oid, Counts)) {
     // SAFETY: these records live until their subtransaction ends, and `visit` writes no row.
     unsafe {
         let innermost = pg_sys::GetCurrentTransactionNestLevel();
-        let innermost = pg_guard_ffi_boundary(|| pgstat_get_xact_stack_level(innermost));
-        for level in std::iter::successors(innermost.as_ref(), |level| level.outer.as_ref()) {
+        let innermost = sys::pgstat_get_xact_stack_level(innermost);
+        for level in std::iter::successors(innermost.as_ref(), |level| level.prev.as_ref()) {
             for table in std::iter::successors(level.first.as_ref(), |table| table.next.as_ref()) {
                 if !std::ptr::eq((*table.parent).trans, table) {
                     continue;

@@ -14,6 +14,7 @@ use crate::hooks::Utility;
 use crate::pg::catalog::{self, Class, resolve};
 use crate::pg::compat;
 use crate::pg::error::{fail, refuse};
+use crate::pg::sys;
 use crate::pg::tree::{self, Tree, c_text, word};
 use crate::schema::claims::{self, fences};
 use crate::schema::record::{self, alter_table, targets};
@@ -184,21 +185,12 @@ fn renamed_in(tree: Tree) -> Vec<Oid> {
     catalog::query_oids(c"SELECT oid FROM pg_class WHERE reloftype = $1[1]", &[named.0.reltype])
 }
 
-/// How a row of `pg_partitioned_table` starts.
-#[repr(C)]
-struct KeyRow {
-    _table: Oid,
-    _strategy: u8,
-    _columns: i16,
-    default: Oid,
-}
-
 /// The tables that a statement gives a narrower bound: one that it attaches, and the default
 /// partition beside a new one.
 fn rebounded_by(tree: Tree) -> Vec<Oid> {
     let default_of = |table| {
         let key = catalog::row(pg_sys::SysCacheIdentifier::PARTRELID, resolve(table)?);
-        key.map(|it: KeyRow| it.default)
+        key.map(|it: sys::FormData_pg_partitioned_table| it.partdefid)
     };
     if let Some(schema) = tree.get::<pg_sys::CreateSchemaStmt>() {
         return tree::each(schema.schemaElts).flat_map(rebounded_by).collect();
@@ -281,7 +273,7 @@ pub fn without_second_wait(tree: Tree, run: impl FnOnce()) {
 /// detached concurrently. There is none if another constraint implies it, or if it holds an OID.
 fn bound_to_keep(partition: Oid) -> Option<Tree> {
     let parent = catalog::open(compat::pending_detach_from(partition)?, pg_sys::AccessShareLock);
-    if compat::partition_key(&parent).strategy == pg_sys::PARTITION_STRATEGY_HASH {
+    if compat::partition_key(&parent).is_by_hash {
         return None;
     }
     let partition = catalog::open(partition, pg_sys::AccessShareLock);

@@ -250,7 +250,7 @@ pub fn send_entries(index: Oid, when_locked: impl FnOnce() -> Option<Schema>) {
 /// Locks the table of a `CREATE INDEX`, which the user must own.
 fn lock_table_of(tree: Tree, mode: u32) -> Oid {
     let name = tree.get::<pg_sys::IndexStmt>().expect("it creates an index").relation;
-    let owns = Some(compat::RangeVarCallbackOwnsRelation as _);
+    let owns = Some(crate::pg::sys::unguarded::RangeVarCallbackOwnsRelation as _);
     // SAFETY: it is the statement's own name for the table.
     unsafe { pg_sys::RangeVarGetRelidExtended(name, mode as _, 0, owns, null()) }
 }

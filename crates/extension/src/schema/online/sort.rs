@@ -10,23 +10,13 @@ use crate::data::table::Entry;
 use crate::pg::backend::{Local, Scratch};
 use crate::pg::catalog::{self, null};
 use crate::pg::rethrow;
+use crate::pg::sys::unguarded::{
+    tuplesort_getindextuple, tuplesort_performsort, tuplesort_putindextuplevalues,
+};
 use crate::schema::as_role;
 use crate::schema::online::index;
 
 type Sort = *mut pg_sys::Tuplesortstate;
-
-// Declared again, because pgrx's wrappers would strip the constraint's name from the error.
-unsafe extern "C-unwind" {
-    fn tuplesort_putindextuplevalues(
-        sort: Sort,
-        index: pg_sys::Relation,
-        place: pg_sys::ItemPointer,
-        values: *mut Datum,
-        nulls: *mut bool,
-    );
-    fn tuplesort_performsort(sort: Sort);
-    fn tuplesort_getindextuple(sort: Sort, forward: bool) -> pg_sys::IndexTuple;
-}
 
 /// The sort that is being fed. PostgreSQL's callbacks have no room for it.
 static FED: Local<Sort> = Local::new(std::ptr::null_mut());

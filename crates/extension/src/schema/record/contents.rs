@@ -289,7 +289,7 @@ pub fn refresh(utility: &Utility) {
 fn lock_view_of(tree: Tree) -> Oid {
     let refresh = tree.get::<pg_sys::RefreshMatViewStmt>().expect("chosen by its tag");
     let mode = if refresh.concurrent { pg_sys::ExclusiveLock } else { pg_sys::AccessExclusiveLock };
-    let owns = Some(compat::RangeVarCallbackOwnsTable as _);
+    let owns = Some(crate::pg::sys::unguarded::RangeVarCallbackOwnsTable as _);
     // SAFETY: it is the statement's own name for the view, which is then locked.
     unsafe {
         pg_sys::PreventCommandIfReadOnly(c"REFRESH MATERIALIZED VIEW".as_ptr());

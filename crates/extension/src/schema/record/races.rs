@@ -8,11 +8,7 @@ use pgrx::{PgSqlErrorCode, pg_sys};
 
 use crate::data::position;
 use crate::pg::backend::text;
-
-unsafe extern "C-unwind" {
-    fn geterrcode() -> c_int;
-    fn errcode(code: c_int) -> c_int;
-}
+use crate::pg::sys::unguarded::{errcode, geterrcode};
 
 /// Runs a statement. An internal error of PostgreSQL's becomes `40001` if a schema change has committed meanwhile.
 pub fn as_conflicts(run: impl FnOnce()) {

@@ -97,11 +97,8 @@ pub fn check_partition_keys(created: &[Oid]) {
         let relation = catalog::open(table.0.oid, pg_sys::NoLock);
         let key = crate::pg::compat::partition_key(&relation);
 
-        let tolerated = match key.strategy {
-            pg_sys::PARTITION_STRATEGY_HASH => Variance::Nothing,
-            _ => Variance::Hashes,
-        };
-        if key.types().iter().any(|&it| Type::of(it).variance() > tolerated) {
+        let tolerated = if key.is_by_hash { Variance::Nothing } else { Variance::Hashes };
+        if key.types.iter().any(|&it| Type::of(it).variance() > tolerated) {
             refuse(
                 "cannot partition by the hash of an enum, or by a reg* type",
                 "They are OIDs underneath, which differ between members. Use a list of labels, or text.",

@@ -6,31 +6,38 @@ use interlock_changes::schema::Name;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
 use crate::pg::catalog::{self, Class};
+use crate::pg::sys;
 use crate::pg::tree::word;
 
 /// `pg_constraint`.
 pub const CONSTRAINTS: Oid = Oid::from_u32(2606);
 
-/// The start of `FormData_pg_constraint`, as it is up to PostgreSQL 17.
-#[repr(C)]
+/// What we use of a row of `pg_constraint`.
 pub struct Constraint {
     pub oid: Oid,
     name: pg_sys::NameData,
-    schema: Oid,
     pub kind: u8,
-    is_deferrable: bool,
     pub is_deferred: bool,
     is_valid: bool,
     pub table: Oid,
-    domain: Oid,
     pub index: Oid,
-    parent: Oid,
     pub referenced: Oid,
 }
 
 impl Constraint {
     pub fn of(constraint: Oid) -> Option<Self> {
-        catalog::row(SysCacheIdentifier::CONSTROID, constraint)
+        let row: sys::FormData_pg_constraint =
+            catalog::row(SysCacheIdentifier::CONSTROID, constraint)?;
+        Some(Self {
+            oid: row.oid,
+            name: row.conname,
+            kind: row.contype as u8,
+            is_deferred: row.condeferred,
+            is_valid: row.convalidated,
+            table: row.conrelid,
+            index: row.conindid,
+            referenced: row.confrelid,
+        })
     }
 
     fn name(&self) -> &str {
@@ -69,7 +76,7 @@ pub fn mark_valid(constraints: &[(Name, String)]) {
         // SAFETY: the constraint exists and its table is locked; we change our own copy of its row.
         unsafe {
             let row = catalog::copy_of_row(SysCacheIdentifier::CONSTROID, constraint);
-            (*pg_sys::GETSTRUCT(row).cast::<Constraint>()).is_valid = true;
+            (*pg_sys::GETSTRUCT(row).cast::<sys::FormData_pg_constraint>()).convalidated = true;
             pg_sys::CatalogTupleUpdate(catalog.as_ptr(), &mut (*row).t_self, row);
             pg_sys::CacheInvalidateRelcache(table.as_ptr());
             pg_sys::CommandCounterIncrement();

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use super::Schemas;
 use crate::pg::backend::cells;
 use crate::pg::catalog::{self, Class, null};
-use crate::pg::unbound;
+use crate::pg::sys;
 use crate::schema::as_role;
 
 pub const PG_CLASS: u32 = 1259;
@@ -249,7 +249,7 @@ fn scan(catalog: u32, wanted: &[(i16, u32)]) -> Vec<Row> {
             keys.as_mut_ptr(),
         );
         while let Some(stored) = pg_sys::systable_getnext(scan).as_mut() {
-            let flat = unbound::toast_flatten_tuple(stored, table.rd_att);
+            let flat = sys::toast_flatten_tuple(stored, table.rd_att);
             let writer = pg_sys::HeapTupleHeaderGetRawXmin(stored.t_data);
             let tuple = std::slice::from_raw_parts((*flat).t_data.cast(), (*flat).t_len as usize);
             let is_new = pg_sys::TransactionIdIsCurrentTransactionId(writer);

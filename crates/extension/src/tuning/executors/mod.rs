@@ -20,6 +20,11 @@ use pgrx::pg_sys::{self, CmdType, MemoryContext, Oid, QueryDesc, SysCacheIdentif
 
 use self::nodes::Holdings;
 use crate::pg::backend::{Local, pointers};
+use crate::pg::sys::unguarded::{
+    AfterTriggerBeginQuery, ExecCheckRTPerms, GetCurrentCommandId, GetUserId, MemoryContextAlloc,
+    MemoryContextDelete, MemoryContextMemAllocated, MemoryContextRegisterResetCallback,
+    MemoryContextSetParent, RegisterSnapshot, UnregisterSnapshot,
+};
 
 /// Executors that one backend keeps, and the most that each may have grown to. Others are built
 /// for each run, as usual.
@@ -34,23 +39,6 @@ static CATALOG_VERSION: Local<u64> = Local::new(0);
 /// Counts uses of functions that must be seen by our hooks in every statement, or that may keep
 /// something for the length of a statement.
 static UNFIT_CALLS: Local<u64> = Local::new(0);
-
-unsafe extern "C-unwind" {
-    fn AfterTriggerBeginQuery();
-    fn ExecCheckRTPerms(tables: *mut pg_sys::List, raise: bool) -> bool;
-    fn GetCurrentCommandId(is_used: bool) -> pg_sys::CommandId;
-    fn GetUserId() -> Oid;
-    fn MemoryContextDelete(context: MemoryContext);
-    fn MemoryContextMemAllocated(context: MemoryContext, with_children: bool) -> usize;
-    fn MemoryContextSetParent(context: MemoryContext, parent: MemoryContext);
-    fn MemoryContextAlloc(context: MemoryContext, bytes: usize) -> *mut c_void;
-    fn MemoryContextRegisterResetCallback(
-        context: MemoryContext,
-        callback: *mut pg_sys::MemoryContextCallback,
-    );
-    fn RegisterSnapshot(snapshot: pg_sys::Snapshot) -> pg_sys::Snapshot;
-    fn UnregisterSnapshot(snapshot: pg_sys::Snapshot);
-}
 
 /// What an executor has built in, besides its plan.
 #[derive(Clone, Copy, PartialEq, Eq)]

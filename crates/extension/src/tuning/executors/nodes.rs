@@ -6,23 +6,14 @@ use std::ptr::null_mut;
 use pgrx::pg_sys::{self, EState, NodeTag, Oid, PlanState, QueryDesc, Relation, TupleTableSlot};
 
 use crate::pg::backend::{cells, pointers, triggers};
+use crate::pg::sys::unguarded::{
+    DecrTupleDescRefCount, EvalPlanQualEnd, ExecStoreAllNullTuple, IncrTupleDescRefCount,
+    LockRelationOid, ReScanExprContext, RelationIncrementReferenceCount, ReleaseBuffer,
+    heap_endscan, index_endscan, relation_close,
+};
 
 /// Tables and indexes of one statement. One with more is not a short one.
 const RELATIONS_MAX: usize = 24;
-
-unsafe extern "C-unwind" {
-    fn DecrTupleDescRefCount(columns: pg_sys::TupleDesc);
-    fn EvalPlanQualEnd(recheck: *mut pg_sys::EPQState);
-    fn ExecStoreAllNullTuple(slot: *mut TupleTableSlot) -> *mut TupleTableSlot;
-    fn IncrTupleDescRefCount(columns: pg_sys::TupleDesc);
-    fn LockRelationOid(relation: Oid, mode: c_int);
-    fn ReScanExprContext(context: *mut pg_sys::ExprContext);
-    fn RelationIncrementReferenceCount(relation: Relation);
-    fn ReleaseBuffer(buffer: pg_sys::Buffer);
-    fn heap_endscan(scan: pg_sys::TableScanDesc);
-    fn index_endscan(scan: pg_sys::IndexScanDesc);
-    fn relation_close(relation: Relation, mode: c_int);
-}
 
 /// Visits nodes for as long as `visit` says yes. Those that can be kept have no other children.
 unsafe fn all(node: *mut PlanState, visit: &mut impl FnMut(*mut PlanState) -> bool) -> bool {

@@ -10,6 +10,7 @@ use super::INHERITANCE;
 use super::rows::Difference;
 use super::subjects::CLASS;
 use crate::pg::catalog::{self, Class};
+use crate::pg::sys;
 use crate::schema::claims;
 
 /// The indexes that a statement has attached, each with its parent.
@@ -49,9 +50,6 @@ pub fn align(of_origin: &[(Name, Name)], difference: impl FnOnce() -> Difference
 
 /// Attaches or detaches an index, with its constraint.
 fn set_attached((index, parent): (Oid, Oid), is_attached: bool) {
-    unsafe extern "C-unwind" {
-        fn ConstraintSetParentConstraint(constraint: Oid, parent: Oid, table: Oid);
-    }
     let (relation, table) =
         (catalog::open(index, pg_sys::AccessShareLock), catalog::table_of(index));
     let or_none = |parent| if is_attached { parent } else { Oid::INVALID };
@@ -60,8 +58,7 @@ fn set_attached((index, parent): (Oid, Oid), is_attached: bool) {
         let [own, above] = [index, parent].map(|it| pg_sys::get_index_constraint(it));
         pg_sys::IndexSetParentIndex(relation.as_ptr(), or_none(parent));
         if above != Oid::INVALID {
-            let set = || ConstraintSetParentConstraint(own, or_none(above), table);
-            pg_sys::ffi::pg_guard_ffi_boundary(set);
+            sys::ConstraintSetParentConstraint(own, or_none(above), table);
         }
         pg_sys::CommandCounterIncrement();
     }

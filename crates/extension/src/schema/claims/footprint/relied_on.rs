@@ -55,7 +55,7 @@ fn move_to(key: &Constraint, index: Oid) {
     // SAFETY: we change our own copies of rows that this transaction has made, and has locked the tables of.
     unsafe {
         let row = catalog::copy_of_row(SysCacheIdentifier::CONSTROID, key.oid);
-        (*pg_sys::GETSTRUCT(row).cast::<Constraint>()).index = index;
+        (*pg_sys::GETSTRUCT(row).cast::<crate::pg::sys::FormData_pg_constraint>()).conindid = index;
         pg_sys::CatalogTupleUpdate(constraints.as_ptr(), &mut (*row).t_self, row);
         pg_sys::changeDependencyFor(CONSTRAINT, key.oid, CLASS, key.index, index);
 
