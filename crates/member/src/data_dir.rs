@@ -20,16 +20,13 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use interlock_writeset::MemberId;
+use interlock_writeset::{FORMAT, FORMAT_OLDEST, MemberId};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Context, Error, Result};
 use crate::postgres::Account;
 use crate::provenance::{self, Provenance};
 use crate::{Config, files, inventory};
-
-/// Raised whenever a build could misread what an earlier one stored.
-const FORMAT: u32 = 5;
 
 const LABEL: &str = "member.toml";
 pub const PG: &str = "pg";
@@ -89,12 +86,22 @@ impl DataDir {
     }
 
     /// Checks that the directory is this member's or empty, and makes whatever it lacks.
+    ///
+    /// One in an earlier format is labeled with today's before anything else is written, so that
+    /// the earlier build refuses it from now on. Its files are read as they are.
     pub fn prepare(&self) -> Result<()> {
-        if self.label()?.is_none() {
-            self.require_empty()?;
-            self.write_label(None, None)?;
-            // Best effort: the directory above may be closed to this user.
-            let _ = self.root.parent().map(files::sync);
+        match self.label()? {
+            None => {
+                self.require_empty()?;
+                self.write_label(None, None)?;
+                // Best effort: the directory above may be closed to this user.
+                let _ = self.root.parent().map(files::sync);
+            }
+            Some(Label { format, seal, provenance, .. }) if format < FORMAT => {
+                tracing::info!("upgrading the data directory from format {format} to {FORMAT}");
+                self.write_label(seal, provenance)?;
+            }
+            Some(_) => {}
         }
         files::make_dir(&self.root, if self.account == Account::Same { 0o700 } else { 0o711 })?;
         self.link_log()?;
@@ -271,11 +278,13 @@ impl DataDir {
         };
         let format = text.parse::<toml::Table>().ok().and_then(|it| it.get("format")?.as_integer());
         let objection = match (format, toml::from_str::<Label>(&text)) {
-            (Some(format), _) if format != i64::from(FORMAT) => {
-                format!(
-                    "it is in format {format}, and this build reads format {FORMAT}; restore a backup of it with \"interlock init --from\""
-                )
-            }
+            (Some(format), _) if format > FORMAT.into() => format!(
+                "it is in format {format}, and this build reads none after {FORMAT}; use a newer build"
+            ),
+            (Some(format), _) if format < FORMAT_OLDEST.into() => format!(
+                "it is in format {format}, and this build reads none before {FORMAT_OLDEST}; restore a \
+                 backup of it with \"interlock init --from\""
+            ),
             (_, Err(_)) => format!("its {LABEL} is damaged"),
             (_, Ok(label)) if label.group != self.group => {
                 format!("it belongs to group {}, not to group {}", label.group, self.group)

@@ -6,7 +6,6 @@
 //!
 //! Start reading at `supervisor`. The operator's offline commands are in [`setup`].
 
-mod additions;
 pub mod admin;
 mod can_stop;
 mod certificates;
@@ -24,6 +23,7 @@ mod inventory;
 mod landmarks;
 mod locales;
 mod member;
+mod migrations;
 mod owner;
 mod peer_rpc;
 mod postgres;

@@ -9,7 +9,7 @@ use tokio_postgres::Client;
 
 use crate::error::{Error, Result, failed};
 use crate::member::Member;
-use crate::{State, additions};
+use crate::{State, migrations};
 
 /// The locales that behave otherwise than was noted. One without a note is in no key yet.
 const CHANGED: &str = "
@@ -36,10 +36,11 @@ const REBUILDS: &str = "
       AND relnamespace <> 'pg_toast'::regnamespace";
 
 /// Returns an error unless this machine has the locales that the database was written under. If the
-/// operator has allowed it, rebuilds the indexes under this machine's instead.
+/// operator has allowed it, rebuilds the indexes under this machine's instead. It migrates the
+/// database first, since that may lack our notes.
 pub async fn check(member: &Member) -> Result<()> {
     let client = member.postgres.connect().await.map_err(explain_missing)?;
-    additions::install(&client).await.map_err(explain_missing)?;
+    migrations::run(&client).await.map_err(explain_missing)?;
     let changed = query(&client, &with_locales(CHANGED)).await?;
     if !changed.is_empty() {
         let changed = changed.join(", and in ");

@@ -10,18 +10,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlock_peer::Index;
-use interlock_writeset::{Position, codec};
+use interlock_writeset::{FORMAT, Position, codec};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::Failure;
+use crate::format::Ledger5;
 use crate::postgres::Connection;
 use crate::state::Shared;
 use crate::state_machine::Ledger;
 
 const FILE_NAME: &str = "checkpoint";
 
-/// The last byte is the format's version.
-const MAGIC: [u8; 8] = *b"ILCERT\0\x03";
+/// It is followed by one byte, the format.
+const MAGIC: &[u8] = b"ILCERT\0";
+
+/// Format 5 wrote this for that byte.
+const FORMAT_5: u32 = 3;
 
 /// How often to look whether enough log has been read for another checkpoint.
 const POLL: Duration = Duration::from_millis(500);
@@ -149,7 +153,7 @@ pub async fn load(dir: &Path, group: u128) -> Result<Ledger, Failure> {
 }
 
 fn encode(ledger: &Ledger) -> Vec<u8> {
-    let mut bytes = MAGIC.to_vec();
+    let mut bytes = [MAGIC, &[FORMAT as u8]].concat();
     codec::encode_into(ledger, &mut bytes);
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
     bytes
@@ -161,10 +165,12 @@ fn decode(bytes: &[u8]) -> Result<Ledger, Failure> {
     if crc32c::crc32c(content) != u32::from_le_bytes(*checksum) {
         return Err(damaged());
     }
-    let body = content.strip_prefix(&MAGIC).ok_or_else(|| {
-        Failure::Disk("the certifier's checkpoint was written by another version".into())
-    })?;
-    codec::decode(body).map_err(|_| damaged())
+    let parts = content.strip_prefix(MAGIC).and_then(<[u8]>::split_first);
+    match parts.map(|(&format, body)| (format.into(), body)) {
+        Some((FORMAT, body)) => codec::decode(body).map_err(|_| damaged()),
+        Some((FORMAT_5, body)) => codec::decode(body).map(Ledger5::into).map_err(|_| damaged()),
+        _ => Err(Failure::Disk("the certifier's checkpoint was written by another version".into())),
+    }
 }
 
 #[cfg(test)]

@@ -19,6 +19,7 @@ mod command;
 mod config;
 mod error;
 mod flow;
+mod format;
 mod guards;
 mod hand_offs;
 mod history;

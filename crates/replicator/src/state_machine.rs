@@ -14,7 +14,7 @@ use crate::jobs::{Board, Ending, Proposer};
 use crate::timeline::Lineage;
 use crate::voiding::{Event, Reports};
 
-/// The state a checkpoint holds.
+/// The state a checkpoint holds. `format.rs` says how to change it, or anything in it.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
     /// The last entry that was read.
@@ -29,7 +29,7 @@ pub struct Ledger {
     pub lineage: Lineage,
     pub jobs: Board,
     pub reports: Reports,
-    repeats: Repeats,
+    pub repeats: Repeats,
 }
 
 /// What one command came to.

@@ -7,12 +7,14 @@
 
 mod claim;
 pub mod codec;
+mod format;
 mod ids;
 mod job;
 mod lock;
 mod verdict;
 
 pub use claim::{Claim, Key, Mode, consolidate};
+pub use format::{FORMAT, FORMAT_OLDEST};
 pub use ids::{FenceId, JobId, MemberId, Position, Timeline, TransactionId};
 pub use job::{ClaimRun, Extent, JobSpec, Spool};
 pub use lock::{HeldLocks, LockOwner, Registration};

@@ -9,7 +9,7 @@ use interlock_link::SYSTEM_ROLE;
 use super::found::{EXTENSION_SQL, found_with};
 use crate::data_dir::INCOMING;
 use crate::error::{Error, Result};
-use crate::{Config, files, locales};
+use crate::{Config, files, locales, migrations};
 
 const SURVEY: &str = include_str!("survey.sql");
 const REPLACED: &str = include_str!("replaced.sql");
@@ -75,6 +75,9 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
                 false => Err(refuse(&format!("\n  {}", obstacles.join("\n  ")))),
             }
         };
+        let version = run(migrations::FORMAT_SQL)?.pop();
+        let format = version.as_deref().map(migrations::known_format).transpose();
+        let format = format.map_err(|why| refuse(&why.to_string()))?;
         let findings = survey(SURVEY)?;
         if run("SHOW wal_segment_size")? != ["16MB"] {
             postgres.reset_wal()?;
@@ -82,7 +85,7 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
         if run("SHOW data_checksums")? == ["off"] {
             postgres.enable_checksums()?;
         }
-        if run("SELECT 1 FROM pg_extension WHERE extname = 'interlock'")?.is_empty() {
+        if format.is_none() {
             let role = format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION;\n\n");
             run(&[LOWER_OIDS, &role, EXTENSION_SQL, RESTORE_OIDS].concat())?;
             run(&locales::adoption())?;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use interlock_consensus::{Lane, Membership};
-use interlock_writeset::{MemberId, codec};
+use interlock_writeset::{FORMAT, MemberId, codec};
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,8 @@ use crate::generations::Known;
 use crate::{GroupId, PeerError};
 
 const MAGIC: &[u8; 8] = b"ILOCKNET";
-const VERSION: u32 = 11;
+/// Each format has a protocol of its own. That of format 5 is 11.
+const VERSION: u32 = FORMAT + 6;
 const GREETING_BYTES_MAX: u32 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,7 +108,9 @@ pub async fn receive<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> 
     }
     let (version, length) = (stream.read_u32_le().await?, stream.read_u32_le().await?);
     if version != VERSION {
-        return Err(invalid(format!("it speaks protocol version {version}, not {VERSION}")));
+        return Err(invalid(format!(
+            "it speaks protocol version {version}, not {VERSION}: run one build on all members"
+        )));
     }
     if length > GREETING_BYTES_MAX {
         return Err(invalid(format!("its greeting is {length} bytes long")));

@@ -1,4 +1,4 @@
-//! Gives a database from an older build's backup the objects that the extension has gained since.
+//! Gives a database from a backup in format 4 the objects that format 5 added.
 
 use tokio_postgres::Client;
 
@@ -7,19 +7,19 @@ use crate::error::{Result, failed};
 /// Each is a script, and the objects that it makes.
 const ADDITIONS: [(&str, &[&str]); 4] = [
     (
-        include_str!("../../extension/sql/46-locales.sql"),
+        include_str!("../../../extension/sql/46-locales.sql"),
         &[
             "TABLE interlock.locales",
             "FUNCTION interlock.locale_hash",
             "FUNCTION interlock.zone_hash",
         ],
     ),
-    (include_str!("../../extension/sql/47-dropped.sql"), &["TABLE interlock.dropped"]),
+    (include_str!("../../../extension/sql/47-dropped.sql"), &["TABLE interlock.dropped"]),
     (
-        include_str!("../../extension/sql/48-waits.sql"),
+        include_str!("../../../extension/sql/48-waits.sql"),
         &["FUNCTION interlock.waits", "FUNCTION interlock.let_pass"],
     ),
-    (include_str!("../../extension/sql/49-watch.sql"), &["FUNCTION interlock.watch"]),
+    (include_str!("../../../extension/sql/49-watch.sql"), &["FUNCTION interlock.watch"]),
 ];
 
 /// Users' event triggers must not run as the member.

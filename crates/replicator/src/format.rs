@@ -1,0 +1,34 @@
+//! What a checkpoint held in earlier formats, and what that becomes today.
+//!
+//! The types here describe bytes that are on users' disks, so their encoding never changes. Before
+//! you change a type that one of them holds, copy it here as it is, and convert it below.
+
+use interlock_certifier::Certifier;
+use interlock_peer::{Index, Repeats};
+use interlock_writeset::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::jobs::Board;
+use crate::state_machine::Ledger;
+use crate::timeline::Lineage;
+use crate::voiding::Reports;
+
+/// The ledger of format 5.
+#[derive(Serialize, Deserialize)]
+pub struct Ledger5 {
+    index: Index,
+    stored: Position,
+    digest: u64,
+    certifier: Certifier,
+    lineage: Lineage,
+    jobs: Board,
+    reports: Reports,
+    repeats: Repeats,
+}
+
+impl From<Ledger5> for Ledger {
+    fn from(old: Ledger5) -> Self {
+        let Ledger5 { index, stored, digest, certifier, lineage, jobs, reports, repeats } = old;
+        Self { index, stored, digest, certifier, lineage, jobs, reports, repeats }
+    }
+}
