@@ -168,7 +168,9 @@ impl Auditor {
             // The checkpoint has removed that part of the WAL.
             tail.skip(&self.database, control)?;
             floors.skip_to(tail.lsn());
-            return Ok((stale, false));
+            // The last look has no next one to leave the rest to.
+            let (later, is_at_end) = self.read_wal(control, deadline)?;
+            return Ok((stale.or(later), is_at_end));
         }
         Ok((stale, is_at_end))
     }
