@@ -3,6 +3,8 @@
 //! The encoding is ours rather than raft-rs's protobuf, whose parser hostile input can overflow.
 //! Entry bodies follow the rest of the message, so that neither side has to copy them.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use interlock_writeset::{MemberId, codec};
 use serde::{Deserialize, Serialize};
@@ -117,13 +119,15 @@ pub enum Body {
     Propose {
         entries: Vec<Parcel>,
     },
+    /// Asks the leader to have a quorum confirm a read.
     Read {
         ticket: u64,
     },
+    /// Answers `Read` with the leader's last commit.
     ReadAt {
         asker: u64,
         ticket: u64,
-        index: Index,
+        commit: (Index, Term),
     },
     Change(Change),
     HandOver {
@@ -136,6 +140,22 @@ pub enum Body {
     },
     /// An operator says that all other members are gone for good.
     Recover(RecoveryOrder),
+    /// Asks for the receiver's term, for a read whose quorum the sender collects itself.
+    AskTerm {
+        ticket: u64,
+    },
+    InTerm(TermAnswer),
+}
+
+/// Answers [`Body::AskTerm`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TermAnswer {
+    /// The incarnation that asked.
+    pub asker: u64,
+    pub ticket: u64,
+    pub term: Term,
+    /// The commit index and the voters at it, from a leader that has committed in this term.
+    pub lead: Option<(Index, BTreeSet<MemberId>)>,
 }
 
 /// Messages in different lanes must not wait for one another.
@@ -180,6 +200,7 @@ impl Body {
             | Self::Alive { term, .. }
             | Self::Grant { term, .. }
             | Self::Deny { term, .. }
+            | Self::InTerm(TermAnswer { term, .. })
             | Self::Invite { term } => is_term(term),
             Self::Recover(RecoveryOrder { survivors, .. }) => {
                 survivors.len() <= MEMBERS_MAX && !survivors.contains(&MemberId(0))
@@ -187,6 +208,7 @@ impl Body {
             Self::Resign { .. }
             | Self::Read { .. }
             | Self::ReadAt { .. }
+            | Self::AskTerm { .. }
             | Self::Change(_)
             | Self::HandOver { .. }
             | Self::Vouch { .. } => true,

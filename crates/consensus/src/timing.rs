@@ -12,9 +12,6 @@ pub struct Timing {
     /// A member reports no quorum after this long without a working leader. It outlasts an
     /// election, so that a failover delays writes instead of refusing them.
     pub quorum_grace: Duration,
-    /// How long a busy leader rests between confirmations of reads, to make them larger. Each
-    /// costs every member a wake-up, however few reads it serves.
-    pub read_gap: Duration,
 }
 
 impl Default for Timing {
@@ -23,7 +20,6 @@ impl Default for Timing {
             heartbeat: Duration::from_millis(100),
             silence: Duration::from_millis(500),
             quorum_grace: Duration::from_millis(1500),
-            read_gap: Duration::from_millis(1),
         }
     }
 }

@@ -56,6 +56,8 @@ pub enum Bug {
     SuspectsVote,
     /// A suspect's acknowledgement counts.
     SuspectsAcknowledge,
+    /// A suspect's word on its term counts towards a read.
+    SuspectsConfirm,
     /// Flushes are reported but not made.
     NoFlush,
     /// A proposal counts each time it is logged.

@@ -20,7 +20,7 @@ impl Node {
     }
 
     /// Whether a leader that holds this entry has another history than the committed one here.
-    fn contradicts(&self, (index, term): (Index, Term)) -> bool {
+    pub(super) fn contradicts(&self, (index, term): (Index, Term)) -> bool {
         let outline = self.outline();
         let base_term = outline.term(outline.base()).unwrap_or(0);
         (1..=self.commit()).contains(&index)

@@ -208,9 +208,11 @@ impl Node {
             Body::Resign { term } if term == self.raft.term => self.disconnected(from),
             Body::Propose { entries } => self.accept_proposals(from, entries),
             Body::Read { ticket } => self.accept_read(from, incarnation, ticket),
-            Body::ReadAt { asker, ticket, index } if asker == self.incarnation => {
-                self.finish_read(ticket, index);
+            Body::ReadAt { asker, ticket, commit } if asker == self.incarnation => {
+                self.finish_read(ticket, commit);
             }
+            Body::AskTerm { ticket } => self.tell_term(from, incarnation, ticket),
+            Body::InTerm(answer) => self.hear_term(from, trust, answer),
             Body::Change(change) => self.log_change(&change),
             Body::HandOver { term, to } if term == self.raft.term => self.start_hand_over(to),
             Body::Vouch { incarnation } if incarnation == self.incarnation => self.accept_vouch(),
@@ -245,7 +247,8 @@ impl Node {
 
     /// When to call [`Node::poll`] at the latest.
     pub fn deadline(&self) -> Duration {
-        let timers = [self.election_due(), self.round_due(), self.forward_due(), self.pulse_due()];
+        let timers =
+            [self.election_due(), self.round_due(), self.forward_due(), self.widening_due()];
         timers.into_iter().flatten().fold(self.tick_at, Duration::min)
     }
 

@@ -164,10 +164,12 @@ impl World {
 
     fn transmit(&mut self, from: u64, to: u64, mut message: Message) {
         self.tally.add("messages", 1);
+        self.tally.add("questions for a term", matches!(message.body, Body::AskTerm { .. }).into());
         if self.cuts.contains(&(from, to)) || self.dice.percent(self.weather.loss_percent) {
             return;
         }
         if let (Some(Bug::SuspectsVote), Body::Grant { .. })
+        | (Some(Bug::SuspectsConfirm), Body::InTerm(_))
         | (Some(Bug::SuspectsAcknowledge), Body::Appended { .. }) = (self.bug, &message.body)
         {
             message.trust = Trust::Trusted;

@@ -232,6 +232,13 @@ impl World {
         self.note("heals", 0);
     }
 
+    /// What an operator does when `present` wait for the others. It gives up what they lack.
+    pub fn vouch(&mut self, present: &[u64]) {
+        let longest = present.iter().map(|&id| self.node(id).last_index()).max();
+        self.oracle.forget_after(longest.unwrap_or(0));
+        self.order(present[0], |node| node.vouch().expect("they are enough"));
+    }
+
     /// What an operator does when all but `survivors` are gone for good.
     pub fn force_recovery(&mut self, survivors: &[u64]) {
         let longest = survivors.iter().map(|&id| self.node(id).last_index()).max();

@@ -5,6 +5,7 @@ mod budget;
 mod failover;
 mod membership;
 mod old_disks;
+mod reads;
 mod restarts;
 mod transfers;
 

@@ -7,7 +7,7 @@ use interlock_writeset::MemberId;
 use crate::{SECOND, TELLINGS, assert_stalled, commit, group};
 
 /// Repeats a request, as the real shell does, until there are `voters` voters.
-fn insist(world: &mut World, through: u64, change: &Change, voters: usize) {
+pub fn insist(world: &mut World, through: u64, change: &Change, voters: usize) {
     for _ in 0..200 {
         world.order(through, |node| node.change(change.clone()));
         world.write(through, 0);

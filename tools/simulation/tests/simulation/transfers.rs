@@ -36,6 +36,8 @@ fn a_commit_that_counted_the_log_of_a_recipient_would_be_lost_with_one_disk() {
             world.write(donor, 4096);
             commit(&mut world, &[donor, dead]);
         }
+        // Until the disk is lost, the planted bug must not show: the recipient stores each entry last.
+        world.set_delay(recipient, weather.latency);
         world.start(recipient);
         assert!(world.run_until(20 * SECOND, |it| it.node(recipient).base() > left_at));
         world.delay_answers(recipient, 60 * SECOND);
