@@ -72,6 +72,16 @@ impl Node {
         }
     }
 
+    pub(super) fn hear_resignation(&mut self, from: MemberId, trust: Trust, term: Term) {
+        if term == self.term() {
+            self.disconnected(from);
+        }
+        // A voter that does not stand would never hear of an empty one, which only answers.
+        if self.trust() == Trust::Blank && trust != Trust::Blank {
+            self.send(from, Body::Resign { term: self.term() });
+        }
+    }
+
     pub(super) fn election_due(&self) -> Option<Duration> {
         let due = match self.leader() {
             Some(leader) if leader == self.id => return None,

@@ -201,11 +201,7 @@ impl Node {
             Body::Canvass { .. } | Body::Grant { .. } | Body::Deny { .. } | Body::Invite { .. } => {
                 self.hear_election(from, trust, body);
             }
-            // A voter that waits for an operator would never hear of an empty one, which only answers.
-            Body::Resign { .. } if (trust, self.trust()) == (Trust::Incomplete, Trust::Blank) => {
-                self.send(from, Body::Resign { term: self.term() });
-            }
-            Body::Resign { term } if term == self.raft.term => self.disconnected(from),
+            Body::Resign { term } => self.hear_resignation(from, trust, term),
             Body::Propose { entries } => self.accept_proposals(from, entries),
             Body::Read { ticket } => self.accept_read(from, incarnation, ticket),
             Body::ReadAt { asker, ticket, commit } if asker == self.incarnation => {
@@ -217,10 +213,7 @@ impl Node {
             Body::HandOver { term, to } if term == self.raft.term => self.start_hand_over(to),
             Body::Vouch { incarnation } if incarnation == self.incarnation => self.accept_vouch(),
             Body::Recover(order) => self.recover(order),
-            Body::Resign { .. }
-            | Body::ReadAt { .. }
-            | Body::HandOver { .. }
-            | Body::Vouch { .. } => {}
+            Body::ReadAt { .. } | Body::HandOver { .. } | Body::Vouch { .. } => {}
         }
         self.settle();
     }

@@ -203,3 +203,24 @@ fn members_that_know_themselves_behind_name_only_the_one_that_is_missing() {
         commit(&mut world, &all);
     }
 }
+
+/// An empty member speaks only when it is spoken to, and the other asks for no vote.
+#[test]
+fn a_member_that_knows_itself_behind_hears_an_empty_one() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 3, None);
+        let (deposed, keeper, empty) = (all[0], all[1], all[2]);
+        world.partition(&[deposed], &[keeper, empty]);
+        commit(&mut world, &[keeper, empty]);
+        world.restore(empty, &Backup::default());
+        world.run_for(5 * SECOND);
+        world.heal();
+        world.cut(&[deposed], &[keeper]);
+        world.run_for(5 * SECOND);
+        world.partition(&[keeper], &[deposed, empty]);
+        world.start(empty);
+        assert_stalled(&mut world, &[deposed]);
+        let (absent, incomplete) = (vec![MemberId(keeper)], vec![MemberId(empty)]);
+        assert_eq!(world.status(deposed).waiting, Some(Waiting::Data { absent, incomplete }));
+    }
+}
