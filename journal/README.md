@@ -64,6 +64,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 
 - [supervisor](supervisor.md): starting, watching and restarting PostgreSQL.
 - [following-the-guide](following-the-guide.md): the package under systemd on five machines, and what the guide got wrong.
+- [imports](imports.md): what `init --from` carries over, and settings that were accepted and did nothing.
 - [certificates](certificates.md): who holds the authority's key, expiry without a time bomb, and channel binding.
 - [crash-recovery](crash-recovery.md): where the time goes after a crash, and spacing checkpoints by records.
 - [resumable-transfer](resumable-transfer.md): a copy that resumes and sends only what differs, and how little members share.

@@ -55,6 +55,9 @@ pub struct Init {
     /// The role that owns the new database [default: named as the database]
     #[arg(long, conflicts_with = "from")]
     owner: Option<String>,
+    /// The locale by which text is sorted, such as de_DE.UTF-8 [default: by bytes, as in C]
+    #[arg(long, conflicts_with = "from")]
+    locale: Option<String>,
     /// Start from a copy of a backup, or of the data directory of a PostgreSQL that is shut down
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
@@ -70,15 +73,27 @@ impl Init {
             || {
                 let owner = login(self.owner.unwrap_or_else(|| self.database.clone()));
                 let superuser = (owner.role != "postgres").then(|| login("postgres".into()));
-                Origin::Empty(Founding { owner, superuser })
+                Origin::Empty(Founding { owner, superuser, locale: self.locale })
             },
             Origin::Existing,
         );
-        for finding in setup::init(&place, &self.address, &self.database, &origin)? {
+        let report = setup::init(&place, &self.address, &self.database, &origin)?;
+        for finding in &report.findings {
             println!("note: {finding}");
         }
         println!("Member 1 of a new group is set up.");
-        if let Origin::Empty(Founding { owner, superuser }) = &origin {
+        if let Some(Login { role, password }) = &report.superuser {
+            println!(
+                "No superuser could log in, so one has a new password. It is not shown again:"
+            );
+            println!("  superuser {role}: {password}");
+        }
+        if let Origin::Empty(Founding { owner, superuser, locale }) = &origin {
+            if locale.is_none() {
+                println!(
+                    "Text sorts by bytes, with Z before a. Only --locale gives another order."
+                );
+            }
             println!("These passwords are not shown again:");
             let logins = [("owner", Some(owner)), ("superuser", superuser.as_ref())];
             for (kind, login) in logins.iter().filter_map(|&(kind, it)| Some((kind, it?))) {

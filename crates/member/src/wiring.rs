@@ -140,7 +140,7 @@ pub fn gateway(config: &Config, postgres: &Postgres) -> Result<GatewayConfig> {
         tls: tls.map(|(certificate, key)| interlock_gateway::Tls {
             certificate,
             key,
-            required: clients.require_tls,
+            required: clients.requires_tls(),
         }),
     })
 }

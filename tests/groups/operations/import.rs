@@ -9,7 +9,7 @@ use interlock_tests::{Group, Machine, MemberId, Output, State, interlock, run, s
 use super::operator::plain_postgres;
 
 /// Runs `init` on a plain PostgreSQL whose superuser has run `sql`.
-fn import(sql: &str) -> (Machine, Output) {
+pub fn import(sql: &str) -> (Machine, Output) {
     import_made_with(&[], sql)
 }
 

@@ -29,7 +29,11 @@ fn install(locales: &TempDir, source: &str) {
 
 /// Founds a group on this machine and starts it. Returns the owner's password.
 fn found(machine: &mut Machine) -> String {
-    let printed = machine.init(&["--owner", "app"]).succeeds();
+    found_with(machine, &[])
+}
+
+fn found_with(machine: &mut Machine, options: &[&str]) -> String {
+    let printed = machine.init(&[&["--owner", "app"], options].concat()).succeeds();
     machine.start();
     machine.wait_for_state(State::Online);
     let line = printed.lines().find(|line| line.contains("owner app:")).unwrap();
@@ -48,6 +52,18 @@ pub(super) fn wait_for_complaint(machine: &Machine, complaint: &str) {
         reason().is_some_and(|it| it.contains(complaint))
     });
     assert!(Session::connect(&machine.url("any")).is_err_and(|error| error.code == "57P03"));
+}
+
+#[test]
+fn a_new_group_sorts_by_the_locale_that_it_was_given() {
+    let [(mut first, english), (mut second, also_english)] = [(); 2].map(|()| machine());
+    first.init(&["--locale", LOCALE]).fails_with(LOCALE);
+    install(&english, "en_US");
+    install(&also_english, "en_US");
+    let password = found_with(&mut first, &["--locale", LOCALE]);
+    first.session(&password).run(&NAMES.replace(" COLLATE own", ""));
+    add(&mut second, &first, "2");
+    assert_eq!(second.session(&password).value(IN_ORDER), "adam Ärne Bea Zoe");
 }
 
 #[test]

@@ -167,6 +167,7 @@ impl Site {
         let founding = Founding {
             owner: login(OWNER, &self.manifest.owner_password),
             superuser: Some(login(SUPERUSER, &self.manifest.superuser_password)),
+            locale: None,
         };
         let started = map_in_parallel(&groups, cores(), |group| {
             let configs = configure(group, plan, &machine, first_port)?;

@@ -67,13 +67,8 @@ pub struct Clients {
     pub listen: SocketAddr,
     pub certificate: Option<PathBuf>,
     pub key: Option<PathBuf>,
-    /// Turn away clients that do not ask for TLS.
-    ///
-    /// On, no password or row crosses the network in the clear. It is off here because it needs a
-    /// certificate; `interlock init` turns it on unless clients connect on loopback, and so should
-    /// you. TLS for clients cost 2.6%, 1.2% and nothing in three runs:
-    /// `journal/separate-machines.md`.
-    pub require_tls: bool,
+    /// Turn away clients that do not ask for TLS. Unset, it is on unless `listen` is on loopback.
+    pub require_tls: Option<bool>,
     /// Event loops, each with a pool of backends.
     pub loops: Option<usize>,
     /// Cores for the loops, each shared with that loop's backends. Empty leaves that to `machine.dedicated`.
@@ -83,12 +78,16 @@ pub struct Clients {
     pub backends_max: Option<usize>,
     /// Short statements that one loop runs at once.
     pub running_max: Option<usize>,
-    /// No longer has an effect. It is read so that older settings files still load.
-    pub brisk_max: Option<usize>,
     /// How long a transaction may wait for a backend before it is shed.
     pub queue_wait_max_ms: Option<u64>,
     /// Send clients on to other members when a fault has left too many here.
     pub load_balance: bool,
+}
+
+impl Clients {
+    pub fn requires_tls(&self) -> bool {
+        self.require_tls.unwrap_or(!self.listen.ip().is_loopback())
+    }
 }
 
 impl Default for Clients {
@@ -97,13 +96,12 @@ impl Default for Clients {
             listen: (Ipv4Addr::LOCALHOST, 5432).into(),
             certificate: None,
             key: None,
-            require_tls: false,
+            require_tls: None,
             loops: None,
             pin_to_cores: Vec::new(),
             connections_max: None,
             backends_max: None,
             running_max: None,
-            brisk_max: None,
             queue_wait_max_ms: None,
             load_balance: true,
         }

@@ -35,8 +35,9 @@ impl Config {
                 "clients.certificate and clients.key go together",
             ),
             (
-                !clients.require_tls || clients.certificate.is_some(),
-                "clients.require_tls needs clients.certificate",
+                !clients.requires_tls() || clients.certificate.is_some(),
+                "clients.require_tls needs clients.certificate, and is on by default if \
+                 clients.listen is beyond loopback",
             ),
             (
                 peer_tls == [true; 3] || peer_tls == [false; 3],
@@ -119,10 +120,22 @@ mod tests {
     }
 
     #[test]
+    fn clients_beyond_loopback_need_tls_unless_that_is_turned_off() {
+        let requires =
+            |text: &str| toml::from_str::<super::super::Clients>(text).unwrap().requires_tls();
+        assert!(requires("listen = '0.0.0.0:5432'"));
+        assert!(!requires("listen = '0.0.0.0:5432'\nrequire_tls = false"));
+        assert!(!requires(""));
+    }
+
+    #[test]
     fn each_mistake_is_named() {
         let cases = [
             ("[clients]\nlisen = 'x'", "unknown field `lisen`"),
             ("[clients]\nrequire_tls = true", "needs clients.certificate"),
+            ("[clients]\nlisten = '0.0.0.0:5432'", "needs clients.certificate"),
+            ("[postgres.settings]\nclients.require_tls = true", "into the section [clients]"),
+            ("[postgres.settings]\n'peers.seeds' = 'db1:1'", "into the section [peers]"),
             ("[peers]\nlisten = '10.0.0.1:7432'", "members must authenticate"),
             ("[peers]\nseeds = ['db1']", "host:port"),
             ("[http]\nlisten = '127.0.0.1:5432'", "must differ"),

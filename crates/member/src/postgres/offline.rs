@@ -11,13 +11,21 @@ use crate::data_dir::INCOMING;
 use crate::error::{Context, Error, Result};
 
 impl Postgres {
-    /// Makes an empty database. Flushing it is left to the caller.
-    pub fn initdb(&self) -> Result<()> {
+    /// Makes an empty database that sorts as `locale` says. Flushing it is left to the caller.
+    pub fn initdb(&self, locale: Option<&str>) -> Result<()> {
         let mut command = self.program("initdb", Signal::SIGKILL);
         command.arg("--pgdata").arg(self.dir.shared_path(INCOMING));
         command.args(["--username", SYSTEM_ROLE, "--auth=reject", "--no-sync", "--data-checksums"]);
         // Byte order is the one collation that no upgrade of a member's C library can change.
-        command.args(["--encoding=UTF8", "--locale=C", "--lc-ctype=C.UTF-8"]);
+        let (collate, ctype) = (locale.unwrap_or("C"), locale.unwrap_or("C.UTF-8"));
+        command.args([
+            "--encoding=UTF8",
+            "--locale=C",
+            "--lc-collate",
+            collate,
+            "--lc-ctype",
+            ctype,
+        ]);
         run_to_end(command.env("TZ", "UTC"), "").map(drop)
     }
 

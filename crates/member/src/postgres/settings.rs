@@ -60,6 +60,10 @@ const RESERVED: &[&str] = &[
     "interlock.write_set_max",
 ];
 
+/// The member's own sections. A line that is added at the end of the file lands among PostgreSQL's
+/// settings, where any name with a dot would be accepted and do nothing.
+const SECTIONS: &[&str] = &["machine", "clients", "peers", "http", "replication", "postgres"];
+
 const DEFAULTS: &[(&str, &str)] = &[
     // The log is the durable copy.
     ("synchronous_commit", "off"),
@@ -100,7 +104,10 @@ const SPARE_CONNECTIONS: usize = 64;
 pub fn objection(name: &str, value: &Value) -> Option<String> {
     let plain = |letter: char| letter.is_ascii_alphanumeric() || "._".contains(letter);
     let mut taken = FIXED.iter().map(|(name, _)| name).chain(RESERVED);
-    let objection = if name.is_empty() || !name.chars().all(plain) {
+    let prefix = name.split('.').next().unwrap_or_default().to_ascii_lowercase();
+    let objection = if SECTIONS.contains(&prefix.as_str()) {
+        &format!("is no setting of PostgreSQL's; move it up into the section [{prefix}]")
+    } else if name.is_empty() || !name.chars().all(plain) {
         "is not the name of a setting"
     } else if taken.any(|taken| taken.eq_ignore_ascii_case(name)) {
         "cannot be changed, because the member depends on it"
@@ -145,19 +152,26 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
     let listed = FIXED.iter().chain(DEFAULTS).map(|&(name, value)| (name, value.to_owned()));
     let mut settings: BTreeMap<String, String> =
         listed.chain(derived).map(|(name, value)| (name.to_owned(), value)).collect();
-    for (name, value) in &config.postgres.settings {
-        let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-        settings.insert(name.to_ascii_lowercase(), text);
-    }
+    settings.extend(overrides(config));
     let libraries = settings.entry("shared_preload_libraries".to_owned()).or_default();
     *libraries = format!("interlock,{libraries}").trim_end_matches(',').to_owned();
 
     let mut text = "# Rewritten at each start. Use [postgres.settings] instead.\n".to_owned();
-    for (name, value) in settings {
-        let value = value.replace('\\', "\\\\").replace('\'', "''").replace('\n', "\\n");
-        text += &format!("{name} = '{value}'\n");
-    }
+    text.extend(settings.iter().map(|(name, value)| line(name, value)));
     text
+}
+
+/// The operator's own settings, by their names in lower case.
+pub fn overrides(config: &Config) -> BTreeMap<String, String> {
+    let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    let settings = config.postgres.settings.iter();
+    settings.map(|(name, value)| (name.to_ascii_lowercase(), text(value))).collect()
+}
+
+/// One line of a settings file.
+pub fn line(name: &str, value: &str) -> String {
+    let value = value.replace('\\', "\\\\").replace('\'', "''").replace('\n', "\\n");
+    format!("{name} = '{value}'\n")
 }
 
 /// The gateway has authenticated whoever it connects as, and nobody else can reach the socket.

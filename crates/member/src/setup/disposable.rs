@@ -17,9 +17,9 @@ pub fn found_disposable(
     template: Option<&Path>,
 ) -> Result<()> {
     let build = |postgres: &Postgres, dir: &DataDir| {
-        founding.furnish(&members[0], postgres, || match template {
-            Some(template) => initdb_once(postgres, dir, template),
-            None => postgres.initdb(),
+        founding.furnish(&members[0], postgres, || match (template, founding.locale.as_deref()) {
+            (Some(template), None) => initdb_once(postgres, dir, template),
+            (_, locale) => postgres.initdb(locale),
         })
     };
     lay_out(members, build, |_| Ok(()))
@@ -30,7 +30,7 @@ fn initdb_once(postgres: &Postgres, dir: &DataDir, template: &Path) -> Result<()
     let lock = File::create(&lock_path).on("create", &lock_path)?;
     lock.lock().on("lock", &lock_path)?;
     if !template.exists() {
-        postgres.initdb()?;
+        postgres.initdb(None)?;
         let draft = template.with_extension("draft");
         files::copy_tree(&incoming, &draft)?;
         return fs::rename(&draft, template).on("create", template);

@@ -1,15 +1,16 @@
 //! Founds a group on a database that exists: another group's backup, or a plain PostgreSQL's.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
 use interlock_link::SYSTEM_ROLE;
 
-use super::found::{EXTENSION_SQL, found_with};
+use super::found::{EXTENSION_SQL, Login, found_with};
+use super::source_settings::{AUTO_CONF, SourceSettings};
 use crate::data_dir::INCOMING;
 use crate::error::{Error, Result};
-use crate::{Config, files, locales, migrations};
+use crate::postgres::{quote_literal, quote_name};
+use crate::{Config, files, locales, migrations, secret};
 
 const SURVEY: &str = include_str!("survey.sql");
 const REPLACED: &str = include_str!("replaced.sql");
@@ -37,22 +38,36 @@ const LOWER_OIDS: &str = "
 const RESTORE_OIDS: &str = "SELECT pg_temp.swap_next_oid(next) FROM pg_temp.former_oid";
 
 /// Whatever tied the copy to the server it came from.
-const TIES: [&str; 4] =
-    ["standby.signal", "recovery.signal", "postgresql.auto.conf", "backup_manifest"];
+const TIES: [&str; 3] = ["standby.signal", AUTO_CONF, "backup_manifest"];
 
-const DEFAULT_LEVEL: &str = "default_transaction_isolation";
-
-/// As in PostgreSQL.
-const INCLUDE_DEPTH_MAX: u32 = 10;
+/// Nothing if a superuser can log in. Otherwise the one that `initdb` made or, in a group's backup,
+/// a name that is free.
+const SUPERUSER_WITHOUT_LOGIN: &str = "
+    SELECT name FROM (
+        SELECT 0, rolname::text FROM pg_authid WHERE oid = 10 AND rolname <> 'interlock_system'
+        UNION ALL SELECT n, 'admin' || n FROM generate_series(1, (SELECT count(*) FROM pg_authid)) n
+        WHERE NOT EXISTS (SELECT FROM pg_authid WHERE rolname = 'admin' || n)) names (rank, name)
+    WHERE NOT EXISTS (SELECT FROM pg_authid WHERE rolsuper AND rolcanlogin AND rolpassword ~ '^SCRAM'
+                      AND coalesce(rolvaliduntil, 'infinity') > now())
+    ORDER BY rank LIMIT 1";
 
 /// Something that will not work as it did, in a sentence.
 pub type Finding = String;
 
-pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
+/// What an operator must be told of a new group.
+#[derive(Default)]
+pub struct Report {
+    pub findings: Vec<Finding>,
+    /// The superuser that was given a password, because an existing database had none with one.
+    pub superuser: Option<Login>,
+}
+
+pub fn found_on(config: &Config, source: &Path) -> Result<Report> {
     let refuse = |why: &str| {
         Error::Refused(format!("cannot found a group on \"{}\": {why}", source.display()))
     };
-    obstacle_in_files(source).map_or(Ok(()), |why| Err(refuse(why)))?;
+    let settings = SourceSettings::of_server(source);
+    obstacle_in_files(source, &settings).map_or(Ok(()), |why| Err(refuse(why)))?;
     found_with(std::slice::from_ref(config), |postgres, dir| {
         let incoming = dir.path(INCOMING);
         // Made afresh, so that all of it is given to PostgreSQL's user below.
@@ -78,7 +93,13 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
         let version = run(migrations::FORMAT_SQL)?.pop();
         let format = version.as_deref().map(migrations::known_format).transpose();
         let format = format.map_err(|why| refuse(&why.to_string()))?;
-        let findings = survey(SURVEY)?;
+        let mut findings = survey(SURVEY)?;
+        let settings = if format.is_none() { settings } else { SourceSettings::of_backup(source) };
+        findings.extend(carry_settings(&settings, run)?);
+        if source.join("standby.signal").exists() {
+            findings.push("it is a standby's, and holds only what that had received".into());
+        }
+        let superuser = ensure_superuser(run)?;
         if run("SHOW wal_segment_size")? != ["16MB"] {
             postgres.reset_wal()?;
         }
@@ -101,7 +122,7 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
         run("ALTER TABLE interlock.applied ADD COLUMN IF NOT EXISTS digest int8")?;
         run("UPDATE interlock.applied SET position = 0, digest = 0")?;
         run("UPDATE interlock.voided SET voided_at = -voided_at WHERE voided_at > 0")?;
-        Ok(findings)
+        Ok(Report { findings, superuser })
     })
 }
 
@@ -111,17 +132,26 @@ fn is_untouched_backup(dir: &Path) -> bool {
     has("backup_manifest") && (has("backup_label") || !has("backup_label.old"))
 }
 
-fn obstacle_in_files(source: &Path) -> Option<&'static str> {
+fn obstacle_in_files(source: &Path, settings: &SourceSettings) -> Option<&'static str> {
     let has_entries = |name| fs::read_dir(source.join(name)).is_ok_and(|it| it.count() > 0);
+    let has_archive = settings.get("restore_command").is_some_and(|it| !it.is_empty());
+    let level = settings.get("default_transaction_isolation").unwrap_or_default();
     if !source.join("PG_VERSION").is_file() {
         Some("it is neither a backup nor a PostgreSQL data directory")
     } else if source.join("postmaster.pid").exists() {
         Some("its server is running or has crashed; shut it down, or use pg_basebackup")
+    } else if source.join("recovery.signal").exists()
+        || source.join("standby.signal").exists() && has_archive
+    {
+        Some(
+            "it has yet to recover from an archive, and lacks the commits that are there; start \
+             PostgreSQL on it, promote it once it has recovered, and shut it down",
+        )
     } else if has_entries("pg_tblspc") {
         Some("it has tablespaces, which a state transfer cannot carry")
     } else if has_entries("pg_twophase") {
         Some("it has prepared transactions; commit them or roll them back")
-    } else if is_serializable(source) {
+    } else if level.eq_ignore_ascii_case("serializable") {
         Some(
             "its settings make SERIALIZABLE the default, which a group cannot give; guard against \
              write skew with locks or constraints, and take out default_transaction_isolation",
@@ -131,63 +161,34 @@ fn obstacle_in_files(source: &Path) -> Option<&'static str> {
     }
 }
 
-/// Whether the server's own settings, which a group leaves behind, asked for SERIALIZABLE.
-fn is_serializable(source: &Path) -> bool {
-    let options = fs::read_to_string(source.join("postmaster.opts")).unwrap_or_default();
-    let option = |name: &str| {
-        options.rsplit('"').find_map(|word| {
-            let (named, value) = word.trim_start_matches("--").split_once('=')?;
-            let named = named.strip_prefix("-c").unwrap_or(named).replace('-', "_");
-            named.eq_ignore_ascii_case(name).then_some(value)
-        })
-    };
-    let main = source.join(option("config_file").unwrap_or("postgresql.conf"));
-    let level = (option(DEFAULT_LEVEL).map(str::to_owned))
-        .or_else(|| default_level(&source.join("postgresql.auto.conf"), 0))
-        .or_else(|| default_level(&main, 0));
-    level.is_some_and(|it| it.eq_ignore_ascii_case("serializable"))
-}
-
-/// The last value that a settings file gives it, with the files that it includes.
-fn default_level(file: &Path, depth: u32) -> Option<String> {
-    let text = fs::read(file).ok().filter(|_| depth <= INCLUDE_DEPTH_MAX)?;
-    String::from_utf8_lossy(&text).lines().rev().find_map(|line| {
-        let (name, value) = line.split('#').next()?.trim().split_once(['=', ' ', '\t'])?;
-        let value = value.trim_matches(['=', ' ', '\t', '\'']);
-        let included = file.with_file_name("").join(value);
-        match name.to_ascii_lowercase().as_str() {
-            DEFAULT_LEVEL => Some(value.to_owned()),
-            "include" | "include_if_exists" => default_level(&included, depth + 1),
-            "include_dir" => {
-                let files = fs::read_dir(included).ok()?.flatten().map(|it| it.path());
-                let files = files.filter(|it| it.extension().is_some_and(|it| it == "conf"));
-                let files: BTreeSet<_> = files.collect();
-                files.iter().rev().find_map(|it| default_level(it, depth + 1))
-            }
-            _ => None,
-        }
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn serializable_is_found_however_the_command_line_spells_it() {
-        let source = tempfile::tempdir().unwrap();
-        fs::write(source.path().join("own.conf"), "default_transaction_isolation = serializable")
-            .unwrap();
-        for (options, expected) in [
-            (r#""-c" "default_transaction_isolation=serializable""#, true),
-            (r#""-cdefault_transaction_isolation=serializable""#, true),
-            (r#""--default-transaction-isolation=SERIALIZABLE""#, true),
-            (r#""--config-file=other.conf" "--config-file=own.conf""#, true),
-            (r#""--config-file=own.conf" "-cdefault_transaction_isolation=read committed""#, false),
-        ] {
-            fs::write(source.path().join("postmaster.opts"), format!("postgres {options}"))
-                .unwrap();
-            assert_eq!(is_serializable(source.path()), expected, "{options}");
-        }
+/// Gives the database the server's settings that change what a statement means, and says what became of each.
+fn carry_settings(
+    settings: &SourceSettings,
+    run: impl Fn(&str) -> Result<Vec<String>>,
+) -> Result<Vec<Finding>> {
+    let mut findings = run(&settings.carrying_script())?;
+    let left_behind = settings.left_behind().join(", ");
+    if !left_behind.is_empty() {
+        findings.push(format!("these settings of the server are not used: {left_behind}"));
     }
+    if !settings.has_main_file {
+        findings.push(
+            "the copy has no postgresql.conf, so TimeZone is UTC and DateStyle is ISO, MDY; if the \
+             server had others, put that file into the copy and import again"
+                .into(),
+        );
+    }
+    Ok(findings)
+}
+
+/// Gives a superuser a password if none could log in, since nobody could do that afterwards.
+fn ensure_superuser(run: impl Fn(&str) -> Result<Vec<String>>) -> Result<Option<Login>> {
+    let Some(role) = run(SUPERUSER_WITHOUT_LOGIN)?.pop() else { return Ok(None) };
+    let login = Login { role, password: secret::draw() };
+    let (name, literal) = (quote_name(&login.role), quote_literal(&login.role));
+    let exists = !run(&format!("SELECT 1 FROM pg_authid WHERE rolname = {literal}"))?.is_empty();
+    let verb = if exists { "ALTER" } else { "CREATE" };
+    let password = quote_literal(&login.password);
+    run(&format!("{verb} ROLE {name} SUPERUSER LOGIN VALID UNTIL 'infinity' PASSWORD {password}"))?;
+    Ok(Some(login))
 }

@@ -18,6 +18,8 @@ pub struct Founding {
     /// Owns the database, and may create schemas and roles.
     pub owner: Login,
     pub superuser: Option<Login>,
+    /// The C library's locale by which text is sorted and folded. Without one it sorts by bytes.
+    pub locale: Option<String>,
 }
 
 pub struct Login {
@@ -27,7 +29,10 @@ pub struct Login {
 
 /// Makes the data directories of a new group with an empty database, one for each of `members`.
 pub fn found(members: &[Config], founding: &Founding) -> Result<()> {
-    found_with(members, |postgres, _| founding.furnish(&members[0], postgres, || postgres.initdb()))
+    let locale = founding.locale.as_deref();
+    found_with(members, |postgres, _| {
+        founding.furnish(&members[0], postgres, || postgres.initdb(locale))
+    })
 }
 
 /// Founds a group on the database that `build` leaves in the first member's `incoming`.

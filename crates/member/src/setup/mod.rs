@@ -5,6 +5,7 @@ mod existing;
 mod found;
 mod invitation;
 mod keys;
+mod source_settings;
 
 use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -14,7 +15,7 @@ use std::sync::Arc;
 
 use crate::State;
 pub use disposable::found_disposable;
-pub use existing::{Finding, found_on};
+pub use existing::{Finding, Report, found_on};
 pub use found::{Founding, Login, found};
 use interlock_link::SYSTEM_ROLE;
 pub use interlock_peer::Recovery;
@@ -47,13 +48,12 @@ pub enum Origin {
 }
 
 /// Creates a group whose one member is at `place`, and is reached by later members at `address`.
-/// Returns what an existing database holds that will not work as it did.
-pub fn init(place: &Place, address: &str, database: &str, origin: &Origin) -> Result<Vec<Finding>> {
+pub fn init(place: &Place, address: &str, database: &str, origin: &Origin) -> Result<Report> {
     settle(place, &Invitation::to_found(database, address)?, |config| {
         let was_empty = std::fs::read_dir(&config.data_dir).map_or(true, |it| it.count() == 0);
         let founded = match origin {
             Origin::Empty(founding) => {
-                found(std::slice::from_ref(config), founding).map(|()| Vec::new())
+                found(std::slice::from_ref(config), founding).map(|()| Report::default())
             }
             Origin::Existing(source) => found_on(config, source),
         };
@@ -155,6 +155,7 @@ pub fn back_up(config: &Config, target: &Path) -> Result<Option<Position>> {
     command.args(["--username", SYSTEM_ROLE, "--wal-method=stream", "--checkpoint=fast"]);
     run_named("pg_basebackup", command.arg("--pgdata").arg(&target), "")?;
     files::make_dir(&target, 0o700)?;
+    source_settings::note_in_backup(config, &target)?;
     Ok(stuck.map(|commit| commit.position))
 }
 
@@ -228,7 +229,7 @@ mod tests {
     fn a_member_beyond_loopback_is_set_up_to_encrypt() {
         let config: Config = toml::from_str(&written()).unwrap();
         config.validate().unwrap();
-        assert!(config.clients.require_tls && config.peers.authority.is_some());
+        assert!(config.clients.requires_tls() && config.peers.authority.is_some());
         assert!(config.http.listen.ip().is_loopback());
     }
 

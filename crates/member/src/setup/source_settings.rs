@@ -1,0 +1,257 @@
+//! Reads the settings of a server that is being imported, and carries over those that change what a
+//! statement means. They become settings of the database, so that every member has them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+
+use crate::error::Result;
+use crate::postgres::{quote_literal, settings};
+use crate::{Config, files};
+
+/// What `ALTER SYSTEM` writes. A group's backup has its member's settings there.
+pub const AUTO_CONF: &str = "postgresql.auto.conf";
+
+/// As in PostgreSQL.
+const INCLUDE_DEPTH_MAX: u32 = 10;
+
+/// The settings on which a statement's result, or whether it has one, can depend.
+const CARRIED: &[&str] = &[
+    "array_nulls",
+    "backslash_quote",
+    "bytea_output",
+    "datestyle",
+    "default_text_search_config",
+    "default_transaction_isolation",
+    "extra_float_digits",
+    "gin_fuzzy_search_limit",
+    "idle_in_transaction_session_timeout",
+    "idle_session_timeout",
+    "intervalstyle",
+    "lc_monetary",
+    "lc_numeric",
+    "lc_time",
+    "lock_timeout",
+    "quote_all_identifiers",
+    "row_security",
+    "search_path",
+    "standard_conforming_strings",
+    "statement_timeout",
+    "timezone",
+    "timezone_abbreviations",
+    "transform_null_equals",
+    "xmlbinary",
+    "xmloption",
+];
+
+/// Makes `value` the database's setting `name`, unless that is the value already or the database has its
+/// own. `FROM CURRENT` quotes a list as PostgreSQL wants it.
+const CARRY: &str = "
+    CREATE FUNCTION pg_temp.carry(name text, value text) RETURNS SETOF text LANGUAGE plpgsql
+    SET search_path = pg_catalog AS $$
+    DECLARE
+        before text := current_setting(name, true);
+        command text := format('ALTER DATABASE %I SET %I FROM CURRENT', current_database(), name);
+        note text := format('the database now has the server''s setting %s = %L', name, value);
+        is_new bool;
+    BEGIN
+        IF EXISTS (SELECT FROM pg_db_role_setting s LEFT JOIN pg_database d ON d.oid = setdatabase,
+                          unnest(setconfig) setting
+                   WHERE setrole = 0 AND (setdatabase = 0 OR datname = current_database())
+                     AND lower(split_part(setting, '=', 1)) = name) THEN
+            RETURN;
+        END IF;
+        -- From here on the value may be a search path, so no name is left to it.
+        is_new := coalesce(pg_catalog.set_config(name, value, true) OPERATOR(pg_catalog.<>) before, true);
+        IF is_new THEN
+            EXECUTE command;
+            RETURN NEXT note;
+        END IF;
+    END $$;\n\n";
+
+/// Values by the names of their settings, in lower case.
+#[derive(Default)]
+pub struct SourceSettings {
+    values: BTreeMap<String, String>,
+    /// Debian keeps it outside the data directory, so a base backup lacks it.
+    pub has_main_file: bool,
+}
+
+impl SourceSettings {
+    /// Those that a server last ran with on the directory `source`.
+    pub fn of_server(source: &Path) -> Self {
+        let options = options(source);
+        let main = source.join(options.get("config_file").map_or("postgresql.conf", |it| it));
+        let mut settings = Self { has_main_file: main.is_file(), ..Self::default() };
+        settings.read(&main, 0);
+        settings.read(&source.join(AUTO_CONF), 0);
+        settings.values.extend(options);
+        settings
+    }
+
+    /// Those that a member has noted in its backup. It never ran by the other files there.
+    pub fn of_backup(source: &Path) -> Self {
+        let mut settings = Self { has_main_file: true, ..Self::default() };
+        settings.read(&source.join(AUTO_CONF), 0);
+        settings
+    }
+
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.values.get(name).map(String::as_str)
+    }
+
+    /// The script that carries them over. It selects a note for each that has changed the database.
+    pub fn carrying_script(&self) -> String {
+        let calls = self.carried().map(|(name, value)| {
+            format!("SELECT pg_temp.carry({}, {});\n\n", quote_literal(name), quote_literal(value))
+        });
+        CARRY.to_owned() + &calls.collect::<String>()
+    }
+
+    /// The names of all the others.
+    pub fn left_behind(&self) -> Vec<&str> {
+        let carried: BTreeSet<_> = self.carried().map(|(name, _)| name).collect();
+        self.values.keys().map(String::as_str).filter(|name| !carried.contains(name)).collect()
+    }
+
+    fn carried(&self) -> impl Iterator<Item = (&str, &str)> {
+        let all = self.values.iter().map(|(name, value)| (name.as_str(), value.as_str()));
+        all.filter(|(name, _)| is_carried(name, self.get("shared_preload_libraries")))
+    }
+
+    /// Takes in a file, with the files that it includes. A later value replaces an earlier one.
+    fn read(&mut self, file: &Path, depth: u32) {
+        let Some(text) = fs::read(file).ok().filter(|_| depth <= INCLUDE_DEPTH_MAX) else { return };
+        for (name, value) in String::from_utf8_lossy(&text).lines().filter_map(parse_line) {
+            let included = file.with_file_name("").join(&value);
+            match name.as_str() {
+                "include" | "include_if_exists" => self.read(&included, depth + 1),
+                "include_dir" => {
+                    let files = fs::read_dir(included).into_iter().flatten().flatten();
+                    let files = files.map(|it| it.path());
+                    let files = files.filter(|it| it.extension().is_some_and(|it| it == "conf"));
+                    for file in files.collect::<BTreeSet<_>>() {
+                        self.read(&file, depth + 1);
+                    }
+                }
+                _ => drop(self.values.insert(name, value)),
+            }
+        }
+    }
+}
+
+/// Writes those of the member's own settings into its backup that a restore must carry over.
+pub fn note_in_backup(config: &Config, backup: &Path) -> Result<()> {
+    let own = settings::overrides(config);
+    let libraries = own.get("shared_preload_libraries").map(String::as_str);
+    let carried = own.iter().filter(|(name, _)| is_carried(name, libraries));
+    let text: String = carried.map(|(name, value)| settings::line(name, value)).collect();
+    files::replace(&backup.join(AUTO_CONF), text.as_bytes())
+}
+
+/// Whether a setting is one of [`CARRIED`], or an application's own. That has a dot in its name, as
+/// have those of `libraries`, which a database cannot set.
+fn is_carried(name: &str, libraries: Option<&str>) -> bool {
+    let is_of_library = |prefix| {
+        let mut libraries = libraries.unwrap_or_default().split([',', '/', '"', ' ']);
+        prefix == "interlock" || libraries.any(|it| it.trim_start_matches("pg_") == prefix)
+    };
+    match name.split_once('.') {
+        Some((prefix, _)) => !is_of_library(prefix.trim_start_matches("pg_")),
+        None => CARRIED.contains(&name),
+    }
+}
+
+/// The settings on the server's last command line.
+fn options(source: &Path) -> BTreeMap<String, String> {
+    let line = fs::read_to_string(source.join("postmaster.opts")).unwrap_or_default();
+    let setting = |word: &str| {
+        let (name, value) = word.trim_start_matches("--").split_once('=')?;
+        let name = name.strip_prefix("-c").unwrap_or(name).replace('-', "_");
+        Some((name.to_ascii_lowercase(), value.to_owned()))
+    };
+    line.split('"').filter_map(setting).collect()
+}
+
+/// The name and the value on a line of a settings file.
+fn parse_line(line: &str) -> Option<(String, String)> {
+    let (name, rest) = line.trim().split_once(['=', ' ', '\t']).filter(|it| !it.0.contains('#'))?;
+    let rest = rest.trim_start_matches(['=', ' ', '\t']);
+    let value = match rest.strip_prefix('\'') {
+        Some(quoted) => unquote(quoted),
+        None => rest.split(['#', ' ', '\t']).next()?.to_owned(),
+    };
+    Some((name.to_ascii_lowercase(), value))
+}
+
+/// The text up to the closing quote.
+fn unquote(quoted: &str) -> String {
+    let (mut letters, mut text) = (quoted.chars().peekable(), String::new());
+    while let Some(letter) = letters.next() {
+        match letter {
+            '\'' if letters.next_if_eq(&'\'').is_none() => break,
+            '\\' => text.extend(letters.next().map(|escaped| match escaped {
+                'n' => '\n',
+                'r' => '\r',
+                't' => '\t',
+                other => other,
+            })),
+            other => text.push(other),
+        }
+    }
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn serializable_is_found_however_the_command_line_spells_it() {
+        let source = tempfile::tempdir().unwrap();
+        fs::write(source.path().join("own.conf"), "default_transaction_isolation = serializable")
+            .unwrap();
+        for (options, expected) in [
+            (r#""-c" "default_transaction_isolation=serializable""#, "serializable"),
+            (r#""-cdefault_transaction_isolation=serializable""#, "serializable"),
+            (r#""--default-transaction-isolation=SERIALIZABLE""#, "SERIALIZABLE"),
+            (r#""--config-file=other.conf" "--config-file=own.conf""#, "serializable"),
+            (
+                r#""--config-file=own.conf" "-cdefault_transaction_isolation=read committed""#,
+                "read committed",
+            ),
+        ] {
+            fs::write(source.path().join("postmaster.opts"), format!("postgres {options}"))
+                .unwrap();
+            let settings = SourceSettings::of_server(source.path());
+            assert_eq!(settings.get("default_transaction_isolation"), Some(expected), "{options}");
+        }
+    }
+
+    #[test]
+    fn a_line_is_read_as_postgresql_reads_it() {
+        for (line, expected) in [
+            ("DateStyle = 'iso, dmy'\t# ours", Some(("datestyle", "iso, dmy"))),
+            ("  timezone Europe/Berlin#ours\r", Some(("timezone", "Europe/Berlin"))),
+            (r"app.motto='it''s #1, \'ok\''", Some(("app.motto", "it's #1, 'ok'"))),
+            ("search_path = ''", Some(("search_path", ""))),
+            ("#timezone = 'UTC'", None),
+            ("# a remark", None),
+            ("", None),
+        ] {
+            let parsed = parse_line(line);
+            assert_eq!(parsed.as_ref().map(|it| (&*it.0, &*it.1)), expected, "{line}");
+        }
+    }
+
+    #[test]
+    fn an_applications_own_setting_is_carried_and_a_librarys_is_not() {
+        let libraries = Some("pg_stat_statements, pg_cron");
+        for name in ["app.tenant", "timezone"] {
+            assert!(is_carried(name, libraries), "{name}");
+        }
+        for name in ["pg_stat_statements.max", "cron.database_name", "interlock.locking", "port"] {
+            assert!(!is_carried(name, libraries), "{name}");
+        }
+    }
+}

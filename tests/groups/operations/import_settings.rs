@@ -1,0 +1,87 @@
+//! `interlock init`: a database means what it meant before, lacks no commit, and has a superuser.
+
+use interlock_tests::{Group, Machine, MemberId, Session, State, eventually, interlock};
+
+use super::import::import;
+
+/// Has the server run a shell command in its data directory.
+fn shell(command: &str) -> String {
+    format!("COPY (VALUES ('')) TO PROGRAM $shell$ {command} $shell$")
+}
+
+fn start(machine: &mut Machine) {
+    machine.start();
+    machine.wait_for_state(State::Online);
+}
+
+#[test]
+fn an_import_keeps_the_settings_that_change_what_a_statement_means() {
+    let lines = r#"timezone = 'Europe/Berlin' # ours
+        DateStyle = 'iso, dmy'
+        search_path = '"Rail way", public'
+        intervalstyle = sql_standard
+        app.operator = 'Ann''s # 1'
+        work_mem = 5MB"#;
+    let (mut machine, output) = import(&format!(
+        r#"CREATE SCHEMA "Rail way" AUTHORIZATION app;
+           ALTER DATABASE interlock SET intervalstyle = iso_8601; {};
+
+           ALTER SYSTEM SET default_transaction_isolation = 'repeatable read'"#,
+        shell(&format!("cat >>postgresql.conf <<'END'\n{lines}\nEND\n"))
+    ));
+    let said = output.succeeds();
+    assert!(said.contains("timezone = 'Europe/Berlin'") && said.contains("work_mem"), "{said}");
+    start(&mut machine);
+    let app = machine.session("secret");
+    let departure = "SELECT timestamptz '01.02.2027 08:00' AT TIME ZONE 'UTC'";
+    assert_eq!(app.value(departure), "2027-02-01 07:00:00");
+    assert_eq!(app.value("SELECT current_schema, interval '1 day'"), "Rail way|P1D");
+    assert_eq!(app.value("SHOW app.operator"), "Ann's # 1");
+    assert_eq!(app.value("SHOW transaction_isolation"), "repeatable read");
+}
+
+#[test]
+fn a_copy_without_its_settings_says_what_it_assumes() {
+    let said = import(&shell("rm postgresql.conf")).1.succeeds();
+    assert!(said.contains("has no postgresql.conf, so TimeZone is UTC"), "{said}");
+}
+
+#[test]
+fn a_restore_keeps_the_time_zone_that_its_group_had() {
+    let group = Group::start_with(1, &["postgres.settings.timezone=Asia/Tokyo"]);
+    let mut machine = Machine::bare();
+    let (backup, config) = (machine.path("backup"), group.dev().config_path(MemberId(1)));
+    let backup = backup.to_str().unwrap();
+    interlock(&["backup", backup, "--config", config.to_str().unwrap()]).succeeds();
+    let said = machine.init(&["--from", backup]).succeeds();
+    assert!(!said.contains("password"), "its superuser could log in: {said}");
+    start(&mut machine);
+    let url = group.url(1);
+    let password = url.split([':', '@']).nth(2).unwrap();
+    assert_eq!(machine.session(password).value("SHOW timezone"), "Asia/Tokyo");
+}
+
+#[test]
+fn a_copy_that_has_yet_to_read_its_archive_is_refused() {
+    let archive = "echo \"restore_command = 'cp /archive/%f %p'\" >>postgresql.auto.conf";
+    for signal in ["recovery", "standby"] {
+        let (machine, output) = import(&shell(&format!("{archive}; touch {signal}.signal")));
+        output.fails_with("it has yet to recover from an archive");
+        assert!(!machine.path("interlock.toml").exists());
+    }
+    let said = import(&shell("touch standby.signal")).1.succeeds();
+    assert!(said.contains("holds only what that had received"), "{said}");
+}
+
+#[test]
+fn an_import_leaves_a_superuser_who_can_log_in() {
+    for sql in ["", "ALTER ROLE CURRENT_USER NOLOGIN PASSWORD 'old' VALID UNTIL '2001-01-01'"] {
+        let (mut machine, output) = import(sql);
+        let said = output.succeeds();
+        let login = said.lines().find_map(|line| line.strip_prefix("  superuser ")).expect(&said);
+        let (role, password) = login.split_once(": ").unwrap();
+        start(&mut machine);
+        let url = machine.url(password).replacen("//app:", &format!("//{role}:"), 1);
+        assert_eq!(eventually(|| Session::connect(&url)).value("SHOW is_superuser"), "on");
+    }
+}
