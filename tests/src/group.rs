@@ -19,6 +19,21 @@ pub struct Group {
     dir: TempDir,
 }
 
+/// How a group's transactions run, unless they say otherwise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// With no setting at all: READ COMMITTED, row locks, and the first writer wins.
+    Default,
+    /// With `interlock.optimistic`, and `interlock.consistency = auto`: writers do not wait for
+    /// one another, and a reader does not wait for its member to catch up.
+    Optimistic,
+    /// With `interlock.locking`.
+    Locking,
+}
+
+/// The mode of a group that names none.
+const UNNAMED_MODE: Mode = Mode::Optimistic;
+
 /// How a member dies: by [`Group::kill`] or by [`Group::cut_power`].
 pub type Death = fn(&Group, u64);
 
@@ -58,6 +73,11 @@ impl Group {
         Self::start_with(members, &[])
     }
 
+    #[track_caller]
+    pub fn in_mode(mode: Mode, members: u64) -> Self {
+        Self::found_in(mode, members, &[], &[])
+    }
+
     /// With settings as for `dev up --set`, such as `replication.log_retention=1MB`.
     #[track_caller]
     pub fn start_with(members: u64, settings: &[&str]) -> Self {
@@ -73,11 +93,21 @@ impl Group {
     /// With both settings and rigs.
     #[track_caller]
     pub fn found(members: u64, settings: &[&str], rigs: &[Rig]) -> Self {
+        Self::found_in(UNNAMED_MODE, members, settings, rigs)
+    }
+
+    #[track_caller]
+    pub fn found_in(mode: Mode, members: u64, settings: &[&str], rigs: &[Rig]) -> Self {
         let (executable, dir) = (executable().to_owned(), scratch_dir());
         // Tests stop appliers to order events, however long that takes. An older build lacks this.
         let is_this_build = std::env::var_os("INTERLOCK_EXECUTABLE").is_none();
         let patient = is_this_build.then_some(&"replication.hang_max_ms=3600000");
-        let settings = patient.into_iter().chain(settings);
+        let optimistic = [
+            "postgres.settings.interlock.optimistic=on",
+            "postgres.settings.interlock.consistency=auto",
+        ];
+        let optimistic = optimistic.iter().filter(|_| is_this_build && mode == Mode::Optimistic);
+        let settings = patient.into_iter().chain(optimistic).chain(settings);
         let plan = Plan {
             executable: Some(executable),
             is_temporary: !is_kept_on_failure(),
@@ -89,6 +119,9 @@ impl Group {
         let dev = DevGroup::up(&plan).unwrap_or_else(|error| panic!("{error:#}"));
         let group = Self { dev, dir };
         group.wait_until_acquainted();
+        if mode == Mode::Locking {
+            group.run("ALTER DATABASE interlock SET interlock.locking = on");
+        }
         group
     }
 

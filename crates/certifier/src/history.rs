@@ -144,6 +144,11 @@ impl History {
         (last > since || !is_hidden()).then_some(last)
     }
 
+    pub fn last_job(&self) -> Position {
+        let last = [self.jobs.back().map(|it| it.0), self.escalations.back().map(|it| it.position)];
+        last.into_iter().flatten().fold(self.floor, Position::max)
+    }
+
     pub fn escalations_after(&self, since: Position) -> impl Iterator<Item = &Escalation> {
         self.escalations.iter().rev().take_while(move |it| it.position > since)
     }

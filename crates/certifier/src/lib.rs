@@ -237,6 +237,11 @@ impl Certifier {
         self.claims.last_rival(claim, since)
     }
 
+    /// A position after which no job has committed claims in bulk.
+    pub fn last_job(&self) -> Position {
+        self.claims.last_job()
+    }
+
     /// Consumes a position. On its own, that is all a command of no concern to certification does.
     pub fn advance(&mut self) -> Position {
         self.position = self.position.next();

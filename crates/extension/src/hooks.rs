@@ -246,6 +246,7 @@ unsafe extern "C-unwind" fn process_utility(
         transaction::statement::around_utility(&utility, || {
             sandbox::before_utility();
             session::around_utility(&utility, || schema::run(&utility));
+            locks::first_writer::check();
             session::libraries::redirect_if_loaded();
         });
     };
@@ -506,6 +507,8 @@ unsafe extern "C-unwind" fn executor_finish(query: *mut pg_sys::QueryDesc) {
     let next = PREVIOUS.get().executor_finish.unwrap_or(standard_ExecutorFinish);
     // SAFETY: this is the argument that the hook was called with, and this frame owns nothing.
     running::around(query, false, || unsafe { next(query) });
+    // SAFETY: likewise.
+    unsafe { rethrow::hook(locks::first_writer::check) };
 }
 
 #[pg_guard]

@@ -8,7 +8,8 @@ use std::ffi::CStr;
 use std::time::Duration;
 
 use interlock_writeset::{
-    FenceId, JobId, Key, MemberId, Outcome, Position, Timeline, TransactionId, Verdict, codec,
+    Claim, FenceId, JobId, Key, MemberId, Outcome, Position, Timeline, TransactionId, Verdict,
+    codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +69,13 @@ pub enum Ask<'a> {
     Covering(Duration),
     /// Like [`Self::Synchronize`], unless a snapshot taken now is within the staleness bound.
     BeFresh,
+    /// Whether any of these claims on rows of `table` would lose to a commit after `since`, as far as
+    /// this member has read the log.
+    Rival {
+        since: Position,
+        table: Key,
+        claims: Vec<Claim>,
+    },
 }
 
 /// The table locks of one backend.
@@ -128,4 +136,6 @@ pub enum Answer {
     },
     IsFenced(bool),
     Covering(Position),
+    /// The key of a claim that would lose.
+    Rival(Option<Key>),
 }

@@ -57,6 +57,8 @@ pub enum Report<'a> {
     /// A transaction block is being rolled back before its commit. `begin` would start one with its modes.
     /// If it `has_own_parsing`, it has changed a setting by which statements are parsed.
     RolledBack { begin: &'a str, has_own_parsing: bool },
+    /// The transaction block has taken the one snapshot that all its statements will use.
+    OneSnapshot,
 }
 
 /// The settings by which the bytes of a statement become its tokens.
@@ -158,9 +160,9 @@ pub struct Session {
     /// A hash of the settings that change how a statement is parsed. Sessions that agree on it
     /// may share a prepared statement.
     pub parsing: u64,
-    /// `interlock.consistency`, if set.
+    /// `interlock.consistency`, unless that is `auto`.
     pub consistency: Option<Consistency>,
-    /// `interlock.locking`. Each statement may then take a snapshot of its own.
+    /// `interlock.locking`.
     pub locking: bool,
     /// `interlock.retries`.
     pub retries: u32,

@@ -400,7 +400,9 @@ fn last_commit(certifier: &Certifier, lock: Lock, applied: Position) -> Option<P
     if certifier.escalations_after(applied).next().is_some() {
         return None;
     }
-    let last = |claim| certifier.last_rival(claim, applied);
+    // Nor are those of any job that the member has applied looked up.
+    let last_job = certifier.last_job().min(applied);
+    let last = |claim| Some(certifier.last_rival(claim, applied)?.max(last_job));
     let (row, reference) = (lock.key, || keys::reference(lock.key));
     match lock.mode.without_write() {
         LockMode::KeyShare => last(Claim::shared(reference())),

@@ -16,7 +16,7 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWrite
 use tokio::net::{UnixListener, UnixStream};
 
 use crate::state::Shared;
-use crate::{CommitError, Failure, Fence, Replicator, locks};
+use crate::{CommitError, Failure, Fence, Replicator, history, locks};
 
 /// An ask carries at most a small write set.
 const ASK_BYTES_MAX: u32 = 16 << 20;
@@ -101,6 +101,9 @@ impl Backend {
                 }
                 Answer::Done
             }
+            Ask::Rival { since, table, claims } => Answer::Rival(
+                history::find_rival(&self.replicator.shared, since, table, claims).await?,
+            ),
             Ask::IsFenced(key) => Answer::IsFenced(self.replicator.shared.is_fenced(key)),
             Ask::TakeOverLocks { fence, held } => {
                 self.replicator.shared.early_workers.open(fence, &held).await;

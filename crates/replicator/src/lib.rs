@@ -61,6 +61,9 @@ use crate::history::Listings;
 use crate::locks::Locks;
 use crate::state::{Shared, next_ticket};
 
+/// Requests that may wait for the thread that certifies. Further ones wait for room.
+const LEDGER_REQUESTS_MAX: usize = 256;
+
 /// How long the news of losing to a fence is held back while that fence stands. A client that
 /// retries at once would otherwise fill the log with losers.
 const FENCE_PATIENCE: Duration = Duration::from_secs(1);
@@ -85,7 +88,7 @@ impl Replicator {
         let ledger = checkpoint::load(&config.dir, config.group).await?;
         let asks = backend_rpc::listen(&config.socket_dir, ASK_SOCKET_NAME)?;
         let (locks, lock_notes) = Locks::new(config.member, peer.clone());
-        let (ledgers, ledger_requests) = mpsc::channel(1);
+        let (ledgers, ledger_requests) = mpsc::channel(LEDGER_REQUESTS_MAX);
         let shared = Arc::new(Shared::new(config, peer, hooks, locks, ledgers));
         let (checkpoints, requests) = mpsc::channel(1);
         let replicator = Self { shared: shared.clone(), checkpoints };

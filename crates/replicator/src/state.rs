@@ -20,7 +20,7 @@ use crate::history::Archive;
 use crate::jobs::{Coordinator, GroupView, Job, Pacing};
 use crate::locks::{KeptLocks, Locks};
 use crate::soundings::{self, Soundings};
-use crate::state_machine::Ledger;
+use crate::state_machine::{Ledger, LedgerRequest};
 use crate::stats::SlowAppliers;
 use crate::voiding::Voiding;
 use crate::{CommitError, Failure, Hooks, ReplicatorConfig, Standing, Tally};
@@ -79,7 +79,7 @@ pub struct Shared {
     pub coordinator: Mutex<Coordinator>,
     pub pacing: Pacing,
     pub early_workers: EarlyWorkers,
-    ledgers: mpsc::Sender<oneshot::Sender<Ledger>>,
+    ledgers: mpsc::Sender<LedgerRequest>,
     pub archive: Archive,
     pub locks: Arc<Locks>,
     pub voiding: Voiding,
@@ -116,7 +116,7 @@ impl Shared {
         peer: Peer,
         hooks: Hooks,
         locks: Arc<Locks>,
-        ledgers: mpsc::Sender<oneshot::Sender<Ledger>>,
+        ledgers: mpsc::Sender<LedgerRequest>,
     ) -> Self {
         Self {
             monitor: Mutex::new(Monitor::new(config.member, config.staleness_max)),
@@ -204,8 +204,16 @@ impl Shared {
 
     /// A copy of the ledger as far as the log has been read, unless the replicator has stopped.
     pub async fn ledger(&self) -> Option<Ledger> {
-        let (request, answer) = oneshot::channel();
-        self.ledgers.send(request).await.ok()?;
+        self.with_ledger(Ledger::clone).await
+    }
+
+    /// Calls `look` on the thread that certifies, between two entries.
+    pub async fn with_ledger<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Ledger) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        self.ledgers.send(Box::new(|ledger| drop(reply.send(look(ledger))))).await.ok()?;
         answer.await.ok()
     }
 

@@ -32,6 +32,9 @@ pub struct Ledger {
     pub repeats: Repeats,
 }
 
+/// Something to be done with the ledger as it stands between two entries.
+pub type LedgerRequest = Box<dyn FnOnce(&Ledger) + Send>;
+
 /// What one command came to.
 pub struct Step {
     pub position: Position,

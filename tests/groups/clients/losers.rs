@@ -345,14 +345,16 @@ fn tokio_postgres_keeps_its_connection_if_it_has_lost_before_its_copy() {
 fn a_chain_keeps_the_modes_of_a_block_that_was_rolled_back_unseen() {
     let group = box_office();
     let session = group.session(1);
+    session.run("SET interlock.optimistic = off");
+    let take_seat = format!("SET LOCAL interlock.optimistic = on; {TAKE_SEAT}");
     let modes = "SELECT concat_ws(' ', current_setting('transaction_isolation'),
         current_setting('transaction_read_only'))";
     let level = "ISOLATION LEVEL REPEATABLE READ";
     for (steps, expected) in [
-        (format!("BEGIN | SET TRANSACTION {level} | {TAKE_SEAT}"), "repeatable read off"),
-        (format!("BEGIN {level}; {TAKE_SEAT}"), "repeatable read off"),
-        (format!("BEGIN {level} | {TAKE_SEAT} | SET TRANSACTION READ ONLY"), "repeatable read on"),
-        (format!("BEGIN | {TAKE_SEAT}"), "read committed off"),
+        (format!("BEGIN | SET TRANSACTION {level} | {take_seat}"), "repeatable read off"),
+        (format!("BEGIN {level}; {take_seat}"), "repeatable read off"),
+        (format!("BEGIN {level} | {take_seat} | SET TRANSACTION READ ONLY"), "repeatable read on"),
+        (format!("BEGIN | {take_seat}"), "read committed off"),
     ] {
         steps.split('|').for_each(|step| _ = session.run(step));
         lose_the_seat(&group);

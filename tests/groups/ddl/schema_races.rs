@@ -369,11 +369,9 @@ fn holders_of_conflicting_table_locks_never_both_commit() {
             wait_until("he waits", || selling.is_answered() || !observer.run(waiters).is_empty());
             assert!(!selling.is_answered(), "{lock}");
             ann.run("COMMIT");
-            assert_eq!(
-                selling.wait().map_err(|it| it.code),
-                Err("40001".into()),
-                "{lock}, {level}"
-            );
+            // At READ COMMITTED he has seen her sale, as on PostgreSQL.
+            let code = selling.wait().err().map(|it| it.code);
+            assert_eq!(code.as_deref(), (level == "REPEATABLE READ").then_some("40001"), "{lock}");
             bob.run("ROLLBACK");
         }
     }

@@ -1,6 +1,6 @@
 //! A replay runs under its author's settings, and stores the ones that PostgreSQL would.
 
-use interlock_tests::Group;
+use interlock_tests::{Group, Mode};
 
 #[test]
 fn any_setting_that_the_session_changed_is_in_force_in_a_replay() {
@@ -35,7 +35,7 @@ fn a_setting_gains_no_rights_by_travelling() {
 
 #[test]
 fn settings_are_stored_as_postgresql_would_store_them() {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Default, 3);
     let client = group.session(1);
     let database = client.value("SELECT current_database()");
     for statement in [

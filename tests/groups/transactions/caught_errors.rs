@@ -1,6 +1,6 @@
 //! An error that a program catches must not let it commit what READ COMMITTED would not have.
 
-use interlock_tests::{Group, Session};
+use interlock_tests::{Group, Mode, Session};
 
 const SCHEMA: &str = "
     CREATE TABLE train (id int PRIMARY KEY, sold int, code int UNIQUE, legs int4range,
@@ -17,8 +17,8 @@ struct Stage {
 }
 
 impl Stage {
-    fn new() -> Self {
-        let group = Group::start(3);
+    fn new(mode: Mode) -> Self {
+        let group = Group::in_mode(mode, 3);
         group.run(SCHEMA);
         let [ann, bob, beside_bob] = [1, 2, 2].map(|id| group.synchronized(id));
         Self { ann, bob, beside_bob, _group: group }
@@ -44,7 +44,7 @@ fn ignoring(errors: &str, sql: &str) -> String {
 
 #[test]
 fn a_constraint_that_disagrees_with_the_snapshot_is_a_conflict() {
-    let stage = Stage::new();
+    let stage = Stage::new(Mode::Optimistic);
     let bob = &stage.bob;
     for (column, old, new, violation) in
         [("code", "1", "2", "23505"), ("legs", "'[1,2)'", "'[2,3)'", "23P01")]
@@ -73,7 +73,7 @@ fn a_constraint_that_disagrees_with_the_snapshot_is_a_conflict() {
 
 #[test]
 fn a_value_that_an_own_row_keeps_is_never_a_duplicate() {
-    let stage = Stage::new();
+    let stage = Stage::new(Mode::Optimistic);
     let (ann, bob) = (&stage.ann, &stage.bob);
     // With this, every change of `sold` has all the constraints checked again.
     ann.run("CREATE INDEX ON train (sold)");
@@ -114,7 +114,7 @@ fn a_value_that_an_own_row_keeps_is_never_a_duplicate() {
 
 #[test]
 fn a_kept_value_is_told_from_a_new_one_under_any_kind_of_constraint() {
-    let stage = Stage::new();
+    let stage = Stage::new(Mode::Optimistic);
     let (ann, bob) = (&stage.ann, &stage.bob);
     for (constraint, violation) in [
         ("CREATE UNIQUE INDEX ON ticket (seat) WHERE state >= 0", "23505"),
@@ -139,7 +139,7 @@ fn a_kept_value_is_told_from_a_new_one_under_any_kind_of_constraint() {
 
 #[test]
 fn a_caught_conflict_fails_the_commit_unless_repeatable_read_was_asked_for() {
-    let stage = Stage::new();
+    let stage = Stage::new(Mode::Default);
     let bob = &stage.bob;
     let catch_and_commit = |begin: &str| {
         stage.overtake(begin, SELL);
@@ -181,12 +181,13 @@ fn a_caught_conflict_fails_the_commit_unless_repeatable_read_was_asked_for() {
 
     stage.overtake("BEGIN", "INSERT INTO booking VALUES (1)");
     bob.run(&ignoring("foreign_key_violation", "DELETE FROM train"));
-    bob.fails("COMMIT", "40001");
+    bob.run("COMMIT");
+    assert_eq!(bob.number("SELECT count(*) FROM train"), 1);
 }
 
 #[test]
 fn a_loop_that_waits_to_see_a_newer_commit_ends() {
-    let stage = Stage::new();
+    let stage = Stage::new(Mode::Optimistic);
     let upsert = "UPDATE train SET sold = sold + 1 WHERE id = 2; EXIT WHEN found;
         BEGIN INSERT INTO train VALUES (2, 1); EXIT; EXCEPTION WHEN unique_violation THEN END";
     let insist = format!("BEGIN {SELL}; EXIT; EXCEPTION WHEN others THEN END");
@@ -207,7 +208,7 @@ fn a_loop_that_waits_to_see_a_newer_commit_ends() {
 
 #[test]
 fn a_foreign_key_never_contradicts_what_the_transaction_reads() {
-    let stage = Stage::new();
+    let stage = Stage::new(Mode::Optimistic);
     let bob = &stage.bob;
     stage.ann.run(
         "CREATE TABLE line (id int PRIMARY KEY) PARTITION BY HASH (id);

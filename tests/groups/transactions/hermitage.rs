@@ -1,10 +1,12 @@
 //! The schedules of Martin Kleppmann's Hermitage, with each session on a member of its own.
 //!
-//! The results are snapshot isolation's. One thing differs from a single PostgreSQL: a writer does
-//! not wait for another on another member, and learns later that it lost.
+//! Optimistic transactions get the results of snapshot isolation, though a writer does not wait for
+//! another, and learns later that it lost. By default they are those of READ COMMITTED, but for lost updates.
 
 use interlock_tests::requests::{self, pipeline, query};
-use interlock_tests::{Group, Raw, Session};
+use interlock_tests::{Group, Mode, Raw, Session};
+
+use super::row_locks::blocked;
 
 const ROWS: &str = "SELECT string_agg(id || '=' || value, ' ' ORDER BY id) FROM test";
 
@@ -13,6 +15,9 @@ type Schedule = &'static [(usize, &'static str, &'static str)];
 
 /// This statement or the session's commit after it fails with 40001.
 const LOSES: &str = "40001";
+
+/// This statement waits. It fails with 40001 at the step of its session that has no statement.
+const WAITS: &str = "waits";
 
 const SCHEDULES: &[(&str, Schedule, &str)] = &[
     (
@@ -165,21 +170,125 @@ const SCHEDULES: &[(&str, Schedule, &str)] = &[
     ),
 ];
 
-#[test]
-fn every_schedule_gives_the_results_of_snapshot_isolation() {
-    let group = Group::start(3);
+/// Those that go otherwise at READ COMMITTED. Each transaction has begun with a query.
+const AT_READ_COMMITTED: &[(&str, Schedule, &str)] = &[
+    (
+        "G0, write cycles",
+        &[
+            (1, "UPDATE test SET value = 11 WHERE id = 1", ""),
+            (2, "UPDATE test SET value = 12 WHERE id = 1", WAITS),
+            (1, "UPDATE test SET value = 21 WHERE id = 2; COMMIT", ""),
+            (2, "", LOSES),
+        ],
+        "1=11 2=21",
+    ),
+    (
+        "G1b, intermediate reads",
+        &[
+            (1, "UPDATE test SET value = 101 WHERE id = 1", ""),
+            (2, ROWS, "1=10 2=20"),
+            (1, "UPDATE test SET value = 11 WHERE id = 1; COMMIT", ""),
+            (2, ROWS, "1=11 2=20"),
+        ],
+        "1=11 2=20",
+    ),
+    (
+        "OTV, observed transaction vanishes",
+        &[
+            (1, "UPDATE test SET value = 11 WHERE id = 1", ""),
+            (1, "UPDATE test SET value = 19 WHERE id = 2", ""),
+            (2, "UPDATE test SET value = 12 WHERE id = 1", WAITS),
+            (1, "COMMIT", ""),
+            (3, ROWS, "1=11 2=19"),
+            (2, "", LOSES),
+            (3, ROWS, "1=11 2=19"),
+        ],
+        "1=11 2=19",
+    ),
+    (
+        "PMP, predicate-many-preceders",
+        &[
+            (1, "SELECT count(*) FROM test WHERE value = 30", "0"),
+            (2, "INSERT INTO test VALUES (3, 30); COMMIT", ""),
+            (1, "SELECT count(*) FROM test WHERE value % 3 = 0", "1"),
+        ],
+        "1=10 2=20 3=30",
+    ),
+    (
+        "PMP with a write predicate",
+        &[
+            (1, "UPDATE test SET value = value + 10", ""),
+            (2, "DELETE FROM test WHERE value = 20", WAITS),
+            (1, "COMMIT", ""),
+            (2, "", LOSES),
+        ],
+        "1=20 2=30",
+    ),
+    (
+        "P4, lost update",
+        &[
+            (1, ROWS, "1=10 2=20"),
+            (2, ROWS, "1=10 2=20"),
+            (1, "UPDATE test SET value = 11 WHERE id = 1", ""),
+            (2, "UPDATE test SET value = 11 WHERE id = 1", WAITS),
+            (1, "COMMIT", ""),
+            (2, "", LOSES),
+        ],
+        "1=11 2=20",
+    ),
+    (
+        "G-single, read skew",
+        &[
+            (1, "SELECT value FROM test WHERE id = 1", "10"),
+            (2, "UPDATE test SET value = 12 WHERE id = 1", ""),
+            (2, "UPDATE test SET value = 18 WHERE id = 2; COMMIT", ""),
+            (1, "SELECT value FROM test WHERE id = 2", "18"),
+        ],
+        "1=12 2=18",
+    ),
+    (
+        "G-single with predicates",
+        &[
+            (1, "SELECT count(*) FROM test WHERE value % 5 = 0", "2"),
+            (2, "UPDATE test SET value = 12 WHERE value = 10; COMMIT", ""),
+            (1, "SELECT count(*) FROM test WHERE value % 3 = 0", "1"),
+        ],
+        "1=12 2=20",
+    ),
+    (
+        "G-single with a write predicate",
+        &[
+            (1, "SELECT value FROM test WHERE id = 1", "10"),
+            (2, "UPDATE test SET value = 12 WHERE id = 1", ""),
+            (2, "UPDATE test SET value = 18 WHERE id = 2; COMMIT", ""),
+            (1, "DELETE FROM test WHERE value = 20; COMMIT", ""),
+        ],
+        "1=12 2=18",
+    ),
+];
+
+/// Plays each schedule, or the one of its name among `others`, with each way to begin.
+fn play(mode: Mode, begins: [&str; 2], others: &[(&str, Schedule, &str)]) {
+    let group = Group::in_mode(mode, 3);
     group.run("CREATE TABLE test (id int PRIMARY KEY, value int)");
     let sessions = [1, 2, 3].map(|id| group.synchronized(id));
-    for level in ["READ UNCOMMITTED", "READ COMMITTED", "REPEATABLE READ"] {
-        for &(name, steps, end) in SCHEDULES {
+    for begin in begins {
+        for schedule in SCHEDULES {
+            let &(name, steps, end) =
+                others.iter().find(|it| it.0 == schedule.0).unwrap_or(schedule);
             group.run("DELETE FROM test; INSERT INTO test VALUES (1, 10), (2, 20)");
-            sessions.iter().for_each(|it| drop(it.run(&format!("BEGIN ISOLATION LEVEL {level}"))));
+            sessions.iter().for_each(|it| drop(it.run(begin)));
+            let mut waiting = None;
             for &(session, sql, expected) in steps {
                 let session = &sessions[session - 1];
                 match expected {
                     "" => drop(session.run(sql)),
+                    WAITS => waiting = Some(blocked(&group, session, sql)),
+                    LOSES if sql.is_empty() => {
+                        assert_eq!(waiting.take().unwrap().wait().unwrap_err().code, LOSES);
+                    }
                     LOSES => drop(session.fails(&format!("{sql}; COMMIT"), LOSES)),
-                    _ => assert_eq!(session.value(sql), expected, "{name}, {level}"),
+                    _ => assert_eq!(session.value(sql), expected, "{name}, {begin}"),
                 }
                 // A later statement must not be saved by its member being behind.
                 if sql.ends_with("COMMIT") {
@@ -190,15 +299,25 @@ fn every_schedule_gives_the_results_of_snapshot_isolation() {
                 }
             }
             sessions.iter().for_each(|it| drop(it.run("ROLLBACK")));
-            assert_eq!(group.run(ROWS), [end], "{name}, {level}");
+            assert_eq!(group.run(ROWS), [end], "{name}, {begin}");
         }
     }
 }
 
 #[test]
+fn every_schedule_gives_the_results_of_snapshot_isolation() {
+    play(Mode::Optimistic, ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"], &[]);
+}
+
+#[test]
+fn by_default_every_schedule_gives_the_results_of_read_committed_and_loses_no_update() {
+    let begins = ["BEGIN; SELECT", "BEGIN ISOLATION LEVEL READ UNCOMMITTED; SELECT"];
+    play(Mode::Default, begins, AT_READ_COMMITTED);
+}
+
+#[test]
 fn no_route_leads_to_another_isolation_level() {
-    let group = Group::start(1);
-    // `SHOW` gives the level that was asked for, so the level that is given must be observed.
+    let group = Group::in_mode(Mode::Default, 1);
     let writer = group.session(1);
     writer.run("CREATE TABLE t ()");
     let level = |session: &Session| {
@@ -217,19 +336,23 @@ fn no_route_leads_to_another_isolation_level() {
         "ALTER ROLE CURRENT_USER SET default_transaction_isolation = '{}'",
     ];
     for route in routes {
-        let session = group.session(1);
-        session.run(&route.replace("{}", "READ COMMITTED"));
-        assert_eq!([level(&session), level(&group.session(1))], ["repeatable read"; 2], "{route}");
+        for asked in ["repeatable read", "read committed"] {
+            let (session, is_for_role) = (group.session(1), route.starts_with("ALTER"));
+            session.run(&route.replace("{}", asked));
+            let (own, others) = (level(&session), level(&group.session(1)));
+            assert_eq!(if is_for_role { others } else { own }, asked, "{route}");
+            assert!(is_for_role || others == "read committed", "{route}");
+        }
         // The gateway answers a lone BEGIN itself, so the refusal may come with what follows.
         group.session(1).fails(&(route.replace("{}", "SERIALIZABLE") + "; SELECT"), "0A000");
     }
     let session = group.session(1);
     session.run("BEGIN; RESET transaction_isolation");
-    assert_eq!(level(&session), "repeatable read");
+    assert_eq!(level(&session), "read committed");
 
     let url =
         |level| format!("{}?options=-c%20default_transaction_isolation%3D{level}", group.url(1));
-    assert_eq!(level(&Session::connect(&url("read%5C%20committed")).unwrap()), "repeatable read");
+    assert_eq!(level(&Session::connect(&url("repeatable%5C%20read")).unwrap()), "repeatable read");
     let refused = Session::connect(&url("serializable")).and_then(|it| it.try_run("SELECT"));
     assert_eq!(refused.unwrap_err().code, "0A000");
 }

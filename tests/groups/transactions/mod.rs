@@ -8,6 +8,7 @@ mod conflicts;
 mod constraints;
 mod crowds;
 mod equality;
+mod first_writer;
 mod hermitage;
 mod hot_rows;
 mod lock_holders;

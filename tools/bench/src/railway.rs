@@ -114,13 +114,13 @@ impl Railway {
         is_synchronized: bool,
     ) -> Result<Client, tokio_postgres::Error> {
         let mut config = self.members[member].clone();
-        let consistency =
-            if is_synchronized { "-c interlock.consistency=synchronized" } else { "" };
+        let consistency = if is_synchronized { "synchronized" } else { "auto" };
+        let mode = format!("-c interlock.optimistic=on -c interlock.consistency={consistency}");
         let given = config.get_options().unwrap_or_default();
         let quiet = "-c client_min_messages=error";
         let level = r"-c default_transaction_isolation=repeatable\ read";
         let level = if self.options.repeatable_read { level } else { "" };
-        config.options(format!("{given} -c search_path=tollgate {quiet} {consistency} {level}"));
+        config.options(format!("{given} -c search_path=tollgate {quiet} {mode} {level}"));
         let (client, connection) = aside(async move { config.connect(NoTls).await }).await?;
         tokio::spawn(connection);
         Ok(client)

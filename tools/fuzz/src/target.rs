@@ -16,7 +16,8 @@ pub const OWNER: &str = "app";
 const PASSWORD: &str = "fuzz";
 
 /// Keep a session from waiting long for another, or from running away.
-const SESSION_OPTIONS: &str = "-c statement_timeout=10s -c lock_timeout=500ms";
+const SESSION_OPTIONS: &str =
+    "-c statement_timeout=10s -c lock_timeout=500ms -c interlock.optimistic=on";
 
 /// Override whatever the grammar has stored for the whole database, and forbid every use of an
 /// index or a hash function: the oracle must not trust what it is checking.

@@ -158,13 +158,13 @@ impl Client {
     fn connect(&mut self, is_read_committed: bool) -> anyhow::Result<Connection> {
         let options = match self.freshness {
             Freshness::Synchronized => "-c interlock.consistency=synchronized",
-            Freshness::Client => "",
+            Freshness::Client => "-c interlock.consistency=auto",
             Freshness::Connection => "-c interlock.consistency=local",
         };
         let must_ask = self.stage.is_locking && !is_read_committed;
         let level =
             if must_ask { r" -c default_transaction_isolation=repeatable\ read" } else { "" };
-        let options = &format!("{options}{level}");
+        let options = &format!("-c interlock.optimistic=on {options}{level}");
         let patience = PATIENCES[usize::from(self.role != Role::Roamer || self.rng.random())];
         let mut connection = Connection::open(&self.stage.endpoints[self.home], options, patience)?;
         if self.rng.random_bool(0.7) {

@@ -136,15 +136,19 @@ pub fn of_transaction() -> Position {
 
 /// The position of the running statement's snapshot, or of a new one between statements.
 pub fn of_statement() -> Position {
-    // SAFETY: a transaction is running, and a statement's snapshot is an MVCC snapshot.
-    before_unannounced(unsafe {
-        let is_active = pg_sys::ActiveSnapshotSet();
-        of_snapshot(if is_active {
-            pg_sys::GetActiveSnapshot()
-        } else {
-            pg_sys::GetTransactionSnapshot()
-        })
-    })
+    // SAFETY: a statement's snapshot is an MVCC snapshot.
+    before_unannounced(unsafe { of_snapshot(statement_snapshot()) })
+}
+
+/// The running statement's snapshot, or a new one between statements.
+pub fn statement_snapshot() -> Snapshot {
+    // SAFETY: a transaction is running.
+    unsafe {
+        match pg_sys::ActiveSnapshotSet() {
+            true => pg_sys::GetActiveSnapshot(),
+            false => pg_sys::GetTransactionSnapshot(),
+        }
+    }
 }
 
 /// The newest position whose schema changes have all been announced to other backends' caches.

@@ -474,6 +474,14 @@ enum Row {
 /// # Safety
 /// `relation` is open, and the snapshot sees the version at `tid`.
 unsafe fn catch_up(relation: Relation, tid: ItemPointerData, operation: Operation) -> Row {
+    if rerun::is_lock_by_name() {
+        if matches!(operation, Operation::Lock(_, Intent::Select, ..))
+            && held::last_conflict() > snapshot::position()
+        {
+            rerun::request(Missed::Commit);
+        }
+        return Row::AsSeen;
+    }
     if !rerun::applies() {
         // A convoy's snapshot never moves.
         if isolation::stands_in_for_read_committed() {

@@ -4,6 +4,7 @@
 //! transaction that took them or, after a hand-off, with the verdict on its write set.
 
 pub mod changes;
+pub mod first_writer;
 pub mod heap;
 mod held;
 mod local;
@@ -398,6 +399,7 @@ pub fn handed_off() {
 pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
     heap::forget_speculation();
     pages::forget();
+    first_writer::roll_back_to(subtransaction);
     held::roll_back_to(subtransaction);
     users::roll_back_to(subtransaction);
     recheck::roll_back_to(subtransaction);

@@ -13,11 +13,11 @@ use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::{self, DestReceiver, Oid, QueryDesc, ScanDirection};
 
 use crate::capture::convoy;
-use crate::capture::transaction::snapshot;
+use crate::capture::transaction::{snapshot, start};
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
 use crate::pg::sys::unguarded::{ExecutorStart, SetTuplestoreDestReceiverParams};
-use crate::pg::{catalog, isolation, rethrow};
+use crate::pg::{catalog, compat, isolation, rethrow};
 
 /// Runs of one query. Each keeps the rows that it has locked, so the second is mostly the last.
 const RUNS_MAX: u32 = 32;
@@ -57,7 +57,10 @@ pub unsafe fn before_start(query: *mut QueryDesc) {
     let locks_rows = unsafe { super::tables::locks_selected_rows(planned) };
     STARTED.set(None);
     super::twin_search::before_start(query);
-    if locks_rows && applies() && snapshot::advance() {
+    // SAFETY: as the caller promises, so it has its snapshot.
+    let begins_later =
+        || unsafe { is_lock_by_name() && start::move_to((*query).snapshot, usize::MAX) };
+    if locks_rows && (applies() && snapshot::advance() || begins_later()) {
         // SAFETY: it only reads a global.
         FRESH_IN.set(unsafe { pg_sys::GetCurrentStatementStartTimestamp() });
         let only_reads =
@@ -76,6 +79,15 @@ pub fn applies() -> bool {
     crate::capture::transaction::is_capturing()
         && isolation::stands_in_for_read_committed()
         && !convoy::is_running()
+}
+
+/// Whether the rows that a query is locking may let its transaction count as having begun later.
+pub fn is_lock_by_name() -> bool {
+    // SAFETY: it only reads a global, which the queries behind a foreign key set.
+    crate::capture::transaction::is_capturing()
+        && isolation::first_writer_wins()
+        && !convoy::is_running()
+        && unsafe { !pg_sys::InNoForceRLSOperation() }
 }
 
 /// Whether every commit that the snapshot lacks came during the client's statement.
@@ -156,6 +168,9 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
             (*(*query).estate).es_processed = (*(*again).estate).es_processed;
             end(again);
         }
+        if isolation::is_read_committed() {
+            missed = Missed::Nothing;
+        }
         if missed == Missed::Commit {
             super::held::check_with_old_snapshot(unused);
         }
@@ -199,7 +214,18 @@ unsafe fn start_again(query: *mut QueryDesc, used_before: usize) -> Option<*mut 
             end(start());
             HAS_VOLATILE.get() == Some(true)
         });
-        (!has_volatile && snapshot::advance_for_rerun(used_before)).then(start)
+        let advance = || match isolation::is_read_committed() {
+            true => {
+                let latest = pg_sys::GetLatestSnapshot();
+                let has_moved = start::move_to(latest, used_before);
+                if has_moved {
+                    compat::move_snapshot(pg_sys::GetActiveSnapshot(), latest);
+                }
+                has_moved
+            }
+            false => snapshot::advance_for_rerun(used_before),
+        };
+        (!has_volatile && advance()).then(start)
     }
 }
 

@@ -15,8 +15,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub use super::held::Outcome;
 use super::held::{self, Mark, lock_for};
-use super::{twins, values};
-use crate::capture::transaction::{self, read_committed};
+use super::{first_writer, twins, values};
+use crate::capture::transaction::{self, read_committed, start};
 use crate::data::keys::{Claimant, Precision, Strength};
 use crate::data::position;
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
@@ -88,6 +88,8 @@ pub struct Attempt {
     /// Every commit up to here was visible before the heap looked at the row.
     since: Position,
     is_recent: bool,
+    /// It updates or deletes a row.
+    replaces: bool,
 }
 
 type Values = IndexSet<Lock, FxBuildHasher>;
@@ -121,6 +123,10 @@ struct Needs {
     /// The key of the row without one of its own that is being updated, and where its new version goes.
     renamed: Option<(Key, *mut TupleTableSlot)>,
     claims: Vec<Claim>,
+    /// The keys of the rows that it writes: that of the version which it replaces, and new primary keys.
+    written: Vec<Key>,
+    /// The operation has asked for its own locks.
+    is_locked: bool,
     /// In the order of the indexes, in which PostgreSQL would wait for them.
     values: Values,
     /// They end at a value that is taken. The others are needed only if that has gone after the wait.
@@ -205,11 +211,13 @@ unsafe fn begin_if(
     let table = unsafe { Table::of(relation) };
     let mut needs = NEEDS.with(Option::take).unwrap_or_default();
     needs.claims.clear();
+    needs.written.clear();
     needs.renamed = None;
     needs.rivals.deferrable.clear();
     let (is_wanted, mark) = (wants_locks(&table), held::mark());
+    let replaces = matches!(operation, Operation::Update(..) | Operation::Delete(_));
     let mut attempt =
-        Attempt { outcome: Outcome::Unasked, mark, since: Position(0), is_recent: false };
+        Attempt { outcome: Outcome::Unasked, mark, since: Position(0), is_recent: false, replaces };
     // SAFETY: as the caller promises, and the statement's snapshot keeps newer versions.
     let writer = |tid| unsafe {
         let version = Version::pin(relation, place_of(newest_version(relation, tid)));
@@ -219,9 +227,26 @@ unsafe fn begin_if(
     };
     let is_recent =
         || operation.row().is_some_and(|tid| read_committed::is_recent(&table, || writer(tid)));
-    if is_wanted || read_committed::takes_claims(&table) || is_recent() {
+    let may_be_second = || {
+        isolation::first_writer_wins()
+            && !matches!(operation, Operation::Lock(..))
+            && position::visible() > start::position()
+    };
+    if is_wanted || read_committed::takes_claims(&table) || may_be_second() || is_recent() {
         // SAFETY: as the caller promises.
         attempt.outcome = unsafe { needs.meet(relation, &table, operation, is_wanted) };
+        needs.is_locked = is_wanted;
+        if let Operation::Update(tid, _) | Operation::Delete(tid) = operation
+            && may_be_second()
+        {
+            match needs.is_twin {
+                true => first_writer::check_writer(&table, writer(tid)),
+                false => needs.check_later(&table, &[Claim::exclusive(needs.written[0])]),
+            }
+            if is_wanted {
+                first_writer::check();
+            }
+        }
     }
     if matches!(operation, Operation::Lock(_, Intent::Select, ..)) {
         held::note_selected(held::count().saturating_sub(mark.held));
@@ -278,19 +303,17 @@ impl Attempt {
     /// Makes the operation's claims if it was done, and gives its locks back if there was no row.
     pub fn end(self, result: TM_Result::Type) {
         match result {
-            TM_Result::TM_Ok => NEEDS.with(|needs| {
-                if let Some(Needs { table: Some(table), claims, renamed, .. }) = needs.as_deref() {
-                    if let Some((origin, slot)) = *renamed {
+            TM_Result::TM_Ok => {
+                let Some(needs) = NEEDS.with(Option::take) else { return };
+                if let Some(table) = &needs.table {
+                    if let Some((origin, slot)) = needs.renamed {
                         // SAFETY: the update has just put the new version's place into its slot.
                         twins::note_origin(table, place_of(unsafe { (*slot).tts_tid }), origin);
                     }
-                    if self.is_recent {
-                        read_committed::claim_recent(table, self.since, claims);
-                    } else {
-                        read_committed::claim(table, self.since, claims);
-                    }
+                    needs.claim(table, self);
                 }
-            }),
+                NEEDS.set(Some(needs));
+            }
             TM_Result::TM_Deleted | TM_Result::TM_WouldBlock => held::release_since(self.mark),
             _ => {}
         }
@@ -446,6 +469,31 @@ fn lock_old_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &m
 }
 
 impl Needs {
+    /// Has the statement find out whether these claims of the operation would lose. Their grants
+    /// mostly show that they would not.
+    fn check_later(&self, table: &Rc<Table>, claims: &[Claim]) {
+        let last_rival = if self.is_locked { held::last_conflict() } else { position::visible() };
+        if last_rival > start::position() {
+            first_writer::check_later(table, claims.iter().copied());
+        }
+    }
+
+    /// Makes the claims of an operation that the heap has done.
+    fn claim(&self, table: &Rc<Table>, attempt: Attempt) {
+        if isolation::first_writer_wins() {
+            read_committed::claim_written(table, &self.written);
+            // A duplicate is no conflict, and the indexes have yet to look for one.
+            let new = self.written.iter().skip(usize::from(attempt.replaces));
+            self.check_later(table, &new.copied().map(Claim::exclusive).collect::<Vec<_>>());
+        } else if !isolation::is_read_committed() && isolation::is_locking() && !self.is_twin {
+            self.check_later(table, &self.claims);
+        }
+        match attempt.is_recent {
+            true => read_committed::claim_recent(table, attempt.since, &self.claims),
+            false => read_committed::claim(table, attempt.since, &self.claims),
+        }
+    }
+
     /// Works out the operation's claims and, if `is_wanted`, takes its locks.
     ///
     /// A row is locked by the key of its newest version. That can change during the wait, and always
@@ -543,6 +591,7 @@ impl Needs {
     ) {
         self.locks.clear();
         self.claims.clear();
+        self.written.clear();
         self.values.clear();
         self.rivals.deferrable.clear();
         self.rivals.taken.clear();
@@ -582,11 +631,12 @@ impl Needs {
         indexes: &mut OpenIndexes,
         on_duplicate: OnDuplicate,
     ) {
-        let Self { claims, values, ends_at_duplicate, rivals, new, scratch, .. } = self;
+        let Self { claims, written, values, ends_at_duplicate, rivals, new, scratch, .. } = self;
         let precision = Precision::ByOverlap;
         let mut claimant =
             Claimant { table, precision, is_at_cut: false, indexes, claims, scratch };
         claimant.insert(new);
+        written.extend(table.row_index().map(|_| claimant.row_key(new)));
         // SAFETY: as the caller promises.
         let columns = unsafe { compat::attributes((*relation).rd_att) };
         // No other transaction draws the same number from a sequence.
@@ -623,7 +673,7 @@ impl Needs {
         operation: Operation,
         newest: ItemPointerData,
     ) {
-        let Self { claims, values, rivals, old, new, changed, scratch, .. } = self;
+        let Self { claims, written, values, rivals, old, new, changed, scratch, .. } = self;
         let precision = Precision::ByOverlap;
         // The heap will report a version that is not the newest, and PostgreSQL will then start over.
         let is_current = operation.row().map(place_of) == Some(place_of(newest));
@@ -650,6 +700,9 @@ impl Needs {
         }
         let row = claimant.lock(old, place_of(newest), strength);
         (self.is_twin, self.is_own) = (table.may_have_twins(old), version.is_own());
+        if !self.is_twin && !matches!(operation, Operation::Lock(..)) {
+            written.push(row.key);
+        }
         let is_in_doubt = !isolation::is_locking() && !self.is_twin && !operation.may_wait();
         self.local_lock = is_in_doubt.then(|| super::local::own_lock(&version)).flatten();
         let intent = match operation {
@@ -668,6 +721,9 @@ impl Needs {
         match operation {
             Operation::Update(..) if is_current => {
                 claimant.appear(new, Some(changed), row.is_numbered);
+                if table.row_index().is_some_and(|at| table.indexes[at].reads_any(changed)) {
+                    written.push(claimant.row_key(new));
+                }
                 for (at, index) in table.indexes.iter().enumerate() {
                     // The keys of an exclusion constraint may also be those of rows that do not clash.
                     if !index.is_unique || index.reads_any(changed) {

@@ -1,12 +1,16 @@
-//! Makes every client's transaction run under snapshot isolation, unless `interlock.locking` is on.
-//! READ COMMITTED is then real, and the default.
+//! The four modes in which a client's transaction can run. All else asks the predicates here.
+//!
+//! | Mode | Snapshot | A write | The second writer of a row |
+//! |---|---|---|---|
+//! | READ COMMITTED, the default | New for each statement | Locks its row | Gets `40001` at its statement |
+//! | REPEATABLE READ | One | Locks | The same |
+//! | `interlock.optimistic` | One | Takes no lock | Gets `40001`, perhaps at `COMMIT` |
+//! | `interlock.locking` | As its level says | Locks | At READ COMMITTED waits, and commits too |
 //!
 //! All ways to choose a level, from `BEGIN` to a startup packet, end in one of two settings. So
-//! the rule sits in their check hooks, which may change a value or turn it down. What the client
-//! asked for is remembered, since a program for READ COMMITTED needs more protection.
-//! It is also what `SHOW` says: a pool that reads the level and sets it again must ask for nothing new.
+//! the rules sit in their hooks, which may change a value or turn it down.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, GucSource};
@@ -19,7 +23,22 @@ use crate::pg::settings::{builtin, is_client, reject};
 const SNAPSHOT_ISOLATION: c_int = pg_sys::XACT_REPEATABLE_READ as c_int;
 const READ_COMMITTED: c_int = pg_sys::XACT_READ_COMMITTED as c_int;
 
-/// `interlock.locking`. On, writers of one row wait for one another as on PostgreSQL, so that
+/// The value of `default_transaction_isolation` while nobody has named a level.
+const UNNAMED: c_int = -1;
+
+const OPTIMISTIC_NAME: &CStr = c"interlock.optimistic";
+
+/// `interlock.optimistic`. On, a transaction has one snapshot and its writes take no locks, which saves
+/// a barrier for each statement and a round trip for each row.
+///
+/// It is off because a rival can then fail a `COMMIT`, which some libraries take for a success. Turn it on
+/// for programs that retry whole transactions. See `journal/right-by-default.md`, which has the figures.
+static OPTIMISTIC: GucSetting<bool> = GucSetting::<bool>::new(false);
+
+/// What that was for the running transaction, if it has been set too late to count.
+static WAS_OPTIMISTIC: Local<Option<bool>> = Local::new(None);
+
+/// `interlock.locking`. On, the second writer of a row waits and then commits, as on PostgreSQL, so that
 /// programs which never retry after `40001` work. How many retries that saves was not measured.
 ///
 /// It is off because it gives up promise 2 at READ COMMITTED, and costs a round trip for each row
@@ -37,7 +56,7 @@ static CHECK_TIMING: Local<pg_sys::GucEnumCheckHook> = Local::new(None);
 /// Holds `default_transaction_isolation` as it was set, in place of PostgreSQL's own variable. So
 /// it follows rollbacks, and travels with the session, like any setting. The server's own
 /// configuration asks for nothing.
-static mut ASKED_BY_DEFAULT: c_int = READ_COMMITTED;
+static mut ASKED_BY_DEFAULT: c_int = UNNAMED;
 
 static DEFAULT: Local<*const pg_sys::config_enum> = Local::new(std::ptr::null());
 
@@ -62,9 +81,17 @@ static CHAIN: Local<Chain> = Local::new(Chain { running: None, last: None, next:
 pub fn enforce() {
     GucRegistry::define_bool_guc(
         c"interlock.locking",
-        c"Has writers wait for one another across the group, and makes READ COMMITTED real.",
+        c"Lets the second writer of a row commit too, at READ COMMITTED.",
         c"It is set with ALTER DATABASE, and holds for the sessions that begin afterwards.",
         &LOCKING,
+        GucContext::Userset,
+        GucFlags::default(),
+    );
+    GucRegistry::define_bool_guc(
+        OPTIMISTIC_NAME,
+        c"Gives a transaction one snapshot, and has its writes take no locks.",
+        c"It is faster, but a conflict may fail the COMMIT. It does not apply where READ COMMITTED is named.",
+        &OPTIMISTIC,
         GucContext::Userset,
         GucFlags::default(),
     );
@@ -73,7 +100,7 @@ pub fn enforce() {
         let [default, current] = [c"default_transaction_isolation", c"transaction_isolation"]
             .map(|name| &mut *builtin(name).cast::<pg_sys::config_enum>());
         default.check_hook = Some(check_default);
-        current.show_hook = Some(show_current);
+        default.show_hook = Some(show_default);
         current.assign_hook = Some(assign_current);
         CURRENT.set(current);
         CHECK_TIMING.set(current.check_hook.replace(check_current));
@@ -84,11 +111,18 @@ pub fn enforce() {
         }
         default.variable = &raw mut ASKED_BY_DEFAULT;
         default.assign_hook = Some(assign_default);
-        (default.boot_val, default.reset_val) = (READ_COMMITTED, READ_COMMITTED);
+        (default.boot_val, default.reset_val) = (UNNAMED, UNNAMED);
+        let levels = (0..).map(|at| *default.options.add(at)).take_while(|it| !it.name.is_null());
+        let name = c"read committed".as_ptr();
+        let more =
+            [pg_sys::config_enum_entry { name, val: UNNAMED, hidden: true }, Default::default()];
+        default.options = levels.chain(more).collect::<Vec<_>>().leak().as_ptr();
         DEFAULT.set(default);
         let locking = &mut *builtin(c"interlock.locking").cast::<pg_sys::config_bool>();
         locking.check_hook = Some(check_locking);
         locking.assign_hook = Some(assign_locking);
+        (*builtin(OPTIMISTIC_NAME).cast::<pg_sys::config_bool>()).assign_hook =
+            Some(assign_optimistic);
     }
 }
 
@@ -97,19 +131,86 @@ pub fn holds() -> bool {
     unsafe { pg_sys::XactIsoLevel == SNAPSHOT_ISOLATION }
 }
 
-/// Whether this client's writes take locks in the group.
+/// Whether this transaction's writes take locks in the group.
 pub fn is_locking() -> bool {
-    LOCKING.get() && is_client()
+    is_client() && !is_optimistic()
+}
+
+/// Whether this client's transaction has one snapshot and no write locks, by `interlock.optimistic`.
+pub fn is_optimistic() -> bool {
+    WAS_OPTIMISTIC.get().unwrap_or(OPTIMISTIC.get()) && !LOCKING.get() && holds() && is_client()
 }
 
 /// Whether each statement of this client's transaction has a snapshot of its own.
 pub fn is_read_committed() -> bool {
-    is_locking() && !holds()
+    is_client() && !holds()
+}
+
+/// Whether this transaction may write a row that another has committed since it began.
+pub fn second_writer_commits() -> bool {
+    LOCKING.get() && is_read_committed()
+}
+
+/// Whether it may not, although each of its statements sees such commits.
+pub fn first_writer_wins() -> bool {
+    is_read_committed() && !second_writer_commits()
+}
+
+/// Whether `interlock.locking` is on for this client's database.
+pub fn is_locking_on() -> bool {
+    LOCKING.get() && is_client()
 }
 
 /// The level that a transaction gets for the one that it has asked for.
-fn granted(asked: c_int, is_locking: bool) -> c_int {
-    if is_locking { asked } else { SNAPSHOT_ISOLATION }
+fn granted(asked: c_int) -> c_int {
+    granted_if(asked, OPTIMISTIC.get() && !LOCKING.get())
+}
+
+fn granted_if(asked: c_int, is_optimistic: bool) -> c_int {
+    match asked {
+        _ if !is_client() => SNAPSHOT_ISOLATION,
+        UNNAMED if is_optimistic => SNAPSHOT_ISOLATION,
+        UNNAMED => READ_COMMITTED,
+        level => level,
+    }
+}
+
+/// Sets the level of the client's transactions to come. The server's own is REPEATABLE READ.
+fn set_default(is_optimistic: bool) {
+    if is_client() {
+        // SAFETY: plain globals. The record lives as long as the process.
+        unsafe {
+            pg_sys::DefaultXactIsoLevel = granted_if(ASKED_BY_DEFAULT, is_optimistic);
+            (*CURRENT.get()).reset_val = granted_if(UNNAMED, is_optimistic);
+        }
+    }
+}
+
+/// This backend begins to serve a client's session.
+pub fn begin_session() {
+    set_default(OPTIMISTIC.get() && !LOCKING.get());
+}
+
+/// Fails a statement for which `interlock.optimistic` was set locally, but too late to take effect.
+pub fn before_statement() {
+    // SAFETY: the record lives as long as the process, and its stack as long as the transaction.
+    let is_local = || unsafe {
+        let last = (*builtin(OPTIMISTIC_NAME)).stack.as_ref();
+        last.is_some_and(|it| it.state != pg_sys::GucStackState::GUC_SET)
+    };
+    if WAS_OPTIMISTIC.get().is_some_and(|it| it != OPTIMISTIC.get()) && is_local() {
+        let message = "interlock.optimistic must be set before any query or savepoint";
+        fail(PgSqlErrorCode::ERRCODE_ACTIVE_SQL_TRANSACTION, message);
+    }
+}
+
+/// The level that the transaction, or else its session, has named.
+pub fn named() -> Option<&'static str> {
+    match asked() {
+        UNNAMED => None,
+        SNAPSHOT_ISOLATION => Some("REPEATABLE READ"),
+        _ => Some("READ COMMITTED"),
+    }
 }
 
 /// Whether the transaction, its session, its role or the database has asked for REPEATABLE READ.
@@ -129,6 +230,7 @@ pub fn stands_in_for_read_committed() -> bool {
 
 pub fn after_transaction() {
     ASKED.set(None);
+    WAS_OPTIMISTIC.set(None);
 }
 
 /// Runs a COMMIT or a ROLLBACK with `AND CHAIN`. The transaction itself ends only afterwards.
@@ -147,7 +249,7 @@ pub fn around_chain(is_commit: bool, run: impl FnOnce()) {
 
 /// PL/pgSQL is about to commit or roll back with `AND CHAIN`, or has done so. That passes no other hook.
 pub fn on_chain_in_procedure(is_done: bool) {
-    static LEVEL: Local<c_int> = Local::new(READ_COMMITTED);
+    static LEVEL: Local<c_int> = Local::new(UNNAMED);
     match is_done {
         false => LEVEL.set(asked()),
         true => CHAIN.with(|chain| chain.running = Some(LEVEL.get())),
@@ -178,7 +280,7 @@ unsafe extern "C-unwind" fn check_default(
     let level = unsafe { &mut *level };
     let is_allowed = is_allowed(*level, source);
     if source < GucSource::PGC_S_GLOBAL {
-        *level = READ_COMMITTED;
+        *level = UNNAMED;
     }
     is_allowed
 }
@@ -192,7 +294,7 @@ fn is_allowed(level: c_int, source: GucSource::Type) -> bool {
         )
 }
 
-/// A writer that takes no locks makes their holders fail, so no session chooses for itself.
+/// It gives up promise 2, so only the database's owner may choose it.
 #[pg_guard]
 unsafe extern "C-unwind" fn check_locking(
     _is_on: *mut bool,
@@ -211,13 +313,31 @@ unsafe extern "C-unwind" fn check_locking(
 
 #[pg_guard]
 unsafe extern "C-unwind" fn assign_locking(is_on: bool, _extra: *mut c_void) {
-    if is_client() {
-        // SAFETY: plain globals. The record lives as long as the process.
-        unsafe {
-            pg_sys::DefaultXactIsoLevel = granted(ASKED_BY_DEFAULT, is_on);
-            (*CURRENT.get()).reset_val = granted(READ_COMMITTED, is_on);
+    set_default(OPTIMISTIC.get() && !is_on);
+}
+
+/// The running transaction follows the setting until its first query or savepoint. A rollback also comes
+/// here, but not from a live transaction.
+#[pg_guard]
+unsafe extern "C-unwind" fn assign_optimistic(is_on: bool, _extra: *mut c_void) {
+    let is_optimistic = is_on && !LOCKING.get();
+    set_default(is_optimistic);
+    // SAFETY: plain globals. Nothing depends on the level before the first snapshot.
+    unsafe {
+        if is_client() && pg_sys::IsTransactionState() && is_on != OPTIMISTIC.get() {
+            if is_too_late() {
+                WAS_OPTIMISTIC.with(|it| _ = it.get_or_insert(OPTIMISTIC.get()));
+            } else {
+                pg_sys::XactIsoLevel = granted_if(asked(), is_optimistic);
+            }
         }
     }
+}
+
+/// Whether the running transaction has begun to work in its mode.
+fn is_too_late() -> bool {
+    // SAFETY: these only read the transaction's state.
+    unsafe { pg_sys::FirstSnapshotSet || pg_sys::IsSubTransaction() }
 }
 
 /// Keeps a transaction at the level that it has begun to work at, since its claims depend on that.
@@ -225,12 +345,8 @@ unsafe extern "C-unwind" fn assign_locking(is_on: bool, _extra: *mut c_void) {
 #[pg_guard]
 unsafe extern "C-unwind" fn assign_current(level: c_int, _extra: *mut c_void) {
     // SAFETY: these only read the transaction's state.
-    let is_too_late = unsafe {
-        level != pg_sys::XactIsoLevel
-            && pg_sys::IsTransactionState()
-            && (pg_sys::FirstSnapshotSet || pg_sys::IsSubTransaction())
-    };
-    if is_too_late && is_client() {
+    let changes = unsafe { level != pg_sys::XactIsoLevel && pg_sys::IsTransactionState() };
+    if changes && is_too_late() && is_client() {
         let message = "cannot reset the isolation level after a query or a savepoint";
         fail(PgSqlErrorCode::ERRCODE_ACTIVE_SQL_TRANSACTION, message);
     }
@@ -243,20 +359,17 @@ unsafe extern "C-unwind" fn assign_default(level: c_int, _extra: *mut c_void) {
     if is_client() && unsafe { pg_sys::IsTransactionState() } {
         ASKED.set(Some(asked()));
     }
-    let level = if HAS_OWN_DEFAULT.get() { level } else { granted(level, is_locking()) };
+    let level = if HAS_OWN_DEFAULT.get() { level } else { granted(level) };
     // SAFETY: a plain global.
     unsafe { pg_sys::DefaultXactIsoLevel = level };
 }
 
-/// Shows the level that a client has asked for, though it may get a stronger one. PostgreSQL does
-/// the same for READ UNCOMMITTED.
+/// Shows the level that a client's transactions get, so that a pool which sets it again asks for nothing new.
 #[pg_guard]
-unsafe extern "C-unwind" fn show_current() -> *const c_char {
-    // SAFETY: plain globals. The record lives as long as the process, and the level is one of its values.
+unsafe extern "C-unwind" fn show_default() -> *const c_char {
+    // SAFETY: a plain global. The record lives as long as the process, and the level is one of its values.
     unsafe {
-        let is_replaced = is_client() && !is_locking();
-        let level = if is_replaced { asked() } else { pg_sys::XactIsoLevel };
-        pg_sys::config_enum_lookup_by_value(DEFAULT.get().cast_mut(), level)
+        pg_sys::config_enum_lookup_by_value(DEFAULT.get().cast_mut(), pg_sys::DefaultXactIsoLevel)
     }
 }
 
@@ -273,18 +386,15 @@ unsafe extern "C-unwind" fn check_current(
             return false;
         }
         if !is_own_choice(source) {
-            *level = granted(asked, is_locking());
+            *level = granted(asked);
         }
         // A value that is only being stored has nothing to do with the running transaction.
         if source == GucSource::PGC_S_TEST {
             return true;
         }
-        // It may be too late to ask for another level, although the same would be granted.
         let is_named = source == GucSource::PGC_S_SESSION;
-        let is_other = is_named && is_client() && !is_locking() && asked != self::asked();
-        let mut checked = if is_other { READ_COMMITTED } else { *level };
         let is_in_time = (CHECK_TIMING.get())
-            .is_none_or(|check| pg_guard_ffi_boundary(|| check(&raw mut checked, extra, source)));
+            .is_none_or(|check| pg_guard_ffi_boundary(|| check(level, extra, source)));
         if is_named && is_in_time {
             ASKED.set(Some(asked));
         }

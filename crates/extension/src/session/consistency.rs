@@ -32,7 +32,7 @@ const LEVELS: [(&CStr, Option<Consistency>); 3] = [
 const LOCAL: c_int = 1;
 const SYNCHRONIZED: c_int = 2;
 
-static mut LEVEL: c_int = 0;
+static mut LEVEL: c_int = SYNCHRONIZED;
 static RETRIES: GucSetting<i32> = GucSetting::<i32>::new(20);
 
 /// Whether this transaction asked for synchronized reads, and has not yet waited for the group.
@@ -79,7 +79,7 @@ pub fn define() {
             c"With auto, only the first transaction of a connection waits, unless locking is on."
                 .as_ptr(),
             &raw mut LEVEL,
-            0,
+            SYNCHRONIZED,
             levels.as_ptr(),
             pg_sys::GucContext::PGC_USERSET,
             0,
@@ -103,7 +103,7 @@ pub fn define() {
 pub fn of(settings: &Settings) -> Option<Consistency> {
     let value = settings.get(CONSISTENCY_NAME);
     let level = LEVELS.iter().find(|(name, _)| **name == *value).and_then(|&(_, level)| level);
-    level.or(isolation::is_locking().then_some(Consistency::Synchronized))
+    level.or(isolation::is_locking_on().then_some(Consistency::Synchronized))
 }
 
 pub fn retries_of(settings: &Settings) -> u32 {
@@ -158,9 +158,20 @@ pub fn before_statement() {
         pass_barrier();
         let _ = snapshot::advance();
     }
+    isolation::before_statement();
     check_staleness(false);
+    tell_of_one_snapshot();
     snapshot::before_statement();
-    locks::before_statement(isolation::is_locking() && level != LOCAL);
+    locks::before_statement(is_each_statement_synchronized());
+}
+
+/// Spares the later statements of a block their barriers, if they will take no snapshot.
+fn tell_of_one_snapshot() {
+    // SAFETY: these only read the transaction's state.
+    let is_fixed = unsafe { pg_sys::FirstSnapshotSet && pg_sys::IsTransactionBlock() };
+    if is_fixed && !isolation::is_read_committed() && !snapshot::has_run() {
+        super::tell_gateway(&Report::OneSnapshot);
+    }
 }
 
 /// Whether all is visible that was acknowledged before the client sent its running message.
@@ -169,8 +180,17 @@ pub fn has_message_passed_barrier() -> bool {
     unsafe {
         let is_first = !pg_sys::IsTransactionBlock()
             || pg_sys::GetCurrentTransactionStartTimestamp() == message_start();
-        LEVEL == SYNCHRONIZED && is_first || LEVEL != LOCAL && isolation::is_read_committed()
+        LEVEL == SYNCHRONIZED && is_first
+            || isolation::is_read_committed() && is_each_statement_synchronized()
     }
+}
+
+/// Whether the gateway passes a barrier for each message of this transaction.
+fn is_each_statement_synchronized() -> bool {
+    // SAFETY: a plain global.
+    let level = unsafe { LEVEL };
+    level == SYNCHRONIZED && isolation::is_read_committed()
+        || level != LOCAL && isolation::is_locking_on()
 }
 
 /// Under READ COMMITTED, passes a barrier for the checks that run at a commit, or during a
@@ -183,8 +203,7 @@ fn before_late_query() {
     let bytes = || unsafe { (*pg_sys::MyBEEntry).st_progress_param[0] };
     let has_read_more = COPIED.with(|last| last.is_some() && last.replace(bytes()) != *last);
     let is_due = has_read_more || is_at_commit && PASSED_IN.get() != now;
-    // SAFETY: a plain global.
-    if is_due && isolation::is_read_committed() && unsafe { LEVEL != LOCAL } {
+    if is_due && isolation::is_read_committed() && is_each_statement_synchronized() {
         pass_barrier();
         PASSED_IN.set(if is_at_commit { now } else { 0 });
         let _ = snapshot::advance();

@@ -145,6 +145,7 @@ fn adopt(bytes: &[u8]) {
 }
 
 fn forget() -> Option<Settings> {
+    isolation::begin_session();
     timeout::disarm();
     placeholders::changed_client();
     if !BACKEND.with(|backend| backend.pooled) {
@@ -441,7 +442,7 @@ fn describe(settings: Settings, sequences: Memory) -> Session {
     Session {
         parsing: settings.parsing(),
         consistency: consistency::of(&settings),
-        locking: isolation::is_locking(),
+        locking: isolation::is_locking_on(),
         retries: consistency::retries_of(&settings),
         idle_timeout_ms: timeout::idle_ms_of(&settings),
         idle_in_block_timeout_ms: timeout::idle_in_block_ms_of(&settings),

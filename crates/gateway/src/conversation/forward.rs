@@ -249,6 +249,7 @@ impl Conversation {
         let may_commit = kind == Kind::Other && !running.deferred && !running.has_begun;
         running.may_end |= closing || may_commit;
         running.has_snapshot &= !running.closing;
+        running.keeps_snapshot &= !running.closing;
         (running.closing, running.has_ended) = (closing, false);
         running.spared_until = if alone { now + CLOSING_GRACE } else { Duration::ZERO };
     }

@@ -232,6 +232,7 @@ impl Conversation {
                     running.rolled_back = Some(Box::new(RolledBack { begin, has_own_parsing }));
                 }
             }
+            Report::OneSnapshot => self.running().keeps_snapshot = true,
             Report::Synchronized => self.running().is_synchronized = true,
             Report::Pinning(is_pinning) => self.running().is_pinning = is_pinning,
             Report::Terminating(token) => self.termination_token = Some(token),
@@ -407,6 +408,7 @@ impl Conversation {
             b"SAVEPOINT" => self.has_savepoint |= self.is_serving(),
             b"COMMIT" | b"ROLLBACK" => {
                 self.running().has_snapshot = false;
+                self.running().keeps_snapshot = false;
                 // Something has ended for good, and must not happen twice.
                 if self.is_serving() {
                     let is_last = !self.expected.iter().skip(1).any(|it| it.reply.runs_statement());
@@ -498,6 +500,7 @@ impl Conversation {
         self.parameters = self.backend().parameters.clone();
         let running = self.running();
         running.has_snapshot &= !running.closing;
+        running.keeps_snapshot &= !running.closing;
         (running.errored, running.closing) = (false, false);
         running.is_in_failed_block = status == Status::FailedBlock;
         (running.committed, running.only_resets) = (Committed::default(), false);

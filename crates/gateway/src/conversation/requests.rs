@@ -354,6 +354,7 @@ impl Conversation {
         };
         let may_take_another = consistency == Some(Consistency::Synchronized)
             && (self.session.locking
+                || !matches!(&self.transaction, Transaction::Running(it) if it.keeps_snapshot)
                 || matches!(message.request, Query { text } if sql::may_hold_several(text)));
         let is_waived = self.barrier_waived_at == Some(message.at) && self.only_resets(message);
         if takes_none || is_waived || has_one && !may_take_another {

@@ -71,6 +71,8 @@ pub struct Running {
     pub executed: bool,
     /// A statement that takes a snapshot has completed.
     pub has_snapshot: bool,
+    /// Its later statements will take no other.
+    pub keeps_snapshot: bool,
     /// It has asked for synchronized reads, whatever the session says.
     pub is_synchronized: bool,
     /// The running statement must not succeed unless the session may keep its backend.

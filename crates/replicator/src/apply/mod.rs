@@ -47,8 +47,7 @@ const CAP_STEP: Duration = Duration::from_millis(5);
 /// How long apply stands still for a mark.
 const MARK_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Requests for a copy of the ledger as it stands between two entries.
-pub type LedgerRequests = mpsc::Receiver<oneshot::Sender<Ledger>>;
+pub type LedgerRequests = mpsc::Receiver<crate::state_machine::LedgerRequest>;
 
 /// Starts the thread, and returns once it has found that PostgreSQL connects with `ledger`.
 pub async fn start(
@@ -216,7 +215,7 @@ impl Follower {
                     failed => self.recover(failed).await?,
                 },
                 _ = lock_ticks.tick() => self.locks.tick(),
-                Some(request) = requested.recv() => drop(request.send(self.ledger.clone())),
+                Some(request) = requested.recv() => request(&self.ledger),
                 entries = reader.next(READ_BYTES), if self.schedule.has_room() => {
                     let entries = entries.map_err(|error| Failure::Log(error.to_string()))?;
                     if !std::mem::replace(&mut is_confirmed, true) {

@@ -10,11 +10,13 @@ mod search;
 
 use crate::state::Shared;
 pub use archive::{Archive, keep};
-use interlock_writeset::{Claim, Position, Verdict, WriteSet};
-use rustc_hash::FxHashMap;
+use interlock_certifier::Escalation;
+use interlock_writeset::{Claim, Key, Position, Verdict, WriteSet};
+use rustc_hash::{FxHashMap, FxHashSet};
 pub use search::{Evidence, Listings};
 
-use crate::CommitError;
+use crate::state_machine::Ledger;
+use crate::{CommitError, Standing};
 
 /// Checks of one write set. Each starts where the last ended, and so takes much less time.
 const PASSES_MAX: usize = 4;
@@ -51,6 +53,41 @@ pub async fn revalidate(
         }
     }
     Ok(None)
+}
+
+/// The key of one of these claims on rows of `table` that would lose to a commit after `since`, as far
+/// as this member has read the log. If nothing can tell any more, that is the table's.
+pub async fn find_rival(
+    shared: &Shared,
+    since: Position,
+    table: Key,
+    claims: Vec<Claim>,
+) -> Result<Option<Key>, CommitError> {
+    let in_memory = move |ledger: &Ledger| {
+        let certifier = &ledger.certifier;
+        let is_listed = |it: &Escalation| it.tables.contains(&table);
+        if since < certifier.horizon() || certifier.escalations_after(since).any(is_listed) {
+            return Err(claims);
+        }
+        let loses = |&claim: &Claim| certifier.last_rival(claim, since).is_none_or(|it| it > since);
+        Ok(claims.into_iter().find(loses).map(Claim::key))
+    };
+    let claims = match shared.with_ledger(in_memory).await {
+        Some(Ok(rival)) => return Ok(rival),
+        Some(Err(claims)) => claims,
+        None => return Err(CommitError::Refused(Standing::Stopped)),
+    };
+    let _pin = shared.archive.pin(since);
+    let rivals: FxHashSet<_> = claims.into_iter().flat_map(Claim::rivals).collect();
+    let search = move |it: &Evidence| {
+        it.search(
+            since,
+            |key| key == table,
+            |claim, _| rivals.contains(&claim).then(|| claim.key()),
+        )
+    };
+    let evidence = Evidence::gather(shared, Listings::Read).await?;
+    Ok(evidence.examine(search).await.unwrap_or(Some(table)))
 }
 
 /// For each claim that a write set would lose to, from which position, and its own claim's number.

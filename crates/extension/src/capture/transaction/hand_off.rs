@@ -73,10 +73,6 @@ const PATIENCE_STEP_MS: u64 = 250;
 pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     super::check_late_locks();
     let snapshot = position::of_transaction();
-    assert!(
-        isolation::holds() || isolation::is_locking(),
-        "a client's transaction escaped snapshot isolation"
-    );
     // Names in the write set must be no older than that position.
     // SAFETY: a transaction is running.
     unsafe { pg_sys::AcceptInvalidationMessages() };

@@ -12,6 +12,7 @@ pub mod overtaken;
 pub mod read_committed;
 pub mod snapshot;
 mod spool;
+pub mod start;
 pub mod statement;
 pub mod workers;
 
@@ -243,6 +244,7 @@ pub fn claim(claim: Claim, table: &str) {
 /// The snapshot moves past them if it can. `released_at` covers what they may have committed
 /// through other connections, with no claim on the lock.
 pub fn lock_granted(claim: Claim, is_for_session: bool, released_at: Position) {
+    start::move_to_present();
     if crate::pg::isolation::is_read_committed() || snapshot::advance() {
         return;
     }
@@ -665,6 +667,7 @@ pub fn end() {
     crate::sequences::on_transaction_end();
     crate::pg::isolation::after_transaction();
     read_committed::end();
+    start::end();
     CURRENT.with(|current| {
         let small = current.take().filter(|it| it.peak_bytes <= KEPT_BYTES_MAX);
         *current = small.map(|mut old| {

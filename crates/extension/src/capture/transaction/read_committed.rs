@@ -8,6 +8,7 @@ use interlock_writeset::{Claim, Key, Mode, Position};
 use pgrx::pg_sys;
 use rustc_hash::FxBuildHasher;
 
+use super::start;
 use crate::data::position;
 use crate::data::table::Table;
 use crate::pg::backend::Local;
@@ -28,8 +29,10 @@ struct Positions {
     /// Those on rows that had changed since their table became full. An earlier insert may have
     /// the same key and no claim yet, so these stand in for no claim on a new value.
     recent: IndexSet<Claim, FxBuildHasher>,
-    /// The lengths of the two at each savepoint.
-    savepoints: Vec<[usize; 2]>,
+    /// The rows that are claimed from the transaction's start, since it has written them.
+    written: IndexSet<Key, FxBuildHasher>,
+    /// The lengths of the three at each savepoint.
+    savepoints: Vec<[usize; 3]>,
     /// Keeps the versions that are locked `FOR KEY SHARE` until their keys have been read.
     snapshot: Option<pg_sys::Snapshot>,
 }
@@ -61,6 +64,9 @@ pub fn before_statement() {
     let has_snapshot = || unsafe { pg_sys::IsTransactionState() && pg_sys::ActiveSnapshotSet() };
     if isolation::is_read_committed() && has_snapshot() {
         first_position();
+        if isolation::first_writer_wins() {
+            start::position();
+        }
     }
 }
 
@@ -124,6 +130,20 @@ pub fn claim(table: &Table, since: Position, claims: &[Claim]) {
                     it.tables[&table.key].claims += 1;
                     super::claim_on_from(table, since, claim);
                 }
+            }
+        });
+    }
+}
+
+/// Claims rows that an operation has written from the transaction's start, even if it had them locked.
+pub fn claim_written(table: &Table, rows: &[Key]) {
+    if takes_claims(table) {
+        let start = start::position();
+        with(|it| {
+            for &row in rows.iter().filter(|&&row| it.written.insert(row)) {
+                it.claimed.insert(Claim::exclusive(row));
+                it.tables[&table.key].claims += 1;
+                super::claim_on_from(table, start, Claim::exclusive(row));
             }
         });
     }
@@ -205,12 +225,13 @@ pub fn after_rider(was_first: bool) {
         let first = position::of_statement();
         with(|it| it.first = Some(first));
     }
-    with(|it| it.claimed.clear());
+    with(|it| (it.claimed.clear(), it.written.clear()));
+    start::end();
 }
 
 pub fn savepoint() {
     if isolation::is_read_committed() {
-        with(|it| it.savepoints.push([it.claimed.len(), it.recent.len()]));
+        with(|it| it.savepoints.push([it.claimed.len(), it.recent.len(), it.written.len()]));
     }
 }
 
@@ -218,10 +239,11 @@ pub fn savepoint() {
 pub fn end_savepoint(are_kept: bool) {
     POSITIONS.with(|positions| {
         if let Some(it) = positions
-            && let Some([claimed, recent]) = it.savepoints.pop().filter(|_| !are_kept)
+            && let Some([claimed, recent, written]) = it.savepoints.pop().filter(|_| !are_kept)
         {
             it.claimed.truncate(claimed);
             it.recent.truncate(recent);
+            it.written.truncate(written);
         }
     });
 }

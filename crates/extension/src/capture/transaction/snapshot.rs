@@ -89,7 +89,10 @@ pub fn before_statement() {
 /// `snapshot` is active or registered, and so a copy of PostgreSQL's own.
 pub unsafe fn note_read_with(snapshot: Snapshot) {
     // SAFETY: as the caller promises. Only a dirty snapshot has any other use for this field.
-    unsafe { (*snapshot).speculativeToken = IS_READ_WITH };
+    unsafe {
+        (*snapshot).speculativeToken = IS_READ_WITH;
+        super::start::note_read_with(snapshot);
+    }
 }
 
 const IS_READ_WITH: u32 = 1;
@@ -179,7 +182,8 @@ pub fn advance_for_rerun(used_before: usize) -> bool {
     true
 }
 
-fn has_used_what_changed_after(position: Position, used_before: usize) -> bool {
+/// Whether a table that it has written, or one of the first `used_before` that it has used, has changed.
+pub fn has_used_what_changed_after(position: Position, used_before: usize) -> bool {
     let has_changed = |table| last_change::of_rows(table) > position;
     // PostgreSQL would have kept a migration from redefining a table whose rows are locked.
     let is_redefined = |table| {

@@ -6,7 +6,7 @@ use std::ffi::{CStr, c_char};
 use interlock_link::Report;
 use pgrx::pg_sys::{self, CmdType, CommandTag, NodeTag};
 
-use super::{cut, guard, is_capturing, with};
+use super::{cut, guard, is_capturing, start, with};
 use crate::hooks::Utility;
 use crate::pg::backend::{Local, text};
 use crate::pg::isolation;
@@ -26,7 +26,7 @@ pub struct Statement {
 /// The modes that `COMMIT AND CHAIN` passes on.
 #[derive(Clone, Copy)]
 pub struct Chain {
-    is_repeatable_read: bool,
+    level: Option<&'static str>,
     is_read_only: bool,
     is_deferrable: bool,
 }
@@ -36,19 +36,15 @@ impl Chain {
         // SAFETY: plain globals.
         let (is_read_only, is_deferrable) =
             unsafe { (pg_sys::XactReadOnly, pg_sys::XactDeferrable) };
-        Self {
-            is_repeatable_read: isolation::asked_for_repeatable_read(),
-            is_read_only,
-            is_deferrable,
-        }
+        Self { level: isolation::named(), is_read_only, is_deferrable }
     }
 
     /// The statement that begins the next transaction.
     pub fn begin(self) -> String {
-        let level = if self.is_repeatable_read { "REPEATABLE READ" } else { "READ COMMITTED" };
+        let level = self.level.map(|it| format!("ISOLATION LEVEL {it}, ")).unwrap_or_default();
         let access = if self.is_read_only { "ONLY" } else { "WRITE" };
         let not = if self.is_deferrable { "" } else { "NOT " };
-        format!("BEGIN ISOLATION LEVEL {level}, READ {access}, {not}DEFERRABLE")
+        format!("BEGIN {level}READ {access}, {not}DEFERRABLE")
     }
 }
 
@@ -160,6 +156,7 @@ pub unsafe fn at_executor_end(query: *const pg_sys::QueryDesc) {
 }
 
 pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
+    let mut may_lock_tables = false;
     match utility.tag() {
         NodeTag::T_TransactionStmt
         | NodeTag::T_VariableSetStmt
@@ -170,10 +167,16 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
         | NodeTag::T_CallStmt => {}
         // It moves every row, so the places that were noted would mean nothing afterwards.
         NodeTag::T_ClusterStmt => cut(),
-        _ => with(|transaction| transaction.ran_ddl = true),
+        _ => {
+            with(|transaction| transaction.ran_ddl = true);
+            may_lock_tables = utility.tag() == NodeTag::T_LockStmt || changes_schema(utility);
+        }
     }
     let is_outermost = !IN_UTILITY.get();
     IN_UTILITY.during(true, run);
+    if may_lock_tables {
+        start::move_to_present();
+    }
     // SAFETY: the tag says what the node is.
     unsafe {
         if utility.tag() == NodeTag::T_CopyStmt && is_capturing() {
@@ -194,6 +197,14 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
             session::after_statement();
         }
     }
+}
+
+fn changes_schema(utility: &Utility) -> bool {
+    // SAFETY: it only looks at the parse tree.
+    utility.tag() == NodeTag::T_TruncateStmt
+        || utility.tag() != NodeTag::T_ExplainStmt
+            && unsafe { pg_sys::GetCommandLogLevel(utility.node()) }
+                == pg_sys::LogStmtLevel::LOGSTMT_DDL
 }
 
 unsafe fn describe(utility: &Utility) -> Statement {

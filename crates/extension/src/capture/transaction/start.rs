@@ -1,0 +1,114 @@
+//! The moment at which a READ COMMITTED transaction counts as having begun.
+//!
+//! It may not write a row that another has committed since, so such rows are certified from there.
+//! That is its first statement's snapshot, unless it takes a lock by name while nothing that it has used has changed.
+
+use interlock_writeset::Position;
+use pgrx::pg_sys::{self, Snapshot, TransactionId};
+
+use super::snapshot;
+use crate::data::position;
+use crate::pg::backend::Local;
+use crate::pg::isolation;
+
+struct Start {
+    position: Position,
+    /// The transactions that had not committed: this one and all later, and those in `running`.
+    xmax: TransactionId,
+    running: Vec<TransactionId>,
+    has_moved: bool,
+}
+
+static START: Local<Option<Start>> = Local::new(None);
+
+impl Start {
+    /// # Safety
+    /// `snapshot` is a live MVCC snapshot.
+    unsafe fn at(snapshot: Snapshot, has_moved: bool) -> Self {
+        // SAFETY: as the caller promises, and its lists are as long as it says.
+        unsafe {
+            let it = &*snapshot;
+            let list = |ids: *mut TransactionId, count| (0..count).map(move |at| *ids.add(at));
+            let running = list(it.xip, it.xcnt as usize).chain(list(it.subxip, it.subxcnt as _));
+            let xmax = if it.suboverflowed { it.xmin } else { it.xmax };
+            let position = position::of_snapshot(snapshot);
+            Self { position, xmax, running: running.collect(), has_moved }
+        }
+    }
+}
+
+/// The position after which no other commit may have written a row that this transaction writes.
+/// The first call fixes it, and must come from a statement.
+pub fn position() -> Position {
+    if !isolation::is_read_committed() {
+        return snapshot::position();
+    }
+    START.with(|it| it.as_ref().map(|it| it.position)).unwrap_or_else(|| {
+        // SAFETY: a transaction is running.
+        let start = unsafe { Start::at(position::statement_snapshot(), false) };
+        START.with(|it| it.insert(start).position)
+    })
+}
+
+/// The transaction has taken a lock by name. From now on it counts as having begun at `snapshot`, unless
+/// one of the first `used` relations that it has used has changed since its start. Returns whether it does.
+///
+/// # Safety
+/// `snapshot` is a live MVCC snapshot.
+pub unsafe fn move_to(snapshot: Snapshot, used: usize) -> bool {
+    let Some(old) = START.with(|it| it.as_ref().map(|it| it.position)) else { return true };
+    // The snapshot comes first. Whatever it sees was recorded before its commit.
+    // SAFETY: as the caller promises.
+    let new = unsafe { Start::at(snapshot, true) };
+    if new.position > old {
+        if snapshot::has_used_what_changed_after(old, used) {
+            return false;
+        }
+        START.set(Some(new));
+    }
+    true
+}
+
+/// Like [`move_to`], to the present and by all that the transaction has used.
+pub fn move_to_present() {
+    // SAFETY: these only read the transaction's state. The snapshot is valid until the next is taken.
+    unsafe {
+        if isolation::first_writer_wins()
+            && pg_sys::IsTransactionState()
+            && START.with(|it| it.is_some())
+            && !pg_sys::IsInParallelMode()
+        {
+            move_to(pg_sys::GetLatestSnapshot(), usize::MAX);
+        }
+    }
+}
+
+/// A query reads with this snapshot. If that is older than the start, as a stable function's may be,
+/// the start goes back to it.
+///
+/// # Safety
+/// `snapshot` is a live MVCC snapshot.
+pub unsafe fn note_read_with(snapshot: Snapshot) {
+    let moved_to = START.with(|it| it.as_ref().filter(|it| it.has_moved).map(|it| it.position));
+    // SAFETY: as the caller promises.
+    unsafe {
+        if moved_to.is_some_and(|it| position::of_snapshot(snapshot) < it) {
+            START.set(Some(Start::at(snapshot, true)));
+        }
+    }
+}
+
+/// Whether `writer` is another transaction, which committed after the start.
+pub fn is_before(writer: TransactionId) -> bool {
+    // SAFETY: they only compare ids.
+    let is_before = |start: &Start| unsafe {
+        (!pg_sys::TransactionIdPrecedes(writer, start.xmax) || start.running.contains(&writer))
+            && !pg_sys::TransactionIdIsCurrentTransactionId(writer)
+    };
+    START.with(|it| it.as_ref().is_some_and(is_before))
+}
+
+/// The transaction has ended, or a convoy's rider has.
+pub fn end() {
+    START.set(None);
+}

@@ -1,0 +1,88 @@
+//! Tells the second writer of a row at its statement that it has lost.
+//!
+//! The rows that a transaction writes are certified from its [start]. So that its `COMMIT` need not be
+//! the one to fail, each statement asks the member's certifier the same question, once it has its locks.
+
+use std::rc::Rc;
+
+use interlock_link::{Answer, Ask};
+use interlock_writeset::Claim;
+use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
+use pgrx::pg_sys::panic::ErrorReport;
+use pgrx::pg_sys::{self, SubTransactionId, TransactionId};
+
+use super::Unused;
+use crate::capture::transaction::start;
+use crate::data::table::Table;
+use crate::pg::backend::Local;
+use crate::pg::error::raise;
+use crate::pg::link;
+
+/// Claims that are checked by one question to the member.
+const BATCH_CLAIMS_MAX: usize = 4096;
+
+/// Claims of the running statement on one table, which have yet to be checked.
+struct Batch {
+    table: Rc<Table>,
+    subtransaction: SubTransactionId,
+    claims: Vec<Claim>,
+}
+
+static UNCHECKED: Local<Option<Batch>> = Local::new(None);
+
+/// Raises `40001` if `writer` committed its version of a row after the start. That is for a row that
+/// may have equals, whose claims do not tell one from another.
+pub fn check_writer(table: &Table, writer: TransactionId) {
+    if start::is_before(writer) {
+        lose(table);
+    }
+}
+
+/// Has these claims checked from the start, by the end of the statement at the latest.
+pub fn check_later(table: &Rc<Table>, claims: impl Iterator<Item = Claim>) {
+    // SAFETY: a transaction is running.
+    let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    let is_closed = |it: &Batch| {
+        it.table.key != table.key
+            || it.subtransaction != subtransaction
+            || it.claims.len() >= BATCH_CLAIMS_MAX
+    };
+    if UNCHECKED.with(|it| it.as_ref().is_some_and(is_closed)) {
+        check();
+    }
+    let new = || Batch { table: table.clone(), subtransaction, claims: Vec::new() };
+    let claims: Vec<_> = claims.collect();
+    UNCHECKED.with(|it| it.get_or_insert_with(new).claims.extend(claims));
+}
+
+/// Raises `40001` if any claim that is still to be checked would lose.
+pub fn check() {
+    let Some(Batch { table, claims, .. }) = UNCHECKED.with(Option::take) else { return };
+    if claims.is_empty() {
+        return;
+    }
+    match link::ask(&Ask::Rival { since: start::position(), table: table.key, claims }) {
+        Answer::Rival(None) => {}
+        Answer::Rival(Some(key)) => {
+            super::report_contention(|| key);
+            lose(&table);
+        }
+        other => unreachable!("asked for a rival and got {other:?}"),
+    }
+}
+
+fn lose(table: &Table) -> ! {
+    super::note_unheard(Unused::Last);
+    let message = "could not serialize access due to concurrent update";
+    let detail = format!(
+        "Another transaction has committed the same row of table \"{}\" since this one began.",
+        table.name
+    );
+    let report = ErrorReport::new(ERRCODE_T_R_SERIALIZATION_FAILURE, message, "interlock");
+    raise(report.set_detail(detail).set_hint("Retry the transaction."))
+}
+
+/// Forgets the claims of a statement that has failed with this subtransaction, or with the transaction if it is 0.
+pub fn roll_back_to(subtransaction: SubTransactionId) {
+    UNCHECKED.with(|it| it.take_if(|it| it.subtransaction >= subtransaction));
+}

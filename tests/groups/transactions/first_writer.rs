@@ -1,0 +1,222 @@
+//! By default each statement sees all earlier commits, writers wait, and the second writer of a row
+//! hears at its statement that it has lost.
+
+use interlock_tests::{Group, Mode, Session};
+
+use super::row_locks::blocked;
+
+const TABLES: &str = "
+    CREATE TABLE seat (id int PRIMARY KEY, code text UNIQUE, n int DEFAULT 0);
+    CREATE TABLE ticket (id serial PRIMARY KEY, seat int REFERENCES seat);
+    CREATE TABLE late (code text UNIQUE DEFERRABLE INITIALLY DEFERRED, id serial PRIMARY KEY,
+        seat int REFERENCES seat DEFERRABLE INITIALLY DEFERRED);
+    CREATE TABLE keyless (id int, n int DEFAULT 0);
+    CREATE TABLE coded (id int NOT NULL UNIQUE, n int DEFAULT 0);
+    CREATE TABLE quiet (n int)";
+
+const ROWS: &str = "
+    DELETE FROM ticket; DELETE FROM late; DELETE FROM seat; DELETE FROM keyless; DELETE FROM coded;
+    INSERT INTO seat VALUES (1, 'a'), (2, 'b');
+    INSERT INTO keyless VALUES (1), (2); INSERT INTO coded VALUES (1), (2)";
+
+/// Two clients on different members, whose conflicts the gateway does not hide.
+fn start() -> (Group, Session, Session) {
+    let group = Group::in_mode(Mode::Default, 3);
+    group.run(&format!("{TABLES}; {ROWS}"));
+    let [ann, bob] = [1, 2].map(|id| group.session(id));
+    [&ann, &bob].iter().for_each(|it| _ = it.run("SET interlock.retries = 0"));
+    (group, ann, bob)
+}
+
+#[test]
+fn each_mode_is_chosen_by_its_settings_and_shows_its_level() {
+    let (group, ann, bob) = start();
+    // Whether a transaction has a snapshot for each statement, and whether its writes take locks.
+    let mode_of = |session: &Session, begin: &str| {
+        let before = session.number(&format!("{begin}; SELECT count(*) FROM quiet"));
+        bob.run("INSERT INTO quiet VALUES (1)");
+        let is_fresh = session.number("SELECT count(*) FROM quiet") > before;
+        let level = if is_fresh { "read committed" } else { "repeatable read" };
+        assert_eq!(session.value("SHOW transaction_isolation"), level, "{begin}");
+        session.run("UPDATE seat SET n = 1 WHERE id = 1");
+        let is_locked = bob.run("SELECT FROM seat WHERE id = 1 FOR UPDATE SKIP LOCKED").is_empty();
+        session.run("ROLLBACK");
+        (is_fresh, is_locked)
+    };
+    let (default, repeatable, optimistic) = ((true, true), (false, true), (false, false));
+    assert_eq!(mode_of(&ann, "BEGIN"), default);
+    assert_eq!(mode_of(&ann, "BEGIN ISOLATION LEVEL REPEATABLE READ"), repeatable);
+    assert_eq!(mode_of(&ann, "BEGIN; SET LOCAL interlock.optimistic = on"), optimistic);
+    assert_eq!(mode_of(&ann, "BEGIN"), default);
+
+    ann.run("BEGIN; SELECT 1; SET LOCAL interlock.optimistic = on");
+    ann.fails("SELECT 1", "25001");
+    ann.run("ROLLBACK; SET interlock.optimistic = on");
+    assert_eq!(ann.value("SHOW default_transaction_isolation"), "repeatable read");
+    assert_eq!(mode_of(&ann, "BEGIN"), optimistic);
+    assert_eq!(mode_of(&ann, "BEGIN ISOLATION LEVEL REPEATABLE READ"), optimistic);
+    assert_eq!(mode_of(&ann, "BEGIN ISOLATION LEVEL READ COMMITTED"), default);
+    assert_eq!(mode_of(&ann, "BEGIN; SET LOCAL interlock.optimistic = off"), default);
+    ann.run("SET default_transaction_isolation = 'read committed'");
+    assert_eq!(mode_of(&ann, "BEGIN"), default);
+    ann.run("RESET ALL");
+    assert_eq!(mode_of(&ann, "BEGIN"), default);
+
+    ann.run("ALTER ROLE CURRENT_USER SET interlock.optimistic = on");
+    assert_eq!(mode_of(&group.session(3), "BEGIN"), optimistic);
+    ann.run("ALTER DATABASE interlock SET interlock.locking = on");
+    assert_eq!(mode_of(&group.session(3), "BEGIN"), default);
+}
+
+#[test]
+fn the_second_writer_of_a_row_loses_at_its_statement() {
+    let (group, ann, bob) = start();
+    let mut cases = vec![
+        ("DELETE FROM seat WHERE id = 1".into(), "INSERT INTO seat VALUES (1, 'c')".into()),
+        ("DELETE FROM seat WHERE id = 1".into(), "UPDATE seat SET id = 1 WHERE id = 2".into()),
+        (
+            "INSERT INTO seat VALUES (3, 'c')".into(),
+            "INSERT INTO seat VALUES (3, 'd') ON CONFLICT (id) DO UPDATE SET n = 2".into(),
+        ),
+    ];
+    for table in ["seat", "keyless", "coded"] {
+        let update = format!("UPDATE {table} SET n = n + 1 WHERE id = 1");
+        cases.push((update.clone(), update.clone()));
+        cases.push((update, format!("DELETE FROM {table} WHERE id = 1")));
+    }
+    for (first, second) in &cases {
+        for level in ["READ COMMITTED", "REPEATABLE READ"] {
+            for waits in [true, false] {
+                group.run(ROWS);
+                bob.run(&format!("BEGIN ISOLATION LEVEL {level}; TABLE seat"));
+                ann.run(&format!("BEGIN; {first}"));
+                let pending = waits.then(|| blocked(&group, &bob, second));
+                ann.run("COMMIT");
+                let result = pending.map_or_else(|| bob.try_run(second), |it| it.wait());
+                let error = result.expect_err(&format!("{level}: {first}; {second}"));
+                assert_eq!(error.code, "40001", "{level}: {first}; {second}");
+                bob.run("ROLLBACK");
+            }
+        }
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_row_that_was_deleted_and_inserted_again_has_been_written() {
+    let (_group, ann, bob) = start();
+    for table in ["seat", "keyless", "coded"] {
+        bob.run(&format!("BEGIN; TABLE {table}"));
+        ann.run(&format!("DELETE FROM {table} WHERE id = 1"));
+        ann.run(&format!("INSERT INTO {table} VALUES (1)"));
+        bob.fails(&format!("UPDATE {table} SET n = 1 WHERE id = 1"), "40001");
+        bob.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_waiter_goes_on_if_the_first_writer_rolls_back_and_other_rows_are_free() {
+    let (group, ann, bob) = start();
+    bob.run("BEGIN; TABLE seat");
+    ann.run("UPDATE seat SET n = 5 WHERE id = 2");
+    ann.run("BEGIN; UPDATE seat SET n = 1 WHERE id = 1");
+    let pending = blocked(&group, &bob, "UPDATE seat SET n = n + 2 WHERE id = 1");
+    ann.run("ROLLBACK");
+    pending.wait().unwrap();
+    bob.run("COMMIT");
+    assert_eq!(ann.run("SELECT n FROM seat ORDER BY id"), ["2", "5"]);
+}
+
+#[test]
+fn a_first_statement_that_only_waited_is_run_again_unseen() {
+    let (group, ann, _) = start();
+    let bob = group.session(2);
+    ann.run("BEGIN; UPDATE seat SET n = n + 1 WHERE id = 1");
+    bob.run("BEGIN");
+    let pending = blocked(&group, &bob, "UPDATE seat SET n = n + 1 WHERE id = 1 RETURNING n");
+    ann.run("COMMIT");
+    assert_eq!(pending.wait().unwrap(), ["2"]);
+    bob.run("COMMIT");
+}
+
+#[test]
+fn a_lock_by_name_begins_a_transaction_later_unless_what_it_has_used_has_changed() {
+    let (group, ann, bob) = start();
+    let locks = [
+        "SELECT FROM seat WHERE id = 1 FOR UPDATE",
+        "SELECT pg_advisory_xact_lock(1)",
+        "LOCK seat IN EXCLUSIVE MODE",
+    ];
+    for lock in locks {
+        for (used, is_later) in [("quiet", true), ("coded", false)] {
+            bob.run(&format!("BEGIN; TABLE {used}"));
+            ann.run(&format!(
+                "BEGIN; {lock}; UPDATE seat SET n = n + 1; UPDATE coded SET n = n + 1"
+            ));
+            let pending = bob.send(lock);
+            ann.run("COMMIT");
+            pending.wait().unwrap();
+            let result = bob.try_run("UPDATE seat SET n = n + 1; COMMIT").map_err(|it| it.code);
+            assert_eq!(result.err().as_deref(), (!is_later).then_some("40001"), "{lock}, {used}");
+            bob.run("ROLLBACK");
+        }
+    }
+    group.assert_identical();
+}
+
+/// The query would otherwise miss the seat that was sold while it waited, and its client sell it again.
+#[test]
+fn a_locking_query_that_begins_its_transaction_later_shows_the_rows_of_that_moment() {
+    let (group, ann, bob) = start();
+    ann.run("UPDATE seat SET n = 1 WHERE id = 1");
+    ann.run("BEGIN; UPDATE seat SET n = 1");
+    let sold = "BEGIN; SELECT id FROM seat WHERE n = 1 ORDER BY id FOR UPDATE";
+    let pending = blocked(&group, &bob, sold);
+    ann.run("COMMIT");
+    assert_eq!(pending.wait().unwrap(), ["1", "2"]);
+}
+
+#[test]
+fn rivals_for_a_value_or_a_parent_meet_as_on_postgresql() {
+    let (group, ann, bob) = start();
+    let cases = [
+        ("INSERT INTO seat VALUES (3, 'c')", "INSERT INTO seat VALUES (3, 'd')", Some("23505")),
+        ("INSERT INTO seat VALUES (3, 'c')", "INSERT INTO seat VALUES (4, 'c')", Some("23505")),
+        ("DELETE FROM seat WHERE id = 1", "INSERT INTO seat VALUES (3, 'a')", None),
+        ("DELETE FROM seat WHERE id = 1", "INSERT INTO ticket (seat) VALUES (1)", Some("23503")),
+        ("INSERT INTO ticket (seat) VALUES (1)", "DELETE FROM seat WHERE id = 1", Some("23503")),
+        ("INSERT INTO late VALUES ('a')", "INSERT INTO late VALUES ('a'); COMMIT", Some("23505")),
+        (
+            "DELETE FROM seat WHERE id = 1",
+            "INSERT INTO late (seat) VALUES (1); COMMIT",
+            Some("23503"),
+        ),
+    ];
+    for (first, second, code) in cases {
+        group.run(ROWS);
+        bob.run("BEGIN; TABLE seat");
+        ann.run(&format!("BEGIN; {first}"));
+        let pending = blocked(&group, &bob, second);
+        ann.run("COMMIT");
+        assert_eq!(pending.wait().err().map(|it| it.code).as_deref(), code, "{first}; {second}");
+        bob.run("COMMIT");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_bulk_statement_hears_of_a_rival_before_its_commit() {
+    let (group, ann, bob) = start();
+    ann.run("INSERT INTO seat SELECT generate_series(3, 20000)");
+    bob.run("BEGIN; TABLE quiet");
+    ann.run("UPDATE seat SET n = 1 WHERE id = 20000");
+    bob.fails("UPDATE seat SET n = n + 1", "40001");
+    bob.run("ROLLBACK");
+
+    // The rows of a large transaction are remembered apart from the others.
+    bob.run("BEGIN; TABLE quiet");
+    ann.run("UPDATE seat SET n = n + 1");
+    bob.fails("UPDATE seat SET n = 0 WHERE id = 15000", "40001");
+    bob.run("ROLLBACK");
+    group.assert_identical();
+}
