@@ -4,7 +4,7 @@ CARGO ?= cargo
 TARGET = $(or $(CARGO_TARGET_DIR),target)
 RELEASE = $(TARGET)/release
 
-.PHONY: build test check lints test-debug test-release audit demo package
+.PHONY: build test check lints test-debug test-release record-formats audit demo package
 
 ## Leaves target/release/interlock, and the extension beside it, ready to run.
 build:
@@ -36,6 +36,10 @@ test-debug:
 test-release:
 	nice $(CARGO) build --quiet --release --locked -p interlock -p interlock-extension
 	INTERLOCK_EXECUTABLE=$(abspath $(RELEASE))/interlock scripts/test transactions::outside_effects
+
+## Records samples of today's encodings in formats/, after a change to one. See docs/upgrading.md.
+record-formats:
+	INTERLOCK_RECORD_FORMATS=1 scripts/test format_tests
 
 ## Checks the promises again, with a recorder and a checker that share no code with the rest.
 audit: build

@@ -84,3 +84,37 @@ impl<'a> Change<'a> {
         stream::read(changes)
     }
 }
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        interlock_golden::stored::<Change>("change");
+        interlock_golden::stored::<Row>("row");
+        interlock_golden::stored::<Field>("field");
+
+        let table = keys::table("public", "seat");
+        let keys = [
+            ("table", table),
+            ("row_lockers", keys::row_lockers(table)),
+            ("readers", keys::readers(table)),
+            ("values", keys::values(table)),
+            ("computed_entries", keys::computed_entries(table)),
+            ("unchecked", keys::unchecked(table)),
+            ("maintenance", keys::maintenance(table)),
+            ("reference", keys::reference(table)),
+            ("within", keys::within(table, b"key")),
+            ("twin", keys::twin(table, 2)),
+            ("login", keys::login("ann")),
+            ("role", keys::role("ann")),
+            ("SCHEMA_EPOCH", keys::SCHEMA_EPOCH),
+            ("CATALOG", keys::CATALOG),
+            ("ADVISORY", keys::ADVISORY),
+            ("ROLES", keys::ROLES),
+            ("ROLE_ORDER", keys::ROLE_ORDER),
+        ];
+        interlock_golden::values("keys", keys.map(|(name, key)| (name, key.bits().to_be_bytes())));
+    }
+}

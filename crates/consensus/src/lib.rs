@@ -28,3 +28,16 @@ pub use node::{InstallError, Node, Output, Status, TERMS_SKIPPED_AFTER_LOSS, Vou
 pub use proposal::{COMMAND_BYTES_MAX, Committed, MalformedEntry, Proposal};
 pub use quorum::{Trust, is_quorum};
 pub use timing::Timing;
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        interlock_golden::stored::<proposal::Head>("log-entry-head");
+        interlock_golden::stored::<Membership>("membership");
+        interlock_golden::stored::<membership::RecoveryOrder>("recovery-order");
+        interlock_golden::current::<Message>("consensus-message");
+    }
+}

@@ -130,3 +130,13 @@ impl Message for ToProxy {
         }
     }
 }
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        interlock_golden::current::<Note>("lock-note");
+    }
+}

@@ -201,3 +201,15 @@ impl FrameMap {
         Some((self.0[next.checked_sub(1)?].1, until))
     }
 }
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        let outline = interlock_golden::sample();
+        interlock_golden::values("log-segment", [("a preamble", preamble(1, 2, &outline))]);
+        interlock_golden::stored::<Outline>("log-outline");
+    }
+}

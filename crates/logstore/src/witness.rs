@@ -257,3 +257,13 @@ pub(crate) fn remove_marker(disk: &dyn Disk) -> io::Result<()> {
     disk.remove(MARKER)?;
     disk.sync()
 }
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        interlock_golden::stored::<Record>("witness");
+    }
+}

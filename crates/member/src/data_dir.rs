@@ -447,3 +447,13 @@ mod tests {
         assert!(dir.database_is_a_copy().unwrap());
     }
 }
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        interlock_golden::text::<Label>("member-label");
+    }
+}

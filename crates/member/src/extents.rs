@@ -96,3 +96,13 @@ fn load(root: &Path) -> Option<Extents> {
     let (checksum, bytes) = bytes.split_first_chunk()?;
     (crc32c::crc32c(bytes).to_le_bytes() == *checksum).then(|| codec::decode(bytes).ok())?
 }
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        interlock_golden::stored::<Extents>("extents");
+    }
+}

@@ -394,3 +394,13 @@ fn boot_time() -> i64 {
     let seconds = text.split(' ').next().and_then(|it| it.parse::<f64>().ok());
     seconds.map_or(0, |seconds| ((now.as_secs_f64() - seconds) * 1e9) as i64)
 }
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        interlock_golden::stored::<Inventory>("inventory");
+    }
+}

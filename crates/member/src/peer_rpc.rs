@@ -135,3 +135,13 @@ pub async fn receive_patiently<T: DeserializeOwned>(
 pub async fn within<T>(limit: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
     timeout(limit, work).await.map_err(|_| Error::Failed(format!("no answer within {limit:?}")))?
 }
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        interlock_golden::current::<Request>("peer-request");
+    }
+}

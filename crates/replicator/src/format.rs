@@ -32,3 +32,20 @@ impl From<Ledger5> for Ledger {
         Self { index, stored, digest, certifier, lineage, jobs, reports, repeats }
     }
 }
+
+#[cfg(test)]
+mod format_tests {
+    use interlock_writeset::{FORMAT, FORMAT_OLDEST, WriteSet};
+
+    use super::*;
+    use crate::command::Command;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        assert_eq!(interlock_golden::recorded_formats(), Vec::from_iter(FORMAT_OLDEST..=FORMAT));
+        interlock_golden::stored_for(Command::decode, "log-command");
+        interlock_golden::stored::<WriteSet>("write-set");
+        interlock_golden::stored::<Ledger5>("checkpoint-5");
+        interlock_golden::current::<Ledger>("checkpoint");
+    }
+}

@@ -139,3 +139,14 @@ pub async fn serve(shared: Arc<Shared>, attachment: Arc<Attachment>) {
         }
     }
 }
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        interlock_golden::current::<Note>("census-note");
+        interlock_golden::current::<crate::balance::Report>("load-report");
+    }
+}

@@ -49,3 +49,17 @@ pub fn known_format(version: &str) -> Result<u32> {
         ))
     })
 }
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        let first = include_str!(concat!(env!("OUT_DIR"), "/extension.sql"));
+        let scripts = [(5, first)].into_iter().chain(SCRIPTS.iter().copied());
+        let digests =
+            scripts.map(|(format, script)| (format, interlock_golden::sql_digest(script)));
+        interlock_golden::values("extension-sql", digests);
+    }
+}

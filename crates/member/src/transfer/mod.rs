@@ -96,3 +96,16 @@ impl Version {
         Self { inode: file.ino(), len: file.len(), ctime: (file.ctime(), file.ctime_nsec()) }
     }
 }
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        interlock_golden::current::<Offer>("transfer-offer");
+        interlock_golden::current::<Want>("transfer-request");
+        interlock_golden::current::<Part>("transfer-reply");
+        interlock_golden::current::<interlock_peer::transfer::Willingness>("transfer-willingness");
+    }
+}

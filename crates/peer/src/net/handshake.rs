@@ -299,3 +299,15 @@ mod tests {
         assert_eq!(patience().connect, 2 * limit);
     }
 }
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        interlock_golden::current::<Hello>("handshake-hello");
+        interlock_golden::current::<Answer>("handshake-answer");
+        interlock_golden::stored::<Known>("generations");
+    }
+}

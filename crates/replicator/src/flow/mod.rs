@@ -305,3 +305,14 @@ impl Control {
         }
     }
 }
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        interlock_golden::current::<monitor::Gossip>("gossip");
+        interlock_golden::current::<Probe>("round-trip-probe");
+    }
+}
