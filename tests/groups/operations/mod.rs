@@ -8,3 +8,4 @@ mod locales;
 mod operator;
 mod stalls;
 mod status_page;
+mod upgrades;

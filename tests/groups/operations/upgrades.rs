@@ -1,0 +1,313 @@
+//! What earlier builds stored opens in this one, and what a later build stored is left alone.
+//!
+//! The archives in `tests/stored` were made by `record`, beside them.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::Command;
+
+use interlock_member::Config;
+use interlock_tests::{
+    Group, Machine, MemberId, Session, State, eventually, interlock, processes_in, run, wait_until,
+};
+use interlock_writeset::FORMAT;
+use nix::sys::signal::Signal;
+use tempfile::TempDir;
+
+const CONTENTS: &str = include_str!("../../stored/contents.sql");
+
+const DATABASE_FORMAT: &str = "SELECT extversion FROM pg_extension WHERE extname = 'interlock'";
+
+/// Our objects, with their rights and what the functions are made of.
+const OUR_OBJECTS: &str = "
+    SELECT pg_describe_object(classid, objid, 0), proacl, prosrc, relacl FROM pg_depend
+    LEFT JOIN pg_proc p ON (classid, objid) = (p.tableoid, p.oid)
+    LEFT JOIN pg_class c ON (classid, objid) = (c.tableoid, c.oid) WHERE deptype = 'e' ORDER BY 1";
+
+#[test]
+fn a_group_of_format_5_that_was_killed_opens_in_place_with_the_commits_in_its_log() {
+    let mut group = OldGroup::unpack("group-5");
+    group.start();
+    group.assert_whole_and_working();
+}
+
+#[test]
+fn a_migration_that_is_interrupted_at_each_step_runs_again() {
+    let mut group = OldGroup::unpack("group-5");
+    for machine in &mut group.machines {
+        // The new label was half written.
+        fs::write(machine.data_dir().join("member.new"), "format = ").unwrap();
+
+        // The label is raised, and PostgreSQL has not started.
+        set_in_postgres(machine, "shared_buffers", Some("none"));
+        machine.interlock(&["run"]).fails_with("shared_buffers");
+        assert!(label(machine).starts_with(&format!("format = {FORMAT}\n")));
+        set_in_postgres(machine, "shared_buffers", None);
+
+        // Every script has run, and the transaction has not committed.
+        set_in_postgres(machine, "post_auth_delay", Some("600"));
+        let holder = start_and_hold_the_migration(machine);
+        kill(machine);
+        drop(holder);
+
+        // It has committed, and the log has not been replayed: that takes the other members.
+        let holder = start_and_hold_the_migration(machine);
+        holder.run("COMMIT");
+        wait_until("it has committed", || holder.value(DATABASE_FORMAT) == FORMAT.to_string());
+        kill(machine);
+        set_in_postgres(machine, "post_auth_delay", None);
+    }
+
+    // The log has been replayed, and the checkpoint is still the old one.
+    group.start();
+    group.machines.iter_mut().for_each(kill);
+    assert!(group.machines.iter().all(|it| checkpoint_format(it) != FORMAT));
+    group.start();
+    group.assert_whole_and_working();
+
+    // The checkpoint is new too.
+    let (writer, sessions) = (session(&group.machines[0]), group.sessions());
+    wait_until("every member has saved a checkpoint", || {
+        writer.run("UPDATE customer SET photo = repeat(random()::text, 1000)::bytea WHERE id = 1");
+        group.machines.iter().all(|it| checkpoint_format(it) == FORMAT)
+    });
+    let contents = sessions[0].run(CONTENTS);
+    group.machines.iter_mut().for_each(kill);
+    group.start();
+    group.assert_holds(&contents);
+}
+
+#[test]
+fn a_backup_of_format_4_is_restored() {
+    let (archive, contents) = unpack("backup-4");
+    let mut machine = Machine::bare();
+    machine.init(&["--from", archive.path().join("backup").to_str().unwrap()]).succeeds();
+    allow_other_locales(&machine);
+    machine.start();
+    machine.wait_for_state(State::Online);
+    let sessions = [session(&machine)];
+    assert_eq!(sessions[0].run(CONTENTS), contents);
+    assert_working(&sessions, 5000);
+}
+
+#[test]
+fn a_directory_of_a_later_format_is_refused_and_left_untouched() {
+    let mut machine = Machine::bare();
+    machine.init(&[]).succeeds();
+    machine.start();
+    machine.wait_for_state(State::Online);
+    kill(&mut machine);
+    let later = FORMAT + 1;
+    let text = label(&machine).replace(&format!("format = {FORMAT}"), &format!("format = {later}"));
+    fs::write(machine.data_dir().join("member.toml"), text).unwrap();
+
+    let list = || {
+        let mut find = Command::new("find");
+        run(find.arg(machine.data_dir()).args(["-printf", "%p %i %s %T@ %C@\\n"])).succeeds()
+    };
+    let before = list();
+    for command in [&["run"][..], &["recover", "--survivors", "1", "--accept-loss"]] {
+        machine.interlock(command).fails_with(&format!("it is in format {later}"));
+    }
+    assert_eq!(list(), before);
+}
+
+#[test]
+fn a_backup_of_a_later_format_is_refused() {
+    let (group, machine, later) = (Group::start(1), Machine::bare(), FORMAT + 1);
+    let relabel =
+        format!("UPDATE pg_extension SET extversion = {later} WHERE extname = 'interlock'");
+    group.backdoor(1).run(&relabel);
+    let (backup, config) = (machine.path("backup"), group.dev().config_path(MemberId(1)));
+    let backup = backup.to_str().unwrap();
+    interlock(&["backup", backup, "--config", config.to_str().unwrap()]).succeeds();
+    machine.init(&["--from", backup]).fails_with(&format!("the database is in format {later}"));
+}
+
+/// Three members that an earlier build ran, on the disks that it left when they were all killed.
+struct OldGroup {
+    machines: Vec<Machine>,
+    /// What that build showed just before.
+    contents: Vec<String>,
+    _witnesses: TempDir,
+    /// The members' addresses are in their logs, so only one such group can run on this machine.
+    _ports: File,
+}
+
+impl OldGroup {
+    fn unpack(name: &str) -> Self {
+        let lock = "/tmp/interlock-stored-group.lock";
+        let ports = File::open(lock).or_else(|_| File::create(lock)).unwrap();
+        ports.lock().unwrap();
+        let (archive, contents) = unpack(name);
+        let witnesses = tempfile::tempdir_in("/dev/shm").unwrap();
+        let install = |id| {
+            let (machine, from) = (Machine::bare(), archive.path().join(format!("m{id}")));
+            fs::rename(from.join("data"), machine.data_dir()).unwrap();
+            pass_for_the_original(&machine);
+            let mut config = Config::load(&from.join("interlock.toml")).unwrap();
+            config.data_dir = machine.data_dir();
+            config.runtime_dir = witnesses.path().to_owned();
+            config.http.admin_token_file = None;
+            config.save(&machine.path("interlock.toml")).unwrap();
+            allow_other_locales(&machine);
+            machine
+        };
+        let machines = (1..=3).map(install).collect();
+        Self { machines, contents, _witnesses: witnesses, _ports: ports }
+    }
+
+    fn start(&mut self) {
+        self.machines.iter_mut().for_each(Machine::start);
+        self.machines.iter().for_each(|machine| machine.wait_for_state(State::Online));
+    }
+
+    fn sessions(&self) -> Vec<Session> {
+        self.machines.iter().map(session).collect()
+    }
+
+    /// Asserts that each member has these contents, and has had them from its own disk.
+    fn assert_holds(&self, contents: &[String]) {
+        for machine in &self.machines {
+            assert_eq!(session(machine).run(CONTENTS), contents);
+            assert!(!machine.log().contains("transferring"), "{}", machine.log());
+        }
+    }
+
+    fn assert_whole_and_working(&self) {
+        self.assert_holds(&self.contents);
+        let sessions = self.sessions();
+        for session in &sessions {
+            let outcomes = "SELECT DISTINCT interlock.outcome(transaction_id) FROM named";
+            assert_eq!(session.run(outcomes), ["committed"]);
+            session.run("INSERT INTO handler (name) VALUES ('New')");
+            session.fails("INSERT INTO handler (relation) VALUES ('handler')", "23505");
+            let by_index =
+                "SET enable_seqscan = off; SELECT id FROM handler WHERE folded(name) = 'seats'";
+            assert_eq!(session.value(by_index), "1");
+        }
+        assert_working(&sessions, 900_000);
+        self.assert_holds(&sessions[0].run(CONTENTS));
+    }
+}
+
+impl Drop for OldGroup {
+    fn drop(&mut self) {
+        self.machines.iter_mut().for_each(|machine| _ = machine.end(Signal::SIGKILL));
+    }
+}
+
+/// Uses all that `schema.sql` made, through each session. `last_setval` is that of the invoices.
+fn assert_working(sessions: &[Session], last_setval: i64) {
+    let objects_of_a_new_group = Group::start(1).session(1).run(OUR_OBJECTS);
+    for (session, n) in sessions.iter().zip(1..) {
+        assert_eq!(session.run(OUR_OBJECTS), objects_of_a_new_group);
+        session.run(&format!("INSERT INTO customer (email) VALUES ('new{n}@bahn.example')"));
+        session.run(
+            "INSERT INTO booking (day, customer, class)
+             SELECT '2027-01-05', 1, 'first' FROM generate_series(1, 300)",
+        );
+        assert!(
+            session.number("INSERT INTO invoice DEFAULT VALUES RETURNING number") > last_setval
+        );
+        session.fails("INSERT INTO customer (email) VALUES ('REISENDE1@bahn.example')", "23505");
+        session.fails("INSERT INTO audited VALUES ('seat')", "23505");
+        session.run("UPDATE audited SET times = times + 1");
+        session.run(
+            "BEGIN; SELECT pg_advisory_xact_lock(1); LOCK twin; SELECT FROM seat FOR UPDATE; COMMIT",
+        );
+        session.run(&format!("ALTER TABLE seat ADD COLUMN new{n} int"));
+    }
+    let repeats =
+        "SELECT count(*) - count(DISTINCT id), count(*) - count(DISTINCT ticket) FROM booking";
+    assert_eq!(sessions[0].value(repeats), "0|0");
+}
+
+/// Returns the files of an archive in `tests/stored`, and the lines of its `contents`.
+fn unpack(name: &str) -> (TempDir, Vec<String>) {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("stored/{name}.tar.xz"));
+    let dir = interlock_tests::scratch_dir();
+    run(Command::new("tar").arg("-xf").arg(archive).current_dir(dir.path())).succeeds();
+    let contents = fs::read_to_string(dir.path().join("contents")).unwrap();
+    (dir, contents.lines().map(str::to_owned).collect())
+}
+
+/// A member knows a copy of its database by the times of the files, which no archive can keep. This
+/// writes those of the unpacked files in the label, as if the old build had run on them.
+fn pass_for_the_original(machine: &Machine) {
+    let database = machine.data_dir().join("pg");
+    if nix::unistd::geteuid().is_root() {
+        run(Command::new("chown").args(["-R", "postgres:"]).arg(&database)).succeeds();
+    }
+    let file = database.join("PG_VERSION").metadata().unwrap();
+    let nanos = |seconds: i64, nanos: i64| seconds * 1_000_000_000 + nanos;
+    let times = [nanos(file.mtime(), file.mtime_nsec()), nanos(file.ctime(), file.ctime_nsec())];
+    let (old, any) = (label(machine), i64::MAX);
+    let (rest, _) = old.split_once("[provenance]").unwrap();
+    let provenance =
+        format!("version_file = {times:?}\nlast_touch = {any}\nlast_replacement = {any}");
+    let text = format!("{rest}[provenance]\n{provenance}\n");
+    fs::write(machine.data_dir().join("member.toml"), text).unwrap();
+}
+
+/// Starts a member whose connections all sleep until they get a signal, and returns once its
+/// migration waits at its last statement for the session that is returned.
+fn start_and_hold_the_migration(machine: &mut Machine) -> Session {
+    machine.start();
+    // The socket's own path is too long.
+    let run = eventually(|| File::open(machine.data_dir().join("run")));
+    let socket = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&run));
+    let login = "user=interlock_system dbname=interlock";
+    let url =
+        format!("host={socket} {login} options='-c interlock.applier=on -c post_auth_delay=0'");
+    let (holder, observer) =
+        (eventually(|| Session::connect(&url)), Session::connect(&url).unwrap());
+    holder.run("BEGIN; SELECT FROM pg_extension WHERE extname = 'interlock' FOR SHARE");
+    assert_eq!(holder.value(DATABASE_FORMAT), "1");
+    let held = "SELECT FROM pg_stat_activity WHERE wait_event = 'transactionid'";
+    wait_until("the migration waits", || {
+        observer.run("SELECT pg_reload_conf()");
+        !observer.run(held).is_empty()
+    });
+    holder
+}
+
+/// This machine's C library need not be that of the one that made the archive.
+fn allow_other_locales(machine: &Machine) {
+    let mut config = config(machine);
+    config.postgres.reindex_for_locales = true;
+    config.save(&machine.path("interlock.toml")).unwrap();
+}
+
+fn set_in_postgres(machine: &Machine, name: &str, value: Option<&str>) {
+    let mut config = config(machine);
+    config.postgres.settings.remove(name);
+    config.postgres.settings.extend(value.map(|value| (name.to_owned(), value.into())));
+    config.save(&machine.path("interlock.toml")).unwrap();
+}
+
+fn kill(machine: &mut Machine) {
+    machine.end(Signal::SIGKILL);
+    wait_until("its PostgreSQL has ended", || processes_in(&machine.data_dir()) == 0);
+}
+
+fn session(machine: &Machine) -> Session {
+    let (address, options) =
+        (config(machine).clients.listen, "-c%20interlock.consistency%3Dsynchronized");
+    let url = format!("postgresql://app:secret@{address}/interlock?options={options}");
+    eventually(|| Session::connect(&url))
+}
+
+fn config(machine: &Machine) -> Config {
+    Config::load(&machine.path("interlock.toml")).unwrap()
+}
+
+fn label(machine: &Machine) -> String {
+    fs::read_to_string(machine.data_dir().join("member.toml")).unwrap()
+}
+
+/// The byte after the magic.
+fn checkpoint_format(machine: &Machine) -> u32 {
+    fs::read(machine.data_dir().join("certifier/checkpoint")).unwrap()[7].into()
+}
