@@ -4,6 +4,7 @@ mod alerts;
 mod certificates;
 mod haproxy;
 pub mod import;
+mod import_settings;
 mod locales;
 mod operator;
 mod stalls;
