@@ -14,7 +14,7 @@ build:
 ## Format, lints and all tests, most of them with real groups. The three parts run side by side.
 test:
 	@scripts/install-packages build test
-	@scripts/install-node-postgres
+	@scripts/install-node-packages
 	@scripts/install-nextest
 	$(CARGO) build --workspace --lib --bins --tests --locked
 	@$(MAKE) --no-print-directory --jobs=3 --keep-going lints test-release test-debug

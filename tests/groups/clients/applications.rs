@@ -18,6 +18,13 @@ fn python(script: &str) -> Command {
     python
 }
 
+pub fn node(script: &str) -> Command {
+    let mut node = Command::new("node");
+    node.env("NODE_PATH", repository("target/node/node_modules"));
+    node.arg(repository("tests/applications/node").join(script));
+    node
+}
+
 fn java() -> Command {
     let mut java = Command::new("java");
     java.args(["-cp", "/usr/share/java/postgresql.jar"]);
@@ -66,11 +73,7 @@ fn jdbc() {
 
 #[test]
 fn node_postgres() {
-    let mut node = Command::new("node");
-    let modules = [repository("target/node/node_modules"), "/usr/share/nodejs".into()];
-    node.env("NODE_PATH", std::env::join_paths(modules).unwrap());
-    node.arg(repository("tests/applications/with_node.js"));
-    passes(&Group::start(3), node);
+    passes(&Group::start(3), node("with_node.js"));
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod leftovers;
 mod limits;
 mod logins;
 pub mod losers;
+mod node_libraries;
 mod notifications;
 mod pgbench;
 mod pipelines;

@@ -40,6 +40,15 @@ fn a_value_of_an_unknown_base_type_is_refused_unless_the_operator_vouches_for_it
     group.assert_identical();
 }
 
+#[test]
+fn a_scheduler_whose_jobs_would_never_run_is_refused() {
+    let preload = "postgres.settings.shared_preload_libraries=pg_cron";
+    let group = Group::start_with(1, &[preload, "postgres.settings.cron.database_name=interlock"]);
+    let root = group.superuser(1);
+    root.fails("CREATE EXTENSION pg_cron", "0A000");
+    assert_eq!(root.value("SELECT to_regnamespace('cron') IS NULL"), "t");
+}
+
 /// A PostgreSQL of one member's own, whose files are links to the machine's. The server finds
 /// them relative to its program.
 struct Installation(PathBuf);

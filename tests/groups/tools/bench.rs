@@ -23,6 +23,28 @@ fn bench_command(group: &Group, arguments: &str) -> Command {
 }
 
 #[test]
+fn a_benchmark_drops_and_hides_no_table_that_it_did_not_make() {
+    let group = Group::start(1);
+    let sell = |workload: &str| bench(&group, &format!("--workload={workload} --seconds=3"));
+    let owner = group.session(1);
+    owner.run("CREATE SCHEMA tollgate; CREATE TABLE tollgate.booking AS SELECT 7");
+    sell("seat").fails_with("is not marked as a benchmark's");
+
+    owner.run("CREATE ROLE tollgate");
+    sell("legs").succeeds();
+    sell("seat").succeeds();
+    for (stranger, removal) in [
+        ("CREATE TABLE tollgate_bench.own ()", "DROP TABLE tollgate_bench.own"),
+        ("CREATE VIEW report AS TABLE tollgate_bench.booking", "DROP VIEW report"),
+    ] {
+        owner.run(stranger);
+        sell("seat").fails_with("could not drop the last run's schema");
+        owner.run(removal);
+    }
+    assert_eq!(owner.number("TABLE tollgate.booking"), 7);
+}
+
+#[test]
 fn the_demo_sells_through_every_member_and_survives_its_leader() {
     let group = Group::start(3);
     let report: Value =

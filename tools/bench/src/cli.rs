@@ -35,7 +35,7 @@ pub struct BenchArgs {
     scenario: Scenario,
     #[command(flatten)]
     options: Options,
-    /// Use the group at these URLs. Its schema "tollgate" is replaced
+    /// Use the group at these URLs. An earlier run's tables there are replaced
     #[arg(long, value_delimiter = ',', conflicts_with_all = ["dir", "members", "groups", "settings"])]
     urls: Vec<String>,
     /// Use the groups that "interlock dev up" started here [default: start a group for this run]

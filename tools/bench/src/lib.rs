@@ -18,6 +18,7 @@ mod railway;
 mod report;
 mod run;
 mod scenario;
+mod schema;
 mod selling;
 mod service;
 mod stage;

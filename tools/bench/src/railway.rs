@@ -1,7 +1,7 @@
 //! One group that is being sold through: where it listens, its tables, and what it has promised.
 
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, NoTls};
 
+use crate::schema;
 use crate::selling::Selling;
 
 pub const SEATS_PER_SERVICE: i32 = 500;
@@ -53,6 +54,8 @@ pub struct Railway {
     pub options: Options,
     /// Known once the tables are loaded.
     is_read_committed: AtomicBool,
+    /// Where the tables are. It is chosen as they are loaded.
+    schema: OnceLock<String>,
     pub members: Vec<Config>,
     pub services: i32,
     pub ledger: Mutex<Ledger>,
@@ -95,8 +98,8 @@ impl Railway {
             url.parse().with_context(|| format!("URL {} is not valid", index + 1))
         };
         let members = urls.iter().enumerate().map(parse).collect::<Result<_>>()?;
-        let (ledger, last_id, is_read_committed) = Default::default();
-        Ok(Self { options, is_read_committed, members, services, ledger, last_id })
+        let (ledger, last_id, is_read_committed, schema) = Default::default();
+        Ok(Self { options, is_read_committed, schema, members, services, ledger, last_id })
     }
 
     pub fn is_read_committed(&self) -> bool {
@@ -120,7 +123,8 @@ impl Railway {
         let quiet = "-c client_min_messages=error";
         let level = r"-c default_transaction_isolation=repeatable\ read";
         let level = if self.options.repeatable_read { level } else { "" };
-        config.options(format!("{given} -c search_path=tollgate {quiet} {mode} {level}"));
+        let schema = self.schema.get().map_or("pg_catalog", String::as_str);
+        config.options(format!("{given} -c search_path={schema} {quiet} {mode} {level}"));
         let (client, connection) = aside(async move { config.connect(NoTls).await }).await?;
         tokio::spawn(connection);
         Ok(client)
@@ -129,7 +133,10 @@ impl Railway {
     /// Creates the tables and fills them with random fares.
     pub async fn load(&self) -> Result<()> {
         let client = self.connect(0, true).await.context("could not connect to member 1")?;
-        execute(&client, include_str!("schema.sql")).await?;
+        let name = schema::choose_name(&client).await?;
+        let name = self.schema.get_or_init(|| name);
+        let client = self.connect(0, true).await?;
+        schema::replace(&client, name).await?;
         execute(&client, &self.options.workload.schema()).await?;
         if self.options.locking {
             let alter =
@@ -192,7 +199,7 @@ async fn aside<T: Send + 'static>(login: impl Future<Output = T> + Send + 'stati
 }
 
 /// Runs `sql` as one transaction, again if it is certain not to have committed.
-async fn execute(client: &Client, sql: &str) -> Result<()> {
+pub async fn execute(client: &Client, sql: &str) -> Result<()> {
     let passing = [
         SqlState::T_R_SERIALIZATION_FAILURE,
         SqlState::READ_ONLY_SQL_TRANSACTION,

@@ -1,7 +1,4 @@
 -- Tollgate Rail's booking tables. Every run starts from new ones.
-DROP SCHEMA IF EXISTS tollgate CASCADE;
-CREATE SCHEMA tollgate;
-SET LOCAL search_path = tollgate;
 
 CREATE TABLE fare (
     service int, class smallint, pence int NOT NULL,

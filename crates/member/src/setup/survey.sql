@@ -53,6 +53,9 @@ SELECT regexp_replace(finding, '[\n\r]', ' ', 'g') FROM (
                       ftrelid::regclass)
         FROM pg_foreign_table
       UNION ALL
+        SELECT '!the jobs of extension pg_cron would never run; move them to a client, and drop it'
+        FROM pg_extension WHERE extname = 'pg_cron'
+      UNION ALL
         SELECT DISTINCT format('!table %s does not enforce a constraint, and a group could never make it; '
                                'ALTER it ENABLE TRIGGER ALL', tgrelid::regclass)
         FROM pg_trigger WHERE tgisinternal AND tgenabled IN ('D', 'R')

@@ -25,6 +25,12 @@ impl Before {
         if changes.is_empty() {
             return changes;
         }
+        if changes.iter().any(|(name, _)| name == "pg_cron") {
+            refuse(
+                "cannot use pg_cron in a group, because its jobs would never run",
+                "Run the jobs from a scheduler that connects as a client.",
+            );
+        }
         let Answer::Extensions(members) = link::ask(&Ask::Extensions) else {
             panic!("the member did not answer with extensions")
         };
