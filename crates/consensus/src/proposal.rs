@@ -22,6 +22,37 @@ pub(crate) enum Head {
         sequence: u64,
         lengths: Vec<u32>,
     },
+    /// A proposal with what the leader's [`Stamper`] said of it.
+    Stamped {
+        member: MemberId,
+        incarnation: u64,
+        sequence: u64,
+        lengths: Vec<u32>,
+        stamp: Bytes,
+    },
+}
+
+/// Lets a leader's member add a note of its own, a *stamp*, to each proposal that it appends. The
+/// stamp belongs to that entry: a proposal that is sent again arrives without it.
+///
+/// It is called on the thread that keeps time, so it must be quick.
+pub trait Stamper: Send + Sync {
+    /// Whether to show it the proposals of this round.
+    fn is_active(&self) -> bool;
+
+    /// The stamp for a proposal that is about to become the entry with this term and index.
+    fn stamp(&self, term: Term, index: Index, proposal: &Proposal) -> Option<Bytes>;
+}
+
+/// Gives the entry of a proposal its stamp, if it gets one. It has its term and index.
+pub(crate) fn stamp(entry: &mut Entry, stamper: &dyn Stamper) {
+    if let Ok(Committed { proposal: Some(proposal), .. }) = Committed::try_from(&*entry)
+        && let Some(stamp) = stamper.stamp(entry.term, entry.index, &proposal)
+    {
+        let Proposal { member, incarnation, sequence, commands } = proposal;
+        let lengths = lengths_of(&commands);
+        entry.head = Head::Stamped { member, incarnation, sequence, lengths, stamp }.encode();
+    }
 }
 
 impl Head {
@@ -35,17 +66,24 @@ impl Head {
 
     /// A proposal's member, incarnation, sequence and number of commands, without allocating.
     pub fn peek_proposal(head: &[u8]) -> Option<(MemberId, u64, u64, usize)> {
-        Some(postcard::take_from_bytes(head.strip_prefix(&[1])?).ok()?.0)
+        let [1 | 2, fields @ ..] = head else { return None };
+        Some(postcard::take_from_bytes(fields).ok()?.0)
     }
 
     /// Whether a peer's entry is one that every member will be able to read.
     pub fn is_well_formed(head: &[u8], body: &[u8]) -> bool {
         match codec::decode(head) {
             Ok(Self::Membership) => Self::is_membership(head) && Membership::decode(body).is_some(),
-            Ok(Self::Proposal { lengths, .. }) => fill(&lengths, body),
+            Ok(Self::Proposal { lengths, .. } | Self::Stamped { lengths, .. }) => {
+                fill(&lengths, body)
+            }
             Err(_) => head.is_empty() && body.is_empty(),
         }
     }
+}
+
+fn lengths_of(commands: &[Bytes]) -> Vec<u32> {
+    commands.iter().map(|command| command.len() as u32).collect()
 }
 
 fn fill(lengths: &[u32], body: &[u8]) -> bool {
@@ -67,7 +105,7 @@ pub struct Proposal {
 impl Proposal {
     pub(crate) fn into_entry(self) -> Entry {
         let Self { member, incarnation, sequence, mut commands } = self;
-        let lengths = commands.iter().map(|command| command.len() as u32).collect();
+        let lengths = lengths_of(&commands);
         let head = Head::Proposal { member, incarnation, sequence, lengths }.encode();
         // A large command always travels alone, and so is never copied.
         let body = if commands.len() == 1 { commands.remove(0) } else { commands.concat().into() };
@@ -81,6 +119,8 @@ pub struct Committed {
     pub term: Term,
     /// `None` for an entry that only concerns consensus itself.
     pub proposal: Option<Proposal>,
+    /// What the [`Stamper`] of the leader that appended it said of that proposal.
+    pub stamp: Option<Bytes>,
     /// The members from this entry on, and its term, if it changes the membership.
     pub membership: Option<(Term, Box<Membership>)>,
 }
@@ -94,10 +134,16 @@ impl TryFrom<&Entry> for Committed {
 
     fn try_from(entry: &Entry) -> Result<Self, MalformedEntry> {
         let mut membership = None;
-        let proposal = match codec::decode(&entry.head) {
-            Ok(Head::Proposal { member, incarnation, sequence, lengths })
-                if fill(&lengths, &entry.body) =>
-            {
+        let head = codec::decode(&entry.head);
+        let stamp = match &head {
+            Ok(Head::Stamped { stamp, .. }) => Some(stamp.clone()),
+            _ => None,
+        };
+        let proposal = match head {
+            Ok(
+                Head::Proposal { member, incarnation, sequence, lengths }
+                | Head::Stamped { member, incarnation, sequence, lengths, .. },
+            ) if fill(&lengths, &entry.body) => {
                 let mut body = entry.body.clone();
                 let commands = lengths.iter().map(|&bytes| body.split_to(bytes as usize)).collect();
                 Some(Proposal { member, incarnation, sequence, commands })
@@ -109,7 +155,7 @@ impl TryFrom<&Entry> for Committed {
             Err(_) if entry.head.is_empty() => None,
             _ => return Err(MalformedEntry(entry.index)),
         };
-        Ok(Self { index: entry.index, term: entry.term, proposal, membership })
+        Ok(Self { index: entry.index, term: entry.term, proposal, stamp, membership })
     }
 }
 
@@ -125,5 +171,26 @@ mod tests {
         let entry = proposal.clone().into_entry();
         assert_eq!(Head::peek_proposal(&entry.head), Some((MemberId(3), !0, 300, 3)));
         assert_eq!(Committed::try_from(&entry).unwrap().proposal, Some(proposal));
+    }
+
+    #[test]
+    fn a_stamp_leaves_its_proposal_as_it_was() {
+        struct Dater;
+        impl Stamper for Dater {
+            fn is_active(&self) -> bool {
+                true
+            }
+            fn stamp(&self, term: Term, index: Index, _: &Proposal) -> Option<Bytes> {
+                Some(vec![term as u8, index as u8].into())
+            }
+        }
+        let commands = vec![Bytes::from("ab"), Bytes::from("c")];
+        let proposal = Proposal { member: MemberId(3), incarnation: 4, sequence: 5, commands };
+        let mut entry = Entry { term: 6, index: 7, ..proposal.clone().into_entry() };
+        stamp(&mut entry, &Dater);
+        assert!(Head::is_well_formed(&entry.head, &entry.body));
+        assert_eq!(Head::peek_proposal(&entry.head), Some((MemberId(3), 4, 5, 2)));
+        let read = Committed::try_from(&entry).unwrap();
+        assert_eq!((read.proposal, read.stamp), (Some(proposal), Some(vec![6, 7].into())));
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use interlock_consensus::transfer::View;
-use interlock_consensus::{Change, MEMBERS_MAX, Node, RecoveryOrder};
+use interlock_consensus::{Change, MEMBERS_MAX, Node, RecoveryOrder, Stamper};
 use interlock_logstore::{Log, LogError};
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
@@ -146,6 +146,11 @@ impl Peer {
             drop(inbox);
             self.shared.wake.notify_one();
         }
+    }
+
+    /// Has `stamper` see the proposals that this member appends as a leader, in place of any other.
+    pub fn set_stamper(&self, stamper: Arc<dyn Stamper>) {
+        self.shared.submit(move |node| node.set_stamper(stamper));
     }
 
     /// The one that the core's thread keeps.

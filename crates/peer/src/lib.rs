@@ -29,8 +29,8 @@ pub use credentials::{Authority, Credentials, Facts};
 pub use error::PeerError;
 pub use handle::Peer;
 pub use interlock_consensus::{
-    COMMAND_BYTES_MAX, Committed, Index, LogBase, Proposal, Repeats, TERMS_SKIPPED_AFTER_LOSS,
-    Timing, transfer,
+    COMMAND_BYTES_MAX, Committed, Index, LogBase, Proposal, Repeats, Stamper,
+    TERMS_SKIPPED_AFTER_LOSS, Term, Timing, transfer,
 };
 pub use net::tls::Tls;
 pub use net::{Stream, caller_in};

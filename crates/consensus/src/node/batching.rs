@@ -4,15 +4,16 @@
 //! so that one append carries many proposals and the news of that commit.
 
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use interlock_logstore::Entry;
 use interlock_writeset::MemberId;
 
 use super::Node;
-use crate::proposal::Head;
+use crate::proposal::{Head, stamp};
 use crate::store::to_raft;
-use crate::{Body, Index, Parcel};
+use crate::{Body, Index, Parcel, Stamper};
 
 /// The next round does not wait longer than this for the one before, so that a slow network or
 /// disk costs its delay once and not twice.
@@ -37,6 +38,11 @@ pub struct Rounds {
 }
 
 impl Node {
+    /// Has `stamper` see the proposals that this member appends as a leader, in place of any other.
+    pub fn set_stamper(&mut self, stamper: Arc<dyn Stamper>) {
+        self.stamper = Some(stamper);
+    }
+
     pub(super) fn accept_proposals(&mut self, from: MemberId, parcels: Vec<Parcel>) {
         let Some(rounds) = self.leading.as_mut().map(|leading| &mut leading.rounds) else { return };
         if !self.membership.addresses.contains_key(&from)
@@ -83,6 +89,12 @@ impl Node {
                 announced: commit,
                 ..Rounds::default()
             };
+            if let Some(stamper) = self.stamper.as_deref().filter(|it| it.is_active()) {
+                for (entry, index) in entries.iter_mut().zip(self.last_index() + 1..) {
+                    (entry.term, entry.index) = (term, index);
+                    stamp(entry, stamper);
+                }
+            }
             self.append(entries);
         } else if rounds.announced < commit && (due.is_none() || !is_settled && !rounds.was_busy) {
             rounds.announced = commit;

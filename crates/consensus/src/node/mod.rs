@@ -19,6 +19,7 @@ mod translate;
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use admin::{InstallError, VouchError};
@@ -32,7 +33,8 @@ pub use status::{Status, Waiting};
 use crate::proposer::Proposer;
 use crate::store::Store;
 use crate::{
-    Body, COMMAND_BYTES_MAX, Index, Membership, Message, RecoveryOrder, Term, Timing, Trust,
+    Body, COMMAND_BYTES_MAX, Index, Membership, Message, RecoveryOrder, Stamper, Term, Timing,
+    Trust,
 };
 
 /// An append carries entries up to this size, or a single larger one.
@@ -101,6 +103,7 @@ pub struct Node {
     slowness: adaptive_timeout::Slowness,
     progress: progress::Progress,
     proposer: Proposer,
+    stamper: Option<Arc<dyn Stamper>>,
     reads: reads::Asking,
     disk: durability::Durability,
     output: Output,
@@ -156,6 +159,7 @@ impl Node {
             slowness: adaptive_timeout::Slowness::default(),
             progress: progress::Progress::default(),
             proposer: Proposer::new(id, incarnation),
+            stamper: None,
             reads: reads::Asking::default(),
             disk,
             output: Output::default(),
