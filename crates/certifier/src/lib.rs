@@ -11,6 +11,7 @@ mod fences;
 mod history;
 mod reservations;
 mod roster;
+mod screening;
 mod window;
 
 use std::ops::{Range, RangeInclusive};
@@ -22,6 +23,7 @@ use interlock_writeset::{
 };
 pub use reservations::{BULK_CLAIMS_MAX, Bulk, JOBS_MAX};
 pub use roster::{Epoch, Roster, RosterCommand};
+pub use screening::{Mark, Screening, ScreeningSwitch, Stamp};
 use serde::{Deserialize, Serialize};
 pub use window::WindowSize;
 
@@ -114,8 +116,14 @@ impl Certifier {
 
     /// Decides the fate of a write set. A loser leaves no trace, except that its fence falls.
     pub fn certify(&mut self, set: &WriteSet) -> Certified {
+        self.certify_unless(None, set)
+    }
+
+    /// Like [`certify`](Self::certify). If the write set would commit, it gets the verdict of
+    /// [`Screening::objection`] instead, if there is one.
+    pub fn certify_unless(&mut self, objection: Option<Verdict>, set: &WriteSet) -> Certified {
         let at = self.advance();
-        let depends_on = match self.admit(set) {
+        let depends_on = match self.admit(set, objection) {
             Ok(depends_on) => depends_on,
             Err(verdict) => return Certified { verdict, depends_on: Position::default() },
         };
@@ -124,10 +132,17 @@ impl Certifier {
     }
 
     /// Certifies a job's write set, and reserves its claims until [`commit`](Self::commit) or
-    /// [`abort`](Self::abort). Its fence falls either way.
-    pub fn prepare(&mut self, job: JobId, set: &WriteSet, bulk: Bulk) -> Result<(), Verdict> {
+    /// [`abort`](Self::abort). Its fence falls either way. `objection` is as for
+    /// [`certify_unless`](Self::certify_unless).
+    pub fn prepare(
+        &mut self,
+        job: JobId,
+        set: &WriteSet,
+        bulk: Bulk,
+        objection: Option<Verdict>,
+    ) -> Result<(), Verdict> {
         self.advance();
-        self.admit(set)?;
+        self.admit(set, objection)?;
         self.reservations.add(Reservation::new(job, set, bulk)).map_err(reserved_by)
     }
 
@@ -222,6 +237,11 @@ impl Certifier {
         !self.reservations.is_empty()
     }
 
+    /// The open job that has reserved a rival of this claim.
+    pub fn reserved_by(&self, claim: Claim) -> Option<JobId> {
+        self.reservations.in_the_way(claim)
+    }
+
     pub fn roster(&self) -> &Roster {
         &self.roster
     }
@@ -260,10 +280,10 @@ impl Certifier {
         }
     }
 
-    /// Examines a write set, and lifts its fence.
-    fn admit(&mut self, set: &WriteSet) -> Result<Position, Verdict> {
-        let examined = self.examine(set);
-        if let Some(fence) = set.fence {
+    /// Examines a write set, and lifts its fence unless it is to be submitted again.
+    fn admit(&mut self, set: &WriteSet, objection: Option<Verdict>) -> Result<Position, Verdict> {
+        let examined = self.examine(set).and_then(|last| objection.map_or(Ok(last), Err));
+        if let Some(fence) = set.fence.filter(|_| examined != Err(Verdict::Unscreened)) {
             self.fences.lift(fence);
         }
         examined

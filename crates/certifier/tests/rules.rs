@@ -75,7 +75,7 @@ fn step(certifier: &mut Certifier, dice: &mut Dice, jobs: &mut Vec<JobId>) -> Ve
         0 => {
             let (job, set) = (JobId(now.0), dice.write_set(certifier));
             let tables = Vec::from_iter(dice.sometimes(Dice::key));
-            let result = certifier.prepare(job, &set, Bulk { claims: 0, tables });
+            let result = certifier.prepare(job, &set, Bulk { claims: 0, tables }, None);
             jobs.extend(result.is_ok().then_some(job));
             return codec::encode(&result);
         }

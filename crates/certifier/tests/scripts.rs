@@ -63,9 +63,10 @@ impl Runner for Script {
                 let tables = keys(args.take_key("tables")).collect();
                 let bulk = Bulk { claims: args.take_key("bulk").unwrap_or("0").parse()?, tables };
                 match job {
-                    Some(job) => {
-                        self.0.prepare(job, &set, bulk).map_or_else(loss, |()| "prepared".into())
-                    }
+                    Some(job) => self
+                        .0
+                        .prepare(job, &set, bulk, None)
+                        .map_or_else(loss, |()| "prepared".into()),
                     None => match self.0.certify(&set) {
                         Certified { verdict: Verdict::Commit, depends_on } => {
                             format!("commit depends_on={depends_on}")

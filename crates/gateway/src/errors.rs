@@ -25,6 +25,13 @@ pub fn conflict(table: Option<&str>) -> Diagnostic {
     serialization_failure("concurrent update", detail, table)
 }
 
+pub fn yielded(table: Option<&str>) -> Diagnostic {
+    let what = describe(table);
+    let detail =
+        format!("Another transaction holds a lock that is in the way of a change to {what}.");
+    serialization_failure("concurrent update", detail, table)
+}
+
 pub fn preempted(table: Option<&str>) -> Diagnostic {
     let what = describe(table);
     let detail = format!("A change to {what} committed first, and needed this transaction's lock.");

@@ -39,6 +39,8 @@ pub enum Cause {
     Conflict,
     /// PostgreSQL itself found that a row had changed since the snapshot.
     LocalConflict,
+    /// It had taken no lock for a write, and another transaction held one.
+    Yielded,
     /// An applier needed one of its locks.
     Preempted,
     Fenced,
@@ -65,6 +67,7 @@ impl Cause {
         match self {
             Self::Conflict => "conflict",
             Self::LocalConflict => "local_conflict",
+            Self::Yielded => "yielded",
             Self::Preempted => "preempted",
             Self::Fenced => "fenced",
             Self::SnapshotTooOld => "snapshot_too_old",
@@ -85,7 +88,14 @@ impl Cause {
         use Cause::*;
         matches!(
             self,
-            Conflict | LocalConflict | Preempted | Fenced | SnapshotTooOld | Displaced | LocksLost
+            Conflict
+                | LocalConflict
+                | Yielded
+                | Preempted
+                | Fenced
+                | SnapshotTooOld
+                | Displaced
+                | LocksLost
         )
     }
 }

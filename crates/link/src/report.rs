@@ -90,6 +90,8 @@ pub struct HandOff<'a> {
     pub fence: Option<FenceId>,
     /// Likewise its locks, which are the receiver's to release.
     pub locks: Option<HeldLocks>,
+    /// It has written rows without locking them, and so yields to the holders of locks.
+    pub is_unlocked: bool,
     /// Its id in this PostgreSQL, if other writers of its rows will ask for its verdict.
     pub xid: Option<u32>,
     /// Which table each claim came from, for error messages: runs of claims, each given by its

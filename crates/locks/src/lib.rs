@@ -15,6 +15,8 @@ mod protocol;
 mod proxy;
 mod releases;
 mod reports;
+mod screen;
+mod screener;
 mod table;
 mod watches;
 
@@ -25,6 +27,8 @@ pub use manager::{Health, Manager};
 pub use modes::conflicts;
 pub use protocol::{LocalWait, Note};
 pub use proxy::{Proxy, Surroundings};
+pub use screen::{EntryId, Screen, Unlocked};
+pub use screener::{Log, UNLED_TICKS_MAX};
 pub use watches::Watchlist;
 
 /// How often [`Manager::tick`] and [`Proxy::tick`] must be called. Time is counted in ticks, so a

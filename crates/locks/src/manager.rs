@@ -1,8 +1,9 @@
 //! The lock manager of one epoch: the table, and a channel to each registered member.
 
 use std::collections::BTreeMap;
+use std::ops::DerefMut;
 
-use interlock_certifier::{Certifier, Roster, RosterCommand};
+use interlock_certifier::{Certifier, Roster, RosterCommand, ScreeningSwitch};
 use interlock_changes::keys;
 use interlock_link::{Lock, LockMode, LockRelease, LockRequest, TableMode, WaitPolicy};
 use interlock_writeset::{Claim, MemberId, Position, Registration};
@@ -11,6 +12,8 @@ use crate::channel::Channel;
 use crate::deadlock::Graph;
 use crate::protocol::{Body, Note, ToManager, ToProxy};
 use crate::reports::Reports;
+use crate::screen::Screen;
+use crate::screener::{Log, Screener};
 use crate::table::{Decision, Party, Table};
 use crate::watches::Progress;
 
@@ -73,6 +76,7 @@ pub struct Manager {
     epoch: Position,
     links: BTreeMap<MemberId, Link>,
     table: Table,
+    screener: Screener,
     /// Requests that wait for the last declaration, or for commits that their owners have seen. Each
     /// owner has one at most.
     deferred: Vec<(MemberId, LockRequest)>,
@@ -98,6 +102,7 @@ impl Manager {
             epoch,
             links: BTreeMap::new(),
             table: Table::default(),
+            screener: Screener::default(),
             deferred: Vec::new(),
             certified: epoch,
             commit_index: 0,
@@ -238,6 +243,12 @@ impl Manager {
         self.table.is_log_stalled = commit_index < last_index && !has_moved;
     }
 
+    /// Takes in, before a tick, whether this member leads. Returns whether it is to ask for the lead.
+    pub fn see_lead(&mut self, is_leader: bool) -> bool {
+        self.screener.tick(is_leader);
+        self.screener.wants_lead()
+    }
+
     /// Returns the evictions to propose. `hears_majority` says whether one has spoken just now.
     pub fn tick(
         &mut self,
@@ -324,23 +335,33 @@ impl Manager {
         }
     }
 
-    /// Passes on the notes that are due. `certifier` must be the one that the log has been read into.
-    pub fn flush(&mut self, certifier: &Certifier, mut send: impl FnMut(MemberId, Note)) {
+    /// Passes on the notes that are due, and returns the switch to propose. `screen` gives this
+    /// member's screen, which was new when this manager was.
+    pub fn flush<S: DerefMut<Target = Screen>>(
+        &mut self,
+        log: &Log,
+        screen: impl FnMut() -> S,
+        mut send: impl FnMut(MemberId, Note),
+    ) -> Option<ScreeningSwitch> {
+        let certifier = log.certifier;
         (self.certified, self.has_open_jobs) = (certifier.position(), certifier.has_open_jobs());
         self.start_deferred();
         while let Some(party) = self.table.unchecked.pop() {
             Graph::new(u64::MAX).break_cycles_through(&mut self.table, party);
         }
+        // Until all have declared, nothing is stamped, since the screen would miss some holders.
+        let update = || self.screener.update(self.epoch, &mut self.table, log, screen);
+        let switch = self.has_opened.then(update).flatten();
         // A member may have applied a commit, and released its locks, before it is certified here.
         let latest =
             self.links.values().map(|it| it.applied).fold(certifier.position(), Position::max);
         for decision in std::mem::take(&mut self.table.decisions) {
-            let Some(released) = self.last_release(&decision).filter(|_| self.all_watch(&decision))
-            else {
+            let is_due = decision.is_screened() && self.all_watch(&decision);
+            let Some(released) = is_due.then(|| self.last_release(&decision)).flatten() else {
                 self.table.decisions.push(decision);
                 continue;
             };
-            let Decision { party, request, has_waited, outcome } = decision;
+            let Decision { party, request, has_waited, outcome, .. } = decision;
             let link = self.links.get_mut(&party.member).expect("parties go with their link");
             let (owner, number) = (party.owner, request.number);
             link.channel.send(match outcome {
@@ -372,6 +393,7 @@ impl Manager {
                 send(member, Note { epoch, registration, body: Body::ToProxy(packet) });
             }
         }
+        switch
     }
 
     /// Whether every member watches the keys that a request has asked them to.
@@ -419,6 +441,9 @@ fn last_commit(certifier: &Certifier, lock: Lock, applied: Position) -> Option<P
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+
+    use interlock_certifier::Screening;
     use interlock_link::{LockAnswer, LockScope, WaitPolicy};
     use interlock_writeset::{Key, LockOwner};
 
@@ -428,12 +453,23 @@ mod tests {
 
     const MEMBER: MemberId = MemberId(1);
 
+    /// Flushes with screening on, and no write set under way.
+    fn flush(manager: &mut Manager, certifier: &Certifier, send: impl FnMut(MemberId, Note)) {
+        let mut screening = Screening::default();
+        screening.switch(certifier.roster(), ScreeningSwitch { epoch: manager.epoch, is_on: true });
+        let log =
+            Log { certifier, screening, last_entry: <_>::default(), jobs_behind_readers: &[] };
+        SCREEN.with(|screen| manager.flush(&log, || screen.borrow_mut(), send));
+    }
+
+    thread_local!(static SCREEN: RefCell<Screen> = RefCell::default());
+
     /// Passes notes both ways until there are none, and returns the answers.
     fn exchange(proxy: &mut Proxy<()>, manager: &mut Manager, log: &Certifier) -> Vec<LockAnswer> {
-        manager.flush(log, |_, note| proxy.hear(note));
+        flush(manager, log, |_, note| proxy.hear(note));
         while let Some((_, note)) = proxy.next_note() {
             manager.hear(MEMBER, note);
-            manager.flush(log, |_, note| proxy.hear(note));
+            flush(manager, log, |_, note| proxy.hear(note));
         }
         proxy.take_answers().into_iter().map(|((), answer)| answer).collect()
     }
@@ -516,11 +552,11 @@ mod tests {
     fn a_search_for_a_free_lock_waits_for_the_commits_that_its_owner_has_seen() {
         let (mut manager, mut certifier) = start();
         ask(&mut manager, 1, WaitPolicy::FirstFree { seen: Position(certifier.position().0 + 1) });
-        manager.flush(&certifier, |_, _| {});
+        flush(&mut manager, &certifier, |_, _| {});
         assert_eq!(manager.table.list().count(), 0);
 
         certifier.change_roster(MemberId(2), RosterCommand::Register { life: 1 });
-        manager.flush(&certifier, |_, _| {});
+        flush(&mut manager, &certifier, |_, _| {});
         assert_eq!(manager.table.list().count(), 1);
     }
 

@@ -1,7 +1,9 @@
-//! Which lock modes conflict.
+//! Which lock modes conflict, and which claims they stand for.
 
+use interlock_changes::keys;
 use interlock_link::LockMode::{self, *};
-use interlock_link::TableMode;
+use interlock_link::{Lock, TableMode};
+use interlock_writeset::Claim;
 
 /// Modes of different kinds have queues of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -48,6 +50,20 @@ pub fn conflicts(one: LockMode, other: LockMode) -> bool {
         (_, _) if kind(one) != kind(other) => false,
         (_, _) => is_exclusive(one) || is_exclusive(other),
     }
+}
+
+/// The claims on rows and values that a lock's holder may make. Writers without locks yield to them.
+pub fn claims_of(Lock { key, mode }: Lock) -> impl Iterator<Item = Claim> {
+    let (own, reference) = (Claim::exclusive(key), || keys::reference(key));
+    let claims = match mode.without_write() {
+        KeyShare => [None, Some(Claim::shared(reference()))],
+        Share => [Some(Claim::shared(key)), None],
+        // Every writer of a table shares its key.
+        NoKeyUpdate | TableExclusive => [Some(own), None],
+        Update => [Some(own), Some(Claim::exclusive(reference()))],
+        _ => [None, None],
+    };
+    claims.into_iter().flatten()
 }
 
 fn table_modes_conflict(one: TableMode, other: TableMode) -> bool {

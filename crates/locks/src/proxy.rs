@@ -202,9 +202,14 @@ impl<W> Proxy<W> {
         self.lock_count = 0;
     }
 
-    /// Returns a command to propose. The leader is the best manager, since it hears of commits first.
+    /// Returns [`next_command`](Self::next_command).
     pub fn tick(&mut self, seen: Surroundings) -> Option<RosterCommand> {
         self.channel.tick();
+        self.next_command(seen)
+    }
+
+    /// A command to propose. The leader is the best manager, since only it can screen write sets.
+    pub fn next_command(&mut self, seen: Surroundings) -> Option<RosterCommand> {
         let command = match self.registration {
             None => RosterCommand::Register { life: self.life },
             Some(_) if self.managed_epoch().is_some() => return None,

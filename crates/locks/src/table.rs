@@ -6,10 +6,10 @@ use std::fmt;
 use interlock_link::{
     Lock, LockListing, LockMode, LockRelease, LockRequest, LockScope, TableMode, WaitPolicy,
 };
-use interlock_writeset::{Key, LockOwner, MemberId};
+use interlock_writeset::{Claim, Key, LockOwner, MemberId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::modes::{Kind, conflicts, kind, meet_locally};
+use crate::modes::{Kind, claims_of, conflicts, kind, meet_locally};
 use crate::protocol::Holding;
 use crate::releases::Releases;
 use crate::watches::Watches;
@@ -38,6 +38,22 @@ pub struct Decision {
     pub has_waited: bool,
     /// The indexes of the granted locks, or a description of the deadlock.
     pub outcome: Result<Vec<u32>, String>,
+    /// Once they are worked out, the claims on which a write set without locks may still overtake it.
+    pub unscreened: Option<Vec<Claim>>,
+}
+
+impl Decision {
+    pub fn granted(&self) -> impl Iterator<Item = Lock> {
+        self.outcome.iter().flatten().map(|&index| self.request.locks[index as usize])
+    }
+
+    /// Whether no write set without locks can overtake it any more.
+    pub fn is_screened(&self) -> bool {
+        match &self.unscreened {
+            Some(claims) => claims.is_empty(),
+            None => self.granted().flat_map(claims_of).next().is_none(),
+        }
+    }
 }
 
 /// A turn is late at its second look, or later where all members' turns take long, but never after this one.
@@ -50,6 +66,10 @@ type Resource = (Kind, Key);
 
 fn resource(lock: Lock) -> Resource {
     (kind(lock.mode), lock.key)
+}
+
+fn is_on_rows(lock: Lock) -> bool {
+    kind(lock.mode) == Kind::Row || lock.mode == LockMode::TableExclusive
 }
 
 fn is_in_the_way((one, its): (Party, LockMode), (other, mode): (Party, LockMode)) -> bool {
@@ -210,6 +230,8 @@ pub struct Table {
     /// Parties that have begun to wait while they hold locks, and so may have closed a cycle.
     pub unchecked: Vec<Party>,
     pub decisions: Vec<Decision>,
+    /// The locks on rows that have been granted (true) or released since the screen was last told.
+    pub row_changes: Vec<(Party, Lock, bool)>,
     pub releases: Releases,
     pub watches: Watches,
 }
@@ -244,7 +266,27 @@ impl Table {
                 self.skipped_for.extend(holder);
             }
         }
-        self.decisions.push(Decision { party, request, has_waited: false, outcome: Ok(granted) });
+        self.decide(party, request, false, Ok(granted));
+    }
+
+    fn decide(
+        &mut self,
+        party: Party,
+        request: LockRequest,
+        has_waited: bool,
+        outcome: Result<Vec<u32>, String>,
+    ) {
+        self.decisions.push(Decision { party, request, has_waited, outcome, unscreened: None });
+    }
+
+    /// Takes some locks out of the decision at this index, which has not been sent.
+    pub fn take_back(&mut self, at: usize, goes: impl Fn(Lock) -> bool) {
+        let Decision { party, request, outcome, unscreened, .. } = &mut self.decisions[at];
+        outcome.iter_mut().for_each(|it| it.retain(|&index| !goes(request.locks[index as usize])));
+        let (party, number) = (*party, request.number);
+        *unscreened = None;
+        self.drop_held(party, false, |held| held.number == number && goes(held.lock));
+        self.settle();
     }
 
     pub fn release(&mut self, member: MemberId, release: &LockRelease) {
@@ -430,6 +472,7 @@ impl Table {
             self.watches.add(held.lock.key);
         }
         self.entries.entry(resource(held.lock)).or_default().add_holder(party, held.lock.mode);
+        self.row_changes.extend(is_on_rows(held.lock).then_some((party, held.lock, true)));
         self.held.entry(party).or_default().push(held);
     }
 
@@ -455,7 +498,7 @@ impl Table {
             return self.unchecked.extend(self.held.contains_key(&party).then_some(party));
         }
         let outcome = Ok((0..request.locks.len() as u32).collect());
-        self.decisions.push(Decision { party, request, has_waited: arrival.is_some(), outcome });
+        self.decide(party, request, arrival.is_some(), outcome);
     }
 
     /// Gives a party that has left the queue the lock that it waited for.
@@ -479,7 +522,7 @@ impl Table {
     fn end_wait(&mut self, party: Party, outcome: impl FnOnce(u32) -> Result<Vec<u32>, String>) {
         if let Some(Waiting { request, next, .. }) = self.withdraw(party) {
             let outcome = outcome(next as u32);
-            self.decisions.push(Decision { party, request, has_waited: true, outcome });
+            self.decide(party, request, true, outcome);
         }
     }
 
@@ -489,6 +532,7 @@ impl Table {
         for Held { lock, .. } in held.extract_if(.., |held| goes(held)) {
             let entry = self.entries.entry(resource(lock)).or_default();
             entry.remove_holder(party, lock.mode);
+            self.row_changes.extend(is_on_rows(lock).then_some((party, lock, false)));
             if lock.mode == LockMode::Watch {
                 self.watches.remove(lock.key);
             }

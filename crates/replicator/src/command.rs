@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use interlock_certifier::RosterCommand;
+use interlock_certifier::{RosterCommand, ScreeningSwitch};
 use interlock_link::LockRelease;
 use interlock_writeset::{
-    FenceId, JobId, Key, Outcome, Registration, TransactionId, Verdict, codec,
+    FenceId, JobId, Key, LockOwner, Outcome, Registration, TransactionId, Verdict, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,11 +41,19 @@ pub enum Command<'a> {
     NarrowFence(FenceId, Vec<Key>),
     /// Changes nothing, but must be applied like a commit. It shows who can still do that.
     Pulse,
+    Screening(ScreeningSwitch),
+    /// Like `Write`, for a write set that yields to the holders of locks.
+    UnlockedWrite(#[serde(serialize_with = "codec::as_bytes")] &'a [u8]),
+    /// Likewise for the commands of a job that make claims. It passes the locks of this owner.
+    UnlockedJob(JobId, Option<LockOwner>, #[serde(borrow)] JobCommand<'a>),
 }
 
 impl<'a> Command<'a> {
     pub fn encode(&self, ticket: Ticket) -> Bytes {
-        let payload = if let Self::Write(bytes) = self { bytes.len() } else { 0 };
+        let payload = match self {
+            Self::Write(bytes) | Self::UnlockedWrite(bytes) => bytes.len(),
+            _ => 0,
+        };
         let mut out = Vec::with_capacity(payload + 24);
         codec::encode_into(&(ticket, self), &mut out);
         out.into()

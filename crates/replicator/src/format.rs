@@ -3,7 +3,7 @@
 //! The types here describe bytes that are on users' disks, so their encoding never changes. Before
 //! you change a type that one of them holds, copy it here as it is, and convert it below.
 
-use interlock_certifier::Certifier;
+use interlock_certifier::{Certifier, Screening};
 use interlock_peer::{Index, Repeats};
 use interlock_writeset::Position;
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,8 @@ pub struct Ledger5 {
 impl From<Ledger5> for Ledger {
     fn from(old: Ledger5) -> Self {
         let Ledger5 { index, stored, digest, certifier, lineage, jobs, reports, repeats } = old;
-        Self { index, stored, digest, certifier, lineage, jobs, reports, repeats }
+        let screening = Screening::default();
+        Self { index, stored, digest, certifier, lineage, jobs, reports, repeats, screening }
     }
 }
 
@@ -44,6 +45,7 @@ mod format_tests {
     fn the_format_is_as_recorded() {
         assert_eq!(interlock_golden::recorded_formats(), Vec::from_iter(FORMAT_OLDEST..=FORMAT));
         interlock_golden::stored_for(Command::decode, "log-command");
+        interlock_golden::stored::<interlock_certifier::Stamp>("log-stamp");
         interlock_golden::stored::<WriteSet>("write-set");
         interlock_golden::stored::<Ledger5>("checkpoint-5");
         interlock_golden::current::<Ledger>("checkpoint");

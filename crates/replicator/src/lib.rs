@@ -26,6 +26,7 @@ mod history;
 mod jobs;
 mod locks;
 mod postgres;
+mod screening;
 mod soundings;
 mod state;
 mod state_machine;
@@ -52,6 +53,7 @@ use interlock_writeset::{
 };
 pub use jobs::{JobError, JobStatus, Vote};
 pub use locks::{KeptLocks, Tenure, Turn};
+pub use screening::Writes;
 pub use stats::{MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
 pub use voiding::{Crashes, Lives, StuckCommit, VoidError, tell_absence};
@@ -59,6 +61,7 @@ pub use voiding::{Crashes, Lives, StuckCommit, VoidError, tell_absence};
 use crate::command::{Command, Reply};
 use crate::history::Listings;
 use crate::locks::Locks;
+use crate::screening::Backoff;
 use crate::state::{Shared, next_ticket};
 
 /// Requests that may wait for the thread that certifies. Further ones wait for room.
@@ -140,7 +143,7 @@ impl Replicator {
     /// Puts an encoded write set through the log, and returns its verdict once that position is
     /// visible here. A loser waits too, so that its retry sees the winner.
     pub async fn commit(&self, write_set: Bytes) -> Result<Verdict, CommitError> {
-        self.commit_in_turn(write_set, None, None).await
+        self.commit_in_turn(write_set, Writes::Locked, None, None).await
     }
 
     /// Like [`commit`](Self::commit), and passes `turn` on right behind the write set. `rows` ends
@@ -148,13 +151,15 @@ impl Replicator {
     pub async fn commit_in_turn(
         &self,
         write_set: Bytes,
+        writes: Writes,
         turn: Option<Turn>,
         rows: Option<Undecided>,
     ) -> Result<Verdict, CommitError> {
         let set = decode(&write_set)?;
         if set.job.is_some() {
             drop(turn);
-            return Box::pin(self.commit_job(&write_set, None, std::future::pending())).await;
+            return Box::pin(self.commit_job(&write_set, writes, None, std::future::pending()))
+                .await;
         }
         let held = set.locks;
         let Ok(locks) = held.map(|held| self.shared.locks.keep(held)).transpose() else {
@@ -162,10 +167,10 @@ impl Replicator {
         };
         let verdict = if history::is_too_old(&self.shared, &set) {
             drop(turn);
-            Box::pin(self.commit_old(set, locks)).await?
+            Box::pin(self.commit_old(set, writes, locks)).await?
         } else {
             drop(set);
-            self.propose(write_set, turn, locks).await?
+            self.propose(write_set, writes, turn, locks).await?
         };
         drop(rows);
         self.shared.locks.release_decided(held, verdict == Verdict::Commit).await;
@@ -175,15 +180,36 @@ impl Replicator {
         Ok(verdict)
     }
 
+    /// Submits a write set again for as long as the leader cannot screen it.
     async fn propose(
         &self,
         write_set: Bytes,
+        writes: Writes,
+        mut turn: Option<Turn>,
+        locks: Option<KeptLocks>,
+    ) -> Result<Verdict, CommitError> {
+        if writes == Writes::Locked {
+            return self.propose_once(Command::Write(&write_set), turn, locks).await;
+        }
+        let mut backoff = Backoff::FIRST;
+        loop {
+            let Ok(locks) = locks.as_ref().map(KeptLocks::try_clone).transpose() else {
+                return Ok(Verdict::LocksLost);
+            };
+            match self.propose_once(Command::UnlockedWrite(&write_set), turn.take(), locks).await? {
+                Verdict::Unscreened => backoff.wait().await,
+                verdict => return Ok(verdict),
+            }
+        }
+    }
+
+    async fn propose_once(
+        &self,
+        command: Command<'_>,
         turn: Option<Turn>,
         locks: Option<KeptLocks>,
     ) -> Result<Verdict, CommitError> {
-        let (command, reply) =
-            self.shared.enroll(next_ticket(), Command::Write(&write_set), locks).await?;
-        drop(write_set);
+        let (command, reply) = self.shared.enroll(next_ticket(), command, locks).await?;
         let end_of_turn = turn.as_ref().and_then(Turn::end_in_log);
         self.shared.peer.propose_together([command].into_iter().chain(end_of_turn));
         let proposed_at = Instant::now();
@@ -200,11 +226,12 @@ impl Replicator {
     async fn commit_old(
         &self,
         mut set: WriteSet<'_>,
+        writes: Writes,
         locks: Option<KeptLocks>,
     ) -> Result<Verdict, CommitError> {
         match history::revalidate(&self.shared, &mut set, Listings::GiveUp).await? {
             Some(loss) => Ok(loss),
-            None => self.propose(codec::encode(&set).into(), None, locks).await,
+            None => self.propose(codec::encode(&set).into(), writes, None, locks).await,
         }
     }
 
@@ -213,13 +240,14 @@ impl Replicator {
     pub async fn commit_job(
         &self,
         write_set: &[u8],
+        writes: Writes,
         trial_timeout: Option<Duration>,
         cancel: impl Future<Output = ()>,
     ) -> Result<Verdict, CommitError> {
         let set = decode(write_set)?;
         let held = set.locks;
         let _locks = held.map(|held| self.shared.locks.keep(held)).transpose()?;
-        let verdict = jobs::run(&self.shared, set, trial_timeout, cancel).await;
+        let verdict = jobs::run(&self.shared, set, writes, trial_timeout, cancel).await;
         if verdict != Err(CommitError::Unknown) {
             self.shared.locks.release_decided(held, verdict == Ok(Verdict::Commit)).await;
         }

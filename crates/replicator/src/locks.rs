@@ -13,7 +13,9 @@ use interlock_link::{
     LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk, LockMode, LockRefusal, LockRelease,
     LockRequest, LockScope, WaitPolicy,
 };
-use interlock_locks::{Health, LocalWait, Lookout, Manager, Note, Proxy, Surroundings};
+use interlock_locks::{
+    EntryId, Health, LocalWait, Log, Lookout, Manager, Note, Proxy, Surroundings,
+};
 use interlock_peer::{Index, Peer, Vigil};
 use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registration, codec};
 use parking_lot::Mutex;
@@ -22,6 +24,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use crate::command::Command;
 use crate::hand_offs::HandOffs;
 use crate::postgres::Connection;
+use crate::screening::SharedScreen;
 use crate::state::{Shared, next_ticket};
 use crate::state_machine::Ledger;
 use crate::{CommitError, Failure, JobError, Standing};
@@ -218,6 +221,13 @@ impl Locks {
 pub struct KeptLocks {
     locks: Arc<Locks>,
     held: HeldLocks,
+}
+
+impl KeptLocks {
+    /// Fails if the locks have been lost since.
+    pub(crate) fn try_clone(&self) -> Result<Self, CommitError> {
+        self.locks.keep(self.held)
+    }
 }
 
 impl Drop for KeptLocks {
@@ -433,6 +443,7 @@ pub struct LockService {
     shared: Arc<Shared>,
     inbox: Inbox,
     manager: Option<Manager>,
+    screen: SharedScreen,
     /// The read index that the manager has asked for, while it is on its way and once it is known.
     reading: Option<Pin<Box<dyn Future<Output = Index> + Send + Sync>>>,
     read_index: Option<Index>,
@@ -442,6 +453,7 @@ pub struct LockService {
 impl LockService {
     pub fn new(shared: Arc<Shared>, inbox: Inbox, roster: &Roster) -> Self {
         let mut service = Self {
+            screen: SharedScreen::install(&shared.peer),
             shared,
             inbox,
             manager: None,
@@ -464,6 +476,7 @@ impl LockService {
             Some(manager) if Some(manager.epoch()) == managed => manager.follow(roster),
             manager => {
                 *manager = managed.map(|epoch| Manager::new(epoch, roster));
+                self.screen.clear();
                 (self.reading, self.read_index) = (None, None);
             }
         }
@@ -509,6 +522,14 @@ impl LockService {
         }
     }
 
+    /// A leader's first entry has been read. If that is this member, it takes over without waiting for
+    /// a tick, since write sets without locks may be waiting for that.
+    pub fn follow_new_leader(&mut self) {
+        let seen = surroundings(&self.shared, true);
+        let command = self.shared.locks.with(|proxy| proxy.next_command(seen));
+        command.into_iter().for_each(|command| self.shared.announce(Command::Roster(command)));
+    }
+
     pub fn tick(&mut self) {
         let (shared, me) = (&*self.shared, self.shared.config.member);
         shared.hear_gossip();
@@ -519,11 +540,7 @@ impl LockService {
             false => self.lookout.health(member, health_by_gossip(shared, member)),
         };
         let manager = shared.locks.proxy.lock().manager();
-        let seen = Surroundings {
-            is_online: shared.standing() == Standing::Online,
-            is_leader: shared.peer.status().borrow().leader == Some(me),
-            is_manager_up: manager.is_some_and(|it| health(it) == Health::Up),
-        };
+        let seen = surroundings(shared, manager.is_some_and(|it| health(it) == Health::Up));
         if shared.standing() == Standing::Lagging {
             shared.locks.with(Proxy::give_up_row_locks);
         }
@@ -533,6 +550,12 @@ impl LockService {
         let manager = self.manager.as_mut().filter(|_| is_in_touch);
         let evictions = manager.map(|manager| {
             manager.see_log(shared.peer.commit_index(), shared.peer.last_index());
+            let leader = shared.peer.status().borrow().leader;
+            let leader_serves = leader.is_some_and(|it| health(it) == Health::Up);
+            if manager.see_lead(seen.is_leader) && seen.is_online && !leader_serves {
+                tracing::info!("asking for the lead: the leader cannot be the lock manager");
+                crate::flow::hand_over(&self.shared, Some(me));
+            }
             manager.tick(health, hears_majority(shared))
         });
         for command in own.into_iter().chain(evictions.into_iter().flatten()) {
@@ -556,13 +579,31 @@ impl LockService {
                 let peer = self.shared.peer.clone();
                 self.reading = Some(Box::pin(async move { peer.read_index().await }));
             }
-            manager.flush(&ledger.certifier, |to, note| match to == locks.member {
+            let behind_readers = ledger.jobs.open().iter().filter(|job| job.waits_for_reader());
+            let log = Log {
+                certifier: &ledger.certifier,
+                screening: ledger.screening,
+                last_entry: EntryId { term: ledger.lineage.term, index: ledger.index },
+                jobs_behind_readers: &behind_readers.map(|job| job.id()).collect::<Vec<_>>(),
+            };
+            let send = |to, note| match to == locks.member {
                 true => locks.with(|proxy| proxy.hear(note)),
                 false => locks.tell(to, &note),
-            });
+            };
+            if let Some(switch) = manager.flush(&log, || self.screen.lock(), send) {
+                self.shared.announce(Command::Screening(switch));
+            }
         }
         locks.with(|proxy| proxy.set_applied(applied));
         locks.followed.send_if_modified(|it| std::mem::replace(it, ledger.index) != ledger.index);
+    }
+}
+
+fn surroundings(shared: &Shared, is_manager_up: bool) -> Surroundings {
+    Surroundings {
+        is_online: shared.standing() == Standing::Online,
+        is_leader: shared.peer.status().borrow().leader == Some(shared.config.member),
+        is_manager_up,
     }
 }
 

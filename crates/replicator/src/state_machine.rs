@@ -1,7 +1,7 @@
 //! Everything that is a function of the log alone, at one index of it.
 
 use bytes::Bytes;
-use interlock_certifier::{Certifier, Roster};
+use interlock_certifier::{Certifier, Roster, Screening, Stamp};
 use interlock_link::LockRelease;
 use interlock_peer::{Committed, Index, Repeats};
 use interlock_writeset::{MemberId, Position, Registration, Verdict, WriteSet, codec};
@@ -30,6 +30,7 @@ pub struct Ledger {
     pub jobs: Board,
     pub reports: Reports,
     pub repeats: Repeats,
+    pub screening: Screening,
 }
 
 /// Something to be done with the ledger as it stands between two entries.
@@ -79,12 +80,19 @@ impl Ledger {
         let Some(proposal) = entry.proposal.as_ref().filter(|it| self.repeats.admit(it)) else {
             return Ok(());
         };
-        for bytes in &proposal.commands {
+        let stamp = entry.stamp.as_deref().map(codec::decode::<Stamp>).transpose()?;
+        for (number, bytes) in (0..).zip(&proposal.commands) {
             let (ticket, command) = Command::decode(bytes)?;
+            let objection = match command {
+                Command::UnlockedWrite(_) | Command::UnlockedJob(..) => {
+                    self.screening.objection(self.certifier.roster(), stamp.as_ref(), number)
+                }
+                _ => None,
+            };
             let caller = Caller { incarnation: proposal.incarnation, ticket };
             // No snapshot is the worse for missing a pulse, and no database.
             let is_pulse = command == Command::Pulse;
-            let mut effect = self.decide(proposal.member, caller, command, bytes)?;
+            let mut effect = self.decide(proposal.member, caller, command, bytes, objection)?;
             let position = self.certifier.position();
             if let Some(Task::Apply(work)) = &mut effect.task {
                 if !is_pulse {
@@ -108,14 +116,16 @@ impl Ledger {
         caller: Caller,
         command: Command,
         bytes: &Bytes,
+        objection: Option<Verdict>,
     ) -> Result<Effect, codec::Malformed> {
         let mut effect = Effect::default();
         match command {
-            Command::Write(encoded) => {
+            Command::Write(encoded) | Command::UnlockedWrite(encoded) => {
                 let set: WriteSet = codec::decode(encoded)?;
-                let certified = self.certifier.certify(&set);
+                let certified = self.certifier.certify_unless(objection, &set);
                 effect.reply = Some(Reply::Verdict(certified.verdict));
-                effect.release = set.locks.map(|held| {
+                let ending = set.locks.filter(|_| certified.verdict != Verdict::Unscreened);
+                effect.release = ending.map(|held| {
                     let has_committed = certified.verdict == Verdict::Commit;
                     (held.registration, LockRelease::of_write_set(&held, has_committed))
                 });
@@ -133,10 +143,11 @@ impl Ledger {
                     })
                 });
             }
-            Command::Job(job, command) => {
+            Command::Job(job, command) | Command::UnlockedJob(job, _, command) => {
                 effect.reply = command.is_answered().then_some(Reply::Done);
                 let from = Proposer { member, incarnation: caller.incarnation, index: self.index };
-                effect.endings = self.jobs.decide(&mut self.certifier, from, job, command)?;
+                effect.endings =
+                    self.jobs.decide(&mut self.certifier, from, job, command, objection)?;
                 effect.task =
                     effect.endings.iter().find_map(|it| it.source.clone()).map(Task::commit_of);
             }
@@ -179,6 +190,10 @@ impl Ledger {
             Command::Release(registration, release) => {
                 self.certifier.advance();
                 effect.release = Some((registration, release));
+            }
+            Command::Screening(switch) => {
+                self.certifier.advance();
+                self.screening.switch(self.certifier.roster(), switch);
             }
             Command::Pulse => {
                 self.certifier.advance();

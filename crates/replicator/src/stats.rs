@@ -45,6 +45,11 @@ pub struct Tally {
     pub too_old: u64,
     pub disowned: u64,
     pub locks_lost: u64,
+    /// Write sets without locks that met a holder, and those that had to be submitted again.
+    #[serde(default)]
+    pub yielded: u64,
+    #[serde(default)]
+    pub unscreened: u64,
     /// Commits that were voided afterwards.
     pub voided: u64,
     pub batches: u64,
@@ -116,6 +121,8 @@ impl Tally {
             Verdict::SnapshotTooOld => &mut self.too_old,
             Verdict::Disowned => &mut self.disowned,
             Verdict::LocksLost => &mut self.locks_lost,
+            Verdict::Yielded { .. } => &mut self.yielded,
+            Verdict::Unscreened => &mut self.unscreened,
         } += 1;
     }
 }

@@ -31,6 +31,14 @@ pub enum Verdict {
     },
     /// Its member was evicted from the lock table, so others may have been granted its locks.
     LocksLost,
+    /// It took no lock for this claim, and another transaction held one.
+    Yielded {
+        claim: u32,
+        key: Key,
+    },
+    /// It took no locks, and the leader could not tell who holds any. It keeps its fence and the locks
+    /// that it has, and its member submits it again.
+    Unscreened,
 }
 
 /// The answer to "what became of this transaction?". The first two are final.

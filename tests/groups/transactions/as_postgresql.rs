@@ -329,8 +329,8 @@ fn a_transaction_does_not_skip_a_row_that_it_has_written_itself() {
     for policy in ["SKIP LOCKED", "NOWAIT"] {
         assert_eq!(bob.run(&format!("SELECT buyer FROM seat FOR UPDATE {policy}")), ["2"]);
     }
-    bob.run("COMMIT");
-    assert_eq!(ann.try_run("UPDATE seat SET buyer = 1; COMMIT").unwrap_err().code, "40001");
+    bob.fails("COMMIT", "40001");
+    ann.run("UPDATE seat SET buyer = 1; COMMIT");
 }
 
 #[test]

@@ -48,8 +48,9 @@ struct Track {
 }
 
 impl Track {
+    /// No writer yields to a lock, so that the claims alone decide.
     fn new() -> Self {
-        let group = Group::start(3);
+        let group = Group::start_with(3, &[super::yielding::NO_YIELDING]);
         group.run("CREATE TABLE allowance (spent int)");
         let [first, second, observer] = [1, 2, 2].map(|id| group.synchronized(id));
         // Temporary objects use up OIDs on one member only.

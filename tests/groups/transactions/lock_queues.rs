@@ -95,7 +95,7 @@ fn a_client_that_is_extending_a_table_is_no_rival() {
 /// A stopped process is like one in code that never looks for interrupts.
 #[test]
 fn a_member_whose_holder_does_not_exit_steps_aside_and_harms_nobody_else() {
-    let group = Group::start_with(3, &["clients.backends_max=32"]);
+    let group = Group::start_with(3, &["clients.backends_max=32", super::yielding::NO_YIELDING]);
     group.run(SEATS);
     let (holder, bystander) = (group.synchronized(2), group.synchronized(2));
     bystander.run("BEGIN; INSERT INTO seat VALUES (2)");

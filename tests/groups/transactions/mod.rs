@@ -28,3 +28,4 @@ mod reads;
 pub mod row_locks;
 pub mod snapshots;
 mod twins;
+pub mod yielding;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use interlock_certifier::{Certifier, WindowSize};
-use interlock_consensus::{Committed, Index, Repeats};
+use interlock_consensus::{Committed, Index, Repeats, Term};
 use interlock_writeset::{Claim, Key, MemberId, Verdict, WriteSet, codec};
 
 pub const ROWS: usize = 6;
@@ -16,14 +16,25 @@ const WINDOW: WindowSize = WindowSize { generation_records: 4, generations: 8 };
 /// A transaction's changes: its incarnation, its number in that, its row, and the value it read.
 type Raise = (u64, u64, usize, u64);
 
+/// A command of the simulation of locks.
+#[derive(Clone)]
+pub struct LockCommand {
+    pub proposer: MemberId,
+    pub bytes: Bytes,
+    /// Its place in its entry, and that entry's stamp.
+    pub number: u32,
+    pub stamp: Option<Bytes>,
+}
+
 #[derive(Clone)]
 pub struct Ledger {
     pub index: Index,
+    pub term: Term,
     /// Covers every command and verdict so far.
     pub digest: u32,
     pub commits: u64,
-    /// The commands of the simulation of locks, each with its proposer. They only travel here.
-    pub lock_commands: Vec<(MemberId, Bytes)>,
+    /// They only travel here.
+    pub lock_commands: Vec<LockCommand>,
     repeats: Repeats,
     certifier: Certifier,
     rows: [u64; ROWS],
@@ -37,6 +48,7 @@ impl Default for Ledger {
         let (rows, decided) = ([0; ROWS], BTreeMap::new());
         Self {
             index: 0,
+            term: 0,
             digest: 0,
             commits: 0,
             lock_commands: Vec::new(),
@@ -68,6 +80,13 @@ impl Ledger {
         codec::encode(&WriteSet { changes, ..WriteSet::default() }).into()
     }
 
+    /// The command that [`wrap`](Self::wrap) has made these bytes of, if it has.
+    pub fn unwrap(bytes: &[u8]) -> Option<&[u8]> {
+        let set: WriteSet = codec::decode(bytes).ok()?;
+        let ((_, _, row, _), command): (Raise, _) = codec::decode(set.changes).ok()?;
+        (row == ROWS).then_some(command)
+    }
+
     pub fn decided(&self, incarnation: u64) -> u64 {
         self.decided.get(&incarnation).copied().unwrap_or(0)
     }
@@ -87,10 +106,10 @@ impl Ledger {
 
     pub fn apply(&mut self, entry: Committed, check_repeats: bool) {
         assert_eq!(entry.index, self.index + 1, "an entry was skipped");
-        self.index = entry.index;
+        (self.index, self.term) = (entry.index, entry.term);
         let admitted = entry.proposal.filter(|it| self.repeats.admit(it) || !check_repeats);
         let Some(proposal) = admitted else { return };
-        for command in proposal.commands {
+        for (place, command) in (0..).zip(proposal.commands) {
             let set: WriteSet = codec::decode(&command).expect("a command arrives as it was sent");
             let ((incarnation, number, row, seen), rest): (Raise, &[u8]) =
                 codec::decode(set.changes).expect("changes arrive as they were sent");
@@ -99,7 +118,12 @@ impl Ledger {
             *decided += 1;
 
             if row == ROWS {
-                self.lock_commands.push((proposal.member, command.slice_ref(rest)));
+                self.lock_commands.push(LockCommand {
+                    proposer: proposal.member,
+                    bytes: command.slice_ref(rest),
+                    number: place,
+                    stamp: entry.stamp.clone(),
+                });
                 continue;
             }
             let commits = self.certifier.certify(&set).verdict == Verdict::Commit;

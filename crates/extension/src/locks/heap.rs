@@ -18,7 +18,7 @@ use pgrx::pg_sys::{
 use super::rerun::{self, Missed};
 use super::rows::{self, Attempt, Intent, OnDuplicate, Operation, Outcome};
 use super::twin_search::TwinSearch;
-use super::{Unused, held, local, pages, recheck, tables, upsert};
+use super::{Unused, held, local, pages, recheck, tables, unlocked, upsert};
 use crate::capture::rows::{is_replicated, kept_values};
 use crate::capture::transaction::{self, snapshot};
 use crate::data::keys::Strength;
@@ -101,6 +101,7 @@ unsafe fn locked(
         }
         guarded(|| tables::before_write(relation));
         if !isolation::is_locking() {
+            unlocked::note_write();
             return match operation {
                 Operation::Update(tid, _) => local::after_writer(relation, tid, XLTW_Update, write),
                 Operation::Delete(tid) => local::after_writer(relation, tid, XLTW_Delete, write),
@@ -163,6 +164,9 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
         if is_captured(relation) {
             guarded(|| table::note_writer(relation));
             guarded(|| tables::before_write(relation));
+            if !isolation::is_locking() {
+                unlocked::note_write();
+            }
         }
         let begin =
             || guarded(|| rows::begin(relation, Operation::Insert(&[slot], OnDuplicate::GoesOn)));

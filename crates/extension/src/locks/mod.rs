@@ -19,6 +19,7 @@ pub mod running;
 pub mod tables;
 mod twin_search;
 pub mod twins;
+pub mod unlocked;
 mod upsert;
 pub mod users;
 pub mod values;
@@ -428,6 +429,7 @@ pub fn end() {
     plain::end();
     rows::end();
     twins::end();
+    unlocked::end();
     values::end();
     twin_search::end();
     rerun::end_transaction();

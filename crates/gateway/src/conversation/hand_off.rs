@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use interlock_link::{HandOff, Report, Resume};
-use interlock_replicator::CommitError;
+use interlock_replicator::{CommitError, Writes};
 use interlock_wire::backend::{EMPTY_QUERY_RESPONSE, put_command_complete};
 use interlock_wire::{Violation, put_message};
 use interlock_writeset::{FenceId, HeldLocks, Verdict, codec};
@@ -35,6 +35,7 @@ pub struct HandedOff {
     /// It only completes an index, which exists whatever the verdict.
     index_logged: bool,
     is_job: bool,
+    is_unlocked: bool,
     /// The client has asked to cancel. Only a job takes notice.
     pub is_canceled: bool,
     /// What came before it, if its backend has been unwound since.
@@ -98,6 +99,7 @@ impl Conversation {
                 parameters,
                 index_logged,
                 is_job: hand_off.is_job,
+                is_unlocked: hand_off.is_unlocked,
                 is_canceled: false,
                 earlier: self.committed(),
             };
@@ -149,6 +151,14 @@ impl Conversation {
         matches!(&self.phase, Phase::Certifying(handed_off) if handed_off.is_job)
     }
 
+    /// How the write set that needs a verdict was written.
+    pub fn writes(&self) -> Writes {
+        match &self.phase {
+            Phase::Certifying(handed_off) if handed_off.is_unlocked => Writes::Unlocked,
+            _ => Writes::Locked,
+        }
+    }
+
     pub fn trial_timeout(&self) -> Option<Duration> {
         let Phase::Certifying(handed_off) = &self.phase else { return None };
         handed_off.report().trial_timeout_ms.map(Duration::from_millis)
@@ -188,6 +198,10 @@ impl Conversation {
             Ok(Verdict::Fenced { claim, .. } | Verdict::Reserved { claim, .. }) => {
                 (Cause::Fenced, errors::fenced(hand_off.table_of(claim)))
             }
+            Ok(Verdict::Yielded { claim, .. }) => {
+                (Cause::Yielded, errors::yielded(hand_off.table_of(claim)))
+            }
+            Ok(Verdict::Unscreened) => unreachable!("the replicator submits such a one again"),
             Ok(Verdict::SnapshotTooOld) => (Cause::SnapshotTooOld, errors::snapshot_too_old()),
             Ok(Verdict::Disowned) => (Cause::Disowned, errors::disowned()),
             Ok(Verdict::LocksLost) => (Cause::LocksLost, errors::locks_lost()),

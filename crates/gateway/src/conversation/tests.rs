@@ -99,6 +99,7 @@ impl Script {
                         waiter: None,
                         write_set: b"set",
                         is_job: false,
+                        is_unlocked: false,
                         trial_timeout_ms: None,
                         fence: None,
                         tables: Vec::new(),

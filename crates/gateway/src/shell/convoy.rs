@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use interlock_link::Session;
-use interlock_replicator::{CommitError, KeptLocks, Turn, Undecided};
+use interlock_replicator::{CommitError, KeptLocks, Turn, Undecided, Writes};
 use interlock_wire::startup::CancelKey;
 use interlock_writeset::{Key, Verdict};
 use tokio::sync::oneshot;
@@ -53,6 +53,7 @@ pub struct Rider {
 /// What a convoy has handed off.
 struct HandedOff {
     write_set: Bytes,
+    writes: Writes,
     _locks: Option<KeptLocks>,
     rows: Option<Undecided>,
 }
@@ -176,9 +177,10 @@ impl Convoy {
         let arrivals = deal(client.conversation.for_client().writable(), trips)?;
         match need {
             Need::Verdict => {
-                let write_set = client.conversation.write_set();
+                let (write_set, writes) =
+                    (client.conversation.write_set(), client.conversation.writes());
                 Ok((
-                    Some(HandedOff { write_set, _locks: client.locks, rows: client.rows }),
+                    Some(HandedOff { write_set, writes, _locks: client.locks, rows: client.rows }),
                     arrivals,
                 ))
             }
@@ -198,15 +200,17 @@ impl Convoy {
         let claims = handed_off.as_ref().map(|it| claims_of(&it.write_set)).unwrap_or_default();
         let cues: Vec<_> = riders.iter().map(|rider| &rider.cues).collect();
         hot.with(|heat| heat.learn(&cues, &claims, now()));
-        if let Some(HandedOff { write_set, _locks, rows }) = handed_off {
+        if let Some(HandedOff { write_set, writes, _locks, rows }) = handed_off {
             let _committing = Committing::begin(&self.home, self.role.id);
-            let cause = match commit_past_fences(&self.attachment, write_set, turn, rows).await {
-                Ok(Verdict::Commit) => None,
-                Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => Some(Cause::Fenced),
-                Ok(_) => Some(Cause::Conflict),
-                Err(CommitError::Unknown) => return dismiss(riders, || Arrival::Unknown),
-                Err(_) => return dismiss(riders, || Arrival::Alone),
-            };
+            let cause =
+                match commit_past_fences(&self.attachment, write_set, writes, turn, rows).await {
+                    Ok(Verdict::Commit) => None,
+                    Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => Some(Cause::Fenced),
+                    Ok(Verdict::Yielded { .. }) => Some(Cause::Yielded),
+                    Ok(_) => Some(Cause::Conflict),
+                    Err(CommitError::Unknown) => return dismiss(riders, || Arrival::Unknown),
+                    Err(_) => return dismiss(riders, || Arrival::Alone),
+                };
             let mut stats = self.home.stats();
             if let Some(cause) = cause {
                 riders

@@ -24,8 +24,8 @@ impl Client<'_> {
         write_set: &[u8],
     ) -> Option<Result<Verdict, CommitError>> {
         let (replicator, cancel) = (&self.attachment.replicator, Notify::new());
-        let timeout = self.conversation.trial_timeout();
-        let mut commit = pin!(replicator.commit_job(write_set, timeout, cancel.notified()));
+        let (writes, timeout) = (self.conversation.writes(), self.conversation.trial_timeout());
+        let mut commit = pin!(replicator.commit_job(write_set, writes, timeout, cancel.notified()));
         let mut grace = None;
         poll_fn(|cx| {
             if let Poll::Ready(outcome) = commit.as_mut().poll(cx) {

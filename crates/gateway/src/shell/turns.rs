@@ -8,7 +8,7 @@ use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_replicator::{CommitError, Fence, Turn, Undecided};
+use interlock_replicator::{CommitError, Fence, Turn, Undecided, Writes};
 use interlock_writeset::{Claim, FenceId, Key, Mode, Verdict, WriteSet, codec};
 use parking_lot::Mutex;
 use tokio::time::{Sleep, sleep, timeout};
@@ -165,6 +165,7 @@ pub async fn queue_for(attachment: &Attachment, keys: &[Key]) -> Result<Turn, Co
 pub async fn commit_past_fences(
     Attachment { replicator, hot, .. }: &Attachment,
     write_set: Bytes,
+    writes: Writes,
     mut turn: Option<Turn>,
     mut rows: Option<Undecided>,
 ) -> Result<Verdict, CommitError> {
@@ -173,7 +174,8 @@ pub async fn commit_past_fences(
     loop {
         let began = now();
         // The replicator holds this verdict back until the fence has fallen, or for a second.
-        let outcome = replicator.commit_in_turn(write_set.clone(), turn.take(), rows.take()).await;
+        let outcome =
+            replicator.commit_in_turn(write_set.clone(), writes, turn.take(), rows.take()).await;
         if matches!(outcome, Ok(Verdict::Commit)) {
             note_time(&hot.pace, now() - began);
         }
@@ -326,11 +328,12 @@ impl Client<'_> {
             drop(turn);
             Box::pin(self.commit_job(&write_set)).await?
         } else {
-            let commit = commit_past_fences(attachment, write_set.clone(), turn, self.rows.take());
+            let (writes, rows) = (self.conversation.writes(), self.rows.take());
+            let commit = commit_past_fences(attachment, write_set.clone(), writes, turn, rows);
             self.during(Need::Verdict, pin!(commit)).await?
         };
         match outcome {
-            Ok(Verdict::Conflict { claim, key, .. }) => {
+            Ok(Verdict::Conflict { claim, key, .. } | Verdict::Yielded { claim, key }) => {
                 let set = decode(&write_set);
                 if let Some((_, claim)) = set.all_claims().nth(claim as usize) {
                     hot.with(|heat| match turn_began {

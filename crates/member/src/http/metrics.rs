@@ -68,6 +68,8 @@ fn replication(page: &mut Page, stats: &ReplicationStats) {
         ("snapshot_too_old", tally.too_old),
         ("disowned", tally.disowned),
         ("locks_lost", tally.locks_lost),
+        ("yielded", tally.yielded),
+        ("unscreened", tally.unscreened),
     ];
     page.each("verdicts_total", "Verdicts on the whole group's write sets.", "verdict", verdicts);
     page.one(

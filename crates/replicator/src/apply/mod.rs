@@ -243,6 +243,7 @@ impl Follower {
         let me = self.shared.peer.incarnation();
         let (mut tasks, mut passes_turn) = (0, false);
         let (mut has_news, mut is_other) = (false, false);
+        let term = self.ledger.lineage.term;
         for entry in entries {
             let read = self.ledger.read(entry, |Step { position, caller, effect }| {
                 is_other |= position == self.found.0
@@ -288,6 +289,9 @@ impl Follower {
         if has_news || self.shared.voiding.last_change.lock().0 != changed_at {
             *self.shared.voiding.last_change.lock() = (changed_at, self.ledger.index);
             self.shared.voiding.members.lock().clone_from(self.ledger.reports.members());
+        }
+        if self.ledger.lineage.term != term {
+            self.locks.follow_new_leader();
         }
         if passes_turn {
             self.shared.turn_passed(tasks);

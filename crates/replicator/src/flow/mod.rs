@@ -159,7 +159,7 @@ pub async fn watch_reach(shared: Arc<Shared>) -> Result<(), Failure> {
     }
 }
 
-fn hand_over(shared: &Arc<Shared>, to: Option<MemberId>) {
+pub fn hand_over(shared: &Arc<Shared>, to: Option<MemberId>) {
     let peer = shared.peer.clone();
     shared.spawn(async move {
         // Tried again while this member still leads.

@@ -17,7 +17,7 @@ use crate::state::Shared;
 pub use coordinator::{Coordinator, GroupView};
 use interlock_certifier::Bulk;
 use interlock_link::{Answer, Canceler};
-use interlock_writeset::{Claim, JobId, MemberId, codec};
+use interlock_writeset::{Claim, JobId, LockOwner, MemberId, codec};
 pub use open_jobs::{Board, Ending, Job, Proposer, Source};
 pub use origin::run;
 pub use pacing::Pacing;
@@ -27,7 +27,7 @@ pub use spool::sweep_spools;
 pub use throttle::Feedback;
 
 use crate::command::{Command, Ticket};
-use crate::{CommitError, Standing};
+use crate::{CommitError, Standing, Writes};
 
 /// Longer texts in an error are cut, since every member logs and keeps them.
 const ERROR_TEXT_BYTES_MAX: usize = 2048;
@@ -62,6 +62,25 @@ impl JobCommand<'_> {
     /// Whether its proposer waits for it, which bounds how much is under way.
     pub fn is_answered(&self) -> bool {
         matches!(self, Self::Prepare(_) | Self::Reserve(_) | Self::List(_) | Self::Changes { .. })
+    }
+}
+
+/// A job as its origin names it in the log.
+#[derive(Clone, Copy)]
+struct Sender {
+    job: JobId,
+    writes: Writes,
+    owner: Option<LockOwner>,
+}
+
+impl Sender {
+    fn address(self, command: JobCommand<'_>) -> Command<'_> {
+        match (self.writes, &command) {
+            (Writes::Unlocked, JobCommand::Prepare(_) | JobCommand::Reserve(_)) => {
+                Command::UnlockedJob(self.job, self.owner, command)
+            }
+            _ => Command::Job(self.job, command),
+        }
     }
 }
 

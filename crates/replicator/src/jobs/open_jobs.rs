@@ -62,6 +62,10 @@ impl Job {
         self.source.job
     }
 
+    pub fn waits_for_reader(&self) -> bool {
+        self.votes.values().any(|&vote| vote == Vote::WaitingForLock)
+    }
+
     pub fn ready_count(&self) -> usize {
         self.votes.values().filter(|&&vote| vote == Vote::Ready).count()
     }
@@ -103,16 +107,18 @@ impl Board {
 
     /// Consumes one command, and one of the certifier's positions. Commands about a job that has
     /// ended change nothing, so the first decision in the log stands. Returns the jobs that it ends.
+    /// `objection` is what screening has against the command's claims.
     pub fn decide(
         &mut self,
         certifier: &mut Certifier,
         from: Proposer,
         job: JobId,
         command: JobCommand,
+        objection: Option<Verdict>,
     ) -> Result<Vec<Ending>, codec::Malformed> {
         let commits = match (command, self.open.iter_mut().find(|it| it.id() == job)) {
             (JobCommand::Prepare(prepare), None) => {
-                return self.prepare(certifier, from, job, prepare).map(Vec::from_iter);
+                return self.prepare(certifier, from, job, prepare, objection).map(Vec::from_iter);
             }
             (JobCommand::Vote(vote), Some(open)) => {
                 open.votes.insert(from.member, vote);
@@ -124,7 +130,13 @@ impl Board {
                 return Ok(Vec::from_iter(self.abort(certifier, job, Err(error))));
             }
             (JobCommand::Reserve(claims), Some(_)) => {
-                let refusal = certifier.reserve(job, &claims).err();
+                let refusal = certifier.reserve(job, &claims).err().or(match objection {
+                    // These claims are not among the write set's.
+                    Some(Verdict::Yielded { key, .. }) => {
+                        Some(Verdict::Yielded { claim: u32::MAX, key })
+                    }
+                    objection => objection,
+                });
                 let ending = refusal.and_then(|verdict| self.abort(certifier, job, Ok(verdict)));
                 return Ok(Vec::from_iter(ending));
             }
@@ -178,10 +190,11 @@ impl Board {
         from: Proposer,
         job: JobId,
         prepare: Prepare,
+        objection: Option<Verdict>,
     ) -> Result<Option<Ending>, codec::Malformed> {
         let set: WriteSet = codec::decode(prepare.write_set)?;
         let waiter = Caller { incarnation: from.incarnation, ticket: prepare.waiter };
-        if let Err(verdict) = certifier.prepare(job, &set, prepare.bulk) {
+        if let Err(verdict) = certifier.prepare(job, &set, prepare.bulk, objection) {
             return Ok(Some(Ending { job, waiter, outcome: Ok(verdict), source: None }));
         }
         self.open.push(Job {
@@ -249,7 +262,8 @@ pub(super) mod tests {
         ) -> Option<Result<Verdict, JobError>> {
             let before = self.certifier.position();
             let from = Proposer { member: MemberId(by), incarnation: by, index: 1 };
-            let ending = self.board.decide(&mut self.certifier, from, JOB, command).unwrap().pop();
+            let ending =
+                self.board.decide(&mut self.certifier, from, JOB, command, None).unwrap().pop();
             assert_eq!(self.certifier.position(), before.next());
             ending.map(|it| it.outcome)
         }

@@ -10,12 +10,13 @@ use tokio::sync::oneshot;
 use super::spool::SpoolReader;
 use super::upload::Upload;
 use super::vacuum::reclaim;
-use super::{Job, JobCommand, JobError, Prepare, Vote};
+use super::{Job, JobCommand, JobError, Prepare, Sender};
 use crate::command::{Command, Reply};
 use crate::history::{self, Listings};
 use crate::locks::WorkerEdge;
+use crate::screening::Backoff;
 use crate::state::{Shared, next_ticket};
-use crate::{CommitError, Fence};
+use crate::{CommitError, Fence, Writes};
 
 /// How often in a row a job may be told that its snapshot is too old, and be checked here instead.
 const REVALIDATIONS_MAX: u32 = 3;
@@ -39,6 +40,7 @@ const TRIAL_OVERHEAD: Duration = Duration::from_secs(5);
 pub async fn run(
     shared: &Arc<Shared>,
     mut set: WriteSet<'_>,
+    writes: Writes,
     trial_timeout: Option<Duration>,
     cancel: impl Future<Output = ()>,
 ) -> Result<Verdict, CommitError> {
@@ -55,7 +57,7 @@ pub async fn run(
         }
     };
     let (mut cancel, mut revalidations) = (pin!(cancel), 0);
-    let (mut fence, mut times_turned_away) = (None, 0);
+    let (mut fence, mut times_turned_away, mut backoff) = (None, 0, Backoff::FIRST);
     // A fence keeps writers waiting until the verdict, and they must not wait for a vacuum too.
     if let Some(spool) = spool.as_ref().filter(|_| set.fence.is_none()) {
         let reclaimed = async {
@@ -73,7 +75,7 @@ pub async fn run(
                     return Ok(Err(verdict));
                 }
             }
-            Open::prepare(shared, &set, spool.as_ref(), snapshot).await.map(Ok)
+            Open::prepare(shared, &set, writes, spool.as_ref(), snapshot).await.map(Ok)
         };
         let job = match unless_canceled(cancel.as_mut(), prepared).await? {
             Ok(job) => job,
@@ -81,6 +83,7 @@ pub async fn run(
         };
         match job.end(trial_timeout, cancel.as_mut()).await? {
             Verdict::SnapshotTooOld if revalidations < REVALIDATIONS_MAX => revalidations += 1,
+            Verdict::Unscreened => backoff.wait().await,
             Verdict::Reserved { job: other, claim } => {
                 revalidations = 0;
                 let _edge = edge_to(shared, &set, other);
@@ -161,10 +164,8 @@ async fn await_voters(shared: &Shared, set: &WriteSet<'_>) -> Result<(), CommitE
 /// Returns once the job has been tried for that long, with no majority ready and no reader waited for.
 async fn trials_time_out(shared: &Shared, id: JobId, timeout: Option<Duration>) {
     let Some(timeout) = timeout else { return std::future::pending().await };
-    let is_fruitless = |job: &Job| {
-        let waits = job.votes.values().any(|&it| it == Vote::WaitingForLock);
-        job.id() == id && job.ready_count() < job.quorum && !waits
-    };
+    let is_fruitless =
+        |job: &Job| job.id() == id && job.ready_count() < job.quorum && !job.waits_for_reader();
     let mut since = shared.now();
     while shared.now() - since < timeout + TRIAL_OVERHEAD {
         tokio::time::sleep(VOTERS_POLL).await;
@@ -203,13 +204,15 @@ impl<'a> Open<'a> {
     async fn prepare(
         shared: &'a Shared,
         set: &WriteSet<'_>,
+        writes: Writes,
         spool: Option<&'a SpoolReader>,
         snapshot: Position,
     ) -> Result<Self, CommitError> {
         // Small enough for an operator to type, and for JSON to carry exactly.
         let id = JobId(rand::random::<u64>() >> 16);
+        let sender = Sender { job: id, writes, owner: set.locks.map(|held| held.owner) };
         let upload = match spool {
-            Some(spool) => Some(Upload::plan(shared, id, spool, snapshot).await?),
+            Some(spool) => Some(Upload::plan(shared, sender, spool, snapshot).await?),
             None => None,
         };
         let (waiter, quorum) = (next_ticket(), quorum(shared));
@@ -221,7 +224,7 @@ impl<'a> Open<'a> {
             bulk: upload.as_ref().map(Upload::bulk).unwrap_or_default(),
             bytes_to_follow: upload.as_ref().map(Upload::bytes),
         };
-        let command = Command::Job(id, JobCommand::Prepare(prepare));
+        let command = sender.address(JobCommand::Prepare(prepare));
         let locks = set.locks.map(|held| shared.locks.keep(held)).transpose()?;
         let (command, _) = shared.enroll(next_ticket(), command, None).await?;
         let ending = shared.expect_answer(waiter, locks);

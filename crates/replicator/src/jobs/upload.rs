@@ -7,12 +7,12 @@ use std::time::Instant;
 
 use interlock_certifier::Bulk;
 use interlock_changes::keys;
-use interlock_writeset::{Claim, Extent, JobId, Key, Position};
+use interlock_writeset::{Claim, Extent, Key, Position};
 use tokio::sync::oneshot;
 
 use super::spool::{SpoolReader, escalated_tables};
-use super::{Boundary, JobCommand, JobError};
-use crate::command::{Command, Reply};
+use super::{Boundary, JobCommand, JobError, Sender};
+use crate::command::Reply;
 use crate::history::{Evidence, Listings};
 use crate::state::{Shared, next_ticket};
 
@@ -25,7 +25,7 @@ const FRAGMENTS_UNDER_WAY: usize = 2;
 
 pub struct Upload<'a> {
     shared: &'a Shared,
-    job: JobId,
+    job: Sender,
     spool: &'a SpoolReader,
     snapshot: Position,
     escalated: Vec<Key>,
@@ -35,9 +35,9 @@ pub struct Upload<'a> {
 }
 
 impl<'a> Upload<'a> {
-    pub async fn plan(
+    pub(super) async fn plan(
         shared: &'a Shared,
-        job: JobId,
+        job: Sender,
         spool: &'a SpoolReader,
         snapshot: Position,
     ) -> Result<Self, JobError> {
@@ -100,7 +100,7 @@ impl<'a> Upload<'a> {
         let began = Instant::now();
         self.await_all_but(FRAGMENTS_UNDER_WAY - 1).await?;
         self.shared.pacing.pause(began).await;
-        let command = Command::Job(self.job, command);
+        let command = self.job.address(command);
         let (command, reply) = self.shared.enroll(next_ticket(), command, None).await?;
         self.shared.peer.propose(command);
         self.under_way.push_back(reply);

@@ -1,4 +1,5 @@
-//! A backend that locks some counters, reads them and raises them, as under READ COMMITTED.
+//! A backend that locks some counters, reads them and raises them, as under READ COMMITTED. One
+//! on each member writes without locks instead.
 
 use std::time::Duration;
 
@@ -29,6 +30,7 @@ pub struct Surface<'a> {
     pub proxy: &'a mut Proxy<Waiter>,
     pub local_holder: &'a mut Option<usize>,
     pub rows: &'a [u64; ROWS],
+    pub visible: Position,
     pub rules: Rules,
 }
 
@@ -46,7 +48,7 @@ enum State {
     Asking(Vec<Lock>),
     HandedOff {
         name: u64,
-        held: HeldLocks,
+        held: Option<HeldLocks>,
         /// Some member has read its verdict, so its locks may have passed on.
         is_decided: bool,
     },
@@ -55,6 +57,10 @@ enum State {
 #[derive(Debug, Default)]
 pub struct Client {
     index: usize,
+    /// Otherwise it locks one row at most, as by `SELECT ... FOR`, and writes others too.
+    locks_writes: bool,
+    /// The command that it has handed off, in case it must be submitted again.
+    command: Vec<u8>,
     serial: u64,
     last_request: u64,
     state: State,
@@ -71,9 +77,13 @@ fn row_of(key: Key) -> usize {
     (key.bits() >> 32) as usize
 }
 
+fn key_of(row: usize) -> Key {
+    Key::from_hash((row as u64) << 32)
+}
+
 impl Client {
-    pub fn new(index: usize) -> Self {
-        Self { index, serial: 1, ..Self::default() }
+    pub fn new(index: usize, locks_writes: bool) -> Self {
+        Self { index, locks_writes, serial: 1, ..Self::default() }
     }
 
     pub fn pid(&self) -> i32 {
@@ -103,7 +113,10 @@ impl Client {
             return;
         }
         match self.state {
-            State::Idle if at.rules.is_open => self.begin(at),
+            State::Idle if at.rules.is_open && !self.locks_writes => self.begin_unlocked(at),
+            State::Idle if at.rules.is_open && at.world.now() >= at.rules.lockless_until => {
+                self.begin(at)
+            }
             State::Running => self.run(at),
             State::Asking(_) if at.rules.is_impatient && at.world.dice.below(200) == 0 => {
                 at.world.tally.add("canceled waits", 1);
@@ -129,7 +142,7 @@ impl Client {
                     true => dice.pick(&[AdvisoryShared, AdvisoryExclusive]),
                     false => dice.pick(&[KeyShare, Share, NoKeyUpdate, Update]),
                 };
-                Lock { key: Key::from_hash((row as u64) << 32), mode }
+                Lock { key: key_of(row), mode }
             };
             let (locks, skip) =
                 (some.iter().map(lock).collect(), WaitPolicy::Skip { granted_max: 2 });
@@ -145,6 +158,33 @@ impl Client {
         self.state = State::Running;
     }
 
+    fn begin_unlocked(&mut self, at: &mut Surface) {
+        if at.world.now() >= at.rules.lockless_until && at.world.dice.percent(20) {
+            let row = ADVISORY_ROWS + at.world.dice.below(ROWS - ADVISORY_ROWS);
+            let mode = at.world.dice.pick(&[LockMode::Share, LockMode::Update]);
+            self.steps.push(Step::Lock(vec![Lock { key: key_of(row), mode }], WaitPolicy::Block));
+        }
+        self.state = State::Running;
+    }
+
+    /// The claims and increments of writes without locks. Half the time they are on a row of its own.
+    fn write_unlocked(&self, at: &mut Surface, increments: &mut Vec<(usize, u64)>) -> Vec<Claim> {
+        let dice = &mut at.world.dice;
+        if dice.percent(50) {
+            return vec![Claim::exclusive(key_of(ROWS + at.member as usize))];
+        }
+        let row = ADVISORY_ROWS + dice.below(ROWS - ADVISORY_ROWS);
+        let (key, reference) = (key_of(row), keys::reference(key_of(row)));
+        if dice.percent(25) {
+            return vec![Claim::shared(reference)];
+        }
+        if increments.iter().all(|it| it.0 != row) {
+            increments.push((row, at.rows[row]));
+        }
+        let changes_key = dice.percent(30).then_some(reference);
+        [key].into_iter().chain(changes_key).map(Claim::exclusive).collect()
+    }
+
     fn run(&mut self, at: &mut Surface) {
         match self.steps.pop() {
             Some(Step::LocalLock) if at.local_holder.is_some() => self.steps.push(Step::LocalLock),
@@ -157,10 +197,9 @@ impl Client {
                 at.proxy.acquire(request, Some((self.index, number)));
                 self.state = State::Asking(locks);
             }
-            None => match self.registration.filter(|_| at.world.dice.percent(85)) {
-                Some(registration) => self.hand_off(at, registration),
-                None => self.roll_back(at),
-            },
+            None if !self.locks_writes => self.hand_off(at),
+            None if self.registration.is_some() && at.world.dice.percent(85) => self.hand_off(at),
+            None => self.roll_back(at),
         }
     }
 
@@ -218,16 +257,16 @@ impl Client {
         self.busy_until = world.now() + world.dice.up_to(Duration::from_millis(150));
     }
 
-    fn hand_off(&mut self, at: &mut Surface, registration: Registration) {
+    fn hand_off(&mut self, at: &mut Surface) {
         let (owner, last_request) = (self.owner(), self.last_request);
-        let held = HeldLocks {
+        let held = self.registration.map(|registration| HeldLocks {
             registration,
             owner,
             last_request,
             has_advisory_locks: false,
             guards_work: false,
-        };
-        if !at.proxy.keep(&held) {
+        });
+        if held.is_some_and(|held| !at.proxy.keep(&held)) {
             return self.roll_back(at);
         }
         let (mut increments, mut late_claims) = (Vec::new(), Vec::new());
@@ -246,14 +285,20 @@ impl Client {
             late_claims.extend(claims.into_iter().map(|claim| (visible, claim)));
         }
         let name = at.world.dice.roll();
+        let claims =
+            if self.locks_writes { Vec::new() } else { self.write_unlocked(at, &mut increments) };
         let set = WriteSet {
+            snapshot: at.visible,
+            claims,
             late_claims,
-            locks: Some(held).filter(|_| at.rules.bug != Some(LockBug::NoFencing)),
+            locks: held.filter(|_| at.rules.bug != Some(LockBug::NoFencing)),
             changes: &codec::encode(&(name, increments)),
             ..WriteSet::default()
         };
-        at.world.propose_lock_command(at.member, &codec::encode(&Command::Write(Box::new(set))));
-        if at.rules.bug == Some(LockBug::EarlyRelease) {
+        let command = if self.locks_writes { Command::Write } else { Command::UnlockedWrite };
+        self.command = codec::encode(&command(Box::new(set)));
+        at.world.propose_lock_command(at.member, &self.command);
+        if let Some(held) = held.filter(|_| at.rules.bug == Some(LockBug::EarlyRelease)) {
             at.proxy.release(LockRelease::of_write_set(&held, true));
         } else if at.world.dice.percent(10) {
             at.proxy.exited(self.pid());
@@ -269,21 +314,31 @@ impl Client {
         }
     }
 
-    pub fn hear_verdict(&mut self, world: &mut World, proxy: &mut Proxy<Waiter>, outcome: Decided) {
+    pub fn hear_verdict(
+        &mut self,
+        world: &mut World,
+        member: u64,
+        proxy: &mut Proxy<Waiter>,
+        outcome: Decided,
+    ) {
         if let State::HandedOff { name, held, .. } = self.state
             && name == outcome.0
         {
-            proxy.let_go(&held);
-            let has_committed = outcome.1 == Verdict::Commit;
-            self.commits += u64::from(has_committed);
-            world.tally.add(
-                if has_committed {
-                    "commits under locks"
-                } else {
-                    "write sets that lost their locks"
-                },
-                1,
-            );
+            let what = match outcome.1 {
+                Verdict::Commit if self.locks_writes => "commits under locks",
+                Verdict::Commit => "commits without locks",
+                Verdict::LocksLost => "write sets that lost their locks",
+                Verdict::Yielded { .. } => "write sets that yielded",
+                Verdict::Unscreened => "write sets that were not screened",
+                _ if self.locks_writes => "holders that lost for want of screening",
+                _ => "conflicts without locks",
+            };
+            world.tally.add(what, 1);
+            if outcome.1 == Verdict::Unscreened {
+                return world.propose_lock_command(member, &self.command);
+            }
+            held.inspect(|held| proxy.let_go(held));
+            self.commits += u64::from(outcome.1 == Verdict::Commit);
             self.end(world);
         }
     }

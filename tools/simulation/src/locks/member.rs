@@ -1,19 +1,26 @@
 //! One life of a member: the real proxy, manager and certifier, and a stand-in for their shell.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use interlock_certifier::{Certifier, RosterCommand};
+use interlock_certifier::{Certifier, RosterCommand, Screening, ScreeningSwitch, Stamp};
 use interlock_link::{LockAnswer, LockListing, LockRelease};
-use interlock_locks::{Health, LocalWait, Manager, Note, Proxy, Surroundings, TICK};
+use interlock_locks::{
+    EntryId, Health, LocalWait, Log, Manager, Note, Proxy, Screen, Surroundings, TICK,
+    UNLED_TICKS_MAX,
+};
 use interlock_writeset::{MemberId, Position, Verdict, WriteSet, codec};
 use serde::{Deserialize, Serialize};
 
 use super::client::{Client, Increments, ROWS, Surface};
+use super::screen::SharedScreen;
 use super::{LockBug, Network, Rules};
 use crate::World;
+use crate::ledger::LockCommand;
 
-const CLIENTS: usize = 3;
+/// The last takes no locks for its writes.
+const CLIENTS: usize = 4;
 
 /// A member that has not been heard for this many ticks is taken to be down, as by flow control.
 const SILENT_TICKS: u32 = 14;
@@ -22,6 +29,8 @@ const SILENT_TICKS: u32 = 14;
 pub enum Command<'a> {
     Roster(RosterCommand),
     Write(#[serde(borrow)] Box<WriteSet<'a>>),
+    UnlockedWrite(#[serde(borrow)] Box<WriteSet<'a>>),
+    Screening(ScreeningSwitch),
 }
 
 /// A client by its index, and its request's number. Nothing stands for a listing.
@@ -37,6 +46,13 @@ pub struct Member {
     pub certifier: Certifier,
     proxy: Proxy<Waiter>,
     manager: Option<Manager>,
+    screen: Arc<SharedScreen>,
+    screening: Screening,
+    /// Where screening was last switched on, and that for each commit that it was off for.
+    switched_on_at: Position,
+    unscreened_commits: BTreeMap<Position, Position>,
+    /// For how many ticks it has been the manager and not the leader.
+    unled_ticks: u32,
     /// The manager's read index: how many commands some member had read when it was taken.
     read_index: Option<Position>,
     pub clients: Vec<Client>,
@@ -45,6 +61,7 @@ pub struct Member {
     /// The counters as certified, and as visible.
     certified_rows: [u64; ROWS],
     visible_rows: [u64; ROWS],
+    visible: Position,
     /// Commands that are certified, each with when it is visible and what that brings.
     applying: VecDeque<(Duration, Position, [u64; ROWS], Option<Decided>)>,
     apply_time: Duration,
@@ -56,7 +73,9 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(world: &mut World, id: u64, life: u64) -> Self {
+    pub fn new(world: &mut World, id: u64, life: u64, bug: Option<LockBug>) -> Self {
+        let screen = Arc::new(SharedScreen { screen: <_>::default(), bug });
+        world.set_stamper(id, screen.clone());
         Self {
             id,
             life,
@@ -64,11 +83,17 @@ impl Member {
             certifier: Certifier::default(),
             proxy: Proxy::new(MemberId(id), life),
             manager: None,
+            screen,
+            screening: Screening::default(),
+            switched_on_at: Position::default(),
+            unscreened_commits: BTreeMap::new(),
+            unled_ticks: 0,
             read_index: None,
-            clients: (0..CLIENTS).map(Client::new).collect(),
+            clients: (0..CLIENTS).map(|index| Client::new(index, index + 1 < CLIENTS)).collect(),
             local_holder: None,
             certified_rows: [0; ROWS],
             visible_rows: [0; ROWS],
+            visible: Position::default(),
             applying: VecDeque::new(),
             apply_time: Duration::from_millis(world.dice.pick(&[0, 4, 30])),
             decided: Vec::new(),
@@ -80,7 +105,7 @@ impl Member {
 
     /// Says whether a client was granted a lock.
     pub fn step(&mut self, world: &mut World, network: &mut Network, rules: Rules) -> bool {
-        self.read_log(world);
+        self.read_log(world, network, rules);
         for (from, note) in std::mem::take(&mut self.inbox) {
             match (note, &mut self.manager) {
                 (None, _) => drop(self.silent_ticks.insert(from, 0)),
@@ -105,7 +130,18 @@ impl Member {
                 let read = world.running().into_iter().map(|id| world.lock_commands(id).len());
                 self.read_index = Some(Position(read.max().unwrap_or(0) as u64));
             }
-            manager.flush(&self.certifier, |to, note| notes.push((to, note)));
+            let last_entry = match rules.bug {
+                Some(LockBug::NoPendingWrites) => EntryId { term: u64::MAX, index: 0 },
+                _ => world.last_entry(self.id),
+            };
+            let (certifier, screening) = (&self.certifier, self.screening);
+            let log = Log { certifier, screening, last_entry, jobs_behind_readers: &[] };
+            let screen = || self.screen.screen.lock();
+            if let Some(switch) = manager.flush(&log, screen, |to, note| notes.push((to, note))) {
+                let what = if switch.is_on { "starts of screening" } else { "ends of screening" };
+                world.tally.add(what, 1);
+                world.propose_lock_command(self.id, &codec::encode(&Command::Screening(switch)));
+            }
         }
         for (to, note) in notes {
             match to.0 == self.id {
@@ -116,17 +152,45 @@ impl Member {
         has_granted
     }
 
-    fn read_log(&mut self, world: &World) {
+    fn read_log(&mut self, world: &World, network: &Network, rules: Rules) {
         self.decided.clear();
         let unread = world.lock_commands(self.id).get(self.certifier.position().0 as usize..);
-        for (proposer, bytes) in unread.unwrap_or_default() {
+        for LockCommand { proposer, bytes, number, stamp } in unread.unwrap_or_default() {
             let outcome = match codec::decode(bytes).expect("a command arrives as it was sent") {
                 Command::Roster(command) => {
                     self.certifier.change_roster(*proposer, command);
                     self.follow_roster();
                     None
                 }
-                Command::Write(set) => Some(self.certify(&set)),
+                Command::Write(set) => {
+                    let (name, verdict) = self.certify(&set, None);
+                    self.check_holder(verdict, network.gave_up_at);
+                    Some((name, verdict))
+                }
+                Command::UnlockedWrite(set) => {
+                    let stamp = stamp
+                        .as_deref()
+                        .map(|it| codec::decode::<Stamp>(it).expect("it is well-formed"));
+                    let objection =
+                        self.screening.objection(self.certifier.roster(), stamp.as_ref(), *number);
+                    let is_planted = rules.bug == Some(LockBug::NoStampNeeded);
+                    let objection =
+                        objection.filter(|&it| !is_planted || it != Verdict::Unscreened);
+                    let decided = self.certify(&set, objection);
+                    if !self.screening.is_on() {
+                        self.unscreened_commits
+                            .insert(self.certifier.position(), self.switched_on_at);
+                    }
+                    Some(decided)
+                }
+                Command::Screening(switch) => {
+                    let (position, was_on) = (self.certifier.advance(), self.screening.is_on());
+                    self.screening.switch(self.certifier.roster(), switch);
+                    if self.screening.is_on() && !was_on {
+                        self.switched_on_at = position;
+                    }
+                    None
+                }
             };
             let (due, position) = (world.now() + self.apply_time, self.certifier.position());
             self.applying.push_back((due, position, self.certified_rows, outcome));
@@ -140,18 +204,29 @@ impl Member {
             (Some(manager), Some(epoch)) if manager.epoch() == epoch => manager.follow(roster),
             (manager, epoch) => {
                 (*manager, self.read_index) = (epoch.map(|it| Manager::new(it, roster)), None);
+                (*self.screen.screen.lock(), self.unled_ticks) = (Screen::default(), 0);
             }
         }
     }
 
-    fn certify(&mut self, set: &WriteSet) -> Decided {
+    /// A holder loses to nobody, unless a manager has given up screening since that last began.
+    fn check_holder(&self, verdict: Verdict, gave_up_at: Option<Position>) {
+        let is_right = match verdict {
+            Verdict::Commit | Verdict::LocksLost => true,
+            Verdict::Conflict { winner, .. } => {
+                self.unscreened_commits.get(&winner).is_some_and(|&on| gave_up_at >= Some(on))
+            }
+            _ => false,
+        };
+        assert!(is_right, "a holder got {verdict:?}");
+    }
+
+    fn certify(&mut self, set: &WriteSet, objection: Option<Verdict>) -> Decided {
         let (name, increments): Increments = codec::decode(set.changes).expect("it is well-formed");
-        let verdict = self.certifier.certify(set).verdict;
-        // Every writer takes locks, so none may lose to another.
-        assert!(
-            matches!(verdict, Verdict::Commit | Verdict::LocksLost),
-            "a holder got {verdict:?}"
-        );
+        let verdict = self.certifier.certify_unless(objection, set).verdict;
+        if verdict == Verdict::Unscreened {
+            return (name, verdict);
+        }
         for (row, seen) in increments.into_iter().filter(|_| verdict == Verdict::Commit) {
             assert_eq!(self.certified_rows[row], seen, "an increment was lost");
             self.certified_rows[row] += 1;
@@ -197,7 +272,17 @@ impl Member {
         };
         let hears_majority = 2 * voters.iter().filter(is_heard).count() > voters.len();
         let manager = self.manager.as_mut().filter(|_| is_online && status.leader.is_some());
-        let evictions = manager.map(|it| it.tick(health, hears_majority)).unwrap_or_default();
+        let evictions = manager.map(|manager| {
+            let is_leader = status.leader == Some(MemberId(self.id));
+            self.unled_ticks = if is_leader { 0 } else { self.unled_ticks + 1 };
+            manager.see_lead(is_leader);
+            manager.tick(health, hears_majority)
+        });
+        let evictions = evictions.unwrap_or_default();
+        if self.unled_ticks > UNLED_TICKS_MAX {
+            network.gave_up_at = network.gave_up_at.max(Some(self.certifier.position()));
+            world.tally.add("ticks without screening for want of the lead", 1);
+        }
         let evictions = evictions.into_iter().filter(|_| rules.bug != Some(LockBug::NoEviction));
         for command in own.into_iter().chain(evictions) {
             let what = match command {
@@ -214,10 +299,10 @@ impl Member {
         let now = world.now();
         while let Some((_, position, rows, outcome)) = self.applying.pop_front_if(|it| it.0 <= now)
         {
-            self.visible_rows = rows;
+            (self.visible_rows, self.visible) = (rows, position);
             self.proxy.set_applied(position);
             for (client, outcome) in self.clients.iter_mut().filter_map(|it| Some((it, outcome?))) {
-                client.hear_verdict(world, &mut self.proxy, outcome);
+                client.hear_verdict(world, self.id, &mut self.proxy, outcome);
             }
         }
         if rules.bug == Some(LockBug::EarlyGrant) {
@@ -242,6 +327,7 @@ impl Member {
             proxy: &mut self.proxy,
             local_holder: &mut self.local_holder,
             rows: &self.visible_rows,
+            visible: self.visible,
             rules,
         };
         for answer in answers {

@@ -3,6 +3,7 @@
 
 mod client;
 mod member;
+mod screen;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +18,10 @@ use crate::World;
 /// How often members look for work.
 const STEP: Duration = Duration::from_millis(2);
 
+/// Once in so many steps, all clients go without locks for a while.
+const STEPS_PER_LULL: usize = 10_000;
+const LULL: Duration = Duration::from_secs(7);
+
 /// A fault planted around the lock manager, to show that the simulation would catch its like.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum LockBug {
@@ -30,6 +35,12 @@ pub enum LockBug {
     NoLocalWaits,
     /// The manager evicts nobody.
     NoEviction,
+    /// The leader marks no write set.
+    NoMarks,
+    /// A grant overlooks the write sets that are appended and not yet certified.
+    NoPendingWrites,
+    /// A write set without locks commits although no manager has screened it.
+    NoStampNeeded,
 }
 
 /// What all members of one run have in common.
@@ -42,6 +53,8 @@ struct Rules {
     is_open: bool,
     /// Clients give up waiting now and then, which would also end a deadlock.
     is_impatient: bool,
+    /// Until then no transaction that begins takes a lock, so that screening is switched off.
+    lockless_until: Duration,
 }
 
 /// Notes that are on their way, by time of arrival and order of sending. One without content is
@@ -50,6 +63,8 @@ struct Rules {
 struct Network {
     notes: BTreeMap<(Duration, u64), (u64, u64, Option<Note>)>,
     sent: u64,
+    /// The furthest that a manager had read the log when it had gone without the lead for too long.
+    gave_up_at: Option<Position>,
 }
 
 impl Network {
@@ -73,7 +88,13 @@ impl Locking {
     pub fn new(world: &mut World, bug: Option<LockBug>) -> Self {
         let is_ordered = world.dice.percent(40);
         Self {
-            rules: Rules { bug, is_ordered, is_open: true, is_impatient: true },
+            rules: Rules {
+                bug,
+                is_ordered,
+                is_open: true,
+                is_impatient: true,
+                lockless_until: Duration::ZERO,
+            },
             members: BTreeMap::new(),
             network: Network::default(),
             front: Default::default(),
@@ -89,6 +110,9 @@ impl Locking {
     }
 
     fn step(&mut self, world: &mut World) {
+        if self.rules.is_impatient && world.dice.below(STEPS_PER_LULL) == 0 {
+            self.rules.lockless_until = world.now() + LULL;
+        }
         self.members.retain(|&id, member| world.incarnation(id) == Some(member.life));
         while let Some(next) =
             self.network.notes.first_entry().filter(|it| it.key().0 <= world.now())
@@ -103,7 +127,10 @@ impl Locking {
             let Some(life) = world.incarnation(id).filter(|_| !world.is_paused(id)) else {
                 continue;
             };
-            let member = self.members.entry(id).or_insert_with(|| Member::new(world, id, life));
+            let member = self
+                .members
+                .entry(id)
+                .or_insert_with(|| Member::new(world, id, life, self.rules.bug));
             let has_granted = member.step(world, &mut self.network, self.rules);
             if member.certifier.position() > self.front.0 {
                 self.front = (member.certifier.position(), member.certifier.roster().clone());
@@ -134,9 +161,10 @@ impl Locking {
         }
     }
 
-    /// With no more faults and nobody giving up, each client of `members` must commit.
+    /// With no more faults and nobody giving up, each client of `members` must commit. That includes
+    /// the one of each that takes no locks for its writes.
     pub fn expect_progress(&mut self, world: &mut World, members: &[u64], limit: Duration) {
-        self.rules.is_impatient = false;
+        (self.rules.is_impatient, self.rules.lockless_until) = (false, Duration::ZERO);
         let commits = |it: &Self| -> Vec<u64> {
             let members = members.iter().filter_map(|id| it.members.get(id));
             members.flat_map(|member| member.clients.iter().map(|it| it.commits)).collect()

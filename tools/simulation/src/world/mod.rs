@@ -8,15 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 pub use faults::Backup;
-use interlock_consensus::{Index, Membership, Node, Status};
+use interlock_consensus::{Index, Membership, Node, Stamper, Status};
+use interlock_locks::EntryId;
 use interlock_logstore::{Ballot, Log};
 use interlock_writeset::MemberId;
 
 use self::events::{Event, Local};
 use self::transfer::Database;
-use crate::ledger::{Ledger, ROWS};
+use crate::ledger::{Ledger, LockCommand, ROWS};
 use crate::memory::Memory;
 use crate::oracle::Oracle;
 use crate::process::Process;
@@ -213,8 +213,18 @@ impl World {
     }
 
     /// Those that `id` has read from the log.
-    pub(crate) fn lock_commands(&self, id: u64) -> &[(MemberId, Bytes)] {
+    pub(crate) fn lock_commands(&self, id: u64) -> &[LockCommand] {
         self.process(id).map_or(&[], |process| &process.ledger.lock_commands)
+    }
+
+    /// The last entry that `id` has read.
+    pub(crate) fn last_entry(&self, id: u64) -> EntryId {
+        let ledger = self.process(id).map(|process| &process.ledger);
+        ledger.map(|it| EntryId { term: it.term, index: it.index }).unwrap_or_default()
+    }
+
+    pub(crate) fn set_stamper(&mut self, id: u64, stamper: Arc<dyn Stamper>) {
+        self.act(id, |process| process.node.set_stamper(stamper));
     }
 
     /// Starts a synchronized read on `id`.

@@ -63,6 +63,11 @@ fn locks_exclude_and_make_progress_under_random_faults() {
     let tally = passes("locks", 0..100, |seed| simulate_locks(seed, None));
     for what in [
         "commits under locks",
+        "commits without locks",
+        "write sets that yielded",
+        "write sets that were not screened",
+        "starts of screening",
+        "ends of screening",
         "grants after a wait",
         "canceled waits",
         "deadlocks",

@@ -260,6 +260,7 @@ impl ModelBackend {
             resume,
             session: None,
             is_job: false,
+            is_unlocked: false,
             trial_timeout_ms: None,
             fence: None,
         };

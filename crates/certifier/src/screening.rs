@@ -1,0 +1,120 @@
+//! What the log knows about write sets that yield to the holders of locks. The leader marks them, and
+//! this turns its marks into verdicts. `crates/locks/README.md` has the argument.
+
+use interlock_writeset::{Key, Position, Verdict};
+use serde::{Deserialize, Serialize};
+
+use crate::Roster;
+
+/// Says that a lock manager has compared the write sets of one entry with its locks. It is stored in
+/// the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Where that manager's epoch began.
+    pub epoch: Position,
+    /// In the order of their commands.
+    pub marks: Vec<Mark>,
+}
+
+/// A write set has a claim that another's lock is in the way of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Its place among the entry's commands.
+    pub command: u32,
+    pub claim: u32,
+    pub key: Key,
+}
+
+/// Turns screening on or off, if the epoch that began at this position lasts. It is stored in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScreeningSwitch {
+    pub epoch: Position,
+    pub is_on: bool,
+}
+
+/// It is on while anybody may hold a lock on a row.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Screening {
+    is_on: bool,
+}
+
+impl Screening {
+    pub fn is_on(self) -> bool {
+        self.is_on
+    }
+
+    pub fn switch(&mut self, roster: &Roster, switch: ScreeningSwitch) {
+        if is_current(roster, switch.epoch) {
+            self.is_on = switch.is_on;
+        }
+    }
+
+    /// Why a write set without locks must not commit, whatever its claims. It is the command with
+    /// this number in an entry with this stamp.
+    pub fn objection(
+        self,
+        roster: &Roster,
+        stamp: Option<&Stamp>,
+        command: u32,
+    ) -> Option<Verdict> {
+        let Some(stamp) = stamp.filter(|it| is_current(roster, it.epoch)) else {
+            return self.is_on.then_some(Verdict::Unscreened);
+        };
+        let at = stamp.marks.binary_search_by_key(&command, |mark| mark.command).ok()?;
+        let Mark { claim, key, .. } = stamp.marks[at];
+        Some(Verdict::Yielded { claim, key })
+    }
+}
+
+fn is_current(roster: &Roster, epoch: Position) -> bool {
+    roster.epoch().is_some_and(|it| it.began_at == epoch)
+}
+
+#[cfg(test)]
+mod tests {
+    use interlock_writeset::{Claim, FenceId, MemberId, Registration, WriteSet};
+
+    use super::*;
+    use crate::{Certifier, RosterCommand};
+
+    const MEMBER: MemberId = MemberId(1);
+    const ROW: Key = Key::from_hash(2);
+
+    fn take_over(log: &mut Certifier) -> Position {
+        let (registration, from) = (Registration(Position(1)), log.roster().epoch());
+        log.change_roster(MEMBER, RosterCommand::TakeOver { registration, from });
+        log.position()
+    }
+
+    #[test]
+    fn only_the_present_manager_switches_screening_and_stamps_entries() {
+        let (mut log, mut screening) = (Certifier::default(), Screening::default());
+        log.change_roster(MEMBER, RosterCommand::Register { life: 1 });
+        let epoch = take_over(&mut log);
+        assert_eq!(screening.objection(log.roster(), None, 0), None);
+
+        screening.switch(log.roster(), ScreeningSwitch { epoch, is_on: true });
+        let stamp = Stamp { epoch, marks: vec![Mark { command: 1, claim: 3, key: ROW }] };
+        let judge = |stamp, command| screening.objection(log.roster(), stamp, command);
+        assert_eq!(judge(None, 0), Some(Verdict::Unscreened));
+        assert_eq!(judge(Some(&stamp), 0), None);
+        assert_eq!(judge(Some(&stamp), 1), Some(Verdict::Yielded { claim: 3, key: ROW }));
+
+        take_over(&mut log);
+        screening.switch(log.roster(), ScreeningSwitch { epoch, is_on: false });
+        assert_eq!(screening.objection(log.roster(), Some(&stamp), 0), Some(Verdict::Unscreened));
+    }
+
+    #[test]
+    fn a_write_set_that_was_not_screened_keeps_its_fence_and_can_commit_later() {
+        let mut log = Certifier::default();
+        log.raise_fence(FenceId(1), MEMBER, &[ROW]);
+        let claims = vec![Claim::exclusive(ROW)];
+        let set = WriteSet { claims, fence: Some(FenceId(1)), ..WriteSet::default() };
+        let unscreened = Some(Verdict::Unscreened);
+        assert_eq!(log.certify_unless(unscreened, &set).verdict, Verdict::Unscreened);
+        assert_eq!(log.fences().len(), 1);
+        assert_eq!(log.certify(&set).verdict, Verdict::Commit);
+        assert!(matches!(log.certify_unless(unscreened, &set).verdict, Verdict::Conflict { .. }));
+    }
+}

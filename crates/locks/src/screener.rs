@@ -1,0 +1,142 @@
+//! The manager's side of the [`Screen`]: keeps it up to date, switches screening on and off in the
+//! log, and holds each grant back until no write set without locks can overtake it.
+
+use std::ops::DerefMut;
+
+use interlock_certifier::{Certifier, Screening, ScreeningSwitch};
+use interlock_link::WaitPolicy;
+use interlock_writeset::{Claim, JobId, Position};
+
+use crate::modes::claims_of;
+use crate::screen::{EntryId, Screen};
+use crate::table::{Decision, Table};
+
+/// Screening is switched off once no row has been locked for this many ticks. The next lock then
+/// waits for one round of the log.
+const IDLE_TICKS_MAX: u32 = 100;
+
+/// A manager that has not led for so many ticks asks for the lead, since no write set without locks
+/// commits meanwhile. A leader that serves has taken over long before.
+const LEAD_WANTED_TICKS: u32 = 4;
+
+/// After so many it switches screening off, so that sales go on. Holders can then lose to them.
+pub const UNLED_TICKS_MAX: u32 = 30;
+
+/// Changes that are made to the screen at one go. The thread that keeps time may be waiting for it.
+const CHANGES_AT_ONCE: usize = 4096;
+
+/// The log, as far as the manager's member has read it.
+pub struct Log<'a> {
+    pub certifier: &'a Certifier,
+    pub screening: Screening,
+    pub last_entry: EntryId,
+    /// The open jobs that wait for a reader, who may be the very one that asks for a lock.
+    pub jobs_behind_readers: &'a [JobId],
+}
+
+impl Log<'_> {
+    fn is_reserved(&self, claim: Claim) -> bool {
+        self.certifier.reserved_by(claim).is_some_and(|it| !self.jobs_behind_readers.contains(&it))
+    }
+}
+
+#[derive(Default)]
+pub struct Screener {
+    /// How many claims the table's locks stand for.
+    held: usize,
+    /// For how many more ticks screening stays on if no row is locked.
+    lingering_ticks: u32,
+    /// For how many ticks another member has led.
+    unled_ticks: u32,
+    is_on: bool,
+    /// The switch that has been proposed, and is not yet in the log.
+    proposed: Option<bool>,
+}
+
+impl Screener {
+    pub fn tick(&mut self, is_leader: bool) {
+        self.lingering_ticks = self.lingering_ticks.saturating_sub(1);
+        self.unled_ticks = if is_leader { 0 } else { self.unled_ticks.saturating_add(1) };
+    }
+
+    pub fn wants_lead(&self) -> bool {
+        self.lingering_ticks > 0
+            && (LEAD_WANTED_TICKS..=UNLED_TICKS_MAX).contains(&self.unled_ticks)
+            && self.unled_ticks.is_multiple_of(LEAD_WANTED_TICKS)
+    }
+
+    fn has_given_up(&self) -> bool {
+        self.unled_ticks > UNLED_TICKS_MAX
+    }
+
+    /// Brings the screen up to date with a table that knows all holders, and then clears the
+    /// decisions that may be sent. Returns the switch to propose.
+    pub fn update<S: DerefMut<Target = Screen>>(
+        &mut self,
+        epoch: Position,
+        table: &mut Table,
+        log: &Log,
+        mut screen: impl FnMut() -> S,
+    ) -> Option<ScreeningSwitch> {
+        if log.certifier.has_open_jobs() {
+            skip_reserved(table, log);
+        }
+        let changes = table.row_changes.drain(..).flat_map(|(party, lock, is_held)| {
+            claims_of(lock).map(move |claim| (party, claim, is_held))
+        });
+        for changes in changes.collect::<Vec<_>>().chunks(CHANGES_AT_ONCE) {
+            let mut screen = screen();
+            for &(party, claim, is_held) in changes {
+                screen.set_held(party, claim, is_held);
+                self.held = if is_held { self.held + 1 } else { self.held - 1 };
+            }
+        }
+        for decision in &mut table.decisions {
+            if decision.unscreened.is_none() {
+                decision.unscreened = Some(decision.granted().flat_map(claims_of).collect());
+            }
+        }
+        let switch = self.next_switch(log, table.decisions.iter().any(|it| !it.is_screened()));
+
+        let mut screen = screen();
+        screen.epoch = (self.is_on || self.proposed.is_some()).then_some(epoch);
+        screen.pass_on(log.last_entry);
+        if self.is_on && self.proposed.is_none() || self.has_given_up() {
+            // A rival that comes later is marked, so a claim that is clear stays so.
+            let is_clear =
+                |claim: &mut _| !screen.has_pending_rival(*claim) && !log.is_reserved(*claim);
+            for claims in table.decisions.iter_mut().filter_map(|it| it.unscreened.as_mut()) {
+                while claims.pop_if(is_clear).is_some() {}
+            }
+        }
+        switch.map(|is_on| ScreeningSwitch { epoch, is_on })
+    }
+
+    /// One switch is under way at a time, so the manager knows what the log says after it.
+    fn next_switch(&mut self, log: &Log, has_waiting_grants: bool) -> Option<bool> {
+        let was_on = std::mem::replace(&mut self.is_on, log.screening.is_on());
+        self.proposed.take_if(|&mut is_on| is_on == self.is_on);
+        if self.held > 0 || has_waiting_grants || self.is_on && !was_on {
+            self.lingering_ticks = IDLE_TICKS_MAX;
+        }
+        let is_wanted = self.lingering_ticks > 0 && !self.has_given_up();
+        (self.proposed.is_none() && is_wanted != self.is_on)
+            .then(|| *self.proposed.insert(is_wanted))
+    }
+}
+
+/// Takes the rows that a job has reserved out of the grants to those who must not wait for its end.
+fn skip_reserved(table: &mut Table, log: &Log) {
+    for at in 0..table.decisions.len() {
+        let decision @ Decision { request, .. } = &table.decisions[at];
+        let is_reserved = |lock| claims_of(lock).any(|claim| log.is_reserved(claim));
+        let is_partial = match request.policy {
+            WaitPolicy::Block => continue,
+            WaitPolicy::Skip { .. } | WaitPolicy::FirstFree { .. } => true,
+            WaitPolicy::AllOrNone | WaitPolicy::Again { .. } => false,
+        };
+        if decision.granted().any(is_reserved) {
+            table.take_back(at, |lock| !is_partial || is_reserved(lock));
+        }
+    }
+}
