@@ -6,7 +6,7 @@ use super::import::import;
 
 /// Has the server run a shell command in its data directory.
 fn shell(command: &str) -> String {
-    format!("COPY (VALUES ('')) TO PROGRAM $shell$ {command} $shell$")
+    format!("COPY (VALUES ('')) TO PROGRAM $shell$ cat >/dev/null; {command} $shell$")
 }
 
 fn start(machine: &mut Machine) {
@@ -38,6 +38,16 @@ fn an_import_keeps_the_settings_that_change_what_a_statement_means() {
     assert_eq!(app.value("SELECT current_schema, interval '1 day'"), "Rail way|P1D");
     assert_eq!(app.value("SHOW app.operator"), "Ann's # 1");
     assert_eq!(app.value("SHOW transaction_isolation"), "repeatable read");
+}
+
+#[test]
+fn a_setting_that_a_group_has_anyway_is_not_carried_over() {
+    let said = import("ALTER SYSTEM SET default_transaction_isolation = 'Read Committed'").1;
+    let said = said.succeeds();
+    assert!(
+        !said.contains("default_transaction_isolation") && !said.contains("datestyle"),
+        "{said}"
+    );
 }
 
 #[test]

@@ -50,7 +50,9 @@ const CARRY: &str = "
     CREATE FUNCTION pg_temp.carry(name text, value text) RETURNS SETOF text LANGUAGE plpgsql
     SET search_path = pg_catalog AS $$
     DECLARE
-        before text := current_setting(name, true);
+        -- The member's own sessions have another level than clients get.
+        before text := CASE name WHEN 'default_transaction_isolation' THEN 'read committed'
+                       ELSE current_setting(name, true) END;
         command text := format('ALTER DATABASE %I SET %I FROM CURRENT', current_database(), name);
         note text := format('the database now has the server''s setting %s = %L', name, value);
         is_new bool;
