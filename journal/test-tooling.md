@@ -141,3 +141,23 @@ there, and leaves no margin.** What remains is spread thin: PostgreSQL, the kern
 In eight parts, each on two of those busy cores, they took 750 s in all, and one failed. That test
 truncates a table behind a member's back, and the member had rightly cancelled the statement for
 holding up an applier. The test now repeats its sabotage after a cancel, and asserts what it did before.
+
+## From twenty-five minutes to under ten
+
+At `de37ec2`, `make test` took 25 minutes on an idle machine of 32 cores, and 28 in its last CI run. Only twelve tests could have a group at once, since all flushed to one disk, and each uses two thirds of a core.
+The release build, four minutes of link-time optimization, ran before any test.
+
+| Step | What it gave |
+|---|---|
+| nextest with 40 tests at once, and all data in memory | All 1,586 tests in 5 min 28 s, beside eight compilers, at a load average of 60 to 115. One run. |
+| The tests of faults back on the disk, twelve at once, and started first | Not a gain: it keeps their flushes real. 1,658 tests took 7 min 22 s at a load average of 135. |
+| One `initdb` for each run, kept in a directory | It only keeps what we had: nextest gives each test a process, and the image was in that process's memory. |
+| Clippy and the release build beside the tests | Takes their five minutes or so off the path of a cold run. Clippy needs a target directory of its own, or it holds cargo's lock. |
+
+**Not built:** founding each size of database once. After the first two steps the run was inside its goal, and a shared founding would give every group the same identity and passwords.
+
+We had rejected data in memory because it changes the timing of every flush. It did, and the first run failed three tests of 1,586. None was the test's fault:
+
+- [The last audit of pages stopped at a gap in the WAL](bugs/last-audit-stops-at-a-gap.md). On a disk the story was slow enough for another audit to come first.
+- An empty member did not answer a voter that was not standing, whose status then named the wrong cause for ever.
+- `LOCK TABLE ... NOWAIT` was granted past a plain query on another member, under load. Table locks were being redesigned anyway.

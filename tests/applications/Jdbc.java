@@ -72,9 +72,9 @@ public class Jdbc {
 
         // Pools ask for the default level by name.
         ann.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-        ann.createStatement().execute("UPDATE jdbc SET n = -1 WHERE n = 0");
+        expect(0L, number(ann, "SELECT min(n) FROM jdbc"));
         bob.createStatement().execute("UPDATE jdbc SET n = -2 WHERE n = 0");
-        expect("40001", failure(ann::commit));
+        expect("40001", failure(() -> ann.createStatement().execute("UPDATE jdbc SET n = -1 WHERE n <= 0")));
         ann.rollback();
         expect(-2L, number(ann, "SELECT min(n) FROM jdbc"));
         ann.commit();
