@@ -26,6 +26,8 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [consensus](consensus.md): what we take from raft-rs, how a suspect is cleared, and how rounds are paced.
 - [slow-elections](slow-elections.md): timeouts that stretch on evidence, so that elections complete at any delay.
 - [witness](witness.md): how a member that restarts shows that its disk is current, and a full disk at the start.
+- [group-size](group-size.md): a group that is short of its size does not resume by itself, and what a model said of the first rule.
+- [barrier](barrier.md): a read index in one round trip, whom to ask for it, and no rest between barriers.
 - [log-store](log-store.md): cheap flushes, and telling a torn write from corruption.
 - [certifier-history](certifier-history.md): a bounded history, in generations of hash tables.
 - [jobs](jobs.md): every member tries a schema change beside the sales, and votes, before it commits.

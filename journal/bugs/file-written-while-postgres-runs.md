@@ -1,6 +1,6 @@
 # A table's file that is written over while PostgreSQL runs is not always noticed
 
-**State:** open
+**State:** a limit
 
 **Scripts:** none.
 
@@ -33,7 +33,7 @@ may miss it too. Only `interlock check` finds those cases.
 where it reads a page, and would need the LSN of every page to refuse one.
 
 **Test.** `faults::damaged_databases`: `a_file_that_is_put_back_while_postgres_runs_…`, the two of `a_file_that_is_written_over_while_postgres_runs_…`, the three with `unseen` in their names, and the three of `a_file_that_a_tool_…`. Against false
-alarms there are `files_that_postgres_shortens_or_empties_…` and `a_table_that_a_vacuum_empties_…`. What stays is in `open::disks::a_file_that_is_written_over_while_postgres_runs_is_served`. It now restarts the member
+alarms there are `files_that_postgres_shortens_or_empties_…` and `a_table_that_a_vacuum_empties_…`. What stays is in `faults::unnoticed::a_file_that_is_written_over_while_postgres_runs_is_served`. It now restarts the member
 before the write, since its earlier cases are noticed and have become ordinary tests. For the floors there are `…_unseen_and_in_place_…`, `a_page_of_zeros_…`, `an_old_copy_in_place_…` and the two of `an_old_page_that_postgres_has_written_again_…`,
 which all failed before, and against false alarms `pages_that_postgres_throws_away_unwritten_…`.
 
@@ -54,6 +54,10 @@ Only a check of each page that PostgreSQL reads could be whole, and that takes a
 
 **Independent attack.**
 Someone else then attacked the floors, and got no false alarm: 55,000 statements on all six kinds of index, with vacuums, truncations, rewrites (also of catalogs) and rollbacks, 1 to 4 MB of buffers and a checkpoint about each second, beside 57 stops, kills, pauses and transfers; nor from the benchmark's sales (only 400 a second, on a busy machine) and long work, nor from tables of 510,000 pages, or of about 285,000 with a clean stop. An old page that was written in place was noticed within seconds, and the changed open test is as strict, since its old case is now an ordinary test. File numbers were not reused, which takes a wraparound of OIDs within one life of PostgreSQL.
+
+**Checked before it became a limit,** by someone who wrote none of the above, on a plain PostgreSQL 15.20 with page checksums. The steps were those of the test: one booking, a checkpoint, a copy of the table's file,
+999 more bookings, a restart, and `dd conv=notrunc` of the copy under the running server. **775 of 1,000 bookings were left,** also after another restart, and seat 2 could be sold again despite its primary key.
+The log had no warning, `verify_heapam` found nothing, and `pg_checksums` found no bad page, since an old page has a right checksum. So it is the same on PostgreSQL, which also misses the cases that a member notices.
 
 ## What to avoid
 

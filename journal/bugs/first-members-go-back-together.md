@@ -1,6 +1,6 @@
 # Snapshots of all the first members, put back together, serve as the group that they remember
 
-**State:** open
+**State:** mended
 
 **Scripts:** none.
 
@@ -12,7 +12,7 @@
 
 **Cost.** One `vouch`, when a whole group of up to four is shut down and moved by copying, or when all its logs are damaged. Three or four need none if a log still matches its witness, as after a move within one machine.
 
-**Why the rest stays.** Take snapshots of all members at one moment, and two runs.
+**Why we thought that the rest must stay.** Take snapshots of all members at one moment, and two runs.
 
 1. The power fails on all at that moment. They boot later, and nobody ever joined.
 2. The group grows, and sells. The snapshots boot at that same time, and no message of the later members reaches them.
@@ -20,7 +20,9 @@
 They have the same disks and clocks in both, and hear only each other. In the first they must resume without an operator (promise 1, and D41 in [the list](../../docs/promises.md)), so they
 serve in the second. Nothing that a join writes can help, since it comes after the snapshots. Nor can generations: only the later members know the higher ones.
 
-**Test.** `open::disks::two_snapshots_from_when_the_group_had_two_members_serve_together`.
+**Fix.** [A group now knows its size](../group-size.md). One that is short of it waits in both runs, which amends D41.
+
+**Test.** `faults::forming::two_snapshots_from_when_the_group_had_two_members_wait_for_the_others`, which is the open test in a group of size three, and `forming` in the simulation.
 
 **Independent attack.** For snapshots the argument holds. For copies of three or four members it was a choice, since those know that they are copies. They now wait as two do.
 
@@ -34,4 +36,4 @@ The simulation's `accept_copy` does what the command now does, and no assertion 
 
 ## What to avoid
 
-Once a group has grown, delete the copies and snapshots of its members from before. Never restore several members at once: empty their directories instead.
+Once a group has grown beyond its size, delete the copies and snapshots of its members from before. Never restore several members at once: empty their directories instead.

@@ -1,6 +1,6 @@
 # A machine that goes back in time with its memory can vote with an old log, and a sale can be lost
 
-**State:** open
+**State:** a limit
 
 **Scripts:** none.
 
@@ -24,10 +24,20 @@ B and C have the same memory, disks, clocks and messages in both runs, so they a
 [the list](../../docs/promises.md)). So they sell in the second too. Only a hypervisor could tell the runs apart, by a VM generation ID. Linux reports a change of it after the
 member is already running again, and we have no such machine to test on.
 
-**Test.** `open::disks::a_machine_that_goes_back_with_its_memory_loses_a_sale`. It moves the member by copying, and so carries the last generation that C can know back with the disk.
+**Test.** `faults::unnoticed::a_machine_that_goes_back_with_its_memory_loses_a_sale`. It moves the member by copying, and so carries the last generation that C can know back with the disk.
 
 **Independent attack.** The argument holds. Distrusting every member that was paused would stop sales in the first run, and a resumed machine's clock need not show a pause.
 No member heard falsely of its own future under [kills and power cuts](crash-during-a-rewrite-discards-the-database.md). By reading, no commit waits for the new flushes.
+
+**Checked before it became a limit,** by someone who wrote none of the above. The argument holds. Its premises are that a majority may commit, and that a majority which was only paused must go on. Both are the customer's.
+Everything that B stored or remembered of the sale goes back with it, and C never heard of it. Five members are no different: the sale is on B and two who die, and the other two were down. We tried three ways round it.
+
+- *Evidence that the members could leave.* It must be on a machine that outlives the sale and is in the new quorum. Only B is in both quorums. A third copy of each commit would mean that one dead server of three stops sales.
+- *Clocks.* "A resumed machine's clock need not show a pause" is too quick. Either B's clock jumps, or it is behind C's, so a long gap can be seen. But the first run has the same gap. To act on it would make every paused member a suspect,
+  which cannot be cleared while another of three is dead. It would also miss a machine that goes back by less than the clocks may differ.
+- *The VM generation ID* comes from outside the machine, and not every hypervisor gives one.
+
+The test still loses the sale, and now asserts that it does.
 
 ## What to avoid
 

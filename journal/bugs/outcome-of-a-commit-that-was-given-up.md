@@ -1,6 +1,6 @@
 # `interlock.outcome()` says `aborted` of an acknowledged commit that an operator gave up
 
-**State:** open
+**State:** mended
 
 **Scripts:** none.
 
@@ -8,7 +8,7 @@
 
 **Mended.** A `vouch` on a member that knows it has lost data now starts a new timeline, so the answer is `unknown`. `faults::forks::members_end_identical_…` tests it.
 
-**Why the rest stays.** No answer keeps both D17 and D18 of [the list](../../docs/promises.md): that the answer is true and final, and that it is `unknown` only in the cases named there.
+**Why we first left the rest.** No answer keeps both D17 and D18 of [the list](../../docs/promises.md): that the answer is true and final, and that it is `unknown` only in the cases named there.
 
 - *After a `vouch`.* In one run, A dies with a transaction that nobody else has stored, and B only reboots. In another, A and B commit it, and B boots from a snapshot from before.
   B and C are the same in both, and the operator vouches in both. `committed` is false in the first run, and D18 forbids `unknown` there. So the answer is `aborted` in both.
@@ -18,10 +18,24 @@
 In both cases `aborted` is true of the data for good, and it is safe to run the transaction again. A new timeline after every `vouch` would take one line. It would only weaken D18,
 and leave in doubt every client whose commit was cut off by the outage that called for the `vouch`.
 
-**Test.** `open::disks::a_commit_that_a_wrong_vouch_lost_is_called_aborted`.
-
 **Independent attack.** The argument holds, as a conflict between D17 and D18: the members cannot tell the two runs apart, so any cure gives up one of the two.
 
-## What to avoid
+## The choice: D17 is kept, and D18 is amended
 
-Do not vouch for a disk that may have been restored. After a `void`, look in `interlock.voided` for what was rolled back.
+A false `aborted` tells a client that a sale which it has confirmed never happened. A needless `unknown` costs it a query for its rows. So the answer is `unknown` after anything
+that may have given up commits, unless the verdict is on record. It took more than the one line that we had expected, since reading the code found five more ways to a false `aborted`:
+
+| Case | Why there was no new timeline | Now |
+|---|---|---|
+| A `vouch` for a plain suspect | It skipped too few terms | Every order skips 2³² |
+| A `vouch` within 1.5 s of the leader's death, or while the suspect catches up | The member reported a quorum, and skipped none | It skips. A needless `vouch` costs an election |
+| A `vouch` for a disk from before an earlier `vouch` | It skipped from its own old term, to about where the others already were | It checks the gap after each candidate's log |
+| A forced recovery | The timeline began at the new membership, and a waiting question could be logged before that | It skips 2³² too |
+| `accept-copy`, or incomplete logs on a majority, who elect without an order | Nothing skipped | The candidate skips |
+| `void --accept-loss` | It recorded `aborted` | It records `unknown`. A void without an order still says `aborted`, since no client can have seen that commit |
+
+**Test.** `faults::unnoticed::a_commit_that_a_wrong_vouch_lost_is_not_called_aborted`, and `losses` in the simulation. Three tests of forced voids in `faults::voiding` now expect `unknown`.
+
+**Cost.** Clients whose commits were cut off by the outage before a `vouch` get `unknown`, where `aborted` was mostly true. No format changes: old logs have their gaps where they had them.
+
+**What stays.** The duty to check the gap is kept in memory. A member loses it if it is restarted between the `vouch` and the election. That matters only if its disk is also from before an earlier gap.

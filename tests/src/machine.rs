@@ -67,9 +67,15 @@ impl Machine {
         command
     }
 
-    /// `interlock init` for the database `interlock`.
+    /// `interlock init` for the database `interlock`, in a group of one.
     #[track_caller]
     pub fn init(&self, arguments: &[&str]) -> Output {
+        self.init_any_size(&[&["--members", "1"], arguments].concat())
+    }
+
+    /// The same for a group of the size that `arguments` give, or of the default size.
+    #[track_caller]
+    pub fn init_any_size(&self, arguments: &[&str]) -> Output {
         let init = ["init", "--database", "interlock", "--address", &self.peer_address()];
         self.set_up(&[&init, arguments].concat())
     }

@@ -202,9 +202,11 @@ impl Certifier {
     }
 
     /// Takes back the outcome of a commit that is voided. Its claims stay, so that the verdicts since
-    /// stand. It takes no position of its own.
-    pub fn void(&mut self, name: TransactionId) {
-        self.outcomes.record(self.position, name, Outcome::Aborted);
+    /// stand. It takes no position of its own. If the void `is_forced`, its client may have been told
+    /// that it committed, and so is never told that it was aborted.
+    pub fn void(&mut self, name: TransactionId, is_forced: bool) {
+        let outcome = if is_forced { Outcome::Unknown } else { Outcome::Aborted };
+        self.outcomes.record(self.position, name, outcome);
     }
 
     /// Turns away the write sets to come whose snapshots lie between `voided` and now, since a member

@@ -95,7 +95,7 @@ impl Runner for Script {
             "settle" => format!("{:?}", self.0.settle(name.ok_or("no name")?)),
             "void" => {
                 self.0.advance();
-                self.0.void(name.ok_or("no name")?);
+                self.0.void(name.ok_or("no name")?, false);
                 self.0.distrust_snapshots_from(Position(
                     args.take_key("at").ok_or("no at")?.parse()?,
                 ));

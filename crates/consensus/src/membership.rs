@@ -22,10 +22,16 @@ pub struct Membership {
     pub expelled: BTreeSet<MemberId>,
     /// Remembered so that their certificates admit nobody.
     pub removed: BTreeSet<MemberId>,
-    /// How many forced recoveries the group has been through. In the log it follows the rest, and
-    /// is left out while it is zero, as older builds left it out.
+    /// How many forced recoveries the group has been through. In the log, this field and those below
+    /// follow the rest, since format 5 lacks some or all of them. Greetings do not carry them.
     #[serde(skip)]
     pub recoveries: u64,
+    /// How many voters the group is meant to have.
+    #[serde(skip)]
+    pub size: usize,
+    /// It had that many, three or more, until the last removal of a voter.
+    #[serde(skip)]
+    was_whole: bool,
 }
 
 /// An operator's word that all members but `survivors` are gone for good.
@@ -52,6 +58,8 @@ pub enum Change {
     /// Adds a learner, or moves a member to a new address.
     Add(MemberId, String),
     Remove(MemberId),
+    /// Sets the group's size.
+    Resize(usize),
 }
 
 /// Where a log restarts after a state transfer.
@@ -63,9 +71,11 @@ pub struct LogBase {
 }
 
 impl Membership {
+    /// A group that is whole with these voters.
     pub fn of_voters(members: &[(MemberId, String)]) -> Self {
         let addresses: BTreeMap<_, _> = members.iter().cloned().collect();
-        Self { voters: addresses.keys().copied().collect(), addresses, ..Self::default() }
+        let (voters, size) = (addresses.keys().copied().collect(), addresses.len());
+        Self { voters, addresses, size, ..Self::default() }
     }
 
     /// The last membership that a log knows to be committed. Empty for an empty log.
@@ -82,6 +92,12 @@ impl Membership {
 
     pub fn learners(&self) -> impl Iterator<Item = MemberId> {
         self.addresses.keys().copied().filter(|member| !self.voters.contains(member))
+    }
+
+    /// Whether the group is short of its size, and by more than the one voter that is being replaced.
+    /// Disks from such a time may be a minority of the group that it becomes.
+    pub fn is_forming(&self) -> bool {
+        self.voters.len() < self.size && !self.was_whole
     }
 
     pub fn is_valid(&self) -> bool {
@@ -101,7 +117,13 @@ impl Membership {
             }
             Change::Remove(member) => {
                 next.removed.extend(next.addresses.remove(member).map(|_| member));
-                next.voters.remove(member);
+                if next.voters.remove(member) {
+                    next.was_whole = self.voters.len() >= self.size.max(3);
+                }
+            }
+            Change::Resize(size) => {
+                next.size = (*size).clamp(1, MEMBERS_MAX);
+                next.was_whole &= next.size == self.size;
             }
         }
         next
@@ -114,6 +136,7 @@ impl Membership {
         next.expelled.extend(self.addresses.keys().filter(|member| !survivors.contains(member)));
         next.addresses.retain(|member, _| survivors.contains(member));
         next.voters = survivors.clone();
+        (next.size, next.was_whole) = (self.size.max(self.voters.len()), false);
         for &survivor in survivors {
             next.addresses.entry(survivor).or_default();
             next.removed.remove(&survivor);
@@ -122,10 +145,7 @@ impl Membership {
     }
 
     pub(crate) fn entry(&self) -> Entry {
-        let body = match self.recoveries {
-            0 => codec::encode(self),
-            recoveries => codec::encode(&(self, recoveries)),
-        };
+        let body = codec::encode(&(self, self.recoveries, self.size, self.was_whole));
         Entry {
             pinned: true,
             head: Head::Membership.encode(),
@@ -135,8 +155,60 @@ impl Membership {
     }
 
     pub(crate) fn decode(body: &[u8]) -> Option<Self> {
-        let uncounted = codec::decode(body).map(|rest| (rest, 0));
-        let (rest, recoveries) = uncounted.or_else(|_| codec::decode(body)).ok()?;
-        Some(Self { recoveries, ..rest }).filter(Self::is_valid)
+        let (first, rest): (Self, _) = postcard::take_from_bytes(body).ok()?;
+        // In format 5 a group has no size, so it takes the one that it has.
+        let of_format_5 = || {
+            let recoveries = if rest.is_empty() { 0 } else { codec::decode(rest).ok()? };
+            Some((recoveries, first.voters.len(), false))
+        };
+        let (recoveries, size, was_whole) = codec::decode(rest).ok().or_else(of_format_5)?;
+        Some(Self { recoveries, size, was_whole, ..first }).filter(Self::is_valid)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn whole(voters: u64) -> Membership {
+        let members: Vec<_> = (1..=voters).map(|id| (MemberId(id), String::new())).collect();
+        Membership::of_voters(&members)
+    }
+
+    fn without(group: &Membership, id: u64) -> Membership {
+        group.with(&Change::Remove(MemberId(id)))
+    }
+
+    #[test]
+    fn a_membership_of_format_5_takes_its_present_size() {
+        assert_eq!(Membership::decode(&codec::encode(&whole(3))), Some(whole(3)));
+        let recovered = Membership::decode(&codec::encode(&(whole(2), 300u64)));
+        assert_eq!(recovered, Some(Membership { recoveries: 300, ..whole(2) }));
+    }
+
+    /// The samples in `formats/` do not cover the fields that follow the rest.
+    #[test]
+    fn a_logged_membership_ends_in_its_recoveries_and_its_size() {
+        let group = without(&whole(5), 2);
+        assert_eq!(group.entry().body, [codec::encode(&group), vec![0, 5, 1]].concat());
+        assert_eq!(Membership::decode(&group.entry().body), Some(group));
+    }
+
+    #[test]
+    fn a_short_group_is_forming_unless_one_voter_is_being_replaced() {
+        let replacing = without(&whole(5), 5);
+        assert!(!replacing.is_forming() && !replacing.with(&Change::Resize(5)).is_forming());
+        assert!(without(&replacing, 4).is_forming());
+        assert!(replacing.with(&Change::Resize(7)).is_forming());
+        assert!(without(&whole(2), 2).is_forming());
+        assert!(whole(4).with(&Change::Resize(5)).is_forming());
+    }
+
+    #[test]
+    fn a_forced_recovery_leaves_a_group_that_is_forming_even_if_it_had_outgrown_its_size() {
+        let outgrown = whole(5).with(&Change::Resize(2));
+        let order = RecoveryOrder::new([MemberId(1), MemberId(2)].into(), &outgrown);
+        let recovered = outgrown.reduced_to(&order);
+        assert!(recovered.is_forming() && recovered.size == 5);
     }
 }

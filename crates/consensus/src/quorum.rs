@@ -32,6 +32,15 @@ pub fn is_quorum(voters: usize, present: impl IntoIterator<Item = Trust>) -> boo
     2 * trusted > voters || (all == voters && voters > 0 && 2 * blank <= voters)
 }
 
+/// Whether a quorum in which so many are `trusted` shows that the group has not grown past these
+/// `voters`, whatever the others have forgotten.
+///
+/// Every majority that could have committed a change then holds a trusted member. With only half of
+/// them trusted, suspects complete the quorum, so the log must not hold such a change either.
+pub fn rules_out_growth(voters: usize, trusted: usize, has_pending_change: bool) -> bool {
+    2 * trusted > voters || 2 * trusted == voters && !has_pending_change
+}
+
 /// The highest value that a quorum has reached, given each voter's.
 pub(crate) fn reached<T: Ord + Copy>(mut voters: Vec<(T, Trust)>) -> Option<T> {
     voters.sort_unstable_by(|a, b| b.cmp(a));

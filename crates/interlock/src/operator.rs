@@ -49,6 +49,9 @@ pub struct Init {
     /// The HOST:PORT at which other members will reach this one
     #[arg(long)]
     address: String,
+    /// How many members the group is to have. Until it has them, it waits for an operator after a power cut
+    #[arg(long, value_name = "N", default_value_t = 5)]
+    members: usize,
     /// The database to create, or with --from the one to replicate
     #[arg(long)]
     database: String,
@@ -77,11 +80,15 @@ impl Init {
             },
             Origin::Existing,
         );
-        let report = setup::init(&place, &self.address, &self.database, &origin)?;
+        let report = setup::init(&place, &self.address, self.members, &self.database, &origin)?;
         for finding in &report.findings {
             println!("note: {finding}");
         }
         println!("Member 1 of a new group is set up.");
+        if let size @ 2.. = self.members {
+            println!("Until it has {size} members, the group needs `interlock vouch` after a");
+            println!("power cut. For another size, run `interlock member size N` once it is up.");
+        }
         if let Some(Login { role, password }) = &report.superuser {
             println!(
                 "No superuser could log in, so one has a new password. It is not shown again:"
@@ -142,6 +149,13 @@ pub enum MemberCommand {
         #[command(flatten)]
         newcomer: Newcomer,
     },
+    /// Say how many members the group is to have
+    Size {
+        #[arg(value_name = "N")]
+        size: usize,
+        #[command(flatten)]
+        file: ConfigFile,
+    },
     /// Make a member the leader
     Lead {
         id: u64,
@@ -171,7 +185,12 @@ impl MemberCommand {
         match self {
             Self::Add(newcomer) => newcomer.admit(None),
             Self::Replace { old_id, newcomer } => newcomer.admit(Some(MemberId(old_id))),
-            Self::Remove { id, file } => remove(&file, MemberId(id)),
+            Self::Remove { id, file } => remove(&file, MemberId(id)).map(|()| say_size(&file)),
+            Self::Size { size, file } => {
+                file.client()?.resize(size)?;
+                println!("The group is to have {size} members.");
+                Ok(())
+            }
             Self::Lead { id, file } => Ok(file.client()?.hand_over(Some(MemberId(id)))?),
         }
     }
@@ -181,6 +200,23 @@ fn remove(file: &ConfigFile, id: MemberId) -> Result<()> {
     file.client()?.remove_member(id)?;
     println!("Member {id} is removed. Stop it, and delete its settings and its data.");
     Ok(())
+}
+
+/// Says how the group's members compare with its size, after a change. That change stands even if
+/// this member cannot be asked any more.
+fn say_size(file: &ConfigFile) {
+    let Some(status) = file.client().ok().and_then(|client| client.status().ok()) else { return };
+    let (members, size) = (status.addresses.len(), status.size);
+    if members < size {
+        println!("The group has {members} of its {size} members. Add the rest, or run");
+        println!("`interlock member size {members}` if it is to stay so.");
+    } else if members > size && size > 0 {
+        println!(
+            "The group has {members} members, and its size is {size}. Delete the snapshots from"
+        );
+        println!("when it was smaller: put back together, they would serve old data.");
+        println!("If it is to stay so, run `interlock member size {members}`.");
+    }
 }
 
 impl Newcomer {
@@ -213,6 +249,7 @@ impl Newcomer {
         }
         println!("Member {id} is added, and will vote once it has caught up.");
         println!("Copy {} to its machine, and run there: interlock join FILE", path.display());
+        say_size(&self.file);
         Ok(())
     }
 }
@@ -311,6 +348,7 @@ impl Recover {
         println!("Expelled from the group: {}. Never start those again.", expelled.join(", "));
         println!("This member's log ends at entry {last}. Whatever was committed past the end");
         println!("of the survivors' longest log is lost. Now start every survivor.");
+        println!("The group keeps its size: add members, or run `interlock member size N`.");
         Ok(())
     }
 }

@@ -42,6 +42,9 @@ pub(crate) enum Call {
     RemoveMember {
         id: MemberId,
     },
+    Resize {
+        size: usize,
+    },
     /// Changes nothing, and fails if a member has or had this id.
     RequireUnused {
         id: MemberId,
@@ -138,6 +141,11 @@ impl Client {
 
     pub fn remove_member(&self, id: MemberId) -> Result<()> {
         self.call(&Call::RemoveMember { id })
+    }
+
+    /// Sets how many members the group is meant to have.
+    pub fn resize(&self, size: usize) -> Result<()> {
+        self.call(&Call::Resize { size })
     }
 
     pub fn require_unused(&self, id: MemberId) -> Result<()> {

@@ -198,8 +198,12 @@ impl Member {
         let expiries = *self.expiries.lock();
         let cuts = (replication.iter().flat_map(|it| &it.cut_off_from))
             .map(|id| format!("its link to member {id} is down, though others reach that member"));
-        let warnings: Vec<_> =
-            expiries.warning(SystemTime::now()).into_iter().chain(cuts).collect();
+        let warnings: Vec<_> = expiries
+            .warning(SystemTime::now())
+            .into_iter()
+            .chain(cuts)
+            .chain(group.shortage())
+            .collect();
         Status {
             id: self.config.id,
             group: self.config.group.clone(),
@@ -217,6 +221,7 @@ impl Member {
             suspect: group.suspect,
             voters: group.voters,
             learners: group.learners,
+            size: group.size,
             addresses: group.addresses,
             applied: replication.as_ref().map_or(parts.applied, |stats| stats.applied),
             lag: replication.as_ref().map_or(0, |stats| stats.lag),

@@ -31,6 +31,8 @@ pub struct Status {
     pub voters: Vec<MemberId>,
     /// Members that were added, and will vote once they have caught up.
     pub learners: Vec<MemberId>,
+    /// How many voters the group is meant to have. 0 if this member does not know yet.
+    pub size: usize,
     /// Where each member listens for the others.
     pub addresses: BTreeMap<MemberId, String>,
     pub applied: Position,

@@ -3,7 +3,8 @@
 //! `cargo run --release -p interlock-peer --example load -- members=5 rate=30000 seconds=5`
 //!
 //! Further settings: `bytes`, `tls=1`, `huge_mb` (one such command midway),
-//! `stop_leader=1` (midway), and `absent=1` (a follower is down until midway).
+//! `stop_leader=1` (midway), `absent=1` (a follower is down until midway), and `readers` (so many on
+//! each member pass one barrier after another).
 
 use std::collections::HashMap;
 use std::error::Error;
@@ -37,7 +38,7 @@ fn found(dir: &std::path::Path) -> Outcome<Vec<PeerConfig>> {
             key: save(format!("{id}.key"), &own.key)?,
         };
         let log_dir = dir.join(id.to_string());
-        interlock_peer::found(&log_dir, group, &members)?;
+        interlock_peer::found(&log_dir, group, &members, members.len())?;
         Ok(PeerConfig {
             id: *id,
             group,
@@ -66,6 +67,24 @@ async fn follow(peer: Peer, start: Instant, latencies: Arc<Mutex<Vec<Duration>>>
         let sent = own.flat_map(|it| it.commands).filter_map(|it| it.first_chunk().copied());
         latencies.lock().extend(sent.map(|at| now - Duration::from_nanos(u64::from_le_bytes(at))));
     }
+}
+
+/// Passes barriers, and notes how long each took.
+async fn read(peer: Peer, latencies: Arc<Mutex<Vec<Duration>>>) {
+    loop {
+        let began = Instant::now();
+        peer.read_index().await;
+        latencies.lock().push(began.elapsed());
+    }
+}
+
+/// How many there were a second, and how long they took.
+fn summary(latencies: &Mutex<Vec<Duration>>, seconds: u64) -> String {
+    let mut latencies = std::mem::take(&mut *latencies.lock());
+    latencies.sort();
+    let at = |permille: usize| latencies.get(latencies.len().saturating_sub(1) * permille / 1000);
+    let [median, p99, max] = [500, 990, 1000].map(|it| at(it).copied().unwrap_or_default());
+    format!("{}/s p50 {median:.2?} p99 {p99:.2?} max {max:.1?}", latencies.len() as u64 / seconds)
 }
 
 /// Each thread's time on a core and the times it was put on one, summed by name.
@@ -98,6 +117,10 @@ async fn main() -> Outcome<()> {
     peers
         .iter()
         .for_each(|peer| drop(tokio::spawn(follow(peer.clone(), start, Arc::clone(&latencies)))));
+    let barriers = Arc::default();
+    for peer in peers.iter().cycle().take(peers.len() * setting("readers", 0) as usize) {
+        tokio::spawn(read(peer.clone(), Arc::clone(&barriers)));
+    }
 
     let (rate, seconds) = (setting("rate", 30_000), setting("seconds", 5));
     let (before, term) = (usage()?, peers[1].status().borrow().term);
@@ -131,12 +154,8 @@ async fn main() -> Outcome<()> {
     }
 
     let (after, figures) = (usage()?, peers[1].log_figures());
-    let mut latencies = std::mem::take(&mut *latencies.lock());
-    latencies.sort();
-    let at = |permille: usize| latencies.get(latencies.len().saturating_sub(1) * permille / 1000);
-    let [median, p99, max] = [500, 990, 1000].map(|it| at(it).copied().unwrap_or_default());
     let elections = peers[1].status().borrow().term - term;
-    print!("{}/s p50 {median:.2?} p99 {p99:.2?} max {max:.1?}", latencies.len() as u64 / seconds);
+    print!("{}; barriers {}", summary(&latencies, seconds), summary(&barriers, seconds));
     print!(", {elections} elections; a follower flushes {}/s", figures.flushes / seconds);
     print!(" in {} us; in all:", figures.flush_micros / figures.flushes.max(1));
     for name in ["consensus", "log-write", "log-tend"] {

@@ -329,6 +329,13 @@ impl Peer {
         self.insist("remove the member", CHANGE_WAIT_MAX, request, is_done).await
     }
 
+    /// Sets how many voters the group is meant to have.
+    pub async fn resize(&self, size: usize) -> Result<(), PeerError> {
+        offline::check_size(size)?;
+        let request = move |node: &mut Node| node.change(Change::Resize(size));
+        self.insist("change the size", CHANGE_WAIT_MAX, request, |status| status.size == size).await
+    }
+
     /// Reads the files of [`crate::Tls`] again, for the connections that are made from now on.
     pub fn reload_certificates(&self) -> Result<(), PeerError> {
         self.shared.network.reload_certificates()

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
-use interlock_consensus::{MEMBERS_MAX, Membership, RecoveryOrder};
+use interlock_consensus::{Change, MEMBERS_MAX, Membership, RecoveryOrder};
 use interlock_logstore::{Directory, Disk, Limits, Log, LogError};
 use interlock_writeset::{MemberId, codec};
 
@@ -22,24 +22,51 @@ const STAMP: &str = "survivors.stamp";
 /// A snapshot keeps the stamp, but is seldom put back so soon.
 const ORDER_AGE_MAX: Duration = Duration::from_secs(3600);
 
-/// Writes the log with which each founder of a group starts. They all get the same.
+/// Names the boot in which a group was founded short of its size, until its first start.
+const FOUNDED: &str = "founded";
+
+/// Random, and new at each boot.
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// Refuses a size that no group can have.
+pub fn check_size(size: usize) -> Result<(), PeerError> {
+    let invalid = || PeerError::Invalid(format!("a group has 1 to {MEMBERS_MAX} members"));
+    (1..=MEMBERS_MAX).contains(&size).then_some(()).ok_or_else(invalid)
+}
+
+/// Writes the log with which each founder starts, of a group that is meant to have `size` voters.
+/// They all get the same.
 pub fn found(
     log_dir: &Path,
     group: GroupId,
     members: &[(MemberId, String)],
+    size: usize,
 ) -> Result<(), PeerError> {
-    let membership = Membership::of_voters(members);
+    check_size(size)?;
+    let membership = Membership::of_voters(members).with(&Change::Resize(size));
     if !membership.is_valid() || membership.voters.len() != members.len() {
         let reason =
             format!("a group needs 1 to {MEMBERS_MAX} members, with distinct ids from 1 up");
         return Err(PeerError::Invalid(reason));
     }
     let disk = Arc::new(Directory::lock(log_dir).map_err(LogError::Io)?);
-    let (mut log, _) = Log::open(disk, group.0, Limits::retaining(u64::MAX), |_| false)?;
+    let (mut log, _) = Log::open(disk.clone(), group.0, Limits::retaining(u64::MAX), |_| false)?;
     if log.shelf().outline().last() > 0 {
         return Err(PeerError::Invalid(format!("\"{}\" already holds a log", log_dir.display())));
     }
+    if membership.is_forming() {
+        fs::read(BOOT_ID).and_then(|it| write_file(&*disk, FOUNDED, &it)).map_err(LogError::Io)?;
+    }
     Ok(log.write([membership.founding_write()])?)
+}
+
+/// Whether this is the first start of a log that was founded in this boot. It stands in for the
+/// witness, which the founder does not have yet, and says so only once.
+pub(crate) fn take_founding(disk: &dyn Disk) -> io::Result<bool> {
+    let Some(boot) = read_file(disk, FOUNDED)? else { return Ok(false) };
+    disk.remove(FOUNDED)?;
+    disk.sync()?;
+    Ok(fs::read(BOOT_ID).is_ok_and(|it| it == boot))
 }
 
 /// What a forced recovery gives up.
@@ -74,10 +101,11 @@ pub fn force_recover(log_dir: &Path, survivors: &[MemberId]) -> Result<Recovery,
 }
 
 fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
-    let file = disk.create("survivors.new")?;
+    let draft = format!("{name}.new");
+    let file = disk.create(&draft)?;
     file.write_at(bytes, 0)?;
     file.sync()?;
-    disk.rename("survivors.new", name)?;
+    disk.rename(&draft, name)?;
     disk.sync()
 }
 

@@ -34,6 +34,10 @@ pub struct PeerStatus {
     pub voters: Vec<MemberId>,
     pub learners: Vec<MemberId>,
     pub addresses: BTreeMap<MemberId, String>,
+    /// How many voters the group is meant to have. 0 while the log is empty.
+    pub size: usize,
+    /// It is short of that, and so would not resume by itself after a power cut.
+    pub is_forming: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,11 +87,31 @@ impl PeerStatus {
             voters: members.voters.iter().copied().collect(),
             learners: members.learners().collect(),
             addresses: members.addresses.clone(),
+            size: members.size,
+            is_forming: members.is_forming(),
         }
+    }
+
+    /// What to tell an operator while the group has fewer voters than its size.
+    pub fn shortage(&self) -> Option<String> {
+        let (voters, size) = (self.voters.len(), self.size);
+        let risk =
+            if self.is_forming { ", and after a power cut waits for an operator" } else { "" };
+        (voters < size).then(|| {
+            format!(
+                "the group has {voters} of its {size} members{risk}; add the rest, or run \
+                 `interlock member size {voters}`"
+            )
+        })
     }
 }
 
 fn describe(waiting: &Waiting, recovering: bool) -> String {
+    if *waiting == Waiting::Forming {
+        return "word from other members, because the group is short of its size, and these disks \
+                may date from before they joined; if none has, run `interlock vouch`"
+            .into();
+    }
     if *waiting == Waiting::Alone {
         return "word from other members, because this disk may date from before they joined; if \
                 there are none, run `interlock vouch`"

@@ -84,6 +84,7 @@ impl Storage {
         // What a sole voter loses, nobody can give back.
         let has_others = |left: &_| Membership::committed_in(left).voters.len() != 1;
         let witness = open_witness(config)?;
+        let is_new = offline::take_founding(&*directory)? && config.seeds.is_empty();
         let evidence = Evidence {
             member: Some(config.id),
             witness: witness
@@ -92,7 +93,7 @@ impl Storage {
                 .transpose()?
                 .map(|it| Box::new(it) as _),
             state: config.disk_trust.state,
-            never_rolled_back: config.disk_trust.never_rolled_back,
+            never_rolled_back: config.disk_trust.never_rolled_back || is_new,
             receipt: config.disk_trust.receipt_file.as_deref().map(open_receipt).transpose()?,
             secret: rand::random(),
         };

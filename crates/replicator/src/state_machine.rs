@@ -168,7 +168,7 @@ impl Ledger {
                 let event = self.reports.decide(self.certifier.advance(), member, command);
                 if let Some(Event::Voided(void)) = &event {
                     let names = void.victims.iter().filter_map(|victim| victim.name);
-                    names.for_each(|name| self.certifier.void(name));
+                    names.for_each(|name| self.certifier.void(name, void.is_forced));
                     if void.is_forced {
                         self.certifier.distrust_snapshots_from(void.first());
                     }

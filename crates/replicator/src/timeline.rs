@@ -21,9 +21,8 @@ impl Lineage {
         Self { timeline: Timeline::of_group(group), ..Self::default() }
     }
 
-    /// Starts a new timeline if `entry` is a forced recovery, which is the only thing that expels
-    /// members. They may have committed entries that this log will never hold. So may any, if an
-    /// operator has vouched for a log that had lost data.
+    /// Starts a new timeline if commits may be missing before `entry`. Consensus shows that by a gap
+    /// in the terms. In a log of format 5, a forced recovery shows only by the members that it expels.
     pub fn read(&mut self, entry: &Committed) {
         if entry.term >= std::mem::replace(&mut self.term, entry.term) + TERMS_SKIPPED_AFTER_LOSS {
             self.timeline = self.timeline.branch(&codec::encode(&(entry.index, entry.term)));

@@ -179,7 +179,7 @@ fn while_a_member_is_missing_the_others_can_be_read_and_wait_for_an_order() {
     warning.fails_with("--accept-loss");
     command(&group, 1, &["void", "1", "--accept-loss"]).fails_with("not there");
     command(&group, 1, &["void", &position, "--accept-loss"]).succeeds();
-    assert_eq!(outcome(&group.session(2), &name), "aborted");
+    assert_eq!(outcome(&group.session(2), &name), "unknown");
     group.run("INSERT INTO seat VALUES (2, 'bob')");
 
     group.restart(4);
@@ -207,7 +207,7 @@ fn an_order_also_voids_what_saw_the_commit_and_the_member_that_applied_it_is_rep
     group.wait_online(&[1, 2]);
     group.restart(3);
     assert_voided(&group, &[&format!("{SUMMARY}|t"), "1 insert in public.seat|t"]);
-    assert_eq!(outcome(&group.session(3), &name), "aborted");
+    assert_eq!(outcome(&group.session(3), &name), "unknown");
     assert!(group.log(3).contains(TRANSFER));
     group.assert_identical();
 }
@@ -433,7 +433,7 @@ fn a_large_schema_change_that_fails_only_at_its_commit_is_voided_and_saved_whole
         group.superuser(1).number("SELECT sum(length(write_set)) FROM interlock.voided")
             > 20_000_000
     );
-    assert_eq!(outcome(&group.session(1), &name), "aborted");
+    assert_eq!(outcome(&group.session(1), &name), "unknown");
     assert_eq!(group.session(1).number("SELECT count(*) FROM other"), 130);
     group.session(1).fails("SELECT price FROM poison", "42703");
 }

@@ -20,7 +20,8 @@ fn config_of(group: &Group, id: u64) -> String {
 /// A group of `N` members that encrypt, and its owner's password.
 pub fn set_up<const N: usize>() -> ([Machine; N], String) {
     let mut machines = [(); N].map(|()| Machine::bare());
-    let printed = machines[0].init(&["--owner", "app"]).succeeds();
+    let printed =
+        machines[0].init_any_size(&["--owner", "app", "--members", &N.to_string()]).succeeds();
     let password = printed.lines().find_map(|line| line.strip_prefix("  owner app: ")).unwrap();
     machines[0].start();
     machines[0].wait_for_state(State::Online);

@@ -75,7 +75,7 @@ impl Site {
         let group = Self::create(&plan, reservation, Some(&self.manifest))?.group(1)?;
         let config = &configure(&group, &plan, &Machine::observe(dir)?, first_port)?[0];
         group.enrol(config)?;
-        found_on(config, backup)?;
+        found_on(config, 1, backup)?;
         group.start(config.id)?;
         group.wait_online(&[config.id], START_TIME_MAX).map(|()| group)
     }
@@ -177,7 +177,7 @@ impl Site {
             }
             match plan.is_small && plan.is_temporary {
                 true => found_disposable(&configs, &founding, plan.template.as_deref())?,
-                false => found(&configs, &founding)?,
+                false => found(&configs, configs.len(), &founding)?,
             }
             group.members().into_iter().try_for_each(|id| group.start(id))
         });

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use interlock_simulation::model::Restarts;
+use interlock_simulation::model::growth::Growth;
 use interlock_simulation::{Bug, LockBug, Tally, fuzz, run_seeds, simulate, simulate_locks};
 
 #[derive(Parser)]
@@ -40,6 +41,8 @@ enum Command {
     FuzzLog(Seeds),
     /// Checks the rule for restarted members exhaustively.
     Model(Restarts),
+    /// Checks the rule for a group that is short of its size exhaustively.
+    Growth(Growth),
 }
 
 #[derive(Args)]
@@ -72,6 +75,12 @@ fn main() -> ExitCode {
             );
             verdict.counterexample.iter().flatten().for_each(|step| println!("unsafe: {step:?}"));
             verdict.counterexample.is_none()
+        }
+        Command::Growth(model) => {
+            let (states, counterexample) = model.check(threads);
+            println!("{states} states");
+            counterexample.iter().flatten().for_each(|step| println!("unsafe: {step:?}"));
+            counterexample.is_none()
         }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -121,7 +121,7 @@ impl Nemesis {
         let founders = dice.pick(&[1, 2, 3, 3, 3, 3, 4, 5, 5, 5, 5, 5, 7, 9]);
         let machines: Vec<u64> = (1..=(founders + dice.pick(&[0, 0, 2, 4])).min(9)).collect();
         let permanent = if dice.percent(70) { founders } else { dice.within(1..=founders) };
-        let mut world = World::new(seed, founders, weather, bug);
+        let mut world = World::of_size(seed, founders, permanent as usize, weather, bug);
         world.forgetful_max = (permanent as usize - 1) / 2;
         world.never_rolled_back = world.dice.percent(10);
         Self {

@@ -7,10 +7,10 @@ use interlock_writeset::MemberId;
 use raft::StateRole;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 
-use super::{Node, TERMS_SKIPPED_AFTER_LOSS, Waiting};
+use super::{Node, Waiting};
 use crate::store::Store;
 use crate::transfer::View;
-use crate::{Body, Change, Index, LogBase, Membership, RecoveryOrder, Term, Trust};
+use crate::{Body, Change, Index, LogBase, Membership, RecoveryOrder, Trust};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InstallError {
@@ -62,22 +62,18 @@ impl Node {
     /// An operator says that neither this disk nor that of any member in touch is an old copy.
     pub fn vouch(&mut self) -> Result<(), VouchError> {
         let has_quorum = self.status().has_quorum;
-        let lacks_only_this = self.may_have_been_joined()
+        let lacks_only_this = (self.may_have_been_joined() || self.membership.is_forming())
             && self.recovery.is_none()
-            && self
-                .membership
-                .voters
-                .iter()
-                .all(|it| *it == self.id || self.contacts.contains_key(it));
+            && self.known_trust().count() == self.membership.voters.len();
         match self.trust() {
             Trust::Blank => return Err(VouchError::Empty),
             _ if !has_quorum && matches!(self.waiting(), Waiting::Recovery { .. }) => {
                 return Err(VouchError::MajorityEmpty);
             }
-            Trust::Incomplete => self.trust_on_order(TERMS_SKIPPED_AFTER_LOSS),
-            Trust::Suspect => self.trust_on_order(0),
+            Trust::Incomplete | Trust::Suspect => self.trust_on_order(),
             Trust::Trusted => {}
         }
+        self.accept_word_of_no_growth();
         for (member, contact) in self.contacts.clone() {
             self.send(member, Body::Vouch { incarnation: contact.incarnation });
         }
@@ -99,21 +95,32 @@ impl Node {
     /// before others joined. This member stays a suspect, and an election still takes everyone.
     pub fn accept_copy(&mut self) {
         if self.may_have_been_joined() && self.membership.voters.len() > 1 {
-            self.is_incomplete = false;
+            (self.is_incomplete, self.counts_on_order) = (false, true);
         }
     }
 
-    fn trust_on_order(&mut self, terms_skipped: Term) {
-        if !self.status().has_quorum {
-            self.skip_terms(terms_skipped);
-        }
+    fn trust_on_order(&mut self) {
+        self.count_on_order();
         self.become_trusted();
     }
 
     /// Takes the word of an operator on another member, unless this one knows better.
     pub(super) fn accept_vouch(&mut self) {
         if self.trust() == Trust::Suspect {
-            self.trust_on_order(0);
+            self.trust_on_order();
+        }
+        self.accept_word_of_no_growth();
+    }
+
+    /// Forgets what an operator has said once the group works without it, and this member has every commit.
+    pub(super) fn spend_orders(&mut self) {
+        let trusted = self.known_trust().filter(|&trust| trust == Trust::Trusted).count();
+        if 2 * trusted > self.membership.voters.len()
+            && self.recovery.is_none()
+            && self.leader().is_some()
+            && self.is_of_this_term(self.commit())
+        {
+            (self.counts_on_order, self.is_told_of_no_growth) = (false, false);
         }
     }
 
@@ -125,8 +132,9 @@ impl Node {
             && self.recovery.as_ref().is_none_or(|held| held.recoveries <= order.recoveries);
         if is_needed && order.survivors.contains(&self.id) && self.leader().is_none() {
             if self.recovery.replace(order).is_none() {
-                self.skip_terms(0);
+                self.count_on_order();
             }
+            self.is_told_of_no_growth = true;
             self.membership_index = 0;
             self.settle();
         }
@@ -231,14 +239,18 @@ impl Node {
     /// One change at a time, and only once this leader has committed: then the majorities of any
     /// two memberships that can be in force at once overlap.
     fn log_membership(&mut self, next: Membership) {
-        let is_settled = self.outline().pin(Index::MAX).is_some_and(|pin| pin.0 <= self.commit());
         if self.leading.is_some()
             && self.raft.lead_transferee.is_none()
-            && is_settled
+            && !self.has_pending_change()
             && self.is_of_this_term(self.commit())
         {
             self.append(vec![next.entry()]);
         }
+    }
+
+    /// Whether the log holds a membership that is not known to be committed.
+    pub(super) fn has_pending_change(&self) -> bool {
+        self.outline().pin(Index::MAX).is_none_or(|pin| pin.0 > self.commit())
     }
 
     /// Puts the last committed membership in force, and says whether that was news.

@@ -28,15 +28,17 @@ impl Node {
     }
 
     pub(super) fn finish_roll_call(&mut self) {
-        let own_trust = self.trust();
-        let Some(leading) = &mut self.leading else { return };
+        let Some(leading) = &self.leading else { return };
         let Some(pulse) = leading.roll_call.pulse else { return };
         let voters = &self.membership.voters;
         let answers = voters.iter().filter_map(|voter| leading.followers.get(voter));
         let present = answers.filter(|follower| follower.pulse >= pulse).map(|it| it.trust);
+        let present = present.chain([self.trust()]);
         // Capped, because a trusted majority says nothing of the votes that the others forgot.
-        let present = present.chain([own_trust]).map(|trust| trust.min(Trust::Suspect));
-        if is_quorum(voters.len(), present) {
+        if is_quorum(voters.len(), present.clone().map(|trust| trust.min(Trust::Suspect)))
+            && self.may_act(present)
+            && let Some(leading) = &mut self.leading
+        {
             leading.roll_call.passed = true;
             for (_, follower) in leading.followers.iter_mut().filter(|(id, _)| voters.contains(id))
             {

@@ -114,7 +114,10 @@ impl Node {
     /// A log that lacks a commit could win only among the voters of a membership that is long gone.
     fn may_stand(&self) -> bool {
         let is_behind = self.last_index() < self.election.rival_commit.max(self.commit_index());
+        // A sole voter wins without a count.
+        let may_win = self.membership.voters.len() > 1 || self.may_act([self.trust()]);
         self.membership.voters.contains(&self.id)
+            && may_win
             && !self.has_forked
             && (!is_behind && !self.may_have_been_joined() || self.recovery.is_some())
     }
@@ -166,6 +169,11 @@ impl Node {
     }
 
     pub(super) fn hear_election(&mut self, from: MemberId, trust: Trust, body: Body) {
+        if let Body::Canvass { term, last, .. } = body
+            && self.counts_on_order
+        {
+            self.skip_terms_unless_past(term, last.1);
+        }
         let term_before = self.term();
         // A commit of an earlier term than the last one here is further on only in a lost history.
         if let Body::Canvass { commit, .. } = body
@@ -224,13 +232,23 @@ impl Node {
         let own_trust = self.trust();
         self.election.grants.extend([(from, trust), (self.id, own_trust)]);
         let voters = &self.membership.voters;
-        let present = voters.iter().filter_map(|voter| self.election.grants.get(voter));
+        let present = voters.iter().filter_map(|voter| self.election.grants.get(voter).copied());
         // A forced recovery hears every survivor, so that the longest log among them wins.
         let ceiling = if self.recovery.is_some() { Trust::Suspect } else { Trust::Trusted };
-        if is_quorum(voters.len(), present.map(|&trust| trust.min(ceiling))) {
-            for voter in mem::take(&mut self.election.grants).into_keys() {
-                self.deliver(voter, Body::Grant { term, trial, candidate: self.incarnation });
-            }
+        if !is_quorum(voters.len(), present.clone().map(|trust| trust.min(ceiling)))
+            || !self.may_act(present.clone())
+        {
+            return;
+        }
+        // A commit is lost if a majority held it, and each of them has lost data.
+        let sound = present.filter(|&trust| trust >= Trust::Suspect).count();
+        let may_lack_commits = self.counts_on_order || 2 * sound < voters.len();
+        let last_term = self.outline().term(self.last_index()).unwrap_or(0);
+        if may_lack_commits && self.skip_terms_unless_past(term, last_term) {
+            return;
+        }
+        for voter in mem::take(&mut self.election.grants).into_keys() {
+            self.deliver(voter, Body::Grant { term, trial, candidate: self.incarnation });
         }
     }
 }

@@ -3,19 +3,35 @@
 use super::Node;
 use crate::{Body, Index, Term};
 
-/// An operator's order skips up to this many terms, at random, so that no term of the history that
-/// follows is one that the absent members have used.
-const SKIPPED_TERMS_MAX: Term = 1 << 24;
-
-/// An order that was given on a log known to have lost data skips this many more. So the log itself
-/// shows where commits may be missing.
+/// A group that may go on without some commits skips at least this many terms. So the log itself
+/// shows where they may be missing.
 pub const TERMS_SKIPPED_AFTER_LOSS: Term = 1 << 32;
+
+/// It skips up to this many more, at random, so that no term of the history that follows is one that
+/// the absent members have used.
+const SKIPPED_TERMS_MAX: Term = 1 << 24;
 
 impl Node {
     /// Call before an operator's order lets this member count where it otherwise would not.
-    pub(super) fn skip_terms(&mut self, more: Term) {
-        let skipped = more + SKIPPED_TERMS_MAX / 2 + self.incarnation % (SKIPPED_TERMS_MAX / 2);
-        self.raft.become_follower(self.term() + skipped, raft::INVALID_ID);
+    pub(super) fn count_on_order(&mut self) {
+        self.counts_on_order = true;
+        self.skip_terms(self.term());
+    }
+
+    /// Makes sure that an election for `term` leaves a gap after the candidate's `last_term`, and says
+    /// whether that took a skip. This member's own may have begun too low, if its disk is old.
+    pub(super) fn skip_terms_unless_past(&mut self, term: Term, last_term: Term) -> bool {
+        let term = term.max(self.term());
+        let is_needed = term < last_term + TERMS_SKIPPED_AFTER_LOSS;
+        if is_needed {
+            self.skip_terms(term.max(last_term));
+        }
+        is_needed
+    }
+
+    fn skip_terms(&mut self, from: Term) {
+        let more = SKIPPED_TERMS_MAX / 2 + self.incarnation % (SKIPPED_TERMS_MAX / 2);
+        self.raft.become_follower(from + TERMS_SKIPPED_AFTER_LOSS + more, raft::INVALID_ID);
         self.settle();
     }
 

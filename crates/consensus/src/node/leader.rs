@@ -102,7 +102,8 @@ impl Node {
             let follower = self.follower(voter);
             (of(voter, follower), raised(follower.trust, follower.answered_roll))
         };
-        reached(self.membership.voters.iter().map(standing).collect())
+        let standings: Vec<_> = self.membership.voters.iter().map(standing).collect();
+        self.may_act(standings.iter().map(|it| it.1)).then(|| reached(standings))?
     }
 
     /// An entry is committed once it is on a quorum, and on a majority that have a database too. A

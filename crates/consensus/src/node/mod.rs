@@ -11,6 +11,7 @@ mod durability;
 mod election;
 mod follower;
 mod forks;
+mod forming;
 mod leader;
 mod progress;
 mod reads;
@@ -79,6 +80,10 @@ pub struct Node {
     knows_of_others: bool,
     /// Whether the witness knew this log, so that it is no old one even beside a copied database.
     is_witnessed: bool,
+    /// An operator has said that the group is no larger than this log knows it.
+    is_told_of_no_growth: bool,
+    /// This member counts on an operator's word, and may lack commits.
+    counts_on_order: bool,
     /// The last term whose leader showed an entry that differs from one committed here.
     contradicted_in: Term,
     /// The group has gone on without some of what is committed here. This member says no more.
@@ -143,6 +148,8 @@ impl Node {
             holds_state: true,
             knows_of_others: false,
             is_witnessed: false,
+            is_told_of_no_growth: false,
+            counts_on_order: false,
             contradicted_in: 0,
             has_forked: false,
             membership: Membership::default(),
@@ -230,6 +237,7 @@ impl Node {
             self.tick_follower();
             self.watch_progress();
             self.tick_recovery();
+            self.spend_orders();
         }
         self.watch_leader();
         self.log_recovery();

@@ -38,6 +38,8 @@ pub enum Waiting {
     Data { absent: Vec<MemberId>, incomplete: Vec<MemberId> },
     /// A majority has empty disks, so even everyone may lack a commit. It takes a forced recovery.
     Recovery { empty: Vec<MemberId> },
+    /// All voters are in touch, but the group is still forming, and too many of them have restarted.
+    Forming,
     /// The voters are few, by logs that may date from before others joined.
     Alone,
     /// A majority is in touch, and has elected nobody that this member can reach.
@@ -96,6 +98,8 @@ impl Node {
             present.copied().filter(|voter| trust(voter) < Trust::Suspect).collect();
         if 2 * empty.len() > voters.len() {
             Waiting::Recovery { empty }
+        } else if absent.is_empty() && !self.may_act(self.known_trust()) {
+            Waiting::Forming
         } else if self.may_have_been_joined() && self.recovery.is_none() && absent.is_empty() {
             Waiting::Alone
         } else if 2 * absent.len() >= voters.len() {

@@ -51,6 +51,9 @@ async fn answer(member: &Member, call: Call) -> Result<Value> {
             }
             member.peer()?.remove_member(id).await.map_err(failed("remove the member"))?;
         }
+        Call::Resize { size } => {
+            member.peer()?.resize(size).await.map_err(failed("change the size"))?;
+        }
         Call::Vouch => member.peer()?.vouch().await.map_err(failed("vouch for this disk"))?,
         Call::AcceptCopy => transfer::accept_copy(member).await?,
         Call::Void { position } => {

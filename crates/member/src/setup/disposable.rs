@@ -22,7 +22,7 @@ pub fn found_disposable(
             (_, locale) => postgres.initdb(locale),
         })
     };
-    lay_out(members, build, |_| Ok(()))
+    lay_out(members, members.len(), build, |_| Ok(()))
 }
 
 fn initdb_once(postgres: &Postgres, dir: &DataDir, template: &Path) -> Result<()> {

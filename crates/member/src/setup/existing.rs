@@ -62,13 +62,13 @@ pub struct Report {
     pub superuser: Option<Login>,
 }
 
-pub fn found_on(config: &Config, source: &Path) -> Result<Report> {
+pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
     let refuse = |why: &str| {
         Error::Refused(format!("cannot found a group on \"{}\": {why}", source.display()))
     };
     let settings = SourceSettings::of_server(source);
     obstacle_in_files(source, &settings).map_or(Ok(()), |why| Err(refuse(why)))?;
-    found_with(std::slice::from_ref(config), |postgres, dir| {
+    found_with(std::slice::from_ref(config), size, |postgres, dir| {
         let incoming = dir.path(INCOMING);
         // Made afresh, so that all of it is given to PostgreSQL's user below.
         files::remove(&incoming)?;

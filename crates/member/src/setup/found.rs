@@ -28,9 +28,10 @@ pub struct Login {
 }
 
 /// Makes the data directories of a new group with an empty database, one for each of `members`.
-pub fn found(members: &[Config], founding: &Founding) -> Result<()> {
+/// The group is meant to have `size` members.
+pub fn found(members: &[Config], size: usize, founding: &Founding) -> Result<()> {
     let locale = founding.locale.as_deref();
-    found_with(members, |postgres, _| {
+    found_with(members, size, |postgres, _| {
         founding.furnish(&members[0], postgres, || postgres.initdb(locale))
     })
 }
@@ -38,13 +39,15 @@ pub fn found(members: &[Config], founding: &Founding) -> Result<()> {
 /// Founds a group on the database that `build` leaves in the first member's `incoming`.
 pub(super) fn found_with<T>(
     members: &[Config],
+    size: usize,
     build: impl FnOnce(&Postgres, &DataDir) -> Result<T>,
 ) -> Result<T> {
-    lay_out(members, build, files::sync_tree)
+    lay_out(members, size, build, files::sync_tree)
 }
 
 pub(super) fn lay_out<T>(
     members: &[Config],
+    size: usize,
     build: impl FnOnce(&Postgres, &DataDir) -> Result<T>,
     flush: fn(&Path) -> Result<()>,
 ) -> Result<T> {
@@ -62,7 +65,7 @@ pub(super) fn lay_out<T>(
     let addresses: Vec<_> = members.iter().map(|it| (it.id, it.peers.address())).collect();
     let finish = |dir: &DataDir| {
         flush(&dir.path(INCOMING))?;
-        interlock_peer::found(&dir.path(LOG), wiring::group_id(first), &addresses)
+        interlock_peer::found(&dir.path(LOG), wiring::group_id(first), &addresses, size)
             .map_err(failed("write the founding log"))?;
         dir.promote_incoming()
     };

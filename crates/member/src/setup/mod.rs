@@ -48,14 +48,22 @@ pub enum Origin {
 }
 
 /// Creates a group whose one member is at `place`, and is reached by later members at `address`.
-pub fn init(place: &Place, address: &str, database: &str, origin: &Origin) -> Result<Report> {
+/// It is meant to have `size` members.
+pub fn init(
+    place: &Place,
+    address: &str,
+    size: usize,
+    database: &str,
+    origin: &Origin,
+) -> Result<Report> {
+    interlock_peer::check_size(size).map_err(failed("found the group"))?;
     settle(place, &Invitation::to_found(database, address)?, |config| {
         let was_empty = std::fs::read_dir(&config.data_dir).map_or(true, |it| it.count() == 0);
         let founded = match origin {
             Origin::Empty(founding) => {
-                found(std::slice::from_ref(config), founding).map(|()| Report::default())
+                found(std::slice::from_ref(config), size, founding).map(|()| Report::default())
             }
-            Origin::Existing(source) => found_on(config, source),
+            Origin::Existing(source) => found_on(config, size, source),
         };
         // What is left would belong to a group that never was, and block the next try.
         founded.inspect_err(|_| {

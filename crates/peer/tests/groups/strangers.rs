@@ -13,7 +13,7 @@ use crate::group::{Group, soon, until};
 fn impostor(group: &Group, config: PeerConfig) -> Peer {
     let log_dir = group.path("impostor");
     let members: Vec<_> = (1..=3).map(|id| (MemberId(id), group.address(id).to_string())).collect();
-    interlock_peer::found(&log_dir, config.group, &members).unwrap();
+    interlock_peer::found(&log_dir, config.group, &members, members.len()).unwrap();
     Peer::start(PeerConfig { log_dir, listen: group.address(9), ..config }).unwrap()
 }
 

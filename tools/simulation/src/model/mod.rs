@@ -4,6 +4,7 @@
 //! There are no messages. A vote or an acknowledgement goes straight into its receiver's tally and
 //! stays there when its sender restarts, which is what a late message would do.
 
+pub mod growth;
 mod state;
 
 use stateright::{Checker, Model, Property};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use faults::Backup;
-use interlock_consensus::{Index, Membership, Node, Stamper, Status};
+use interlock_consensus::{Change, Index, Membership, Node, Stamper, Status};
 use interlock_locks::EntryId;
 use interlock_logstore::{Ballot, Log};
 use interlock_writeset::MemberId;
@@ -81,6 +81,17 @@ pub struct World {
 impl World {
     /// Founds a group of members 1 to `founders`, and starts them.
     pub fn new(seed: u64, founders: u64, weather: Weather, bug: Option<Bug>) -> Self {
+        Self::of_size(seed, founders, founders as usize, weather, bug)
+    }
+
+    /// The same for a group that is meant to have `size` voters.
+    pub fn of_size(
+        seed: u64,
+        founders: u64,
+        size: usize,
+        weather: Weather,
+        bug: Option<Bug>,
+    ) -> Self {
         let mut world = Self {
             dice: Dice::new(seed),
             weather,
@@ -99,12 +110,13 @@ impl World {
             oracle: Oracle::default(),
         };
         let members: Vec<_> = (1..=founders).map(|id| (MemberId(id), String::new())).collect();
+        let membership = Membership::of_voters(&members).with(&Change::Resize(size));
         for id in 1..=founders {
             let disk =
                 if bug == Some(Bug::NoFlush) { MemoryDisk::lying() } else { MemoryDisk::default() };
             let (mut log, _) = Log::open(Arc::new(disk.clone()), GROUP, weather.limits, |_| false)
                 .expect("an empty disk opens");
-            log.write([Membership::of_voters(&members).founding_write()]).expect("the disk works");
+            log.write([membership.founding_write()]).expect("the disk works");
             world
                 .machines
                 .insert(id, Machine { disk, database: Database::Own, ..Machine::default() });

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::thread::available_parallelism;
 
 use clap::ValueEnum;
+use interlock_simulation::model::growth::{Growth, Proof};
 use interlock_simulation::model::{Restarts, Rule, Witness};
 use interlock_simulation::{Bug, LockBug, Tally, fuzz, run_seeds, simulate, simulate_locks};
 
@@ -134,4 +135,26 @@ fn the_model_refutes_every_weaker_witness() {
         let model = Restarts { witness, entries: 1, restarts: 2, ..THREE };
         assert!(model.check(threads()).counterexample.is_some(), "{witness:?}");
     }
+}
+
+const GROWING: Growth = Growth { proof: Proof::TrustedHalf, size: 5, members: 5, replaces: false };
+
+#[test]
+fn a_group_that_grows_to_its_size_is_safe_in_every_state_of_the_model() {
+    for (size, replaces) in [(3, false), (3, true), (5, false), (5, true)] {
+        assert_eq!(Growth { size, members: size, replaces, ..GROWING }.check(threads()).1, None);
+    }
+}
+
+#[test]
+fn the_model_refutes_every_weaker_rule_for_a_short_group() {
+    for proof in [Proof::IgnoresPending, Proof::AnyTrusted, Proof::None] {
+        assert!(Growth { proof, ..GROWING }.check(threads()).1.is_some(), "{proof:?}");
+    }
+}
+
+/// This is a stated limit.
+#[test]
+fn the_model_loses_a_commit_in_a_group_that_outgrows_its_size() {
+    assert!(Growth { size: 3, ..GROWING }.check(threads()).1.is_some());
 }

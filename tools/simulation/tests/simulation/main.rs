@@ -3,6 +3,8 @@
 
 mod budget;
 mod failover;
+mod forming;
+mod losses;
 mod membership;
 mod old_disks;
 mod reads;

@@ -1,0 +1,97 @@
+//! Losses that no member can notice. The README states them as limits, and these tests show that it is right to.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use interlock_tests::{Group, MemberId, eventually, wait_until};
+
+const NO_LIMIT: &str = "this is no longer a limit, so take it off the README";
+
+fn railway(members: u64) -> Group {
+    let group = Group::start(members);
+    group.run("CREATE TABLE booking (seat int PRIMARY KEY)");
+    group.assert_identical();
+    group
+}
+
+/// Member 2 goes back to before a sale that only it and member 1 have, and member 1 is down.
+/// Returns the sale's name.
+fn forget_a_sale(group: &Group, go_back: fn(&Group, &interlock_tests::LeftBehind)) -> String {
+    wait_until("they count", || !group.status(2).suspect && !group.status(3).suspect);
+    let left = group.leave_disk_behind(2);
+    group.restart(2);
+    group.wait_online(&[1, 2, 3]);
+    wait_until("it counts again", || !group.status(2).suspect);
+    group.kill(3);
+    wait_until("the others go on", || {
+        [1, 2].iter().all(|&id| group.status(id).leader_id.is_some_and(|it| it != MemberId(3)))
+    });
+    let session = group.synchronized(1);
+    let name =
+        session.value("BEGIN; INSERT INTO booking VALUES (1); SELECT interlock.transaction_id()");
+    session.run("COMMIT");
+    group.kill(1);
+    go_back(group, &left);
+    [2, 3].into_iter().for_each(|id| group.restart(id));
+    name
+}
+
+#[test]
+fn a_machine_that_goes_back_with_its_memory_loses_a_sale() {
+    let group = railway(3);
+    // Such a machine need not have rebooted meanwhile, and then it is still in the same generation.
+    forget_a_sale(&group, |group, left| {
+        let path = group.data_dir(2).join("generations");
+        let generations = fs::read(&path).unwrap();
+        group.go_back_with_memory_to(left);
+        fs::write(path, generations).unwrap();
+    });
+    let is_lost = group.is_online_before_saying(3, "all members (no word from 1)")
+        && group.synchronized(3).number("SELECT count(*) FROM booking") == 0;
+    assert!(is_lost, "{NO_LIMIT}");
+}
+
+#[test]
+fn a_commit_that_a_wrong_vouch_lost_is_not_called_aborted() {
+    let group = railway(3);
+    let name = forget_a_sale(&group, Group::go_back_to);
+    assert!(!group.is_online_before_saying(2, "interlock vouch"));
+    group.operate(2, &["vouch"]).succeeds();
+    let ask = format!("SELECT interlock.outcome('{name}')");
+    // Until the log has passed the name's birth, the group knows that it cannot know.
+    let session = group.synchronized(3);
+    (2..50).for_each(|seat| drop(session.run(&format!("INSERT INTO booking VALUES ({seat})"))));
+    let outcome = eventually(|| group.session(3).try_run(&ask));
+    assert_eq!(outcome, ["unknown"]);
+
+    // Names of the new history are judged as ever, once a backend has heard of that.
+    wait_until("a new name is called aborted", || {
+        let name = session.value("BEGIN; SELECT interlock.transaction_id()");
+        session.run("ROLLBACK");
+        session.value(&format!("SELECT interlock.outcome('{name}')")) == "aborted"
+    });
+}
+
+/// The page has not changed since PostgreSQL started, and is not the newest of its file.
+#[test]
+fn a_file_that_is_written_over_while_postgres_runs_is_served() {
+    let group = railway(3);
+    group.run("ALTER TABLE booking SET (autovacuum_enabled = off)");
+    group.run("INSERT INTO booking VALUES (1)");
+    group.synchronized(3).run("SELECT FROM booking");
+    group.backdoor(3).run("CHECKPOINT");
+    let table = group.table_file(3, "booking");
+    let early = fs::read(&table).unwrap();
+    group.run("INSERT INTO booking SELECT generate_series(2, 1000)");
+    group.synchronized(3).run("SELECT FROM booking");
+    group.stop(3);
+    group.restart(3);
+    group.wait_online(&[3]);
+    // As `dd conv=notrunc` does it.
+    fs::File::options().write(true).open(&table).unwrap().write_all_at(&early, 0).unwrap();
+    // The restart gives the member its last look.
+    group.stop(3);
+    group.restart(3);
+    let seats = group.synchronized(3).run("SELECT seat::text || '' FROM booking");
+    assert!(seats.len() < 1000, "{NO_LIMIT}");
+}
