@@ -1,5 +1,6 @@
 //! A small group that belongs to one test. Members are named by plain numbers, from 1.
 
+use std::panic::Location;
 use std::path::{Path, PathBuf};
 use std::thread;
 
@@ -31,8 +32,9 @@ pub enum Mode {
     Locking,
 }
 
-/// The mode of a group that names none.
-const UNNAMED_MODE: Mode = Mode::Optimistic;
+/// The folders of `groups/` whose tests assume writers that do not wait, unless they name a mode.
+const OPTIMISTIC_FOLDERS: &[&str] =
+    &["clients/", "data/", "ddl/", "faults/", "open/", "operations/", "rights/", "tools/"];
 
 /// How a member dies: by [`Group::kill`] or by [`Group::cut_power`].
 pub type Death = fn(&Group, u64);
@@ -93,7 +95,10 @@ impl Group {
     /// With both settings and rigs.
     #[track_caller]
     pub fn found(members: u64, settings: &[&str], rigs: &[Rig]) -> Self {
-        Self::found_in(UNNAMED_MODE, members, settings, rigs)
+        let file = Location::caller().file();
+        let is_optimistic = OPTIMISTIC_FOLDERS.iter().any(|folder| file.contains(folder));
+        let mode = if is_optimistic { Mode::Optimistic } else { Mode::Default };
+        Self::found_in(mode, members, settings, rigs)
     }
 
     #[track_caller]
@@ -196,6 +201,22 @@ impl Group {
     #[track_caller]
     pub fn synchronized(&self, id: u64) -> Session {
         eventually(|| Session::connect(&with_consistency(&self.url(id), "synchronized")))
+    }
+
+    /// A synchronized connection whose transactions have one snapshot, and take locks.
+    #[track_caller]
+    pub fn repeatable_read(&self, id: u64) -> Session {
+        let session = self.synchronized(id);
+        session.run("SET default_transaction_isolation = 'repeatable read'");
+        session
+    }
+
+    /// A synchronized connection whose transactions have one snapshot, and whose writes take no locks.
+    #[track_caller]
+    pub fn optimistic(&self, id: u64) -> Session {
+        let session = self.synchronized(id);
+        session.run("SET interlock.optimistic = on");
+        session
     }
 
     /// A connection that may read from a member that is behind or cut off.

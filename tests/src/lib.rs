@@ -8,9 +8,9 @@
 //! group.run("CREATE TABLE seat (id int PRIMARY KEY, buyer text); INSERT INTO seat VALUES (1)");
 //! let (ann, bob) = (group.session(1), group.session(2));
 //! ann.run("BEGIN; UPDATE seat SET buyer = 'ann'");
-//! bob.run("BEGIN; UPDATE seat SET buyer = 'bob'");
+//! bob.run("BEGIN; TABLE seat");
 //! ann.run("COMMIT");
-//! bob.fails("COMMIT", "40001");
+//! bob.fails("UPDATE seat SET buyer = 'bob'", "40001");
 //! assert_eq!(group.session(3).value("SELECT buyer FROM seat"), "ann");
 //! group.assert_identical();
 //! ```

@@ -10,7 +10,7 @@ use crate::capture::convoy;
 use crate::capture::transaction::{self, hand_off, in_place};
 use crate::data::values::oid_watch;
 use crate::data::{position, sandbox};
-use crate::locks::{recheck, rerun, running};
+use crate::locks::{rerun, running};
 use crate::pg::backend::Local;
 use crate::pg::settings::{is_background, is_client};
 use crate::pg::sys::unguarded::{
@@ -428,7 +428,6 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             sandbox::before_plan(&*(*query).plannedstmt);
             session::before_settings_are_used();
             session::before_query(!(*(*query).plannedstmt).relationOids.is_null());
-            crate::capture::rows::foreign_keys::read_own_snapshot(&mut *query);
             transaction::read_committed::before_statement();
             schema::replay::widened_types::before_plan(&*(*query).plannedstmt);
             rerun::before_start(query);
@@ -464,7 +463,6 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
                 transaction::guard::check_plan((*query).plannedstmt);
                 transaction::abandoned::prepare(query);
                 convoy::after_executor_start(query);
-                recheck::watch(query);
             } else if is_background() {
                 transaction::guard::check_plan((*query).plannedstmt);
             }

@@ -179,33 +179,6 @@ pub fn asks_if_read_only(text: &[u8]) -> bool {
     words.take("show transaction_read_only") && words.at_end() && words.is_last()
 }
 
-/// Whether a string starts by copying all of some table: into another, into a new one, or to the client.
-pub fn copies_a_table(text: &[u8]) -> bool {
-    let mut words = Words(text);
-    words.skip_empty_statements();
-    let signs: &[&[u8]] = if words.take("insert") || words.take("create table") {
-        &[b"from", b"table"]
-    } else if words.take("copy") {
-        &[b"to"]
-    } else {
-        return false;
-    };
-    // Each word comes with the character that ends it.
-    let is_in_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
-    let pieces = words.0.split_inclusive(|it| !is_in_word(it)).filter(|it| is_in_word(&it[0]));
-    let (mut follows_sign, mut has_table) = (false, false);
-    for piece in pieces {
-        let word = piece.split(|it| !is_in_word(it)).next().unwrap_or_default();
-        if word.eq_ignore_ascii_case(b"where") || word.eq_ignore_ascii_case(b"values") {
-            return false;
-        }
-        // A function's rows are no table's.
-        has_table |= follows_sign && !piece.ends_with(b"(");
-        follows_sign = signs.iter().any(|it| word.eq_ignore_ascii_case(it));
-    }
-    has_table
-}
-
 pub fn is_call(text: &[u8]) -> bool {
     let mut words = Words(text);
     words.skip_empty_statements();
@@ -442,24 +415,6 @@ fn comment_length(text: &[u8]) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_a_copy_of_a_whole_table_is_taken_for_one() {
-        for (text, expected) in [
-            ("INSERT INTO archive TABLE sale", true),
-            ("insert into archive select * from \"Sale\"", true),
-            ("CREATE TABLE archive AS TABLE sale", true),
-            ("COPY sale TO STDOUT", true),
-            ("COPY sale FROM STDIN", false),
-            ("CREATE TABLE sale (id int)", false),
-            ("INSERT INTO sale VALUES ('from London')", false),
-            ("INSERT INTO sale SELECT id FROM seat WHERE id = $1", false),
-            ("INSERT INTO sale SELECT * FROM unnest($1)", false),
-            ("SELECT * FROM sale", false),
-        ] {
-            assert_eq!(copies_a_table(text.as_bytes()), expected, "{text}");
-        }
-    }
 
     #[test]
     fn first_words_decide_the_kind() {

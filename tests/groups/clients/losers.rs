@@ -354,7 +354,7 @@ fn a_chain_keeps_the_modes_of_a_block_that_was_rolled_back_unseen() {
         (format!("BEGIN | SET TRANSACTION {level} | {take_seat}"), "repeatable read off"),
         (format!("BEGIN {level}; {take_seat}"), "repeatable read off"),
         (format!("BEGIN {level} | {take_seat} | SET TRANSACTION READ ONLY"), "repeatable read on"),
-        (format!("BEGIN | {take_seat}"), "read committed off"),
+        (format!("BEGIN | {take_seat}"), "repeatable read off"),
     ] {
         steps.split('|').for_each(|step| _ = session.run(step));
         lose_the_seat(&group);

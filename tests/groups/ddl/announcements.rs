@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use interlock_tests::requests::{EXECUTE, Flush, Request, Sync, bind, parse, query};
-use interlock_tests::{Group, Raw, Session, block_on, run, scratch_dir, wait_until};
+use interlock_tests::{Group, Mode, Raw, Session, block_on, run, scratch_dir, wait_until};
 use interlock_wire::frontend::NO_VALUES;
 use tempfile::TempDir;
 
@@ -85,7 +85,7 @@ fn a_writer_that_gets_a_lock_the_moment_that_a_change_releases_it_commits() {
     group.run("CREATE TABLE train (id int PRIMARY KEY, name text)");
     let (changer, writer, observer) = (client(&group), client(&group), group.operator(1));
     changer.run("BEGIN; CREATE INDEX ON train (name)");
-    writer.run("BEGIN; SELECT");
+    writer.run("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT");
     let writing = writer.send("INSERT INTO train VALUES (1); COMMIT");
     let waits = "SELECT FROM pg_locks WHERE NOT granted AND relation = 'train'::regclass";
     wait_until("the writer waits", || !observer.run(waits).is_empty());
@@ -259,17 +259,15 @@ fn a_write_that_is_bound_early_is_not_planned_again_for_another_table() {
 
 #[test]
 fn a_snapshot_does_not_move_past_a_function_that_its_plan_has_built_in() {
-    let group = Group::start(1);
+    let group = Group::in_mode(Mode::Default, 1);
     group.run(TARIFF);
     let reader = client(&group);
     reader.run("PREPARE look AS SELECT edition(), version FROM tariff");
     reader.run("BEGIN; SELECT");
-    // A call of so new a function makes the snapshot move once a table is read.
     group.run("CREATE FUNCTION newer() RETURNS int STABLE RETURN 0");
     reader.run("SELECT newer(); EXPLAIN EXECUTE look");
     group.run(&raise_to(2));
-    let read = reader.try_run("EXECUTE look").map_err(|it| it.code);
-    assert!(read == Ok(vec!["2|2".to_owned()]) || read == Err("40001".to_owned()), "{read:?}");
+    assert_eq!(reader.value("EXECUTE look"), "2|2");
 }
 
 /// Each reading of the string gives a notice for its long name.

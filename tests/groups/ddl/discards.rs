@@ -1,6 +1,6 @@
 //! A transaction that copies a table and then discards it loses no sale that its snapshot lacks.
 
-use interlock_tests::{Group, Session, wait_until};
+use interlock_tests::{Group, Mode, Session, wait_until};
 
 use crate::transactions::snapshots::{PATIENT, set_locking};
 
@@ -73,7 +73,7 @@ fn it_is_discarded_if_nobody_else_has_written_it() {
 
 #[test]
 fn a_migration_that_discards_nothing_which_it_has_missed_commits_beside_a_sale() {
-    let group = Group::start(2);
+    let group = Group::in_mode(Mode::Default, 2);
     let admin = group.synchronized(2);
     for migration in [
         "TRUNCATE s.sale".into(),
@@ -179,7 +179,7 @@ fn a_member_that_is_behind_moves_every_acknowledged_sale_or_none() {
 
 #[test]
 fn a_copy_in_a_transaction_of_its_own_has_every_acknowledged_sale() {
-    let group = Group::start_with(3, &[PATIENT]);
+    let group = Group::found_in(Mode::Default, 3, &[PATIENT], &[]);
     group.run("CREATE TABLE sale (id int); CREATE TABLE archive (id int)");
     let (seller, admin) = (group.synchronized(1), group.session(2));
     admin.run("TABLE sale");

@@ -53,7 +53,7 @@ fn a_reader_that_queues_behind_a_change_does_not_overtake_its_commit() {
 fn a_writer_that_waited_for_an_index_build_commits() {
     let group = start();
     let changer = begin(&group, 1, "CREATE INDEX ON train (name)");
-    let writer = begin(&group, 1, "SELECT");
+    let writer = begin(&group, 1, "SET LOCAL interlock.optimistic = off; SELECT");
     let write = writer.send("INSERT INTO train VALUES (2); COMMIT");
     wait_for_lock_waits(&group, 1, 1);
     changer.run("COMMIT");
@@ -196,7 +196,8 @@ fn strong_locks_wait_for_each_other_across_members() {
     let first = begin(&group, 1, "LOCK train IN EXCLUSIVE MODE");
     client(&group, 2).fails("BEGIN; LOCK train NOWAIT", "55P03");
     client(&group, 2).fails("SET lock_timeout = 50; TRUNCATE train CASCADE", "55P03");
-    let second = begin(&group, 2, "LOCK ticket; TABLE ticket");
+    let second =
+        begin(&group, 2, "SET LOCAL interlock.optimistic = off; LOCK ticket; TABLE ticket");
     let next = "INSERT INTO train SELECT max(id) + 1 FROM train; COMMIT";
     let waiting = second.send(&format!("LOCK train IN EXCLUSIVE MODE; {next}"));
     wait_for_group_waits(&group, 1);

@@ -204,7 +204,8 @@ fn an_older_snapshot_is_never_shown_a_table_as_empty() {
                 "{change}; {read}"
             );
         }
-        assert_eq!(read_after("SELECT 1", change, "SELECT n FROM t").unwrap(), ["1"], "{change}");
+        let fresh = "SET LOCAL interlock.optimistic = off; TABLE busy";
+        assert_eq!(read_after(fresh, change, "SELECT n FROM t").unwrap(), ["1"], "{change}");
     }
     assert_eq!(
         read_after("TABLE busy", "ALTER TABLE t ADD m int DEFAULT 2", "TABLE t").unwrap(),

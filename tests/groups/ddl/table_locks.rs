@@ -1,12 +1,16 @@
 //! Whoever gets a table lock sees what was committed before it, or gets `40001`.
 
-use interlock_tests::{Group, Load, Session, wait_until};
+use interlock_tests::{Group, Load, Mode, Session, wait_until};
 
 use crate::transactions::plain_locks::UNSEEN;
 use crate::transactions::row_locks::blocked;
 
 fn start() -> Group {
-    let group = Group::start(2);
+    start_in(Mode::Optimistic)
+}
+
+fn start_in(mode: Mode) -> Group {
+    let group = Group::in_mode(mode, 2);
     group.run(
         "CREATE TABLE booking (id int PRIMARY KEY, price int); INSERT INTO booking VALUES (1, 10);
          CREATE TABLE fare (cost int); INSERT INTO fare VALUES (10);
@@ -38,7 +42,7 @@ const REPLACE_COLUMN: &str =
 
 #[test]
 fn a_migration_handles_the_sales_from_before_its_lock() {
-    let group = start();
+    let group = start_in(Mode::Default);
     let recipes = [REPLACE_TABLE, REPLACE_COLUMN, "LOCK booking; UPDATE booking SET price = 10"];
     for (id, recipe) in (2..).zip(recipes) {
         let migration = having_read(&group, 1, "migration");
@@ -81,22 +85,22 @@ fn a_migration_whose_snapshot_cannot_move_may_not_use_what_it_missed() {
 
 #[test]
 fn a_statement_never_sees_new_definitions_with_old_rows() {
-    let group = start();
+    let group = start_in(Mode::Default);
     let (early, pinned) = (having_read(&group, 2, "migration"), having_read(&group, 2, "fare"));
     let repeatable = group.synchronized(2);
     repeatable.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT");
     let exporter = having_read(&group, 2, "pg_export_snapshot()");
     commit(&group, 1, &format!("{REPLACE_COLUMN}; UPDATE fare SET cost = 11"));
-    assert_eq!(early.value("SELECT price FROM booking"), "10");
-    assert_eq!(early.value("TABLE fare"), "11");
-    pinned.fails("SELECT price FROM booking", "40001");
+    for reader in [early, pinned, exporter] {
+        assert_eq!(reader.value("SELECT price FROM booking"), "10");
+        assert_eq!(reader.value("TABLE fare"), "11");
+    }
     repeatable.fails("SELECT price FROM booking", "40001");
-    exporter.fails("SELECT price FROM booking", "40001");
 }
 
 #[test]
 fn a_deployment_that_locks_no_table_is_seen_whole_too() {
-    let group = start();
+    let group = start_in(Mode::Default);
     group.run(
         "CREATE FUNCTION euros() RETURNS int LANGUAGE sql RETURN (SELECT cost / 10 FROM fare);
          CREATE TYPE class AS ENUM ('a', 'b'); CREATE TABLE seat AS SELECT 'a'::class;
@@ -155,15 +159,16 @@ fn a_deployment_that_locks_no_table_is_seen_whole_too() {
             (having_read(&group, 2, "migration"), having_read(&group, 2, "booking"));
         commit(&group, 1, &format!("{rows}; UPDATE booking SET price = price + 1"));
         commit(&group, 1, definitions);
-        assert_eq!(free.run(count).last().unwrap(), "1", "{definitions}");
-        pinned.fails(count, "40001");
-        free.run("COMMIT");
+        for reader in [free, pinned] {
+            assert_eq!(reader.run(count).last().unwrap(), "1", "{definitions}");
+            reader.run("COMMIT");
+        }
     }
 }
 
 #[test]
 fn a_new_function_with_other_rights_or_settings_is_not_given_old_rows() {
-    let group = start();
+    let group = start_in(Mode::Default);
     for wrapping in ["SECURITY DEFINER", "SET search_path = public"] {
         for (body, euros) in [("$1", "euros(cost) FROM fare"), ("(TABLE fare)", "euros(0)")] {
             let define = |divisor| {
@@ -177,9 +182,10 @@ fn a_new_function_with_other_rights_or_settings_is_not_given_old_rows() {
                 (having_read(&group, 2, "migration"), having_read(&group, 2, "booking"));
             commit(&group, 1, "UPDATE fare SET cost = 1; UPDATE booking SET price = price + 1");
             commit(&group, 1, &define(1));
-            assert_eq!(free.value(&format!("SELECT {euros}")), "1", "{wrapping}: {euros}");
-            pinned.fails(&format!("SELECT {euros}"), "40001");
-            free.run("COMMIT");
+            for reader in [free, pinned] {
+                assert_eq!(reader.value(&format!("SELECT {euros}")), "1", "{wrapping}: {euros}");
+                reader.run("COMMIT");
+            }
         }
     }
 }
@@ -322,7 +328,7 @@ fn a_dump_goes_on_beside_a_deployment() {
 
 #[test]
 fn a_table_is_replaced_while_it_is_written() {
-    let group = start();
+    let group = start_in(Mode::Default);
     let load = Load::start(&group);
     for member in [1, 2] {
         let migration = having_read(&group, member, "migration");

@@ -10,7 +10,6 @@ fn a_lock_that_a_statement_takes_on_its_own_member_alone_is_held_beside_anothers
     group.run("CREATE TABLE series (id int PRIMARY KEY, n int); INSERT INTO series VALUES (1, 0)");
     let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
     bob.run("SET lock_timeout = '100ms'");
-    let (row, write) = ("TABLE series FOR UPDATE", "UPDATE series SET n = n");
     let both_hold = |(hers, his): (&str, &str)| {
         ann.run(&format!("BEGIN; {hers}"));
         let both_hold = bob.try_run(&format!("BEGIN; {his}")).is_ok();
@@ -18,8 +17,7 @@ fn a_lock_that_a_statement_takes_on_its_own_member_alone_is_held_beside_anothers
         both_hold
     };
     let local_query = "SET LOCAL interlock.consistency = local; TABLE series";
-    let pairs = [(row, write), (write, write), ("LOCK series", local_query)];
-    expect_open("locks-that-do-not-meet", pairs.into_iter().any(both_hold));
+    expect_open("locks-that-do-not-meet", both_hold(("LOCK series", local_query)));
 }
 
 /// On PostgreSQL the migration would wait for the lock of the Describe, and see the sale.

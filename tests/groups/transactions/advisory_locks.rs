@@ -56,17 +56,18 @@ fn a_holder_either_sees_the_last_holder_or_cannot_write() {
         ann.run(&format!("{next}; COMMIT"));
         bob.try_run(&format!("SELECT pg_advisory_xact_lock(1); {next}; COMMIT"))
     };
-    // His snapshot moves forward, unless he could tell.
     sell_after("SELECT 1").unwrap();
-    assert_eq!(sell_after("TABLE ticket").unwrap_err().code, "40001");
-    assert_eq!(ann.run("TABLE ticket ORDER BY 1"), ["0", "1", "2"]);
+    sell_after("TABLE ticket").unwrap();
+    let one_snapshot = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; TABLE ticket";
+    assert_eq!(sell_after(one_snapshot).unwrap_err().code, "40001");
+    assert_eq!(ann.run("TABLE ticket ORDER BY 1"), ["0", "1", "2", "3", "4"]);
 }
 
 #[test]
 fn a_lock_that_was_released_before_the_commit_still_protects_what_was_read_under_it() {
     let group = Group::start(3);
     group.run("CREATE TABLE ticket (number int)");
-    let (ann, bob) = (group.synchronized(1), group.synchronized(2));
+    let (ann, bob) = (group.synchronized(1), group.repeatable_read(2));
     let next = "INSERT INTO ticket SELECT count(*) FROM ticket";
     let (lock, unlock) = ("SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock(1)");
     let anns_sales = [
@@ -95,7 +96,7 @@ fn a_sequence_is_not_set_by_a_holder_that_misses_the_last() {
     let group = Group::start(3);
     group.run("CREATE TABLE ticket (number serial); INSERT INTO ticket DEFAULT VALUES");
     group.run("CREATE TABLE office (id int PRIMARY KEY); INSERT INTO office VALUES (1)");
-    let (ann, bob) = (group.synchronized(1), group.synchronized(2));
+    let (ann, bob) = (group.synchronized(1), group.repeatable_read(2));
     for (share, lock) in [
         ("SELECT pg_advisory_xact_lock_shared(1)", "SELECT pg_advisory_xact_lock(1)"),
         ("TABLE office FOR SHARE", "TABLE office FOR UPDATE"),
@@ -118,7 +119,7 @@ fn a_sequence_is_not_set_by_a_holder_that_misses_the_last() {
 fn nothing_stale_is_read_under_a_sessions_lock() {
     let group = Group::start(3);
     group.run("CREATE TABLE ticket (number int); CREATE TABLE junk ()");
-    let (ann, bob) = (group.synchronized(1), group.synchronized(2));
+    let (ann, bob) = (group.synchronized(1), group.repeatable_read(2));
     let lock_after = |write: &str| {
         bob.run("ROLLBACK; SELECT pg_advisory_unlock_all()");
         bob.run("BEGIN; TABLE ticket");
@@ -237,7 +238,7 @@ fn a_job_does_not_commit_once_its_lock_has_gone_to_another() {
 fn a_lock_that_is_held_on_one_connection_protects_what_is_written_through_another() {
     let group = Group::start(3);
     group.run("CREATE TABLE ticket (number int)");
-    let [keeper, ann, bob] = [1, 2, 3].map(|id| group.synchronized(id));
+    let ([keeper, ann], bob) = ([1, 2].map(|id| group.synchronized(id)), group.repeatable_read(3));
     let next = "INSERT INTO ticket SELECT count(*) FROM ticket";
     for (take, end) in [
         ("SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock(1)"),

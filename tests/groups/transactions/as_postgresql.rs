@@ -95,11 +95,8 @@ fn rows_that_changed_during_a_statement_are_skipped_only_if_they_are_no_longer_w
                 );
                 let waiting = blocked(&group, &bob, &cheap);
                 ann.run("COMMIT");
-                // Under one snapshot, a query that calls a volatile function cannot be run again.
-                let may_fail = locking == "off" && count > 0;
-                let expected = if may_fail { Err("40001".to_owned()) } else { Ok(count) };
                 let answer = waiting.wait().map(|rows| rows.len()).map_err(|error| error.code);
-                assert_eq!(answer, expected, "{table}, locking {locking}");
+                assert_eq!(answer, Ok(count), "{table}, locking {locking}");
                 bob.run("ROLLBACK");
             }
         }
@@ -324,6 +321,7 @@ fn a_transaction_does_not_skip_a_row_that_it_has_written_itself() {
         "off",
         "CREATE TABLE seat (id int PRIMARY KEY, buyer int); INSERT INTO seat VALUES (1)",
     );
+    [&ann, &bob].iter().for_each(|it| drop(it.run("SET interlock.optimistic = on")));
     ann.run("BEGIN; SELECT FROM seat FOR UPDATE");
     bob.run("BEGIN; UPDATE seat SET buyer = 2");
     for policy in ["SKIP LOCKED", "NOWAIT"] {
@@ -512,6 +510,7 @@ fn a_statement_that_has_run_a_program_is_not_run_again() {
     );
     group.synchronized(2).run("SELECT");
     let bob = group.superuser(2);
+    bob.run("SET interlock.optimistic = on");
     ann.run("SELECT pg_advisory_lock(1)");
     let sale = "COPY (SELECT 5 FROM seat) TO PROGRAM 'cat >> payments';
                 UPDATE seat SET sold = sold + 1; SELECT pg_advisory_xact_lock(1)";
@@ -531,6 +530,7 @@ fn a_statement_that_has_acted_through_dblink_is_not_run_again() {
          CREATE TABLE payment (amount int)",
     );
     let bob = group.superuser(2);
+    bob.run("SET interlock.optimistic = on");
     bob.run("CREATE EXTENSION dblink");
     ann.run("SELECT pg_advisory_lock(1)");
     let pay = format!("dblink_exec('{}', 'INSERT INTO public.payment VALUES (5)')", group.url(3));

@@ -43,21 +43,23 @@ fn ignoring(errors: &str, sql: &str) -> String {
 }
 
 #[test]
-fn a_constraint_that_disagrees_with_the_snapshot_is_a_conflict() {
-    let stage = Stage::new(Mode::Optimistic);
+fn a_constraint_agrees_with_what_the_next_statement_sees() {
+    let stage = Stage::new(Mode::Default);
     let bob = &stage.bob;
     for (column, old, new, violation) in
         [("code", "1", "2", "23505"), ("legs", "'[1,2)'", "'[2,3)'", "23P01")]
     {
         let insert = |value| format!("INSERT INTO train (id, {column}) VALUES (3, {value})");
         let add = "INSERT INTO train VALUES (2, 0, 2, '[2,3)')";
+        // The next statement sees the duplicate too.
         stage.overtake("BEGIN", add);
-        bob.fails(&insert(new), "40001");
+        bob.fails(&format!("SAVEPOINT s; {}", insert(new)), violation);
+        assert_eq!(bob.number("ROLLBACK TO s; SELECT count(*) FROM train"), 2);
         stage.overtake(ASKING, add);
         bob.fails(&insert(new), violation);
-        // It would see the old row beside its own.
+        // Nor does it see the old row beside its own.
         stage.overtake("BEGIN", "DELETE FROM train");
-        bob.fails(&insert(old), "40001");
+        assert_eq!(bob.run(&format!("{}; SELECT id FROM train; COMMIT", insert(old))), ["3"]);
         // The snapshot knows of this duplicate, in another version.
         stage.overtake("BEGIN", SELL);
         bob.fails(&insert(old), violation);
@@ -67,7 +69,7 @@ fn a_constraint_that_disagrees_with_the_snapshot_is_a_conflict() {
         bob.fails(&insert(old), violation);
     }
     // The build of a constraint meets the newest rows too, and each finds itself.
-    stage.overtake("BEGIN", "INSERT INTO train VALUES (2, 0, 2, '[2,3)')");
+    stage.overtake(ASKING, "INSERT INTO train VALUES (2, 0, 2, '[2,3)')");
     bob.run(&format!("{SELL}; ALTER TABLE train ADD EXCLUDE USING btree (id WITH =)"));
 }
 
@@ -187,20 +189,22 @@ fn a_caught_conflict_fails_the_commit_unless_repeatable_read_was_asked_for() {
 
 #[test]
 fn a_loop_that_waits_to_see_a_newer_commit_ends() {
-    let stage = Stage::new(Mode::Optimistic);
+    let stage = Stage::new(Mode::Default);
     let upsert = "UPDATE train SET sold = sold + 1 WHERE id = 2; EXIT WHEN found;
         BEGIN INSERT INTO train VALUES (2, 1); EXIT; EXCEPTION WHEN unique_violation THEN END";
     let insist = format!("BEGIN {SELL}; EXIT; EXCEPTION WHEN others THEN END");
     let clear = "DELETE FROM booking;
         BEGIN DELETE FROM train; EXIT; EXCEPTION WHEN foreign_key_violation THEN END";
-    for (write, body) in [
-        ("INSERT INTO train VALUES (2, 1)", upsert),
-        (SELL, &insist),
-        ("INSERT INTO booking VALUES (1)", clear),
+    for (write, body, code) in [
+        ("INSERT INTO train VALUES (2, 1)", upsert, Some("40001")),
+        (SELL, &insist, Some("40001")),
+        ("INSERT INTO booking VALUES (1)", clear, Some("40001")),
+        ("INSERT INTO train VALUES (3, 1)", upsert, None),
     ] {
         let block = format!("DO $$ BEGIN LOOP {body}; END LOOP; END $$");
         stage.overtake("BEGIN", write);
-        stage.bob.fails(&format!("{block}; COMMIT"), "40001");
+        let answer = stage.bob.try_run(&format!("{block}; COMMIT"));
+        assert_eq!(answer.err().map(|it| it.code).as_deref(), code, "{write}");
         stage.bob.run("ROLLBACK");
         stage.bob.run(&block);
     }
@@ -208,7 +212,7 @@ fn a_loop_that_waits_to_see_a_newer_commit_ends() {
 
 #[test]
 fn a_foreign_key_never_contradicts_what_the_transaction_reads() {
-    let stage = Stage::new(Mode::Optimistic);
+    let stage = Stage::new(Mode::Default);
     let bob = &stage.bob;
     stage.ann.run(
         "CREATE TABLE line (id int PRIMARY KEY) PARTITION BY HASH (id);
@@ -217,23 +221,23 @@ fn a_foreign_key_never_contradicts_what_the_transaction_reads() {
          CREATE TABLE meal (train int REFERENCES train ON DELETE CASCADE)",
     );
     stage.overtake("BEGIN", "INSERT INTO line VALUES (1)");
-    bob.fails("INSERT INTO stop VALUES (1)", "23503");
-    // It would go on to read a child of the parent that it has deleted.
+    assert_eq!(bob.run("INSERT INTO stop VALUES (1); TABLE line; COMMIT"), ["1"]);
+    // It reads no child of the parent that it has deleted.
     for child in ["booking", "meal"] {
         stage.overtake("BEGIN", &format!("INSERT INTO {child} VALUES (1)"));
         bob.run(&format!("ROLLBACK; BEGIN; TABLE {child}"));
         stage.ann.run(&format!("DELETE FROM {child}"));
         stage.beside_bob.run("SELECT");
-        bob.fails("DELETE FROM train", "40001");
+        assert!(bob.run(&format!("DELETE FROM train; TABLE {child}; COMMIT")).is_empty());
     }
-    // A child that it cannot see still keeps its parent.
-    stage.overtake("BEGIN", "INSERT INTO meal VALUES (1)");
+    // A child that one snapshot cannot see still keeps its parent.
+    stage.overtake(ASKING, "INSERT INTO meal VALUES (1)");
     bob.fails("DELETE FROM train; COMMIT", "40001");
 }
 
 #[test]
 fn a_caught_refusal_of_a_member_that_was_cut_off_fails_the_commit() {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Optimistic, 3);
     group.run("CREATE TABLE payment (n int); CREATE SEQUENCE ticket");
     let cut_off = group.follower();
     for begin in ["BEGIN", ASKING] {

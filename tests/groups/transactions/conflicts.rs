@@ -1,6 +1,6 @@
 //! Promise 2: two concurrent transactions that wrote the same row never both commit.
 
-use interlock_tests::{Group, Load, Session, SqlError, block_on};
+use interlock_tests::{Group, Load, Mode, Session, SqlError, block_on};
 
 const SEATS: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
                      INSERT INTO seat SELECT generate_series(1, 10)";
@@ -17,7 +17,7 @@ fn race(first: (&Session, &str), second: (&Session, &str)) -> Result<Vec<String>
 
 #[test]
 fn of_two_members_writing_one_row_the_first_to_commit_wins() {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Optimistic, 3);
     group.run(SEATS);
     let (ann, bob) = (group.synchronized(1), group.synchronized(2));
     let clashes = [
@@ -46,7 +46,7 @@ fn of_two_members_writing_one_row_the_first_to_commit_wins() {
 
 #[test]
 fn a_loser_is_told_the_table() {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Optimistic, 3);
     group.run(SEATS);
     let sale = "UPDATE seat SET buyer = 'somebody' WHERE id = 1";
     let error = race((&group.session(1), sale), (&group.session(2), sale)).unwrap_err();
@@ -71,13 +71,14 @@ fn a_write_from_an_old_snapshot_loses_though_the_winner_is_long_applied() {
     assert_eq!(late.value("BEGIN; SELECT buyer FROM seat WHERE id = 1"), "NULL");
     group.session(1).run("UPDATE seat SET buyer = 'ann' WHERE id = 1");
     assert_eq!(group.session(2).value("SELECT buyer FROM seat WHERE id = 1"), "ann");
-    assert_eq!(late.value("SELECT buyer FROM seat WHERE id = 1"), "NULL");
-    late.fails("UPDATE seat SET buyer = 'bob' WHERE id = 1; COMMIT", "40001");
+    assert_eq!(late.value("SELECT buyer FROM seat WHERE id = 1"), "ann");
+    let error = late.fails("UPDATE seat SET buyer = 'bob' WHERE id = 1", "40001");
+    assert!(error.detail.contains("seat"), "{error:?}");
 }
 
 #[test]
 fn a_session_that_idles_on_a_lock_does_not_hold_up_its_member() {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Optimistic, 3);
     group.run(SEATS);
     let idler = group.session(2);
     idler.run("BEGIN; UPDATE seat SET buyer = 'bob' WHERE id = 1");
@@ -89,7 +90,7 @@ fn a_session_that_idles_on_a_lock_does_not_hold_up_its_member() {
 /// pgbench prepares each statement when it first needs it, and ignores errors while it does.
 #[test]
 fn a_loser_may_still_prepare_statements_and_is_told_when_it_runs_one() {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Optimistic, 3);
     group.run(SEATS);
     let (ann, bob) = (group.session(1), group.synchronized(2));
     let lose = || {

@@ -4,7 +4,7 @@
 //! second member applies the winner and rolls back whoever is in its way, which would hide a
 //! missing claim. So the race is also run with that member's applier held back.
 
-use interlock_tests::{Group, Session, eventually, wait_until};
+use interlock_tests::{Group, Mode, Session, eventually, wait_until};
 
 /// Two statements, and what happens when they overlap.
 enum Pair {
@@ -50,7 +50,7 @@ struct Track {
 impl Track {
     /// No writer yields to a lock, so that the claims alone decide.
     fn new() -> Self {
-        let group = Group::start_with(3, &[super::yielding::NO_YIELDING]);
+        let group = Group::found_in(Mode::Optimistic, 3, &[super::yielding::NO_YIELDING], &[]);
         group.run("CREATE TABLE allowance (spent int)");
         let [first, second, observer] = [1, 2, 2].map(|id| group.synchronized(id));
         // Temporary objects use up OIDs on one member only.

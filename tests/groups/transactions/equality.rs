@@ -3,7 +3,7 @@
 //! Each case draws values from so few that many are equal without being identical. The index itself
 //! says which are equal. Two members then write each such pair at once, and one must lose.
 
-use interlock_tests::{Group, Session};
+use interlock_tests::{Group, Mode, Session};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -217,7 +217,7 @@ struct Trial {
 
 impl Trial {
     fn new() -> Self {
-        let group = Group::start(3);
+        let group = Group::in_mode(Mode::Optimistic, 3);
         // Temporary objects use up OIDs on one member only.
         group.session(2).run("CREATE TEMP TABLE skew (a text)");
         // Each member numbers these types by itself, as in a database that an older build has made.

@@ -220,3 +220,19 @@ fn a_bulk_statement_hears_of_a_rival_before_its_commit() {
     bob.run("ROLLBACK");
     group.assert_identical();
 }
+
+#[test]
+fn the_lock_of_a_plain_write_or_of_a_foreign_key_meets_those_of_other_members() {
+    let (group, ann, bob) = start();
+    let (row, write) = ("TABLE seat FOR UPDATE", "UPDATE seat SET n = n");
+    let child = "INSERT INTO ticket (seat) VALUES (1)";
+    for (one, other) in [(row, write), (write, write), (row, child), (child, "DELETE FROM seat")] {
+        for (hers, his) in [(one, other), (other, one)] {
+            ann.run(&format!("BEGIN; {hers}"));
+            let pending = blocked(&group, &bob, &format!("BEGIN; {his}"));
+            ann.run("ROLLBACK");
+            pending.wait().unwrap();
+            bob.run("ROLLBACK");
+        }
+    }
+}

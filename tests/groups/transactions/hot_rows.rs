@@ -360,6 +360,8 @@ fn interactive_clients_take_turns_and_one_that_sits_on_its_turn_stops_nobody() {
         let took_turns = |id| format!("{:?}", group.status(id).gateway.latency).contains("Turn");
         wait_until("all members take turns", || group.members().into_iter().all(took_turns));
         let idler = group.session(1);
+        // One that had locked the row would stop the others, as on PostgreSQL.
+        idler.run("SET interlock.optimistic = on");
         idler.run("BEGIN");
         unless_lost(idler.try_run("UPDATE train SET sold = sold + 1 RETURNING sold"));
         wait_for_sales(&group, 2, 100);

@@ -28,7 +28,7 @@ fn assert_sold_once(group: &Group) {
 #[test]
 fn a_lock_protects_what_is_written_through_another_connection_however_its_holder_ends() {
     let group = start();
-    let [keeper, ann, bob] = [1, 1, 2].map(|id| group.synchronized(id));
+    let (keeper, [ann, bob]) = (group.optimistic(1), [1, 2].map(|id| group.synchronized(id)));
     let rival = group.synchronized(3);
     for lock in [ROW, "LOCK series IN EXCLUSIVE MODE"] {
         for loses_its_commit in [false, true] {
@@ -41,8 +41,7 @@ fn a_lock_protects_what_is_written_through_another_connection_however_its_holder
                 keeper.fails("COMMIT", "40001");
             }
             keeper.run("ROLLBACK");
-            bob.fails(&format!("{lock}; {NEXT}; COMMIT"), "40001");
-            bob.run("ROLLBACK");
+            bob.run(&format!("{lock}; {NEXT}; COMMIT"));
         }
     }
     // A waiter that has read nothing goes on, with a newer snapshot.
@@ -74,8 +73,7 @@ fn a_table_lock_that_lets_writers_pass_protects_what_is_written_through_another_
         keeper.run(&format!("BEGIN; {lock}"));
         ann.run(NEXT);
         keeper.run(end);
-        bob.fails(&format!("{lock}; TABLE ticket"), "40001");
-        bob.run("ROLLBACK");
+        bob.run(&format!("{lock}; {NEXT}; COMMIT"));
     }
     assert_sold_once(&group);
 }
@@ -85,7 +83,8 @@ fn a_table_lock_that_lets_writers_pass_protects_what_is_written_through_another_
 fn what_a_failing_statement_did_through_dblink_is_seen_by_the_next_holder() {
     let group = start();
     group.superuser(1).run("CREATE EXTENSION dblink");
-    let [keeper, ann, bob, cyd] = [1, 1, 2, 3].map(|id| group.synchronized(id));
+    let [keeper, ann, cyd] = [1, 1, 3].map(|id| group.synchronized(id));
+    let bob = group.repeatable_read(2);
     let sell = format!("dblink_exec('{}', '{NEXT}')", group.url(1));
     let (first, second) = ("pg_advisory_xact_lock(1)", "pg_advisory_xact_lock(2)");
     for (lock, sale) in [
@@ -100,7 +99,7 @@ fn what_a_failing_statement_did_through_dblink_is_seen_by_the_next_holder() {
         let sold = ann.number("SELECT count(*) FROM ticket");
         bob.fails(&sale, "40001");
         assert_eq!(ann.number("SELECT count(*) FROM ticket"), sold + 1, "{sale}");
-        cyd.fails(&format!("{lock}; {NEXT}; COMMIT"), "40001");
+        cyd.run(&format!("{lock}; {NEXT}; COMMIT"));
         [&bob, &cyd].iter().for_each(|it| drop(it.run("ROLLBACK")));
     }
     assert_sold_once(&group);
@@ -212,6 +211,7 @@ fn a_ping_does_not_succeed_in_a_holder_that_was_rolled_back_to_make_way() {
     let (simple, extended) = (vec![query("-- ping")], vec![parse("", ""), bind(""), EXECUTE, Sync]);
     for ping in [simple, extended] {
         let mut ann = Raw::connect(&group.url(1));
+        ann.query("SET interlock.optimistic = on");
         // An earlier transaction's lock does not count.
         ann.query("BEGIN; SELECT pg_advisory_xact_lock(1)");
         for (lock, end) in [("", "I, Z:T"), ("SELECT pg_advisory_xact_lock(1)", "E:57P01, closed")]

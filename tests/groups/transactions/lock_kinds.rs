@@ -128,11 +128,12 @@ fn a_snapshot_that_misses_the_holder_of_another_kind_of_lock_is_not_used() {
             [(&*exclusive, ROW), (ROW, &exclusive), (&exclusive, &weak), (&weak, &exclusive)]
         {
             for end in ["ROLLBACK", "COMMIT"] {
-                bob.run("BEGIN; TABLE ticket");
+                let before = bob.number("BEGIN; SELECT count(*) FROM ticket");
                 keeper.run(&format!("BEGIN; {hers}"));
                 clerk.run(NEXT);
                 keeper.run(end);
-                bob.fails(&format!("{his}; TABLE ticket"), "40001");
+                bob.run(his);
+                assert_eq!(bob.number("SELECT count(*) FROM ticket"), before + 1, "{hers}, {his}");
                 bob.run("ROLLBACK");
             }
         }
@@ -171,7 +172,8 @@ fn a_table_lock_holds_no_partition_while_it_waits_for_their_parent() {
 #[test]
 fn a_transaction_does_not_skip_a_row_that_it_refers_to() {
     let (group, [ann, bob]) = start("off");
-    let (refer, neighbour) = ("BEGIN; INSERT INTO booking VALUES (1)", group.synchronized(2));
+    let (refer, neighbour) = ("BEGIN; INSERT INTO booking VALUES (1)", group.optimistic(2));
+    bob.run("SET interlock.optimistic = on");
     for is_shared in [false, true] {
         if is_shared {
             neighbour.run(refer);
@@ -292,11 +294,12 @@ fn a_snapshot_that_misses_what_was_done_under_a_schema_changes_lock_is_not_used(
     let (clerk, change) = (group.synchronized(3), "ALTER TABLE series ADD m int");
     for keeper in [&ann, &group.synchronized(2)] {
         for (hers, his) in [(change, ROW), (ROW, change), ("TRUNCATE series CASCADE", change)] {
-            bob.run("BEGIN; TABLE ticket");
+            let before = bob.number("BEGIN; SELECT count(*) FROM ticket");
             keeper.run(&format!("BEGIN; {hers}"));
             clerk.run(NEXT);
             keeper.run("ROLLBACK");
-            bob.fails(&format!("{his}; TABLE ticket"), "40001");
+            bob.run(his);
+            assert_eq!(bob.number("SELECT count(*) FROM ticket"), before + 1, "{hers}, {his}");
             bob.run("ROLLBACK");
         }
     }
@@ -320,6 +323,7 @@ fn a_schema_change_that_waits_for_another_members_row_lock_stops_nobody() {
 #[test]
 fn a_commit_that_waits_out_a_fence_does_not_overlook_the_next_holder_of_its_locks() {
     let (group, [ann, bob]) = start("off");
+    ann.run("SET interlock.optimistic = on");
     group.run("CREATE TABLE note (n int)");
     let (clerk, fencer) = (group.synchronized(3), group.synchronized(3));
     for hers in [ROW, &lock("SHARE UPDATE EXCLUSIVE")] {
@@ -336,6 +340,7 @@ fn a_commit_that_waits_out_a_fence_does_not_overlook_the_next_holder_of_its_lock
 #[test]
 fn a_holder_whose_locks_nobody_has_used_waits_out_a_fence() {
     let (group, [ann, _]) = start("off");
+    ann.run("SET interlock.optimistic = on");
     group.run("CREATE TABLE note (n int)");
     let (clerk, fencer) = (group.synchronized(3), group.synchronized(3));
     // A commit waits for three seconds only, which a busy machine may take.

@@ -299,11 +299,11 @@ fn repeatable_read_waits_too_and_a_deadlock_across_members_is_broken() {
     assert_eq!(codes, ["40P01"]);
 }
 
-/// A session from before the switch takes no locks, which is as if they had been lost.
+/// An optimistic session from before the switch takes no locks, which is as if they had been lost.
 #[test]
 fn a_writer_that_ignores_the_locks_causes_conflicts_and_no_lost_update() {
     let group = Group::start_with(3, &[super::yielding::NO_YIELDING]);
-    let old = group.synchronized(2);
+    let old = group.optimistic(2);
     group.superuser(1).run("ALTER DATABASE interlock SET interlock.locking = on");
     group.run(TABLES);
     let ann = session(&group, 1);

@@ -11,6 +11,7 @@ mod equality;
 mod first_writer;
 mod hermitage;
 mod hot_rows;
+mod libraries;
 mod lock_holders;
 mod lock_keys;
 mod lock_kinds;

@@ -3,7 +3,7 @@
 //! One of the two is stopped inside a function that an index calls, while the other goes on.
 //! `crates/extension/src/data/keys/README.md` explains why each interleaving is safe.
 
-use interlock_tests::{Group, Pending, Session, eventually, wait_until};
+use interlock_tests::{Group, Mode, Pending, Session, eventually, wait_until};
 
 /// `pass_gate()` waits while its member's data directory has a file named `gate`. The operator class
 /// holds 10 to 19 equal, and so on. It stops at the gate when it compares two that end in 1 and 2.
@@ -29,12 +29,9 @@ struct Stage {
 
 impl Stage {
     fn new() -> Self {
-        let group = Group::start_with(3, &["replication.appliers=2"]);
+        let group = Group::found_in(Mode::Optimistic, 3, &["replication.appliers=2"], &[]);
         group.superuser(1).run(GATE);
         let [writer, buyer] = [1, 2].map(|id| group.synchronized(id));
-        // Or any check that finds more or less than the snapshot would end in `40001` at once, and
-        // the claims would go untested.
-        buyer.run("SET default_transaction_isolation = 'repeatable read'");
         let observer = group.superuser(2);
         observer.run("SET interlock.consistency = local");
         Self { group, writer, buyer, observer }

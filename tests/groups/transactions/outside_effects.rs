@@ -1,6 +1,6 @@
 //! A statement is run again only if it cannot have acted outside the database.
 
-use interlock_tests::{Group, Session};
+use interlock_tests::{Group, Mode, Session};
 
 use super::lock_queues::{compile, compile_with};
 use super::row_locks::blocked;
@@ -18,7 +18,7 @@ fn lose_after(group: &Group, bob: &Session, first: &str) -> Option<String> {
 }
 
 fn box_office(extensions: &str) -> (Group, Session) {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Optimistic, 3);
     group.run("CREATE TABLE seat (id int PRIMARY KEY, sold int); INSERT INTO seat VALUES (1, 0)");
     let bob = group.superuser(2);
     bob.run(extensions);

@@ -78,11 +78,11 @@ fn a_row_that_has_gone_does_not_cost_a_scan_its_other_locks() {
     bob.run("COMMIT");
 }
 
-/// With locking off a writer has its row on its own member only, and may ask for the lock later.
+/// An optimistic writer has its row on its own member only, and may ask for the lock later.
 #[test]
 fn a_scan_does_not_hold_the_lock_of_a_row_whose_writer_it_waits_for() {
     let (group, _, _) = start("off");
-    let [writer, scanner, observer] = [2; 3].map(|id| group.synchronized(id));
+    let [writer, scanner, observer] = [2; 3].map(|id| group.optimistic(id));
     writer.run("BEGIN; UPDATE seat SET n = 2 WHERE id = 100");
     let waiting = scanner.send("SELECT id FROM seat FOR UPDATE");
     let waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'transactionid'";

@@ -123,6 +123,7 @@ fn a_table_lock_does_not_wait_for_ever_for_a_member_whose_postgresql_hangs() {
 fn a_block_that_has_only_read_does_not_lose_to_a_table_lock() {
     let (group, [ann, bob]) = start("off");
     bob.run("SET lock_timeout = '5s'");
+    bob.run("SET interlock.optimistic = on");
     ann.run("BEGIN; LOCK ticket");
     bob.run("BEGIN; TABLE series");
     group.synchronized(3).run("UPDATE series SET n = n + 1");

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use interlock_tests::requests::pipeline;
 use interlock_tests::{
-    Group, Load, Plain, Raw, Session, SqlError, State, Stopped, eventually, wait_until,
+    Group, Load, Mode, Plain, Raw, Session, SqlError, State, Stopped, eventually, wait_until,
 };
 use interlock_wire::frontend::Request;
 
@@ -100,7 +100,7 @@ fn procedures_commit_as_on_postgresql() {
 
 #[test]
 fn a_procedure_is_run_again_only_if_it_has_committed_nothing() {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Optimistic, 3);
     group.run(SCHEMA);
     let (ann, bob, observer) = (group.synchronized(1), group.synchronized(2), group.operator(1));
     let sale = "UPDATE seat SET sales = sales + 1 WHERE id = 2";

@@ -1,6 +1,6 @@
 //! Promises 4 and 7: what a read may and may not miss.
 
-use interlock_tests::{Group, Load, wait_until};
+use interlock_tests::{Group, Load, Mode, wait_until};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -69,7 +69,7 @@ fn uncommitted_and_rolled_back_writes_are_seen_nowhere() {
 
 #[test]
 fn a_transaction_that_follows_another_in_one_message_keeps_the_staleness_bound() {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Optimistic, 3);
     group.run(COUNTER);
     group.run(
         "CREATE FUNCTION pause() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
@@ -96,7 +96,7 @@ fn a_transaction_that_follows_another_in_one_message_keeps_the_staleness_bound()
 
 #[test]
 fn what_follows_a_rollback_on_a_cut_off_member_fails_only_if_it_would_be_stale() {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Optimistic, 3);
     group.run(COUNTER);
     let cut_off = group.follower();
     let [pooled, local, patient, hasty] = [(); 4].map(|()| group.session(cut_off));

@@ -1,4 +1,4 @@
-//! `SELECT ... FOR` holds across the group, while `interlock.locking` is off.
+//! `SELECT ... FOR` holds across the group.
 
 use std::thread;
 
@@ -142,7 +142,7 @@ fn a_waiter_that_could_tell_keeps_its_snapshot_and_loses() {
         "BEGIN; SELECT n, random() FROM job WHERE id = 1 FOR UPDATE".to_owned(),
     ] {
         ann.run(&format!("BEGIN; {lock}"));
-        let waiting = blocked(&group, &bob, &bobs);
+        let waiting = blocked(&group, &bob, &format!("{bobs}; UPDATE job SET n = 0"));
         ann.run("UPDATE job SET n = n + 1 WHERE id = 1; COMMIT");
         assert_eq!(waiting.wait().unwrap_err().code, "40001", "{bobs}");
         bob.run("ROLLBACK");
@@ -165,6 +165,7 @@ fn a_lock_that_comes_too_late_for_the_snapshot_fails_the_commit() {
 fn a_row_stays_taken_while_its_commit_is_pending() {
     let (group, ann, _) = with_jobs();
     let cyd = group.local(1);
+    [&ann, &cyd].iter().for_each(|it| drop(it.run("SET interlock.optimistic = on")));
     // A cap lets an idle applier save up. Spending that leaves it a second to wait.
     group.slow(1, 1000);
     ann.run("INSERT INTO keyless VALUES (9)");
@@ -183,10 +184,11 @@ fn a_row_stays_taken_while_its_commit_is_pending() {
     commit.wait().unwrap();
 }
 
-/// An `UPDATE` or a foreign key's check locks its row only on its own member.
+/// An optimistic `UPDATE` or check of a foreign key locks its row only on its own member.
 #[test]
 fn whoever_has_a_row_on_its_member_may_still_lock_it_in_the_group() {
     let (group, ann, _) = with_jobs();
+    ann.run("SET interlock.optimistic = on");
     let (cyd, observer) = (group.session(1), group.superuser(1));
     for has_row in ["UPDATE job SET n = 1 WHERE id = 1", "INSERT INTO done VALUES (1)"] {
         ann.run(&format!("BEGIN; {has_row}"));

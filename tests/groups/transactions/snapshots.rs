@@ -1,7 +1,7 @@
 //! A snapshot is never older than its barrier or its locks, and never moves under what has used it.
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Plain, Raw, Session, block_on, wait_until};
+use interlock_tests::{Group, Mode, Plain, Raw, Session, block_on, wait_until};
 use interlock_wire::frontend::NO_VALUES;
 
 use super::plain_locks::UNSEEN;
@@ -97,7 +97,7 @@ fn a_read_after_set_local_sees_what_was_acknowledged_after_the_set() {
 }
 
 #[test]
-fn a_report_under_a_lock_is_current_or_fails() {
+fn a_report_under_a_lock_is_current() {
     let (group, mut sell) = with_a_slow_member();
     let reader = group.session(2);
     reader.run("SELECT");
@@ -115,9 +115,10 @@ fn a_report_under_a_lock_is_current_or_fails() {
         "SELECT pg_advisory_xact_lock(1)",
         "TABLE office FOR UPDATE",
     ] {
-        reader.run(&format!("BEGIN; {COUNT}"));
+        let before = reader.number(&format!("BEGIN; {COUNT}"));
         commit(&group, &format!("BEGIN; {lock}; INSERT INTO booking VALUES (1); COMMIT"));
-        reader.fails(&format!("{lock}; {COUNT}"), "40001");
+        reader.run(lock);
+        assert_eq!(reader.number(COUNT), before + 1, "{lock}");
         reader.run("ROLLBACK");
     }
 }
@@ -164,7 +165,7 @@ const SALE: &str = "INSERT INTO live.booking VALUES (2, 'paid')";
 
 #[test]
 fn a_table_is_claimed_from_its_first_use_whatever_is_redefined_later() {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Optimistic, 3);
     let rename = "ALTER TYPE state RENAME VALUE 'void' TO 'canceled'";
     for (change, schema) in [(SWAP, "old"), (rename, "live")] {
         commit(&group, SCHEMAS);
@@ -178,7 +179,7 @@ fn a_table_is_claimed_from_its_first_use_whatever_is_redefined_later() {
 /// Relations whose OIDs differ by a multiple of 65,536 share their record of when they last changed.
 #[test]
 fn a_change_to_a_table_that_is_mistaken_for_another_hides_no_lock_on_that() {
-    let group = Group::start(2);
+    let group = Group::in_mode(Mode::Optimistic, 2);
     commit(&group, "CREATE TABLE booking (seat int); CREATE TABLE payment (seat int)");
     let admin = group.superuser(2);
     let oid = |table: &str| admin.number(&format!("SELECT '{table}'::regclass::oid"));
@@ -234,7 +235,7 @@ fn a_sale_does_not_lose_to_a_swap_of_schemas_that_came_before_it() {
 
 #[test]
 fn a_snapshot_does_not_move_past_a_setval_of_a_sequence_that_it_has_drawn_from() {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Optimistic, 3);
     group.run("CREATE TABLE train (id int PRIMARY KEY); INSERT INTO train VALUES (1)");
     group.run("CREATE TABLE ticket (number serial); INSERT INTO ticket DEFAULT VALUES");
     let clerk = group.synchronized(2);
@@ -249,7 +250,7 @@ fn a_snapshot_does_not_move_past_a_setval_of_a_sequence_that_it_has_drawn_from()
 
 #[test]
 fn a_lock_that_leaves_no_change_behind_is_claimed_all_the_same() {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Optimistic, 3);
     group.run(
         "CREATE TABLE line (id int PRIMARY KEY, code text UNIQUE, is_open bool);
          CREATE TABLE booking (id int PRIMARY KEY, code text REFERENCES line (code));
@@ -401,7 +402,7 @@ fn with_locking_on_a_write_that_has_waited_for_a_table_finds_a_row_on_a_new_page
 
 #[test]
 fn a_sale_holds_the_tables_that_it_only_passes_through() {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Optimistic, 3);
     group.run(
         "CREATE TABLE shelf (seat int); CREATE TABLE ruled (seat int);
          CREATE RULE shelve AS ON INSERT TO ruled DO INSTEAD INSERT INTO shelf VALUES (new.seat);
@@ -732,7 +733,7 @@ fn a_backend_that_was_idle_does_not_lose_to_a_migration_from_before_its_transact
 
 /// Ann's queries would each run in a parallel worker.
 fn with_functions_for_workers() -> (Group, Session) {
-    let group = Group::start(2);
+    let group = Group::in_mode(Mode::Optimistic, 2);
     group.run(
         "CREATE TABLE booking (seat int); INSERT INTO booking VALUES (1);
          CREATE TABLE train (id int PRIMARY KEY); INSERT INTO train VALUES (1);
@@ -770,7 +771,7 @@ fn a_snapshot_does_not_move_under_what_a_function_would_read_in_a_parallel_worke
 #[test]
 fn a_function_in_a_parallel_query_does_not_find_a_rewritten_table_empty() {
     let (group, ann) = with_functions_for_workers();
-    ann.run("BEGIN; SELECT FROM train");
+    ann.run("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM train");
     commit(&group, "ALTER TABLE booking ALTER seat TYPE int USING seat + 0");
     assert_eq!(ann.number("SELECT sold()"), 1);
     let plan = ann.run("EXPLAIN ANALYZE SELECT count(*) FROM train").concat();

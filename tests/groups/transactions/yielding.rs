@@ -1,12 +1,12 @@
 //! A write set without locks yields to the holders of locks, so that none of them loses at its commit.
 
-use interlock_tests::{Death, Group, Load, Session, Stopped, wait_until};
+use interlock_tests::{Death, Group, Load, Mode, Session, Stopped, wait_until};
 
 /// For a test that needs a writer to overtake the holder of a lock.
 pub const NO_YIELDING: &str = "postgres.settings.interlock.yield_to_locks=off";
 
 fn start(members: u64) -> Group {
-    let group = Group::start(members);
+    let group = Group::in_mode(Mode::Optimistic, members);
     group.run(
         "CREATE TABLE seat (id int PRIMARY KEY, sold int);
          CREATE TABLE booking (id int PRIMARY KEY, seat int REFERENCES seat);

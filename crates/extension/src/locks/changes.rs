@@ -9,7 +9,6 @@ use pgrx::pg_sys;
 use super::held::{self, Outcome};
 use super::tables::{self, table_mode};
 use crate::pg::catalog::Class;
-use crate::schema::claims::snapshots;
 
 /// A table's key, and one of PostgreSQL's modes.
 pub type TableLock = (Key, u32);
@@ -85,9 +84,7 @@ impl Drop for Approach {
 /// transaction see what all earlier ones did.
 pub fn confirm(locked: &[TableLock]) {
     let missing: Vec<_> = locked.iter().copied().filter(|&it| !is_held(it)).collect();
-    if held::acquire(&mut locks(&missing, LockMode::Table), true) == Outcome::Granted {
-        snapshots::require(held::last_release());
-    }
+    held::acquire(&mut locks(&missing, LockMode::Table), true);
 }
 
 /// For a change after which a table's rows, or the table itself, are locked by other keys. Waits for those

@@ -4,7 +4,6 @@
 //! is where these wrappers sit. They own nothing while they call the heap, and so its errors reach
 //! the client with all their fields.
 
-use std::cell::Cell;
 use std::ffi::c_int;
 
 use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
@@ -15,12 +14,11 @@ use pgrx::pg_sys::{
     LockWaitPolicy, Relation, Snapshot, TM_FailureData, TM_Result, TableAmRoutine, TupleTableSlot,
 };
 
-use super::rerun::{self, Missed};
 use super::rows::{self, Attempt, Intent, OnDuplicate, Operation, Outcome};
 use super::twin_search::TwinSearch;
-use super::{Unused, held, local, pages, recheck, tables, unlocked, upsert};
+use super::{local, pages, rerun, tables, unlocked, upsert};
 use crate::capture::rows::{is_replicated, kept_values};
-use crate::capture::transaction::{self, snapshot};
+use crate::capture::transaction;
 use crate::data::keys::Strength;
 use crate::data::table::{self, Table, place_of};
 use crate::pg::backend::{Local, text};
@@ -253,11 +251,7 @@ unsafe extern "C-unwind" fn tuple_update(
             update(relation, tid, slot, command, snapshot, crosscheck, wait, failure, mode, reindex)
         });
         let gets_entries = result == TM_Result::TM_Ok && *reindex;
-        if gets_entries
-            && is_captured(relation)
-            && isolation::holds()
-            && isolation::asked_for_repeatable_read()
-        {
+        if gets_entries && is_captured(relation) && !isolation::is_read_committed() {
             guarded(|| kept_values::note_update(relation, old, (*slot).tts_tid));
         }
         if result == TM_Result::TM_Ok {
@@ -320,7 +314,7 @@ unsafe extern "C-unwind" fn tuple_lock(
         let is_check = is_key_share && guarded(|| pg_sys::InNoForceRLSOperation());
         let intent = if is_selected && !is_check { Intent::Select } else { Intent::Hold };
         // Most writers are not in the way of `FOR KEY SHARE`.
-        let (has_changed, meets_writers) = (Cell::new(false), !is_locking && !is_key_share);
+        let meets_writers = !is_locking && !is_key_share;
         let lock_in_group = |row, flags, awaits_verdicts: bool| loop {
             let is_free =
                 !awaits_verdicts || guarded(|| local::wait_for_verdict(relation, row, blocks));
@@ -337,20 +331,10 @@ unsafe extern "C-unwind" fn tuple_lock(
             // not wait for it with that lock in hand.
             let wait =
                 if blocks && attempt.outcome != Outcome::Unasked { LockWaitSkip } else { wait };
-            let result = match guarded(|| catch_up(relation, row, operation)) {
-                Row::AsSeen => lock(row, wait, flags),
-                Row::Newest => match lock(row, wait, flags | FIND_LAST_VERSION) {
-                    TM_Result::TM_Deleted => {
-                        guarded(|| attempt.end(TM_Result::TM_Deleted));
-                        return TM_Result::TM_WouldBlock;
-                    }
-                    result => result,
-                },
-                Row::Changed => {
-                    has_changed.set(true);
-                    TM_Result::TM_WouldBlock
-                }
-            };
+            if intent == Intent::Select {
+                guarded(rerun::note_grant);
+            }
+            let result = lock(row, wait, flags);
             guarded(|| attempt.end(result));
             if result != TM_Result::TM_WouldBlock || !blocks {
                 return result;
@@ -368,13 +352,7 @@ unsafe extern "C-unwind" fn tuple_lock(
             })
         });
         let Some((result, is_newer)) = among_twins.flatten() else {
-            has_changed.set(false);
-            let result = lock_in_group(first, flags, meets_writers);
-            if has_changed.get() && guarded(|| recheck::offer_newest(relation, first, slot)) {
-                (*failure).traversed = true;
-                return TM_Result::TM_Ok;
-            }
-            return result;
+            return lock_in_group(first, flags, meets_writers);
         };
         let keeps_old_values = is_newer
             && is_key_share
@@ -409,8 +387,8 @@ unsafe fn lock_in_batch(
             isolation::is_locking() || guarded(|| local::wait_for_verdict(relation, tid, false));
         let is_locked = is_free && {
             let attempt = guarded(|| rows::begin_granted(relation, operation));
-            let is_as_seen = matches!(guarded(|| catch_up(relation, tid, operation)), Row::AsSeen);
-            let result = if is_as_seen { lock() } else { TM_Result::TM_WouldBlock };
+            guarded(rerun::note_grant);
+            let result = lock();
             guarded(|| attempt.end(result));
             result == TM_Result::TM_Ok
         };
@@ -464,55 +442,6 @@ unsafe fn lock_twin(
 }
 
 const FIND_LAST_VERSION: u8 = pg_sys::TUPLE_LOCK_FLAG_FIND_LAST_VERSION as u8;
-
-/// Which version of a row is to be locked.
-enum Row {
-    AsSeen,
-    Newest,
-    /// None. The row is skipped, unless its newest version is still wanted.
-    Changed,
-}
-
-/// Deals with commits that a row's lock came after, and that the transaction's one snapshot lacks.
-///
-/// # Safety
-/// `relation` is open, and the snapshot sees the version at `tid`.
-unsafe fn catch_up(relation: Relation, tid: ItemPointerData, operation: Operation) -> Row {
-    if rerun::is_lock_by_name() {
-        if matches!(operation, Operation::Lock(_, Intent::Select, ..))
-            && held::last_conflict() > snapshot::position()
-        {
-            rerun::request(Missed::Commit);
-        }
-        return Row::AsSeen;
-    }
-    if !rerun::applies() {
-        // A convoy's snapshot never moves.
-        if isolation::stands_in_for_read_committed() {
-            held::check_not_late(Unused::Last);
-        }
-        return Row::AsSeen;
-    }
-    let has_changed = match operation.may_lock_old_version() {
-        true => rows::is_outdated_for_key_share,
-        false => rows::is_outdated,
-    };
-    // SAFETY: as the caller promises.
-    if unsafe { has_changed(relation, tid) } {
-        let skips = matches!(operation, Operation::Lock(.., LockWaitPolicy::LockWaitSkip));
-        if skips && rerun::is_snapshot_fresh() {
-            return Row::Changed;
-        }
-        return if rerun::request(Missed::Change) { Row::Newest } else { Row::AsSeen };
-    }
-    if held::last_conflict() > snapshot::position()
-        && !snapshot::advance()
-        && !rerun::request(Missed::Commit)
-    {
-        held::check_with_old_snapshot(Unused::Last);
-    }
-    Row::AsSeen
-}
 
 /// # Safety
 /// `relation` is open.

@@ -1,15 +1,14 @@
 //! The row locks that the running transaction holds in the group, so that it asks for each once.
 
 use indexmap::IndexMap;
-use interlock_changes::keys;
 use interlock_link::{Grant, LOCKS_PER_REQUEST_MAX, Lock, LockMode, WaitPolicy};
 use interlock_writeset::{Claim, Mode, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, SubTransactionId};
 use rustc_hash::FxBuildHasher;
 
-use super::{Unused, twins};
-use crate::capture::{convoy, transaction};
+use super::twins;
+use crate::capture::convoy;
 use crate::data::position;
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
@@ -21,10 +20,7 @@ static HELD: Local<IndexMap<Lock, SubTransactionId, FxBuildHasher>> =
 
 static LAST_CONFLICT: Local<Position> = Local::new(Position(0));
 
-/// How many of the held locks [`check_with_old_snapshot`] has seen.
-static CHECKED: Local<usize> = Local::new(0);
-
-/// How many of them `SELECT ... FOR` has taken. It may be too high after some were released.
+/// How many of the held locks `SELECT ... FOR` has taken. It may be too high after some were released.
 static SELECTED: Local<usize> = Local::new(0);
 
 /// The latest of the transaction's grants' [`Grant::released`].
@@ -70,30 +66,6 @@ pub fn last_release() -> Position {
     LAST_RELEASE.get()
 }
 
-/// Raises `40001` if the snapshot misses what the last holder of a row did through other
-/// connections. No claim would tell.
-pub fn check_not_late(unused: Unused) {
-    if LAST_RELEASE.get() > transaction::snapshot::position() {
-        super::note_unheard(unused);
-        transaction::raise_missed_holder();
-    }
-}
-
-/// Like [`check_not_late`], for a snapshot that may also miss a holder's commit. The verdict would
-/// tell, but the client may act on what it reads next and never commit.
-pub fn check_with_old_snapshot(unused: Unused) {
-    check_not_late(unused);
-    HELD.with(|held| {
-        let new = held.keys().skip(CHECKED.with(|count| std::mem::replace(count, held.len())));
-        transaction::check_before_use(new.filter_map(|lock| match lock.mode {
-            LockMode::KeyShare => Some(Claim::shared(keys::reference(lock.key))),
-            LockMode::Share => Some(Claim::shared(lock.key)),
-            LockMode::NoKeyUpdate | LockMode::Update => Some(Claim::exclusive(lock.key)),
-            _ => None,
-        }));
-    });
-}
-
 /// Whether it holds a row, or a table by `LOCK TABLE`. A schema change's tables stay locked by its trials.
 pub fn has_guards() -> bool {
     use LockMode::*;
@@ -107,7 +79,6 @@ pub fn has_guards() -> bool {
 /// Keeps only the first locks.
 fn truncate(count: usize) {
     HELD.with(|held| held.truncate(count));
-    CHECKED.set(CHECKED.get().min(count));
     SELECTED.set(SELECTED.get().min(count));
 }
 

@@ -12,7 +12,6 @@ mod pages;
 pub mod pings;
 pub mod plain;
 mod queues;
-pub mod recheck;
 pub mod rerun;
 mod rows;
 pub mod running;
@@ -70,8 +69,8 @@ struct State {
     message: (pg_sys::TimestampTz, u64),
     /// The number of the last request for locks.
     last_request: u64,
-    /// The message, and the last ask, at which a function may last have used another connection.
-    reached_out: (pg_sys::TimestampTz, u64),
+    /// The message in which a function may last have used another connection.
+    reached_out: pg_sys::TimestampTz,
     /// The transaction is failing before its client has heard of the grants from this request on.
     unheard_from: Option<u64>,
     /// When the client's message began for which the locks were last found to stand.
@@ -91,7 +90,7 @@ static STATE: Local<State> = Local::new(State {
     has_advisory_locks: false,
     message: (0, 0),
     last_request: 0,
-    reached_out: (0, 0),
+    reached_out: 0,
     unheard_from: None,
     checked_in: 0,
     session_requests: 0,
@@ -403,7 +402,6 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
     first_writer::roll_back_to(subtransaction);
     held::roll_back_to(subtransaction);
     users::roll_back_to(subtransaction);
-    recheck::roll_back_to(subtransaction);
     running::roll_back_to(subtransaction);
     STATE.with(|state| {
         let kept = state.first_requests.partition_point(|&(it, _)| it < subtransaction);
@@ -444,8 +442,6 @@ pub fn end() {
 pub enum Unused {
     /// The one that has just come. Under earlier ones a function may have worked through `dblink`.
     Last,
-    /// Those since this moment, of a query whose rows were held back, unless it has reached out.
-    Since(held::Mark),
     /// Those of the client's whole message, unless that has called a function which can reach out.
     OfMessage,
 }
@@ -456,9 +452,7 @@ pub fn note_unheard(unused: Unused) {
     STATE.with(|state| {
         let first = match unused {
             Unused::Last => state.last_request,
-            Unused::Since(mark) if state.reached_out.1 > mark.last_ask => return,
-            Unused::Since(mark) => mark.last_ask + 1,
-            Unused::OfMessage if state.reached_out.0 == message_start() => return,
+            Unused::OfMessage if state.reached_out == message_start() => return,
             Unused::OfMessage => state.message.1,
         };
         state.unheard_from = Some(first).filter(|_| state.message.0 == message_start());
@@ -467,7 +461,7 @@ pub fn note_unheard(unused: Unused) {
 
 /// A query is about to call a function whose effects no rollback may undo, such as `dblink`'s.
 pub fn before_opaque_function() {
-    STATE.with(|state| state.reached_out = (message_start(), state.last_ask));
+    STATE.with(|state| state.reached_out = message_start());
     rerun::forgo();
 }
 

@@ -13,13 +13,12 @@ use super::tables::{self, table_mode};
 use super::{held, users};
 use crate::capture::convoy;
 use crate::capture::transaction::{self, snapshot};
-use crate::data::position;
 use crate::data::table::LockKeys;
 use crate::pg::backend::{Local, pointers};
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
 use crate::pg::{isolation, link};
-use crate::schema::claims::{outdated_plans, snapshots};
+use crate::schema::claims::outdated_plans;
 use crate::session;
 
 /// When the message began in which the transaction first ran a statement other than `BEGIN`.
@@ -59,7 +58,6 @@ fn await_end_of(wanted: &[(Key, &Class)], may_wait: bool) {
     // They may have worked through other connections.
     if grant.has_waited {
         link::ask(&Ask::Synchronize);
-        snapshots::require(position::visible());
     }
 }
 
@@ -68,7 +66,7 @@ fn await_end_of(wanted: &[(Key, &Class)], may_wait: bool) {
 pub fn takes_part() -> bool {
     // SAFETY: these only read the transaction's state.
     let (is_block, is_read_only) = unsafe { (pg_sys::IsTransactionBlock(), pg_sys::XactReadOnly) };
-    let is_dump = || is_read_only && isolation::asked_for_repeatable_read();
+    let is_dump = || is_read_only && !isolation::is_read_committed();
     is_block
         && !session::is_local()
         && !is_dump()
@@ -99,8 +97,8 @@ pub fn before_copy(table: Oid, mode: u32) {
 }
 
 fn see_last_holders() {
-    if held::last_release() > snapshot::position() && !snapshot::advance() {
-        snapshots::require(held::last_release());
+    if held::last_release() > snapshot::position() {
+        let _ = snapshot::advance();
     }
 }
 

@@ -1,21 +1,19 @@
-//! Lets a `SELECT ... FOR UPDATE` that has waited go on with a newer snapshot, and keep its locks.
+//! Lets a transaction count as having begun when its `SELECT ... FOR` got its rows.
 //!
-//! Under one snapshot, a row that its last holder has changed cannot be locked. Retrying the
-//! transaction would send it to the back of the queue, where the same would happen again. So such a
-//! query's rows are held back. If it meets a commit that its snapshot lacks, it locks the newest
-//! rows as READ COMMITTED would, moves the snapshot forward, and is run again. This is only for
-//! transactions that expect READ COMMITTED while `interlock.locking` is off.
+//! It could otherwise not write a row that the last holder has changed, and each retry would meet the
+//! same at the back of the queue. But the query has read from before its wait. So its rows are held back,
+//! and if a lock came after a commit that its snapshot lacks, it is run again with its locks in hand.
+//! A query that cannot be gives PostgreSQL's result, and its transaction keeps its start.
 
 use std::ffi::c_int;
 use std::ptr::null_mut;
 
-use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::{self, DestReceiver, Oid, QueryDesc, ScanDirection};
 
+use super::held;
 use crate::capture::convoy;
 use crate::capture::transaction::{snapshot, start};
 use crate::pg::backend::Local;
-use crate::pg::error::fail;
 use crate::pg::sys::unguarded::{ExecutorStart, SetTuplestoreDestReceiverParams};
 use crate::pg::{catalog, compat, isolation, rethrow};
 
@@ -24,29 +22,16 @@ const RUNS_MAX: u32 = 32;
 
 const FORWARD: ScanDirection::Type = ScanDirection::ForwardScanDirection;
 
-/// What a run has met that its snapshot may lack. Each includes the one before it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Missed {
-    Nothing,
-    /// Perhaps a commit of an earlier holder of a lock.
-    Commit,
-    /// A change to a row that it has locked.
-    Change,
-}
-
 /// The query that was started last, if it locks rows, with how many relations had been used before.
 static STARTED: Local<Option<(*mut QueryDesc, usize)>> = Local::new(None);
 
-/// The start of the client's statement during which the snapshot last saw all that was visible.
-static FRESH_IN: Local<pg_sys::TimestampTz> = Local::new(0);
-
-/// Set while a query runs that can be run again.
-static MISSED: Local<Option<Missed>> = Local::new(None);
+/// While a query runs that can be run again: whether it has to be.
+static IS_LATE: Local<Option<bool>> = Local::new(None);
 
 /// Whether a volatile function has been compiled, while that is being watched.
 static HAS_VOLATILE: Local<Option<bool>> = Local::new(None);
 
-/// Brings the snapshot up to date, if it can, for a query that locks rows.
+/// Has the transaction begin with this query, if that locks rows and nothing speaks against it.
 ///
 /// # Safety
 /// `query` is about to be started.
@@ -58,31 +43,20 @@ pub unsafe fn before_start(query: *mut QueryDesc) {
     STARTED.set(None);
     super::twin_search::before_start(query);
     // SAFETY: as the caller promises, so it has its snapshot.
-    let begins_later =
-        || unsafe { is_lock_by_name() && start::move_to((*query).snapshot, usize::MAX) };
-    if locks_rows && (applies() && snapshot::advance() || begins_later()) {
-        // SAFETY: it only reads a global.
-        FRESH_IN.set(unsafe { pg_sys::GetCurrentStatementStartTimestamp() });
+    if locks_rows && applies() && unsafe { start::move_to((*query).snapshot, usize::MAX) } {
         let only_reads =
             planned.commandType == pg_sys::CmdType::CMD_SELECT && !planned.hasModifyingCTE;
         STARTED.set(only_reads.then(|| (query, snapshot::used_count())));
     }
 }
 
-/// The query that is starting must fail as soon as it is late, and not when it has run to its end.
+/// The query that is starting must not be run twice.
 pub fn forgo() {
     STARTED.set(None);
 }
 
-/// Whether the transaction has one snapshot, but would rather have a newer one than an error.
-pub fn applies() -> bool {
-    crate::capture::transaction::is_capturing()
-        && isolation::stands_in_for_read_committed()
-        && !convoy::is_running()
-}
-
 /// Whether the rows that a query is locking may let its transaction count as having begun later.
-pub fn is_lock_by_name() -> bool {
+fn applies() -> bool {
     // SAFETY: it only reads a global, which the queries behind a foreign key set.
     crate::capture::transaction::is_capturing()
         && isolation::first_writer_wins()
@@ -90,22 +64,11 @@ pub fn is_lock_by_name() -> bool {
         && unsafe { !pg_sys::InNoForceRLSOperation() }
 }
 
-/// Whether every commit that the snapshot lacks came during the client's statement.
-pub fn is_snapshot_fresh() -> bool {
-    // SAFETY: it only reads a global.
-    FRESH_IN.get() == unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
-        || isolation::is_read_committed() && !is_in_cursor()
-}
-
-/// Whether a named portal is running, which may have been opened long ago.
-fn is_in_cursor() -> bool {
-    // SAFETY: a running portal has a name.
-    unsafe { pg_sys::ActivePortal.as_ref().is_some_and(|it| *it.name != 0) }
-}
-
-/// Has the running query run again. Returns false if it cannot be.
-pub fn request(missed: Missed) -> bool {
-    MISSED.with(|worst| worst.as_mut().map(|worst| *worst = missed.max(*worst)).is_some())
+/// The running query has been granted a row.
+pub fn note_grant() {
+    if IS_LATE.get() == Some(false) && held::last_conflict() > snapshot::position() {
+        IS_LATE.set(Some(true));
+    }
 }
 
 pub fn before_function(function: Oid) {
@@ -127,11 +90,6 @@ pub unsafe fn before_run(
     let is_started = STARTED.get().is_some_and(|(started, _)| started == query);
     // SAFETY: as the caller promises.
     let is_first = is_started && unsafe { !(*query).already_executed };
-    if is_first && !is_in_cursor() {
-        // A Bind and its Execute are one statement, but each sets that time.
-        // SAFETY: it only reads a global.
-        FRESH_IN.set(unsafe { pg_sys::GetCurrentStatementStartTimestamp() });
-    }
     is_first && is_last && direction == FORWARD
 }
 
@@ -141,7 +99,6 @@ pub unsafe fn before_run(
 /// [`before_run`] has said so, and `execute` only calls `ExecutorRun` for the query that it is given.
 pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy) {
     let (_, used_before) = STARTED.with(Option::take).expect("the query is wanted");
-    let unused = super::Unused::Since(super::held::mark());
     // SAFETY: as the caller promises. All that is made here is in the query's memory, and a file
     // of the tuple store belongs to the resource owner, so an error leaves nothing behind.
     unsafe {
@@ -152,32 +109,21 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
         SetTuplestoreDestReceiverParams(store, rows, memory, false, null_mut(), null_mut());
         let run_once = |query: *mut QueryDesc| {
             let destination = (&raw mut (*query).dest).replace(store);
-            let missed = MISSED.during(Some(Missed::Nothing), || {
+            let is_late = IS_LATE.during(Some(false), || {
                 rethrow::call(|| execute(query));
-                MISSED.get()
+                IS_LATE.get() == Some(true)
             });
             (*query).dest = destination;
-            missed.unwrap_or(Missed::Nothing)
+            is_late
         };
 
-        let (mut missed, mut runs) = (run_once(query), 1);
-        while missed > Missed::Nothing && runs < RUNS_MAX {
+        let (mut is_late, mut runs) = (run_once(query), 1);
+        while is_late && runs < RUNS_MAX {
             let Some(again) = start_again(query, used_before) else { break };
             pg_sys::tuplestore_clear(rows);
-            (missed, runs) = (run_once(again), runs + 1);
+            (is_late, runs) = (run_once(again), runs + 1);
             (*(*query).estate).es_processed = (*(*again).estate).es_processed;
             end(again);
-        }
-        if isolation::is_read_committed() {
-            missed = Missed::Nothing;
-        }
-        if missed == Missed::Commit {
-            super::held::check_with_old_snapshot(unused);
-        }
-        if missed == Missed::Change {
-            super::note_unheard(unused);
-            let message = "could not serialize access due to concurrent update";
-            fail(ERRCODE_T_R_SERIALIZATION_FAILURE, message);
         }
         send(rows, query);
         pg_sys::tuplestore_end(rows);
@@ -214,18 +160,12 @@ unsafe fn start_again(query: *mut QueryDesc, used_before: usize) -> Option<*mut 
             end(start());
             HAS_VOLATILE.get() == Some(true)
         });
-        let advance = || match isolation::is_read_committed() {
-            true => {
-                let latest = pg_sys::GetLatestSnapshot();
-                let has_moved = start::move_to(latest, used_before);
-                if has_moved {
-                    compat::move_snapshot(pg_sys::GetActiveSnapshot(), latest);
-                }
-                has_moved
-            }
-            false => snapshot::advance_for_rerun(used_before),
-        };
-        (!has_volatile && advance()).then(start)
+        let latest = pg_sys::GetLatestSnapshot();
+        if has_volatile || !start::move_to(latest, used_before) {
+            return None;
+        }
+        compat::move_snapshot(pg_sys::GetActiveSnapshot(), latest);
+        Some(start())
     }
 }
 
@@ -269,5 +209,4 @@ unsafe fn send(rows: *mut pg_sys::Tuplestorestate, query: *mut QueryDesc) {
 
 pub fn end_transaction() {
     STARTED.set(None);
-    FRESH_IN.set(0);
 }

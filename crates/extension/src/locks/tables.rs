@@ -7,7 +7,7 @@ use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, Oid, RowMarkType};
 
 use super::held::{self, Outcome};
-use super::{Unused, plain};
+use super::plain;
 use crate::capture::convoy;
 use crate::capture::transaction::snapshot;
 use crate::data::table::{LockKeys, Table};
@@ -15,7 +15,7 @@ use crate::pg::backend::pointers;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
 use crate::pg::isolation;
-use crate::schema::claims::{outdated_plans, snapshots};
+use crate::schema::claims::outdated_plans;
 
 /// `mode` is one of PostgreSQL's, which count from 1.
 pub(super) fn table_mode(mode: u32) -> TableMode {
@@ -44,7 +44,6 @@ pub fn approach_strongly(tables: &[Class], mode: u32, may_wait: bool) {
 /// has the transaction see what all earlier holders did.
 pub fn confirm(tables: &[Class], mode: u32, may_wait: bool) {
     take(tables, LockMode::Table(table_mode(mode)), may_wait);
-    snapshots::require(held::last_release());
 }
 
 /// PostgreSQL's modes are taken in its order, and so deadlock only where they would there. Every schema
@@ -114,13 +113,9 @@ pub unsafe fn before_run(planned: &pg_sys::PlannedStmt, planned_at: Option<Posit
         return;
     }
     planned_at.inspect(|&at| outdated_plans::check_after_wait(at, held::last_release()));
-    if held::last_release() <= snapshot::position() {
-        return;
-    }
     let may_move = isolation::is_read_committed() || !convoy::is_running();
-    let has_moved = may_move && snapshot::advance();
-    if !has_moved && !isolation::asked_for_repeatable_read() {
-        held::check_not_late(Unused::Last);
+    if may_move && held::last_release() > snapshot::position() {
+        let _ = snapshot::advance();
     }
 }
 
@@ -143,8 +138,7 @@ pub unsafe fn before_write(relation: pg_sys::Relation) {
     let used = passed.chain([oid]).map(|it| (it, mode));
     match isolation::is_locking() {
         true => _ = share(&used.collect::<Vec<_>>(), 0),
-        false if plain::take(used) => snapshots::require(held::last_release()),
-        false => {}
+        false => _ = plain::take(used),
     }
 }
 

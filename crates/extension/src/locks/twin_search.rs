@@ -4,11 +4,11 @@ use interlock_changes::keys;
 use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock, LockMode};
 use interlock_writeset::Key;
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
-use pgrx::pg_sys::{ItemPointerData, QueryDesc, Relation};
+use pgrx::pg_sys::{self, ItemPointerData, QueryDesc, Relation};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::rows::{is_outdated, mode_of};
-use super::{held, local, rerun, running, twins};
+use super::{held, local, running, twins};
 use crate::data::keys::Strength;
 use crate::data::table::{Table, Tuple, Version, place_of};
 use crate::pg::backend::Local;
@@ -27,6 +27,14 @@ static SKIPPED: Local<Skipped> = Local::new(Skipped::with_hasher(FxBuildHasher))
 /// compared.
 pub fn before_start(query: *mut QueryDesc) {
     SKIPPED.with(|skipped| skipped.retain(|&(other, _), _| other != query && !other.is_null()));
+}
+
+/// Whether every commit that the snapshot lacks came during the client's statement. A named portal
+/// may have been opened long ago.
+fn is_snapshot_fresh() -> bool {
+    // SAFETY: a running portal has a name.
+    isolation::is_read_committed()
+        && unsafe { pg_sys::ActivePortal.as_ref().is_none_or(|it| *it.name == 0) }
 }
 
 /// Forgets a transaction that has ended.
@@ -59,7 +67,7 @@ impl TwinSearch {
     ) -> Option<Self> {
         // SAFETY: as the caller promises. The query's snapshot keeps all the rows that it has met.
         let (set, is_gone) = unsafe { (set_of(relation, tid)?, |tid| is_outdated(relation, tid)) };
-        if twins::is_numbered(set, place_of(tid)) || is_gone(tid) && !rerun::is_snapshot_fresh() {
+        if twins::is_numbered(set, place_of(tid)) || is_gone(tid) && !is_snapshot_fresh() {
             return None;
         }
         let query = running::query();

@@ -65,7 +65,7 @@ static CURRENT: Local<*mut pg_sys::config_enum> = Local::new(std::ptr::null_mut(
 /// The level that the running transaction has named, or that it had when the default changed.
 static ASKED: Local<Option<c_int>> = Local::new(None);
 
-/// What `AND CHAIN` passes on. PostgreSQL passes on only the level that was granted.
+/// The level that `AND CHAIN` passes on, which counts as named.
 #[derive(Clone, Copy)]
 struct Chain {
     /// The level with which the running transaction began.
@@ -126,9 +126,13 @@ pub fn enforce() {
     }
 }
 
-pub fn holds() -> bool {
+fn level() -> c_int {
     // SAFETY: a plain global.
-    unsafe { pg_sys::XactIsoLevel == SNAPSHOT_ISOLATION }
+    unsafe { pg_sys::XactIsoLevel }
+}
+
+fn has_one_snapshot() -> bool {
+    level() == SNAPSHOT_ISOLATION
 }
 
 /// Whether this transaction's writes take locks in the group.
@@ -138,12 +142,15 @@ pub fn is_locking() -> bool {
 
 /// Whether this client's transaction has one snapshot and no write locks, by `interlock.optimistic`.
 pub fn is_optimistic() -> bool {
-    WAS_OPTIMISTIC.get().unwrap_or(OPTIMISTIC.get()) && !LOCKING.get() && holds() && is_client()
+    WAS_OPTIMISTIC.get().unwrap_or(OPTIMISTIC.get())
+        && !LOCKING.get()
+        && has_one_snapshot()
+        && is_client()
 }
 
 /// Whether each statement of this client's transaction has a snapshot of its own.
 pub fn is_read_committed() -> bool {
-    is_client() && !holds()
+    is_client() && !has_one_snapshot()
 }
 
 /// Whether this transaction may write a row that another has committed since it began.
@@ -205,27 +212,9 @@ pub fn before_statement() {
 }
 
 /// The level that the transaction, or else its session, has named.
-pub fn named() -> Option<&'static str> {
-    match asked() {
-        UNNAMED => None,
-        SNAPSHOT_ISOLATION => Some("REPEATABLE READ"),
-        _ => Some("READ COMMITTED"),
-    }
-}
-
-/// Whether the transaction, its session, its role or the database has asked for REPEATABLE READ.
-pub fn asked_for_repeatable_read() -> bool {
-    asked() == SNAPSHOT_ISOLATION
-}
-
 fn asked() -> c_int {
     // SAFETY: a plain global.
     ASKED.get().or(CHAIN.get().running).unwrap_or(unsafe { ASKED_BY_DEFAULT })
-}
-
-/// Whether the transaction has one snapshot, though it expects READ COMMITTED.
-pub fn stands_in_for_read_committed() -> bool {
-    holds() && !asked_for_repeatable_read()
 }
 
 pub fn after_transaction() {
@@ -238,7 +227,7 @@ pub fn around_chain(is_commit: bool, run: impl FnOnce()) {
     // SAFETY: these only read the transaction's state.
     let (has_failed, is_nested) =
         unsafe { (pg_sys::IsAbortedTransactionBlockState(), pg_sys::IsSubTransaction()) };
-    let level = asked();
+    let level = level();
     run();
     CHAIN.with(|chain| match has_failed && !is_nested {
         // It has ended already, and has forgotten the level that it named.
@@ -251,7 +240,7 @@ pub fn around_chain(is_commit: bool, run: impl FnOnce()) {
 pub fn on_chain_in_procedure(is_done: bool) {
     static LEVEL: Local<c_int> = Local::new(UNNAMED);
     match is_done {
-        false => LEVEL.set(asked()),
+        false => LEVEL.set(level()),
         true => CHAIN.with(|chain| chain.running = Some(LEVEL.get())),
     }
 }

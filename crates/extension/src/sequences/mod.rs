@@ -30,7 +30,6 @@ use crate::pg::settings::{is_client, refuse_in_background};
 use crate::pg::sys;
 use crate::pg::tree::Tree;
 use crate::pg::{isolation, link};
-use crate::schema::claims::snapshots;
 use crate::sql_function;
 
 sql_function!("interlock_nextval", nextval);
@@ -172,7 +171,6 @@ fn try_nextval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Res
         require(sequence, pg_sys::ACL_USAGE | pg_sys::ACL_UPDATE);
     }
     let leased = is_shared(sequence, c"nextval()").then(|| {
-        snapshots::check_sequence(&class_of(sequence));
         crate::capture::transaction::snapshot::note_drawn(sequence.oid());
         leases::draw(sequence)
     });

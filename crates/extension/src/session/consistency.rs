@@ -186,7 +186,7 @@ pub fn has_message_passed_barrier() -> bool {
 }
 
 /// Whether the gateway passes a barrier for each message of this transaction.
-fn is_each_statement_synchronized() -> bool {
+pub fn is_each_statement_synchronized() -> bool {
     // SAFETY: a plain global.
     let level = unsafe { LEVEL };
     level == SYNCHRONIZED && isolation::is_read_committed()

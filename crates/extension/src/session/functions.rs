@@ -11,7 +11,7 @@ use super::notify;
 use crate::capture::transaction;
 use crate::pg::backend::{Local, now, random};
 use crate::pg::error::fail;
-use crate::pg::{isolation, link};
+use crate::pg::link;
 use crate::sql_function;
 
 sql_function!("interlock_open_session", open_session);
@@ -88,10 +88,6 @@ unsafe fn outcome(call: FunctionCallInfo) -> Datum {
         fail(code, format!("invalid transaction id: \"{name}\""));
     };
     let answer = link::ask(&Ask::Outcome(name));
-    // At READ COMMITTED the next statement would see that commit.
-    if isolation::stands_in_for_read_committed() {
-        let _ = transaction::snapshot::advance();
-    }
     match answer {
         Answer::Outcome(Outcome::Committed) => text("committed"),
         Answer::Outcome(Outcome::Aborted) => text("aborted"),

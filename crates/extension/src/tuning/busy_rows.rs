@@ -347,7 +347,7 @@ unsafe fn follow_hint(scan: IndexScanDesc, table: Relation) -> bool {
         // applier may insert a unique value before it deletes the row that had it, but no primary key.
         let may_see_two = match is_client() {
             true => {
-                isolation::asked_for_repeatable_read()
+                !isolation::is_read_committed()
                     && pg_sys::GetTopTransactionIdIfAny() != pg_sys::InvalidTransactionId
             }
             false => !(*(*index).rd_index).indisprimary,

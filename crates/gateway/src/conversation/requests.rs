@@ -363,7 +363,7 @@ impl Conversation {
         let wants_barrier = match consistency {
             Some(Consistency::Local) => false,
             Some(Consistency::Synchronized) => true,
-            None => self.first || !conditions.fresh || self.copies_a_table(message),
+            None => self.first || !conditions.fresh,
         };
         let needs_barrier = wants_barrier && message.at >= self.synchronized_before;
         if !self.expected.is_empty() {
@@ -381,17 +381,6 @@ impl Conversation {
         let is_housekeeping = self.housekeeping_in(message.request).is_some();
         self.turn_away(kind, is_housekeeping, Some(Cause::Unavailable), error);
         Some(Step::Again)
-    }
-
-    /// The next transaction may discard that table, and nothing would then tell what the copy has missed.
-    fn copies_a_table(&self, message: Message) -> bool {
-        match message.request {
-            Request::Query { text } | Request::Parse { text, .. } => sql::copies_a_table(text),
-            Request::Bind { statement, .. } => {
-                self.statements.get(statement).is_some_and(|it| it.copies_a_table)
-            }
-            _ => false,
-        }
     }
 
     /// The barrier that a message waits for has failed.

@@ -37,7 +37,6 @@ pub struct Statement {
     pub housekeeping: Option<Housekeeping>,
     /// Whether running it may remove prepared statements.
     pub deallocates: bool,
-    pub copies_a_table: bool,
     /// Set for a named statement once PostgreSQL has described it.
     pub form: OnceCell<Form>,
     /// Set for the unnamed statement once PostgreSQL has described it.
@@ -94,7 +93,6 @@ impl Statement {
             kind,
             housekeeping: Housekeeping::alone(text).filter(|_| declared == NO_TYPES),
             deallocates: sql::deallocates(text),
-            copies_a_table: sql::copies_a_table(text),
             form: OnceCell::new(),
             description: OnceCell::new(),
             reading: OnceCell::new(),

@@ -1,12 +1,8 @@
-//! Raises `40001` when the check of a unique or exclusion constraint disagrees with the snapshot.
+//! Keeps the check of a unique or exclusion constraint right beside an applier, which waits for nobody.
 //!
-//! That check reads the newest rows. At READ COMMITTED the next statement sees them too, and
-//! programs rely on it: "insert, and on a duplicate update instead" must find the row. Under one
-//! snapshot it would find none, or find a second row with a value that was freed since.
-//!
-//! At other levels the check can miss both versions of a row that an applier is replacing. The insert's
-//! claim makes up for that, but a rollback takes the claim back and leaves the answer. So there such a
-//! check starts again. Only that of a [value which the row has kept](kept_values) must agree with the snapshot.
+//! The check can miss both versions of a row that an applier is replacing. The insert's claim makes up for
+//! that, but a rollback takes the claim back and leaves the answer. So such a check starts again. That of a
+//! [value which the row has kept](kept_values) must instead agree with the snapshot, or it raises `40001`.
 
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::panic::{ErrorReport, pgrx_extern_c_guard};
@@ -15,8 +11,8 @@ use pgrx::pg_sys::{self, IndexFetchTableData, ItemPointer, Relation, Snapshot, T
 use super::kept_values;
 use crate::capture::transaction;
 use crate::pg::backend::{Local, text};
+use crate::pg::constant;
 use crate::pg::error::raise;
-use crate::pg::{constant, isolation};
 
 type Fetch = unsafe extern "C-unwind" fn(
     *mut IndexFetchTableData,
@@ -64,9 +60,7 @@ unsafe extern "C-unwind" fn fetch(
         if !is_check || *is_continued || !pgrx_extern_c_guard(|| is_watched((*scan).rel)) {
             return original(scan, tid, snapshot, slot, is_continued, is_dead);
         }
-        if !isolation::stands_in_for_read_committed()
-            && !pgrx_extern_c_guard(kept_values::is_being_checked)
-        {
+        if !pgrx_extern_c_guard(kept_values::is_being_checked) {
             let mut entry = *tid;
             if original(scan, tid, snapshot, slot, is_continued, is_dead) {
                 return true;
@@ -153,7 +147,7 @@ unsafe fn is_watched(table: Relation) -> bool {
     transaction::is_capturing()
         && !transaction::is_in_ddl()
         && unsafe {
-            (isolation::stands_in_for_read_committed() || pg_sys::ActiveSnapshotSet())
+            pg_sys::ActiveSnapshotSet()
                 && (*table).rd_id.to_u32() >= pg_sys::FirstNormalObjectId
                 && pg_sys::CheckRelationLockedByMe(table, pg_sys::RowExclusiveLock as _, false)
         }

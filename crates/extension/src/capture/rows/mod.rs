@@ -6,7 +6,6 @@
 
 pub mod duplicates;
 mod encode;
-pub mod foreign_keys;
 pub mod kept_values;
 pub mod locks;
 mod lookalikes;

@@ -2,7 +2,7 @@
 //!
 //! A program written for READ COMMITTED never meets `40001`. If its savepoint or its
 //! `EXCEPTION WHEN others` swallows one, it would commit without the write that PostgreSQL would
-//! have made. One that asked for REPEATABLE READ knows what the error means, and may go on.
+//! have made. One that has one snapshot knows what the error means, and may go on.
 //!
 //! No program expects a member to refuse a lease, a lock or a barrier while it is cut off. So that
 //! counts as a conflict at every level.
@@ -86,7 +86,7 @@ unsafe fn is_unexpected() -> bool {
     match unsafe { pg_sys::geterrcode() }.into() {
         // A `RAISE` is the program's own doing, and would have happened in PostgreSQL too.
         ERRCODE_T_R_SERIALIZATION_FAILURE => {
-            !isolation::asked_for_repeatable_read() && !is_raised_by("exec_stmt_raise")
+            isolation::is_read_committed() && !is_raised_by("exec_stmt_raise")
         }
         ERRCODE_READ_ONLY_SQL_TRANSACTION | ERRCODE_CANNOT_CONNECT_NOW => {
             !sandbox::is_read_only() && is_raised_by("interlock")

@@ -249,7 +249,6 @@ pub fn lock_granted(claim: Claim, is_for_session: bool, released_at: Position) {
         return;
     }
     let is_late = snapshot::position() < released_at;
-    let expects_newest = crate::pg::isolation::stands_in_for_read_committed();
     if is_late && !is_for_session {
         if snapshot::advance_in_first_statement() {
             return;
@@ -258,14 +257,9 @@ pub fn lock_granted(claim: Claim, is_for_session: bool, released_at: Position) {
         raise_missed_holder();
     }
     with(|it| {
-        it.unchecked_locks.extend((is_for_session || expects_newest).then_some(claim));
+        it.unchecked_locks.extend(is_for_session.then_some(claim));
         it.late_locks.extend(is_late.then_some(claim));
     });
-}
-
-/// Has these claims of locks checked before a table is next used.
-pub fn check_before_use(claims: impl Iterator<Item = Claim>) {
-    with(|it| it.unchecked_locks.extend(claims));
 }
 
 /// Raises `40001` if the snapshot is older than the last release of any of its advisory locks. The

@@ -1,7 +1,7 @@
 //! Turns an error that comes of a rival's migration into `40001`.
 //!
 //! A migration tool first inserts the migration's number, and PostgreSQL has its rivals wait there.
-//! Here a rival goes on, and would lose at its commit. But the catalogs have no snapshot, so its next
+//! Here an optimistic rival goes on, and would lose at its commit. But the catalogs have no snapshot, so its next
 //! statement may find the migration done, and fail with an error that nobody retries.
 
 use std::ffi::{CStr, c_char, c_int};
@@ -77,7 +77,7 @@ fn has_met_rival_in_catalog(error: &pg_sys::ErrorData) -> bool {
     error.sqlerrcode == sqlstate("23505")
         && is_of_catalog
         && is_client()
-        && isolation::holds()
+        && !isolation::is_locking()
         && KEYED.with(|it| !it.is_empty())
 }
 
@@ -90,7 +90,7 @@ fn copy(text: &[u8]) -> *mut c_char {
 /// Whether both the schema, and a table that the transaction has inserted a key into, have changed since its snapshot.
 fn has_inserted_beside_a_migration() -> bool {
     // SAFETY: it only reads the transaction's state.
-    if !is_client() || !unsafe { pg_sys::IsTransactionState() } || !isolation::holds() {
+    if !is_client() || !unsafe { pg_sys::IsTransactionState() } || isolation::is_read_committed() {
         return false;
     }
     let Some(seen) = snapshot::known_position() else { return false };

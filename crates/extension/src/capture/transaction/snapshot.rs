@@ -105,31 +105,6 @@ const IS_READ_WITH: u32 = 1;
 /// ordinary claims are then checked from the new position.
 #[must_use]
 pub fn advance() -> bool {
-    advance_for_rerun(usize::MAX)
-}
-
-/// Like [`advance`], for a client that asked for `REPEATABLE READ`. Its snapshot may still move while
-/// its first message runs and has used no table, as when that only takes a lock.
-#[must_use]
-pub fn advance_in_first_statement() -> bool {
-    if !STATE.with(|it| it.fixed_in.is_some() && it.used.is_empty()) {
-        return false;
-    }
-    STATE.with(|it| it.is_fixed = false);
-    let has_moved = advance();
-    STATE.with(|it| it.is_fixed = true);
-    has_moved
-}
-
-/// How many relations the transaction has used so far.
-pub fn used_count() -> usize {
-    STATE.with(|it| it.used.len())
-}
-
-/// Like [`advance`], for a query whose result is thrown away and which is run again. It began when
-/// [`used_count`] was `used_before`.
-#[must_use]
-pub fn advance_for_rerun(used_before: usize) -> bool {
     // SAFETY: plain globals.
     let (is_set, is_parallel) = unsafe { (pg_sys::FirstSnapshotSet, pg_sys::IsInParallelMode()) };
     if !is_set {
@@ -163,7 +138,7 @@ pub fn advance_for_rerun(used_before: usize) -> bool {
     if new <= old {
         return true;
     }
-    if has_used_what_changed_after(old, used_before) {
+    if has_used_what_changed_after(old, usize::MAX) {
         return false;
     }
     STATE.with(|it| {
@@ -180,6 +155,24 @@ pub fn advance_for_rerun(used_before: usize) -> bool {
         }
     }
     true
+}
+
+/// Like [`advance`], for a snapshot that a query has fixed. It may still move while
+/// its first message runs and has used no table, as when that only takes a lock.
+#[must_use]
+pub fn advance_in_first_statement() -> bool {
+    if !STATE.with(|it| it.fixed_in.is_some() && it.used.is_empty()) {
+        return false;
+    }
+    STATE.with(|it| it.is_fixed = false);
+    let has_moved = advance();
+    STATE.with(|it| it.is_fixed = true);
+    has_moved
+}
+
+/// How many relations the transaction has used so far.
+pub fn used_count() -> usize {
+    STATE.with(|it| it.used.len())
 }
 
 /// Whether a table that it has written, or one of the first `used_before` that it has used, has changed.
@@ -225,7 +218,7 @@ pub fn before_schema_change() -> Option<Position> {
 /// Notes that a statement reads or writes these relations with the transaction's snapshot. At
 /// `REPEATABLE READ`, a client's first query fixes the snapshot even if it names none.
 pub fn note_used(relations: impl Iterator<Item = Oid>) {
-    let fixes = isolation::asked_for_repeatable_read() && !super::is_in_ddl();
+    let fixes = !isolation::is_read_committed() && !super::is_in_ddl();
     STATE.with(|it| {
         // SAFETY: it only reads a global.
         let message = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };

@@ -26,7 +26,7 @@ pub struct Statement {
 /// The modes that `COMMIT AND CHAIN` passes on.
 #[derive(Clone, Copy)]
 pub struct Chain {
-    level: Option<&'static str>,
+    is_repeatable_read: bool,
     is_read_only: bool,
     is_deferrable: bool,
 }
@@ -36,15 +36,15 @@ impl Chain {
         // SAFETY: plain globals.
         let (is_read_only, is_deferrable) =
             unsafe { (pg_sys::XactReadOnly, pg_sys::XactDeferrable) };
-        Self { level: isolation::named(), is_read_only, is_deferrable }
+        Self { is_repeatable_read: !isolation::is_read_committed(), is_read_only, is_deferrable }
     }
 
     /// The statement that begins the next transaction.
     pub fn begin(self) -> String {
-        let level = self.level.map(|it| format!("ISOLATION LEVEL {it}, ")).unwrap_or_default();
+        let level = if self.is_repeatable_read { "REPEATABLE READ" } else { "READ COMMITTED" };
         let access = if self.is_read_only { "ONLY" } else { "WRITE" };
         let not = if self.is_deferrable { "" } else { "NOT " };
-        format!("BEGIN {level}READ {access}, {not}DEFERRABLE")
+        format!("BEGIN ISOLATION LEVEL {level}, READ {access}, {not}DEFERRABLE")
     }
 }
 

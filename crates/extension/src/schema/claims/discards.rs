@@ -52,8 +52,10 @@ fn read_at(table: Oid) -> Option<Position> {
         return None;
     }
     match isolation::is_read_committed() {
-        // Each statement has passed a barrier, unless the client has asked for none.
-        true => table_locks::first_use(table).filter(|_| session::is_local()),
+        // Each statement has passed a barrier, unless the client has asked for fewer.
+        true => {
+            table_locks::first_use(table).filter(|_| !session::is_each_statement_synchronized())
+        }
         false => Some(snapshot::position()),
     }
 }

@@ -6,10 +6,9 @@
 
 use std::time::{Duration, Instant};
 
-use interlock_changes::keys;
 use interlock_changes::schema::Name;
 use interlock_link::{Ask, LOCKS_PER_REQUEST_MAX, Lock, LockMode, WaitPolicy};
-use interlock_writeset::{Claim, FenceId, Key};
+use interlock_writeset::{FenceId, Key};
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, AclMode, Oid, SubTransactionId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -22,7 +21,7 @@ use crate::pg::backend::{Local, random};
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
 use crate::pg::tree::Tree;
-use crate::pg::{compat, isolation, link};
+use crate::pg::{compat, link};
 use crate::schema::record::targets::{ExpectedLock, Targets};
 
 /// How long a schema change waits for local writers to drain before it queues behind them.
@@ -107,7 +106,6 @@ fn queue(tables: &[Class], may_wait: bool) -> bool {
             fail(PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE, message);
         }
         has_waited |= grant.has_waited;
-        super::snapshots::require(grant.released);
     }
     has_waited
 }
@@ -126,10 +124,7 @@ pub fn queue_without_fence(targets: &[Oid], mode: u32, may_wait: bool) {
     }
     locks::tables::approach_strongly(&tables, mode, may_wait);
     queue(&tables, may_wait);
-    if !transaction::snapshot::advance() && isolation::stands_in_for_read_committed() {
-        let claim = |table: &Class| Claim::exclusive(keys::maintenance(table.name().key()));
-        transaction::check_before_use(tables.iter().map(claim));
-    }
+    let _ = transaction::snapshot::advance();
 }
 
 fn in_order_of(targets: &[Oid], mut tables: Vec<Class>) -> Vec<Class> {

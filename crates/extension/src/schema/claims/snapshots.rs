@@ -27,29 +27,6 @@ static ADOPTED: Local<Vec<(Oid, Position, Option<Position>)>> = Local::new(Vec::
 /// have moved rows between any tables, so it may now use only those that are the same as before.
 static IS_BEHIND: Local<bool> = Local::new(false);
 
-/// What the snapshot must have reached before it reads a table that has changed: the last schema
-/// change that defined a function which it has called, or the last release of a table's lock.
-static REQUIRED: Local<Position> = Local::new(Position(0));
-
-/// Notes that a function is about to be called or inlined. Its definition is always the newest.
-pub fn note_call(function: Oid) {
-    require(meaning_changed_at(function));
-}
-
-/// From now on the transaction must not miss a commit up to `position`, if it expects READ COMMITTED.
-pub fn require(position: Position) {
-    if position > REQUIRED.get() && !isolation::asked_for_repeatable_read() {
-        REQUIRED.set(position);
-    }
-}
-
-/// Under `REPEATABLE READ`, PostgreSQL too pairs new definitions with old rows, and `pg_dump` must
-/// not fail for that.
-fn meaning_changed_at(object: Oid) -> Position {
-    let at = last_change::of_meaning(object);
-    if at == Position(0) || isolation::asked_for_repeatable_read() { Position(0) } else { at }
-}
-
 /// The position from which the transaction claims this relation, if that is after its snapshot.
 pub fn adopted_at(relation: Oid) -> Option<Position> {
     ADOPTED.with(|all| all.iter().find(|it| it.0 == relation).and_then(|it| it.2))
@@ -62,7 +39,6 @@ fn known_definition(relation: Oid) -> Option<Position> {
 
 pub fn on_transaction_end() {
     IS_BEHIND.set(false);
-    REQUIRED.set(Position(0));
     ADOPTED.with(Vec::clear);
 }
 
@@ -91,18 +67,6 @@ pub unsafe fn check_query(query: &pg_sys::QueryDesc) {
         // The check of a foreign key may read the newest rows, and compare them with ours.
         let own = Some(query.crosscheck_snapshot).filter(|it| !it.is_null());
         check(relations, own.unwrap_or(query.snapshot));
-    }
-}
-
-/// Called before a value is drawn. A sequence always has its newest state, so the snapshot must not be
-/// from before it was restarted.
-pub fn check_sequence(sequence: &Class) {
-    // SAFETY: a plain global.
-    let is_older = || unsafe { pg_sys::FirstSnapshotSet } && last_change::of_lock(sequence.0.oid) > snapshot::position();
-    let expects_newest =
-        || !isolation::is_read_committed() && !isolation::asked_for_repeatable_read();
-    if expects_newest() && is_older() && !snapshot::advance() && !is_new(sequence) {
-        super::lose_to_schema_change();
     }
 }
 
@@ -139,7 +103,6 @@ unsafe fn check<I: Iterator<Item = Oid>>(relations: impl Fn() -> I, reads_with: 
     named_tables::before_use(&relations);
     let seen = snapshot::position();
     if IS_BEHIND.get()
-        || REQUIRED.get() > seen
         || table_locks::watch_reads()
         || relations().any(|it| last_change::of_lock(it) > seen)
     {
@@ -178,7 +141,7 @@ fn check_own_snapshot<I: Iterator<Item = Oid>>(relations: impl Fn() -> I) {
 /// Moves the snapshot if the statement must see later commits, and fails if it would miss one.
 fn catch_up(relations: &[Class], seen: Position) {
     let redefined = relations.iter().filter_map(|class| {
-        let at = last_change::of_definition(class.0.oid).max(meaning_changed_at(class.0.oid));
+        let at = last_change::of_definition(class.0.oid);
         (at > known_definition(class.0.oid).unwrap_or(seen).max(seen)).then_some((class, at))
     });
     let redefined: Vec<_> = redefined.collect();
@@ -187,14 +150,11 @@ fn catch_up(relations: &[Class], seen: Position) {
     let would_lose = |table: Oid| {
         last_change::of_lock(table) > seen && catalog::holds_lock(table, pg_sys::RowExclusiveLock)
     };
-    let misses_required = REQUIRED.get() > seen;
-    let must_move =
-        misses_required || !redefined.is_empty() || relations.iter().any(|it| would_lose(it.0.oid));
+    let must_move = !redefined.is_empty() || relations.iter().any(|it| would_lose(it.0.oid));
     if (has_new_locks || must_move) && snapshot::advance() {
         on_transaction_end();
         return table_locks::note_caught_up();
     }
-    IS_BEHIND.set(IS_BEHIND.get() || misses_required);
     let has_changed = |class: &Class| last_change::of_rows(class.0.oid) > seen;
     for (class, at) in redefined {
         if has_changed(class) {

@@ -178,11 +178,6 @@ pub fn note_caught_up() {
 /// never commit, and yet its client would believe what it read.
 pub fn note_stale_read() {
     STATEMENT_READ_STALE.set(effects::is_watching());
-    let lagging: Vec<_> = locks(|it| {
-        let lagging = it.strong.iter().filter(|(_, lock)| lock.stage == Stage::Lagging);
-        let from_snapshot = lagging.filter(|(_, lock)| snapshots::adopted_at(lock.table).is_none());
-        from_snapshot.map(|(&key, lock)| (Claim::exclusive(key), lock.name.clone())).collect()
-    });
     let mut lost = None;
     for_each(Stage::Lagging, |lock| {
         (lock.since, lock.stage) = (lock.since.min(snapshot_for(lock.table)), Stage::Settled);
@@ -191,10 +186,6 @@ pub fn note_stale_read() {
         }
     });
     ANY_UNSETTLED.set(false);
-    if lost.is_none() && !lagging.is_empty() && isolation::stands_in_for_read_committed() {
-        let has_rival = transaction::has_rival(lagging.iter().map(|it| it.0).collect());
-        lost = has_rival.then(|| lagging[0].1.clone());
-    }
     if let Some(table) = lost {
         transaction::abandoned::note_overtaken(&[]);
         snapshots::lose_to_change_of(&table);

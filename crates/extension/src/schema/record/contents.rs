@@ -80,7 +80,7 @@ pub fn lock(utility: &Utility) {
 fn is_dump(mode: u32) -> bool {
     // SAFETY: a plain global.
     let is_read_only = unsafe { pg_sys::XactReadOnly };
-    mode == pg_sys::AccessShareLock && is_read_only && isolation::asked_for_repeatable_read()
+    mode == pg_sys::AccessShareLock && is_read_only && !isolation::is_read_committed()
 }
 
 /// The tables that a `LOCK TABLE` has just locked.

@@ -162,7 +162,6 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
 
 /// Notes that a function is about to be called or inlined.
 pub fn note_call(function: Oid) {
-    crate::schema::claims::snapshots::note_call(function);
     let is_new = |watches: &mut Vec<Effects>| {
         watches.last().is_some_and(|it| !it.called.contains(&function))
     };
