@@ -1,6 +1,6 @@
 # A migration that uses a busy table and then drops a column of it gets `40001` at every run
 
-**State:** open
+**State:** mended
 
 **Scripts:** `xcopy-django-data-migration-never-commits.py`
 
@@ -15,8 +15,10 @@ The gateway fences the table for the third try on one connection, but each run o
 **Considered, and not built.** Telling the two apart takes a barrier at each read of any transaction that might later change the schema, which is what `interlock.locking` does. Undoing the fix brings back lost sales, which is worse.
 The error's hint now names `LOCK TABLE`.
 
-**Test.** `open::discards::a_migration_drops_a_column_of_a_table_that_was_written_after_its_backfill` is expected to fail.
+**Mended** by [the new default](../right-by-default.md). Each statement of the migration has a synchronized snapshot, so the check applies only to transactions with one snapshot or stale reads.
 
-## What to avoid
+**Test.** `transactions::libraries::a_migration_drops_a_column_of_a_table_that_was_written_after_its_backfill`.
+
+## What had to be avoided until then
 
 Begin the migration with `LOCK TABLE`: in Django, `RunSQL('LOCK shop_sale')`. One that begins with `AddField` on that table has the lock already. With `interlock.locking` on and default reads it does not show.

@@ -1,6 +1,6 @@
 # knex's `trx.commit()` confirms a sale whose `COMMIT` got `40001`
 
-**State:** open
+**State:** mended
 
 **Scripts:** `clients-knex-confirms-a-lost-commit.py`
 
@@ -23,9 +23,11 @@ On PostgreSQL at its defaults a rival does not fail a `COMMIT`, so such a progra
 
 So no answer reaches the program. Nor can the error come sooner: the rival may commit after the last statement has been answered. Only locks prevent that, which is what `interlock.locking` takes.
 
-**Test.** `open::drivers::knex_confirms_only_what_has_committed` is expected to fail. It models knex with raw messages, and so does not show whether a later knex is mended.
+**Mended** by [the new default](../right-by-default.md). A rival now waits for the row, so it cannot fail the `COMMIT`. knex still hides one that fails for another reason, as it does on PostgreSQL, where a deferred constraint lost it 596 of 896 sales. So it must not be used with `interlock.optimistic`.
 
-## What to avoid
+**Test.** `transactions::libraries::knex_confirms_only_what_has_committed`.
+
+## What had to be avoided until then
 
 With knex, use `await knex.transaction(async trx => ...)`, or `await trx.executionPromise` after `commit()`. With Lucid, turn `interlock.locking` on, under which the script loses nothing.
 A fault can then still fail a `COMMIT` unheard, as on PostgreSQL, and so can [the other causes of `40001`](../../docs/applications.md#locking-for-programs-that-never-retry).

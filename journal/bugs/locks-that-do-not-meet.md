@@ -15,6 +15,9 @@
 At most one of two such holders commits a write of its own. But what one does through a second connection is not protected. With locking off we sold a
 number twice under a row's lock and a plain `UPDATE`.
 
+**Rows are mended** by [the new default](../right-by-default.md), in which every write and every check of a foreign key locks its row. "With locking off" here now means with `interlock.optimistic` on, which asks for no such lock.
+The test is `transactions::first_writer::the_lock_of_a_plain_write_or_of_a_foreign_key_meets_those_of_other_members`.
+
 **Cause.** These meet only as claims, which a holder that rolls back never makes.
 
 **Mended.** [Locks that a client asks for by name](table-lock-and-row-lock-are-held-at-once.md) meet, and so do [those of schema changes and `TRUNCATE`](schema-change-passes-a-row-lock.md), and with locking on those of writers.

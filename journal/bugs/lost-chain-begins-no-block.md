@@ -1,6 +1,6 @@
 # The statements behind a `COMMIT AND CHAIN` that has lost commit one by one
 
-**State:** open, where that `COMMIT` is the first to get the error. Mended for a block that had already failed.
+**State:** mended
 
 **Scripts:** none
 
@@ -20,8 +20,10 @@ PostgreSQL begins no block either. But there a rival does not fail a commit, and
 **Considered, and not built.** For the other case, either way to stay in a block breaks a client that relies on PostgreSQL's rule, and ours, that a failed `COMMIT` ends its transaction.
 In a sound block its next writes would be confirmed and never committed. In a failed one its retry would fail for ever, unless it sent `ROLLBACK`.
 
-**Tests.** `clients::losers::nothing_commits_by_itself_behind_the_chain_of_a_failed_block`. `open::drivers::a_conflict_at_a_chain_stores_no_part_of_the_next_transaction` is expected to fail, and shows PostgreSQL's behaviour too.
+**Mended** by [the new default](../right-by-default.md). No rival fails that `COMMIT`. If it fails for another reason, no block begins, as on PostgreSQL.
 
-## What to avoid
+**Test.** `transactions::libraries::a_conflict_at_a_chain_stores_no_part_of_the_next_transaction`.
+
+## What had to be avoided until then
 
 Wait for the answer to `COMMIT AND CHAIN`, and run scripts with `ON_ERROR_STOP`. Or send `COMMIT` and `BEGIN` as separate requests, each with its own Sync.

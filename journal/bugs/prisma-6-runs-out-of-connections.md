@@ -1,6 +1,6 @@
 # Prisma 6 stops selling once ten `COMMIT`s have failed
 
-**State:** open
+**State:** mended
 
 **Scripts:** `clients-prisma-6-runs-out-of-connections.py`
 
@@ -13,8 +13,10 @@
 **Tried and failed.** A stand-in server answered each `COMMIT` with an error, two errors, an error and a failed block, a `FATAL` error, a closed connection, or a reset. With each of those the eleventh transaction hung.
 With the tag `ROLLBACK` the pool stays whole, but the lost sale is confirmed. The error [cannot come sooner](knex-confirms-a-lost-commit.md).
 
-**Test.** `open::drivers::prisma_6_has_connections_left_after_ten_conflicts` is expected to fail. It models the pool with raw messages.
+**Mended** by [the new default](../right-by-default.md). A conflict comes from the statement, after which Prisma rolls back and returns its connection. With `interlock.optimistic` on, it still loses one at each failed `COMMIT`.
 
-## What to avoid
+**Test.** `transactions::libraries::prisma_6_has_connections_left_after_ten_conflicts`.
+
+## What had to be avoided until then
 
 Use Prisma 7, or turn `interlock.locking` on. In both versions a conflict in a statement is `P2034`, and one at `COMMIT` is `TransactionWriteConflict` without a code: retry after both.

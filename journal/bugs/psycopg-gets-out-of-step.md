@@ -1,6 +1,6 @@
 # After a pipeline has lost at its Sync, psycopg 3 gives each statement an earlier one's result
 
-**State:** open, for a connection on which psycopg has never prepared a statement. Mended for all others.
+**State:** mended
 
 **Scripts:** `clients-psycopg-executemany-gets-out-of-step.py`
 
@@ -27,10 +27,12 @@ The failed call raises an error, though not always the `40001`. So does every la
 **What remains.** `prepare_threshold=None`, a pooler that renames statements, and a `pipeline()` on a connection that has prepared nothing yet. pg-cursor 2.22 meets the same error after an `INSERT ... RETURNING`
 outside a block, and hangs, since it ignores every error once it has the tag.
 
-**Tests.** `clients::losers::psycopg_confirms_nothing_after_a_pipeline_has_lost_at_its_sync`, with the real driver, and `a_sync_that_fails_after_a_flush_closes_no_session_but_that_of_psycopg`.
+**Mended** by [the new default](../right-by-default.md). A flushed pipeline has locked its rows, so no rival fails its Sync. With `interlock.optimistic` on it still can, as a deferred constraint does on PostgreSQL.
+
+**Test.** `transactions::libraries::psycopg_that_prepares_nothing_keeps_in_step_after_a_conflict`.
 `open::drivers::psycopg_that_prepares_nothing_keeps_in_step_after_a_conflict` is expected to fail. It models psycopg with raw messages, since a race within the driver decides which error it raises.
 
-## What to avoid
+## What had to be avoided until then
 
 Put `executemany(returning=True)`, a pipeline that fetches, and a pg-cursor that writes inside a transaction block. Close a connection that has raised anything but an error with a SQLSTATE, or use psycopg_pool, which lost nothing.
 

@@ -1,6 +1,6 @@
 # A copy and a `TRUNCATE` in two transactions can destroy an acknowledged sale
 
-**State:** open
+**State:** mended
 
 **Scripts:** `xcopy-autocommit-copy-then-truncate-still-loses.py`
 
@@ -20,8 +20,10 @@ It costs such a statement a round trip to a majority, and makes it wait on a mem
 - A barrier before all writes that read a table would cost many sales as much, and would miss the plain `SELECT`.
 - The gateway could remember what a connection has read, and fail its `TRUNCATE`. But a retry repeats only the `TRUNCATE`, which must then fail for ever or lose the sale after all.
 
-**Test.** `open::discards::a_copy_that_commits_before_the_truncation_has_every_acknowledged_sale` is expected to fail.
+**Mended** by [the new default](../right-by-default.md). Every statement is synchronized, so the gateway no longer guesses from the text which ones are copies. A client that asks for `auto` or `local` reads has asked for a copy that may be stale.
 
-## What to avoid
+**Test.** `transactions::libraries::a_copy_that_commits_before_the_truncation_has_every_acknowledged_sale`.
+
+## What had to be avoided until then
 
 Lock, copy and truncate in one transaction. With two, PostgreSQL too loses a sale that comes between them. If sales have been stopped, `SET interlock.consistency = synchronized` before the copy is enough, and so is `interlock.locking`.

@@ -85,7 +85,8 @@ fn a_writer_that_gets_a_lock_the_moment_that_a_change_releases_it_commits() {
     group.run("CREATE TABLE train (id int PRIMARY KEY, name text)");
     let (changer, writer, observer) = (client(&group), client(&group), group.operator(1));
     changer.run("BEGIN; CREATE INDEX ON train (name)");
-    writer.run("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT");
+    // This takes its snapshot, which may still move.
+    writer.run("BEGIN; PREPARE unused AS SELECT");
     let writing = writer.send("INSERT INTO train VALUES (1); COMMIT");
     let waits = "SELECT FROM pg_locks WHERE NOT granted AND relation = 'train'::regclass";
     wait_until("the writer waits", || !observer.run(waits).is_empty());

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use interlock_tests::{Group, Pending, Session, State, Stopped, run, wait_until};
+use interlock_tests::{Group, Mode, Pending, Session, State, Stopped, run, wait_until};
 
 const SEATS: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
                      INSERT INTO seat VALUES (1)";
@@ -44,7 +44,7 @@ fn enqueue(watcher: &Session, session: &Session, sql: &str) -> Pending {
 /// Only the applier's own report names the table. The member's later look does not.
 #[test]
 fn an_applier_reports_those_who_wait_for_a_row_along_with_its_holder() {
-    let group = Group::start_with(3, &["clients.backends_max=32"]);
+    let group = Group::found_in(Mode::Optimistic, 3, &["clients.backends_max=32"], &[]);
     group.run(SEATS);
     let [holder, watcher, first, second] = [(); 4].map(|()| group.synchronized(2));
     let pid = holder.number("BEGIN; UPDATE seat SET buyer = 'bob'; SELECT pg_backend_pid()");
@@ -95,7 +95,12 @@ fn a_client_that_is_extending_a_table_is_no_rival() {
 /// A stopped process is like one in code that never looks for interrupts.
 #[test]
 fn a_member_whose_holder_does_not_exit_steps_aside_and_harms_nobody_else() {
-    let group = Group::start_with(3, &["clients.backends_max=32", super::yielding::NO_YIELDING]);
+    let group = Group::found_in(
+        Mode::Optimistic,
+        3,
+        &["clients.backends_max=32", super::yielding::NO_YIELDING],
+        &[],
+    );
     group.run(SEATS);
     let (holder, bystander) = (group.synchronized(2), group.synchronized(2));
     bystander.run("BEGIN; INSERT INTO seat VALUES (2)");

@@ -1,9 +1,9 @@
-//! Makes a statement see whatever committed before it got its table locks, as it would under `READ
-//! COMMITTED`. Either the transaction's snapshot moves forward, or the transaction gets `40001`
+//! Makes a statement see whatever committed before it got its table locks, though its transaction has
+//! one snapshot. Either the transaction's snapshot moves forward, or the transaction gets `40001`
 //! when it uses a table that has changed since.
 //!
 //! This runs before each statement that uses rows. It has work to do only if the transaction has
-//! just locked a table against writers, or if a relation or a function has had a schema change since the snapshot.
+//! just locked a table against writers, or if a relation has had a schema change since the snapshot.
 
 use interlock_writeset::Position;
 use pgrx::pg_sys::panic::ErrorReport;

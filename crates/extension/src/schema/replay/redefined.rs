@@ -1,7 +1,7 @@
 //! Finds what a replay redefines without an `ACCESS EXCLUSIVE` lock on it.
 //!
-//! Every statement sees the newest definitions, and the rows of its snapshot. Whoever uses one of
-//! these objects with an older snapshot must therefore catch up (`snapshots.rs`).
+//! Every statement sees the newest definitions, and the rows of its snapshot. Whoever has planned
+//! with one of these objects, or has locked its rows, must therefore not go on as if it were the same.
 
 use interlock_changes::schema::Name;
 use interlock_writeset::Position;

@@ -1,0 +1,61 @@
+# READ COMMITTED for real, with the first writer winning
+
+## The problem
+
+Until this change every transaction had one snapshot, which could be stale, and its writes took no locks. Programs written for READ COMMITTED ran on that, and
+guards guessed where they could tell the difference. Using it as its users would showed that the guessing could not be finished. With default settings and no fault:
+
+- knex and Lucid confirmed 6% of contended sales that were not stored, because they take any answer to `COMMIT` for a success.
+- A pool missed its own insert: 558 of 4,800 updates changed no row.
+- A copy and a `TRUNCATE` lost 20 sales of 20, and the guard against that failed every migration that backfills and then drops a column.
+
+## The options
+
+Real drivers on three members, one run each of 900 sales. RR is REPEATABLE READ and RC is READ COMMITTED.
+
+| | As it was | Synchronized | Locks, RR | Locks, RC | **Locks, RC, first writer wins** |
+|---|--:|--:|--:|--:|--:|
+| knex, sales lost | 52 | 16 | 0 | 0 | **0** |
+| psycopg, calls out of step | 894 | 897 | 0 | 0 | **0** |
+| Copy, then truncate: lost of 20 | 20 | 0 | 0 | 0 | **0** |
+| Backfill, then drop | `40001` | `40001` | `40001` | commits | **commits** |
+| Read, then write: a seat is sold twice | no | no | no | **yes** | **no** |
+
+Barriers alone mend one case. One snapshot with locks still needs all the guards. Plain READ COMMITTED breaks promise 2. So the last column is the default, and the
+former path stays as `interlock.optimistic`, now honestly called REPEATABLE READ.
+
+## How the statement knows that it has lost
+
+| Way | Verdict |
+|---|---|
+| Compare the version's `xmin` with the first snapshot | The prototype. It misses a key that another deleted and this transaction inserts again, and a commit that only locked the row, to which the certifier would still make it lose at `COMMIT`. Kept only for equal rows, whose claims cannot tell one from another. |
+| Send a write set of checks through the log, as advisory locks do | Exact, but a round of consensus for each write that is in doubt. |
+| Trust the position that comes with a grant | It is only a bound: after a wait, and for any unique value, it is the manager's newest. Every insert would lose. |
+| **Ask the member's own certifier,** unless that bound already says no | Taken. It is the verdict's own test, for one exchange on a local socket. |
+
+A wrong guess: that a grant's position covers every rival. It left out jobs that the member had applied, since nobody has to wait for those. The manager now counts them.
+
+A new primary key is checked at the end of its statement, and not before the heap. Otherwise a plain duplicate would get `40001`, and "insert, and on `23505` do something else" would retry for nothing.
+
+## Beginning later
+
+A transaction that waits at `SELECT ... FOR UPDATE` must be able to write the row, or no queue would ever commit. We first meant to move its start to the grant and keep PostgreSQL's
+result, and so to delete `rerun.rs`. That sells a seat twice: the query lists the sold seats from its old snapshot, misses one that the holder sold meanwhile, and its client
+may then write that one. So the query is still run again, and if it cannot be, the start stays.
+
+## What went
+
+The moving of a snapshot in mid-transaction, the checks that a lock came too late for one, the recheck of `SKIP LOCKED`, foreign keys that read an old snapshot,
+duplicates that were turned into conflicts, and the gateway's guess from the text that a statement copies a table. `discards.rs` stays for transactions with one snapshot or stale reads.
+
+Two guards stay in the default mode. A caught `40001` still fails the `COMMIT`, since PostgreSQL would have made that write. And a commit that only locked a row still beats an older writer of it,
+because its claim is what protects an optimistic writer's rivals.
+
+## Promises that were reworded
+
+None of the customer's changed. Promise 2 is checked from the same moment as before, and promise 4 now covers every read that does not ask otherwise.
+
+| | Was | Why it changed |
+|---|---|---|
+| D1 | By default a transaction has one snapshot. | That was the cause of the losses above. Each statement now has its own, as on PostgreSQL, and each is still a prefix of the one order. |
+| D4 | Whatever commits could have committed at READ COMMITTED. | It now names the default mode. It never covered REPEATABLE READ, and an optimistic transaction is that. |
