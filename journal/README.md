@@ -49,7 +49,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [user-code](user-code.md): a sandbox and a digest instead of guessing what a user's function will do.
 - [failing-appliers](failing-appliers.md): statements that PostgreSQL accepts and that stopped every applier.
 - [rights-of-fences](rights-of-fences.md): what a role without rights could stop with fences, claims, turns and notifications.
-- [sequences](sequences.md): drawing values on every member without repeating one.
+- [sequences](sequences.md): one counter for each sequence, and the leases that came before it.
 - [sessions](sessions.md): settings, temporary tables, `NOTIFY` and advisory locks on pooled backends.
 
 ## Serving clients

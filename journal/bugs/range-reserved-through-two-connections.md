@@ -1,6 +1,6 @@
 # A range that is reserved through two connections can hold numbers that were drawn
 
-**State:** open
+**State:** mended
 
 **Scripts:** none; what is left of [this](range-reserved-by-a-maximum.md)
 
@@ -44,11 +44,7 @@ On a busy machine, with three members and four clients each:
 
 It was not kept: it mends one form only, and makes sales wait for the slowest member. A whole fix would have to order every draw that a client can learn of through the log, without a lock.
 
-**Test.** `open::divergence::a_range_is_reserved_through_another_member_than_drew_its_first_value`, which is expected to fail.
-
 **An independent tester** found the argument sound for what it claims: no rule at the `setval` both refuses every such range and lets an operator's unchanged `setval` succeed in the end. It does not exclude a fix at the draw, or one that refuses operators for good.
 The changed test is as strict: only the member differs, its steps still show the bug (3 of 3), and its former case, which got `40001` in 3 of 3, is now required to by an ordinary test.
 
-## What to avoid
-
-Call `nextval` and `setval` in one transaction. Or draw the numbers with `SELECT nextval(...) FROM generate_series(...)`, which never repeats one.
+**Fix.** A sequence has [one counter](../sequences.md#one-counter), so no draw is ever overtaken. The test is now `data::sequences_ranges::a_range_is_reserved_through_another_member_than_drew_its_first_value`.

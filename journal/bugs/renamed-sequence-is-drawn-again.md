@@ -1,6 +1,6 @@
 # What a transaction drew from a sequence that it had renamed is drawn again, if it does not commit
 
-**State:** open
+**State:** mended
 
 **Scripts:** none. It is what remains of [this](rename-lets-a-rollback-take-back-a-draw.md).
 
@@ -18,8 +18,4 @@ It stores the mark by PostgreSQL's `setval`, which takes that lock itself.
 
 **Not tried.** Writing the page and its WAL record by our own code, which every lease would then go through. The rename's claim would also have to pass its own lease. Refusing the draw would fail migrations that rename a table and then fill it.
 
-**Test.** `open::divergence::what_a_transaction_drew_from_a_sequence_that_it_renamed_…`.
-
-## What to avoid
-
-Commit the rename before you draw values that are used outside the transaction.
+**Fix.** The group knows a sequence by its committed name. A transaction that has it locked keeps the shared ceiling ahead of its copy, by a change that appliers write without the lock, which is what was "not tried" above. See [one counter](../sequences.md#one-counter). The test is now `data::sequences::what_a_transaction_drew_from_a_sequence_that_it_renamed_is_not_drawn_again_after_its_rollback`.

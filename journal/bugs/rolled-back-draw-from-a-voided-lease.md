@@ -1,6 +1,6 @@
 # A block that rolls back may have drawn a value that a `setval` had just given back
 
-**State:** open
+**State:** mended
 
 **Scripts:** none; what is left of [this](voided-lease-is-drawn-after-setval.md)
 
@@ -13,6 +13,4 @@ The value is drawn again. It is sold twice only if the client uses it although i
 
 **Rejected.** A barrier before each draw in a block would add a round trip to most sales, and was not built.
 
-**Test.** `open::divergence::what_a_block_drew_from_a_voided_lease_is_drawn_again_after_its_rollback`.
-
-**What to do.** Commit the transaction that drew a value, or use `synchronized` reads.
+**Fix.** There are no leases without `CACHE`. The [counter](../sequences.md#one-counter) has read every `setval` that was answered before a draw began. The test is now `data::sequences_set::what_a_block_drew_behind_a_setval_is_not_drawn_again_after_its_rollback`.

@@ -235,6 +235,12 @@ impl Certifier {
         self.fences.lift(id);
     }
 
+    /// Whether a fence or an open job would turn away a write set with this claim.
+    pub fn would_turn_away(&self, claim: Claim) -> bool {
+        self.fences.in_the_way(claim.key(), None).is_some()
+            || self.reservations.in_the_way(claim).is_some()
+    }
+
     pub fn has_open_jobs(&self) -> bool {
         !self.reservations.is_empty()
     }

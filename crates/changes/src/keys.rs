@@ -23,6 +23,11 @@ pub fn table(schema: &str, name: &str) -> Key {
     within(within(Key::from_hash(0), schema.as_bytes()), name.as_bytes())
 }
 
+/// Exclusive for a write set of its own that moves the page of the sequence with this key.
+pub fn sequence_state(sequence: Key) -> Key {
+    within(sequence, b"state")
+}
+
 /// Shared by a write set that holds this table in `ROW SHARE` mode, as `SELECT ... FOR` does;
 /// exclusive for a lock in `EXCLUSIVE` mode or above.
 pub fn row_lockers(table: Key) -> Key {

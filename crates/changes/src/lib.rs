@@ -8,11 +8,11 @@
 
 pub mod footprint;
 pub mod keys;
-pub mod lease;
 pub mod net;
 pub mod overlap;
 mod row;
 pub mod schema;
+pub mod sequence;
 pub mod stream;
 mod summary;
 
@@ -41,6 +41,8 @@ pub enum Change<'a> {
         at: Position,
         commits: u64,
     },
+    /// The ceiling of a sequence that its author has locked. It is applied without waiting for that lock.
+    LockedSequence(schema::Sequence),
 }
 
 /// An order to end a role's sessions on every member.
@@ -101,6 +103,7 @@ mod format_tests {
             ("row_lockers", keys::row_lockers(table)),
             ("readers", keys::readers(table)),
             ("values", keys::values(table)),
+            ("sequence_state", keys::sequence_state(table)),
             ("computed_entries", keys::computed_entries(table)),
             ("unchecked", keys::unchecked(table)),
             ("maintenance", keys::maintenance(table)),

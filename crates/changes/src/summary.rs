@@ -31,7 +31,7 @@ impl Summary {
                     continue;
                 }
                 Ok(Change::Schema(_)) => "schema change",
-                Ok(Change::Sequence(_)) => "sequence change",
+                Ok(Change::Sequence(_) | Change::LockedSequence(_)) => "sequence change",
                 Ok(Change::Notify(_)) => "notification",
                 Ok(Change::Terminate(_)) => "termination",
                 _ => "other change",

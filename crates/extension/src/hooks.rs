@@ -249,6 +249,7 @@ unsafe extern "C-unwind" fn process_utility(
             locks::first_writer::check();
             session::libraries::redirect_if_loaded();
         });
+        sequences::batches::after_statement();
     };
     // SAFETY: this is the outermost Rust frame, and it owns nothing.
     unsafe { rethrow::hook(run) };
@@ -387,10 +388,7 @@ unsafe extern "C-unwind" fn planner(
     // SAFETY: these are the arguments that the hook was called with. This frame owns nothing, so
     // an error in the planner may jump over it.
     unsafe {
-        let query = pg_sys::panic::pgrx_extern_c_guard(|| {
-            sequences::repairs::mark(&*query);
-            sequences::identity::redirect(query)
-        });
+        let query = pg_sys::panic::pgrx_extern_c_guard(|| sequences::identity::redirect(query));
         let is_marked = pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::examine(query, source));
         pg_sys::panic::pgrx_extern_c_guard(session::before_planning);
         let named =
@@ -456,7 +454,6 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             if is_client() {
                 schema::claims::snapshots::check_query(&*query);
                 schema::claims::fresh_plans::check_since(&*query, outset);
-                sequences::before_query(&*(*query).plannedstmt);
                 crate::capture::rows::routing::omit_detaching(&*query);
             }
             if transaction::is_capturing() {
@@ -514,6 +511,7 @@ unsafe extern "C-unwind" fn executor_end(query: *mut pg_sys::QueryDesc) {
     // SAFETY: this is the argument that the hook was called with.
     unsafe {
         transaction::statement::at_executor_end(query);
+        sequences::batches::after_statement();
         match PREVIOUS.get().executor_end {
             Some(next) => pg_guard_ffi_boundary(|| next(query)),
             None if keeps_executors() && pg_guard_ffi_boundary(|| executors::park(&mut *query)) => {
@@ -552,12 +550,11 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             session::on_commit_begun();
             transaction::caught_conflicts::check();
             schema::before_client_commit();
-            sequences::private::ship_changed();
+            sequences::before_commit();
             schema::claims::before_commit();
             schema::claim_weak_locks();
             session::before_commit();
             if !hand_off::is_needed() {
-                sequences::confirm_draws();
                 transaction::read_committed::release_snapshot();
                 session::before_local_commit();
             } else if in_place::is_in_procedure()

@@ -5,8 +5,6 @@
 
 use std::ffi::CStr;
 
-use std::time::Duration;
-
 use interlock_writeset::{
     Claim, FenceId, JobId, Key, MemberId, Outcome, Position, Timeline, TransactionId, Verdict,
     codec,
@@ -62,11 +60,10 @@ pub enum Ask<'a> {
     /// What [`OFFERED_EXTENSIONS_SQL`] gives on each other member that answers.
     Extensions,
     Sessions(SessionAsk),
-    /// Whether another member's fence stands around this key, as far as this member has read the log.
-    IsFenced(Key),
-    /// The earliest position that this member knows to cover all that was acknowledged anywhere before
-    /// this time on `CLOCK_MONOTONIC`. Answered once that is visible here.
-    Covering(Duration),
+    /// Like [`Self::Commit`], but answered as soon as it is certified, which waits for no applier.
+    Propose(#[serde(serialize_with = "codec::as_bytes")] &'a [u8]),
+    /// Answered with the verdict on this socket's last proposal, once its position is applied here.
+    AwaitProposal,
     /// Like [`Self::Synchronize`], unless a snapshot taken now is within the staleness bound.
     BeFresh,
     /// Whether any of these claims on rows of `table` would lose to a commit after `since`, as far as
@@ -134,8 +131,6 @@ pub enum Answer {
         sqlstate: String,
         message: String,
     },
-    IsFenced(bool),
-    Covering(Position),
     /// The key of a claim that would lose.
     Rival(Option<Key>),
 }

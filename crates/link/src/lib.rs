@@ -18,6 +18,7 @@
 mod backend_rpc;
 mod batch;
 mod clock;
+mod draw;
 mod locales;
 mod lock;
 mod report;
@@ -29,6 +30,7 @@ pub use backend_rpc::{
 };
 pub use batch::{Attempt, Batch, Changes, Fragment};
 pub use clock::{may_have_literal, may_read_the_clock};
+pub use draw::{Draw, Drawn, ValueBatch, Wish};
 pub use locales::LOCALES_IN_USE_SQL;
 pub use lock::{
     Grant, LOCK_SOCKET_NAME, LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk, LockListing,

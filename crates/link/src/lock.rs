@@ -246,6 +246,8 @@ pub enum LockAsk {
     IsDecided {
         xid: u32,
     },
+    /// Answered with [`LockAnswer::Drawn`].
+    Draw(crate::Draw),
 }
 
 /// Each ask is framed with a number, which its answer repeats. A further ask ends the wait for
@@ -260,6 +262,7 @@ pub enum LockAnswer {
     Registration(Option<Registration>),
     Listing(Vec<LockListing>),
     Decided(bool),
+    Drawn(crate::Drawn),
 }
 
 /// A lock that is held or wanted somewhere in the group.

@@ -17,6 +17,7 @@ mod releases;
 mod reports;
 mod screen;
 mod screener;
+pub mod sequences;
 mod table;
 mod watches;
 

@@ -15,6 +15,7 @@ use serde::Serialize;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
 
+use crate::sequences::Proposal;
 use crate::state::Shared;
 use crate::{CommitError, Failure, Fence, Replicator, history, locks};
 
@@ -42,7 +43,7 @@ pub fn listen(socket_dir: &Path, name: &str) -> Result<UnixListener, Failure> {
 pub async fn serve(replicator: Replicator, listener: UnixListener) -> Result<(), Failure> {
     loop {
         let socket = accept(&listener).await;
-        let mut backend = Backend { replicator: replicator.clone(), fence: None };
+        let mut backend = Backend { replicator: replicator.clone(), fence: None, proposal: None };
         replicator.shared.spawn(async move {
             let _ = backend.converse(socket).await;
             Ok(())
@@ -54,6 +55,7 @@ struct Backend {
     replicator: Replicator,
     /// The last fence it raised, which may have fallen since.
     fence: Option<Fence>,
+    proposal: Option<Proposal>,
 }
 
 impl Backend {
@@ -81,10 +83,15 @@ impl Backend {
                 Ok(()) => Answer::Done,
                 Err(why) => Answer::Failed { sqlstate: "57P03".into(), message: why.to_string() },
             },
-            Ask::Covering(time) => match self.replicator.covering(time).await {
-                Ok(position) => Answer::Covering(position),
-                Err(why) => Answer::Failed { sqlstate: "57P03".into(), message: why.to_string() },
-            },
+            Ask::Propose(write_set) => {
+                let (verdict, proposal) =
+                    Proposal::make(&self.replicator.shared, write_set).await?;
+                self.proposal = Some(proposal);
+                Answer::Verdict(verdict)
+            }
+            Ask::AwaitProposal => Answer::Verdict(
+                self.proposal.take().ok_or(CommitError::Malformed)?.applied().await?,
+            ),
             Ask::Commit(write_set) => {
                 Answer::Verdict(self.replicator.commit(Bytes::copy_from_slice(write_set)).await?)
             }
@@ -104,7 +111,6 @@ impl Backend {
             Ask::Rival { since, table, claims } => Answer::Rival(
                 history::find_rival(&self.replicator.shared, since, table, claims).await?,
             ),
-            Ask::IsFenced(key) => Answer::IsFenced(self.replicator.shared.is_fenced(key)),
             Ask::TakeOverLocks { fence, held } => {
                 self.replicator.shared.early_workers.open(fence, &held).await;
                 Answer::Done

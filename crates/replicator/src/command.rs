@@ -10,6 +10,7 @@ use interlock_writeset::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::CommitError;
 use crate::jobs::{JobCommand, JobError};
 use crate::voiding::VoidCommand;
 
@@ -71,4 +72,15 @@ pub enum Reply {
     Aborted(Arc<JobError>),
     Outcome(TransactionId, Outcome),
     Done,
+}
+
+impl Reply {
+    /// The reply to a write set.
+    pub fn into_verdict(self) -> Result<Verdict, CommitError> {
+        match self {
+            Self::Verdict(verdict) => Ok(verdict),
+            Self::Aborted(error) => Err(CommitError::Aborted(error)),
+            _ => unreachable!("a write set is answered with a verdict, unless it is voided"),
+        }
+    }
 }

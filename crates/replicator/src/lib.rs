@@ -27,7 +27,7 @@ mod jobs;
 mod locks;
 mod postgres;
 mod screening;
-mod soundings;
+mod sequences;
 mod state;
 mod state_machine;
 mod stats;
@@ -131,15 +131,6 @@ impl Replicator {
         }
     }
 
-    /// A visible position that covers all that was acknowledged anywhere before `time`.
-    async fn covering(&self, time: Duration) -> Result<Position, Unavailable> {
-        let known = self.shared.soundings.lock().covering(time);
-        match known {
-            Some(position) => Ok(position),
-            None => self.synchronize().await.map(|()| self.shared.applied.borrow().position),
-        }
-    }
-
     /// Puts an encoded write set through the log, and returns its verdict once that position is
     /// visible here. A loser waits too, so that its retry sees the winner.
     pub async fn commit(&self, write_set: Bytes) -> Result<Verdict, CommitError> {
@@ -215,11 +206,7 @@ impl Replicator {
         let proposed_at = Instant::now();
         let reply = reply.await.map_err(|_| CommitError::Unknown)?;
         self.shared.pacing.note_commit(proposed_at.elapsed());
-        match reply {
-            Reply::Verdict(verdict) => Ok(verdict),
-            Reply::Aborted(error) => Err(CommitError::Aborted(error)),
-            _ => unreachable!("a write set is answered with a verdict, unless it is voided"),
-        }
+        reply.into_verdict()
     }
 
     /// For a write set whose snapshot is older than the certifier's history.

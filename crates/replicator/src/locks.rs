@@ -143,6 +143,11 @@ impl Locks {
         self.proxy.lock().take_wanted()
     }
 
+    /// This member's registration, as far as the log has been read.
+    pub fn registration(&self) -> Option<Registration> {
+        self.proxy.lock().registration()
+    }
+
     pub fn backend_exited(&self, pid: i32) {
         self.with(|proxy| proxy.exited(pid));
     }
@@ -312,6 +317,7 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
             _ if standing != Standing::Online => refusal(standing),
             LockAsk::Acquire { request, .. } => acquire(shared, request).await,
             LockAsk::Release(release) => locks.release_and_confirm(release).await,
+            LockAsk::Draw(draw) => shared.sequences.draw(draw).await,
             LockAsk::List => locks.ask(Proxy::list).await,
             LockAsk::AwaitVerdict { xid, .. } => {
                 LockAnswer::Decided(!locks.hand_offs.await_verdict(xid).await)

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use interlock_certifier::Fence;
 use interlock_peer::{Index, Peer, PeerStatus, Vigil};
-use interlock_writeset::{FenceId, JobId, Key, MemberId, Position, Timeline, codec};
+use interlock_writeset::{FenceId, JobId, MemberId, Position, Timeline, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -19,7 +19,7 @@ use crate::flow::{Cuts, GOSSIP_CHANNEL, Monitor};
 use crate::history::Archive;
 use crate::jobs::{Coordinator, GroupView, Job, Pacing};
 use crate::locks::{KeptLocks, Locks};
-use crate::soundings::{self, Soundings};
+use crate::sequences::Sequences;
 use crate::state_machine::{Ledger, LedgerRequest};
 use crate::stats::SlowAppliers;
 use crate::voiding::Voiding;
@@ -52,8 +52,6 @@ struct InFlight {
     room: Option<OwnedSemaphorePermit>,
     /// A write set's locks, which are kept for as long.
     locks: Option<KeptLocks>,
-    /// A time of [`soundings::now`] before the command, or the job, was proposed.
-    began: Duration,
 }
 
 pub fn next_ticket() -> Ticket {
@@ -72,8 +70,6 @@ pub struct Shared {
     /// Writers are answered up to this position.
     pub pace: watch::Sender<Position>,
     pub fences: watch::Sender<Vec<(FenceId, MemberId)>>,
-    /// The same with their keys. It is a hint, and misses an exchange of keys within one round.
-    fenced: Mutex<Vec<Fence>>,
     /// The open jobs, as far as the log has been read.
     pub jobs: watch::Sender<Vec<Job>>,
     pub coordinator: Mutex<Coordinator>,
@@ -82,6 +78,7 @@ pub struct Shared {
     ledgers: mpsc::Sender<LedgerRequest>,
     pub archive: Archive,
     pub locks: Arc<Locks>,
+    pub sequences: Sequences,
     pub voiding: Voiding,
     /// The timeline of the last entry that was read.
     pub timeline: Mutex<Timeline>,
@@ -93,7 +90,6 @@ pub struct Shared {
     pub monitor: Mutex<Monitor>,
     gossip: Mutex<mpsc::Receiver<(MemberId, Bytes)>>,
     pub tally: Mutex<Tally>,
-    pub soundings: Mutex<Soundings>,
     pub slow_appliers: Mutex<SlowAppliers>,
     pub apply_rate: AtomicU64,
     pub is_unresponsive: AtomicBool,
@@ -128,7 +124,6 @@ impl Shared {
             applied: watch::Sender::default(),
             pace: watch::Sender::new(Position(u64::MAX)),
             fences: watch::Sender::default(),
-            fenced: Mutex::default(),
             jobs: watch::Sender::default(),
             coordinator: Mutex::default(),
             pacing: Pacing::default(),
@@ -136,13 +131,13 @@ impl Shared {
             ledgers,
             archive: Archive::default(),
             locks,
+            sequences: Sequences::default(),
             voiding: Voiding::default(),
             timeline: Mutex::default(),
             vigil: Vigil::default(),
             is_log_quiet: AtomicBool::new(false),
             standings: watch::Sender::new(Standing::Recovering),
             tally: Mutex::default(),
-            soundings: Mutex::default(),
             slow_appliers: Mutex::default(),
             apply_rate: AtomicU64::new(0),
             is_unresponsive: AtomicBool::new(false),
@@ -195,11 +190,9 @@ impl Shared {
 
     /// Waits until all that was committed before this call is applied.
     pub async fn barrier(&self) {
-        let (began, on_the_machines_clock) = (self.now(), soundings::now());
+        let began = self.now();
         self.applied_through(self.peer.read_index().await).await;
         self.keep_fresh_until(began + self.config.staleness_max);
-        let position = self.applied.borrow().position;
-        self.soundings.lock().note(on_the_machines_clock, position);
     }
 
     /// A copy of the ledger as far as the log has been read, unless the replicator has stopped.
@@ -247,7 +240,7 @@ impl Shared {
                 standing => return Err(CommitError::Refused(standing)),
             }
             let (waiter, room) = (Some(waiter), Some(room));
-            in_flight.insert(ticket, InFlight { waiter, room, locks, began: soundings::now() });
+            in_flight.insert(ticket, InFlight { waiter, room, locks });
         }
         Ok((bytes, reply))
     }
@@ -263,7 +256,7 @@ impl Shared {
         let (waiter, reply) = oneshot::channel();
         let mut in_flight = self.in_flight.lock();
         let waiter = (self.standing() == Standing::Online).then_some(waiter);
-        in_flight.insert(ticket, InFlight { waiter, room: None, locks, began: soundings::now() });
+        in_flight.insert(ticket, InFlight { waiter, room: None, locks });
         reply
     }
 
@@ -288,22 +281,18 @@ impl Shared {
         }
     }
 
-    /// Each reply comes with the position that gave it, which is visible.
-    pub fn answer(&self, replies: impl ExactSizeIterator<Item = (Position, Ticket, Reply)>) {
+    /// Hands out replies whose positions are visible.
+    pub fn answer(&self, replies: impl ExactSizeIterator<Item = (Ticket, Reply)>) {
         if replies.len() == 0 {
             return;
         }
         let found: Vec<_> = {
             let mut in_flight = self.in_flight.lock();
             replies
-                .filter_map(|(at, ticket, reply)| Some((at, in_flight.remove(&ticket)?, reply)))
+                .filter_map(|(ticket, reply)| Some((in_flight.remove(&ticket)?, reply)))
                 .collect()
         };
-        for (at, command, reply) in found {
-            // A commit itself must count as later than all that went before it on this member.
-            if matches!(reply, Reply::Verdict(_)) {
-                self.soundings.lock().note(command.began, Position(at.0 - 1));
-            }
+        for (command, reply) in found {
             drop(command.locks);
             if let Some(waiter) = command.waiter {
                 let _ = waiter.send(reply);
@@ -339,16 +328,6 @@ impl Shared {
         if *self.fences.borrow() != standing {
             self.fences.send_replace(standing);
         }
-        let (mut fenced, outline) = (self.fenced.lock(), |it: &Fence| (it.id, it.keys().len()));
-        if !fenced.iter().map(outline).eq(fences.iter().map(outline)) {
-            *fenced = fences.to_vec();
-        }
-    }
-
-    /// Whether another member has fenced this key. On this one, PostgreSQL's own lock is in the way.
-    pub fn is_fenced(&self, key: Key) -> bool {
-        let is_foreign = |fence: &&Fence| fence.holder != self.config.member;
-        self.fenced.lock().iter().filter(is_foreign).any(|fence| fence.keys().contains(&key))
     }
 
     pub fn set_jobs(&self, open: &[Job]) {

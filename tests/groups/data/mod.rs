@@ -8,6 +8,8 @@ mod large;
 mod malformed;
 mod rows;
 mod sequences;
+mod sequences_order;
+mod sequences_ranges;
 mod sequences_set;
 mod unfit_entries;
 mod values;

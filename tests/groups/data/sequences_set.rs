@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use interlock_tests::{Group, Session, Stopped, wait_until};
+use interlock_dev::{Link, Rig};
+use interlock_tests::{Group, MemberId, Mode, Session, Stopped, eventually, wait_until};
 
 use crate::transactions::snapshots::PATIENT;
 
@@ -20,23 +21,39 @@ fn start(settings: &[&str]) -> Group {
     group
 }
 
+fn start_in(mode: Mode) -> Group {
+    let group = Group::found_in(mode, 3, &[PATIENT], &[]);
+    group.run(TICKET);
+    group
+}
+
 fn sell_until_values_are_left(seller: &Session) {
-    wait_until("its lease has values left", || {
+    wait_until("the ceiling is ahead", || {
         seller.run("INSERT INTO ticket SELECT FROM generate_series(1, 5)");
         seller.number("SELECT (SELECT last_value FROM number) - max(n) FROM ticket") > 1
     });
 }
 
-/// Member 2 draws by `draw` after `set` was acknowledged, and before it has applied that.
-fn draw_behind(group: &Group, set: &str, draw: &str) -> Option<i64> {
+/// Nothing shows that a member will go on waiting, so it is watched for this long.
+const WATCH: Duration = Duration::from_secs(1);
+
+/// Member 2 asks by `draw` after `set` was acknowledged, and before it has applied that. Its block
+/// ends by `end`.
+fn draw_behind_until(group: &Group, set: &str, draw: &str, end: &str) -> i64 {
     let seller = group.session(2);
     sell_until_values_are_left(&seller);
     let appliers = Stopped::appliers(group, &[2]);
     group.synchronized(1).run(set);
-    let drawn = seller.number(&format!("BEGIN; {draw}"));
+    let (drawn, start) = (seller.send(&format!("BEGIN; {draw}")), Instant::now());
+    wait_until("it has had its time", || drawn.is_answered() || start.elapsed() > WATCH);
     drop(appliers);
-    let outcome = seller.try_run("COMMIT").inspect_err(|error| assert_eq!(error.code, "40001"));
-    outcome.ok().map(|_| drawn)
+    let drawn = drawn.wait().unwrap().pop().unwrap().parse().unwrap();
+    seller.run(end);
+    drawn
+}
+
+fn draw_behind(group: &Group, set: &str, draw: &str) -> i64 {
+    draw_behind_until(group, set, draw, "COMMIT")
 }
 
 #[test]
@@ -57,19 +74,26 @@ fn a_member_that_is_behind_sells_nothing_from_a_lease_that_setval_has_voided() {
 fn a_transaction_that_only_draws_commits_no_value_of_a_lease_that_setval_has_voided() {
     let group = start(&[]);
     let drawn = draw_behind(&group, REPAIR, "SELECT nextval('number')");
-    assert_ne!(drawn, Some(group.synchronized(1).number(SALE)));
+    assert_eq!(drawn + 1, group.synchronized(1).number(SALE));
+}
+
+#[test]
+fn what_a_block_drew_behind_a_setval_is_not_drawn_again_after_its_rollback() {
+    let group = start(&[]);
+    let drawn = draw_behind_until(&group, REPAIR, "SELECT nextval('number')", "ROLLBACK");
+    assert_eq!(drawn + 1, group.synchronized(1).number(SALE));
 }
 
 #[test]
 fn a_sale_does_not_lose_to_a_range_that_is_reserved_beyond_it() {
     let group = start(&[]);
     let reserve = "SELECT setval('number', nextval('number') + 99)";
-    assert!(draw_behind(&group, reserve, SALE).is_some());
+    assert!(draw_behind(&group, reserve, SALE) > 100);
 }
 
 #[test]
 fn a_sequence_is_not_set_back_below_sales_that_the_snapshot_misses() {
-    let group = start(&[]);
+    let group = start_in(Mode::Default);
     let seller = group.synchronized(1);
     let by_variable = "DO $$DECLARE m int := (SELECT max(n) FROM ticket); BEGIN PERFORM setval('number', m); END$$";
     for operator in [1, 2].map(|id| group.synchronized(id)) {
@@ -78,10 +102,7 @@ fn a_sequence_is_not_set_back_below_sales_that_the_snapshot_misses() {
                 seller.run(SALE);
                 operator.run(&format!("BEGIN; {first}"));
                 seller.run(SALE);
-                match set {
-                    REPAIR => drop(operator.run(set)),
-                    _ => drop(operator.fails(set, "40001")),
-                }
+                operator.run(set);
                 operator.run("COMMIT");
                 seller.run(SALE);
                 assert_eq!(seller.number(REPEATS), 0, "{first}; {set}");
@@ -92,16 +113,13 @@ fn a_sequence_is_not_set_back_below_sales_that_the_snapshot_misses() {
 
 #[test]
 fn a_lock_on_another_table_does_not_let_a_sequence_be_set_back_below_sales() {
-    let group = start(&[]);
+    let group = start_in(Mode::Default);
     group.run("CREATE TABLE other ()");
     let (seller, operator) = (group.synchronized(1), group.synchronized(2));
     seller.run(SALE);
     operator.run("BEGIN; LOCK other; TABLE other");
     seller.run(SALE);
-    if let Err(error) = operator.try_run(&format!("{REPAIR}; COMMIT")) {
-        assert_eq!(error.code, "40001");
-        operator.run("ROLLBACK");
-    }
+    operator.run(&format!("{REPAIR}; COMMIT"));
     seller.run(SALE);
     draw_behind(&group, &format!("BEGIN; LOCK other; {REPAIR}; COMMIT"), SALE);
     seller.run(SALE);
@@ -152,29 +170,29 @@ fn a_setval_does_not_lose_to_an_earlier_one_of_its_own_transaction() {
 
 #[test]
 fn an_earlier_setval_of_its_own_does_not_hide_a_sale_from_a_transaction() {
-    let group = start(&[]);
+    let group = start_in(Mode::Default);
     let (operator, seller) = (group.synchronized(1), group.synchronized(2));
     let forward = "SELECT setval('number', last_value + 1000) FROM number";
     for is_sold_first in [true, false] {
         seller.run(SALE);
-        let maximum = operator.number("BEGIN; SELECT max(n) FROM ticket");
+        operator.run("BEGIN; SELECT max(n) FROM ticket");
         for is_sale in [is_sold_first, !is_sold_first] {
             drop(if is_sale { seller.run(SALE) } else { operator.run(forward) });
         }
-        operator.fails(&format!("SELECT setval('number', {maximum})"), "40001");
-        operator.run("ROLLBACK");
+        let maximum = operator.number(&format!("{REPAIR}; COMMIT"));
+        assert_eq!((seller.number(SALE), seller.number(REPEATS)), (maximum + 1, 0));
     }
 }
 
-/// A table of its own for each trial, whose first sale is the last that the operator's snapshot has.
+/// A table of its own for each trial, whose later sales come after the operator's first statement.
 fn set_back_from_an_old_snapshot(group: &Group, member: u64, first: &str, set: &str) {
     group.run(&format!("DROP TABLE ticket; {TICKET}"));
     let (seller, operator) = (group.synchronized(1), group.synchronized(member));
     seller.run(SALE);
     operator.run(&format!("BEGIN; {first}"));
     seller.run("INSERT INTO ticket SELECT FROM generate_series(1, 3)");
-    operator.fails(set, "40001");
-    operator.run("ROLLBACK");
+    operator.run(&format!("{set}; COMMIT"));
+    seller.run(SALE);
     operator.run(&format!("BEGIN; LOCK ticket; {first}; {set}; COMMIT"));
     seller.run(SALE);
     assert_eq!(seller.number(REPEATS), 0, "{set}");
@@ -182,7 +200,7 @@ fn set_back_from_an_old_snapshot(group: &Group, member: u64, first: &str, set: &
 
 #[test]
 fn a_sequence_is_not_restarted_below_sales_that_the_snapshot_misses() {
-    let group = start(&[]);
+    let group = start_in(Mode::Default);
     for (member, alter) in [
         (1, "SEQUENCE number RESTART"),
         (2, "TABLE ticket ALTER n RESTART"),
@@ -197,7 +215,7 @@ fn a_sequence_is_not_restarted_below_sales_that_the_snapshot_misses() {
 
 #[test]
 fn a_sale_of_its_own_does_not_let_a_transaction_set_a_sequence_back_below_later_ones() {
-    let group = start(&[]);
+    let group = start_in(Mode::Default);
     set_back_from_an_old_snapshot(
         &group,
         1,
@@ -238,25 +256,85 @@ fn with_locking_on_no_number_is_sold_twice_beside_a_setval() {
     let (operator, seller) = (group.session(1), group.session(2));
     seller.run(SALE);
     seller.run(&format!("BEGIN; {SALE}"));
-    operator.run(REPAIR);
-    seller.fails("COMMIT", "40001");
+    let repair = operator.send(&format!("BEGIN; LOCK ticket; {REPAIR}; COMMIT"));
+    seller.run("COMMIT");
+    assert_eq!(repair.wait().unwrap(), ["2"]);
+    assert_eq!(seller.number(SALE), 3);
 
     // Such a session passes no barrier.
-    sell_until_values_are_left(&seller);
     seller.run("SET interlock.consistency = local");
-    seller.run("BEGIN");
+    sell_until_values_are_left(&seller);
     let appliers = Stopped::appliers(&group, &[2]);
-    operator.run("SELECT setval('number', last_value + 1000) FROM number");
-    seller.run("SELECT nextval('number')");
+    let set = operator.number("SELECT setval('number', last_value + 1000) FROM number");
+    let drawn = seller.send("SELECT nextval('number')");
     drop(appliers);
+    assert_eq!(drawn.wait().unwrap(), [(set + 1).to_string()]);
+}
+
+/// PostgreSQL does the same, since nothing keeps the sale out.
+#[test]
+fn a_setval_fails_no_sale_in_flight_and_gives_its_number_again() {
+    let group = start_in(Mode::Default);
+    let (operator, seller) = (group.session(1), group.session(2));
+    seller.run(SALE);
+    let sold = seller.number(&format!("BEGIN; {SALE}"));
+    operator.run(REPAIR);
+    seller.run("COMMIT");
+    assert_eq!(seller.number(SALE), sold);
+}
+
+/// On PostgreSQL the operator would have waited for the sale's lock.
+#[test]
+fn an_optimistic_sale_loses_to_a_setval_under_the_lock_of_its_row() {
+    let group = start_in(Mode::Optimistic);
+    group.run("CREATE TABLE gate (id int PRIMARY KEY, n int); INSERT INTO gate VALUES (1, 0)");
+    let (operator, seller) = (group.synchronized(1), group.synchronized(2));
+    let sale = format!("BEGIN; UPDATE gate SET n = n + 1; {SALE}");
+    seller.run(&format!("{sale}; COMMIT"));
+    seller.run(&sale);
+    operator.run(&format!("BEGIN; UPDATE gate SET n = 0; {REPAIR}; ROLLBACK"));
     seller.fails("COMMIT", "40001");
+    seller.run(&format!("{sale}; COMMIT"));
+    assert_eq!(seller.number(REPEATS), 0);
+}
+
+#[test]
+fn a_setval_that_is_canceled_has_taken_effect_or_never_will() {
+    let group = Group::start_rigged(3, &[Rig::Links]);
+    group.run(TICKET);
+    group.assert_identical();
+    let far = group.follower();
+    let (operator, reader) = (group.local(far), group.synchronized(group.others(&[far])[0]));
+    operator.run("SET statement_timeout = 50");
+    group.dev().set_link(MemberId(far), Link { delay_ms: 150, ..Link::default() }).unwrap();
+    let answer = operator.try_run("SELECT setval('number', 1000)").map_err(|it| it.code);
+    let at_once = reader.number("SELECT last_value FROM number");
+    group.dev().set_link(MemberId(far), Link::default()).unwrap();
+    // A member's proposals are logged in order.
+    eventually(|| group.try_session(far)?.try_run("INSERT INTO ticket VALUES (0)"));
+    let later = reader.number("SELECT last_value FROM number");
+    assert!(later == at_once || answer == Err("08007".into()), "{answer:?}: {at_once}, {later}");
+}
+
+/// A backup that ended then would keep that page.
+#[test]
+fn a_setval_under_a_table_lock_is_not_stored_before_its_transactions_rows() {
+    let group = start_in(Mode::Default);
+    let (client, watcher) = (group.session(1), group.operator(2));
+    client.run("INSERT INTO ticket SELECT FROM generate_series(1, 20)");
+    group.assert_identical();
+    let file = "SELECT pg_relation_filenode('number')";
+    let before = watcher.number(file);
+    client.run("BEGIN; LOCK ticket; DELETE FROM ticket; SELECT setval('number', 1, false); COMMIT");
+    group.assert_identical();
+    // Only the commit of the rows makes a new file the sequence's.
+    assert_ne!(watcher.number(file), before);
+    assert_eq!(group.session(2).number(SALE), 1);
 }
 
 /// A backup or a void would keep whatever state the member is in.
 #[test]
 fn a_sequence_is_not_set_back_before_the_earlier_commits_are_applied() {
-    /// Nothing shows that a member will go on waiting, so it is watched for this long.
-    const WATCH: Duration = Duration::from_secs(1);
     let group = start(&["replication.appliers=4"]);
     group.run("CREATE TABLE other (n int)");
     let (client, holder, watcher) = (group.session(1), group.synchronized(2), group.operator(2));
@@ -277,23 +355,40 @@ fn a_sequence_is_not_set_back_before_the_earlier_commits_are_applied() {
     group.assert_identical();
 }
 
-#[test]
-fn a_tables_own_sequence_is_not_set_back_below_numbers_that_were_drawn_apart() {
-    let group = Group::start(1);
-    let (operator, seller) = (group.synchronized(1), group.synchronized(1));
-    for table in [TICKET, "CREATE TABLE ticket (n int); CREATE SEQUENCE number OWNED BY ticket.n"] {
+/// Each sale draws in a transaction of its own. The operator's transaction is older than the last.
+fn set_to_the_maximum_after_a_sale(tables: &[&str], set: &str) {
+    let group = Group::in_mode(Mode::Default, 1);
+    let (operator, seller) = (group.session(1), group.session(1));
+    for table in tables {
         group.run(&format!("DROP TABLE IF EXISTS ticket; {table}"));
         let sell = || {
             let number = seller.number("SELECT nextval('number')");
             seller.run(&format!("INSERT INTO ticket VALUES ({number})"));
+            number
         };
         sell();
         operator.run("BEGIN; SELECT 1");
-        sell();
-        let maximum = operator.number("SELECT max(n) FROM ticket");
-        operator.fails(&format!("SELECT setval('number', {maximum})"), "40001");
-        operator.run("ROLLBACK");
-        sell();
-        assert_eq!(seller.number(REPEATS), 0);
+        let sold = sell();
+        let next = operator.number("SELECT max(n) + 1 FROM ticket");
+        operator.run(&format!("{}; COMMIT", set.replace("NEXT", &next.to_string())));
+        assert_eq!(sell(), sold + 1);
     }
+}
+
+#[test]
+fn a_tables_own_sequence_is_not_set_back_below_numbers_that_were_drawn_apart() {
+    let owned = "CREATE TABLE ticket (n int); CREATE SEQUENCE number OWNED BY ticket.n";
+    set_to_the_maximum_after_a_sale(&[TICKET, owned], "SELECT setval('number', NEXT - 1)");
+}
+
+#[test]
+fn a_maximum_does_not_set_a_sequence_back_below_numbers_that_were_drawn_apart() {
+    let apart = "CREATE TABLE ticket (n int); CREATE SEQUENCE number";
+    set_to_the_maximum_after_a_sale(&[apart], "SELECT setval('number', NEXT - 1)");
+}
+
+#[test]
+fn a_maximum_does_not_set_a_sequence_back_that_its_transaction_has_altered() {
+    let restart = "ALTER SEQUENCE number START NEXT; ALTER SEQUENCE number RESTART";
+    set_to_the_maximum_after_a_sale(&[TICKET], restart);
 }

@@ -128,7 +128,8 @@ impl<'a> Applier<'a> {
                     crate::tuning::pacing::pausable(|| schema::apply(&change, self.attempt));
                 }
                 Change::Terminate(termination) => session::terminate::apply(&termination),
-                Change::Sequence(change) => sequences::apply(&change, self.is_job),
+                Change::Sequence(change) => sequences::page::apply(&change, self.is_job),
+                Change::LockedSequence(change) => sequences::page::apply_past_lock(&change),
                 Change::Notify(notification) => session::notify::apply(&notification),
                 Change::Void(commit) => voided::record(&commit),
                 Change::ConfirmVoid { at, commits } => voided::confirm(at, commits),

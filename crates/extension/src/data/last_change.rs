@@ -4,7 +4,6 @@
 //! a snapshot's is the same now as in that snapshot. Relations share slots by their OIDs. That can
 //! make one seem to have changed, which costs at most a `40001`, and never hides a change.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -29,9 +28,6 @@ struct Shared {
 }
 
 static SHARED: Local<*const Shared> = Local::new(std::ptr::null());
-
-/// The sequences that this applier has set since it last committed.
-static SET: Local<BTreeSet<usize>> = Local::new(BTreeSet::new());
 
 fn shared() -> &'static Shared {
     // SAFETY: `attach_memory` ran in the postmaster, and shared memory outlives every backend.
@@ -60,7 +56,7 @@ fn slot(relation: Oid) -> usize {
     relation.to_u32() as usize % SLOTS
 }
 
-/// The last commit that wrote rows of this table, emptied it or rewrote it, or set this sequence.
+/// The last commit that wrote rows of this table, emptied it or rewrote it.
 pub fn of_rows(table: Oid) -> Position {
     Position(shared().rows[slot(table)].load(SeqCst))
 }
@@ -95,14 +91,8 @@ pub fn record_function_change(position: Position) {
     shared().functions.store(position.0, SeqCst);
 }
 
-/// Notes that this applier's transaction has set a sequence. A lease does not count.
-pub fn note_set(sequence: Oid) {
-    SET.with(|set| set.insert(slot(sequence)));
-}
-
-/// Records the tables whose rows this applier's transaction has written, and the sequences it has set.
+/// Records the tables whose rows this applier's transaction has written.
 pub fn record_rows(position: Position) {
-    SET.with(std::mem::take).into_iter().for_each(|at| shared().rows[at].store(position.0, SeqCst));
     compat::written_tables(|table, _| shared().rows[slot(table)].store(position.0, SeqCst));
 }
 

@@ -126,6 +126,11 @@ pub fn await_free(lock: Lock) {
     }
 }
 
+/// The number of this backend's last request for locks.
+pub fn last_request() -> u64 {
+    STATE.with(|state| state.last_request)
+}
+
 fn last_ask() -> u64 {
     STATE.with(|state| state.last_ask)
 }

@@ -69,7 +69,7 @@ pub fn require_gateway() {
 }
 
 fn ask_quietly(ask: &Ask) -> Answer {
-    if matches!(ask, Ask::Commit(_) | Ask::Fence { .. }) {
+    if matches!(ask, Ask::Commit(_) | Ask::Propose(_) | Ask::Fence { .. }) {
         require_gateway();
     }
     // The socket is put back only after a whole exchange, so that an interrupt closes it.
@@ -135,7 +135,7 @@ impl Write for Cancelable {
 
 fn raise_if_failed(answer: Answer) -> Answer {
     match answer {
-        // A lease or a fence may be in doubt, but the client's transaction is not: this aborts it.
+        // A ceiling or a fence may be in doubt, but the client's transaction is not: this aborts it.
         Answer::Failed { sqlstate, .. } if sqlstate == "08007" => {
             fail_with("25006", "cannot go on after losing contact with the group")
         }

@@ -99,9 +99,6 @@ fn run_as(kind: Kind, utility: &Utility) {
         Kind::Copy => {
             snapshots::check_copy(Tree(utility.node()));
             let copy = Tree(utility.node()).get::<pg_sys::CopyStmt>();
-            if copy.is_some_and(|it| !it.is_from) {
-                sequences::before_rows_are_told();
-            }
             crate::capture::rows::routing::around_copy(copy, || sequences::identity::copy(utility));
         }
         Kind::Lock => contents::lock(utility),
@@ -113,10 +110,7 @@ fn run_as(kind: Kind, utility: &Utility) {
         Kind::ConcurrentIndex => index::create_concurrently(utility),
         Kind::ConcurrentDrop => online::drop_index(utility),
         Kind::ConcurrentDetach => online::detach::run(utility),
-        Kind::Definition => {
-            sequences::check_restarts(Tree(utility.node()));
-            races::as_conflicts(|| record::define(utility))
-        }
+        Kind::Definition => races::as_conflicts(|| record::define(utility)),
     }
     if locks_unseen {
         named_tables::note_locked();

@@ -1,35 +1,34 @@
-//! Sequences that never repeat a committed value, whichever member draws it.
+//! `nextval`, `setval`, `currval` and `lastval` for sequences that have one counter in the group.
 //! README.md has the argument.
 
+pub mod batches;
 pub mod bypass;
+mod cache;
+mod counter;
 pub mod currval;
 mod draws;
 pub mod identity;
-mod leases;
+mod names;
+pub mod page;
 pub mod private;
-mod ranges;
-pub mod repairs;
+mod set;
 
 use std::time::Duration;
 
-use interlock_changes::lease::Limits;
-use interlock_changes::schema::Sequence;
-use interlock_link::{Answer, Ask, Lock, LockMode};
-use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid, SysCacheIdentifier};
+use interlock_changes::sequence::Limits;
+use interlock_link::{Lock, LockMode};
+use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid};
 use pgrx::{PgRelation, PgSqlErrorCode};
 
-pub use self::draws::{claim as claim_draws, confirm as confirm_draws};
-use self::leases::Reserved;
-pub use self::leases::{attach_memory, request_memory};
-pub use self::ranges::{before_query, before_rows_are_told, check_restarts};
-use crate::capture::convoy;
+pub use self::cache::{attach_memory, request_memory};
+pub use self::draws::claim as claim_draws;
+use crate::capture::{convoy, transaction};
 use crate::locks;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
 use crate::pg::settings::{is_client, refuse_in_background};
-use crate::pg::sys;
 use crate::pg::tree::Tree;
-use crate::pg::{isolation, link};
+use crate::schema::claims::{fences, table_locks};
 use crate::sql_function;
 
 sql_function!("interlock_nextval", nextval);
@@ -40,9 +39,37 @@ sql_function!("interlock_lastval", lastval);
 /// How often a draw asks again while a job has reserved its sequence.
 const RESERVATION_POLL: Duration = Duration::from_millis(10);
 
+/// How long a call keeps asking, apart from its waits for locks, before it gives `40001`.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// A schema change of the sequence is in the way.
+struct Reserved;
+
+/// A schema change is about to lock these relations.
+pub fn before_change(relations: impl IntoIterator<Item = Oid>) {
+    let is_shared = |it: &Class| {
+        it.is(pg_sys::RELKIND_SEQUENCE)
+            && !fences::encloses(it.name().key())
+            && !table_locks::has_created(it.0.oid)
+    };
+    catalog::replicated(relations)
+        .into_iter()
+        .filter(is_shared)
+        .for_each(|it| counter::close(it.0.oid));
+}
+
+pub fn before_commit() {
+    batches::give_back();
+    // It may have renamed their schemas.
+    if transaction::is_job() {
+        before_change(draws::sequences());
+    }
+    private::ship_changed();
+}
+
 pub fn on_transaction_end() {
     draws::on_transaction_end();
-    ranges::on_transaction_end();
+    batches::on_transaction_end();
 }
 
 fn arguments<'a>(call: FunctionCallInfo) -> &'a [pg_sys::NullableDatum] {
@@ -122,13 +149,12 @@ fn when_free(
     call: FunctionCallInfo,
     attempt: fn(FunctionCallInfo, &PgRelation) -> Result<i64, Reserved>,
 ) -> Datum {
-    await_known_change(oid_argument(call));
     let mut polled = Duration::ZERO;
     loop {
         let sequence = sequence_argument(call);
         match attempt(call, &sequence) {
             Ok(value) => return value.into(),
-            Err(Reserved) if polled > leases::PATIENCE => leases::give_up(&sequence),
+            Err(Reserved) if polled > PATIENCE => give_up(&sequence),
             Err(Reserved) => await_change(&sequence),
         }
         // A job may have reserved it without its lock, as one does that renames its schema.
@@ -137,31 +163,22 @@ fn when_free(
     }
 }
 
-/// With locking on, a transaction's first use of a sequence waits for whoever is known to be altering
-/// it. A value from this member's lease would need nobody's consent, and then fail the commit.
-fn await_known_change(sequence: Oid) {
-    let may_wait = is_client() && isolation::is_locking() && !convoy::is_running();
-    if !may_wait || catalog::holds_lock(sequence, pg_sys::RowExclusiveLock) {
-        return;
-    }
-    let class = Class::of(sequence).filter(|it| it.is(pg_sys::RELKIND_SEQUENCE));
-    let Some(key) = class.filter(Class::is_lockable).map(|it| it.name().key()) else { return };
-    if matches!(link::ask(&Ask::IsFenced(key)), Answer::IsFenced(true)) {
-        locks::await_free(Lock { key, mode: LockMode::StrongTable });
-    }
-}
-
-/// With locking on, waits for whoever is altering a sequence on any member. It first gives back the
+/// Waits for whoever is altering a sequence on any member. It first gives back the
 /// lock that [`open`] has just taken, which that transaction's worker will need.
 fn await_change(sequence: &PgRelation) {
     let mode = pg_sys::RowExclusiveLock;
     // SAFETY: `open` took this lock, and the relation stays open.
     unsafe { pg_sys::UnlockRelationOid(sequence.oid(), mode as _) };
     let has_used_it = catalog::holds_lock(sequence.oid(), mode);
-    if has_used_it || !isolation::is_locking() || convoy::is_running() {
-        leases::give_up(sequence);
+    if has_used_it || convoy::is_running() {
+        give_up(sequence);
     }
     locks::await_free(Lock { key: class_of(sequence).name().key(), mode: LockMode::StrongTable });
+}
+
+fn give_up(sequence: &PgRelation) -> ! {
+    let message = format!("could not reserve values of sequence \"{}\"", sequence.name());
+    fail(PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE, message)
 }
 
 fn try_nextval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Reserved> {
@@ -170,22 +187,24 @@ fn try_nextval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Res
     if !expression.is_some_and(identity::is_for_identity) {
         require(sequence, pg_sys::ACL_USAGE | pg_sys::ACL_UPDATE);
     }
-    let leased = is_shared(sequence, c"nextval()").then(|| {
-        crate::capture::transaction::snapshot::note_drawn(sequence.oid());
-        leases::draw(sequence)
-    });
-    let leased = leased.transpose()?.flatten();
-    let value = leased.map(|it| it.value).unwrap_or_else(|| {
-        private::note_changed(&[sequence.oid()]);
-        let value = crate::pg::compat::next_value(sequence.oid());
-        private::note_state(sequence);
-        value
-    });
+    let is_shared = is_shared(sequence, c"nextval()");
+    let value = if is_shared { draw_shared(sequence)? } else { private::draw(sequence) };
     currval::remember(sequence.oid(), value, true);
-    if leased.is_some_and(|it| !it.is_first) {
-        currval::note_leased(sequence.oid(), value, ranges::Moment::now(), ranges::is_telling());
-    }
     Ok(value)
+}
+
+fn draw_shared(sequence: &PgRelation) -> Result<i64, Reserved> {
+    if let Some(value) = batches::pop(sequence.oid()) {
+        return Ok(value);
+    }
+    if private::is_locked(sequence) {
+        private::take(sequence);
+        return Ok(private::draw(sequence));
+    }
+    match page::cache_size(sequence) {
+        1 => batches::refill(sequence),
+        size => cache::draw(sequence, size),
+    }
 }
 
 fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Reserved> {
@@ -193,7 +212,7 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
     let is_called = arguments(call).get(2).is_none_or(|flag| flag.value.value() != 0);
     require(sequence, pg_sys::ACL_UPDATE);
     let is_shared = is_shared(sequence, c"setval()");
-    let Limits { min, max, .. } = limits(sequence);
+    let Limits { min, max, .. } = page::limits(sequence);
     if !(min..=max).contains(&value) {
         let name = sequence.name();
         fail(
@@ -203,18 +222,18 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
             ),
         );
     }
-    let is_repair = repairs::is_repair(call, sequence.oid());
-    if !is_repair {
-        ranges::check(sequence, (value, is_called));
-        ranges::check_other_sessions(sequence, (value, is_called));
-    }
+    batches::forget(sequence.oid());
     if is_shared {
-        crate::capture::transaction::before_immediate_effect();
+        transaction::before_immediate_effect();
+        // The value may rest on what was done under a table lock. Only the verdict shows that the lock held.
+        if table_locks::holds_any() || private::is_locked(sequence) {
+            private::take(sequence);
+        }
     }
-    if !(is_shared && leases::set(sequence, (value, is_called), is_repair)?) {
-        private::note_changed(&[sequence.oid()]);
-        store(sequence, value, is_called);
-        private::note_state(sequence);
+    if is_shared && !private::is_private(sequence) {
+        set::set(sequence, (value, is_called))?;
+    } else {
+        private::set(sequence, (value, is_called));
     }
     if is_called {
         currval::remember(sequence.oid(), value, false);
@@ -225,7 +244,6 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
 fn currval(call: FunctionCallInfo) -> Datum {
     let sequence = sequence_argument(call);
     require(&sequence, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
-    currval::note_told(|it| it == sequence.oid());
     currval::current(sequence.oid()).map(Datum::from).unwrap_or_else(|| {
         fail(
             PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -244,53 +262,5 @@ fn lastval(_: FunctionCallInfo) -> Datum {
     };
     let sequence = open(sequence);
     require(&sequence, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
-    currval::note_told(|it| it == sequence.oid());
     value.into()
-}
-
-fn definition(sequence: &PgRelation) -> sys::FormData_pg_sequence {
-    catalog::row(SysCacheIdentifier::SEQRELID, sequence.oid()).expect("the sequence is open")
-}
-
-fn limits(sequence: &PgRelation) -> Limits {
-    let row = definition(sequence);
-    Limits { increment: row.seqincrement, min: row.seqmin, max: row.seqmax, cycle: row.seqcycle }
-}
-
-/// `last_value` and `is_called`, as the sequence's one page has them.
-fn stored(sequence: &PgRelation) -> (i64, bool) {
-    // SAFETY: a sequence has one page with one tuple, which we read under the page's lock.
-    unsafe {
-        let buffer = pg_sys::ReadBuffer(sequence.as_ptr(), 0);
-        pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_SHARE as _);
-        let page = pg_sys::BufferGetPage(buffer);
-        let tuple = pg_sys::PageGetItem(page, pg_sys::PageGetItemId(page, 1));
-        let header = (*tuple.cast::<pg_sys::HeapTupleHeaderData>()).t_hoff;
-        let state = tuple.add(header.into()).cast::<sys::FormData_pg_sequence_data>().read();
-        pg_sys::UnlockReleaseBuffer(buffer);
-        (state.last_value, state.is_called)
-    }
-}
-
-/// PostgreSQL's own `setval`.
-fn store(sequence: &PgRelation, last_value: i64, is_called: bool) {
-    let arguments = [sequence.oid().into(), last_value.into(), is_called.into()].map(Some);
-    // SAFETY: the arguments are of the types that it takes.
-    unsafe { pgrx::direct_function_call_as_datum(pg_sys::setval3_oid, &arguments) };
-}
-
-/// Applies a certified change. The page is written in place, so doing it again does no harm. But no
-/// rollback would undo that, so a job, which may yet abort, writes to a file of its own.
-pub fn apply(change: &Sequence, is_job: bool) {
-    let sequence = catalog::open_named(&change.name, pg_sys::RowExclusiveLock);
-    if is_job && !private::is_private(&sequence) {
-        crate::pg::compat::copy_to_new_file(sequence.oid());
-        // SAFETY: a transaction is running.
-        unsafe { pg_sys::CommandCounterIncrement() };
-    }
-    store(&sequence, change.last_value, change.is_called);
-    if change.voids_leases {
-        leases::forget(sequence.oid());
-        crate::data::last_change::note_set(sequence.oid());
-    }
 }

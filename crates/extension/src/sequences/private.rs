@@ -6,28 +6,36 @@ use std::collections::BTreeMap;
 
 use interlock_changes::Change;
 use interlock_changes::schema::Sequence;
+use interlock_changes::sequence::{State, Values};
+use interlock_writeset::Position;
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, Oid};
 
-use super::{class_of, leases, store, stored};
+use super::set::{self, Cause};
+use super::{class_of, page};
 use crate::capture::transaction;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::compat;
 use crate::pg::settings::is_client;
-use crate::schema::{as_role, claims};
+use crate::schema::claims::{self, fences};
+
+/// For each so many values that have been drawn from a copy, its shared ceiling is raised by one more
+/// than is needed. So a bulk load costs few commits, and a few draws leave no gap.
+const DRAWS_PER_SPARE_VALUE: u64 = 4;
 
 /// Sequences that may be private, each with whether it changed since its state was last shipped.
 static TOUCHED: Local<Vec<(Oid, bool)>> = Local::new(Vec::new());
 
-/// A sequence that is private only because it was out of reach. On one server it would have kept its
-/// file, so the rollback to a savepoint must not take back what was drawn.
+/// A private copy that one server would not have made. No rollback may take back what is drawn from
+/// it, so the shared page's ceiling is kept ahead of it.
 #[derive(Clone, Copy)]
 struct Taken {
     file: Oid,
-    /// The shared state that it was copied from.
-    mark: (i64, bool),
-    state: (i64, bool),
+    /// The shared page has held this from position `seen` on.
+    ceiling: State,
+    seen: Position,
+    draws: u64,
 }
 
 static TAKEN: Local<BTreeMap<u32, Taken>> = Local::new(BTreeMap::new());
@@ -36,55 +44,59 @@ pub fn is_private(sequence: &PgRelation) -> bool {
     compat::has_file_of_this_transaction(sequence)
 }
 
-/// Makes the sequence private if an applier could not change it while this transaction lasts.
-/// If a savepoint's rollback has discarded an earlier copy, it goes on from where that had got to.
-pub fn take_if_out_of_reach(sequence: &PgRelation) -> bool {
-    let class = class_of(sequence);
+/// Whether the transaction keeps everybody else from the sequence, as after renaming it. The counter
+/// would refuse it too.
+pub(super) fn is_locked(sequence: &PgRelation) -> bool {
     // SAFETY: the sequence is open.
-    let is_locked =
+    let has_lock =
         unsafe { pg_sys::CheckRelationLockedByMe(sequence.as_ptr(), pg_sys::ShareLock as _, true) };
-    let earlier = TAKEN.with(|all| all.get(&sequence.oid().to_u32()).copied());
-    if !(is_locked || earlier.is_some() || claims::is_out_of_reach(&class.name())) {
-        return false;
-    }
-    take(sequence);
-    let mark = stored(sequence);
-    let state = earlier.map_or(mark, |it| it.state);
-    // Others may have been given the same values since.
-    if earlier.is_some_and(|it| it.mark != mark) {
-        leases::give_up(sequence);
-    }
-    if state != mark {
-        note_changed(&[sequence.oid()]);
-        restore(sequence, state);
-    }
-    let taken = Taken { file: class_of(sequence).0.relfilenode, mark, state };
-    TAKEN.with(|all| all.insert(sequence.oid().to_u32(), taken));
-    true
+    has_lock || fences::encloses(class_of(sequence).name().key())
 }
 
-/// Puts back what the client had the right to do when it drew, whatever it may do now.
-fn restore(sequence: &PgRelation, (last_value, is_called): (i64, bool)) {
-    // SAFETY: a plain global. After an error, the abort restores it.
-    let was_read_only = unsafe { (&raw mut pg_sys::XactReadOnly).replace(false) };
-    as_role(pg_sys::BOOTSTRAP_SUPERUSERID.into(), 0, || store(sequence, last_value, is_called));
-    // SAFETY: as above.
-    unsafe { pg_sys::XactReadOnly = was_read_only };
-}
-
-/// Call after PostgreSQL's own code has drawn from the sequence, or set it.
-pub fn note_state(sequence: &PgRelation) {
-    let (oid, file) = (sequence.oid().to_u32(), class_of(sequence).0.relfilenode);
-    if let Some(taken) = TAKEN.with(|all| all.get(&oid).copied()).filter(|it| it.file == file) {
-        let state = stored(sequence);
-        TAKEN.with(|all| all.insert(oid, Taken { state, ..taken }));
-    }
-}
-
-/// Makes the sequence private, so that what is done to it commits with the transaction.
-pub fn take(sequence: &PgRelation) {
+/// Makes the sequence private, so that its state commits with the transaction.
+pub(super) fn take(sequence: &PgRelation) {
     transaction::excused(|| compat::copy_to_new_file(sequence.oid()));
     claims::claim_locked(&[]);
+    let (file, seen) = (class_of(sequence).0.relfilenode, claims::settled_position());
+    let taken = Taken { file, ceiling: page::read(sequence), seen, draws: 0 };
+    TAKEN.with(|all| all.insert(sequence.oid().to_u32(), taken));
+}
+
+/// PostgreSQL's own `nextval`.
+pub(super) fn draw(sequence: &PgRelation) -> i64 {
+    note_changed(&[sequence.oid()]);
+    let value = compat::next_value(sequence.oid());
+    keep_ceiling_ahead(sequence, (value, true), Cause::Ceiling);
+    value
+}
+
+/// PostgreSQL's own `setval`.
+pub(super) fn set(sequence: &PgRelation, state: State) {
+    note_changed(&[sequence.oid()]);
+    keep_ceiling_ahead(sequence, state, Cause::Setval);
+    page::write(sequence, state);
+}
+
+fn keep_ceiling_ahead(sequence: &PgRelation, state: State, cause: Cause) {
+    let (oid, file) = (sequence.oid().to_u32(), class_of(sequence).0.relfilenode);
+    let Some(mut taken) = TAKEN.with(|all| all.get(&oid).copied()).filter(|it| it.file == file)
+    else {
+        return;
+    };
+    let limits = page::limits(sequence);
+    let is_beyond = limits.is_beyond(state, taken.ceiling);
+    if is_beyond {
+        let spare = if cause == Cause::Ceiling { taken.draws / DRAWS_PER_SPARE_VALUE } else { 0 };
+        let spare = Values::after(state, limits, spare).filter(|_| spare > 0).map(|it| it.end());
+        taken.ceiling = spare.filter(|&it| limits.is_beyond(it, state)).unwrap_or(state);
+    }
+    // The counter may have values below a `setval`, even under the same ceiling. This ends it.
+    if is_beyond || cause == Cause::Setval {
+        set::raise_past_lock(sequence, taken.ceiling, taken.seen, cause);
+        taken.seen = transaction::visible_position();
+    }
+    taken.draws += 1;
+    TAKEN.with(|all| all.insert(oid, taken));
 }
 
 /// Takes note of those among `relations` that are replicated sequences.
@@ -103,23 +115,17 @@ pub fn note_changed(relations: &[Oid]) {
 /// Called before each schema change, which may rename a sequence or check its state, and before
 /// the commit.
 pub fn ship_changed() {
-    let taken: Vec<Oid> = TAKEN.with(|all| all.keys().map(|&it| it.into()).collect());
-    for class in catalog::replicated(taken) {
-        let sequence = catalog::open(class.0.oid, pg_sys::RowExclusiveLock);
-        if !is_private(&sequence) {
-            take_if_out_of_reach(&sequence);
-        }
-    }
     let changed: Vec<Oid> = TOUCHED.with(|touched| {
         touched.iter_mut().filter_map(|it| std::mem::take(&mut it.1).then_some(it.0)).collect()
     });
     for class in catalog::replicated(changed) {
         let sequence = catalog::open(class.0.oid, pg_sys::AccessShareLock);
         if is_private(&sequence) {
-            let (last_value, is_called) = stored(&sequence);
+            let (last_value, is_called) = page::read(&sequence);
             let state = Sequence { name: class.name(), last_value, is_called, voids_leases: true };
             transaction::push(&Change::Sequence(state));
-            // The page may be written in place, so all earlier commits must be visible first.
+            // A job writes it to a new file, so a backup has it with the transaction's rows or not at all.
+            transaction::make_job("setval");
             transaction::set_alone();
         }
     }

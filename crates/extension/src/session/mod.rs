@@ -270,10 +270,6 @@ fn discarded(target: pg_sys::DiscardMode::Type) {
         advisory::release_all();
         tell_gateway(&Report::Deallocate(None));
     }
-    // A pool sends `DISCARD ALL`, and the client may go on through another connection.
-    if target == pg_sys::DiscardMode::DISCARD_SEQUENCES {
-        currval::disclaim();
-    }
     if matches!(target, pg_sys::DiscardMode::DISCARD_ALL | pg_sys::DiscardMode::DISCARD_SEQUENCES) {
         currval::discard();
     }

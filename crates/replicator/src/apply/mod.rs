@@ -34,8 +34,10 @@ use self::worker::Workers;
 use crate::command::{Reply, Ticket};
 use crate::locks::{Inbox, LockService};
 use crate::postgres::Connection;
+use crate::sequences::SequenceService;
 use crate::state::{Applied, Shared};
 use crate::state_machine::{Ledger, Step};
+use crate::voiding::Event;
 use crate::{Failure, JobError, Standing, Tally, backend_rpc};
 
 /// Log read at one go. Certifying more than this between batches would leave appliers idle.
@@ -107,6 +109,7 @@ struct Follower {
     ledger: Ledger,
     schedule: Schedule,
     locks: LockService,
+    sequences: SequenceService,
     /// Free appliers. The last to come back goes first, because its caches are warm.
     free: Vec<Applier>,
     busy: JoinSet<Ended>,
@@ -166,6 +169,7 @@ impl Follower {
         }
         Ok(Self {
             locks: LockService::new(shared.clone(), lock_notes, ledger.certifier.roster()),
+            sequences: SequenceService::new(shared.clone()),
             voids: Voids::start(&shared),
             found,
             last_record: Position::default(),
@@ -214,7 +218,10 @@ impl Follower {
                     }
                     failed => self.recover(failed).await?,
                 },
-                _ = lock_ticks.tick() => self.locks.tick(),
+                _ = lock_ticks.tick() => {
+                    self.locks.tick();
+                    self.sequences.tick();
+                }
                 Some(request) = requested.recv() => request(&self.ledger),
                 entries = reader.next(READ_BYTES), if self.schedule.has_room() => {
                     let entries = entries.map_err(|error| Failure::Log(error.to_string()))?;
@@ -224,6 +231,7 @@ impl Follower {
                     self.certify(&entries)?;
                 }
                 () = self.locks.hear() => {}
+                () = self.sequences.hear() => {}
                 _ = standings.changed(), if awaits_recovery => {}
                 _ = pace.changed(), if paced => {}
                 () = async { tokio::time::sleep(CAP_STEP).await }, if capped => {}
@@ -251,6 +259,7 @@ impl Follower {
                 tasks += usize::from(effect.task.is_some());
                 if let Some(roster) = &effect.roster {
                     self.locks.follow(roster);
+                    self.sequences.follow(roster);
                 }
                 if let Some((registration, release)) = &effect.release {
                     passes_turn |= release.owner.pid == 0;
@@ -259,6 +268,9 @@ impl Follower {
                 self.schedule.push(position, effect.task);
                 if let Some(event) = effect.voiding {
                     has_news = true;
+                    if matches!(*event, Event::Voided(_)) {
+                        self.sequences.note_void(position);
+                    }
                     self.voids.learn(position, *event, &mut self.schedule);
                 }
                 let ended = effect.endings.into_iter().map(|ending| {
@@ -272,6 +284,7 @@ impl Follower {
                 for (caller, reply) in own.into_iter().chain(ended) {
                     self.tally.count(&reply);
                     if caller.incarnation == me {
+                        self.sequences.certified(caller.ticket, position, &reply);
                         self.replies.push_back((position, caller.ticket, reply));
                     }
                 }
@@ -383,12 +396,13 @@ impl Follower {
         let applied = Applied { position, index };
         self.shared.applied.send_if_modified(|old| std::mem::replace(old, applied) != applied);
         self.locks.flush(&self.ledger, position);
+        self.sequences.flush(&self.ledger, position);
         self.shared.set_jobs(self.ledger.jobs.open());
         *self.shared.tally.lock() = self.tally;
         *self.shared.timeline.lock() = self.ledger.lineage.timeline;
 
         let due = self.replies.partition_point(|&(at, ..)| at <= position.min(limit));
-        let corrected = |(at, ticket, reply)| (at, ticket, self.voids.correct(at, reply));
+        let corrected = |(at, ticket, reply)| (ticket, self.voids.correct(at, reply));
         self.shared.answer(self.replies.drain(..due).map(corrected));
         self.voids.passed(position, limit, &self.shared);
     }

@@ -163,7 +163,7 @@ impl Schedule {
     }
 
     /// A batch has committed. So have all before it, even if their news is still on the way.
-    /// Says whether they did more than lease sequence values or pulse, which goes on while writers are
+    /// Says whether they did more than raise sequences' ceilings or pulse, which goes on while writers are
     /// held up.
     pub fn committed(&mut self, upto: Position) -> bool {
         let is_lease = |work: &Work| {

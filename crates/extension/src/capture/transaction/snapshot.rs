@@ -20,8 +20,6 @@ struct State {
     /// The relations that its statements have read or written. A savepoint's rollback removes
     /// none, because the client has seen what they returned.
     used: IndexSet<Oid, FxBuildHasher>,
-    /// The sequences that it has drawn from.
-    drawn: IndexSet<Oid, FxBuildHasher>,
     /// A statement has run with the snapshot. One that was only parsed or prepared has not.
     has_run: bool,
     /// When the message began in which a query fixed the snapshot, until a query of another runs.
@@ -36,7 +34,6 @@ struct State {
 static STATE: Local<State> = Local::new(State {
     position: None,
     used: IndexSet::with_hasher(FxBuildHasher),
-    drawn: IndexSet::with_hasher(FxBuildHasher),
     has_run: false,
     fixed_in: None,
     has_moved: false,
@@ -183,7 +180,7 @@ pub fn has_used_what_changed_after(position: Position, used_before: usize) -> bo
         last_change::of_meaning(table) > position && holds_lock(table, pg_sys::RowShareLock)
     };
     let mut found = STATE.with(|it| {
-        let used = it.used.iter().take(used_before).chain(&it.drawn);
+        let used = it.used.iter().take(used_before);
         used.copied().any(|relation| has_changed(relation) || is_redefined(relation))
     });
     // No plan names the partitions that rows were routed to. And a schema change can invalidate
@@ -229,11 +226,6 @@ pub fn note_used(relations: impl Iterator<Item = Oid>) {
     });
 }
 
-/// Notes that a value was drawn. A transaction that began after a `setval` could not have drawn it.
-pub fn note_drawn(sequence: Oid) {
-    STATE.with(|it| it.drawn.insert(sequence));
-}
-
 /// Whether an earlier statement could read this relation: its plan or its `COPY` named it.
 pub fn has_planned(relation: Oid) -> bool {
     STATE.with(|it| it.used.contains(&relation))
@@ -260,8 +252,6 @@ pub fn forget() {
     STATE.with(|it| {
         (it.position, it.has_moved, it.is_fixed) = (None, false, false);
         (it.before_schema_change, it.has_run, it.fixed_in) = (None, false, None);
-        it.drawn.clear();
-        it.drawn.shrink_to(KEPT_RELATIONS_MAX);
         it.used.clear();
         it.used.shrink_to(KEPT_RELATIONS_MAX);
     });

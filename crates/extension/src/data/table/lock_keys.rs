@@ -45,13 +45,13 @@ impl LockKeys {
         })
     }
 
-    /// For a sequence, the key that is shared by those who draw from it. Leases claim its own key.
+    /// For a sequence, the key that is shared by those who draw from it. Ceilings share its own key.
     pub fn drawers(&self) -> Key {
         self.row_lockers
     }
 
-    /// For a sequence with locking on, the key that is shared by those who draw without a barrier.
-    pub fn unsynchronized_drawers(&self) -> Key {
+    /// For a sequence, the key that is also shared by those of them whose writes take no locks.
+    pub fn unlocked_drawers(&self) -> Key {
         self.readers
     }
 

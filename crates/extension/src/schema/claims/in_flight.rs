@@ -40,9 +40,11 @@ pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects) {
     let drops_field = effects.dropped_any && targets::row_type_is_used(&relations);
     let rename = tree.get::<pg_sys::RenameStmt>();
     let schema_rename = rename.filter(|it| it.renameType == ObjectType::OBJECT_SCHEMA);
-    if let Some(rename) = schema_rename {
-        claims::note_renamed_schema(crate::pg::tree::word(rename.newname));
-    } else if !effects.changed_immutable && !drops_field && !reshapes_values(tree, targets) {
+    if schema_rename.is_none()
+        && !effects.changed_immutable
+        && !drops_field
+        && !reshapes_values(tree, targets)
+    {
         return;
     }
     let changed =

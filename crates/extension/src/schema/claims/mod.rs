@@ -41,8 +41,6 @@ struct Held {
     /// The same for the claims on the schema.
     checked_from: FxHashMap<Claim, Position>,
     covered: Covered,
-    /// The names that it has given to schemas by renaming them.
-    schema_names: FxHashSet<String>,
     /// Tables whose writers are stopped although it has not locked them, by every name they have had.
     stopped: Vec<(Oid, Name)>,
 }
@@ -193,7 +191,7 @@ pub fn before_commit() {
     // its rows are hashed from. Others' claims would not meet its own, so it takes the whole table.
     for (table, name) in stopped {
         let holds = |mode| catalog::holds_lock(table, mode);
-        // A sequence has no such claims, and the transaction would lose to its own lease. If it drew
+        // A sequence has no such claims, and the transaction would lose to its own ceiling. If it drew
         // from a copy instead, it has the lock that is claimed below.
         let has_rows = Class::of(table).is_none_or(|it| !it.is(pg_sys::RELKIND_SEQUENCE));
         if has_rows && (holds(pg_sys::RowShareLock) || holds(pg_sys::RowExclusiveLock)) {
@@ -231,31 +229,18 @@ pub fn move_epoch() {
     transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::SCHEMA_EPOCH), SCHEMA);
 }
 
-pub fn note_renamed_schema(new_name: &str) {
-    held(|held| held.schema_names.insert(new_name.to_owned()));
-}
-
-/// Whether a write set sent apart from this transaction could not reach the relation: it would
-/// run into our own fence, or use a name that only we can see.
-pub fn is_out_of_reach(name: &Name) -> bool {
-    fences::encloses(name.key())
-        || HELD.with(|held| held.as_ref().is_some_and(|it| it.schema_names.contains(&name.schema)))
-}
-
 /// Certifies one change apart from the running transaction, and waits until it is applied here.
 pub fn commit_apart(change: &Change, mut set: WriteSet) -> Verdict {
     // The gateway does not see this commit.
     link::ask(&Ask::Sessions(SessionAsk::MayCommit(std::process::id().cast_signed())));
     set.job.iter_mut().for_each(|job| job.running = transaction::begin_wait_for_workers());
-    let is_setval = matches!(change, Change::Sequence(it) if it.voids_leases);
-    if is_setval || transaction::has_held_advisory_lock() {
+    if transaction::has_held_advisory_lock() {
         set.locks = crate::locks::registration();
     }
     let mut changes = Vec::new();
     change.write(&mut changes);
     let encoded = codec::encode(&WriteSet { changes: &changes, ..set });
-    let ask = if matches!(change, Change::Schema(_)) { link::ask_for_commit } else { link::ask };
-    match ask(&Ask::Commit(&encoded)) {
+    match link::ask_for_commit(&Ask::Commit(&encoded)) {
         Answer::Verdict(Verdict::LocksLost) => crate::locks::raise_lost(),
         Answer::Verdict(verdict) => verdict,
         other => panic!("the member answered a commit with {other:?}"),

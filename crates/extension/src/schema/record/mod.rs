@@ -58,6 +58,7 @@ pub fn define(utility: &Utility) {
     let reads_by_snapshot = alter_table::reads_constraints_by_snapshot(original);
     let is_exempt = is_temporary || targets::creates_temporary(original) || login_of.is_some();
     let has_waited = !is_exempt && footprint::wait_for_related(&source, original);
+    sequences::before_change(guess.relations.iter().copied());
     let foothold = fences::clear_the_way(original, &guess);
     if reads_by_snapshot && (has_waited || foothold.has_waited) && !snapshot::advance() {
         // It would lose at its commit, after a rewrite that may take long.

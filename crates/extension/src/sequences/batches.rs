@@ -1,0 +1,117 @@
+//! Lets a statement that draws many values, as `COPY` does, ask for them in growing batches.
+//!
+//! A batch is used only while nothing can have told the statement of a later draw. What is left
+//! of it is given back, so a lone client sees no gap.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pgrx::PgRelation;
+use pgrx::pg_sys::{self, Oid};
+
+use super::Reserved;
+use super::counter::{self, Named};
+use crate::capture::convoy;
+use crate::capture::transaction::statement;
+use crate::locks;
+use crate::pg::backend::{Local, now};
+
+/// Values in one batch. A statement that others draw beside skips at most so many.
+const BATCH_VALUES_MAX: u64 = 16 << 10;
+
+/// A batch is given back after this long, since a slow statement may be watched from outside.
+const BATCH_AGE_MAX: Duration = Duration::from_millis(50);
+
+struct Held {
+    rest: Named,
+    occasion: Occasion,
+    received_at: Duration,
+    /// How many of its values have been used, and how many of the batches' before it.
+    used: u64,
+    used_before: u64,
+}
+
+/// A batch ends when this changes.
+#[derive(Clone, Copy, PartialEq)]
+struct Occasion {
+    /// When the client's message began. A convoy counts as one, since all its riders were sent before
+    /// it began, and none is answered before it ends.
+    message: Option<pg_sys::TimestampTz>,
+    /// The last holder of a lock may have drawn later values.
+    last_lock_request: u64,
+}
+
+impl Occasion {
+    fn now() -> Self {
+        // SAFETY: it only reads a global.
+        let start = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };
+        let message = (!convoy::is_running()).then_some(start);
+        Self { message, last_lock_request: locks::last_request() }
+    }
+}
+
+static HELD: Local<BTreeMap<u32, Held>> = Local::new(BTreeMap::new());
+
+impl Held {
+    fn is_current(&self) -> bool {
+        self.occasion == Occasion::now() && now() - self.received_at < BATCH_AGE_MAX
+    }
+
+    fn pop(&mut self) -> Option<i64> {
+        self.rest.batch.values.pop_front().inspect(|_| self.used += 1)
+    }
+
+    fn unused(self) -> Option<Named> {
+        Some(self.rest).filter(|it| it.batch.values.count() > 0)
+    }
+}
+
+/// The next value of the statement's batch, if it has one.
+pub(super) fn pop(sequence: Oid) -> Option<i64> {
+    HELD.with(|all| all.get_mut(&sequence.to_u32()).filter(|it| it.is_current())?.pop())
+}
+
+/// Asks for as many values as the statement has used so far, and returns the first.
+pub(super) fn refill(sequence: &PgRelation) -> Result<i64, Reserved> {
+    let last = HELD.with(|all| all.remove(&sequence.oid().to_u32()));
+    let used_before = match &last {
+        Some(last) if last.is_current() => last.used_before + last.used,
+        Some(last) => last.used / 2,
+        None => 0,
+    };
+    let unused = last.and_then(Held::unused).map(|it| it.batch);
+    let rest = counter::draw(sequence, used_before.clamp(1, BATCH_VALUES_MAX), unused)?;
+    let mut held =
+        Held { rest, occasion: Occasion::now(), received_at: now(), used: 0, used_before };
+    let value = held.pop().expect("no batch is empty");
+    HELD.with(|all| all.insert(sequence.oid().to_u32(), held));
+    Ok(value)
+}
+
+/// The sequence is about to be set, so what is left of its batch must not be used.
+pub(super) fn forget(sequence: Oid) {
+    HELD.with(|all| all.remove(&sequence.to_u32()));
+}
+
+/// A query or a utility statement has ended, which may have been a part of another.
+pub fn after_statement() {
+    if locks::running::query().is_null() && !statement::is_in_utility() {
+        give_back();
+    }
+}
+
+/// Gives back what is left of all batches. A convoy does not, since that would lengthen its turn.
+pub fn give_back() {
+    // SAFETY: it only reads the transaction's state.
+    let may_ask = || unsafe { pg_sys::IsTransactionState() } && !convoy::is_running();
+    if HELD.with(|all| !all.is_empty()) && may_ask() {
+        HELD.with(std::mem::take)
+            .into_values()
+            .filter_map(Held::unused)
+            .for_each(counter::give_back);
+    }
+}
+
+pub(super) fn on_transaction_end() {
+    HELD.with(BTreeMap::clear);
+}

@@ -1,0 +1,96 @@
+//! Asks a sequence's counter, which is in the lock manager's memory, for values.
+
+use std::time::Duration;
+
+use interlock_changes::schema::Name;
+use interlock_link::{Draw, Drawn, LockAnswer, LockAsk, ValueBatch, Wish};
+use interlock_writeset::Position;
+use pgrx::pg_sys::Oid;
+use pgrx::{PgRelation, PgSqlErrorCode, pg_sys};
+
+use super::{PATIENCE, Reserved, draws, give_up, names, page, set};
+use crate::pg::backend::now;
+use crate::pg::error::fail;
+use crate::pg::link;
+use crate::{locks, session};
+
+/// A statement's barrier stands in for a read index of the manager's for this long. So a manager that
+/// has been deposed since gives a long statement nothing.
+const BARRIER_AGE_MAX: Duration = Duration::from_millis(100);
+
+/// Values of the sequence with this name.
+pub struct Named {
+    pub sequence: Name,
+    pub batch: ValueBatch,
+}
+
+/// The next values: at least one, and up to `count`. `unused` is given back first.
+pub fn draw(
+    sequence: &PgRelation,
+    count: u64,
+    mut unused: Option<ValueBatch>,
+) -> Result<Named, Reserved> {
+    link::require_gateway();
+    let wish = Wish::Values(count);
+    let (start, mut needs_page) = (now(), false);
+    loop {
+        let (seen, name) = names::committed(sequence);
+        let page = needs_page.then(|| (page::read(sequence), page::limits(sequence)));
+        let (is_behind_barrier, unused) = (is_behind_barrier(), unused.take());
+        match ask(Draw { sequence: name.clone(), wish, seen, is_behind_barrier, page, unused }) {
+            Drawn::Batch(batch) => {
+                draws::note(sequence.oid(), || (seen, name.clone()));
+                return Ok(Named { sequence: name, batch });
+            }
+            Drawn::Stale if needs_page && now() - start > PATIENCE => give_up(sequence),
+            Drawn::Stale => needs_page = true,
+            Drawn::Reserved => return Err(Reserved),
+            Drawn::Ended => fail_at_end(sequence),
+            Drawn::Nothing | Drawn::Closed(..) => unreachable!("values were asked for"),
+        }
+    }
+}
+
+/// Has the counter hand these out again, if nobody has drawn since.
+pub fn give_back(Named { sequence, batch }: Named) {
+    tell(sequence, Wish::Nothing, Some(batch));
+}
+
+/// Lowers the ceiling to the last value that was handed out, unless somebody draws meanwhile. A schema
+/// change ends the counter, and would otherwise leave a gap.
+pub fn close(sequence: Oid) {
+    let Some((_, name)) = names::try_committed(sequence) else { return };
+    if let Drawn::Closed(state, seen) = tell(name.clone(), Wish::Close, None) {
+        set::lower(name, state, seen);
+    }
+}
+
+fn tell(sequence: Name, wish: Wish, unused: Option<ValueBatch>) -> Drawn {
+    let seen = Position::default();
+    ask(Draw { sequence, wish, seen, is_behind_barrier: false, page: None, unused })
+}
+
+fn ask(draw: Draw) -> Drawn {
+    match locks::ask(&LockAsk::Draw(draw)) {
+        LockAnswer::Drawn(drawn) => drawn,
+        answer => unreachable!("a draw was answered with {answer:?}"),
+    }
+}
+
+fn is_behind_barrier() -> bool {
+    // SAFETY: these only read the clock and a global.
+    let age_micros =
+        unsafe { pg_sys::GetCurrentTimestamp() - pg_sys::GetCurrentStatementStartTimestamp() };
+    session::has_message_passed_barrier()
+        && (0..BARRIER_AGE_MAX.as_micros() as i64).contains(&age_micros)
+}
+
+fn fail_at_end(sequence: &PgRelation) -> ! {
+    let limits = page::limits(sequence);
+    let (end, value) =
+        if limits.increment > 0 { ("maximum", limits.max) } else { ("minimum", limits.min) };
+    fail(
+        PgSqlErrorCode::ERRCODE_SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+        format!("nextval: reached {end} value of sequence \"{}\" ({value})", sequence.name()),
+    )
+}

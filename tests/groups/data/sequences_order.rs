@@ -1,0 +1,144 @@
+//! A sequence's values rise in the order of the calls, through whichever members they come.
+
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst};
+use std::thread;
+
+use interlock_tests::{Group, Mode, Session, eventually, wait_until};
+
+const NEXT: &str = "SELECT nextval('number')";
+
+const LEDGER: &str = "CREATE TABLE wallet (id int PRIMARY KEY); INSERT INTO wallet VALUES (1);
+    CREATE TABLE entry (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, balance int NOT NULL);
+    INSERT INTO entry (balance) VALUES (0)";
+const BALANCE: &str = "SELECT balance FROM entry ORDER BY id DESC LIMIT 1";
+
+#[test]
+fn all_members_count_as_one_and_no_reading_is_behind() {
+    for mode in [Mode::Default, Mode::Optimistic] {
+        let group = Group::in_mode(mode, 3);
+        group.run("CREATE SEQUENCE number");
+        let sessions = [1, 2, 3].map(|id| group.session(id));
+        let mut last = 0;
+        for (turn, count) in [1, 1, 3, 1, 70, 1, 1, 5000].repeat(6).into_iter().enumerate() {
+            let draws = format!("SELECT nextval('number') n FROM generate_series(1, {count})");
+            let drawn =
+                sessions[turn % 3].value(&format!("SELECT min(n), max(n) FROM ({draws}) _"));
+            assert_eq!(drawn, format!("{}|{}", last + 1, last + count));
+            last += count;
+            for read in ["SELECT last_value FROM number", "SELECT last_value FROM pg_sequences"] {
+                assert!(sessions[(turn + turn / 3) % 3].number(read) >= last);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_ledger_whose_latest_entry_has_the_highest_id_loses_no_payment() {
+    let group = Group::in_mode(Mode::Default, 3);
+    group.run(LEDGER);
+    let pool = [1, 2, 3].map(|id| group.session(id));
+    for session in pool.iter().cycle().take(150) {
+        session.run("BEGIN; SELECT FROM wallet FOR UPDATE");
+        let balance = session.number(BALANCE);
+        session.run(&format!("INSERT INTO entry (balance) VALUES ({balance} + 1); COMMIT"));
+    }
+    assert_eq!(pool[0].number(BALANCE), 150);
+}
+
+#[test]
+fn a_statement_keeps_no_batch_of_values_while_it_waits_for_a_lock() {
+    let group = Group::in_mode(Mode::Default, 3);
+    group.run(LEDGER);
+    // The `setval` keeps the balances out of batches.
+    let top_up = "DO $$BEGIN FOR turn IN 1..100 LOOP
+             PERFORM pg_advisory_lock(1);
+             INSERT INTO entry (balance) VALUES (setval('balance', nextval('balance')));
+             PERFORM pg_advisory_unlock(1);
+         END LOOP; END$$";
+    group.run("CREATE SEQUENCE balance");
+    let pool = [1, 2, 3].map(|id| group.session(id));
+    pool.each_ref().map(|it| it.send(top_up)).into_iter().for_each(|it| _ = it.wait().unwrap());
+    let in_order = "SELECT count(*) FROM (SELECT balance, rank() OVER (ORDER BY id) FROM entry) _
+        WHERE rank = balance + 1";
+    assert_eq!(pool[0].number(in_order), 301);
+}
+
+#[test]
+fn only_a_sequence_with_a_cache_is_leased_and_a_setval_ends_the_leases() {
+    let group = Group::in_mode(Mode::Default, 3);
+    group.run("CREATE SEQUENCE number CACHE 10");
+    let [first, second] = [1, 2].map(|id| group.session(id));
+    let draws = [&first, &second, &first, &second].map(|it| it.number(NEXT));
+    assert_eq!(draws, [1, 11, 2, 12]);
+    assert_eq!(first.number("SELECT max(nextval('number')) FROM generate_series(1, 9)"), 21);
+    first.run("SELECT setval('number', 100)");
+    assert_eq!([&second, &first].map(|it| it.number(NEXT)), [101, 111]);
+    first.run("ALTER SEQUENCE number CACHE 1");
+    assert_eq!([&first, &second, &first].map(|it| it.number(NEXT)), [121, 122, 123]);
+}
+
+#[test]
+fn no_draw_is_below_one_that_had_ended_before_it_whatever_befalls_the_manager() {
+    struct Stop<'a>(&'a AtomicBool);
+    impl Drop for Stop<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, SeqCst);
+        }
+    }
+    let group = Group::in_mode(Mode::Default, 3);
+    group.run("CREATE SEQUENCE number");
+    let (stop, greatest) = (AtomicBool::new(false), AtomicI64::new(0));
+    let counts = [0, 1, 2].map(|_| AtomicU64::new(0));
+    let draw_on = |members: &[u64]| {
+        for count in members.iter().map(|&id| &counts[id as usize - 1]) {
+            let wanted = count.load(SeqCst) + 100;
+            wait_until("the member has drawn more", || count.load(SeqCst) >= wanted);
+        }
+    };
+    let client = |id: u64, consistency: &str| {
+        let (mut drawn, url) = (Vec::new(), group.url(id));
+        let connect = || {
+            let session = Session::connect(&url)?;
+            session.try_run(&format!("SET interlock.consistency = {consistency}"))?;
+            Ok::<_, interlock_tests::SqlError>(Some(session))
+        };
+        while let Some(session) =
+            eventually(|| if stop.load(SeqCst) { Ok(None) } else { connect() })
+        {
+            while let (false, floor) = (stop.load(SeqCst), greatest.load(SeqCst))
+                && let Ok(rows) = session.try_run(NEXT)
+            {
+                let value: i64 = rows[0].parse().unwrap();
+                drawn.push((value, floor));
+                greatest.fetch_max(value, SeqCst);
+                counts[id as usize - 1].fetch_add(1, SeqCst);
+            }
+        }
+        drawn
+    };
+    let mut drawn: Vec<_> = thread::scope(|scope| {
+        let stop = Stop(&stop);
+        let both = |id| ["synchronized", "local"].map(|it| scope.spawn(move || client(id, it)));
+        let clients: Vec<_> = [1, 2, 3].into_iter().flat_map(both).collect();
+        draw_on(&group.members());
+        type Act = fn(&Group, u64);
+        let faults: [(Act, Act); 3] = [
+            (Group::pause, Group::resume),
+            (|group, id| group.partition(&[id]), |group, _| group.heal()),
+            (Group::kill, Group::restart),
+        ];
+        for (fault, mend) in faults {
+            group.wait_online(&group.members());
+            let manager = group.leader();
+            fault(&group, manager);
+            draw_on(&group.others(&[manager]));
+            mend(&group, manager);
+            draw_on(&group.members());
+        }
+        drop(stop);
+        clients.into_iter().flat_map(|it| it.join().unwrap()).collect()
+    });
+    assert_eq!(drawn.iter().find(|(value, floor)| value <= floor), None);
+    drawn.sort_unstable();
+    assert_eq!(drawn.windows(2).find(|it| it[0].0 == it[1].0), None);
+}
