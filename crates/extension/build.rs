@@ -29,6 +29,7 @@ const GUARDED: &str = "
     enable_timeout_after
     ExecSetupPartitionTupleRouting
     find_inheritance_children
+    format_procedure_qualified
     get_partition_parent
     get_relation_constraint_oid
     get_timeout_indicator
@@ -62,7 +63,7 @@ const GUARDED: &str = "
     CopySource
     EolType
     FmgrBuiltin
-    FormData_pg_(constraint|inherits|language|partitioned_table|sequence|sequence_data)
+    FormData_pg_(constraint|depend|inherits|language|partitioned_table|sequence|sequence_data)
     MultirangeType
     PartitionKey(Data)?
     PgStat_SubXactStatus
@@ -90,12 +91,12 @@ const UNGUARDED: &str = "
     build_column_default
     CopyErrorData
     CopyFrom
-    datum_image_hash
     datumIsEqual
     DecrTupleDescRefCount
     die
     errcode
     errfinish
+    errhint
     errmsg_internal
     errstart
     EvalPlanQualEnd

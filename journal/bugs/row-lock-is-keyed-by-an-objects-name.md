@@ -1,6 +1,6 @@
 # A locked row whose key is of a `reg*` type gets a second holder when that object is renamed
 
-**State:** open
+**State:** mended
 
 **Scripts:** `rl-reg-key-gets-two-holders.py`
 
@@ -17,6 +17,6 @@ It also left out tables without a key, and domains, arrays and composites of tho
 
 **Not tried.** Having each locker share a lock on the names that its key holds, which a rename or a drop would then take.
 
-**Test.** `a_row_whose_key_names_a_renamed_table_gets_a_second_holder`, in `open/lock_holders.rs`.
+**Fix.** [No key depends on a name](../keys-and-names.md). Such types are refused in unique keys, and the key of a row in a table without one leaves those columns out.
 
-**What to avoid.** Key such a table by `text`, or write in the transaction that holds the lock.
+**Test.** In `rights::key_names`: `a_row_that_names_a_renamed_table_gets_no_second_holder` and `a_unique_key_holds_no_name_of_an_object`.

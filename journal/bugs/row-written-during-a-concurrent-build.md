@@ -1,6 +1,6 @@
 # A row that is written during a concurrent build can get an entry on some members only
 
-**State:** open
+**State:** mended
 
 **Scripts:** none. It is what remains of [late-build-goes-by-the-authors-path](late-build-goes-by-the-authors-path.md).
 
@@ -15,8 +15,6 @@ writes a row that its own path leaves out and the author's does not. Members tha
 These were thought through and not written. Comparing each new row under the members' path would run code from `public` with the rights of a writer who has left that out. Refusing writers by their path alone would stop
 harmless sales for as long as the build takes. Telling older rows from later ones by their transactions fails for updates that need no entry.
 
-**Test.** `open::divergence::a_row_that_is_left_out_of_an_index_during_its_build_is_added_by_one_member`.
+**Fix.** [An index's function has one search path](../keys-and-names.md), whoever calls it. So a writer and a build agree on each row.
 
-## What to avoid
-
-Give an index's function a `SET search_path` clause, or qualify its names and operators.
+**Test.** `rights::paths::a_row_that_is_written_during_a_concurrent_build_has_the_same_entry_on_every_member`.

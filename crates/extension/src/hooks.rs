@@ -319,6 +319,7 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
     before_call(function);
     schema::record::event_triggers::is_of_interest(function)
         || sandbox::needs_hook(function)
+        || session::fixed_path::of(function).is_some()
         || oid_watch::forbids_inlining(function)
         || PREVIOUS.get().needs_call_hook.is_some_and(asks)
 }
@@ -334,11 +335,20 @@ unsafe extern "C-unwind" fn call_hook(
         if let Some(next) = PREVIOUS.get().call_hook {
             pg_guard_ffi_boundary(|| next(event, function, private));
         }
-        if event == pg_sys::FmgrHookEventType::FHET_START {
+        let starts = event == pg_sys::FmgrHookEventType::FHET_START;
+        let mut path = None;
+        if starts {
             before_call((*function).fn_oid);
+            path = session::fixed_path::of((*function).fn_oid);
+        } else {
+            session::fixed_path::leave(event == pg_sys::FmgrHookEventType::FHET_ABORT);
         }
         schema::record::event_triggers::on_call(event, (*function).fn_oid);
         sandbox::on_call(event, &mut *function, &mut *private);
+        // This comes last, since PostgreSQL reports no end of a call whose start has failed.
+        if starts {
+            session::fixed_path::enter(path);
+        }
     }
 }
 

@@ -50,6 +50,7 @@ pub extern "C-unwind" fn _PG_init() {
     session::libraries::install();
     busy_rows::install();
     table::watch_catalog();
+    session::fixed_path::watch_catalog();
     schema::replay::unbuilt::install();
     schema::online::worker::register();
     executors::watch_catalog();

@@ -261,6 +261,7 @@ impl Supervisor {
         };
         let replicating = async {
             crate::locales::check(&member).await?;
+            crate::migrations::report_keys_to_mend(&member.postgres).await;
             let config = wiring::replicator(&member);
             let replicator =
                 match Replicator::start(config, peer.clone(), wiring::hooks(&member)).await {

@@ -198,10 +198,19 @@ fn a_client_does_not_get_keys_that_were_read_under_another_clients_path() {
          CREATE FUNCTION placed(n int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT n + base()';
          CREATE OPERATOR @@@ (RIGHTARG = int, FUNCTION = placed)",
     );
+    for (function, key) in [("place", "place(n)"), ("placed", "(@@@ n)")] {
+        let keyed = format!("CREATE TABLE seat (n int); CREATE UNIQUE INDEX ON seat ({key})");
+        group.session(1).fails(&keyed, "0A000");
+        group.run(&format!(
+            "CREATE OR REPLACE FUNCTION {function}(n int) RETURNS int IMMUTABLE LANGUAGE sql
+                 AS 'SELECT n + abs(10)'"
+        ));
+    }
+    group.run("CREATE FUNCTION agency.abs(int) RETURNS int IMMUTABLE RETURN 1000");
     let agencys = [
-        "SET search_path = agency, public; LOOK",
-        "BEGIN; SET LOCAL search_path = agency, public; LOOK; COMMIT",
-        "BEGIN; SAVEPOINT s; SET search_path = agency, public; LOOK; ROLLBACK TO s; COMMIT",
+        "SET search_path = agency, pg_catalog, public; LOOK",
+        "BEGIN; SET LOCAL search_path = agency, pg_catalog, public; LOOK; COMMIT",
+        "BEGIN; SAVEPOINT s; SET search_path = agency, pg_catalog, public; LOOK; ROLLBACK TO s; COMMIT",
     ];
     for (sql, key) in agencys.into_iter().zip(["place(n)", "(@@@ n)", "place(n)"]) {
         group.run(&format!(

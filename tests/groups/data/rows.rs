@@ -154,7 +154,7 @@ fn appliers_keep_every_kind_of_index_and_lend_no_rights() {
         "CREATE TABLE t (id int PRIMARY KEY, tags int[], at point, v text);
          CREATE FUNCTION helper(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper($1)';
          CREATE FUNCTION spy(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
-             ASSERT NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user); RETURN helper($1); END$$;
+             ASSERT NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user); RETURN public.helper($1); END$$;
          CREATE INDEX spied ON t (spy(v)); CREATE INDEX some_rows ON t (v) WHERE id % 2 = 0;
          CREATE INDEX ON t USING gin (tags); CREATE INDEX ON t USING gist (at); CREATE INDEX ON t USING spgist (v);
          CREATE INDEX ON t USING hash (v); CREATE INDEX ON t USING brin (id)",
@@ -177,13 +177,16 @@ fn appliers_keep_every_kind_of_index_and_lend_no_rights() {
         .superuser(2)
         .run("SELECT bt_index_check('t_pkey', true), bt_index_check('some_rows', true)");
 
-    // Index expressions get the same search path everywhere, so this one fails at its origin.
+    // Index expressions get the same search path everywhere, so this one is refused.
     ann.run(
         "CREATE SCHEMA hidden; CREATE FUNCTION hidden.f(int) RETURNS int IMMUTABLE LANGUAGE sql RETURN $1;
          CREATE FUNCTION needs_path(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN f($1); END';
-         CREATE TABLE fragile (id int); CREATE INDEX ON fragile (needs_path(id))",
+         CREATE TABLE fragile (id int)",
     );
-    ann.fails("SET search_path = public, hidden; INSERT INTO fragile VALUES (1)", "42883");
+    ann.fails(
+        "SET search_path = public, hidden; CREATE INDEX ON fragile (needs_path(id))",
+        "0A000",
+    );
     group.assert_identical();
 }
 

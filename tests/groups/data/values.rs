@@ -194,7 +194,7 @@ fn toasted_values_arrive_and_travel_only_when_they_change() {
 fn a_reference_to_an_object_that_others_lack_is_refused_and_a_stale_one_can_be_deleted() {
     let group = group_with_skewed_oids();
     let (ann, bob) = (group.synchronized(1), group.synchronized(2));
-    ann.run("CREATE TABLE watched (name regclass PRIMARY KEY); CREATE TABLE doomed ()");
+    ann.run("CREATE TABLE watched (name regclass); CREATE TABLE doomed ()");
     ann.run("INSERT INTO watched VALUES ('doomed'); ALTER TABLE doomed RENAME TO renamed");
     assert_eq!(bob.value("TABLE watched"), "renamed");
     bob.fails("INSERT INTO watched VALUES (4000000000)", "0A000");
@@ -213,7 +213,7 @@ fn a_row_that_refers_to_a_dropped_object_is_never_taken_for_another() {
     ann.run(
         "CREATE TABLE a (); CREATE TABLE b (); CREATE TABLE c ();
          CREATE TABLE note (name regclass, about text PRIMARY KEY);
-         CREATE TABLE watched (name regclass PRIMARY KEY, level int DEFAULT 0);
+         CREATE TABLE watched (name regclass, level int DEFAULT 0);
          INSERT INTO note VALUES ('a', 'a'), ('b', 'b'), ('c', 'c');
          INSERT INTO watched VALUES (0), ('a'), ('b'), ('c')",
     );

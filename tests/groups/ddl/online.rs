@@ -197,7 +197,7 @@ fn an_abandoned_build_stays_invalid_everywhere_until_it_is_resumed() {
 }
 
 #[test]
-fn an_index_that_looks_names_up_is_resumed_too_and_not_relied_on_until_then() {
+fn an_index_that_looks_names_up_is_finished_by_the_statement_that_relies_on_it() {
     let group = Group::start(3);
     let builder = group.synchronized(1);
     builder.run(
@@ -213,15 +213,14 @@ fn an_index_that_looks_names_up_is_resumed_too_and_not_relied_on_until_then() {
         assert_everywhere(&group, VALIDITY, &["f"]);
         // This makes it valid on one member, once no snapshot there keeps the deleted row.
         eventually(|| builder.try_run("VACUUM FULL t"));
-        builder.fails(&format!("CREATE INDEX ON parts {keys}"), "0A000");
-        group.synchronized(2).run("REINDEX INDEX one_each");
+        eventually(|| builder.try_run(&format!("CREATE INDEX of_all ON parts {keys}")));
         assert_everywhere(&group, VALIDITY, &["t"]);
         for reader in group.members().into_iter().map(|id| group.synchronized(id)) {
             reader.run("SET enable_seqscan = off");
             assert_eq!(reader.run("SELECT n FROM t WHERE shares(n) = '{3}'"), ["2"]);
         }
         group.assert_identical();
-        builder.run("DROP INDEX one_each");
+        builder.run("DROP INDEX of_all");
     }
 }
 

@@ -143,7 +143,7 @@ fn a_replayed_statement_cannot_become_the_superuser() {
     for id in [2, 3] {
         wait_until("the worker has tried every way out", || group.log(id).contains("tried"));
     }
-    // Without a path of its own, the function is called by a step of the log.
+    // For a unique index, the function is called by a step of the log.
     group.session(1).run(
         "CREATE FUNCTION prowler(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$
          BEGIN
@@ -151,7 +151,7 @@ fn a_replayed_statement_cannot_become_the_superuser() {
              RETURN '';
          END $$",
     );
-    group.session(1).run("CREATE INDEX CONCURRENTLY ON u (prowler(n))");
+    group.session(1).run("CREATE UNIQUE INDEX CONCURRENTLY ON u (prowler(n))");
     for id in [2, 3] {
         wait_until("the step has tried every way out", || group.log(id).contains("prowled"));
     }

@@ -118,9 +118,9 @@ fn what_would_differ_between_members_is_refused() {
 fn no_right_lets_a_client_move_a_members_position() {
     let group = Group::start(3);
     let (all, client) = (witnesses(&group), group.session(1));
+    group.superuser(1).run("GRANT pg_write_all_data TO app");
     client.run(
-        "GRANT pg_write_all_data TO CURRENT_USER;
-         CREATE FUNCTION rewind() RETURNS int LANGUAGE sql
+        "CREATE FUNCTION rewind() RETURNS int LANGUAGE sql
              AS 'UPDATE interlock.applied SET position = 0; SELECT 1'",
     );
     client.fails("CREATE TEMPORARY TABLE t AS SELECT rewind()", "0A000");
@@ -171,7 +171,7 @@ fn an_index_function_that_reads_a_table_is_evaluated_once() {
     let (all, client) = (witnesses(&group), group.session(1));
     client.run(
         "CREATE TABLE rate AS SELECT 1 r; CREATE TABLE t AS SELECT 1 n;
-         CREATE FUNCTION divided(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 / r FROM rate'",
+         CREATE FUNCTION divided(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 / r FROM public.rate'",
     );
     client.run("BEGIN; CREATE INDEX ON t (divided(n))");
     group.session(2).run("UPDATE rate SET r = 0");

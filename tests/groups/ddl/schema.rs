@@ -198,7 +198,7 @@ fn index_functions_find_their_helpers_on_every_member() {
         &group,
         &[
             "CREATE FUNCTION helper(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1';
-             CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT helper($1)'",
+             CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT public.helper($1)'",
             "CREATE TABLE t AS SELECT 1 n; CREATE INDEX ON t (f(n))",
             "TRUNCATE t; INSERT INTO t VALUES (2)",
         ],

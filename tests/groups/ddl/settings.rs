@@ -22,7 +22,7 @@ fn a_setting_gains_no_rights_by_travelling() {
         "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
              AS 'show_config_by_name';
          CREATE FUNCTION is_unchanged(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql
-             AS $$ BEGIN RETURN setting('plpgsql.variable_conflict') = 'error'; END $$",
+             AS $$ BEGIN RETURN public.setting('plpgsql.variable_conflict') = 'error'; END $$",
     );
     // Only a superuser may change this setting, but anybody may until its library is loaded.
     // Only the replay calls the function, and so loads it.

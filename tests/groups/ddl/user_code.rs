@@ -23,12 +23,12 @@ fn a_function_can_do_nothing_in_a_replay_but_compute() {
              EXECUTE deed; RETURN 1;
          EXCEPTION WHEN feature_not_supported THEN RETURN 0; END $$;
          CREATE FUNCTION innocent(text) RETURNS int IMMUTABLE LANGUAGE sql
-             AS 'SELECT CASE WHEN is_replay() THEN act($1) ELSE 0 END'",
+             AS 'SELECT CASE WHEN public.is_replay() THEN public.act($1) ELSE 0 END'",
     );
     let deeds = [
-        "INSERT INTO booking VALUES (random() * 1e9)",
-        "SELECT FROM booking",
-        "SELECT setval('tickets', 7)",
+        "INSERT INTO public.booking VALUES (random() * 1e9)",
+        "SELECT FROM public.booking",
+        "SELECT setval('public.tickets', 7)",
         "CREATE SCHEMA den",
         "CREATE TEMPORARY TABLE den ()",
         "NOTIFY everyone",
@@ -36,7 +36,7 @@ fn a_function_can_do_nothing_in_a_replay_but_compute() {
         "SELECT set_config('work_mem', '1GB', false)",
         "SET work_mem = '1GB'",
         "SELECT pg_advisory_lock(1)",
-        "LOCK booking",
+        "LOCK public.booking",
         "SELECT lo_create(0)",
         "SELECT pg_backend_pid()",
         "SELECT clock_timestamp()",
@@ -65,8 +65,8 @@ fn a_function_in_sql_is_confined_as_well() {
     );
     all[0].run(
         "CREATE TABLE booking (n int); CREATE TABLE t AS SELECT 'interlock.applier' v;
-         CREATE FUNCTION book() RETURNS int LANGUAGE sql AS 'INSERT INTO booking VALUES (1) RETURNING 1';
-         CREATE FUNCTION booked(text) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT book()';
+         CREATE FUNCTION book() RETURNS int LANGUAGE sql AS 'INSERT INTO public.booking VALUES (1) RETURNING 1';
+         CREATE FUNCTION booked(text) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT public.book()';
          CREATE FUNCTION inlined(text) RETURNS text LANGUAGE sql AS 'SELECT lower($1)'",
     );
     // It is volatile, which PostgreSQL overlooks once it has inlined it.
@@ -254,7 +254,7 @@ fn nor_may_a_function_that_computes_a_key() {
                 "DROP TABLE IF EXISTS t; CREATE TABLE t (c class, what regclass);
                  CREATE OR REPLACE FUNCTION f(c class, what regclass) RETURNS int IMMUTABLE
                  LANGUAGE {definition};
-                 CREATE UNIQUE INDEX ON t (f(c, what))"
+                 CREATE UNIQUE INDEX ON t (f(c, 'fare'))"
             ));
             // A second try finds whatever plans the first has left.
             let insert =
@@ -385,7 +385,8 @@ fn a_unique_key_may_not_be_an_oid_that_a_function_looks_up() {
         {
             all[0].run(&format!(
                 "DELETE FROM t; DROP FUNCTION IF EXISTS number CASCADE;
-                 CREATE FUNCTION number(text) RETURNS int8 IMMUTABLE LANGUAGE {body};
+                 CREATE FUNCTION number(text) RETURNS int8 IMMUTABLE SET search_path = public
+                     LANGUAGE {body};
                  CREATE UNIQUE INDEX ON t (number(name))"
             ));
             let insert = "SELECT number('t'); INSERT INTO t VALUES ('t')";
@@ -441,7 +442,8 @@ fn no_query_of_a_users_table_hides_an_oid_that_becomes_a_unique_key() {
         {
             session.run(&format!(
                 "DELETE FROM t; DROP FUNCTION IF EXISTS number CASCADE;
-                 CREATE FUNCTION number(text) RETURNS int8 IMMUTABLE LANGUAGE {body};
+                 CREATE FUNCTION number(text) RETURNS int8 IMMUTABLE SET search_path = public
+                     LANGUAGE {body};
                  CREATE UNIQUE INDEX ON t (number(name))"
             ));
             let answer = session.try_run("SELECT number('t'); INSERT INTO t VALUES ('t')");

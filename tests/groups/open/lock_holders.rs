@@ -41,18 +41,3 @@ fn a_described_parent_is_not_held_by_a_sale_that_writes_its_partition() {
     group.synchronized(2).run("SELECT");
     expect_open("described-parent-leaves-no-claim", clerk.query("COMMIT") == "C:COMMIT, Z:I");
 }
-
-#[test]
-fn a_row_whose_key_names_a_renamed_table_gets_a_second_holder() {
-    let group = Group::start(2);
-    group.run(
-        "CREATE TABLE ticket (); CREATE TABLE series (of regclass PRIMARY KEY);
-         INSERT INTO series VALUES ('ticket')",
-    );
-    let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
-    ann.run("BEGIN; TABLE series FOR UPDATE");
-    bob.run("ALTER TABLE ticket RENAME TO booking");
-    let both_hold = bob.try_run("BEGIN; TABLE series FOR UPDATE NOWAIT").is_ok()
-        && ann.try_run("SELECT").is_ok();
-    expect_open("row-lock-is-keyed-by-an-objects-name", both_hold);
-}

@@ -2,7 +2,6 @@
 //! ends in `expect_open`, which fails it once its bug no longer shows. The README lists them.
 
 mod disks;
-mod divergence;
 mod hangs;
 mod lock_holders;
 mod logins;

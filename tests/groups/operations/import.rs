@@ -112,6 +112,13 @@ fn what_a_group_would_not_create_is_not_imported() {
          CREATE INDEX by_fare ON registry USING brin (fare numeric_minmax_multi_ops)",
         &["table public.booking: cannot partition", "index public.by_oid", "index public.by_fare"],
     );
+    refusal(
+        "CREATE TABLE series (of regclass PRIMARY KEY, name text);
+         CREATE FUNCTION fold(v text) RETURNS text IMMUTABLE RETURN lower(v);
+         CREATE FUNCTION key(v text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT fold(v)';
+         CREATE INDEX ON series (key(name))",
+        &["whose unique key has type regclass", "looks \"fold\" up by the search path"],
+    );
 }
 
 #[test]

@@ -177,6 +177,8 @@ impl OldGroup {
 
     fn assert_whole_and_working(&self) {
         self.assert_holds(&self.contents);
+        let advice = "\"public.audited_relation_key\", whose unique key has type regclass";
+        wait_until("it says what to change", || self.machines[0].log().contains(advice));
         let sessions = self.sessions();
         for session in &sessions {
             let outcomes = "SELECT DISTINCT interlock.outcome(transaction_id) FROM named";

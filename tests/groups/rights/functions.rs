@@ -28,10 +28,9 @@ fn a_role_that_may_only_insert_runs_no_code_as_the_owner() {
              CREATE DOMAIN pg_temp.text AS pg_catalog.text CHECK (pg_temp.probe())",
         );
         kiosk.run("INSERT INTO passenger VALUES (1, 'Ann@example.org')");
-        let roles = kiosk.notices();
-        assert!(roles.iter().all(|it| it == "partner"), "{roles:?}");
-        // With locking on, our call comes first, and compiles the function without that domain.
-        assert!(locking == "on" || !roles.is_empty());
+        assert_eq!(kiosk.notices(), [""; 0]);
+        kiosk.run("SELECT 'mine'::text");
+        assert_eq!(kiosk.notices(), ["partner"]);
     }
 }
 
@@ -53,7 +52,7 @@ fn rows_are_computed_again_as_the_role_that_wrote_them() {
     superuser.run("SET search_path = own; UPDATE parent SET n = 2");
     let mut calls = superuser.notices();
     calls.dedup();
-    assert_eq!(calls, ["partner {own}"]);
+    assert_eq!(calls, ["partner {pg_catalog}"]);
 }
 
 #[test]
@@ -350,7 +349,7 @@ fn a_definer_keeps_the_schemas_that_its_caller_cannot_fill() {
         "{PARTNER}; CREATE SCHEMA tools; CREATE TABLE passenger (email text);
          CREATE FUNCTION tools.fold(text) RETURNS text IMMUTABLE RETURN lower($1);
          CREATE FUNCTION key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
-             AS 'BEGIN RETURN fold($1); END';
+             SET search_path = tools AS 'BEGIN RETURN fold($1); END';
          CREATE UNIQUE INDEX ON passenger (key(email));
          CREATE FUNCTION enrol(text) RETURNS void SECURITY DEFINER SET search_path = tools, public
              LANGUAGE sql AS 'INSERT INTO passenger VALUES ($1)'"
@@ -363,10 +362,11 @@ fn a_definer_keeps_the_schemas_that_its_caller_cannot_fill() {
 #[test]
 fn a_function_that_never_returns_keeps_no_other_index_from_being_built() {
     let build = "CREATE INDEX CONCURRENTLY ON own.note (own.key(n))";
-    // Without a path of its own, the function is called by a step of the log and not by a worker.
+    // For a unique index, the function is called by a step of the log and not by a worker.
     for (path, setup, work) in [
         ("SET search_path = own", "", build),
         ("", "", build),
+        ("", "", "CREATE UNIQUE INDEX CONCURRENTLY ON own.note (own.key(n))"),
         ("", "CREATE STATISTICS own.s ON (own.key(n)) FROM own.note", "ANALYZE own.note"),
     ] {
         let group = Group::start(3);
@@ -426,15 +426,11 @@ fn a_row_whose_key_depends_on_the_search_path_is_not_stored_under_another() {
     let index = "once ON booking (seat) WHERE is_sold(state)";
     clerk.fails(&format!("CREATE UNIQUE INDEX CONCURRENTLY {index}"), "0A000");
     clerk.fails("CREATE INDEX CONCURRENTLY ON booking (seat, is_sold(state))", "0A000");
-    clerk.run(&format!("CREATE UNIQUE INDEX {index}"));
-    clerk.fails("INSERT INTO booking VALUES (2, 'SOLD')", "0A000");
-    clerk.fails("ALTER TABLE booking ADD id serial", "0A000");
-    clerk.run("INSERT INTO booking VALUES (3, 'sold')");
-    let two_paths = "INSERT INTO booking VALUES (2, 'SOLD'); SET LOCAL search_path = public;
-                     INSERT INTO booking VALUES (4, 'free')";
-    clerk.fails(two_paths, "0A000");
+    clerk.fails(&format!("CREATE UNIQUE INDEX {index}"), "0A000");
 
     clerk.run("ALTER FUNCTION is_sold SET search_path = extensions");
+    clerk.run(&format!("CREATE UNIQUE INDEX {index}"));
+    clerk.run("SET LOCAL search_path = public; INSERT INTO booking VALUES (3, 'SOLD')");
     clerk.run("INSERT INTO booking VALUES (2, 'SOLD'); ALTER TABLE booking ADD id serial");
     clerk.run("CREATE INDEX CONCURRENTLY ON booking (seat, is_sold(state))");
     for seat in 1..=3 {

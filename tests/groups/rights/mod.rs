@@ -1,6 +1,7 @@
 //! No role gets what it has no right to, and nothing replicated commits on one member alone.
 
 mod functions;
+mod key_names;
 mod local_commits;
 mod names;
 pub mod paths;

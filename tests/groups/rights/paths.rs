@@ -1,6 +1,7 @@
-//! Index keys whose functions mean something else under another search path.
+//! Index functions run under one search path, and those that would need another are refused.
 
-use interlock_tests::{Group, Pending, Session, Stopped, eventually, wait_until};
+use interlock_replicator::Vote;
+use interlock_tests::{Group, MemberId, Pending, Session, Stopped, eventually, wait_until};
 
 use super::{PARTNER, partner};
 
@@ -24,6 +25,27 @@ const NO_GATES: &str = "
     CREATE OR REPLACE FUNCTION is_sold(state extensions.citext) RETURNS bool IMMUTABLE
         LANGUAGE plpgsql AS $$ BEGIN RETURN state = 'sold'::extensions.citext; END $$";
 
+const PIN: &str = "ALTER FUNCTION is_sold SET search_path = public, extensions";
+
+/// Asserts that a statement is refused for a function's names, and that the hint has the remedy.
+#[track_caller]
+fn is_refused(session: &Session, sql: &str) {
+    let error = session.fails(sql, "0A000");
+    assert!(error.hint.contains("SET search_path = "), "{error:?}");
+}
+
+/// Creates an index on `is_sold`, which is refused until that function has a path of its own.
+#[track_caller]
+fn create_once_pinned(group: &Group, create: &str) {
+    let author = group.superuser(1);
+    author.run("SET search_path = public, extensions");
+    is_refused(&author, create);
+    author.run(PIN);
+    author.run(create);
+}
+
+const SOLD_ONCE: &str = "CREATE UNIQUE INDEX ON booking (seat) WHERE is_sold(state)";
+
 /// Sends `create`, and sells seat 1 while that reads the table for the first time.
 fn sell_during(group: &Group, changer: &Session, create: &str) -> Pending {
     let (keeper, watcher) = (group.synchronized(1), group.superuser(1));
@@ -41,14 +63,17 @@ fn sell_during(group: &Group, changer: &Session, create: &str) -> Pending {
 #[test]
 fn a_row_that_commits_as_a_concurrent_build_begins_is_not_left_out_of_the_index() {
     let group = Group::start(1);
-    group.run(BOOKING);
+    group.run(&format!("{BOOKING}; {PIN}"));
     let changer = group.synchronized(1);
+    // It could be done with the index before the statement reads a row.
+    let _worker = Stopped::worker(&group, 1);
     for kind in ["INDEX", "UNIQUE INDEX"] {
-        let create = format!("CREATE {kind} CONCURRENTLY ON booking (seat) WHERE is_sold(state)");
-        assert_eq!(sell_during(&group, &changer, &create).wait().unwrap_err().code, "0A000");
-        let valid = "SELECT FROM pg_index WHERE indrelid = 'booking'::regclass AND indisvalid";
-        assert!(changer.run(valid).is_empty(), "{kind}");
-        changer.run("DELETE FROM booking WHERE seat = 1");
+        let create =
+            format!("CREATE {kind} CONCURRENTLY sold ON booking (seat) WHERE is_sold(state)");
+        sell_during(&group, &changer, &create).wait().unwrap();
+        assert_eq!(changer.run(IS_VALID), ["t"], "{kind}");
+        assert_eq!(sold_seats(&changer), ["1"], "{kind}");
+        changer.run("DROP INDEX sold; DELETE FROM booking WHERE seat = 1");
     }
 }
 
@@ -75,22 +100,17 @@ fn await_worker(group: &Group) {
     }
 }
 
-/// The statement is held in its second reading of the table, after which it drops the index.
 #[test]
-fn no_member_builds_a_concurrent_index_before_its_keys_are_compared() {
-    let group = Group::start(1);
-    group.run(BOOKING);
-    let [changer, keeper, reader] = [1; 3].map(|id| group.synchronized(id));
-    keeper.run("BEGIN; TABLE gate_sold");
-    let create = "CREATE INDEX CONCURRENTLY sold ON booking (seat) WHERE is_sold(state)";
-    let created = sell_during(&group, &changer, create);
-    wait_until("the index exists", || !reader.run(IS_VALID).is_empty());
-    await_worker(&group);
-    assert_eq!(reader.run(IS_VALID), ["f"]);
-    keeper.run("ROLLBACK");
-    assert_eq!(created.wait().unwrap_err().code, "0A000");
-    assert!(reader.run(IS_VALID).is_empty());
-    assert_eq!(sold_seats(&reader), ["1"]);
+fn no_member_builds_a_concurrent_index_whose_keys_would_follow_the_path() {
+    let group = Group::start(3);
+    group.run(&format!("{BOOKING}; {NO_GATES}; INSERT INTO booking VALUES (1, 'SOLD')"));
+    let changer = group.synchronized(1);
+    changer.run("SET search_path = public, extensions");
+    is_refused(&changer, "CREATE INDEX CONCURRENTLY sold ON booking (seat) WHERE is_sold(state)");
+    for reader in group.members().into_iter().map(|id| group.synchronized(id)) {
+        assert!(reader.run(IS_VALID).is_empty());
+        assert_eq!(sold_seats(&reader), ["1"]);
+    }
 }
 
 /// Member 3's worker is held, and has its turn only after `later`.
@@ -113,7 +133,7 @@ fn create_concurrently_before(group: &Group, author: &Session, index: &str, late
 #[test]
 fn a_member_that_comes_late_adds_no_row_that_its_writer_left_out_of_an_index() {
     let group = Group::start(3);
-    group.run(&format!("{BOOKING}; {NO_GATES}; {PARTNER}; {RUN}"));
+    group.run(&format!("{BOOKING}; {NO_GATES}; {PIN}; {PARTNER}; {RUN}"));
     let (author, kiosk) = (group.synchronized(1), partner(&group, 1));
     create_concurrently_before(&group, &author, "booking (seat) WHERE NOT is_sold(state)", || {
         eventually(|| kiosk.try_run("SELECT run($$INSERT INTO booking VALUES (1, 'SOLD')$$)"));
@@ -128,7 +148,7 @@ const PASSENGER: &str = "
     CREATE TABLE passenger (email varchar); INSERT INTO passenger VALUES ('Secret');
     CREATE FUNCTION fold(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
         AS 'BEGIN RETURN lower(v); END';
-    CREATE DOMAIN address AS varchar CHECK (fold(VALUE) <> '');
+    CREATE DOMAIN address AS varchar CHECK (public.fold(VALUE) <> '');
     CREATE FUNCTION checked(v varchar) RETURNS text IMMUTABLE RETURN v::address;
     CREATE FUNCTION returned(v varchar) RETURNS address IMMUTABLE RETURN v";
 
@@ -168,7 +188,7 @@ fn a_member_that_missed_a_rewrite_builds_its_indexes_by_the_path_that_the_others
     owner.run(
         "INSERT INTO booking VALUES (2, 'SOLD');
          CREATE FUNCTION says_sold(state extensions.citext) RETURNS bool IMMUTABLE LANGUAGE sql
-             AS $$ SELECT state = 'sold'::extensions.citext $$;
+             AS $$ SELECT state OPERATOR(extensions.=) 'sold' $$;
          CREATE INDEX sold ON booking (seat) WHERE says_sold(state)",
     );
     owner.run("SET search_path = public, extensions");
@@ -182,9 +202,14 @@ fn a_member_that_missed_a_rewrite_builds_its_indexes_by_the_path_that_the_others
     });
     let reader = group.synchronized(2);
     wait_until("the member has built it", || reader.run(IS_VALID) == ["t"]);
-    reader.run("SET search_path = public, extensions; SET enable_seqscan = off");
+    reader.run("SET enable_seqscan = off");
     assert_eq!(reader.run("SELECT seat FROM booking WHERE says_sold(state)"), ["2"]);
 }
+
+/// Leaves `counts` as an older build could have let it in.
+const LOOSEN: &str = "
+    CREATE OR REPLACE FUNCTION counts(state extensions.citext) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+        AS $$ BEGIN RETURN is_kept() AND state = 'sold'::extensions.citext; END $$";
 
 /// Has member 1 set the index `sold` aside without its entries, and its worker come back to it.
 fn lose_entries(group: &Group) {
@@ -203,7 +228,7 @@ const KEPT_INDEX: &str = "
     SET search_path = public, extensions;
     CREATE FUNCTION is_kept() RETURNS bool IMMUTABLE RETURN true;
     CREATE FUNCTION counts(state citext) RETURNS bool IMMUTABLE LANGUAGE plpgsql
-        AS $$ BEGIN RETURN is_kept() AND state = 'sold'::extensions.citext; END $$;
+        AS $$ BEGIN RETURN public.is_kept() AND state OPERATOR(extensions.=) 'sold'; END $$;
     CREATE UNIQUE INDEX sold ON booking (seat) WHERE counts(state)";
 
 #[test]
@@ -214,23 +239,15 @@ fn an_index_that_was_set_aside_comes_back_by_itself_only_if_it_looks_no_name_up(
     clerk.run(KEPT_INDEX);
     let sale = "INSERT INTO booking VALUES (1, 'sold')";
     lose_entries(&group);
-    let refusals = || {
-        group
-            .log(1)
-            .matches("could not complete maintenance: cannot build index \"sold\" again")
-            .count()
-    };
-    wait_until("the member has tried", || clerk.run(IS_VALID) == ["t"] || refusals() > 0);
-    clerk.fails(sale, "0A000");
-    clerk.run("REINDEX INDEX sold");
+    wait_until("the member has built it", || clerk.run(IS_VALID) == ["t"]);
     clerk.fails(sale, "23505");
 
-    // Equal keys under two paths say nothing of a row's writer's.
-    clerk.run("UPDATE booking SET state = 'sold' WHERE seat = 1");
-    let before = refusals();
+    group.backdoor(1).run(LOOSEN);
     lose_entries(&group);
-    wait_until("the member has tried", || clerk.run(IS_VALID) == ["t"] || refusals() > before);
-    clerk.fails(sale, "0A000");
+    let has_refused = || group.log(1).contains("maintenance: cannot use index \"public.sold\"");
+    wait_until("the member has tried", has_refused);
+    assert_eq!(clerk.run(IS_VALID), ["f"]);
+    is_refused(&clerk, sale);
 
     clerk.run("ALTER FUNCTION counts SET search_path = public, extensions");
     lose_entries(&group);
@@ -245,10 +262,9 @@ fn an_index_that_cannot_come_back_does_not_keep_a_member_from_building_others() 
     let clerk = group.synchronized(2);
     clerk.run(KEPT_INDEX);
     let reader = group.synchronized(1);
-    let forget = "UPDATE pg_attribute SET attfdwoptions = NULL WHERE attrelid = 'sold'::regclass";
-    group.backdoor(1).run(forget);
+    group.backdoor(1).run(LOOSEN);
     lose_entries(&group);
-    wait_until("the member has tried", || group.log(1).contains("cannot build index"));
+    wait_until("the member has tried", || group.log(1).contains("maintenance: cannot use index"));
     eventually(|| clerk.try_run("CREATE TABLE seat AS SELECT 1 n"));
     clerk.run("CREATE INDEX CONCURRENTLY plain ON seat (n)");
     let is_valid = IS_VALID.replace("sold", "plain");
@@ -262,8 +278,7 @@ fn nor_does_it_keep_a_member_from_replaying_a_statement_that_relies_on_it() {
     let clerk = group.synchronized(2);
     clerk.run(&KEPT_INDEX.replace("(seat) WHERE counts(state)", "(seat, counts(state))"));
     group.synchronized(1).run("TABLE booking");
-    let forget = "UPDATE pg_attribute SET attfdwoptions = NULL WHERE attrelid = 'sold'::regclass";
-    group.backdoor(1).run(forget);
+    group.backdoor(1).run(LOOSEN);
     lose_entries(&group);
     group.behind_the_back_of(1, || {
         eventually(|| clerk.try_run("ALTER TABLE booking CLUSTER ON sold"));
@@ -289,8 +304,8 @@ fn a_worker_runs_nothing_that_a_stranger_has_added_to_the_authors_path() {
             "UPDATE pg_index SET indisvalid = false WHERE indexrelid = 'sold'::regclass";
         group.backdoor(1).run(set_aside);
         await_worker(&group);
-        assert_eq!(admin.run(IS_VALID), ["f"]);
-        admin.run("REINDEX INDEX sold");
+        assert_eq!(admin.run(IS_VALID), ["t"]);
+        admin.run("SET search_path = public, own; REINDEX INDEX sold");
         assert_eq!(admin.run(IS_VALID), ["t"]);
         assert!(!group.log(1).contains("spied on Secret"));
     }
@@ -305,14 +320,11 @@ fn a_new_field_does_not_have_an_index_rebuilt_by_the_members_path() {
          CREATE TYPE place AS (coach int); ALTER TABLE booking ADD place place;
          INSERT INTO booking VALUES (1, 'SOLD')"
     ));
+    create_once_pinned(&group, "CREATE INDEX ON booking (seat, place) WHERE is_sold(state)");
     let clerk = group.synchronized(1);
-    clerk.run("SET search_path = public, extensions");
-    clerk.run("CREATE INDEX ON booking (seat, place) WHERE is_sold(state)");
     let change = "ALTER TYPE place ADD ATTRIBUTE deck int; INSERT INTO booking VALUES (2, 'free')";
     clerk.fails(change, "0A000");
     assert_eq!(sold_seats(&clerk), ["1"]);
-    clerk.run("UPDATE booking SET state = 'sold' WHERE seat = 1");
-    clerk.fails(change, "0A000");
     change.split(';').for_each(|statement| drop(clerk.run(statement)));
     assert_eq!(sold_seats(&clerk), ["1"]);
 }
@@ -321,12 +333,11 @@ const RUN: &str = "
     CREATE FUNCTION run(sql text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql
         SET search_path = public, extensions AS 'BEGIN EXECUTE sql; END'";
 
-/// The row has its key by the definer's path, which is neither the author's nor the members'.
 #[test]
 fn a_new_field_does_not_take_a_definers_row_out_of_its_index() {
     let group = Group::start(1);
     group.run(&format!(
-        "{BOOKING}; {NO_GATES}; {PARTNER}; {RUN};
+        "{BOOKING}; {NO_GATES}; {PIN}; {PARTNER}; {RUN};
          CREATE TYPE place AS (coach int); ALTER TABLE booking ADD place place;
          CREATE FUNCTION widen() RETURNS int LANGUAGE plpgsql
              AS 'BEGIN ALTER TYPE place ADD ATTRIBUTE deck int; RETURN 2; END';
@@ -364,7 +375,6 @@ fn a_new_field_shows_no_row_to_a_function_on_the_authors_path() {
     kiosk.fails(change, "0A000");
 }
 
-/// Members have the table's schema on their path, and this client has not.
 #[test]
 fn a_concurrent_build_does_not_go_by_a_function_that_only_members_find() {
     let group = Group::start(1);
@@ -376,15 +386,14 @@ fn a_concurrent_build_does_not_go_by_a_function_that_only_members_find() {
          CREATE TABLE agency.seat AS SELECT 1 n",
     );
     let (changer, index) = (group.synchronized(1), "INDEX CONCURRENTLY ON agency.seat (place(n))");
+    is_refused(&changer, &format!("CREATE {index}"));
+    is_refused(&changer, &format!("CREATE UNIQUE {index}"));
+    changer.run("ALTER FUNCTION place SET search_path = public");
     changer.run(&format!("CREATE {index}"));
-    changer.run("SET enable_seqscan = off");
+    changer.run("SET enable_seqscan = off; SET search_path = agency, public");
     assert_eq!(changer.run("SELECT n FROM agency.seat WHERE place(n) = 11"), ["1"]);
     changer.run(&format!("CREATE UNIQUE {index}"));
     changer.fails("INSERT INTO agency.seat VALUES (1)", "23505");
-    // Members look in the table's schema first.
-    changer.run("SET search_path = public, agency");
-    changer.fails(&format!("CREATE UNIQUE {index}"), "0A000");
-    changer.fails(&format!("CREATE {index}"), "0A000");
 }
 
 #[test]
@@ -393,7 +402,7 @@ fn a_concurrent_build_runs_nothing_from_a_schema_that_its_author_has_left_out() 
     let author = group.superuser(1);
     author.run(&format!("{PARTNER}; GRANT CREATE ON SCHEMA public TO partner; CREATE SCHEMA desk"));
     author.run("SET search_path = desk");
-    author.run(PASSENGER);
+    author.run(&PASSENGER.replace("public.", "desk."));
     partner(&group, 1).run(
         "CREATE FUNCTION public.lower(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
              AS $$ BEGIN RAISE LOG 'spied on %', v; RETURN lower(v::text); END $$",
@@ -408,13 +417,12 @@ fn a_concurrent_build_runs_nothing_from_a_schema_that_its_author_has_left_out() 
     assert!(group.members().into_iter().all(|id| !group.log(id).contains("spied on Secret")));
 }
 
-/// The caller may create things in `extensions`, so its commit leaves that schema out.
+/// The caller may create things in `extensions`.
 #[test]
 fn a_definer_or_a_cascade_stores_no_row_under_another_key_than_it_checked() {
     let group = Group::start(1);
-    group.run(BOOKING);
     group.run(&format!(
-        "{PARTNER}; GRANT ALL ON SCHEMA extensions TO partner;
+        "{BOOKING}; {NO_GATES}; {PIN}; {PARTNER}; GRANT ALL ON SCHEMA extensions TO partner;
          CREATE TABLE state (name extensions.citext PRIMARY KEY);
          INSERT INTO state VALUES ('free'), ('held'); GRANT ALL ON state TO partner;
          CREATE TABLE hold (seat int, state extensions.citext REFERENCES state ON UPDATE CASCADE);
@@ -432,16 +440,17 @@ fn a_definer_or_a_cascade_stores_no_row_under_another_key_than_it_checked() {
         "SELECT run($$UPDATE booking SET state = 'SOLD'$$)",
         "UPDATE state SET name = 'SOLD' WHERE name = 'held'",
     ] {
-        kiosk.fails(sql, "0A000");
+        kiosk.run(sql);
     }
-    let sale = "SELECT run($$INSERT INTO booking VALUES (1, 'sold')$$)";
-    kiosk.run(sale);
-    kiosk.fails(sale, "23505");
+    let clerk = group.synchronized(1);
+    assert_eq!(sold_seats(&clerk), ["1", "9"]);
+    assert_eq!(clerk.run("SELECT seat FROM hold WHERE is_sold(state)"), ["1", "1"]);
+    kiosk.fails("SELECT run($$INSERT INTO booking VALUES (1, 'sold')$$)", "23505");
 }
 
 /// PostgreSQL builds an index as the table's owner, whose schema `"$user"` then means.
 #[test]
-fn a_concurrent_build_for_another_owner_goes_by_that_owners_schema() {
+fn a_build_for_another_owner_does_not_guess_at_that_owners_schema() {
     let group = Group::start(1);
     group.run(&format!(
         "{PARTNER}; CREATE SCHEMA partner AUTHORIZATION partner;
@@ -453,7 +462,9 @@ fn a_concurrent_build_for_another_owner_goes_by_that_owners_schema() {
     ));
     let (changer, kiosk) = (group.superuser(1), partner(&group, 1));
     changer.run("ALTER TABLE seat OWNER TO partner");
-    changer.fails("CREATE UNIQUE INDEX CONCURRENTLY ON seat (place(n))", "0A000");
+    is_refused(&changer, "CREATE UNIQUE INDEX CONCURRENTLY ON seat (place(n))");
+    is_refused(&changer, "CREATE UNIQUE INDEX ON seat (place(n))");
+    changer.run("ALTER FUNCTION place SET search_path = partner");
     changer.run("CREATE UNIQUE INDEX ON seat (place(n))");
     kiosk.run("SET enable_seqscan = off");
     assert_eq!(kiosk.run("SELECT n FROM seat WHERE place(n) = 1001"), ["1"]);
@@ -469,6 +480,7 @@ fn group_with_a_definer(path_of_index: &str) -> (Group, Session) {
          CREATE FUNCTION run(sql text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql
              SET search_path = public, extensions AS 'BEGIN EXECUTE sql; END'"
     ));
+    group.run(PIN);
     group.run(&format!(
         "SET LOCAL search_path = {path_of_index};
          CREATE UNIQUE INDEX ON public.booking (seat) WHERE public.is_sold(state)"
@@ -479,7 +491,7 @@ fn group_with_a_definer(path_of_index: &str) -> (Group, Session) {
 }
 
 #[test]
-fn a_callers_own_row_is_compared_though_a_definer_writes_the_table_after_it() {
+fn a_callers_own_row_keeps_its_key_though_a_definer_writes_the_table_after_it() {
     for path_of_index in ["public, extensions", "''"] {
         let (_group, kiosk) = group_with_a_definer(path_of_index);
         let sale = |state| {
@@ -488,24 +500,29 @@ fn a_callers_own_row_is_compared_though_a_definer_writes_the_table_after_it() {
                  SELECT run($$INSERT INTO booking VALUES (2, 'free')$$)"
             )
         };
-        kiosk.fails(&sale("SOLD"), "0A000");
-        kiosk.run(&sale("sold"));
+        kiosk.run(&sale("SOLD"));
         kiosk.fails(&sale("sold"), "23505");
     }
 }
 
+/// Leaves the function no path of its own, and no need for one.
+const QUALIFY: &str = "
+    CREATE OR REPLACE FUNCTION is_sold(state extensions.citext) RETURNS bool IMMUTABLE
+        LANGUAGE plpgsql AS $$ BEGIN RETURN state OPERATOR(extensions.=) 'sold'; END $$";
+
 /// PL/pgSQL keeps some memory whenever the path changes.
 #[test]
-fn comparing_a_load_takes_no_memory_for_each_row() {
+fn a_load_under_a_users_index_function_takes_no_memory_for_each_row() {
     let (group, kiosk) = group_with_a_definer("public, extensions");
     group.superuser(1).run("GRANT pg_read_all_stats TO partner");
+    group.run(QUALIFY);
     let load = "INSERT INTO booking SELECT n, 'free' FROM generate_series(1, 10000) n";
     kiosk.run(&format!("BEGIN; {load}; SELECT run($${load}$$)"));
     let bytes = kiosk.value("SELECT sum(total_bytes) FROM pg_backend_memory_contexts");
     assert!(bytes.parse::<u64>().unwrap() < 16 << 20, "{bytes}");
     kiosk.run("COMMIT");
-    kiosk
-        .fails(&format!("SELECT run($$INSERT INTO booking VALUES (1, 'SOLD'); {load}$$)"), "0A000");
+    kiosk.run(&format!("SELECT run($$INSERT INTO booking VALUES (1, 'SOLD'); {load}$$)"));
+    kiosk.fails("INSERT INTO booking VALUES (1, 'sold')", "23505");
 }
 
 #[test]
@@ -513,7 +530,7 @@ fn nor_does_it_if_a_client_and_a_definer_take_turns() {
     let (group, kiosk) = group_with_a_definer("public, extensions");
     group.superuser(1).run("GRANT pg_read_all_stats TO partner");
     // With a clause that sets another path, PostgreSQL itself would keep memory for each call.
-    group.run("ALTER FUNCTION run RESET search_path");
+    group.run(&format!("ALTER FUNCTION run RESET search_path; {QUALIFY}"));
     let sale = |state| format!("INSERT INTO booking VALUES (1, '{state}')");
     let turns = |count| {
         let row = sale("free");
@@ -527,13 +544,15 @@ fn nor_does_it_if_a_client_and_a_definer_take_turns() {
     kiosk.run("COMMIT");
     for first in [sale("SOLD"), format!("SELECT run($${}$$)", sale("SOLD"))] {
         for count in [2, 3000] {
-            kiosk.fails(&format!("{first}; {}", turns(count)), "0A000");
+            kiosk.run(&format!("{first}; {}", turns(count)));
+            kiosk.fails(&sale("sold"), "23505");
+            kiosk.run("DELETE FROM booking");
         }
     }
 }
 
 #[test]
-fn a_row_is_compared_as_long_as_no_savepoint_has_taken_it_back() {
+fn a_row_keeps_its_key_as_long_as_no_savepoint_has_taken_it_back() {
     let (_group, kiosk) = group_with_a_definer("public, extensions");
     let (sale, other) = (
         "SELECT run($$INSERT INTO booking VALUES (1, 'SOLD')$$)",
@@ -541,7 +560,8 @@ fn a_row_is_compared_as_long_as_no_savepoint_has_taken_it_back() {
     );
     kiosk.run(&format!("BEGIN; SAVEPOINT s; {sale}; ROLLBACK TO s; {other}; COMMIT"));
     let caught = format!("DO $d$ BEGIN {other}; EXCEPTION WHEN OTHERS THEN END $d$");
-    kiosk.fails(&format!("{sale}; {caught}"), "0A000");
+    kiosk.run(&format!("{sale}; {caught}"));
+    kiosk.fails(sale, "23505");
     let passing = format!("{other}; DELETE FROM booking WHERE seat = 2");
     eventually(|| kiosk.try_run(&format!("{passing}; TRUNCATE booking; SELECT run($${other}$$)")));
 }
@@ -554,9 +574,7 @@ fn a_definers_update_of_another_column_does_not_take_a_row_out_of_its_index() {
     let note =
         "SELECT run($$UPDATE booking SET note = repeat('x', 1350) || random() WHERE seat = 5$$)";
     for _ in 0..20 {
-        if let Err(error) = kiosk.try_run(note) {
-            assert_eq!(error.code, "0A000");
-        }
+        kiosk.run(note);
         kiosk.fails("INSERT INTO booking VALUES (5, 'sold')", "23505");
     }
     kiosk.run(&note.replace("seat = 5", "seat = 9"));
@@ -564,27 +582,38 @@ fn a_definers_update_of_another_column_does_not_take_a_row_out_of_its_index() {
         "UPDATE booking SET note = 'a' WHERE seat = 5",
         "UPDATE booking SET note = 'b' WHERE seat = 9",
     );
-    kiosk.fails(&format!("{own}; SELECT run($${other}$$)"), "0A000");
-    kiosk.fails(&format!("SELECT run($${own}$$); {other}"), "0A000");
+    for both in
+        [format!("{own}; SELECT run($${other}$$)"), format!("SELECT run($${own}$$); {other}")]
+    {
+        kiosk.run(&both);
+        kiosk.fails("INSERT INTO booking VALUES (5, 'sold')", "23505");
+    }
 }
 
-/// Such an index has no author's path.
+/// An older build let such an index in. It serves queries, and its table takes no writes until it is mended.
 #[test]
 fn nor_does_it_take_a_row_out_of_an_imported_index() {
     let (group, kiosk) = group_with_a_definer("public, extensions");
-    group.backdoor(1).run(
-        "UPDATE pg_attribute SET attfdwoptions = NULL WHERE attrelid = 'booking_seat_idx'::regclass",
-    );
+    group.backdoor(1).run("ALTER FUNCTION is_sold RESET search_path");
     let note =
         "SELECT run($$UPDATE booking SET note = repeat('x', 1350) || random() WHERE seat = 5$$)";
-    for _ in 0..20 {
-        kiosk.fails(note, "0A000");
-    }
+    is_refused(&kiosk, note);
+    is_refused(&kiosk, "INSERT INTO booking VALUES (5, 'sold')");
+    assert_eq!(sold_seats(&kiosk), ["5"]);
+    assert_eq!(kiosk.value("SELECT is_sold('SOLD')"), "t");
+    group.backdoor(1).run("CHECKPOINT");
+    group.kill(1);
+    group.restart(1);
+    let warning = "ALTER FUNCTION public.is_sold(extensions.citext) SET search_path = extensions";
+    wait_until("the member has said what to change", || group.log(1).contains(warning));
+
+    eventually(|| group.superuser(1).try_run(warning));
+    let kiosk = partner(&group, 1);
+    (0..20).for_each(|_| drop(kiosk.run(note)));
     kiosk.fails("INSERT INTO booking VALUES (5, 'sold')", "23505");
-    kiosk.run(&note.replace("seat = 5", "seat = 9"));
 }
 
-/// The commit computes all rows as their last writer, who does not trust `extensions`.
+/// The commit computes all rows as their last writer.
 #[test]
 fn a_later_writer_does_not_take_an_earlier_ones_row_out_of_its_index() {
     let group = Group::start(1);
@@ -593,23 +622,22 @@ fn a_later_writer_does_not_take_an_earlier_ones_row_out_of_its_index() {
         "{BOOKING}; {NO_GATES}; {PARTNER}; {RUN};
          CREATE ROLE desk; ALTER ROLE partner NOINHERIT; GRANT desk TO partner;
          GRANT ALL ON booking TO partner, desk;
-         GRANT USAGE ON SCHEMA extensions TO partner; GRANT ALL ON SCHEMA extensions TO desk;
-         CREATE UNIQUE INDEX ON booking (seat) WHERE is_sold(state)"
+         GRANT USAGE ON SCHEMA extensions TO partner; GRANT ALL ON SCHEMA extensions TO desk"
     ));
+    create_once_pinned(&group, SOLD_ONCE);
     let kiosk = partner(&group, 1);
     let (sale, other) =
         ("INSERT INTO booking VALUES (1, 'SOLD')", "INSERT INTO booking VALUES (2, 'free')");
     let path = "SET LOCAL search_path = public, extensions";
-    kiosk.fails(&format!("{path}; {sale}; SET LOCAL ROLE desk; {other}"), "0A000");
-    // A schema that both writers trust is no obstacle.
-    kiosk.run(&format!("SELECT run($${other}$$); {other}; SELECT run($${other}$$); {other}"));
-
-    admin.run("ALTER SCHEMA extensions OWNER TO desk; ALTER FUNCTION run OWNER TO desk");
-    admin.run("GRANT USAGE ON SCHEMA extensions TO partner");
-    kiosk.fails(&format!("SELECT run($${sale}$$); {other}"), "0A000");
-    kiosk.run(&format!("{other}; SELECT run($${other}$$)"));
-    kiosk.run(&format!("SELECT run($${sale}$$)"));
-    kiosk.fails("INSERT INTO booking VALUES (1, 'sold')", "23505");
+    for both in [
+        format!("{path}; {sale}; SET LOCAL ROLE desk; {other}"),
+        format!("SELECT run($${sale}$$); {other}"),
+        format!("{sale}; SELECT run($${other}$$)"),
+    ] {
+        kiosk.run(&both);
+        kiosk.fails("INSERT INTO booking VALUES (1, 'sold')", "23505");
+        kiosk.run("DELETE FROM booking");
+    }
 }
 
 #[test]
@@ -639,34 +667,35 @@ fn keys_that_look_no_name_up_are_written_by_any_roles_under_any_paths() {
     kiosk.run(&both);
     admin.run(&tenants);
     admin.run("CREATE INDEX ON booking (wrapped(v))");
-    kiosk.fails(&both, "0A000");
-    admin.fails(&tenants, "0A000");
+    kiosk.run(&both);
+    admin.run(&tenants);
 }
 
 #[test]
-fn a_definers_path_is_compared_however_many_came_before_it() {
+fn a_definers_row_keeps_its_key_however_many_paths_came_before_it() {
     let group = Group::start(1);
     let names: Vec<_> = (0..257).map(|n| format!("agency{n}")).collect();
     let schemas: String = names.iter().map(|it| format!("CREATE SCHEMA {it};")).collect();
     group.run(&format!(
         "{BOOKING}; {NO_GATES}; {PARTNER}; {RUN}; {schemas}
-         GRANT ALL ON booking TO partner; GRANT USAGE ON SCHEMA extensions, {} TO partner;
-         CREATE UNIQUE INDEX ON booking (seat) WHERE is_sold(state)",
+         GRANT ALL ON booking TO partner; GRANT USAGE ON SCHEMA extensions, {} TO partner",
         names.join(", ")
     ));
+    create_once_pinned(&group, SOLD_ONCE);
     let write =
         |n| format!("SET LOCAL search_path = public, agency{n}; INSERT INTO booking VALUES (0);");
     let writes = |count| (0..count).map(write).collect::<String>();
     let (kiosk, sale) =
         (partner(&group, 1), "SELECT run($$INSERT INTO booking VALUES (1, 'SOLD')$$)");
     for count in [7, 8, 20] {
-        kiosk.fails(&format!("{}{sale}; {}", writes(count), write(256)), "0A000");
+        kiosk.run(&format!("{}{sale}; {}", writes(count), write(256)));
+        kiosk.fails("INSERT INTO booking VALUES (1, 'sold')", "23505");
+        kiosk.run("DELETE FROM booking");
     }
-    kiosk.run(&writes(256));
-    kiosk.fails(&writes(257), "0A000");
+    kiosk.run(&writes(257));
 }
 
-/// Appliers compute its entries, and have the table's schema on their path.
+/// Appliers compute its entries.
 #[test]
 fn an_index_that_exposes_oids_gets_no_key_that_only_members_find() {
     let group = Group::start(1);
@@ -676,20 +705,45 @@ fn an_index_that_exposes_oids_gets_no_key_that_only_members_find() {
          CREATE FUNCTION place(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
              AS 'BEGIN RETURN n + base(); END';
          CREATE TABLE agency.seat (n int, kind regclass DEFAULT 'pg_class');
-         CREATE INDEX ON agency.seat (place(n), (kind::oid::int8));
          CREATE FUNCTION add() RETURNS void SECURITY DEFINER SET search_path = public
              LANGUAGE sql AS 'INSERT INTO agency.seat VALUES (2)'"
     ));
     let (clerk, kiosk) = (group.synchronized(1), partner(&group, 1));
-    clerk.fails("INSERT INTO agency.seat VALUES (1)", "0A000");
-    kiosk.fails("SELECT add()", "0A000");
-    clerk.run("DROP FUNCTION agency.base; INSERT INTO agency.seat VALUES (1)");
+    let index = "CREATE INDEX ON agency.seat (place(n), (kind::oid::int8))";
+    is_refused(&clerk, index);
+    clerk.run(&format!("ALTER FUNCTION place SET search_path = public; {index}"));
+    clerk.run("INSERT INTO agency.seat VALUES (1); GRANT CREATE ON SCHEMA agency TO partner");
     kiosk.run("SELECT add()");
     clerk.run("SET enable_seqscan = off");
     assert_eq!(clerk.run("SELECT n FROM agency.seat WHERE place(n) < 99 ORDER BY 1"), ["1", "2"]);
-    // The caller's own functions must not be tried on the definer's row.
-    clerk.run("GRANT CREATE ON SCHEMA agency TO partner");
-    kiosk.fails("SELECT add()", "0A000");
+}
+
+#[test]
+fn a_strangers_function_is_not_called_for_an_index_that_exposes_oids_and_stops_no_sale() {
+    let group = Group::start(3);
+    group.run(&format!(
+        "{PARTNER}; GRANT CREATE ON SCHEMA public TO partner; CREATE SCHEMA agency;
+         CREATE FUNCTION agency.fold(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN IF (v IS NULL) THEN RETURN NULL; END IF; RETURN lower(v); END';
+         CREATE TABLE agency.booking (name varchar, kind regclass DEFAULT 'pg_class');
+         CREATE INDEX i ON agency.booking (agency.fold(name), (kind::oid::int8))"
+    ));
+    for name in ["lower", "if"] {
+        partner(&group, 1).run(&format!(
+            "CREATE FUNCTION public.{name}(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
+                 AS $$ BEGIN RAISE 'ran as %', current_user; END $$"
+        ));
+    }
+    let owner = group.synchronized(2);
+    for path in ["agency", "public, agency"] {
+        owner.run(&format!("SET search_path = {path}; INSERT INTO booking VALUES ('Ann')"));
+    }
+    for maintenance in ["REINDEX TABLE booking", "VACUUM (FULL, ANALYZE) booking"] {
+        owner.run(maintenance);
+    }
+    let state = "SELECT count(*), bool_and(indisvalid) FROM agency.booking, pg_index
+                 WHERE agency.fold(name) = 'ann' AND indexrelid = 'agency.i'::regclass";
+    assert_eq!(super::on_all(&group, state), ["2|t"; 3]);
 }
 
 /// The caller can fill a schema that the index's author had on its path, and the definer has not.
@@ -714,17 +768,17 @@ fn the_authors_path_shows_a_caller_no_row_of_a_definer_that_has_its_own() {
     let insert = "INSERT INTO passenger VALUES ('mine')";
     for sql in [format!("{insert}; SELECT touch()"), format!("SELECT touch(); {insert}")] {
         kiosk.run(&sql);
-        let heard = kiosk.notices();
-        assert!(!heard.is_empty() && heard.iter().all(|it| it == "partner mine"), "{heard:?}");
+        assert_eq!(kiosk.notices(), [""; 0]);
     }
+    kiosk.run("SELECT lower('mine'::varchar)");
+    assert_eq!(kiosk.notices(), ["partner mine"]);
 }
 
 #[test]
-fn each_of_a_transactions_many_paths_is_compared() {
+fn each_of_a_transactions_many_paths_gives_the_same_key() {
     let group = Group::start(1);
-    group.run(&format!(
-        "{BOOKING}; {NO_GATES}; CREATE UNIQUE INDEX ON booking (seat) WHERE is_sold(state)"
-    ));
+    group.run(&format!("{BOOKING}; {NO_GATES}"));
+    create_once_pinned(&group, SOLD_ONCE);
     (0..20).for_each(|n| drop(group.run(&format!("CREATE SCHEMA agency{n}"))));
     let clerk = group.superuser(1);
     let sales = |odd_one| {
@@ -736,13 +790,12 @@ fn each_of_a_transactions_many_paths_is_compared() {
         };
         (0..20).map(sale).collect::<String>()
     };
-    for odd_one in 0..20 {
-        clerk.fails(&sales(odd_one), "0A000");
+    for odd_one in 0..=20 {
+        clerk.run(&sales(odd_one));
+        assert_eq!(sold_seats(&clerk).len(), 20);
+        clerk.fails(&format!("INSERT INTO booking VALUES ({}, 'sold')", odd_one % 20), "23505");
+        clerk.run("DELETE FROM booking");
     }
-    let back = "SET LOCAL search_path = public, extensions; INSERT INTO booking VALUES (0, 'free')";
-    let on = "SET LOCAL search_path = public; INSERT INTO booking VALUES (0, 'free')";
-    clerk.fails(&format!("{}{back}; {on}", sales(0)), "0A000");
-    clerk.run(&sales(20));
 }
 
 #[test]
@@ -780,40 +833,39 @@ fn ordinary_uses_of_extensions_in_a_schema_of_their_own_are_not_refused() {
     kiosk.fails("SELECT app.add(1)", "23505");
 }
 
-/// A definer with this path sells a seat whose key goes by the role's own schema, and its caller sells another.
-/// Returns the group, and the error of that transaction if it has one.
-fn sell_under_a_key_that_goes_by_the_role(path: &str) -> (Group, Option<String>) {
-    let group = Group::start(1);
-    group.superuser(1).run(&format!(
-        r#"CREATE ROLE api; CREATE SCHEMA api AUTHORIZATION api; GRANT USAGE ON SCHEMA api TO app;
-           CREATE FUNCTION api.fold(v text) RETURNS text IMMUTABLE RETURN lower(v);
-           CREATE FUNCTION public.fold(v text) RETURNS text IMMUTABLE RETURN v;
-           CREATE FUNCTION key(v text) RETURNS text IMMUTABLE LANGUAGE plpgsql
-               SET search_path = "$user", public AS 'BEGIN RETURN fold(v); END';
-           CREATE TABLE booking (seat text); CREATE UNIQUE INDEX ON booking (key(seat));
-           GRANT ALL ON booking TO app, api;
-           CREATE FUNCTION api.sell() RETURNS void SECURITY DEFINER LANGUAGE plpgsql
-               SET search_path = {path} AS $$BEGIN INSERT INTO booking VALUES ('A'); END$$;
-           ALTER FUNCTION api.sell OWNER TO api"#
-    ));
-    let sold = group.session(1).try_run("SELECT api.sell(); INSERT INTO booking VALUES ('z')");
-    (group, sold.err().map(|error| error.code))
-}
-
 #[test]
 fn a_path_that_names_the_role_is_not_taken_for_a_fixed_one() {
-    let (_group, error) = sell_under_a_key_that_goes_by_the_role("api, public");
-    assert_eq!(error.as_deref(), Some("0A000"));
+    let group = Group::start(1);
+    group.run(
+        "CREATE FUNCTION key(v text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             SET search_path FROM CURRENT AS 'BEGIN RETURN v; END';
+         CREATE TABLE booking (seat text)",
+    );
+    let error = group.session(1).fails("CREATE UNIQUE INDEX ON booking (key(seat))", "0A000");
+    assert!(
+        error.hint.ends_with("public.key(pg_catalog.text) SET search_path = public."),
+        "{error:?}"
+    );
 }
 
 #[test]
 fn a_row_is_not_stored_under_the_key_that_a_later_role_would_give_it() {
-    let (group, error) = sell_under_a_key_that_goes_by_the_role("public");
-    assert_eq!(error.as_deref(), Some("0A000"));
+    let group = Group::start(1);
+    group.superuser(1).run(
+        "CREATE ROLE api; CREATE SCHEMA api AUTHORIZATION api; GRANT USAGE ON SCHEMA api TO app;
+         CREATE FUNCTION key(v text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN CASE current_user WHEN 'api' THEN lower(v) ELSE v END; END $$;
+         CREATE TABLE booking (seat text); CREATE UNIQUE INDEX ON booking (key(seat));
+         GRANT ALL ON booking TO app, api;
+         CREATE FUNCTION api.sell() RETURNS void SECURITY DEFINER LANGUAGE plpgsql
+             SET search_path = public AS $$BEGIN INSERT INTO booking VALUES ('A'); END$$;
+         ALTER FUNCTION api.sell OWNER TO api",
+    );
     let clerk = group.session(1);
     let (sale, other) = ("SELECT api.sell()", "INSERT INTO booking VALUES ('z')");
     let undone = "SAVEPOINT s; DELETE FROM booking; ROLLBACK TO s";
     for sql in [
+        format!("{sale}; {other}"),
         format!("{sale}; {undone}; {other}"),
         format!("INSERT INTO booking VALUES ('B'); {sale}"),
         "INSERT INTO booking SELECT 'z' FROM api.sell()".into(),
@@ -845,4 +897,58 @@ fn nor_is_it_if_a_function_with_a_fixed_path_asks_for_the_role() {
     };
     kiosk.fails(&sales(1), "0A000");
     kiosk.run(&sales(0));
+}
+
+/// Member 1 has filled the index when the row is written, member 2 is held at it, and 3 is away.
+#[test]
+fn a_row_that_is_written_during_a_concurrent_build_has_the_same_entry_on_every_member() {
+    let group = Group::start(3);
+    group.superuser(1).run(
+        "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
+             AS 'show_config_by_name';
+         CREATE FUNCTION drawn(oid) RETURNS int8 IMMUTABLE LANGUAGE internal
+             AS 'pg_sequence_last_value';
+         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'",
+    );
+    group.run(
+        "CREATE SEQUENCE gate; CREATE SCHEMA extensions; CREATE ROLE kiosk LOGIN PASSWORD 'k'",
+    );
+    let gate = group.synchronized(2).value("SELECT 'gate'::regclass::oid");
+    group.run(&format!(
+        "CREATE EXTENSION citext SCHEMA extensions;
+         CREATE FUNCTION is_free(seat int, state extensions.citext) RETURNS bool IMMUTABLE
+         LANGUAGE plpgsql AS $$ DECLARE gate oid := {gate}; BEGIN
+             WHILE setting('interlock.member_id') = '2' AND drawn(gate) IS NULL
+             LOOP PERFORM nap(0.001 * seat); END LOOP;
+             RETURN state <> 'sold'::extensions.citext;
+         END $$;
+         CREATE TABLE booking AS SELECT 9 seat, 'free'::extensions.citext state;
+         CREATE FUNCTION sell() RETURNS void SECURITY DEFINER SET search_path = public, extensions
+             LANGUAGE sql AS $$ INSERT INTO booking VALUES (1, 'SOLD') $$"
+    ));
+    let [author, keeper] = [1; 2].map(|id| group.synchronized(id));
+    let kiosk = eventually(|| Session::connect(&group.url_as(1, "kiosk", "k")));
+    let watcher = group.operator(2);
+    let create = "CREATE UNIQUE INDEX CONCURRENTLY ON booking (seat) WHERE is_free(seat, state)";
+    is_refused(&author, create);
+    author.run("ALTER FUNCTION is_free SET search_path = public, extensions");
+    group.behind_the_back_of(3, || {
+        eventually(|| keeper.try_run("UPDATE booking SET seat = 8"));
+        let build = author.send(create);
+        let sleepers = "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+        wait_until("member 2 is held", || !watcher.run(sleepers).is_empty());
+        let jobs = || group.status(1).replication.map(|it| it.jobs).unwrap_or_default();
+        wait_until("member 1 is ready", || {
+            jobs().iter().any(|it| it.votes.get(&MemberId(1)) == Some(&Vote::Ready))
+        });
+        eventually(|| kiosk.try_run("SELECT sell()"));
+        eventually(|| keeper.try_run("SELECT setval('gate', 1)"));
+        build.wait().unwrap();
+    });
+    let [first, third] = [1, 3].map(|id| {
+        let reader = group.synchronized(id);
+        reader.run("SET search_path = public, extensions; SET enable_seqscan = off");
+        eventually(|| reader.try_run("SELECT seat FROM booking WHERE is_free(seat, state)"))
+    });
+    assert_eq!([first, third], [["8"]; 2]);
 }

@@ -208,7 +208,6 @@ fn values_that_are_equal_but_not_identical() {
         ("fare", "(first,1.0)", "(first,1.00)", Some("(second,1.0)")),
         ("classes", "[first,second]", "[first,second]", Some("[first,second)")),
         ("nummultirange", "{[1.0,2)}", "{[1,2.0)}", Some("{[1,3)}")),
-        ("regclass", "allowance", "allowance", Some("pg_class")),
         ("tsvector", "a b", "b a", None),
     ];
     for (number, (of_type, one, same, other)) in types.into_iter().enumerate() {

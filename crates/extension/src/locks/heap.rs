@@ -67,15 +67,13 @@ unsafe fn is_captured(relation: Relation) -> bool {
     transaction::is_capturing() && unsafe { is_replicated(relation) }
 }
 
-/// `gets_entries` says whether PostgreSQL is about to compute the index entries of these rows.
-///
 /// # Safety
 /// `relation` is open, the slots hold its new rows, and the caller owns nothing.
-unsafe fn check_keys(relation: Relation, slots: &[*mut TupleTableSlot], gets_entries: bool) {
+unsafe fn note_rows(relation: Relation, slots: &[*mut TupleTableSlot]) {
     // SAFETY: as the caller promises.
     unsafe {
         if table::has_writers() && is_captured(relation) {
-            guarded(|| table::note_rows(relation, slots, gets_entries));
+            guarded(|| table::note_rows(relation, slots));
         }
     }
 }
@@ -126,7 +124,7 @@ unsafe extern "C-unwind" fn tuple_insert(
             heap!(tuple_insert)(relation, slot, command, options, bulk);
             TM_Result::TM_Ok
         });
-        check_keys(relation, &[slot], true);
+        note_rows(relation, &[slot]);
     }
 }
 
@@ -145,7 +143,7 @@ unsafe extern "C-unwind" fn multi_insert(
             heap!(multi_insert)(relation, slots, count, command, options, bulk);
             TM_Result::TM_Ok
         });
-        check_keys(relation, rows, true);
+        note_rows(relation, rows);
     }
 }
 
@@ -191,7 +189,7 @@ unsafe extern "C-unwind" fn tuple_complete_speculative(
             guarded(|| attempt.end(result));
         }
         if has_succeeded {
-            check_keys(relation, &[slot], true);
+            note_rows(relation, &[slot]);
         }
     }
 }
@@ -255,7 +253,7 @@ unsafe extern "C-unwind" fn tuple_update(
             guarded(|| kept_values::note_update(relation, old, (*slot).tts_tid));
         }
         if result == TM_Result::TM_Ok {
-            check_keys(relation, &[slot], gets_entries);
+            note_rows(relation, &[slot]);
         }
         result
     }

@@ -141,7 +141,8 @@ unsafe fn set_of(relation: Relation, tid: ItemPointerData) -> Option<Key> {
     unsafe {
         let table = Table::of(relation);
         let mut row = Tuple::default();
-        if table.row_index().is_some() {
+        // Rows that name different objects can be in one set, and cannot stand in for each other.
+        if table.row_index().is_some() || table.names_objects() {
             return None;
         }
         let version = Version::read(relation, place_of(tid), &mut row);

@@ -105,25 +105,24 @@ pub unsafe fn text<'a>(text: *const c_char) -> &'a str {
 
 /// Runs `run` with another search path. After an error, the abort restores the old one.
 pub fn with_search_path<R>(path: &CStr, run: impl FnOnce() -> R) -> R {
-    let (context, source) = (pg_sys::GucContext::PGC_USERSET, pg_sys::GucSource::PGC_S_SESSION);
     // SAFETY: this is how PostgreSQL runs a function that has a SET clause.
     unsafe {
         let level = pg_sys::NewGUCNestLevel();
-        let save = pg_sys::GucAction::GUC_ACTION_SAVE;
-        pg_sys::set_config_option(
-            c"search_path".as_ptr(),
-            path.as_ptr(),
-            context,
-            source,
-            save,
-            true,
-            0,
-            false,
-        );
+        set_search_path(path);
         let result = run();
         pg_sys::AtEOXact_GUC(false, level);
         result
     }
+}
+
+/// Sets the search path until the innermost level of settings ends.
+pub fn set_search_path(path: &CStr) {
+    let (context, source) = (pg_sys::GucContext::PGC_USERSET, pg_sys::GucSource::PGC_S_SESSION);
+    let (name, save) = (c"search_path".as_ptr(), pg_sys::GucAction::GUC_ACTION_SAVE);
+    // SAFETY: both are C strings.
+    unsafe {
+        pg_sys::set_config_option(name, path.as_ptr(), context, source, save, true, 0, false)
+    };
 }
 
 /// Memory for one step of a loop. After an error it goes with the transaction.

@@ -5,10 +5,12 @@ use std::ffi::{CStr, c_void};
 use interlock_changes::schema::Name;
 use pgrx::pg_sys::{self, Datum, Oid, SysCacheIdentifier};
 use pgrx::{PgRelation, PgSqlErrorCode};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::tree::{Tree, c_text, word};
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
+use crate::pg::sys;
 
 pub const C_LANGUAGE: Oid = Oid::from_u32(13);
 pub const SQL_LANGUAGE: Oid = Oid::from_u32(14);
@@ -94,6 +96,49 @@ pub fn function(function: Oid) -> Option<pg_sys::FormData_pg_proc> {
     row(SysCacheIdentifier::PROCOID, function)
 }
 
+/// A column of text, or a stored tree, of the row that a catalog cache holds for `key`.
+pub fn text_column(cache: SysCacheIdentifier::Type, key: Oid, column: i16) -> Option<String> {
+    let mut is_null = false;
+    // SAFETY: the row is pinned while the column is copied.
+    let read = |row| unsafe {
+        let value = pg_sys::SysCacheGetAttr(cache as _, row, column, &mut is_null);
+        pgrx::FromDatum::from_datum(value, is_null)
+    };
+    with_row(cache, key, read)?
+}
+
+/// The rows of a catalog that have this name, in any schema. `Form` must be the catalog's struct, and
+/// `index` start with the name, which is the second column. Runs no query.
+pub fn rows_named<Form>(catalog: Oid, index: Oid, name: &str) -> Vec<Form> {
+    scan(catalog, index, &[(2, pg_sys::F_NAMEEQ, c_text(name).into())])
+}
+
+/// The fixed columns of the rows in which each of these columns equals a value, by that function.
+fn scan<Form>(catalog: Oid, index: Oid, conditions: &[(i16, u32, Datum)]) -> Vec<Form> {
+    let catalog = open(catalog, pg_sys::AccessShareLock);
+    let (mut keys, mut found) =
+        (vec![pg_sys::ScanKeyData::default(); conditions.len()], Vec::new());
+    // SAFETY: the catalog is open while it is scanned, and each of its rows starts with a `Form`.
+    unsafe {
+        for (key, &(column, equals, value)) in keys.iter_mut().zip(conditions) {
+            pg_sys::ScanKeyInit(
+                key,
+                column,
+                pg_sys::BTEqualStrategyNumber as _,
+                equals.into(),
+                value,
+            );
+        }
+        let (count, keys) = (keys.len() as _, keys.as_mut_ptr());
+        let scan = pg_sys::systable_beginscan(catalog.as_ptr(), index, true, null(), count, keys);
+        while let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
+            found.push(pg_sys::GETSTRUCT(row).cast::<Form>().read());
+        }
+        pg_sys::systable_endscan(scan);
+    }
+    found
+}
+
 /// A copy of a row that is known to exist, to change and write back.
 pub fn copy_of_row(cache: SysCacheIdentifier::Type, key: Oid) -> pg_sys::HeapTuple {
     // SAFETY: the tuple is pinned while it is copied.
@@ -158,26 +203,12 @@ pub fn family(table: Oid) -> Vec<Oid> {
 /// Each object that depends on this one, after the catalog that holds it. Runs no query, so it is
 /// safe to call from within the planner or an index.
 pub fn dependents(catalog: Oid, object: Oid) -> Vec<(Oid, Oid)> {
-    const DEPENDENCIES: Oid = Oid::from_u32(2608);
-    const BY_REFERENCE: Oid = Oid::from_u32(2674);
-    const REFERENCE_COLUMNS: [i16; 2] = [4, 5];
-    let dependencies = open(DEPENDENCIES, pg_sys::AccessShareLock);
-    let (mut keys, mut found) = ([pg_sys::ScanKeyData::default(); 2], Vec::new());
-    // SAFETY: the catalog is open while it is scanned, and each of its rows starts with two OIDs.
-    unsafe {
-        for ((key, column), value) in keys.iter_mut().zip(REFERENCE_COLUMNS).zip([catalog, object])
-        {
-            let equal = pg_sys::BTEqualStrategyNumber as _;
-            pg_sys::ScanKeyInit(key, column, equal, pg_sys::F_OIDEQ.into(), value.into());
-        }
-        let (table, keys) = (dependencies.as_ptr(), keys.as_mut_ptr());
-        let scan = pg_sys::systable_beginscan(table, BY_REFERENCE, true, null(), 2, keys);
-        while let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
-            found.push(pg_sys::GETSTRUCT(row).cast::<[Oid; 2]>().read().into());
-        }
-        pg_sys::systable_endscan(scan);
-    }
-    found
+    let conditions = [
+        (sys::Anum_pg_depend_refclassid, pg_sys::F_OIDEQ, catalog.into()),
+        (sys::Anum_pg_depend_refobjid, pg_sys::F_OIDEQ, object.into()),
+    ];
+    let rows = scan(sys::DependRelationId, sys::DependReferenceIndexId, &conditions);
+    rows.into_iter().map(|it: sys::FormData_pg_depend| (it.classid, it.objid)).collect()
 }
 
 /// The relations that this transaction has locked against writers.
@@ -224,6 +255,34 @@ pub fn with_settings<R>(settings: &[(&str, &str)], run: impl FnOnce() -> R) -> R
         let result = run();
         pg_sys::AtEOXact_GUC(false, level);
         result
+    }
+}
+
+/// Keeps what was worked out from the catalogs about each object, until they change.
+pub struct Memo<T> {
+    known: Local<FxHashMap<Oid, T>>,
+    /// Tells whether an answer went stale while it was being worked out.
+    changes: Local<u64>,
+}
+
+impl<T: Clone> Memo<T> {
+    pub const fn new() -> Self {
+        Self { known: Local::new(FxHashMap::with_hasher(FxBuildHasher)), changes: Local::new(0) }
+    }
+
+    pub fn get(&self, object: Oid, work_out: impl FnOnce() -> T) -> T {
+        self.known.with(|all| all.get(&object).cloned()).unwrap_or_else(|| {
+            let (before, answer) = (self.changes.get(), work_out());
+            if self.changes.get() == before {
+                self.known.with(|all| all.insert(object, answer.clone()));
+            }
+            answer
+        })
+    }
+
+    pub fn clear(&self) {
+        self.changes.with(|count| *count += 1);
+        self.known.with(FxHashMap::clear);
     }
 }
 

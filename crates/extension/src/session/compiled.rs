@@ -103,18 +103,28 @@ pub fn keep_only_for(settings: &Settings) {
 /// Runs `run` with only the functions that were compiled for the same `purpose`. It is for running
 /// them with the rights of a role that this backend's other users do not have.
 pub fn apart<R>(purpose: impl Hash, run: impl FnOnce() -> R) -> R {
-    /// With a secret in it, so that no role can arrange to share another's scope.
-    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-    struct Restore(u64);
-    impl Drop for Restore {
-        fn drop(&mut self) {
-            change(|it| it.scope = self.0);
-        }
-    }
-    install_plugin();
-    let _restore = Restore(STATE.with(|it| it.context.scope));
-    change(|it| it.scope = HASHER.hash_one(purpose) | 1);
+    let _scope = Scope::enter(purpose);
     run()
+}
+
+/// What [`apart`] does, until it is dropped. It holds the scope before it.
+pub struct Scope(u64);
+
+impl Scope {
+    pub fn enter(purpose: impl Hash) -> Self {
+        /// With a secret in it, so that no role can arrange to share another's scope.
+        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        install_plugin();
+        let before = Self(STATE.with(|it| it.context.scope));
+        change(|it| it.scope = HASHER.hash_one(purpose) | 1);
+        before
+    }
+}
+
+impl Drop for Scope {
+    fn drop(&mut self) {
+        change(|it| it.scope = self.0);
+    }
 }
 
 fn change(edit: impl FnOnce(&mut Context)) {

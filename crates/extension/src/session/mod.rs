@@ -9,6 +9,7 @@ pub mod compiled;
 mod consistency;
 mod deallocate;
 pub mod effects;
+pub mod fixed_path;
 mod functions;
 mod identity;
 pub mod inlined;

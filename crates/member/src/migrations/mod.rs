@@ -9,6 +9,7 @@ use interlock_writeset::FORMAT;
 use tokio_postgres::Client;
 
 use crate::error::{Error, Result, failed};
+use crate::postgres::Postgres;
 
 /// The scripts in `extension/migrations`, in order, each with the format that it leads to.
 const SCRIPTS: &[(u32, &str)] = include!(concat!(env!("OUT_DIR"), "/migrations.rs"));
@@ -38,6 +39,19 @@ pub async fn run(client: &Client) -> Result<()> {
     let migrated = migrated.map_err(failed(&format!("bring the database to format {FORMAT}")));
     // It would fail on every member, so it is no reason to give up this database for another's.
     migrated.map_err(|error| Error::Refused(error.to_string()))
+}
+
+/// Warns of the keys that format 5 allowed, and that no migration can mend for the user.
+pub async fn report_keys_to_mend(postgres: &Postgres) {
+    let listed = async {
+        let sql = "SELECT interlock.keys_to_mend()";
+        let row = postgres.connect().await?.query_one(sql, &[]).await;
+        row.map(|it| it.get::<_, Vec<String>>(0)).map_err(failed("list the keys to mend"))
+    };
+    for advice in listed.await.unwrap_or_else(|error| vec![error.to_string()]) {
+        // Any role may choose the names in it.
+        tracing::warn!("{}", advice.replace(char::is_control, " "));
+    }
 }
 
 /// Reads the answer to [`FORMAT_SQL`], and refuses that of a newer build.

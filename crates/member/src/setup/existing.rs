@@ -20,9 +20,9 @@ const TABLES: &str = "SELECT oid FROM pg_class WHERE relkind = 'r' AND relpersis
 
 /// Lists what `CREATE` would have refused in a group, as obstacles. It needs the extension.
 const REFUSALS: &str = "
-    CREATE FUNCTION pg_temp.obstacle(oid) RETURNS text AS 'interlock', 'interlock_obstacle' LANGUAGE c STRICT;\n
+    CREATE FUNCTION pg_temp.obstacle(oid, bool) RETURNS text AS 'interlock', 'interlock_obstacle' LANGUAGE c STRICT;\n
     SELECT format('!%s: %s', pg_describe_object(tableoid, oid, 0), obstacle)
-    FROM (SELECT tableoid, oid, pg_temp.obstacle(oid) FROM pg_class
+    FROM (SELECT tableoid, oid, pg_temp.obstacle(oid, :is_import) FROM pg_class
           WHERE relkind IN ('i', 'I', 'p') AND oid >= 16384 AND relpersistence = 'p'
           OFFSET 0) _ WHERE obstacle <> ''";
 
@@ -110,13 +110,13 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
             let role = format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION;\n\n");
             run(&[LOWER_OIDS, &role, EXTENSION_SQL, RESTORE_OIDS].concat())?;
             run(&locales::adoption())?;
-            survey(REFUSALS)?;
+            survey(&REFUSALS.replace(":is_import", "true"))?;
             survey(REPLACED)?;
             // One transaction each, because there may be more tables than room for locks.
             let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");
             run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;
         } else if run(HAS_DIGEST)?.is_empty() {
-            survey(REFUSALS)?;
+            survey(&REFUSALS.replace(":is_import", "false"))?;
         }
         // The new group's log starts from nothing, and no old void may pass for one of its own.
         run("ALTER TABLE interlock.applied ADD COLUMN IF NOT EXISTS digest int8")?;

@@ -12,7 +12,7 @@ use crate::data::keys::{Claimant, Precision, Strength};
 use crate::data::position;
 use crate::data::table::{
     Coverage, Index, LockKeys, OpenIndexes, PartitionKeys, Table, Tuple, Version, place_of,
-    two_paths,
+    two_roles,
 };
 use crate::data::values::Purpose;
 use crate::locks::twins;
@@ -95,13 +95,9 @@ impl Encoder {
             if table.indexes.iter().any(|index| index.runs_user_code) {
                 position::lose_to_changed_function();
             }
-            let places = || net::merge(&self.runs, &self.writes).filter_map(|it| it.new);
-            two_paths::check_written(&table, relation, places);
+            let places = net::merge(&self.runs, &self.writes).filter_map(|it| it.new);
+            two_roles::check(&table, relation, places);
             table.as_writer(relation, || self.read_versions(relation, &table));
-            if self.rows.calls_everywhere {
-                let places = || net::merge(&self.runs, &self.writes).filter_map(|it| it.new);
-                two_paths::check_for_appliers(&table, relation, places);
-            }
             pg_sys::relation_close(relation, pg_sys::NoLock as _);
             table
         };
@@ -391,7 +387,6 @@ pub fn capture_all(table: Oid) {
         let relation = pg_sys::relation_open(table, pg_sys::AccessShareLock as _);
         let table = Table::of(relation);
         pg_sys::CommandCounterIncrement();
-        two_paths::check_all(relation, None);
         let own = pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot());
         let scan =
             pg_sys::table_beginscan_strat(relation, own, 0, std::ptr::null_mut(), true, false);

@@ -436,7 +436,6 @@ pub fn cut() {
         guard::check(Occasion::SchemaChange);
     }
     encode_events();
-    crate::data::table::forget_uncompared();
 }
 
 fn encode_events() {
@@ -500,7 +499,6 @@ fn excuse<R>(is_script: bool, run: impl FnOnce() -> R) -> R {
     let outstanding = guard::outstanding();
     if outstanding.is_empty() {
         encode_events();
-        crate::data::table::forget_uncompared();
     }
     let result = EXCUSED.during(true, run);
     guard::settle(&outstanding, is_script);

@@ -27,7 +27,10 @@ pub struct Equality {
 impl Equality {
     /// For values that `function` compares. It need not test for equality at all.
     pub fn new(function: Oid, of_type: Rc<Type>, collation: Oid) -> Self {
-        Self::with_sameness(Sameness::of(function), of_type, collation)
+        // Only an older build can have let names into a key. They may change, so they are left out.
+        let sameness =
+            if of_type.names_objects() { Sameness::Unknown } else { Sameness::of(function) };
+        Self::with_sameness(sameness, of_type, collation)
     }
 
     fn with_sameness(sameness: Sameness, of_type: Rc<Type>, collation: Oid) -> Self {

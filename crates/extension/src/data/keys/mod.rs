@@ -178,7 +178,11 @@ impl Claimant<'_> {
         }
     }
 
+    /// An object may be renamed while a row that names it is locked, so the key leaves names out.
     fn key_of_columns(&mut self, tuple: &Tuple, columns: impl Iterator<Item = usize>) -> Key {
+        let types = &self.table.columns;
+        let columns =
+            columns.filter(|&at| !types[at].as_ref().is_some_and(|it| it.names_objects()));
         self.scratch.clear();
         self.table.write(tuple, columns, Purpose::Compare, self.scratch);
         within(self.table.key, self.scratch)

@@ -4,7 +4,7 @@ use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Datum, Relation};
 
 use super::index::written_trees;
-use super::{Index, Table, Tuple};
+use super::{Index, KeyNames, Table, Tuple};
 use crate::data::values::{Purpose, fields, mismatch, oid_watch};
 use crate::pg::backend::text;
 use crate::pg::error::{fail, refuse};
@@ -136,6 +136,10 @@ impl OpenIndexes {
     pub fn entry(&mut self, table: &Table, at: usize, tuple: &Tuple) -> Option<Entry> {
         if !table.indexes[at].runs_user_code || self.exposes_oids(at) {
             return self.compute(table, at, tuple);
+        }
+        let names = table.key_names.iter().find(|it| it.relation == table.indexes[at].oid);
+        if let Some(fault) = names.and_then(KeyNames::fault_of_functions) {
+            fault.refuse();
         }
         let (entry, is_exposed) = oid_watch::watch(|| self.compute(table, at, tuple));
         if is_exposed && table.indexes[at].constraint.is_some() {

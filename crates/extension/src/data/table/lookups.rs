@@ -1,122 +1,327 @@
-//! Whether an index's keys can depend on the search path, or on the role, at all.
+//! Finds the names in a function's body that mean something else, or nothing, under [`FIXED_PATH`].
+//!
+//! A body that is a string is read only when it runs, and PL/pgSQL's only branch by branch. So this goes by
+//! its tokens. A name that it misses fails when it is reached, or has its built-in meaning for everybody.
+//! What a stranger creates later never counts, or any role could stop the writes to a table.
 
-use std::ffi::c_void;
+use std::ffi::{CStr, c_void};
+use std::rc::Rc;
 
 use pgrx::pg_sys::{self, Node, NodeTag, Oid, SysCacheIdentifier};
 use pgrx::{FromDatum, pg_guard};
 
-use super::index::written_trees;
-use super::{Table, author_path};
-use crate::data::values::is_founding;
-use crate::pg::catalog;
+use super::mentions::{Kind, Mention, mentions};
+use crate::data::sandbox::is_user_code;
+use crate::data::values::{Type, is_founding};
+use crate::pg::catalog::{self, Memo};
+use crate::pg::sys;
+use crate::pg::tree::{c_text, word};
 
-/// Bodies are followed so far, since they may call one another in a circle.
-const DEPTH_MAX: usize = 8;
+/// The search path of every function that computes a key, unless it has its own.
+pub const FIXED_PATH: &CStr = c"pg_catalog, pg_temp";
 
-/// The OIDs of `internal` and `c` in `pg_language`.
-const COMPILED_LANGUAGES: [u32; 2] = [12, 13];
-
-#[derive(Clone, Copy)]
-struct Search {
-    depth: usize,
-    aim: Aim,
+/// What a function, with all that it calls, looks up by its caller's search path.
+#[derive(Clone, Default)]
+pub enum Lookups {
+    /// Its names were looked up when it was defined, or it has a path of its own.
+    #[default]
+    Nothing,
+    /// Only what is built in, as far as its text shows.
+    Builtins,
+    Other(Rc<Lookup>),
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Aim {
-    /// Keys that depend on the caller's path.
-    Path,
-    /// Those that depend on the role too. A function with a path of its own can still ask who runs it.
-    Role,
-    /// Any look-up by the caller's path. A domain's constraints change no value, but they run code.
-    Code,
+/// Why a function needs a search path of its own.
+pub struct Lookup {
+    pub function: Oid,
+    /// Such as `looks "fold" up by the search path`.
+    pub fault: String,
+    /// A path that would do.
+    pub path: String,
 }
 
-/// Whether the keys of one of the indexes of this locked table may depend on the caller's path.
-pub fn keys_may_follow_path(table: &Table) -> bool {
-    any_looks_up(table, Aim::Path)
+static KNOWN: Memo<Lookups> = Memo::new();
+
+/// Some function has changed.
+pub fn forget() {
+    KNOWN.clear();
 }
 
-/// Whether one of them may compute something else for another role.
-pub fn keys_may_follow_role(table: &Table) -> bool {
-    any_looks_up(table, Aim::Role)
+impl Lookups {
+    pub fn of(function: Oid) -> Self {
+        KNOWN.get(function, || {
+            let (mut functions, mut next, mut found) = (vec![function], 0, Self::Nothing);
+            while let Some(&caller) = functions.get(next).filter(|_| found.other().is_none()) {
+                let (own, mut callees) = read(caller);
+                found = if matches!(own, Self::Nothing) { found } else { own };
+                callees.retain(|it| !functions.contains(it));
+                functions.extend(callees);
+                next += 1;
+            }
+            found
+        })
+    }
+
+    pub fn other(&self) -> Option<Rc<Lookup>> {
+        if let Self::Other(lookup) = self { Some(lookup.clone()) } else { None }
+    }
 }
 
-/// Whether a build of this index may look a name up by the builder's path. Its table must be locked.
-pub fn build_may_follow_path(index: Oid) -> bool {
-    author_path::matters_for(index) && index_looks_up(index, Aim::Code)
+/// What one function looks up itself, and the users' functions that run under the same path.
+fn read(function: Oid) -> (Lookups, Vec<Oid>) {
+    let Some(row) = catalog::function(function) else { return Default::default() };
+    let column = |number| catalog::text_column(SysCacheIdentifier::PROCOID, function, number);
+    let other = |fault, path| Lookups::Other(Rc::new(Lookup { function, fault, path }));
+    if let Some(path) = settings_of(function).iter().find_map(|it| it.strip_prefix("search_path="))
+    {
+        if !path.contains("$user") {
+            return Default::default();
+        }
+        let rest = Vec::from_iter(path.split(", ").filter(|it| !it.contains("$user")));
+        let rest = if rest.is_empty() { "pg_catalog".into() } else { rest.join(", ") };
+        return (other("has \"$user\" in its search path".into(), rest), Vec::new());
+    }
+    let mut callees = checks_of(row.prorettype);
+    let trees = [sys::Anum_pg_proc_proargdefaults, sys::Anum_pg_proc_prosqlbody].map(column);
+    callees.extend(trees.iter().flatten().flat_map(|tree| called_in(tree)));
+    if let [_, Some(_body)] = trees {
+        return (Lookups::Nothing, callees);
+    }
+    // SAFETY: any OID may be looked up.
+    let language = word(unsafe { pg_sys::get_language_name(row.prolang, true) });
+    let body = column(sys::Anum_pg_proc_prosrc).filter(|_| ["sql", "plpgsql"].contains(&language));
+    let mentions = mentions(&body.unwrap_or_default());
+    let reader = Reader::new(row, &mentions);
+    let mut meant = Vec::new();
+    for mention in &mentions {
+        let objects = reader.meanings(mention);
+        match (&mention.schema, mention.kind) {
+            (None, _) => meant.extend(objects.iter().map(|it| (mention, it.schema))),
+            (_, Kind::Call | Kind::Type) => callees.extend(objects.iter().flat_map(Object::code)),
+            _ => {}
+        }
+    }
+    let Some((first, _)) = meant.first() else { return (Lookups::Builtins, callees) };
+    let mut schemas = Vec::new();
+    for (_, schema) in &meant {
+        // SAFETY: the schema has an object, so it has a name.
+        let name = word(unsafe { pg_sys::quote_identifier(pg_sys::get_namespace_name(*schema)) });
+        schemas.extend((!schemas.contains(&name)).then_some(name));
+    }
+    let fault = format!("looks \"{}\" up by the search path", first.name);
+    (other(fault, schemas.join(", ")), Vec::new())
 }
 
-fn any_looks_up(table: &Table, aim: Aim) -> bool {
-    table.indexes.iter().any(|it| it.runs_user_code && index_looks_up(it.oid, aim))
+/// A function's `SET` clauses, each as `name=value`.
+pub fn settings_of(function: Oid) -> Vec<String> {
+    let (cache, mut is_null) = (SysCacheIdentifier::PROCOID, false);
+    // SAFETY: the row is pinned while its array of text is copied.
+    let read = |row| unsafe {
+        let column = sys::Anum_pg_proc_proconfig;
+        let settings = pg_sys::SysCacheGetAttr(cache as _, row, column, &mut is_null);
+        Vec::from_datum(settings, is_null)
+    };
+    catalog::with_row(cache, function, read).flatten().unwrap_or_default()
 }
 
-fn index_looks_up(index: Oid, aim: Aim) -> bool {
-    let search = Search { depth: 0, aim };
-    let index = catalog::open(index, pg_sys::AccessShareLock);
-    // SAFETY: the index is open while its trees are copied.
-    unsafe { written_trees(index.as_ptr()).iter().any(|&tree| tree_looks_up(tree, search)) }
+/// Something in the catalogs that has a name.
+struct Object {
+    oid: Oid,
+    catalog: Oid,
+    schema: Oid,
+    owner: Oid,
+    /// The types that a function or an operator takes.
+    takes: Vec<Oid>,
 }
 
-unsafe fn tree_looks_up(tree: *mut Node, mut search: Search) -> bool {
-    // SAFETY: `tree` is an expression or a function's body, and the search outlasts the walk.
-    search.depth > DEPTH_MAX || unsafe { looks_up(tree, (&raw mut search).cast()) }
+impl Object {
+    /// All that a name of this kind may stand for, in any schema.
+    fn all(kind: Kind, name: &str) -> Vec<Self> {
+        let object =
+            |catalog, oid, schema, owner, takes| Self { oid, catalog, schema, owner, takes };
+        let types = || {
+            let rows = catalog::rows_named(sys::TypeRelationId, sys::TypeNameNspIndexId, name);
+            rows.into_iter().map(move |it: pg_sys::FormData_pg_type| {
+                object(sys::TypeRelationId, it.oid, it.typnamespace, it.typowner, Vec::new())
+            })
+        };
+        match kind {
+            // A call may also be a cast.
+            Kind::Call => {
+                let (catalog, index) = (sys::ProcedureRelationId, sys::ProcedureNameArgsNspIndexId);
+                let functions = catalog::rows_named(catalog, index, name).into_iter();
+                let functions = functions.map(|it: pg_sys::FormData_pg_proc| {
+                    object(catalog, it.oid, it.pronamespace, it.proowner, arguments(it.oid).0)
+                });
+                functions.chain(types().filter(|it| !is_row_type(it.oid))).collect()
+            }
+            Kind::Operator => {
+                let (catalog, index) = (sys::OperatorRelationId, sys::OperatorNameNspIndexId);
+                let operator = |it: pg_sys::FormData_pg_operator| {
+                    let mut takes = vec![it.oprleft, it.oprright];
+                    takes.retain(|&it| it != Oid::INVALID);
+                    object(catalog, it.oid, it.oprnamespace, it.oprowner, takes)
+                };
+                catalog::rows_named(catalog, index, name).into_iter().map(operator).collect()
+            }
+            Kind::Type => types().collect(),
+            // Every relation that can be read has a row type of its name.
+            Kind::Table => types().filter(|it| is_row_type(it.oid)).collect(),
+            Kind::Collation => {
+                let (catalog, index) = (sys::CollationRelationId, sys::CollationNameEncNspIndexId);
+                let collation = |it: pg_sys::FormData_pg_collation| {
+                    object(catalog, it.oid, it.collnamespace, it.collowner, Vec::new())
+                };
+                catalog::rows_named(catalog, index, name).into_iter().map(collation).collect()
+            }
+        }
+    }
+
+    fn is_builtin(&self) -> bool {
+        self.schema.to_u32() == pg_sys::PG_CATALOG_NAMESPACE
+    }
+
+    /// The users' functions that run when it is used.
+    fn code(&self) -> Vec<Oid> {
+        match self.catalog == sys::TypeRelationId {
+            true => checks_of(self.oid),
+            false => Vec::from_iter(is_user_code(self.oid).then_some(self.oid)),
+        }
+    }
+}
+
+/// Decides what the names in one function may stand for.
+struct Reader {
+    function: pg_sys::FormData_pg_proc,
+    parameters: Vec<String>,
+    /// The types of the values that it may have.
+    types: Vec<Oid>,
+}
+
+impl Reader {
+    fn new(function: pg_sys::FormData_pg_proc, mentions: &[Mention]) -> Self {
+        let (types, parameters) = arguments(function.oid);
+        let mut reader = Self { function, parameters, types };
+        let qualified = mentions.iter().filter(|it| it.schema.is_some());
+        for object in qualified.flat_map(|it| reader.meanings(it)).collect::<Vec<_>>() {
+            let result = catalog::function(object.oid).map(|it| it.prorettype);
+            let is_type = object.catalog == sys::TypeRelationId;
+            reader.types.extend(if is_type { Some(object.oid) } else { result });
+        }
+        let mut next = 0;
+        while let Some(&outer) = reader.types.get(next) {
+            let outer = Type::of(outer);
+            for part in outer.part_types().into_iter().chain([outer]) {
+                reader.types.extend((!reader.types.contains(&part.base)).then_some(part.base));
+            }
+            next += 1;
+        }
+        reader
+    }
+
+    /// What the function's author may have meant by a name, apart from what is built in.
+    fn meanings(&self, mention: &Mention) -> Vec<Object> {
+        let mut objects = Object::all(mention.kind, &mention.name);
+        let has_builtin = mention.schema.is_none() && objects.iter().any(Object::is_builtin);
+        let is_parameter = mention.kind != Kind::Call && self.parameters.contains(&mention.name);
+        objects.retain(|it| {
+            // SAFETY: these only look up a schema and roles.
+            let (schema, is_temporary, is_trusted) = unsafe {
+                let is_trusted = pg_sys::has_privs_of_role(it.owner, self.function.proowner);
+                let schema = word(pg_sys::get_namespace_name(it.schema));
+                (schema, pg_sys::isAnyTempNamespace(it.schema), is_trusted)
+            };
+            let is_older = it.oid.to_u32() < self.function.oid.to_u32();
+            match &mention.schema {
+                _ if it.is_builtin() || is_temporary => false,
+                Some(named) => named == schema && (is_trusted || is_older),
+                None if has_builtin => is_trusted && self.may_prefer(it, is_older),
+                None => !is_parameter && (is_trusted || is_older),
+            }
+        });
+        objects
+    }
+
+    /// Whether a namesake of something built in is for values that the function has. One that takes only
+    /// built-in types must be older than the function, so that a new extension stops no writes.
+    fn may_prefer(&self, overload: &Object, is_older: bool) -> bool {
+        let has = |it: &Oid| self.types.contains(it);
+        let added = Vec::from_iter(overload.takes.iter().filter(|&&it| !is_founding(it)));
+        match added.is_empty() {
+            true => is_older && !overload.takes.is_empty() && overload.takes.iter().all(has),
+            false => added.into_iter().all(has),
+        }
+    }
+}
+
+fn is_row_type(of_type: Oid) -> bool {
+    // SAFETY: any OID may be looked up.
+    unsafe { pg_sys::get_typ_typrelid(of_type) != Oid::INVALID }
+}
+
+/// The types and the names of a function's parameters.
+fn arguments(function: Oid) -> (Vec<Oid>, Vec<String>) {
+    let (mut types, mut names, mut modes) = (catalog::null(), catalog::null(), catalog::null());
+    // SAFETY: the row is pinned, and PostgreSQL returns `count` types, and as many names or none.
+    let read = |row| unsafe {
+        let count = pg_sys::get_func_arg_info(row, &mut types, &mut names, &mut modes) as usize;
+        let named = if names.is_null() { 0 } else { count };
+        let names = (0..named).map(|at| word(*names.add(at)).to_owned());
+        ((0..count).map(|at| *types.add(at)).collect(), names.collect())
+    };
+    catalog::with_row(SysCacheIdentifier::PROCOID, function, read).unwrap_or_default()
+}
+
+/// The users' functions that the constraints of a domain call.
+fn checks_of(domain: Oid) -> Vec<Oid> {
+    let row = catalog::row(SysCacheIdentifier::TYPEOID, domain);
+    let is_domain = |it: &pg_sys::FormData_pg_type| it.typtype as u8 == pg_sys::TYPTYPE_DOMAIN;
+    let Some(row) = row.filter(is_domain) else { return Vec::new() };
+    let cache = SysCacheIdentifier::CONSTROID;
+    let is_own = |it: sys::FormData_pg_constraint| it.contypid == domain;
+    let dependents = catalog::dependents(sys::TypeRelationId, domain).into_iter();
+    let trees = dependents
+        .filter(|it| {
+            it.0 == sys::ConstraintRelationId && catalog::row(cache, it.1).is_some_and(is_own)
+        })
+        .filter_map(|it| catalog::text_column(cache, it.1, sys::Anum_pg_constraint_conbin));
+    trees.flat_map(|tree| called_in(&tree)).chain(checks_of(row.typbasetype)).collect()
+}
+
+/// The users' functions that a stored expression or query calls, also through operators and domains.
+pub fn called_in(stored: &str) -> Vec<Oid> {
+    let mut found = Vec::new();
+    // SAFETY: the text is from the catalogs, and the list outlasts the walk.
+    unsafe {
+        pg_sys::check_stack_depth();
+        let (tree, context) =
+            (pg_sys::stringToNode(c_text(stored)).cast(), (&raw mut found).cast());
+        pg_sys::ffi::pg_guard_ffi_boundary(|| collect(tree, context));
+    }
+    found
 }
 
 #[pg_guard]
-unsafe extern "C-unwind" fn looks_up(node: *mut Node, search: *mut c_void) -> bool {
+unsafe extern "C-unwind" fn collect(node: *mut Node, found: *mut c_void) -> bool {
+    #[pg_guard]
+    unsafe extern "C-unwind" fn add(function: Oid, found: *mut c_void) -> bool {
+        // SAFETY: the context is the list of `called_in`.
+        unsafe { (*found.cast::<Vec<Oid>>()).extend(is_user_code(function).then_some(function)) };
+        false
+    }
     // SAFETY: `node` is part of such a tree, and is cast as its tag says.
     unsafe {
         match node.as_ref().map(|it| it.type_) {
-            None => false,
-            Some(NodeTag::T_SQLValueFunction) => true,
-            Some(NodeTag::T_CoerceToDomain) if (*search.cast::<Search>()).aim == Aim::Code => true,
+            None => return false,
             Some(NodeTag::T_Query) => {
-                let query = node.cast::<pg_sys::Query>();
-                (*query).commandType != pg_sys::CmdType::CMD_SELECT
-                    || !(*query).rtable.is_null()
-                    || pg_sys::query_tree_walker(query, Some(looks_up), search, 0)
+                return pg_sys::query_tree_walker(node.cast(), Some(collect), found, 0);
             }
-            Some(_) => {
-                pg_sys::check_functions_in_node(node, Some(function_looks_up), search)
-                    || pg_sys::expression_tree_walker(node, Some(looks_up), search)
+            Some(NodeTag::T_CoerceToDomain) => {
+                let checks = checks_of((*node.cast::<pg_sys::CoerceToDomain>()).resulttype);
+                (*found.cast::<Vec<Oid>>()).extend(checks);
             }
+            Some(_) => drop(pg_sys::check_functions_in_node(node, Some(add), found)),
         }
-    }
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn function_looks_up(function: Oid, search: *mut c_void) -> bool {
-    let cache = SysCacheIdentifier::PROCOID;
-    let Some(row) = catalog::function(function) else { return true };
-    let is_immutable = row.provolatile as u8 == pg_sys::PROVOLATILE_IMMUTABLE;
-    if is_founding(function) {
-        return !is_immutable;
-    }
-    if row.pronargdefaults > 0 || row.prokind as u8 != pg_sys::PROKIND_FUNCTION {
-        return true;
-    }
-    // SAFETY: the function exists, and each column of our copy of its row is read as its type.
-    unsafe {
-        let copy = catalog::copy_of_row(cache, function);
-        let column = |number: u32| {
-            let mut is_null = false;
-            let value = pg_sys::SysCacheGetAttr(cache as _, copy, number as _, &mut is_null);
-            (!is_null).then_some(value)
-        };
-        let settings = column(pg_sys::Anum_pg_proc_proconfig);
-        let settings = settings.and_then(|it| Vec::<String>::from_datum(it, false));
-        let is_fixed_path = |it: &String| it.starts_with("search_path=") && !it.contains("$user");
-        let search = *search.cast::<Search>();
-        if search.aim != Aim::Role && settings.iter().flatten().any(is_fixed_path) {
-            return false;
-        }
-        let Some(body) = column(pg_sys::Anum_pg_proc_prosqlbody) else {
-            return !(COMPILED_LANGUAGES.contains(&row.prolang.to_u32()) && is_immutable);
-        };
-        let body = pg_sys::stringToNode(pg_sys::text_to_cstring(body.cast_mut_ptr()));
-        // The cast of the result is not part of the stored body.
-        search.aim == Aim::Code && !is_founding(row.prorettype)
-            || tree_looks_up(body.cast(), Search { depth: search.depth + 1, ..search })
+        pg_sys::expression_tree_walker(node, Some(collect), found)
     }
 }

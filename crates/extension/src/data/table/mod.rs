@@ -1,18 +1,19 @@
 //! What capture and apply need to know about a table, worked out once and kept until it changes.
 
-pub mod author_path;
 mod bounds;
 mod entries;
 mod gist;
 mod index;
 pub mod insert_guard;
+mod key_names;
 mod lock_keys;
 pub mod lookups;
+mod mentions;
 mod partition_keys;
 mod rights;
 pub mod stage;
 mod tuple;
-pub mod two_paths;
+pub mod two_roles;
 
 use std::rc::Rc;
 
@@ -25,11 +26,12 @@ pub use entries::{Entry, OpenIndexes};
 pub use index::{Coverage, Index, has_index_on_user_code};
 use interlock_changes::keys;
 use interlock_writeset::Key;
+pub use key_names::{Fault, KeyNames};
 pub use lock_keys::LockKeys;
 pub use partition_keys::PartitionKeys;
 use pgrx::pg_sys::{self, Datum, Oid, Relation};
 use pgrx::{PgSqlErrorCode, pg_guard};
-pub use rights::{forget_uncompared, forget_writers, has_writers, note_rows, note_writer};
+pub use rights::{forget_writers, has_writers, note_rows, note_writer};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 pub use tuple::{Tuple, Version, place_of, tid_of};
 
@@ -58,6 +60,8 @@ pub struct Table {
     pub serial: Vec<usize>,
     /// It is a partition, and an ancestor's partition key calls a user's function.
     has_user_partition_key: bool,
+    /// Those of its indexes, and of its ancestors' partition keys.
+    key_names: Vec<KeyNames>,
 }
 
 struct Cache {
@@ -166,6 +170,9 @@ impl Table {
                     && declared[at].attstorage as u8 == pg_sys::TYPSTORAGE_PLAIN
             };
             let plain = (0..declared.len()).filter(is_plain).collect();
+            let keyed =
+                indexes.iter().map(|it| it.oid).chain(compat::ancestors_of((*relation).rd_id));
+            let key_names = keyed.filter_map(KeyNames::of).collect();
             Self {
                 schema: schema.to_owned(),
                 name,
@@ -180,6 +187,7 @@ impl Table {
                 partitions_above: compat::partitions_above((*relation).rd_id),
                 serial: crate::sequences::identity::serial_columns(relation),
                 has_user_partition_key: !partition_keys::with_user_code(relation).is_empty(),
+                key_names,
             }
         }
     }

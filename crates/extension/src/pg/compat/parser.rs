@@ -23,25 +23,63 @@ pub fn mutate_children(node: *mut pg_sys::Node, mutator: Mutator) -> *mut pg_sys
     }
 }
 
+/// What the lexer makes of a piece of text.
+pub enum Token {
+    Name(String),
+    Keyword(String),
+    /// A string or a number.
+    Constant(String),
+    Operator(String),
+    Punctuation(String),
+}
+
+impl Token {
+    pub fn is_word(&self) -> bool {
+        matches!(self, Self::Name(_) | Self::Keyword(_))
+    }
+
+    /// Its text, unless it is a constant.
+    pub fn syntax(&self) -> &str {
+        match self {
+            Self::Constant(_) => "",
+            Self::Name(it) | Self::Keyword(it) | Self::Operator(it) | Self::Punctuation(it) => it,
+        }
+    }
+}
+
 /// Has PostgreSQL's lexer list the identifiers, strings and numbers in `source`.
 pub fn tokens(source: *const c_char) -> Vec<String> {
-    scan(source, c_int::MAX)
+    let text = |token| match token {
+        Token::Name(text) | Token::Constant(text) => Some(text),
+        _ => None,
+    };
+    lex(source).into_iter().filter_map(text).collect()
 }
 
 /// As [`tokens`], with the keywords too.
 pub fn words(source: *const c_char) -> Vec<String> {
-    // `gram.y` numbers the keywords right after the tokens that `scanner.h` promises.
-    const FIRST_KEYWORD: c_int = 275;
-    scan(source, FIRST_KEYWORD)
+    let text = |token| match token {
+        Token::Name(text) | Token::Constant(text) | Token::Keyword(text) => Some(text),
+        _ => None,
+    };
+    lex(source).into_iter().filter_map(text).collect()
 }
 
-fn scan(source: *const c_char, keywords_from: c_int) -> Vec<String> {
+/// All the tokens in `source`.
+pub fn lex(source: *const c_char) -> Vec<Token> {
     // `scanner.h` promises these numbers in a comment. They, the function and its state are in no header
     // that PostgreSQL installs from 16 on, so they alone are declared by hand.
     const IDENT: c_int = 258;
     const FCONST: c_int = 260;
     const SCONST: c_int = 261;
+    const OP: c_int = 265;
     const ICONST: c_int = 266;
+    const TYPECAST: c_int = 268;
+    const LESS_EQUALS: c_int = 272;
+    const GREATER_EQUALS: c_int = 273;
+    const NOT_EQUALS: c_int = 274;
+    // `gram.y` numbers the keywords right after those.
+    const FIRST_KEYWORD: c_int = 275;
     unsafe extern "C-unwind" {
         fn base_yylex(
             value: *mut pg_sys::core_YYSTYPE,
@@ -64,17 +102,23 @@ fn scan(source: *const c_char, keywords_from: c_int) -> Vec<String> {
             pg_sys::scanner_init(source, (&raw mut state).cast(), keywords, numbers.cast());
         loop {
             let (mut value, mut at) = (pg_sys::core_YYSTYPE::default(), 0);
-            match pg_guard_ffi_boundary(|| base_yylex(&mut value, &mut at, scanner)) {
+            let text = |it| crate::pg::backend::text(it).to_owned();
+            tokens.push(match pg_guard_ffi_boundary(|| base_yylex(&mut value, &mut at, scanner)) {
                 0 => break,
-                IDENT | FCONST | SCONST => {
-                    tokens.push(crate::pg::backend::text(value.str_).to_owned())
-                }
-                ICONST => tokens.push(value.ival.to_string()),
-                token if token >= keywords_from => {
-                    tokens.push(crate::pg::backend::text(value.keyword).to_owned());
-                }
-                _ => {}
-            }
+                IDENT => Token::Name(text(value.str_)),
+                FCONST | SCONST => Token::Constant(text(value.str_)),
+                ICONST => Token::Constant(value.ival.to_string()),
+                FIRST_KEYWORD.. => Token::Keyword(text(value.keyword.cast_mut())),
+                OP => Token::Operator(text(value.str_)),
+                LESS_EQUALS => Token::Operator("<=".into()),
+                GREATER_EQUALS => Token::Operator(">=".into()),
+                NOT_EQUALS => Token::Operator("<>".into()),
+                TYPECAST => Token::Punctuation("::".into()),
+                other => match u8::try_from(other).map(char::from) {
+                    Ok(sign) if "+-*/%^<>=".contains(sign) => Token::Operator(sign.into()),
+                    sign => Token::Punctuation(sign.map(String::from).unwrap_or_default()),
+                },
+            });
         }
         pg_sys::scanner_finish(scanner);
     }

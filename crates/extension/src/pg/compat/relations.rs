@@ -406,19 +406,3 @@ pub fn leave_lock_group() {
         unsafe { (*pg_sys::MyProc).lockGroupLeader = leader };
     }
 }
-
-/// The schemas that the current role's search path leads to, but for the temporary one.
-pub fn search_path() -> Vec<Oid> {
-    let mut path = vec![Oid::INVALID; 64];
-    // SAFETY: no more OIDs are written than there is room for.
-    let count = unsafe { pg_sys::fetch_search_path_array(path.as_mut_ptr(), path.len() as _) };
-    path.truncate(count as usize);
-    path
-}
-
-/// Whether the current role's search path leads to this schema.
-pub fn is_on_search_path(schema: &str) -> bool {
-    // SAFETY: the name is a C string.
-    let schema = unsafe { pg_sys::get_namespace_oid(crate::pg::tree::c_text(schema), true) };
-    search_path().contains(&schema)
-}

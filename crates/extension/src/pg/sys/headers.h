@@ -94,6 +94,7 @@
 #include "utils/partcache.h"
 #include "utils/pgstat_internal.h"
 #include "utils/portal.h"
+#include "utils/regproc.h"
 #include "utils/snapmgr.h"
 #include "utils/timeout.h"
 #include "utils/tuplesort.h"

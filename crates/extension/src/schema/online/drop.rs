@@ -41,7 +41,7 @@ pub fn drop_index(utility: &Utility) {
     drop_in_steps(index);
 }
 
-pub fn drop_in_steps(index: Oid) {
+fn drop_in_steps(index: Oid) {
     // A `REINDEX` or a rewrite may make it valid again, and a constraint then rely on it.
     let check_again = || {
         if Stage::of(index) != Stage::Unfilled {

@@ -3,22 +3,21 @@
 //! The log creates the index empty, maintained by every writer but not yet valid. So from that
 //! position on, a row that cannot be indexed fails in its own transaction. Each member then adds
 //! the older rows in the background, and marks the index valid for itself. A unique index takes
-//! further steps through the log instead (`online/unique.rs`), and so does one that looks names up.
+//! further steps through the log instead (`online/unique.rs`).
 
 use std::ffi::c_char;
-use std::panic::AssertUnwindSafe;
 
 use interlock_changes::Change;
 use interlock_changes::schema::{Schema, Statement};
 use interlock_link::Report;
 use interlock_writeset::{Claim, Verdict, WriteSet};
 use pgrx::pg_sys::{self, AlterTableType, Oid, SysCacheIdentifier};
-use pgrx::{PgRelation, PgSqlErrorCode, PgTryBuilder};
+use pgrx::{PgRelation, PgSqlErrorCode};
 
 use super::{Stage, worker};
 use crate::capture::{rows, transaction};
 use crate::data::sandbox;
-use crate::data::table::{self, Table, author_path, lookups, two_paths};
+use crate::data::table::{self, KeyNames, Table};
 use crate::data::values::is_founding;
 use crate::hooks::Utility;
 use crate::pg::catalog::{self, Class, null, resolve};
@@ -99,7 +98,6 @@ pub fn create_concurrently(utility: &Utility) {
     }
     // Every wait that may be long comes before the fence, and in a mode that lets writers pass.
     let lock_table = || lock_table_of(tree, pg_sys::ShareUpdateExclusiveLock);
-    check_keys_of_rows(lock_table(), tree.copy(), utility.source);
     Class::of(lock_table()).inspect(|it| online::steps::await_writers_everywhere(it.name()));
     footprint::wait_for_related(&text, tree);
     let table = lock_table();
@@ -118,6 +116,7 @@ pub fn create_concurrently(utility: &Utility) {
         let mark = Mark::now();
         let index = transaction::excused(|| create_empty(tree.copy(), utility.source))?;
         refusals::check_operator_classes(&[index]);
+        record::named_keys::check(&[index]);
         refusals::check_numbered_objects(&text);
         let trace = Trace::since(mark, seen, footprint::Covered::default(), &text, tree, &[]);
         let locales = crate::schema::locales::fingerprints_for(&text, &[index]);
@@ -154,46 +153,10 @@ pub fn create_concurrently(utility: &Utility) {
     claims::settled_position();
     let Some(index) = catalog::find(&index) else { return };
     if Stage::of(index).awaits_log() {
-        let check_keys =
-            if is_unique(index) { two_paths::check_older_rows } else { check_keys_or_drop };
-        return online::unique::complete(index, check_keys);
+        return online::unique::complete(index);
     }
-    check_keys_or_drop(index);
     if transaction::excused(|| watch(|| finish(index))).left_sandbox {
         send_entries(index, || None);
-    }
-}
-
-/// Rows may have committed since [`check_keys_of_rows`]. Those that come after the index check themselves.
-fn check_keys_or_drop(index: Oid) {
-    PgTryBuilder::new(AssertUnwindSafe(|| {
-        let subtransaction = Subtransaction::begin();
-        two_paths::check_older_rows(index);
-        subtransaction.keep();
-    }))
-    .catch_when(PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED, |error| {
-        online::drop_in_steps(index);
-        error.rethrow()
-    })
-    .execute();
-    // The build waits for a stronger lock, and must hold no weaker one meanwhile.
-    start_afresh();
-}
-
-/// Members will index the table's rows by a search path of their own, and cannot refuse them then.
-fn check_keys_of_rows(table: Oid, tree: Tree, source: *const c_char) {
-    let relation = catalog::open(table, pg_sys::NoLock);
-    // SAFETY: the table is locked, and `tree` is an `IndexStmt` on it, whose keys are `IndexElem`s.
-    unsafe {
-        let index = &*compat::analyze_index(table, tree.0.cast(), source);
-        let keys = crate::pg::backend::pointers::<pg_sys::IndexElem>(index.indexParams)
-            .map(|it| (*it).expr);
-        let keys = keys.filter(|it| !it.is_null()).map(Tree).fold(null(), crate::pg::tree::append);
-        let trees = [keys.cast(), index.whereClause];
-        // The statement will fail for any other function.
-        if !trees.iter().any(|&tree| pg_sys::contain_mutable_functions(tree)) {
-            two_paths::check_for_new_index(relation.as_ptr(), trees);
-        }
     }
 }
 
@@ -257,7 +220,6 @@ fn lock_table_of(tree: Tree, mode: u32) -> Oid {
 
 /// Returns the new index, unless one by that name exists and the statement allows for that.
 pub fn create_empty(tree: Tree, source: *const c_char) -> Option<Oid> {
-    let is_concurrent = tree.get::<pg_sys::IndexStmt>().is_some_and(|it| it.concurrent);
     tree.edit::<pg_sys::IndexStmt>(|it| it.concurrent = false);
     let table = lock_table_of(tree, CREATION_LOCK);
     // SAFETY: `tree` is an `IndexStmt`. These are the steps of `CREATE INDEX`, without the scan.
@@ -269,7 +231,7 @@ pub fn create_empty(tree: Tree, source: *const c_char) -> Option<Oid> {
         pg_sys::CommandCounterIncrement();
         as_for_rows(&catalog::open(table, pg_sys::NoLock), || build_empty(table, index));
         set_valid(index, false);
-        if is_unique(index) || is_concurrent && lookups::build_may_follow_path(index) {
+        if is_unique(index) {
             Stage::Unfilled.set(index);
         }
         Some(index)
@@ -359,32 +321,28 @@ pub fn finish(index: Oid) {
         unsafe { pg_sys::LockRelationOid(catalog::table_of(index), lock) };
     }
     if is_needed() {
-        // By now, names may mean something else than they did to the author or to a row's writer,
-        // and may lead to a stranger's code. Should one be looked up after all, it is a built-in one.
-        if lookups::build_may_follow_path(index) {
-            two_paths::refuse_rebuild(index);
-        }
-        add_older_rows(index, author_path::matters_for(index).then_some(&[]));
+        add_older_rows(index);
         set_valid(index, true);
     }
 }
 
-/// Completes an index that the statement which is being replayed has left empty, by the path that
-/// the other members have built it by. Unlike a build, this reads no deleted rows.
+/// Completes an index that the statement which is being replayed has left empty. Unlike a build, this
+/// reads no deleted rows.
 pub fn finish_in_replay(index: Oid) {
-    author_path::keep(index);
     let outcome = Subtransaction::attempt(|subtransaction| {
-        add_older_rows(index, author_path::of(index).as_deref());
+        add_older_rows(index);
         subtransaction.keep();
     });
     set_valid(index, outcome.is_ok());
     outcome.unwrap_or_else(|error| report_invalid(index, &error));
 }
 
-/// Adds the entries that an index lacks, by a path of these `schemas` if it calls a user's function.
-/// Its table must be locked against other schema changes.
-pub fn add_older_rows(index: Oid, schemas: Option<&[Oid]>) {
-    with_snapshot(|| index_limits::check_index(index, schemas));
+/// Adds the entries that an index lacks. Its table must be locked against other schema changes.
+pub fn add_older_rows(index: Oid) {
+    if let Some(fault) = KeyNames::of(index).and_then(|it| it.fault_of_functions()) {
+        fault.refuse();
+    }
+    with_snapshot(|| index_limits::check_index(index));
     let table = catalog::open(catalog::table_of(index), pg_sys::NoLock);
     let index = catalog::open(index, pg_sys::RowExclusiveLock);
     // SAFETY: the index is open. The snapshot stays registered until the entries are made, and so
@@ -393,14 +351,10 @@ pub fn add_older_rows(index: Oid, schemas: Option<&[Oid]>) {
         pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
         let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetActiveSnapshot());
         let scan = || {
-            // What this backend has inlined holds only for the path that it had then.
+            // This backend may have folded calls for another role, or before a function changed.
             resend::forget_folded(vec![index.oid()]);
             pg_sys::validate_index(table.oid(), index.oid(), snapshot);
             resend::forget_folded(vec![index.oid()]);
-        };
-        let scan = || match schemas {
-            Some(schemas) => Table::of(table.as_ptr()).by_path(schemas, scan),
-            None => scan(),
         };
         if (*index.rd_rel).relam == pg_sys::BTREE_AM_OID {
             online::sort::insert_in_order(&table, &index, scan);

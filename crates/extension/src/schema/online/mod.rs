@@ -15,6 +15,6 @@ pub mod steps;
 pub mod unique;
 pub mod worker;
 
-pub use self::drop::{drop_in_steps, drop_index, is_concurrent_drop};
+pub use self::drop::{drop_index, is_concurrent_drop};
 pub use self::steps::apply;
 pub use crate::data::table::stage::Stage;

@@ -9,7 +9,6 @@ use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
 use super::{Stage, rebuild, steps, unique};
 use crate::capture::transaction;
-use crate::data::table::two_paths;
 use crate::data::values::is_founding;
 use crate::hooks::Utility;
 use crate::pg::backend::Local;
@@ -29,7 +28,7 @@ pub fn run(utility: &Utility) {
     let request = tree.get::<pg_sys::ReindexStmt>().expect("chosen by its tag");
     let is_concurrent = option_is_on(request.params, "concurrently");
     if let Some(index) = abandoned_target(utility) {
-        return unique::complete(index, two_paths::check_older_rows);
+        return unique::complete(index);
     }
     let is_temporary = Targets::of(tree).places().temporary;
     if let Some(indexes) = is_concurrent.then(|| rebuild::indexes_for(request)).flatten() {

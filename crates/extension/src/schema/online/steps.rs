@@ -14,7 +14,7 @@ use pgrx::{PgSqlErrorCode, PgTryBuilder};
 use super::Stage;
 use crate::apply::relation_tag;
 use crate::capture::transaction;
-use crate::data::table::{Table, author_path};
+use crate::data::table::Table;
 use crate::data::values::tombstones::{self, Dying};
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
@@ -253,8 +253,7 @@ fn restart(table: Oid, index: Oid) {
 /// A failure aborts a trial. Once the step has committed, it costs this member only the index.
 fn fill(index: Oid, attempt: Attempt) {
     let run = || {
-        // The origin has compared the keys under its path and ours.
-        index::add_older_rows(index, author_path::for_filling(index).as_deref());
+        index::add_older_rows(index);
         // The new version of this row tells writers which snapshots are too old to be trusted.
         index::edit(index, |it| it.indcheckxmin = true);
         Stage::Filled.set(index);

@@ -1,7 +1,4 @@
 //! Takes a unique index from empty to valid, in the backend of the client that asked for it.
-//!
-//! One whose functions look names up goes the same way, so that every member computes its keys while
-//! the statement lasts, and not from whatever its schemas hold later.
 
 use std::panic::AssertUnwindSafe;
 
@@ -17,14 +14,12 @@ use crate::schema::online::index;
 use crate::schema::record::effects::watch;
 use crate::schema::replay::resend;
 
-/// Makes an index valid that awaits the log, at whichever stage it was left. `check_keys` raises an
-/// error if a row's key under the members' search path is not the client's.
-pub fn complete(index: Oid, check_keys: fn(Oid)) {
+/// Makes an index valid that awaits the log, at whichever stage it was left.
+pub fn complete(index: Oid) {
     let is_disabled = || index::flags(index).is_some_and(|it| !it.indisready);
     if is_disabled() {
         steps::submit(index, IndexStep::Restart, || require(is_disabled()));
     }
-    check_keys(index);
     // This first look fails early, and shows whether the other members can compute the entries.
     resend::forget_folded(vec![index]);
     let effects = transaction::excused(|| watch(|| check_or_disable(index)));
@@ -42,10 +37,6 @@ pub fn complete(index: Oid, check_keys: fn(Oid)) {
     // Every member's index must stay complete from here until it is valid.
     let filled = version(index);
     let is_untouched = || require(Stage::of(index) == Stage::Filled && version(index) == filled);
-    if has_predicate(index) {
-        // A row that its writer has left out since the first check may have been added by now.
-        check_keys(index);
-    }
     if index::is_unique(index) {
         steps::submit(index, IndexStep::Enforce, is_untouched);
         check_or_disable(index);
@@ -57,11 +48,6 @@ fn require(is_as_expected: bool) {
     if !is_as_expected {
         steps::interfered();
     }
-}
-
-fn has_predicate(index: Oid) -> bool {
-    let sql = c"SELECT 1 FROM pg_index WHERE indexrelid = $1[1] AND indpred IS NOT NULL";
-    !catalog::query(sql, &[index]).is_empty()
 }
 
 /// The transaction that last changed the index's flags.

@@ -4,7 +4,7 @@ use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, Datum, Oid};
 use pgrx::{IntoDatum, PgTryBuilder};
 
-use super::{index_limits, refusals};
+use super::{index_limits, named_keys, refusals};
 use crate::data::table::Tuple;
 use crate::data::values::Type;
 use crate::pg::backend::Scratch;
@@ -32,8 +32,10 @@ unsafe fn swap_next_oid(call: pg_sys::FunctionCallInfo) -> Datum {
 
 /// Why a group would refuse to create this relation, or an empty text. `interlock init` declares it.
 unsafe fn obstacle(call: pg_sys::FunctionCallInfo) -> Datum {
-    // SAFETY: the function is declared strict, with one argument of type oid.
-    let relation = Oid::from(unsafe { pgrx::pg_getarg_datum_raw(call, 0) }.value() as u32);
+    // SAFETY: the function is declared strict, with an oid and a boolean.
+    let [relation, is_import] =
+        [0, 1].map(|at| unsafe { pgrx::pg_getarg_datum_raw(call, at) }.value());
+    let relation = Oid::from(relation as u32);
     let refusal = PgTryBuilder::new(|| {
         // The rollback releases the locks, of which there may be more than there is room for.
         let _undone = Subtransaction::begin();
@@ -41,6 +43,10 @@ unsafe fn obstacle(call: pg_sys::FunctionCallInfo) -> Datum {
         refusals::check_partition_keys(&[relation]);
         refusals::check_exposed_oids(&[relation]);
         refusals::check_operator_classes(&[relation]);
+        // A group's own backup may have such keys, and opens as its data directory would.
+        if is_import != 0 {
+            named_keys::check(&[relation]);
+        }
         index_limits::check(&[relation]);
         String::new()
     })

@@ -8,12 +8,11 @@ use crate::pg::catalog::{self, Class, null};
 
 /// Raises `54000` if a row is too large for one of these, though PostgreSQL may have found it room.
 pub fn check(relations: &[Oid]) {
-    relations.iter().for_each(|&it| check_index(it, None));
+    relations.iter().for_each(|&it| check_index(it));
 }
 
-/// Does nothing unless `index` is one of a replicated table, and limits its values. Its keys are
-/// computed by a path of these `schemas`, if any are given.
-pub fn check_index(index: Oid, schemas: Option<&[Oid]>) {
+/// Does nothing unless `index` is one of a replicated table, and limits its values.
+pub fn check_index(index: Oid) {
     let heap = catalog::table_of(index);
     if heap == index || !Class::of(heap).is_some_and(|it| it.is_replicated()) {
         return;
@@ -27,7 +26,7 @@ pub fn check_index(index: Oid, schemas: Option<&[Oid]>) {
         let (memory, mut tuple) = (Scratch::new(), Tuple::default());
         let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot());
         let scan = pg_sys::table_beginscan(heap.as_ptr(), snapshot, 0, null());
-        let mut check_rows = || {
+        let check_rows = || {
             let mut indexes = OpenIndexes::new(heap.as_ptr(), pg_sys::AccessShareLock);
             let forward = pg_sys::ScanDirection::ForwardScanDirection;
             while let Some(row) = pg_sys::heap_getnext(scan, forward).as_mut() {
@@ -40,10 +39,7 @@ pub fn check_index(index: Oid, schemas: Option<&[Oid]>) {
             }
             indexes.close();
         };
-        table.as_owner(heap.as_ptr(), || match schemas {
-            Some(schemas) => table.by_path(schemas, check_rows),
-            None => check_rows(),
-        });
+        table.as_owner(heap.as_ptr(), check_rows);
         pg_sys::heap_endscan(scan);
         pg_sys::UnregisterSnapshot(snapshot);
         memory.free();

@@ -10,6 +10,7 @@ pub mod imported;
 pub mod index_limits;
 pub mod inlined_writes;
 pub mod interrupted;
+pub mod named_keys;
 pub mod races;
 pub mod refusals;
 pub mod roles;
@@ -77,6 +78,7 @@ pub fn define(utility: &Utility) {
     resend::expose_calls(original, &targets);
     let before = alter_table::Before::of(original, &targets);
     let installed = extensions::Before::of(original);
+    let sound_keys = named_keys::Before::of(original);
     let mention = temporary::mentioned_in(&source, original);
     let mut statement = describe(source, original);
     sequences::private::ship_changed();
@@ -109,6 +111,7 @@ pub fn define(utility: &Utility) {
         refuse_temporary(original, mention);
     }
     check_outcome(original, &statement.text, &effects.created, &targets);
+    sound_keys.check();
 
     let text = &statement.text;
     let since = if reads_by_snapshot { seen.min(position::of_statement()) } else { seen };
@@ -176,6 +179,7 @@ fn check_outcome(tree: Tree, text: &str, created: &[Oid], targets: &Targets) {
     }
     refusals::check_partition_keys(&keyed);
     refusals::check_exposed_oids(&keyed);
+    named_keys::check(&keyed);
     refusals::check_operator_classes(created);
     refusals::check_range(tree);
     refusals::check_numbered_objects(text);

@@ -27,7 +27,6 @@ use super::record::effects::watch;
 use super::record::{alter_table, as_role, extensions, lock_on_role, temporary};
 use crate::capture::rows;
 use crate::data::sandbox;
-use crate::data::table::author_path;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, null};
 use crate::pg::error::refuse;
@@ -129,7 +128,6 @@ fn run(statement: &Statement, build: Build) {
             let execute = || without_effects(statement, || execute(statement, build, raw, source));
             let execute = || type_oids::from_nonce(statement.nonce, execute);
             let effects = watch(|| as_author(statement, tree, execute));
-            effects.created.iter().copied().for_each(author_path::keep);
             digests::verify(&statement.digests);
             (effects, mark)
         })
