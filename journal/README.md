@@ -52,6 +52,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [sequences](sequences.md): one counter for each sequence, and the leases that came before it.
 - [sessions](sessions.md): settings, temporary tables, `NOTIFY` and advisory locks on pooled backends.
 - [keys-and-names](keys-and-names.md): one search path for every function that computes a key, and no `reg*` in a unique one.
+- [createrole](createrole.md): which roles the database's owner may manage on PostgreSQL 15.
 
 ## Serving clients
 

@@ -6,7 +6,7 @@
 - [A row written during a concurrent build](bugs/row-written-during-a-concurrent-build.md) got an entry on some members only, since its writer and the build read the index's function by different search paths.
 - Appliers had `public` on their path. A role that could only create there had its `lower(varchar)` called as a table's owner, and stopped every insert by raising an error.
 
-Before them came nine mended bugs of the same kind. Each fix computed the keys under one more path and compared them, and each was got round by the next tester.
+Before them came about ten mended bugs of the same kind. Each fix computed the keys under one more path and compared them, and each was got round by the next tester.
 That had grown to 1,090 lines in four files, and to a paragraph in the manual that nobody could follow.
 
 ## One path, and where to set it
@@ -64,7 +64,7 @@ The maintenance worker logged such keys at first. One run in a few lost that lin
 - **The comparison of roles stayed** (`two_roles.rs`). A function can ask for `current_user` under any path.
 - **`inlined.rs` stayed.** We expected to delete it. But domains' checks are still inlined, and calls on constants are still folded into a cached index.
 
-The tests of the comparisons now expect the refusal, and then the right rows once the function has a path. Nine were renamed, because their names spoke of comparing or of the open bugs.
+The tests of the comparisons now expect the refusal, and then the right rows once the function has a path. Ten were renamed, because their names spoke of comparing or of the open bugs.
 
 ## Limits
 

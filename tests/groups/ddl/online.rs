@@ -209,8 +209,8 @@ fn an_index_that_looks_names_up_is_finished_by_the_statement_that_relies_on_it()
         builder.run("TRUNCATE t; INSERT INTO t VALUES (0), (2)");
         let keys = format!("USING {method} (shares(n))");
         builder.fails(&format!("CREATE INDEX CONCURRENTLY one_each ON t {keys}"), "22012");
-        builder.run("DELETE FROM t WHERE n = 0");
         assert_everywhere(&group, VALIDITY, &["f"]);
+        builder.run("DELETE FROM t WHERE n = 0");
         // This makes it valid on one member, once no snapshot there keeps the deleted row.
         eventually(|| builder.try_run("VACUUM FULL t"));
         eventually(|| builder.try_run(&format!("CREATE INDEX of_all ON parts {keys}")));

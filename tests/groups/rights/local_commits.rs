@@ -7,9 +7,8 @@ use super::{PARTNER, on_all, partner};
 #[test]
 fn a_definition_excuses_no_write_to_another_table() {
     let group = Group::start(3);
-    group.run(&format!(
-        "{PARTNER}; GRANT pg_write_all_data TO partner; CREATE TABLE booking (id int)"
-    ));
+    group.run(&format!("{PARTNER}; CREATE TABLE booking (id int)"));
+    group.superuser(1).run("GRANT pg_write_all_data TO partner");
     let fill = "CREATE TEMPORARY TABLE scratch AS
                 WITH gone AS (DELETE FROM information_schema.sql_features RETURNING 1) TABLE gone";
     let loader = partner(&group, 1);

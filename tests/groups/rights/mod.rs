@@ -1,5 +1,6 @@
 //! No role gets what it has no right to, and nothing replicated commits on one member alone.
 
+mod escalation;
 mod functions;
 mod key_names;
 mod local_commits;

@@ -61,6 +61,7 @@ tagged! {
     CreateTrigStmt T_CreateTrigStmt
     DefElem T_DefElem
     DropOwnedStmt T_DropOwnedStmt
+    DropRoleStmt T_DropRoleStmt
     DropStmt T_DropStmt
     ExplainStmt T_ExplainStmt
     FuncExpr T_FuncExpr

@@ -4,6 +4,7 @@ pub mod alter_table;
 pub mod catalog_rebuilds;
 pub mod contents;
 pub mod effects;
+pub mod escalation;
 pub mod event_triggers;
 pub mod extensions;
 pub mod imported;
@@ -47,7 +48,7 @@ pub fn define(utility: &Utility) {
     let original = Tree(utility.node());
     refuse_if_nested(original);
     index::check_concurrently(utility);
-    roles::refuse_escalation(original);
+    escalation::check(original);
     let source = source_text(utility);
     let parsed = parse_again(&source, original);
 

@@ -1,4 +1,4 @@
-//! Roles: no clear password reaches the log, and no client reaches a member's machine.
+//! Roles: no clear password reaches the log, and the members keep theirs.
 
 use interlock_changes::schema::Statement;
 use interlock_link::SYSTEM_ROLE;
@@ -10,12 +10,7 @@ use crate::pg::error::refuse;
 use crate::pg::tree::{Tree, all, word};
 use crate::schema::claims;
 
-/// PostgreSQL 15 lets anyone with `CREATEROLE` join these. Each leads to the member's files, and
-/// so to its superuser and to writes that nobody certified.
-const MACHINE_ROLES: [&str; 3] =
-    ["pg_execute_server_program", "pg_read_server_files", "pg_write_server_files"];
-
-fn options<'a>(tree: Tree) -> Vec<&'a pg_sys::DefElem> {
+pub fn options<'a>(tree: Tree) -> Vec<&'a pg_sys::DefElem> {
     let list = (tree.get::<pg_sys::CreateRoleStmt>().map(|it| it.options))
         .or(tree.get::<pg_sys::AlterRoleStmt>().map(|it| it.options));
     list.into_iter().flat_map(all).collect()
@@ -108,25 +103,6 @@ fn may_revoke_settings() -> bool {
     // SAFETY: a transaction is running.
     let (is_superuser, user) = unsafe { (pg_sys::superuser(), pg_sys::GetUserId()) };
     is_superuser || !catalog::query(sql, &[user]).is_empty()
-}
-
-pub fn refuse_escalation(tree: Tree) {
-    let mut joined: Vec<&str> = Vec::new();
-    if let Some(grant) = tree.get::<pg_sys::GrantRoleStmt>().filter(|it| it.is_grant) {
-        joined.extend(all::<pg_sys::AccessPriv>(grant.granted_roles).map(|it| word(it.priv_name)));
-    }
-    for option in options(tree).into_iter().filter(|it| word(it.defname) == "addroleto") {
-        joined.extend(all::<pg_sys::RoleSpec>(option.arg.cast()).map(|it| word(it.rolename)));
-    }
-    if let Some(alter) = tree.get::<pg_sys::AlterRoleStmt>() {
-        joined.extend(Tree::of(alter.role).get::<pg_sys::RoleSpec>().map(|it| word(it.rolename)));
-    }
-    if let Some(role) = joined.into_iter().find(|role| MACHINE_ROLES.contains(role)) {
-        refuse(
-            format!("cannot grant role \"{role}\""),
-            "It gives access to one member's machine. Use \\copy to read or write files.",
-        );
-    }
 }
 
 /// Replaces a password in the statement by the verifier just stored for it. Each member would
