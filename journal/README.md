@@ -50,6 +50,8 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [failing-appliers](failing-appliers.md): statements that PostgreSQL accepts and that stopped every applier.
 - [rights-of-fences](rights-of-fences.md): what a role without rights could stop with fences, claims, turns and notifications.
 - [sequences](sequences.md): one counter for each sequence, and the leases that came before it.
+- [sequences](sequences.md): drawing values on every member without repeating one.
+- [local-ids](local-ids.md): one pid for each client in the group, and which uses of `xmin`, `ctid` and transaction ids are refused.
 - [sessions](sessions.md): settings, temporary tables, `NOTIFY` and advisory locks on pooled backends.
 - [keys-and-names](keys-and-names.md): one search path for every function that computes a key, and no `reg*` in a unique one.
 - [createrole](createrole.md): which roles the database's owner may manage on PostgreSQL 15.

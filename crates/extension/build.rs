@@ -23,6 +23,7 @@ const GUARDED: &str = "
     Async_Listen
     Async_Notify
     Async_Unlisten
+    AtAbort_Notify
     BackendIdGetProc
     ConstraintSetParentConstraint
     disable_timeout
@@ -41,6 +42,7 @@ const GUARDED: &str = "
     PartitionHasPendingDetach
     pgstat_get_xact_stack_level
     ProcNumberGetProc
+    PreCommit_Notify
     RegisterTimeout
     RelationGetPartitionKey
     RelationGetPartitionQual

@@ -1,6 +1,6 @@
 # A login of asyncpg 0.27 or Postgres.js 3.4.7 fails if their first host is out of service
 
-**State:** open
+**State:** mended, as far as it was ours. The rest is a limit of those drivers, which do the same on PostgreSQL. See [the end](#the-port-stays-open).
 
 **Scripts:** `asyncpg-never-gets-past-a-member-that-is-cut-off.py`
 
@@ -37,9 +37,17 @@ takes local readers and cancels, for as long as asyncpg keeps logging in there w
 `ConnectionDoesNotExistError`, and an error becomes a `PostgresError`. Neither is an `OSError`. So a member must decide before that packet, when it cannot tell a seller from a local reader, and would have to stay away
 whenever it is out of service. Nor can it pass the connection on to a healthy member, since it is cut off from those.
 
-**Tests.** `clients::balance::old_asyncpg_gets_past_a_member_that_is_cut_off_when_it_tries_again`. `open::logins::old_asyncpg_gets_past_a_member_that_is_cut_off` is for the first login, and
-`a_member_that_is_cut_off_takes_local_readers_beside_asyncpg` for the closed port. Those two are expected to fail.
+## The port stays open
 
-## What to avoid
+The closing of the port was taken out again, with the fingerprint that triggered it (quotes round `'utf-8'` in the startup packet). It helped one version of one driver at its second try, and
+broke a promise to everybody else. And the failure is not ours. Given two plain PostgreSQL 15 servers, of which the first was in a smart shutdown and so answered `57P03`:
 
-List more than one host for local readers, and give them a `statement_timeout`. With these versions, try a login again at once after `57P03`, or put a load balancer on `/ready` in front. asyncpg 0.32 and Postgres.js 4.4 move on by themselves.
+| Driver | First login | Second login |
+|---|---|---|
+| asyncpg 0.27 | `CannotConnectNowError` | Starts from the first host again |
+| Postgres.js 3.4.7 | `57P03` | Reaches the second host |
+
+**Tests.** `clients::balance::asyncpg_gets_past_a_member_that_is_cut_off_if_it_gets_past_a_postgresql_that_refuses` and `a_member_that_is_cut_off_takes_local_readers_beside_asyncpg`. Postgres.js was run by hand.
+The first replaces `old_asyncpg_gets_past_a_member_that_is_cut_off` and `..._when_it_tries_again`, whose subject has gone.
+
+**Cost.** asyncpg 0.27 needs a load balancer on `/ready`. asyncpg 0.32 and Postgres.js 4.4 move on by themselves.

@@ -67,6 +67,11 @@ impl Plain {
         std::thread::spawn(move || log.for_each(drop));
         Self { server, url: format!("postgresql://plain@127.0.0.1:{port}/postgres"), _dir: dir }
     }
+
+    /// Has it turn new clients away with `57P03`, for as long as an old one stays.
+    pub fn begin_shutdown(&self) {
+        kill(Pid::from_raw(self.server.id() as i32), Signal::SIGTERM).expect("it is running");
+    }
 }
 
 impl Drop for Plain {

@@ -133,7 +133,16 @@ impl Raw {
 
     /// Returns a function that cancels as a driver does. With `forged`, the secret is wrong.
     pub fn canceller(&self, forged: bool) -> impl Fn() + Send + use<> {
-        let address = self.socket().peer_addr().expect("it is connected");
+        self.canceller_at(self.socket().peer_addr().expect("it is connected"), forged)
+    }
+
+    /// The process id that it was given at its login.
+    pub fn pid(&self) -> u32 {
+        Fields(&self.cancel_key).u32().expect("it has logged in")
+    }
+
+    /// Like [`Self::canceller`], for a request that goes to another address, as through a load balancer.
+    pub fn canceller_at(&self, address: SocketAddr, forged: bool) -> impl Fn() + Send + use<> {
         let mut packet = [&[0, 0, 0, 16, 4, 210, 22, 46], &self.cancel_key[..]].concat();
         packet[15] ^= u8::from(forged);
         move || {

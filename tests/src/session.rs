@@ -9,6 +9,10 @@ use tokio_postgres::{AsyncMessage, Client, NoTls, SimpleQueryMessage};
 
 use crate::{RUNTIME, block_on};
 
+/// An expression for the real process id of the backend that evaluates it.
+pub const PROCESS_ID: &str =
+    "CASE set_config('interlock.local_ids', 'on', true) WHEN 'on' THEN pg_backend_pid() END";
+
 /// Statements go by the simple protocol, and values come back as text.
 pub struct Session {
     client: Arc<Client>,
@@ -115,6 +119,19 @@ impl Session {
             Err(error) if error.code == code => error,
             other => panic!("{sql}\nshould have failed with {code}, but gave {other:#?}"),
         }
+    }
+
+    /// Has this session see its member's own process ids and system columns from now on.
+    #[track_caller]
+    pub fn with_local_ids(self) -> Self {
+        self.run("SET interlock.local_ids = on");
+        self
+    }
+
+    /// Runs `sql`, whose one value is a `pg_backend_pid()`, so that this names the backend's process.
+    #[track_caller]
+    pub fn process_id(&self, sql: &str) -> i64 {
+        self.number(&sql.replace("pg_backend_pid()", PROCESS_ID))
     }
 
     /// The notifications received so far, each as `channel:payload`.

@@ -43,6 +43,8 @@ pub enum Change<'a> {
     },
     /// The ceiling of a sequence that its author has locked. It is applied without waiting for that lock.
     LockedSequence(schema::Sequence),
+    /// The pid of the client that has sent the notifications which follow.
+    NotifiedBy(i32),
 }
 
 /// An order to end a role's sessions on every member.

@@ -33,6 +33,7 @@ impl Summary {
                 Ok(Change::Schema(_)) => "schema change",
                 Ok(Change::Sequence(_) | Change::LockedSequence(_)) => "sequence change",
                 Ok(Change::Notify(_)) => "notification",
+                Ok(Change::NotifiedBy(_)) => continue,
                 Ok(Change::Terminate(_)) => "termination",
                 _ => "other change",
             };

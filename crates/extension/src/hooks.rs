@@ -18,6 +18,7 @@ use crate::pg::sys::unguarded::{
     standard_planner,
 };
 use crate::pg::{link, rethrow};
+use crate::session::local_ids::system_columns;
 use crate::tuning::{executors, memory, small_tables, wal_writer};
 use crate::{locks, schema, sequences, session};
 
@@ -403,6 +404,7 @@ unsafe extern "C-unwind" fn planner(
         pg_sys::panic::pgrx_extern_c_guard(session::before_planning);
         let named =
             pg_sys::panic::pgrx_extern_c_guard(|| schema::claims::named_tables::entries_of(query));
+        let system_columns = pg_sys::panic::pgrx_extern_c_guard(|| system_columns::examine(query));
         let writes = schema::record::inlined_writes::declared(&*query);
         let was_planning = session::IS_PLANNING.with(|it| std::mem::replace(it, true));
         let news = schema::claims::outdated_plans::news_count();
@@ -418,6 +420,7 @@ unsafe extern "C-unwind" fn planner(
         pg_sys::panic::pgrx_extern_c_guard(|| {
             schema::claims::named_tables::after_planning(&*plan, source, !params.is_null());
             schema::claims::named_tables::complete(&mut *plan, named);
+            system_columns::mark(&mut *plan, system_columns);
         });
         if is_marked {
             pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::mark(plan));
@@ -464,6 +467,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             if is_client() {
                 schema::claims::snapshots::check_query(&*query);
                 schema::claims::fresh_plans::check_since(&*query, outset);
+                system_columns::before_run(&*(*query).plannedstmt);
                 crate::capture::rows::routing::omit_detaching(&*query);
             }
             if transaction::is_capturing() {
@@ -554,6 +558,7 @@ unsafe extern "C-unwind" fn transaction_event(event: XactEvent::Type, _: *mut c_
 fn on_transaction_event(event: XactEvent::Type) -> bool {
     if event == XactEvent::XACT_EVENT_PRE_COMMIT && !is_client() {
         session::terminate::note_locked_out();
+        session::notify::queue_as_sender();
     }
     match event {
         XactEvent::XACT_EVENT_PRE_COMMIT if is_client() => {

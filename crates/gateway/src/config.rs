@@ -4,8 +4,11 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use interlock_writeset::MemberId;
+
 #[derive(Clone, Debug)]
 pub struct GatewayConfig {
+    pub member: MemberId,
     pub listen: SocketAddr,
     /// PostgreSQL's private socket directory, and the port in its socket's name.
     pub socket_dir: PathBuf,

@@ -11,6 +11,8 @@ use interlock_writeset::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::{ClientList, ClientPid, ClientScope, ClientSignal};
+
 /// The socket's name within PostgreSQL's `unix_socket_directories`.
 pub const ASK_SOCKET_NAME: &str = "member";
 
@@ -88,8 +90,11 @@ pub struct HeldTables {
 pub enum SessionAsk {
     /// An applier has committed these, in this order.
     Committed(Vec<RoleEvent>),
-    /// The backend with this process id has been told to exit, so its session must end too.
-    BackendTerminated(i32),
+    /// The client that holds the backend with this process id.
+    HolderOf(i32),
+    List(ClientScope),
+    /// Cancels or ends a client of this member. The asker's rights have been checked.
+    Signal(MemberId, ClientPid, ClientSignal),
     /// The roles that were altered lately, and whose sessions have not been terminated since.
     AlteredRoles,
     /// Fails if the session of the backend with this pid may commit nothing yet.
@@ -123,6 +128,11 @@ pub enum Answer {
     Timeline(Timeline),
     /// Their OIDs.
     Roles(Vec<u32>),
+    Holder(Option<ClientPid>),
+    /// This member's list comes first. One that did not answer in time has none.
+    Clients(Vec<(MemberId, Option<ClientList>)>),
+    /// Whether the client was there, if its member answered in time.
+    Signaled(Option<bool>),
     /// The JSON that the member serves at `/status`.
     Status(String),
     Extensions(Vec<(MemberId, Vec<String>)>),

@@ -17,6 +17,7 @@
 
 mod backend_rpc;
 mod batch;
+mod clients;
 mod clock;
 mod draw;
 mod locales;
@@ -29,6 +30,9 @@ pub use backend_rpc::{
     SessionAsk,
 };
 pub use batch::{Attempt, Batch, Changes, Fragment};
+pub use clients::{
+    ClientList, ClientListing, ClientPid, ClientScope, ClientSignal, ClientState, Holder, LoginRole,
+};
 pub use clock::{may_have_literal, may_read_the_clock};
 pub use draw::{Draw, Drawn, ValueBatch, Wish};
 pub use locales::LOCALES_IN_USE_SQL;

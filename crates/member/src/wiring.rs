@@ -92,7 +92,7 @@ pub fn hooks(member: &Arc<Member>) -> Hooks {
     let sessions = member.gateway.clone();
     Hooks {
         preempt: Box::new(move |pid, seen_at, table| gateway.preempt(pid, seen_at, table)),
-        sessions: Box::new(move |ask| sessions.answer(ask)),
+        sessions: Box::new(move |ask| Box::pin(sessions.clone().answer(ask))),
         status: Box::new(move || asked.status_json()),
         mark: Box::new(move |token, position| Box::pin(marked.marks.reached(token, position))),
         crashes: member.crashes.clone(),
@@ -119,6 +119,7 @@ pub fn gateway(config: &Config, postgres: &Postgres) -> Result<GatewayConfig> {
     let clients_max = clients.connections_max.unwrap_or(defaults.clients_max);
     let sockets_max = client_sockets_max(&sizing);
     Ok(GatewayConfig {
+        member: config.id,
         load_balance: clients.load_balance,
         listen: clients.listen,
         socket_dir: postgres.socket_dir(),

@@ -122,7 +122,7 @@ impl Backend {
             }
             Ask::Outcome(name) => Answer::Outcome(self.replicator.outcome(name).await?),
             Ask::Timeline => Answer::Timeline(*self.replicator.shared.timeline.lock()),
-            Ask::Sessions(ask) => (self.replicator.shared.hooks.sessions)(ask),
+            Ask::Sessions(ask) => (self.replicator.shared.hooks.sessions)(ask).await,
             Ask::CancelJob(job, by) => crate::jobs::cancel(&self.replicator.shared, job, by),
             Ask::Status => Answer::Status((self.replicator.shared.hooks.status)()),
             Ask::Extensions => (self.replicator.shared.hooks.extensions)().await,

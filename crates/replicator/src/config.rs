@@ -48,6 +48,9 @@ pub type PreemptHook = Box<dyn Fn(i32, u64, Option<&str>) -> bool + Send + Sync>
 pub type MarkHook =
     Box<dyn Fn(u64, Position) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync>;
 
+pub type SessionsHook =
+    Box<dyn Fn(SessionAsk) -> Pin<Box<dyn Future<Output = Answer> + Send>> + Send + Sync>;
+
 pub type AskHook = Box<dyn Fn() -> Pin<Box<dyn Future<Output = Answer> + Send>> + Send + Sync>;
 
 /// How the replicator reaches the rest of the member.
@@ -64,7 +67,7 @@ pub struct Hooks {
     /// Answers [`Ask::Extensions`](interlock_link::Ask::Extensions).
     pub extensions: AskHook,
     /// Answers [`Ask::Sessions`](interlock_link::Ask::Sessions).
-    pub sessions: Box<dyn Fn(SessionAsk) -> Answer + Send + Sync>,
+    pub sessions: SessionsHook,
     /// The same for each replicator of a member.
     pub crashes: Arc<Mutex<Crashes>>,
     /// Likewise.

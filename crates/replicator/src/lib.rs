@@ -40,7 +40,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub use checkpoint::{checkpoint_index, install_checkpoint};
-pub use config::{AskHook, Hooks, MarkHook, PreemptHook, ReplicatorConfig};
+pub use config::{AskHook, Hooks, MarkHook, PreemptHook, ReplicatorConfig, SessionsHook};
 pub use error::{CommitError, Failure, Unavailable};
 pub use flow::Standing;
 pub use guards::Fence;
@@ -314,14 +314,21 @@ impl Replicator {
         self.shared.peer.listen(flow::LOAD_CHANNEL)
     }
 
-    /// Sends a note about a role's clients to another gateway. It may be lost.
-    pub fn send_census_note(&self, to: MemberId, note: Bytes) {
-        self.shared.peer.tell(Some(to), flow::CENSUS_CHANNEL, note);
+    /// The group's other members, in service or not.
+    pub fn others(&self) -> Vec<MemberId> {
+        let members: Vec<_> =
+            self.shared.peer.status().borrow().addresses.keys().copied().collect();
+        members.into_iter().filter(|&id| id != self.shared.config.member).collect()
+    }
+
+    /// Sends a note about clients to another gateway. It may be lost.
+    pub fn send_gateway_note(&self, to: MemberId, note: Bytes) {
+        self.shared.peer.tell(Some(to), flow::GATEWAY_CHANNEL, note);
     }
 
     /// The other gateways' notes from now on. It replaces any earlier receiver.
-    pub fn census_notes(&self) -> mpsc::Receiver<(MemberId, Bytes)> {
-        self.shared.peer.listen(flow::CENSUS_CHANNEL)
+    pub fn gateway_notes(&self) -> mpsc::Receiver<(MemberId, Bytes)> {
+        self.shared.peer.listen(flow::GATEWAY_CHANNEL)
     }
 
     /// Caps the transactions applied each second. Zero lifts the cap.

@@ -26,7 +26,8 @@ fn partners(group: &Group, count: usize) -> Vec<Raw> {
 }
 
 fn count_backends(operator: &Session, condition: &str) -> i64 {
-    operator.number(&format!("SELECT count(*) FROM pg_stat_activity WHERE {condition}"))
+    let count = format!("SELECT count(*) FROM pg_stat_activity WHERE {condition}");
+    operator.number(&format!("SET interlock.local_ids = on; {count}"))
 }
 
 #[test]
@@ -133,7 +134,7 @@ fn transactions_that_wait_for_another_members_table_lock_make_way_too() {
 fn a_role_at_its_connection_limit_does_not_cost_others_their_backends() {
     let group = group_with_partner(&[]);
     let seller = group.session(1);
-    let before = seller.number("SELECT pg_backend_pid()");
+    let before = seller.process_id("SELECT pg_backend_pid()");
     group.superuser(1).run("ALTER ROLE partner CONNECTION LIMIT 1");
     // Each change of its settings needs a new backend, while the old one still counts.
     for megabytes in 5..8 {
@@ -142,7 +143,7 @@ fn a_role_at_its_connection_limit_does_not_cost_others_their_backends() {
         assert_eq!(partners(&group, 1)[0].query(&sql), "C:ALTER ROLE, Z:I");
     }
     let is_left = format!("SELECT count(*) FROM pg_stat_activity WHERE pid = {before}");
-    assert_eq!(seller.number(&is_left), 1);
+    assert_eq!(seller.with_local_ids().number(&is_left), 1);
 }
 
 #[test]

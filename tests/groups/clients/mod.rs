@@ -10,6 +10,7 @@ pub mod losers;
 mod node_libraries;
 mod notifications;
 mod pgbench;
+mod pids;
 mod pipelines;
 mod pools;
 mod protocol;

@@ -198,7 +198,7 @@ fn long_rows_that_nobody_reads_cannot_take_all_memory() {
 fn a_copy_that_fails_with_data_unsent_leaves_nothing_for_the_next_client() {
     let group = group_with_backends(2);
     let (mut loader, mut other) = (Raw::connect(&group.url(1)), Raw::connect(&group.url(1)));
-    let pid = group.session(1).number("SELECT pg_backend_pid()");
+    let pid = group.session(1).process_id("SELECT pg_backend_pid()");
     let backend = Pid::from_raw(pid as i32);
     loader.send(&[query("COPY t FROM STDIN")]);
     assert_eq!(loader.reply(), "G");

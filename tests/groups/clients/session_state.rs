@@ -291,7 +291,7 @@ fn a_session_keeps_its_state_and_gets_no_other_when_its_backend_changes() {
     let ann = group.session(1);
     let mut backends = [(); 2].map(|()| {
         swap();
-        ann.value("SELECT pg_backend_pid()")
+        ann.process_id("SELECT pg_backend_pid()")
     });
     assert_ne!(std::mem::take(&mut backends[0]), backends[1]);
     compare_with_postgresql(&group, |client, sql, _| {
@@ -390,6 +390,7 @@ fn a_procedure_that_commits_can_be_called_with_parameters() {
 fn the_statement_timeout_of_one_client_does_not_end_the_next_however_slow_the_change() {
     let group = start();
     let (ann, bob, operator) = (group.session(1), group.session(1), group.superuser(1));
+    let [ann, bob, operator] = [ann, bob, operator].map(Session::with_local_ids);
     let backend =
         ann.value("SELECT pg_backend_pid(), set_config('statement_timeout', '50', false)");
     let backend = backend.split('|').next().unwrap();

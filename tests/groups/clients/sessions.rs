@@ -9,11 +9,11 @@ const SEAT: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text)";
 /// Opens transactions on member 1 until one gets the backend that `session` has just used, and
 /// returns them with that one first. While they live, `session` must run elsewhere.
 fn take_backend_of(group: &Group, session: &Session) -> Vec<Session> {
-    let wanted = session.value("SELECT pg_backend_pid()");
+    let wanted = session.process_id("SELECT pg_backend_pid()");
     let mut strangers = Vec::new();
     wait_until("a stranger has the backend", || {
         strangers.insert(0, group.session(1));
-        strangers[0].value("BEGIN; SELECT pg_backend_pid()") == wanted
+        strangers[0].process_id("BEGIN; SELECT pg_backend_pid()") == wanted
     });
     strangers
 }
@@ -148,11 +148,11 @@ fn what_cannot_move_pins_its_backend_until_it_is_gone() {
     ];
     for (row, (pin, check, unpin)) in cases.into_iter().enumerate() {
         ann.run(pin);
-        let backend = ann.value("SELECT pg_backend_pid()");
+        let backend = ann.process_id("SELECT pg_backend_pid()");
         ann.run(&format!("SET app.row = {row}; INSERT INTO seat VALUES ({row})"));
         let strangers = [(); 3].map(|()| group.session(1));
         for stranger in &strangers {
-            assert_ne!(stranger.value("BEGIN; SELECT pg_backend_pid()"), backend, "{pin}");
+            assert_ne!(stranger.process_id("BEGIN; SELECT pg_backend_pid()"), backend, "{pin}");
         }
         assert_eq!(ann.value(check), "7", "{pin}");
         assert_eq!(ann.value("SHOW app.row"), row.to_string());
@@ -168,10 +168,12 @@ fn what_cannot_move_pins_its_backend_until_it_is_gone() {
         group.session(1).run("SELECT random()");
         assert_eq!(&ann.value("SELECT random()"), value);
     }
-    let backend = ann.value("SELECT pg_backend_pid()");
+    let backend = ann.process_id("SELECT pg_backend_pid()");
     drop(ann);
-    let (bob, alive) =
-        (group.session(1), format!("SELECT 1 FROM pg_stat_activity WHERE pid = {backend}"));
+    let (bob, alive) = (
+        group.session(1).with_local_ids(),
+        format!("SELECT 1 FROM pg_stat_activity WHERE pid = {backend}"),
+    );
     wait_until("the pinned backend has ended", || bob.run(&alive).is_empty());
 }
 

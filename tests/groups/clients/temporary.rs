@@ -176,7 +176,7 @@ fn a_temporary_object_never_outlives_what_it_depends_on() {
     group.wait_until_acquainted();
     group.run(SCHEMA);
     // The watcher must not wait for the appliers that are stopped.
-    let (ann, root) = (group.synchronized(1), group.operator(1));
+    let (ann, root) = (group.synchronized(1), group.operator(1).with_local_ids());
     ann.fails("CREATE TYPE class AS ENUM (); CREATE TEMP TABLE t (c class)", "0A000");
 
     let waiting = "SELECT pid FROM pg_stat_activity

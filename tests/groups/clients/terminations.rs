@@ -14,7 +14,9 @@ fn ann(group: &Group, member: u64, password: &str) -> Raw {
 fn close_backends(admin: &Session) {
     let others = "FROM pg_stat_activity WHERE pid > 0 AND pid <> pg_backend_pid()
         AND backend_type = 'client backend' AND usename <> 'interlock_system' AND usename <> session_user";
-    admin.run(&format!("SELECT signal_only(pid, 60000) {others}"));
+    admin.run(&format!(
+        "BEGIN; SET LOCAL interlock.local_ids = on; SELECT signal_only(pid, 60000) {others}; COMMIT"
+    ));
 }
 
 fn start(members: u64) -> (Group, Session) {

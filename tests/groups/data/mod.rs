@@ -5,6 +5,7 @@ mod busy_rows;
 mod compatibility;
 mod executors;
 mod large;
+mod local_ids;
 mod malformed;
 mod rows;
 mod sequences;

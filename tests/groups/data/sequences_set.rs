@@ -339,7 +339,7 @@ fn a_sequence_is_not_set_back_before_the_earlier_commits_are_applied() {
     group.run("CREATE TABLE other (n int)");
     let (client, holder, watcher) = (group.session(1), group.synchronized(2), group.operator(2));
     client.run("INSERT INTO ticket SELECT FROM generate_series(1, 20)");
-    let pid = holder.number("BEGIN; DELETE FROM ticket; SELECT pg_backend_pid()");
+    let pid = holder.process_id("BEGIN; DELETE FROM ticket; SELECT pg_backend_pid()");
     let holder = Stopped::new([pid]);
     client.run("DELETE FROM ticket");
     client.run("SELECT setval('number', 1, false)");

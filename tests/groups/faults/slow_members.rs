@@ -101,7 +101,7 @@ fn a_member_whose_disk_hangs_loses_its_fences() {
     let (group, sick) = start(&[Rig::Disks]);
     let healthy = group.others(&[sick])[0];
     let ann = group.session(sick);
-    let pid = ann.number("BEGIN; ALTER TABLE ticket ADD note text; SELECT pg_backend_pid()");
+    let pid = ann.process_id("BEGIN; ALTER TABLE ticket ADD note text; SELECT pg_backend_pid()");
     wait_until("the fence stands", || group.status(healthy).replication.unwrap().fences == 1);
     let stopped = Stopped::new([pid]);
     group.dev().set_disk(MemberId(sick), Disk::HUNG).unwrap();
@@ -220,7 +220,7 @@ fn hold_stubbornly(group: &Group, member: u64) -> (Session, Stopped) {
     let holder = group.synchronized(member);
     let sql =
         format!("BEGIN; UPDATE train SET sold = 1 WHERE id = {member} RETURNING pg_backend_pid()");
-    let stopped = Stopped::new([holder.number(&sql)]);
+    let stopped = Stopped::new([holder.process_id(&sql)]);
     (holder, stopped)
 }
 
@@ -260,7 +260,7 @@ fn one_member_restarts_its_postgresql_if_stubborn_backends_hold_up_all() {
 fn a_member_whose_postgresql_hangs_loses_a_lock_that_others_want() {
     let (group, sick) = start(&[]);
     let ann = group.session(sick);
-    let holder = Stopped::new([ann.number("SELECT pg_backend_pid() FROM pg_advisory_lock(7)")]);
+    let holder = Stopped::new([ann.process_id("SELECT pg_backend_pid() FROM pg_advisory_lock(7)")]);
     let appliers = Stopped::appliers(&group, &[sick]);
     insist(&group, group.others(&[sick])[0], "SELECT pg_advisory_xact_lock(7)");
     drop((holder, appliers));

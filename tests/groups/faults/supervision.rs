@@ -27,7 +27,7 @@ fn a_crashed_postgres_is_restarted_and_what_it_forgot_is_replayed() {
     let load = Load::start(&group);
     let id = group.leader();
     let member = group.status(id).pid;
-    let a_backend = || group.session(id).number("SELECT pg_backend_pid()") as u32;
+    let a_backend = || group.session(id).process_id("SELECT pg_backend_pid()") as u32;
     let victims: [&dyn Fn() -> u32; 2] = [&a_backend, &|| postmaster(&group, id)];
     for victim in victims {
         load.wait_for_commits_on(&[id], 50);
@@ -309,10 +309,9 @@ fn a_member_gets_rid_of_a_backend_that_hangs_in_the_way_of_a_commit() {
     group.run("CREATE TABLE seat AS SELECT 0 buyer");
     let sick = group.follower();
     let holder = group.synchronized(sick);
-    let _hung =
-        Stopped::new(
-            [holder.number("BEGIN; UPDATE seat SET buyer = 1 RETURNING pg_backend_pid()")],
-        );
+    let _hung = Stopped::new([
+        holder.process_id("BEGIN; UPDATE seat SET buyer = 1 RETURNING pg_backend_pid()")
+    ]);
     let other = group.others(&[sick])[0];
     eventually(|| group.try_session(other)?.try_run("UPDATE seat SET buyer = 2"));
     wait_until("it restarts", || group.log(sick).contains("hangs, and holds up the commits"));

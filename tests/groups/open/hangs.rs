@@ -54,10 +54,9 @@ fn a_member_serves_although_a_statement_that_ignores_interrupts_holds_a_row() {
     group.run("CREATE TABLE seat AS SELECT 0 buyer");
     let sick = group.follower();
     let holder = group.synchronized(sick);
-    let _busy =
-        Stopped::new(
-            [holder.number("BEGIN; UPDATE seat SET buyer = 1 RETURNING pg_backend_pid()")],
-        );
+    let _busy = Stopped::new([
+        holder.process_id("BEGIN; UPDATE seat SET buyer = 1 RETURNING pg_backend_pid()")
+    ]);
     let other = group.others(&[sick])[0];
     eventually(|| group.try_session(other)?.try_run("UPDATE seat SET buyer = 2"));
     let applied = group.status(other).applied;

@@ -4,7 +4,6 @@
 mod disks;
 mod hangs;
 mod lock_holders;
-mod logins;
 mod read_committed;
 mod recovery;
 

@@ -157,7 +157,8 @@ fn a_database_that_relies_on_serializable_is_not_imported() {
         let sql = format!("ALTER {owner} SET default_transaction_isolation = 'Serializable'");
         import(&sql).1.fails_with(says);
     }
-    let conf = |sql| import(&format!("COPY (VALUES ('')) TO PROGRAM $$ {sql} $$")).1;
+    let conf =
+        |sql| import(&format!("COPY (VALUES ('')) TO PROGRAM $$ cat >/dev/null; {sql} $$")).1;
     let include = "mkdir more; echo default_transaction_isolation serializable > more/a.conf; \
                    echo \"include_dir = 'more' # ours\" >> postgresql.conf";
     conf(include.to_owned()).fails_with("its settings make SERIALIZABLE");

@@ -62,7 +62,7 @@ fn a_stall_shows_everywhere_and_lets_an_operator_in() {
 fn a_backend_that_blocks_an_applier_is_named() {
     let group = start(&[]);
     let holder = group.session(2);
-    let pid = holder.number(&format!("BEGIN; {SALE}; SELECT pg_backend_pid()"));
+    let pid = holder.process_id(&format!("BEGIN; {SALE}; SELECT pg_backend_pid()"));
     let _stopped = Stopped::new([pid]);
     group.session(1).run(SALE);
     assert!(stall(&group, 2, StallCause::ApplierBlocked).ends_with(&format!("by pid {pid}")));

@@ -47,7 +47,7 @@ fn an_applier_reports_those_who_wait_for_a_row_along_with_its_holder() {
     let group = Group::found_in(Mode::Optimistic, 3, &["clients.backends_max=32"], &[]);
     group.run(SEATS);
     let [holder, watcher, first, second] = [(); 4].map(|()| group.synchronized(2));
-    let pid = holder.number("BEGIN; UPDATE seat SET buyer = 'bob'; SELECT pg_backend_pid()");
+    let pid = holder.process_id("BEGIN; UPDATE seat SET buyer = 'bob'; SELECT pg_backend_pid()");
     let waiting = [&first, &second].map(|it| enqueue(&watcher, it, "UPDATE seat SET buyer = 'cy'"));
 
     let stopped = Stopped::new([pid]);
@@ -104,7 +104,7 @@ fn a_member_whose_holder_does_not_exit_steps_aside_and_harms_nobody_else() {
     group.run(SEATS);
     let (holder, bystander) = (group.synchronized(2), group.synchronized(2));
     bystander.run("BEGIN; INSERT INTO seat VALUES (2)");
-    let pid = holder.number("BEGIN; SELECT pg_backend_pid() FROM seat FOR UPDATE");
+    let pid = holder.process_id("BEGIN; SELECT pg_backend_pid() FROM seat FOR UPDATE");
     let stopped = Stopped::new([pid]);
 
     group.session(1).run("UPDATE seat SET buyer = 'ann'");

@@ -29,7 +29,9 @@ fn the_status_of_a_local_id_does_not_deny_a_commit() {
     let group = Group::start(1);
     group.run(BOOKINGS);
     let session = group.session(1);
-    let id = session.value("INSERT INTO booking VALUES (1) RETURNING txid_current()");
+    let sale = "INSERT INTO booking VALUES (1) RETURNING txid_current()";
+    session.fails(sale, "0A000");
+    let id = group.session(1).with_local_ids().value(sale);
     session.run("CREATE FUNCTION fate(int8) RETURNS text LANGUAGE sql RETURN txid_status($1)");
     for call in ["txid_status(ID)", "pg_xact_status('ID')", "* FROM txid_status(ID)", "fate(ID)"] {
         session.fails(&format!("SELECT {}", call.replace("ID", &id)), "0A000");

@@ -26,7 +26,7 @@ fn first_free(session: &Session) -> String {
 #[test]
 fn a_plain_scan_does_not_wait_for_the_leader_at_each_row() {
     let (_group, ann, bob) = start("off");
-    let status = format!("/proc/{}/status", bob.number("BEGIN; SELECT pg_backend_pid()"));
+    let status = format!("/proc/{}/status", bob.process_id("BEGIN; SELECT pg_backend_pid()"));
     let waits = || -> u64 {
         let text = std::fs::read_to_string(&status).unwrap();
         let count = text.lines().find_map(|it| it.strip_prefix("voluntary_ctxt_switches:"));

@@ -369,7 +369,7 @@ fn assert_finds_a_row_on_a_new_page(locking: &str, statements: &[&str]) {
     );
     set_locking(&group, locking);
     let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
-    bob.run("SET interlock.retries = 0");
+    bob.run("SET interlock.retries = 0; SET interlock.local_ids = on");
     for ((scan, setting, condition), statement) in
         SCANS.iter().flat_map(|scan| statements.iter().map(move |it| (scan, it)))
     {

@@ -131,6 +131,7 @@ impl<'a> Applier<'a> {
                 Change::Sequence(change) => sequences::page::apply(&change, self.is_job),
                 Change::LockedSequence(change) => sequences::page::apply_past_lock(&change),
                 Change::Notify(notification) => session::notify::apply(&notification),
+                Change::NotifiedBy(pid) => session::notify::apply_sender(pid),
                 Change::Void(commit) => voided::record(&commit),
                 Change::ConfirmVoid { at, commits } => voided::confirm(at, commits),
             }

@@ -9,6 +9,7 @@ pub mod error;
 pub mod isolation;
 pub mod link;
 pub mod lock_queue;
+pub mod result_rows;
 pub mod rethrow;
 pub mod settings;
 pub mod subtransaction;

@@ -43,6 +43,7 @@ tagged! {
     AlterTableStmt T_AlterTableStmt
     ClusterStmt T_ClusterStmt
     CoalesceExpr T_CoalesceExpr
+    CoerceViaIO T_CoerceViaIO
     ColumnDef T_ColumnDef
     ColumnRef T_ColumnRef
     CommentStmt T_CommentStmt
@@ -72,7 +73,9 @@ tagged! {
     MinMaxExpr T_MinMaxExpr
     NextValueExpr T_NextValueExpr
     OpExpr T_OpExpr
+    Param T_Param
     PartitionCmd T_PartitionCmd
+    PlanInvalItem T_PlanInvalItem
     PlannedStmt T_PlannedStmt
     Query T_Query
     RangeTblEntry T_RangeTblEntry

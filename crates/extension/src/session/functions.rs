@@ -117,7 +117,10 @@ fn list_locks(_: FunctionCallInfo) -> Datum {
                 "blocking_members":{members:?},"blocking_pids":{pids:?}}}"#
         )
     };
-    text(&format!("[{}]", crate::locks::list().into_iter().map(row).collect::<Vec<_>>().join(",")))
+    text(&format!(
+        "[{}]",
+        super::local_ids::list_group_locks().into_iter().map(row).collect::<Vec<_>>().join(",")
+    ))
 }
 
 unsafe fn cancel_job(call: FunctionCallInfo) -> Datum {

@@ -14,6 +14,7 @@ mod functions;
 mod identity;
 pub mod inlined;
 pub mod libraries;
+pub mod local_ids;
 pub mod notify;
 mod pins;
 mod placeholders;
@@ -94,6 +95,7 @@ pub fn define() {
     compiled::watch_settings();
     consistency::define();
     identity::define();
+    local_ids::install();
     temporary::allow_any_buffer_count();
     timeout::leave_idle_sessions_to_gateway();
     settings::remember_configuration();
@@ -196,6 +198,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                     pins::seeded();
                 }
                 if !set.name.is_null() && text(set.name) == "TRANSACTION SNAPSHOT" {
+                    local_ids::snapshots::before_import(set);
                     transaction::snapshot::note_imported();
                 }
                 run();
@@ -382,6 +385,7 @@ pub fn after_transaction(committed: bool) {
     notify::clear();
     advisory::after_transaction();
     identity::after_transaction();
+    local_ids::after_transaction(committed);
     terminate::after_transaction();
     consistency::after_transaction();
     plans::after_transaction();

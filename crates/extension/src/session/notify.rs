@@ -7,9 +7,10 @@ use pgrx::PgSqlErrorCode::{
     ERRCODE_INVALID_PARAMETER_VALUE, ERRCODE_INVALID_TRANSACTION_STATE,
     ERRCODE_PROGRAM_LIMIT_EXCEEDED,
 };
-use pgrx::pg_sys;
+use pgrx::{PgTryBuilder, pg_sys};
 use rustc_hash::FxHashSet;
 
+use super::local_ids::pids;
 use crate::capture::transaction;
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
@@ -36,6 +37,9 @@ static PENDING: Local<Vec<Pending>> = Local::new(Vec::new());
 /// Whether this applier's transaction has looked at the queue.
 static HAS_MADE_ROOM: Local<bool> = Local::new(false);
 
+/// The pid of the client whose notifications this applier's transaction raises.
+static SENDER: Local<Option<i32>> = Local::new(None);
+
 pub(super) fn record(channel: &str, payload: &str) {
     // SAFETY: a plain global.
     if unsafe { pg_sys::ParallelWorkerNumber } >= 0 {
@@ -53,6 +57,9 @@ pub(super) fn record(channel: &str, payload: &str) {
     } else if payload.len() > PAYLOAD_BYTES_MAX {
         invalid("payload string too long");
     }
+    transaction::local_values::before_write();
+    // The commit needs it, and should not have to wait for it.
+    pids::own();
     let before = PENDING.with(|pending| pending.last().map_or(0, |last| last.bytes));
     let bytes = before + size_of::<Pending>() + channel.len() + payload.len();
     if bytes > PENDING_BYTES_MAX {
@@ -73,12 +80,16 @@ pub(super) fn roll_back_to(savepoint: pg_sys::SubTransactionId) {
 pub(super) fn clear() {
     PENDING.set(Vec::new());
     HAS_MADE_ROOM.set(false);
+    SENDER.set(None);
 }
 
 pub(super) fn add_to_write_set() {
     let pending = PENDING.with(std::mem::take);
     if pending.is_empty() {
         return;
+    }
+    if let Some(sender) = pids::own() {
+        transaction::push(&Change::NotifiedBy(sender.get()));
     }
     let mut seen = FxHashSet::default();
     for Pending { channel, payload, .. } in &pending {
@@ -101,6 +112,29 @@ pub fn apply(notification: &Notification) {
     }
     // SAFETY: it copies its strings.
     unsafe { sys::Async_Notify(channel.as_ptr(), payload.as_ptr()) };
+}
+
+/// Notes which client has sent the notifications that follow.
+pub fn apply_sender(pid: i32) {
+    SENDER.set(Some(pid));
+}
+
+/// Queues an applier's notifications under their sender's pid, just before PostgreSQL would under the applier's.
+pub fn queue_as_sender() {
+    let Some(sender) = SENDER.with(Option::take) else { return };
+    // SAFETY: the transaction is at its commit, where PostgreSQL does the same. A wait for a lock needs the
+    // true pid, so the one that queuing takes is taken first.
+    unsafe {
+        let exclusive = pg_sys::AccessExclusiveLock as _;
+        pg_sys::LockSharedObject(pg_sys::DatabaseRelationId, pg_sys::Oid::INVALID, 0, exclusive);
+        let own = (&raw mut pg_sys::MyProcPid).replace(sender);
+        let queue = PgTryBuilder::new(|| sys::PreCommit_Notify());
+        queue.finally(|| pg_sys::MyProcPid = own).execute();
+        // This only forgets them. A commit wakes the listeners only if it has a notification of its own,
+        // so it gets one on a channel that nobody can name, since that is not UTF-8.
+        sys::AtAbort_Notify();
+        sys::Async_Notify(c"\xff".as_ptr(), c"".as_ptr());
+    }
 }
 
 /// Ends the listeners that are too far behind. They would fill PostgreSQL's 8 GB queue, and so stop

@@ -1,14 +1,13 @@
-//! Ending sessions that have no backend, on this member and on the others.
+//! Ending all the sessions of a role, through the log, so that it reaches even a member that is away.
 //!
-//! `pg_terminate_backend` reaches only a process, and an idle session has none. So ours also tells
-//! the gateway, which ends the session that used that backend last. And `pg_stat_activity` has one
-//! more row for each role that was altered lately, with a negative pid. Terminating that row logs a
-//! change, at which every member's applier tells its gateway to end all of the role's sessions.
+//! `pg_stat_activity` has one more row for each role that was altered lately, with a negative pid.
+//! Terminating that row logs a change, at which every member's applier tells its gateway to end all of
+//! the role's sessions.
 
 use std::time::Duration;
 
 use interlock_changes::{Change, Termination, keys};
-use interlock_link::{Answer, Ask, Report, RoleEvent, SessionAsk};
+use interlock_link::{Answer, Ask, ClientSignal, Report, RoleEvent, SessionAsk};
 use interlock_writeset::{Claim, Verdict, WriteSet};
 use pgrx::PgSqlErrorCode::{ERRCODE_INSUFFICIENT_PRIVILEGE, ERRCODE_T_R_SERIALIZATION_FAILURE};
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, ObjectAccessType, Oid};
@@ -152,17 +151,7 @@ unsafe fn terminate_backend(call: FunctionCallInfo) -> Datum {
             return true.into();
         }
     }
-    let arguments = [pid.into_datum(), timeout.into_datum()];
-    // SAFETY: these are the arguments that PostgreSQL's own function takes.
-    let signaled =
-        unsafe { pgrx::direct_function_call::<bool>(pg_sys::pg_terminate_backend, &arguments) };
-    let signaled = signaled == Some(true);
-    if signaled && is_client() {
-        // If this fails, the member is going down, and so are its sessions.
-        let ask = Ask::Sessions(SessionAsk::BackendTerminated(pid));
-        let _ = link::ask_once(&ask, CLIENT_PATIENCE);
-    }
-    signaled.into()
+    super::local_ids::pids::terminate(pid, timeout.unwrap_or_default()).into()
 }
 
 /// # Safety
@@ -175,7 +164,7 @@ unsafe fn terminate_sessions(call: FunctionCallInfo) -> Datum {
 
 /// Ends the sessions of `role` on every member, except the caller's.
 fn terminate(role: Oid) {
-    check_rights(role);
+    check_rights(role, ClientSignal::Terminate);
     let seen = claims::settled_position();
     // SAFETY: a transaction is running. It raises an error if there is no such role.
     let name = unsafe { text(pg_sys::GetUserNameFromId(role, false)) };
@@ -204,15 +193,20 @@ fn terminate(role: Oid) {
     }
 }
 
-/// Asks for the rights that terminating a backend of `role` takes.
-fn check_rights(role: Oid) {
+/// Asks for the rights that PostgreSQL wants for signaling a backend of `role`. A role that is not
+/// known could be a superuser.
+pub fn check_rights(role: Oid, signal: ClientSignal) {
+    let (of_superuser, of_other) = match signal {
+        ClientSignal::Cancel => ("cancel superuser query", "query is being canceled"),
+        ClientSignal::Terminate => ("terminate superuser process", "process is being terminated"),
+    };
     // SAFETY: a transaction is running, and any OID may be looked up.
     let lacking = unsafe {
         let has_privileges_of = |role| pg_sys::has_privs_of_role(pg_sys::GetUserId(), role);
-        if pg_sys::superuser_arg(role) && !pg_sys::superuser() {
-            "must be a superuser to terminate the sessions of a superuser"
+        if (role == Oid::INVALID || pg_sys::superuser_arg(role)) && !pg_sys::superuser() {
+            format!("must be a superuser to {of_superuser}")
         } else if !has_privileges_of(role) && !has_privileges_of(SIGNAL_ROLE) {
-            "must be a member of a role, or of pg_signal_backend, to terminate its sessions"
+            format!("must be a member of the role whose {of_other} or member of pg_signal_backend")
         } else {
             return;
         }

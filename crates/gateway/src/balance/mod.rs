@@ -265,6 +265,11 @@ impl Balancer {
         self.others.iter().filter(|(_, it)| self.is_available(it)).map(|(&member, _)| member)
     }
 
+    /// The other members that have not fallen silent, in service or not.
+    pub fn alive(&self) -> impl Iterator<Item = MemberId> {
+        self.others.keys().copied()
+    }
+
     fn is_available(&self, (heard_at, report): &(Duration, Report)) -> bool {
         report.is_online && self.now.saturating_sub(*heard_at) < REPORT_AGE_MAX
     }

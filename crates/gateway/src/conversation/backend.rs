@@ -154,6 +154,18 @@ impl Parameters {
         news.for_each(|message| out.extend(message.bytes()));
     }
 
+    /// Whether `other` is a copy of these. Equal ones that were put together apart are not.
+    pub fn is(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.0, &other.0)
+    }
+
+    pub fn get(&self, name: &[u8]) -> Option<&[u8]> {
+        self.messages().find_map(|message| {
+            let mut fields = message.fields();
+            (fields.string().ok()? == name).then(|| fields.string().ok())?
+        })
+    }
+
     pub fn first(&self) -> &[u8] {
         self.messages().next().map_or(&[], |message| message.bytes())
     }

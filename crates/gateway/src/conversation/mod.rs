@@ -41,7 +41,7 @@ use std::time::Duration;
 
 pub use backend::{ADOPT_OID, Backend, OPEN_SESSION_OID, Parameters};
 pub use convoy::{Breakdown, deal};
-use interlock_link::{Abandoned, Session};
+use interlock_link::{Abandoned, ClientState, Session};
 use interlock_replicator::Standing;
 use interlock_wire::Diagnostic;
 use interlock_wire::backend::{Status, put_ready_for_query};
@@ -387,6 +387,27 @@ impl Conversation {
             }
             _ => Activity::Pinned,
         }
+    }
+
+    /// What `pg_stat_activity` says of the client, where no backend speaks for it.
+    pub fn client_state(&self) -> ClientState {
+        let is_served = self.is_ready
+            && self.need == Need::Nothing
+            && self.expected.is_empty()
+            && matches!(self.phase, Phase::Serving);
+        let has_failed = self.backend.as_ref().is_some_and(|it| it.status == Status::FailedBlock);
+        match self.transaction {
+            _ if !is_served => ClientState::Active,
+            Transaction::None | Transaction::Doomed { in_block: false, .. } => ClientState::Idle,
+            Transaction::Failed(_) => ClientState::IdleInFailedTransaction,
+            _ if has_failed => ClientState::IdleInFailedTransaction,
+            _ => ClientState::IdleInTransaction,
+        }
+    }
+
+    /// The session's settings that PostgreSQL reports.
+    pub fn parameters(&self) -> &Parameters {
+        &self.parameters
     }
 
     /// Whether the session is between transactions, and would keep a backend all the same.

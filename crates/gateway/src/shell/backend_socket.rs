@@ -18,10 +18,10 @@ use nix::sys::signal::Signal;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::Shared;
 use super::affinity::Affinity;
 use super::event_loop::EventLoop;
 use super::process::Process;
+use super::{BackendHandle, Shared};
 use crate::conversation::Backend;
 
 pub struct BackendSocket {
@@ -50,7 +50,7 @@ impl BackendSocket {
         let path = config.socket_dir.join(format!(".s.PGSQL.{}", config.port));
         let stream = tokio::net::UnixStream::connect(path).await.and_then(|it| it.into_std());
         let socket = stream.and_then(|it| watch(it, Interest::READABLE)).map_err(unreachable)?;
-        let process = Rc::new(Process { socket, pid: Cell::new(None), leases: Cell::new(0) });
+        let process = Rc::new(Process { socket, pid: Cell::new(None), tenancy: Arc::default() });
         let shared = home.shared.clone();
         Ok(Self { process, writer: None, pid: 0, affinity: home.affinity, roaming: true, shared })
     }
@@ -71,7 +71,9 @@ impl BackendSocket {
             return Err(unreachable("it gave no process id"));
         }
         self.process.pid.set(Some(self.pid));
-        self.shared.backends.lock().insert(self.pid, home.index);
+        let handle =
+            BackendHandle { event_loop: home.index, tenancy: self.process.tenancy.clone() };
+        self.shared.backends.lock().insert(self.pid, handle);
         self.shared.doubted.lock().remove(&self.pid);
         self.come_home();
         Ok(backend)

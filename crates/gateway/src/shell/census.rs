@@ -5,18 +5,13 @@
 //! A member that is out of service or does not answer counts for nothing, since its clients are
 //! about to need their places elsewhere.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use interlock_writeset::{MemberId, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+use super::questions::{self, Question, Reply};
 use super::{Attachment, Shared};
 
 /// How long a login waits for the other members. It then goes by the answers that it has.
@@ -26,19 +21,17 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// login that finds no place counts once more, after this long.
 const RECOUNT_AFTER: Duration = Duration::from_millis(50);
 
-/// Roles go by name, since each member has its own OIDs.
-#[derive(Serialize, Deserialize)]
-enum Note<'a> {
-    Question { number: u64, role: &'a str },
-    Answer { number: u64, clients: usize },
-}
-
 #[derive(Default)]
 pub struct Census {
     /// This member's clients by their role's OID, with its name at the last login.
     clients: Mutex<FxHashMap<u32, (String, usize)>>,
-    /// The open questions, one for each login at most.
-    questions: Mutex<FxHashMap<u64, mpsc::Sender<(MemberId, usize)>>>,
+}
+
+impl Census {
+    /// How many clients the role of this name has here.
+    pub fn count(&self, role: &str) -> usize {
+        self.clients.lock().values().filter(|it| it.0 == role).map(|it| it.1).sum()
+    }
 }
 
 /// Counts a client against its role's limit until it is dropped.
@@ -90,63 +83,11 @@ impl Drop for RolePlace<'_> {
 }
 
 async fn count_elsewhere(shared: &Shared, attachment: &Attachment, role: &str) -> usize {
-    let mut awaited: BTreeSet<_> = shared.balance.balancer.lock().responsive().collect();
-    let (sender, mut answers) = mpsc::channel(awaited.len().max(1));
-    let number = rand::random();
-    {
-        let mut questions = shared.census.questions.lock();
-        questions.retain(|_, it| !it.is_closed());
-        questions.insert(number, sender);
-    }
-    for &member in &awaited {
-        let question = codec::encode(&Note::Question { number, role });
-        attachment.replicator.send_census_note(member, question.into());
-    }
-    let mut count = 0_usize;
-    let gather = async {
-        while !awaited.is_empty()
-            && let Some((member, clients)) = answers.recv().await
-        {
-            if awaited.remove(&member) {
-                count = count.saturating_add(clients);
-            }
-        }
-    };
-    let _ = timeout(PATIENCE, gather).await;
-    count
-}
-
-/// Takes the other members' notes for as long as the attachment lasts.
-pub async fn serve(shared: Arc<Shared>, attachment: Arc<Attachment>) {
-    let (census, replicator) = (&shared.census, &attachment.replicator);
-    let mut notes = replicator.census_notes();
-    while !attachment.ended.load(SeqCst) {
-        let Ok(note) = timeout(PATIENCE, notes.recv()).await else { continue };
-        let Some((member, bytes)) = note else { return };
-        match codec::decode(&bytes) {
-            Ok(Note::Question { number, role }) => {
-                let all = census.clients.lock();
-                let clients = all.values().filter(|it| it.0 == role).map(|it| it.1).sum();
-                let answer = codec::encode(&Note::Answer { number, clients });
-                replicator.send_census_note(member, answer.into());
-            }
-            Ok(Note::Answer { number, clients }) => {
-                if let Some(login) = census.questions.lock().get(&number) {
-                    let _ = login.try_send((member, clients));
-                }
-            }
-            Err(_) => {}
-        }
-    }
-}
-
-#[cfg(test)]
-mod format_tests {
-    use super::*;
-
-    #[test]
-    fn the_format_is_as_recorded() {
-        interlock_golden::current::<Note>("census-note");
-        interlock_golden::current::<crate::balance::Report>("load-report");
-    }
+    let members = shared.balance.balancer.lock().responsive().collect();
+    let question = Question::Count(role.to_owned());
+    let replies = questions::ask(shared, attachment, members, question, PATIENCE).await;
+    replies.into_values().fold(0, |sum, reply| match reply {
+        Some((Reply::Count(clients), _)) => sum.saturating_add(clients),
+        _ => sum,
+    })
 }

@@ -20,6 +20,7 @@ use tokio::time::{Sleep, sleep, timeout};
 use super::backlog::Backlogged;
 use super::balance::Placement;
 use super::budget::Share;
+use super::directory::{Listed, LocksOutlastLease};
 use super::event_loop::{EventLoop, Seat};
 use super::lease::{Committing, Lease, PoolRole, Refusal};
 use super::lock_waits::TableLock;
@@ -61,6 +62,7 @@ pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
         mut placement,
         greeting,
         places: _places,
+        listed,
         doubt,
     } = admitted;
     let conversation = Conversation::new(
@@ -71,7 +73,7 @@ pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
         rand::random(),
     );
     let mut client = Client::new(&seat, &attachment, role.id, Some(stream), conversation);
-    client.doubt = doubt.as_deref();
+    (client.doubt, client.listed) = (doubt.as_deref(), Some(listed));
     let watch = async {
         if let Some(doubt) = &doubt {
             Box::pin(doubt.watch(&attachment.roles, &seat)).await;
@@ -93,6 +95,7 @@ pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
     if let Some(lease) = client.lease.take() {
         lease.socket.interrupt();
     }
+    client.listed = None;
     let _ = Box::pin(timeout(FAREWELL_TIME_MAX, client.say_farewell())).await;
 }
 
@@ -101,6 +104,7 @@ pub(super) struct Client<'a> {
     pub attachment: &'a Arc<Attachment>,
     role: RoleId,
     doubt: Option<&'a Doubt>,
+    listed: Option<Listed<'a>>,
     /// A convoy has none, and its replies stay in the conversation.
     stream: Option<Stream>,
     pub conversation: Conversation,
@@ -111,6 +115,7 @@ pub(super) struct Client<'a> {
     /// Likewise its locks in the group, and its rows on this member.
     pub locks: Option<KeptLocks>,
     pub rows: Option<Undecided>,
+    outlasting: Option<LocksOutlastLease>,
     /// The lock that its transaction was waiting for when it was last displaced.
     awaited_lock: Option<TableLock>,
     /// It runs from when a statement turns out to be long until the backend is given back.
@@ -144,6 +149,7 @@ impl<'a> Client<'a> {
             seat,
             role,
             doubt: None,
+            listed: None,
             awaited_lock: None,
             meter: None,
             memory: seat.home.shared.budget.share(role),
@@ -155,6 +161,7 @@ impl<'a> Client<'a> {
             fence: None,
             locks: None,
             rows: None,
+            outlasting: None,
             reading: true,
             writing: true,
             next_probe: None,
@@ -296,6 +303,7 @@ impl<'a> Client<'a> {
             rounds += 1;
             let need = self.conversation.advance(&conditions);
             self.guard_hand_off();
+            self.listed.iter_mut().for_each(|it| it.follow(&self.conversation, conditions.now));
             if !self.wake_backend() {
                 continue;
             }
@@ -355,12 +363,15 @@ impl<'a> Client<'a> {
         }
         if let Some(held) = self.conversation.take_locks() {
             self.locks = self.attachment.replicator.keep_locks(held);
+            self.outlasting =
+                self.lease.as_ref().map(|it| LocksOutlastLease::new(&it.socket.process.tenancy));
         }
         if let Some(xid) = self.conversation.take_xid() {
             self.rows = Some(self.attachment.replicator.keep_rows(xid));
         }
         if !self.conversation.holds_write_set() {
             (self.fence, self.locks, self.rows) = (None, None, None);
+            self.outlasting = None;
         }
     }
 

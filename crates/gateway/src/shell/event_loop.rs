@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 use std::time::Duration;
 
+use interlock_link::{ClientPid, ClientSignal};
 use interlock_replicator::Vigil;
 use interlock_wire::startup::CancelKey;
 use nix::sys::signal::Signal;
@@ -23,15 +24,11 @@ use super::lock_waits::{self, LockWaits, TableLock};
 use super::login::Openings;
 use super::pending_logins::PendingLogins;
 use super::process::Process;
-use super::sessions::{Presence, Terminated};
+use super::sessions::Presence;
 use super::watchdog::{Freeze, Heartbeat};
-use super::{LoopHandle, Shared, client, now};
+use super::{LoopHandle, Shared, client, directory, now};
 use crate::pool::{Grant, Order, Pool, PoolLimits, Retired, RoleId};
 use crate::{Stage, Stats};
-
-/// A cancel key's process id is the loop's index and then the client's number in that loop.
-pub const LOOPS_MAX: usize = 255;
-const CLIENT_BITS: u32 = 23;
 
 /// How often the pool is looked over while it has work, and otherwise.
 const BUSY_TICK: Duration = Duration::from_millis(5);
@@ -51,15 +48,22 @@ pub enum Command {
         seen_at: Duration,
         table: Option<String>,
     },
-    Terminate(Terminated),
-    /// The sender is dropped once the client has been told.
-    Cancel(CancelKey, oneshot::Sender<()>),
+    /// Have this role's clients look whether they are terminated.
+    WakeRole(u32),
+    Signal {
+        seat: usize,
+        signal: directory::Signal,
+        /// Gets a message if the client was still there.
+        done: oneshot::Sender<()>,
+    },
 }
 
 /// How the rest of the loop reaches a client's task. Signals of one kind merge, so it is bounded.
 pub struct Mailbox {
     waker: Waker,
-    secret: u32,
+    /// A convoy has none, and nor has a client until it has logged in.
+    pub pid: Cell<Option<ClientPid>>,
+    pub secret: u32,
     pub presence: Presence,
     /// The backend that it holds.
     pub backend: RefCell<Option<Rc<Process>>>,
@@ -83,13 +87,13 @@ impl Mailbox {
         self.backend.borrow().as_ref()?.pid.get()
     }
 
-    /// The client's task then reads the backend's last words, like those of any that dies.
     /// Ends the session, as an operator would.
     pub fn terminate(&self) {
         self.presence.terminate();
         self.waker.wake_by_ref();
     }
 
+    /// The client's task then reads the backend's last words, like those of any that dies.
     fn terminate_backend(&self) {
         self.backend.borrow().iter().for_each(|process| process.signal(Signal::SIGTERM));
     }
@@ -239,31 +243,23 @@ impl EventLoop {
                     client.waker.wake_by_ref();
                 }
             }
-            Command::Terminate(terminated) => {
+            Command::WakeRole(role) => {
                 let mailboxes = self.mailboxes.borrow();
-                let concerned = mailboxes.iter().filter(|(_, it)| it.presence.hear_of(terminated));
+                let concerned = mailboxes.iter().filter(|(_, it)| it.presence.is_of(role));
                 concerned.for_each(|(_, it)| it.waker.wake_by_ref());
             }
-            Command::Cancel(key, _done) => {
-                let number = (key.pid & ((1 << CLIENT_BITS) - 1)) as usize;
-                if let Some(client) = self.mailboxes.borrow().get(number)
-                    && client.secret == key.secret
+            Command::Signal { seat, signal, done } => {
+                if let Some(client) = self.mailboxes.borrow().get(seat)
+                    && client.pid.get() == Some(signal.pid)
                 {
-                    client.cancel.set(true);
+                    match signal.kind {
+                        ClientSignal::Cancel => client.cancel.set(true),
+                        ClientSignal::Terminate => client.presence.terminate(),
+                    }
                     client.waker.wake_by_ref();
+                    let _ = done.send(());
                 }
             }
-        }
-    }
-
-    /// Returns only when the request has arrived. A driver waits for that, so that its cancel
-    /// cannot hit its own next statement.
-    pub async fn cancel(&self, key: CancelKey) {
-        let index = ((key.pid >> CLIENT_BITS) as usize).wrapping_sub(1);
-        if let Some(handle) = self.shared.loops.get(index) {
-            let (done, arrived) = oneshot::channel();
-            let _ = handle.commands.send(Command::Cancel(key, done)).await;
-            let _ = arrived.await;
         }
     }
 
@@ -303,7 +299,7 @@ impl EventLoop {
 pub struct Seat {
     pub home: Rc<EventLoop>,
     pub mailbox: Rc<Mailbox>,
-    number: usize,
+    pub number: usize,
 }
 
 impl Seat {
@@ -315,6 +311,7 @@ impl Seat {
         let secret = rand::random();
         let mailbox = Rc::new(Mailbox {
             waker,
+            pid: Cell::new(None),
             secret,
             presence: Presence::default(),
             backend,
@@ -331,7 +328,7 @@ impl Seat {
     }
 
     pub fn cancel_key(&self) -> CancelKey {
-        let pid = (self.home.index as u32 + 1) << CLIENT_BITS | self.number as u32;
+        let pid = self.mailbox.pid.get().map_or(0, |pid| pid.get().cast_unsigned());
         CancelKey { pid, secret: self.mailbox.secret }
     }
 }

@@ -143,7 +143,7 @@ impl Lease {
             Some(pooled) => (pooled, Activity::Executing),
             None => (Box::pin(connect(&place, role)).await?, Activity::Connecting),
         };
-        seat.mailbox.presence.lease(&socket.process);
+        socket.process.tenancy.lock().holder = seat.mailbox.pid.get().map(|pid| (pid, since));
         Ok((Self { socket, place, activity }, backend))
     }
 
@@ -153,6 +153,7 @@ impl Lease {
             true => socket.roam(),
             false => socket.come_home(),
         }
+        socket.process.tenancy.lock().holder = None;
         place.given_back = Some((socket, backend));
     }
 

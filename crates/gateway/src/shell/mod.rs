@@ -11,6 +11,7 @@ mod budget;
 mod census;
 mod client;
 mod convoy;
+mod directory;
 mod event_loop;
 mod identity;
 mod job;
@@ -21,6 +22,7 @@ mod login;
 mod meter;
 mod pending_logins;
 mod process;
+mod questions;
 mod roles;
 mod sessions;
 mod turns;
@@ -32,7 +34,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use interlock_replicator::{Replicator, Standing};
+use interlock_replicator::Replicator;
 use nix::time::ClockId;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -71,7 +73,7 @@ pub enum StartError {
     Tls(String),
     #[error("could not start the gateway's threads: {0}")]
     Threads(io::Error),
-    #[error("the gateway needs 1 to {} event loops", event_loop::LOOPS_MAX)]
+    #[error("the gateway needs an event loop")]
     Loops,
 }
 
@@ -90,16 +92,22 @@ struct Shared {
     attachments: AtomicU64,
     drain: AtomicU8,
     stop_listening: Notify,
-    /// Tells the listener to refuse all connections for a while.
-    stay_away: Notify,
-    /// Which loop has the backend with each process id.
-    backends: Mutex<FxHashMap<i32, usize>>,
+    /// The pooled backends, by their process ids.
+    backends: Mutex<FxHashMap<i32, BackendHandle>>,
     /// The pids of the backends that serve a login which is in doubt.
     doubted: Mutex<FxHashSet<i32>>,
     balance: balance::Balance,
     budget: budget::Budget,
     clients: AtomicUsize,
     census: census::Census,
+    directory: directory::Directory,
+    questions: questions::OpenQuestions,
+}
+
+struct BackendHandle {
+    /// The index of the loop that has it.
+    event_loop: usize,
+    tenancy: Arc<Mutex<directory::Tenancy>>,
 }
 
 struct LoopHandle {
@@ -126,7 +134,7 @@ struct Attachment {
 impl Gateway {
     /// Starts to listen. Clients are turned away until [`attach`](Self::attach).
     pub fn start(config: GatewayConfig) -> Result<(Self, Watchdog), StartError> {
-        if !(1..=event_loop::LOOPS_MAX).contains(&config.loops) {
+        if config.loops == 0 {
             return Err(StartError::Loops);
         }
         let identity = config.tls.as_ref().map(Identity::load).transpose()?.map(RwLock::new);
@@ -148,11 +156,12 @@ impl Gateway {
             attachments: AtomicU64::new(0),
             drain: AtomicU8::new(Drain::No as u8),
             stop_listening: Notify::new(),
-            stay_away: Notify::new(),
             backends: Mutex::default(),
             doubted: Mutex::default(),
             clients: AtomicUsize::new(0),
             census: census::Census::default(),
+            directory: directory::Directory::default(),
+            questions: questions::OpenQuestions::default(),
         });
         let mut heartbeats = Vec::new();
         for (index, inbox) in inboxes.into_iter().enumerate() {
@@ -195,7 +204,7 @@ impl Gateway {
             ended,
         });
         self.control.spawn(balance::exchange_reports(self.shared.clone(), attachment.clone()));
-        self.control.spawn(census::serve(self.shared.clone(), attachment.clone()));
+        self.control.spawn(questions::serve(self.shared.clone(), attachment.clone()));
         self.replace_attachment(Some(attachment));
     }
 
@@ -217,7 +226,9 @@ impl Gateway {
     /// `CLOCK_MONOTONIC`, if it still is. `table` is for the client's error. Returns false if the
     /// backend is not the gateway's. A request may be lost, so repeat it while the wait lasts.
     pub fn preempt(&self, pid: i32, seen_at_nanos: u64, table: Option<&str>) -> bool {
-        let Some(index) = self.shared.backends.lock().get(&pid).copied() else { return false };
+        let Some(index) = self.shared.backends.lock().get(&pid).map(|it| it.event_loop) else {
+            return false;
+        };
         let (seen_at, table) = (Duration::from_nanos(seen_at_nanos), table.map(str::to_owned));
         let _ =
             self.shared.loops[index].commands.try_send(Command::Preempt { pid, seen_at, table });
@@ -272,18 +283,6 @@ impl Gateway {
 impl Shared {
     fn drain(&self) -> Drain {
         [Drain::No, Drain::Refusing, Drain::Closing][usize::from(self.drain.load(SeqCst))]
-    }
-
-    /// Whether this member is out of service. One that is stuck does not count: no other is of more
-    /// use, and its operator must be able to log in.
-    fn may_stay_away(&self) -> bool {
-        let standing = self.attachment.read().as_ref().map(|it| it.replicator.standing());
-        self.drain() != Drain::No || !matches!(standing, Some(Standing::Online | Standing::Stuck))
-    }
-
-    /// Without one, nobody can log in, not even for local reads.
-    fn readable_attachment(&self) -> Option<Arc<Attachment>> {
-        self.attachment.read().clone().filter(|it| it.replicator.readable())
     }
 
     /// How many connections each loop may have that are not logged in yet.

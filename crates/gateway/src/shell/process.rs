@@ -8,12 +8,16 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind, Read};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use parking_lot::Mutex;
 use tokio::io::unix::AsyncFd;
+
+use super::directory::Tenancy;
 
 /// How long a backend is given to exit by itself, which spares PostgreSQL's log a message.
 const EXIT_GRACE: Duration = Duration::from_millis(200);
@@ -24,8 +28,7 @@ pub struct Process {
     pub socket: AsyncFd<UnixStream>,
     /// Unknown until the backend has started.
     pub pid: Cell<Option<i32>>,
-    /// How often it has been leased.
-    pub leases: Cell<u64>,
+    pub tenancy: Arc<Mutex<Tenancy>>,
 }
 
 impl Process {

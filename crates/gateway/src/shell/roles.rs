@@ -116,9 +116,12 @@ impl Roles {
 
     /// What the role with this OID is called now. `None` if it is gone, or PostgreSQL is.
     pub async fn name_of(&self, role: u32) -> Option<String> {
-        let (reply, name) = oneshot::channel();
-        self.current.send(Request::Name(role, reply)).await.ok()?;
-        name.await.ok()
+        ask_for_name(&self.current, role).await
+    }
+
+    /// Like [`Self::name_of`], but it may miss what this member has not applied yet.
+    pub async fn stale_name_of(&self, role: u32) -> Option<String> {
+        ask_for_name(&self.stale, role).await
     }
 
     /// The keys of those tables of a batch that its role has the right to lock.
@@ -127,6 +130,12 @@ impl Roles {
         let _ = self.current.send(Request::Lockable(batch, reply)).await;
         keys.await.unwrap_or_default()
     }
+}
+
+async fn ask_for_name(requests: &mpsc::Sender<Request>, role: u32) -> Option<String> {
+    let (reply, name) = oneshot::channel();
+    requests.send(Request::Name(role, reply)).await.ok()?;
+    name.await.ok()
 }
 
 async fn serve(

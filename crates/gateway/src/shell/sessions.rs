@@ -1,15 +1,14 @@
 //! Ties a session to the role that it logged in as, and ends it when an operator says so.
 
 use std::cell::Cell;
-use std::rc::{Rc, Weak};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use interlock_link::{Answer, RoleEvent, SessionAsk};
 use parking_lot::Mutex;
 
+use super::directory::{self, Signal};
 use super::event_loop::Command;
-use super::process::Process;
 use super::{Gateway, now};
 use crate::terminations::Terminations;
 
@@ -35,28 +34,7 @@ pub struct Presence {
     role: Cell<u32>,
     /// The count of terminations that it is known to have survived.
     seen: Cell<u64>,
-    last_backend: Cell<Option<BackendUse>>,
     is_terminated: Cell<bool>,
-}
-
-/// One lease of a backend.
-struct BackendUse {
-    process: Weak<Process>,
-    number: u64,
-}
-
-impl BackendUse {
-    fn is_latest_of(&self, pid: i32) -> bool {
-        let process = self.process.upgrade();
-        process.is_some_and(|it| it.pid.get() == Some(pid) && it.leases.get() == self.number)
-    }
-}
-
-/// Whom a termination may concern.
-#[derive(Clone, Copy)]
-pub enum Terminated {
-    Role(u32),
-    Backend(i32),
 }
 
 impl Presence {
@@ -69,25 +47,8 @@ impl Presence {
         self.is_terminated.set(true);
     }
 
-    /// Makes `process` this session's own backend, until either of them is next in a lease.
-    pub fn lease(&self, process: &Rc<Process>) {
-        let number = process.leases.get() + 1;
-        process.leases.set(number);
-        self.last_backend.set(Some(BackendUse { process: Rc::downgrade(process), number }));
-    }
-
-    /// Takes note of a termination, and returns whether the session must be woken to look at it.
-    pub fn hear_of(&self, terminated: Terminated) -> bool {
-        match terminated {
-            Terminated::Role(role) => self.role.get() == role,
-            Terminated::Backend(pid) => {
-                let last = self.last_backend.take();
-                let is_own = last.as_ref().is_some_and(|it| it.is_latest_of(pid));
-                self.last_backend.set(last);
-                self.is_terminated.set(self.is_terminated.get() || is_own);
-                is_own
-            }
-        }
+    pub fn is_of(&self, role: u32) -> bool {
+        self.role.get() == role
     }
 
     /// Whether the session must end. `token` is as for [`Terminations::ends`].
@@ -105,20 +66,30 @@ impl Presence {
 
 impl Gateway {
     /// Answers what a backend asks or says about sessions.
-    pub fn answer(&self, ask: SessionAsk) -> Answer {
+    pub async fn answer(self, ask: SessionAsk) -> Answer {
         // Without one there are no sessions.
-        let Some(attachment) = self.shared.attachment.read().clone() else { return Answer::Done };
-        let terminations = &attachment.terminations;
+        let attachment = self.shared.attachment.read().clone();
+        let Some(attachment) = attachment else { return Answer::Done };
+        let (shared, terminations) = (&*self.shared, &attachment.terminations);
         match ask {
             SessionAsk::AlteredRoles => {
                 return Answer::Roles(terminations.record.lock().altered(now()));
             }
-            SessionAsk::MayCommit(pid) if self.shared.doubted.lock().contains(&pid) => {
+            SessionAsk::MayCommit(pid) if shared.doubted.lock().contains(&pid) => {
                 let message = "cannot write until this member has checked the login again".into();
                 return Answer::Failed { sqlstate: "25006".into(), message };
             }
             SessionAsk::MayCommit(_) => {}
-            SessionAsk::BackendTerminated(pid) => self.tell_loops(Terminated::Backend(pid)),
+            SessionAsk::HolderOf(pid) => return Answer::Holder(directory::holder_of(shared, pid)),
+            SessionAsk::List(scope) => {
+                return Answer::Clients(directory::list(shared, &attachment, scope).await);
+            }
+            SessionAsk::Signal(member, pid, kind) => {
+                let signal = Signal { pid, kind, secret: None };
+                return Answer::Signaled(
+                    directory::signal(shared, &attachment, member, signal).await,
+                );
+            }
             SessionAsk::Committed(events) => {
                 for event in events {
                     let mut record = terminations.record.lock();
@@ -126,7 +97,7 @@ impl Gateway {
                     terminations.count.store(record.count(), SeqCst);
                     drop(record);
                     if let RoleEvent::Terminated { role, .. } = event {
-                        self.tell_loops(Terminated::Role(role));
+                        self.wake_sessions_of(role);
                     }
                 }
             }
@@ -134,9 +105,9 @@ impl Gateway {
         Answer::Done
     }
 
-    fn tell_loops(&self, terminated: Terminated) {
+    fn wake_sessions_of(&self, role: u32) {
         for handle in &self.shared.loops {
-            if handle.commands.try_send(Command::Terminate(terminated)).is_err() {
+            if handle.commands.try_send(Command::WakeRole(role)).is_err() {
                 handle.rouse.notify_one();
             }
         }

@@ -33,7 +33,7 @@ use crate::{Failure, jobs, voiding};
 pub const GOSSIP_CHANNEL: u8 = 1;
 const PROBE_CHANNEL: u8 = 2;
 pub const LOAD_CHANNEL: u8 = 9;
-pub const CENSUS_CHANNEL: u8 = 19;
+pub const GATEWAY_CHANNEL: u8 = 19;
 
 /// A member that lags or is stuck gives its waiting writers this long before it says their outcome is unknown.
 const LAGGING_PATIENCE: Duration = Duration::from_secs(5);

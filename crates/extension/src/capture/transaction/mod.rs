@@ -8,6 +8,7 @@ pub mod caught_conflicts;
 pub mod guard;
 pub mod hand_off;
 pub mod in_place;
+pub mod local_values;
 pub mod overtaken;
 pub mod read_committed;
 pub mod snapshot;
@@ -187,6 +188,9 @@ pub fn note(event: Event) {
         return;
     }
     crate::data::sandbox::before_write();
+    if matches!(event.action, Action::Wrote(_)) {
+        local_values::before_write();
+    }
     let bytes = with(|it| {
         if let Action::Wrote(write) = event.action {
             it.ledger.entry(event.table).or_default().add(write);
@@ -360,6 +364,7 @@ pub fn claim_from(position: Position, claim: Claim, table: &str) {
 /// Adds a change. A schema change must have run within [`excused`], so that it comes after the
 /// rows written before it. Rows that its own triggers wrote follow it.
 pub fn push(change: &Change) {
+    local_values::before_write();
     if matches!(change, Change::Schema(_)) {
         guard::check(Occasion::SchemaChange);
     }

@@ -6,13 +6,26 @@ use interlock_wire::startup::Opening;
 use ring::digest::Digest;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::server::TlsStream;
 
 use super::{Failure, refuse};
 use crate::shell::Shared;
 
-pub trait Duplex: AsyncRead + AsyncWrite + Unpin {}
+pub trait Duplex: AsyncRead + AsyncWrite + Unpin {
+    fn is_encrypted(&self) -> bool;
+}
 
-impl<T: AsyncRead + AsyncWrite + Unpin> Duplex for T {}
+impl Duplex for TcpStream {
+    fn is_encrypted(&self) -> bool {
+        false
+    }
+}
+
+impl Duplex for TlsStream<TcpStream> {
+    fn is_encrypted(&self) -> bool {
+        true
+    }
+}
 
 /// A client's socket, with or without TLS.
 pub type Stream = Box<dyn Duplex>;
@@ -49,7 +62,7 @@ pub(super) async fn negotiate(
     Ok((Box::new(socket), None, opening))
 }
 
-async fn read_opening(stream: &mut impl Duplex) -> Result<Opening, Failure> {
+async fn read_opening(stream: &mut (impl AsyncRead + Unpin)) -> Result<Opening, Failure> {
     let mut prefix = [0; 4];
     stream.read_exact(&mut prefix).await?;
     let mut body = vec![0; Opening::body_length(prefix)?];

@@ -28,6 +28,7 @@ pub use self::session::Openings;
 use self::session::{Opened, open_session};
 use super::balance::Placement;
 use super::census::RolePlace;
+use super::directory::{self, Listed};
 use super::event_loop::{EventLoop, Seat};
 use super::lease::PoolRole;
 use super::roles::{Account, Role};
@@ -56,6 +57,7 @@ pub struct Admitted<'a> {
     /// The end of the login, to go out in one write with the session's settings.
     pub greeting: Vec<u8>,
     pub places: (Counted<'a>, RolePlace<'a>),
+    pub listed: Listed<'a>,
     pub doubt: Option<Box<Doubt>>,
 }
 
@@ -97,41 +99,14 @@ fn pass_on(home: &EventLoop, error: Diagnostic) -> Failure {
     Failure::Refused(errors::redirected(&error))
 }
 
-/// Old versions of asyncpg try their next host only if they cannot connect. So a member that turns
-/// asyncpg away stops listening for a while, and the program's next login gets past it.
-fn make_way(shared: &Shared, startup: &Startup) {
-    if is_asyncpg(startup) && shared.may_stay_away() {
-        shared.stay_away.notify_waiters();
-    }
-}
-
-fn is_asyncpg(startup: &Startup) -> bool {
-    // No other driver puts quotes round it.
-    startup.pairs().next() == Some((b"client_encoding", b"'utf-8'"))
-}
-
-/// Whether a client that is about to be turned away may have the port closed for it. That shuts out
-/// cancels and local readers, so where there can be any it must know its password.
-async fn may_ask_for_way(
-    shared: &Shared,
-    stream: &mut Stream,
-    channel: Channel<'_>,
-    user: &str,
-    out: &mut Vec<u8>,
-) -> bool {
-    let Some(attachment) = shared.readable_attachment() else { return true };
-    let account = tokio::time::timeout(LOCAL_LOGIN_PATIENCE, attachment.roles.look_up_stale(user));
-    let Ok(Some(account)) = account.await else { return false };
-    authenticate(stream, channel, user, &account, out).await.is_ok_and(|role| role.can_log_in)
-}
-
 pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
+    let address = socket.peer_addr().ok();
     let (mut stream, end_point, opening) = negotiate(&seat.home.shared, socket).await.ok()?;
     let channel = Channel { end_point: end_point.as_ref().map(Digest::as_ref) };
     let mut greeting = Vec::new();
     let outcome = match opening {
         Ok(Opening::Cancel(key)) => {
-            seat.home.cancel(key).await;
+            directory::cancel(&seat.home.shared, key).await;
             return None;
         }
         Ok(Opening::Startup(startup)) => {
@@ -149,8 +124,19 @@ pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
     match outcome {
         Ok((attachment, role, opened, placement, places, doubt)) => {
             seat.home.stats().logins += 1;
+            let listed = Listed::enter(seat, role.oid, address, stream.is_encrypted());
             put_backend_key_data(&mut greeting, seat.cancel_key());
-            Some(Admitted { stream, attachment, role, opened, placement, greeting, places, doubt })
+            Some(Admitted {
+                stream,
+                attachment,
+                role,
+                opened,
+                placement,
+                greeting,
+                places,
+                listed,
+                doubt,
+            })
         }
         Err(Failure::Silent) => None,
         Err(Failure::Refused(error)) => {
@@ -200,14 +186,7 @@ async fn admit<'a>(
     // Only the extension reads settings, so this is a guess that keeps most refusals cheap.
     let may_be_local = mentions(startup, "local");
     let attachment = serving_attachment(shared, may_be_local)
-        .inspect_err(|_| shared.balance.balancer.lock().note_fault(now()));
-    if attachment.is_err()
-        && is_asyncpg(startup)
-        && may_ask_for_way(shared, stream, channel, &user, out).await
-    {
-        make_way(shared, startup);
-    }
-    let attachment = attachment?;
+        .inspect_err(|_| shared.balance.balancer.lock().note_fault(now()))?;
     let placement = Placement::new(shared, startup);
     pass_door(&seat.home, &user).await?;
 
@@ -243,8 +222,7 @@ async fn admit<'a>(
     let role = PoolRole::new(user, role.oid, hasher.finish(), role.is_superuser);
     let mut opened = open_session(seat, &role, startup, !changes_role).await?;
     let local = opened.session.consistency == Some(Consistency::Local);
-    let standing =
-        check_standing(shared, &attachment, local).inspect_err(|_| make_way(shared, startup))?;
+    let standing = check_standing(shared, &attachment, local)?;
     if doubt.is_some() && !local {
         return Err(not_now("stalled"));
     }
