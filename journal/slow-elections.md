@@ -49,6 +49,15 @@ A sale pays nothing.
 With the stretching turned off, seed 8 of the simulation is stuck, and so are the story of the slow member and
 the test with real members.
 
+## A slow link passed for one that loses entries
+
+Two of 3,000 seeds stayed without a leader at a delay of 8 s, just after [the barrier](barrier.md) had changed. We blamed that, wrongly: the code before it failed 4 of 26,000 in the same way.
+
+A new leader sends a follower nothing more until its first append is answered. On a link of seconds that follower hears of entries for over 1.5 s without getting them, and says so. If every voter is needed, the leader then
+resigned, 4.5 s after an election that had taken minutes. Its patience is now at least the stretched timeout, which is zero on a fast network.
+
+None of 20,000 seeds failed then. A group of three with links of 2 and 8 s needs 41 elections in 20 power cuts, where it needed 63.
+
 ## What is not covered
 
 The growth of the limit for TCP's own handshake is tested in `handshake.rs`, with a listener whose queue

@@ -147,6 +147,9 @@ impl Node {
         }
         let uncommitted = self.raft.store().recent_after(self.commit());
         let limit = self.ticks_allowed(uncommitted.map(|it| it.body.len()).sum()) << doublings;
+        // A new leader sends a follower nothing more until its first append has been answered.
+        let limit =
+            limit.max(self.slowness.timeout().div_duration_f32(self.timing.heartbeat) as u32);
         let is_fed = self.on_quorum(true, |_, it| self.is_heard(it) && it.starved_ticks < limit);
         self.commit() < self.last_index() && is_fed == Some(false)
     }

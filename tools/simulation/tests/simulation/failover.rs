@@ -285,3 +285,22 @@ fn failover_is_quick_again_some_time_after_a_slow_election() {
         assert!(time_writes(&mut world, &all) < SECOND);
     }
 }
+
+/// The nearer member hears of entries for seconds before it gets them, and the further has yet to answer.
+/// The first leader may still give up, since its timeout grows only so far in one election.
+#[test]
+fn a_leader_that_was_elected_over_slow_links_is_not_taken_to_lose_its_entries() {
+    let mut elections = 0;
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 3, None);
+        world.set_delay(all[1], 2 * SECOND);
+        world.set_delay(all[2], 8 * SECOND);
+        all.iter().for_each(|&member| world.cut_power(member));
+        all.iter().for_each(|&member| world.start(member));
+        all.iter().for_each(|&member| world.write(member, 0));
+        let before = world.elections();
+        assert!(world.run_until(1000 * SECOND, |world| world.is_settled(&all)));
+        elections += world.elections() - before;
+    }
+    assert!(elections < 3 * TELLINGS, "{elections} elections");
+}
