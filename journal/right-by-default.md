@@ -43,12 +43,26 @@ A transaction that waits at `SELECT ... FOR UPDATE` must be able to write the ro
 result, and so to delete `rerun.rs`. That sells a seat twice: the query lists the sold seats from its old snapshot, misses one that the holder sold meanwhile, and its client
 may then write that one. So the query is still run again, and if it cannot be, the start stays.
 
+## Rivals that still failed a `COMMIT`
+
+Three were found after the first version, and each now shows at a statement or not at all:
+
+- An `EXCEPTION WHEN others` swallowed the `40001`, so the `COMMIT` was the first to tell. The statement now fails as it ends.
+- With one snapshot, an advisory lock was granted after another's commit under it. The lock now moves the snapshot if it is in the first statement, and otherwise fails.
+- An insert into a table without a key lost to the delete of an equal row.
+
+These remain: a deferred trigger that writes a row which has changed, a bulk statement past its locks, a drawn key that another inserts by hand, and the delete or update of a row without
+a key while an equal one is inserted within the same few milliseconds.
+
+**Not done: no second request for a row that is locked and then written.** The prototype gained 0 to 14% on the plain sale. But only the second request tells the manager that a duplicate must wait. Without it
+an insert on the same member takes the key's lock and waits in the heap, and deadlocks when the holder deletes the row. A request that is not waited for would leave a race of the same kind.
+
 ## What went
 
 The moving of a snapshot in mid-transaction, the checks that a lock came too late for one, the recheck of `SKIP LOCKED`, foreign keys that read an old snapshot,
 duplicates that were turned into conflicts, and the gateway's guess from the text that a statement copies a table. `discards.rs` stays for transactions with one snapshot or stale reads.
 
-Two guards stay in the default mode. A caught `40001` still fails the `COMMIT`, since PostgreSQL would have made that write. And a commit that only locked a row still beats an older writer of it,
+Two guards stay in the default mode. A caught `40001` still fails its transaction, since PostgreSQL would have made that write. And a commit that only locked a row still beats an older writer of it,
 because its claim is what protects an optimistic writer's rivals.
 
 ## Promises that were reworded

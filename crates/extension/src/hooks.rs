@@ -251,6 +251,7 @@ unsafe extern "C-unwind" fn process_utility(
             session::libraries::redirect_if_loaded();
         });
         sequences::batches::after_statement();
+        after_statement_work();
     };
     // SAFETY: this is the outermost Rust frame, and it owns nothing.
     unsafe { rethrow::hook(run) };
@@ -360,6 +361,7 @@ unsafe extern "C-unwind" fn log(report: *mut pg_sys::ErrorData) {
     unsafe {
         if (*report).elevel == pgrx::PgLogLevel::ERROR as c_int {
             transaction::overtaken::on_uncaught_error(&mut *report);
+            transaction::caught_conflicts::on_uncaught_error();
             session::on_uncaught_error((*report).sqlerrcode);
             schema::record::interrupted::on_uncaught_error((*report).sqlerrcode);
         }
@@ -508,6 +510,7 @@ unsafe extern "C-unwind" fn executor_run(
         } else {
             execute(query);
         }
+        rethrow::hook(after_statement_work);
     }
 }
 
@@ -517,7 +520,19 @@ unsafe extern "C-unwind" fn executor_finish(query: *mut pg_sys::QueryDesc) {
     // SAFETY: this is the argument that the hook was called with, and this frame owns nothing.
     running::around(query, false, || unsafe { next(query) });
     // SAFETY: likewise.
-    unsafe { rethrow::hook(locks::first_writer::check) };
+    unsafe {
+        rethrow::hook(|| {
+            locks::first_writer::check();
+            after_statement_work();
+        });
+    }
+}
+
+/// A query or a utility statement has done its work, or a part of it.
+fn after_statement_work() {
+    if running::query().is_null() && !transaction::statement::is_in_utility() {
+        transaction::caught_conflicts::before_success();
+    }
 }
 
 #[pg_guard]

@@ -348,20 +348,20 @@ fn a_statement_that_loses_at_its_own_commit_keeps_no_lock() {
     let waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
     // No row of this member is in the way, so only the certifier can tell that it has lost.
     rival.run(
-        "CREATE TABLE seat (id int PRIMARY KEY); CREATE TABLE claim (seat int REFERENCES seat);
+        "CREATE TABLE seat (id int PRIMARY KEY);
          CREATE FUNCTION wait() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
              WHILE EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'gate') LOOP
                  PERFORM pg_sleep(0.005), pg_stat_clear_snapshot();
              END LOOP; END $$",
     );
     for protocol in [Protocol::Simple, Protocol::Unnamed] {
-        rival.run("DELETE FROM claim; INSERT INTO seat VALUES (1) ON CONFLICT DO NOTHING");
+        rival.run("INSERT INTO seat VALUES (1) ON CONFLICT DO NOTHING");
         group.synchronized(1).run("SELECT");
         let mut ann = Client::connect(&group.url(1), protocol);
         keeper.run("BEGIN; SET LOCAL application_name = gate");
         ann.send("DELETE FROM seat WHERE (pg_advisory_lock(1), wait())::text <> ''");
         wait_until("it is at the gate", || observer.number(waiting) == 1);
-        rival.run("INSERT INTO claim VALUES (1)");
+        rival.run("SELECT FROM seat FOR KEY SHARE");
         keeper.run("ROLLBACK");
         assert!(ann.replies().contains("E:40001"), "{protocol:?}");
         wait_until("the lock is free", || {

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::thread;
 use std::time::Duration;
 
-use interlock_tests::{Group, Plain, Session};
+use interlock_tests::{Group, Mode, Plain, Session};
 use parking_lot::Mutex;
 use play::{Blocked, Lane, Outcome, Run};
 use subject::{Program, Subject, orders};
@@ -27,33 +27,60 @@ const CONFLICTS_SHOWN_MAX: usize = 30;
 const PROBABLY_BLOCKED: Blocked = Blocked::After(Duration::from_millis(100));
 const SURELY_BLOCKED: Blocked = Blocked::After(Duration::from_millis(1500));
 
-/// Makes two tests of each file, with the percentage of runs that must meet no conflict while locking
-/// is off, and while it is on. A group that aborted whatever overlaps would keep the rule too.
+/// How a client runs its transactions on the group, and at which level PostgreSQL is to do the same.
+#[derive(Clone, Copy)]
+struct Style {
+    setting: &'static str,
+    level: &'static str,
+}
+
+const READ_COMMITTED: Style = Style { setting: "", level: "read committed" };
+const REPEATABLE_READ: Style = Style {
+    setting: "SET default_transaction_isolation = 'repeatable read'",
+    level: "repeatable read",
+};
+const OPTIMISTIC: Style =
+    Style { setting: "SET interlock.optimistic = on", level: "repeatable read" };
+
+/// Makes the tests of each file, with the percentage of runs that must meet no conflict by default, with
+/// locking on, and where a client has one snapshot, if the programs can run so. A group that aborted whatever overlaps would keep the rule too.
 macro_rules! subjects {
-    ($($name:ident: $off:literal $on:literal,)*) => {$(
+    ($($name:ident: $off:literal $on:literal $($mixed:literal)?,)*) => {$(
         mod $name {
+            use super::*;
+
             const TEXT: &str = include_str!(concat!("subjects/", stringify!($name), ".txt"));
 
             #[test]
             fn without_locking() {
-                super::check(TEXT, false, $off);
+                check(TEXT, Mode::Default, [READ_COMMITTED; 2], $off);
             }
 
             #[test]
             fn with_locking() {
-                super::check(TEXT, true, $on);
+                check(TEXT, Mode::Locking, [READ_COMMITTED; 2], $on);
             }
+
+            $(#[test]
+            fn optimistic_beside_the_default() {
+                check(TEXT, Mode::Default, [OPTIMISTIC, READ_COMMITTED], $mixed);
+            }
+
+            #[test]
+            fn with_one_snapshot() {
+                check(TEXT, Mode::Default, [REPEATABLE_READ, OPTIMISTIC], $mixed);
+            })?
         }
     )*};
 }
 
 subjects! {
-    advisory_locks: 55 98,
+    advisory_locks: 55 98 25,
     duplicates: 55 98,
-    foreign_keys: 30 98,
+    foreign_keys: 30 98 25,
     migrations: 60 60,
-    partitions: 40 98,
-    row_locks: 25 98,
+    partitions: 40 98 25,
+    row_locks: 25 98 25,
     server_code: 15 98,
 }
 
@@ -68,11 +95,8 @@ struct Tally {
     conflicts: Vec<String>,
 }
 
-fn check(text: &str, is_locking: bool, percent_without_conflict_min: usize) {
-    let (subject, group, plain) = (Subject::parse(text), Group::start(3), Plain::start());
-    if is_locking {
-        group.run("ALTER DATABASE interlock SET interlock.locking = on");
-    }
+fn check(text: &str, mode: Mode, styles: [Style; 2], percent_without_conflict_min: usize) {
+    let (subject, group, plain) = (Subject::parse(text), Group::in_mode(mode, 3), Plain::start());
     let only = std::env::var("INTERLOCK_PROGRAM").unwrap_or_default();
     let is_chosen = |pair: &[&Program; 2]| pair.iter().any(|it| it.name.contains(&only));
     let pairs = Mutex::new(subject.pairs().filter(is_chosen).collect::<Vec<_>>());
@@ -81,11 +105,16 @@ fn check(text: &str, is_locking: bool, percent_without_conflict_min: usize) {
         for lane in 0..LANES {
             let (subject, group, plain, pairs, tally) = (&subject, &group, &plain, &pairs, &tally);
             scope.spawn(move || {
+                let connect = |client: usize, member| {
+                    let session = group.synchronized(member);
+                    session.run(styles[client].setting);
+                    session
+                };
                 let mut checker = Checker {
                     subject,
-                    apart: Lane::new(2 * lane, |client| group.synchronized(1 + client as u64)),
-                    together: Lane::new(2 * lane + 1, |_| group.synchronized(3)),
-                    reference: Lane::new(lane, |_| at_read_committed(plain)),
+                    apart: Lane::new(2 * lane, |client| connect(client, 1 + client as u64)),
+                    together: Lane::new(2 * lane + 1, |client| connect(client, 3)),
+                    reference: Lane::new(lane, |client| at_level(plain, styles[client].level)),
                 };
                 while let Some(pair) = { pairs.lock().pop() } {
                     checker.check(pair, tally);
@@ -102,9 +131,10 @@ fn check(text: &str, is_locking: bool, percent_without_conflict_min: usize) {
     group.assert_identical();
 }
 
-fn at_read_committed(plain: &Plain) -> Session {
+fn at_level(plain: &Plain, level: &str) -> Session {
     let session = Session::connect(&plain.url).expect("could not connect to PostgreSQL");
-    session.run("SET default_transaction_isolation = 'read committed'; SET deadlock_timeout = 20");
+    session
+        .run(&format!("SET default_transaction_isolation = '{level}'; SET deadlock_timeout = 20"));
     session
 }
 

@@ -145,8 +145,11 @@ fn a_caught_conflict_fails_the_commit_unless_repeatable_read_was_asked_for() {
     let bob = &stage.bob;
     let catch_and_commit = |begin: &str| {
         stage.overtake(begin, SELL);
-        bob.run(&ignoring("others", SELL));
-        let in_block = bob.try_run("COMMIT").err().map(|error| error.code);
+        // The statement itself tells, and a savepoint does not take that back.
+        let in_block = bob.try_run(&format!("SAVEPOINT s; {}", ignoring("others", SELL)));
+        let in_block = in_block.err().map(|error| error.code);
+        let commit = bob.try_run("ROLLBACK TO s; COMMIT");
+        assert_eq!(commit.err().map(|error| error.code), in_block, "{begin}");
 
         stage.overtake(begin, SELL);
         // An earlier error must not end the watch for later ones.

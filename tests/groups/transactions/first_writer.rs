@@ -1,7 +1,10 @@
 //! By default each statement sees all earlier commits, writers wait, and the second writer of a row
 //! hears at its statement that it has lost.
 
+use std::thread;
+
 use interlock_tests::{Group, Mode, Session};
+use rand::prelude::*;
 
 use super::row_locks::blocked;
 
@@ -235,4 +238,108 @@ fn the_lock_of_a_plain_write_or_of_a_foreign_key_meets_those_of_other_members() 
             bob.run("ROLLBACK");
         }
     }
+}
+
+#[test]
+fn a_function_that_swallows_a_conflict_fails_its_statement() {
+    let (_group, ann, bob) = start();
+    ann.run(
+        "CREATE FUNCTION try_to_sell() RETURNS int LANGUAGE plpgsql AS
+         'BEGIN UPDATE seat SET n = 1; RETURN 1; EXCEPTION WHEN others THEN RETURN 0; END'",
+    );
+    for sale in ["SELECT try_to_sell()", "INSERT INTO quiet VALUES (try_to_sell())"] {
+        bob.run("BEGIN; TABLE seat");
+        ann.run("UPDATE seat SET n = 2");
+        bob.fails(sale, "40001");
+        bob.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_new_row_without_a_key_does_not_lose_to_the_delete_of_an_equal_one() {
+    let (group, ann, bob) = start();
+    bob.run("BEGIN; INSERT INTO keyless VALUES (1)");
+    ann.run("DELETE FROM keyless WHERE id = 1");
+    bob.run("COMMIT");
+    assert_eq!(ann.number("SELECT count(*) FROM keyless WHERE id = 1"), 1);
+    group.assert_identical();
+}
+
+#[test]
+fn with_one_snapshot_an_advisory_lock_comes_in_time_or_fails_its_statement() {
+    let (group, ann, _) = start();
+    let (lock, count) = ("SELECT pg_advisory_xact_lock(1)", "SELECT count(*) FROM quiet");
+    let sale = format!("BEGIN; {lock}; INSERT INTO quiet {count}");
+    for bob in [group.repeatable_read(2), group.optimistic(2)] {
+        bob.run("SET interlock.retries = 0");
+        bob.run("BEGIN; TABLE seat");
+        ann.run(&format!("{sale}; COMMIT"));
+        bob.fails(lock, "40001");
+        bob.run("ROLLBACK");
+
+        ann.run(&sale);
+        let pending = blocked(&group, &bob, &sale);
+        ann.run("COMMIT");
+        pending.wait().unwrap();
+        bob.run("COMMIT");
+    }
+    assert_eq!(ann.value("SELECT count(*), count(DISTINCT n) FROM quiet"), "6|6");
+}
+
+/// `#` and `@` stand for numbers from a few.
+const STATEMENTS: [&str; 22] = [
+    "SELECT * FROM seat WHERE id = #",
+    "SELECT FROM seat WHERE id = # FOR UPDATE",
+    "SELECT FROM seat WHERE id = # FOR SHARE SKIP LOCKED",
+    "SELECT pg_advisory_xact_lock(#)",
+    "INSERT INTO seat VALUES (#, '@')",
+    "INSERT INTO seat VALUES (#, '@') ON CONFLICT DO NOTHING",
+    "INSERT INTO seat VALUES (#) ON CONFLICT (id) DO UPDATE SET n = seat.n + 1",
+    "UPDATE seat SET n = n + 1 WHERE id = #",
+    "UPDATE seat SET code = '@' WHERE id = #",
+    "UPDATE seat SET id = @ WHERE id = #",
+    "DELETE FROM seat WHERE id = #",
+    "INSERT INTO ticket (seat) VALUES (#)",
+    "DELETE FROM ticket WHERE seat = #",
+    "INSERT INTO late (code, seat) VALUES ('@', #)",
+    "UPDATE late SET seat = # WHERE code = '@'",
+    "DELETE FROM late WHERE seat = #",
+    "INSERT INTO coded VALUES (#)",
+    "UPDATE coded SET n = n + 1 WHERE id = #",
+    "DELETE FROM coded WHERE id = #",
+    "INSERT INTO keyless VALUES (#)",
+    "UPDATE keyless SET n = n + 1 WHERE id = #",
+    "DELETE FROM keyless WHERE id = #",
+];
+
+#[test]
+fn no_rival_fails_a_commit() {
+    let (group, ..) = start();
+    thread::scope(|scope| {
+        for client in 0..6 {
+            let (session, mut random) =
+                (group.session(1 + client % 3), StdRng::seed_from_u64(client));
+            scope.spawn(move || {
+                for _ in 0..300 {
+                    session.run("BEGIN");
+                    let statements = [(); 3].map(|()| {
+                        let [one, other] = [(); 2].map(|()| random.random_range(1..=6).to_string());
+                        STATEMENTS
+                            .choose(&mut random)
+                            .unwrap()
+                            .replace('#', &one)
+                            .replace('@', &other)
+                    });
+                    if statements.iter().all(|sql| session.try_run(sql).is_ok())
+                        && let Err(error) = session.try_run("COMMIT")
+                    {
+                        // Deferred constraints fail a commit on PostgreSQL too.
+                        assert_ne!(error.code, "40001", "{statements:#?}: {error:?}");
+                    }
+                    session.run("ROLLBACK");
+                }
+            });
+        }
+    });
+    group.assert_identical();
 }

@@ -5,18 +5,16 @@
 
 use std::rc::Rc;
 
-use interlock_link::{Answer, Ask};
 use interlock_writeset::Claim;
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::pg_sys::{self, SubTransactionId, TransactionId};
 
 use super::Unused;
-use crate::capture::transaction::start;
+use crate::capture::transaction::{self, start};
 use crate::data::table::Table;
 use crate::pg::backend::Local;
 use crate::pg::error::raise;
-use crate::pg::link;
 
 /// Claims that are checked by one question to the member.
 const BATCH_CLAIMS_MAX: usize = 4096;
@@ -58,16 +56,11 @@ pub fn check_later(table: &Rc<Table>, claims: impl Iterator<Item = Claim>) {
 /// Raises `40001` if any claim that is still to be checked would lose.
 pub fn check() {
     let Some(Batch { table, claims, .. }) = UNCHECKED.with(Option::take) else { return };
-    if claims.is_empty() {
-        return;
-    }
-    match link::ask(&Ask::Rival { since: start::position(), table: table.key, claims }) {
-        Answer::Rival(None) => {}
-        Answer::Rival(Some(key)) => {
-            super::report_contention(|| key);
-            lose(&table);
-        }
-        other => unreachable!("asked for a rival and got {other:?}"),
+    if !claims.is_empty()
+        && let Some(key) = transaction::known_rival(table.key, claims)
+    {
+        super::report_contention(|| key);
+        lose(&table);
     }
 }
 

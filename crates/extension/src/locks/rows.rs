@@ -125,6 +125,8 @@ struct Needs {
     claims: Vec<Claim>,
     /// The keys of the rows that it writes: that of the version which it replaces, and new primary keys.
     written: Vec<Key>,
+    /// The claims on the sets of equal rows that its new versions join.
+    joined: Vec<Claim>,
     /// The operation has asked for its own locks.
     is_locked: bool,
     /// In the order of the indexes, in which PostgreSQL would wait for them.
@@ -212,6 +214,7 @@ unsafe fn begin_if(
     let mut needs = NEEDS.with(Option::take).unwrap_or_default();
     needs.claims.clear();
     needs.written.clear();
+    needs.joined.clear();
     needs.renamed = None;
     needs.rivals.deferrable.clear();
     let (is_wanted, mark) = (wants_locks(&table), held::mark());
@@ -488,6 +491,8 @@ impl Needs {
         } else if !isolation::is_read_committed() && isolation::is_locking() && !self.is_twin {
             self.check_later(table, &self.claims);
         }
+        // No change to an equal row is in the way of a new one. The claim only puts their appliers in order.
+        read_committed::claim(table, Position::FUTURE_RESERVED, &self.joined);
         match attempt.is_recent {
             true => read_committed::claim_recent(table, attempt.since, &self.claims),
             false => read_committed::claim(table, attempt.since, &self.claims),
@@ -592,6 +597,7 @@ impl Needs {
         self.locks.clear();
         self.claims.clear();
         self.written.clear();
+        self.joined.clear();
         self.values.clear();
         self.rivals.deferrable.clear();
         self.rivals.taken.clear();
@@ -631,12 +637,17 @@ impl Needs {
         indexes: &mut OpenIndexes,
         on_duplicate: OnDuplicate,
     ) {
-        let Self { claims, written, values, ends_at_duplicate, rivals, new, scratch, .. } = self;
+        let Self {
+            claims, written, joined, values, ends_at_duplicate, rivals, new, scratch, ..
+        } = self;
         let precision = Precision::ByOverlap;
         let mut claimant =
             Claimant { table, precision, is_at_cut: false, indexes, claims, scratch };
         claimant.insert(new);
-        written.extend(table.row_index().map(|_| claimant.row_key(new)));
+        match table.row_index() {
+            Some(_) => written.push(claimant.row_key(new)),
+            None => joined.push(Claim::shared(claimant.row_key(new))),
+        }
         // SAFETY: as the caller promises.
         let columns = unsafe { compat::attributes((*relation).rd_att) };
         // No other transaction draws the same number from a sequence.

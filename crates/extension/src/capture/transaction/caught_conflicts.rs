@@ -1,4 +1,4 @@
-//! Fails the commit of a transaction that has caught a conflict.
+//! Fails a transaction that has caught a conflict.
 //!
 //! A program written for READ COMMITTED never meets `40001`. If its savepoint or its
 //! `EXCEPTION WHEN others` swallows one, it would commit without the write that PostgreSQL would
@@ -26,6 +26,9 @@ const CAUGHT_MAX: u32 = 100;
 
 /// Conflicts that the transaction has met within subtransactions.
 static CAUGHT: Local<u32> = Local::new(0);
+
+/// The running statement has caught a `40001`, of which its client knows nothing.
+static IS_UNTOLD: Local<bool> = Local::new(false);
 
 static mut LISTENER: ErrorContextCallback =
     ErrorContextCallback { previous: null_mut(), callback: Some(on_error), arg: null_mut() };
@@ -62,6 +65,10 @@ unsafe extern "C-unwind" fn on_error(_argument: *mut c_void) {
     let is_conflict = unsafe { pg_sys::IsSubTransaction() && is_unexpected() };
     if is_conflict {
         CAUGHT.with(|count| *count += 1);
+        // SAFETY: likewise.
+        let code = unsafe { pg_sys::geterrcode() };
+        IS_UNTOLD
+            .with(|it| *it |= code == PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE as i32);
     }
     if CAUGHT.get() >= CAUGHT_MAX && REPLACED.get().is_none() {
         // SAFETY: PL/pgSQL reads the variable before each statement.
@@ -121,7 +128,21 @@ pub fn check() {
     }
 }
 
+/// The client's statement is about to succeed. If it has caught a conflict it fails instead, so that the
+/// `COMMIT` is not the first to tell.
+pub fn before_success() {
+    if IS_UNTOLD.get() {
+        check();
+    }
+}
+
+/// The client is getting an error.
+pub fn on_uncaught_error() {
+    IS_UNTOLD.set(false);
+}
+
 pub fn forget() {
+    IS_UNTOLD.set(false);
     CAUGHT.set(0);
     if let Some(replaced) = REPLACED.with(Option::take) {
         // SAFETY: the variable exists by now, so finding it cannot fail.

@@ -249,21 +249,34 @@ pub fn claim(claim: Claim, table: &str) {
 /// through other connections, with no claim on the lock.
 pub fn lock_granted(claim: Claim, is_for_session: bool, released_at: Position) {
     start::move_to_present();
-    if crate::pg::isolation::is_read_committed() || snapshot::advance() {
+    if crate::pg::isolation::is_read_committed()
+        || snapshot::advance()
+        || snapshot::advance_in_first_statement()
+    {
         return;
     }
     let is_late = snapshot::position() < released_at;
-    if is_late && !is_for_session {
-        if snapshot::advance_in_first_statement() {
-            return;
-        }
+    if is_for_session {
+        return with(|it| {
+            it.unchecked_locks.push(claim);
+            it.late_locks.extend(is_late.then_some(claim));
+        });
+    }
+    // SAFETY: a plain global. One that cannot write cannot lose at its commit either.
+    let may_write = unsafe { !pg_sys::XactReadOnly };
+    if is_late || may_write && known_rival(keys::ADVISORY, vec![claim]).is_some() {
         crate::locks::note_unheard(crate::locks::Unused::Last);
         raise_missed_holder();
     }
-    with(|it| {
-        it.unchecked_locks.extend(is_for_session.then_some(claim));
-        it.late_locks.extend(is_late.then_some(claim));
-    });
+}
+
+/// The key of one of these claims within `table` that would lose to a commit since the transaction's start,
+/// as far as this member has read the log.
+pub fn known_rival(table: Key, claims: Vec<Claim>) -> Option<Key> {
+    match link::ask(&Ask::Rival { since: start::position(), table, claims }) {
+        Answer::Rival(key) => key,
+        other => unreachable!("asked for a rival and got {other:?}"),
+    }
 }
 
 /// Raises `40001` if the snapshot is older than the last release of any of its advisory locks. The
