@@ -49,10 +49,13 @@ Three were found after the first version, and each now shows at a statement or n
 
 - An `EXCEPTION WHEN others` swallowed the `40001`, so the `COMMIT` was the first to tell. The statement now fails as it ends.
 - With one snapshot, an advisory lock was granted after another's commit under it. The lock now moves the snapshot if it is in the first statement, and otherwise fails.
-- An insert into a table without a key lost to the delete of an equal row.
+- An insert into a table without a key lost to the delete of an equal row. Our first fix only kept the insert from losing, and a random test then had the delete lose to it within a few
+  hundred commits. So the insert now locks its set at the commit, for one more round trip. A second key that only orders appliers would be free, but every delete would have to claim it.
 
-These remain: a deferred trigger that writes a row which has changed, a bulk statement past its locks, a drawn key that another inserts by hand, and the delete or update of a row without
-a key while an equal one is inserted within the same few milliseconds.
+An attack on promise 2 found two holes. `xmin` misses an update that changed nothing, since no applier repeats it, so rows without a key are now claimed from the start too. And claims miss
+a writer from before a table was renamed, so `xmin` is now compared after any schema change. A primary key that another deletes before such a rename can still be inserted again.
+
+These remain: a deferred trigger that writes a row which has changed, a bulk statement past its locks, and a drawn key that another inserts by hand.
 
 **Not done: no second request for a row that is locked and then written.** The prototype gained 0 to 14% on the plain sale. But only the second request tells the manager that a duplicate must wait. Without it
 an insert on the same member takes the key's lock and waits in the heap, and deadlocks when the holder deletes the row. A request that is not waited for would leave a race of the same kind.

@@ -343,3 +343,26 @@ fn no_rival_fails_a_commit() {
     });
     group.assert_identical();
 }
+
+#[test]
+fn a_writer_loses_to_a_commit_that_left_no_new_version_of_a_row_without_a_key() {
+    let (_group, ann, bob) = start();
+    for level in ["READ COMMITTED", "REPEATABLE READ"] {
+        for first in ["UPDATE keyless SET n = n", "SELECT FROM keyless FOR UPDATE"] {
+            bob.run(&format!("BEGIN ISOLATION LEVEL {level}; TABLE keyless"));
+            ann.run(first);
+            bob.fails("UPDATE keyless SET n = 1 WHERE id = 1", "40001");
+            bob.run("ROLLBACK");
+        }
+    }
+}
+
+#[test]
+fn a_rename_does_not_hide_the_first_writer() {
+    let (_group, ann, bob) = start();
+    bob.run("BEGIN; TABLE quiet");
+    ann.run("UPDATE seat SET n = 1 WHERE id = 1");
+    ann.run("ALTER TABLE seat RENAME TO place");
+    bob.run("UPDATE place SET n = 2 WHERE id = 2");
+    bob.fails("UPDATE place SET n = 2 WHERE id = 1", "40001");
+}

@@ -28,8 +28,7 @@ struct Batch {
 
 static UNCHECKED: Local<Option<Batch>> = Local::new(None);
 
-/// Raises `40001` if `writer` committed its version of a row after the start. That is for a row that
-/// may have equals, whose claims do not tell one from another.
+/// Raises `40001` if `writer` committed its version of a row after the start.
 pub fn check_writer(table: &Table, writer: TransactionId) {
     if start::is_before(writer) {
         lose(table);

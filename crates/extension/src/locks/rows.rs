@@ -18,8 +18,8 @@ use super::held::{self, Mark, lock_for};
 use super::{first_writer, twins, values};
 use crate::capture::transaction::{self, read_committed, start};
 use crate::data::keys::{Claimant, Precision, Strength};
-use crate::data::position;
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
+use crate::data::{last_change, position};
 use crate::pg::backend::{Local, Scratch};
 use crate::pg::error::raise;
 use crate::pg::{compat, isolation};
@@ -125,8 +125,6 @@ struct Needs {
     claims: Vec<Claim>,
     /// The keys of the rows that it writes: that of the version which it replaces, and new primary keys.
     written: Vec<Key>,
-    /// The claims on the sets of equal rows that its new versions join.
-    joined: Vec<Claim>,
     /// The operation has asked for its own locks.
     is_locked: bool,
     /// In the order of the indexes, in which PostgreSQL would wait for them.
@@ -214,7 +212,6 @@ unsafe fn begin_if(
     let mut needs = NEEDS.with(Option::take).unwrap_or_default();
     needs.claims.clear();
     needs.written.clear();
-    needs.joined.clear();
     needs.renamed = None;
     needs.rivals.deferrable.clear();
     let (is_wanted, mark) = (wants_locks(&table), held::mark());
@@ -242,10 +239,14 @@ unsafe fn begin_if(
         if let Operation::Update(tid, _) | Operation::Delete(tid) = operation
             && may_be_second()
         {
-            match needs.is_twin {
-                true => first_writer::check_writer(&table, writer(tid)),
-                false => needs.check_later(&table, &[Claim::exclusive(needs.written[0])]),
+            // Claims do not tell equal rows apart, and a schema change may have given the row another key.
+            if needs.is_twin || last_change::of_schema() > start::position() {
+                first_writer::check_writer(&table, writer(tid));
             }
+            needs.check_later(
+                &table,
+                needs.written.first().copied().map(Claim::exclusive).as_slice(),
+            );
             if is_wanted {
                 first_writer::check();
             }
@@ -488,11 +489,9 @@ impl Needs {
             // A duplicate is no conflict, and the indexes have yet to look for one.
             let new = self.written.iter().skip(usize::from(attempt.replaces));
             self.check_later(table, &new.copied().map(Claim::exclusive).collect::<Vec<_>>());
-        } else if !isolation::is_read_committed() && isolation::is_locking() && !self.is_twin {
+        } else if !isolation::is_read_committed() && isolation::is_locking() {
             self.check_later(table, &self.claims);
         }
-        // No change to an equal row is in the way of a new one. The claim only puts their appliers in order.
-        read_committed::claim(table, Position::FUTURE_RESERVED, &self.joined);
         match attempt.is_recent {
             true => read_committed::claim_recent(table, attempt.since, &self.claims),
             false => read_committed::claim(table, attempt.since, &self.claims),
@@ -597,7 +596,6 @@ impl Needs {
         self.locks.clear();
         self.claims.clear();
         self.written.clear();
-        self.joined.clear();
         self.values.clear();
         self.rivals.deferrable.clear();
         self.rivals.taken.clear();
@@ -637,17 +635,12 @@ impl Needs {
         indexes: &mut OpenIndexes,
         on_duplicate: OnDuplicate,
     ) {
-        let Self {
-            claims, written, joined, values, ends_at_duplicate, rivals, new, scratch, ..
-        } = self;
+        let Self { claims, written, values, ends_at_duplicate, rivals, new, scratch, .. } = self;
         let precision = Precision::ByOverlap;
         let mut claimant =
             Claimant { table, precision, is_at_cut: false, indexes, claims, scratch };
         claimant.insert(new);
-        match table.row_index() {
-            Some(_) => written.push(claimant.row_key(new)),
-            None => joined.push(Claim::shared(claimant.row_key(new))),
-        }
+        written.extend(table.row_index().map(|_| claimant.row_key(new)));
         // SAFETY: as the caller promises.
         let columns = unsafe { compat::attributes((*relation).rd_att) };
         // No other transaction draws the same number from a sequence.
@@ -711,7 +704,7 @@ impl Needs {
         }
         let row = claimant.lock(old, place_of(newest), strength);
         (self.is_twin, self.is_own) = (table.may_have_twins(old), version.is_own());
-        if !self.is_twin && !matches!(operation, Operation::Lock(..)) {
+        if !(self.is_twin && self.is_own || matches!(operation, Operation::Lock(..))) {
             written.push(row.key);
         }
         let is_in_doubt = !isolation::is_locking() && !self.is_twin && !operation.may_wait();

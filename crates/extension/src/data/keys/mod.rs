@@ -131,7 +131,10 @@ impl Claimant<'_> {
         if row_index.is_none() {
             // Identical rows may be inserted at will, but an applier must not look for one early.
             let row = self.row_key(new);
-            self.claim_set(Claim::shared(row), was_numbered);
+            // A writer that locks the set at its cut neither fails the delete of an equal row, nor loses to it.
+            let locks_set =
+                || isolation::is_locking() && self.table.may_have_twins(new) && twins::has_room();
+            self.claim_set(Claim::shared(row), was_numbered || locks_set());
         }
         for (at, index) in self.table.indexes.iter().enumerate() {
             if changed.is_none_or(|changed| index.reads_any(changed)) {
