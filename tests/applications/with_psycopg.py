@@ -71,9 +71,10 @@ with bob.cursor("held", withhold=True) as cursor:
 
 # A conflict, as the exception that applications already retry.
 ann.execute("BEGIN")
-ann.execute("UPDATE py SET n = 1 WHERE id = 0")
+ann.execute("SELECT n FROM py WHERE id = 0")
 bob.execute("UPDATE py SET n = 2 WHERE id = 0")
-fails(errors.SerializationFailure, lambda: ann.execute("COMMIT"))
+fails(errors.SerializationFailure, lambda: ann.execute("UPDATE py SET n = 1 WHERE id = 0"))
+ann.execute("ROLLBACK")
 fails(errors.UniqueViolation, lambda: ann.execute("INSERT INTO py VALUES (0)"))
 
 # The driver hears of settings that a replicated commit leaves, and of no others.

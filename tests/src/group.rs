@@ -1,5 +1,6 @@
 //! A small group that belongs to one test. Members are named by plain numbers, from 1.
 
+use std::cell::Cell;
 use std::panic::Location;
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -33,8 +34,18 @@ pub enum Mode {
 }
 
 /// The folders of `groups/` whose tests assume writers that do not wait, unless they name a mode.
-const OPTIMISTIC_FOLDERS: &[&str] =
-    &["clients/", "data/", "ddl/", "faults/", "open/", "operations/", "rights/", "tools/"];
+const OPTIMISTIC_FOLDERS: &[&str] = &["ddl/", "open/", "tools/"];
+
+thread_local! {
+    /// The mode of this test's groups, unless they name one.
+    static UNNAMED_MODE: Cell<Mode> = const { Cell::new(Mode::Default) };
+}
+
+/// Has the groups that this test starts run in [`Mode::Optimistic`]. It is for a test whose set-up
+/// needs one snapshot, or writers that do not wait.
+pub fn optimistic_groups() {
+    UNNAMED_MODE.set(Mode::Optimistic);
+}
 
 /// How a member dies: by [`Group::kill`] or by [`Group::cut_power`].
 pub type Death = fn(&Group, u64);
@@ -97,7 +108,7 @@ impl Group {
     pub fn found(members: u64, settings: &[&str], rigs: &[Rig]) -> Self {
         let file = Location::caller().file();
         let is_optimistic = OPTIMISTIC_FOLDERS.iter().any(|folder| file.contains(folder));
-        let mode = if is_optimistic { Mode::Optimistic } else { Mode::Default };
+        let mode = if is_optimistic { Mode::Optimistic } else { UNNAMED_MODE.get() };
         Self::found_in(mode, members, settings, rigs)
     }
 

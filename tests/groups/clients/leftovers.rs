@@ -4,7 +4,7 @@
 use std::time::Instant;
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Raw, Stopped, wait_until};
+use interlock_tests::{Group, Raw, Stopped, optimistic_groups, wait_until};
 use interlock_wire::frontend::{NO_VALUES, Target};
 
 fn one_loop(schema: &str) -> Group {
@@ -298,6 +298,7 @@ fn a_custom_setting_is_null_until_this_client_has_set_it() {
 
 #[test]
 fn a_transaction_that_names_a_custom_setting_is_run_again_as_it_first_was() {
+    optimistic_groups();
     let group = Group::start(3);
     group.run("CREATE TABLE seat (id int PRIMARY KEY, n int); INSERT INTO seat VALUES (1, 0)");
     let (watcher, mut client) = (group.synchronized(1), Raw::connect(&group.url(1)));

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Plain, Raw, State, eventually, wait_until};
+use interlock_tests::{Group, Plain, Raw, State, eventually, optimistic_groups, wait_until};
 use interlock_wire::frontend::Target;
 use tokio_postgres::config::Host;
 
@@ -55,6 +55,7 @@ fn told(group: &Group, interpreter: &[&str], file: &str, arguments: &[&str]) -> 
 
 #[test]
 fn every_driver_reports_the_conflict() {
+    optimistic_groups();
     let group = box_office();
     let python = ["/usr/bin/python3", "-B", "-u"];
     let java = ["java", "-cp", "/usr/share/java/postgresql.jar"];
@@ -73,6 +74,7 @@ fn every_driver_reports_the_conflict() {
 
 #[test]
 fn psycopg_confirms_nothing_after_a_pipeline_has_lost_at_its_sync() {
+    optimistic_groups();
     let group = box_office();
     let said = told(&group, &["/usr/bin/python3", "-B", "-u"], "with_psycopg_pipeline.py", &[]);
     assert_eq!(said, "closed");
@@ -81,6 +83,7 @@ fn psycopg_confirms_nothing_after_a_pipeline_has_lost_at_its_sync() {
 
 #[test]
 fn a_sync_that_fails_after_a_flush_closes_no_session_but_that_of_psycopg() {
+    optimistic_groups();
     let group = box_office();
     group.run("CREATE TABLE payment (id int UNIQUE DEFERRABLE INITIALLY DEFERRED)");
     let flushed = |name: &str, sql: &str| {
@@ -125,6 +128,7 @@ fn a_sync_that_fails_after_a_flush_closes_no_session_but_that_of_psycopg() {
 
 #[test]
 fn nothing_commits_by_itself_behind_the_chain_of_a_failed_block() {
+    optimistic_groups();
     let group = box_office();
     let mut client = Raw::connect(&group.url(1));
     let senders: [fn(&mut Raw, &str) -> String; 2] =
@@ -147,6 +151,7 @@ fn extended(client: &mut Raw, statements: &[&str]) -> String {
 
 #[test]
 fn housekeeping_succeeds_and_the_error_waits_for_a_statement_or_the_commit() {
+    optimistic_groups();
     let group = box_office();
     let mut client = Raw::connect(&group.url(1));
     client.exchange(&[parse("a", "SELECT 1"), Sync]);
@@ -167,6 +172,7 @@ fn housekeeping_succeeds_and_the_error_waits_for_a_statement_or_the_commit() {
 
 #[test]
 fn a_failed_block_lacks_the_statements_that_postgresql_lacks() {
+    optimistic_groups();
     let (group, plain) = (box_office(), Plain::start());
     let fail = |client: &mut Raw| drop(client.query("BEGIN; SELECT 1 / 0"));
     let lose = |client: &mut Raw| {
@@ -199,6 +205,7 @@ const DRIVERS_QUERY: &str = "select attname from pg_catalog.pg_attribute limit 1
 
 #[test]
 fn a_program_hears_of_a_conflict_that_its_drivers_own_query_has_met() {
+    optimistic_groups();
     let group = box_office();
     let mut client = Raw::connect(&group.url(1));
     for read in [DRIVERS_QUERY, "SHOW max_identifier_length", "SELECT current_schema()"] {
@@ -241,6 +248,7 @@ fn a_commit_fails_after_a_drivers_own_query_has_found_its_locks_gone() {
 
 #[test]
 fn what_a_lost_transaction_closes_on_a_pinned_backend_is_gone() {
+    optimistic_groups();
     let group = box_office();
     let mut client = Raw::connect(&group.url(1));
     let define = "PREPARE p AS SELECT 1; DECLARE c CURSOR WITH HOLD FOR SELECT 1";
@@ -264,6 +272,7 @@ fn what_a_lost_transaction_closes_on_a_pinned_backend_is_gone() {
 
 #[test]
 fn an_empty_query_does_not_confirm_a_lost_write() {
+    optimistic_groups();
     let group = box_office();
     let mut client = Raw::connect(&group.url(1));
     client.send(&[pipeline(&[TAKE_SEAT]), vec![Flush]].concat());
@@ -297,6 +306,7 @@ fn a_member_that_is_cut_off_fails_neither_a_savepoint_nor_a_reset_and_confirms_n
 /// Some drivers return at the first row, and never look at the error behind it.
 #[test]
 fn a_lone_write_that_does_not_commit_gives_no_row() {
+    optimistic_groups();
     const SELL: &str = "UPDATE seat SET buyer = 'ann' RETURNING id";
     let group = box_office();
     group.run(
@@ -328,6 +338,7 @@ fn a_lone_write_that_does_not_commit_gives_no_row() {
 
 #[test]
 fn tokio_postgres_keeps_its_connection_if_it_has_lost_before_its_copy() {
+    optimistic_groups();
     let group = box_office();
     let ann = group.synchronized(1);
     for _ in 0..3 {
@@ -368,6 +379,7 @@ fn a_chain_keeps_the_modes_of_a_block_that_was_rolled_back_unseen() {
 
 #[test]
 fn a_lost_block_prepares_nothing_by_another_search_path_than_its_own() {
+    optimistic_groups();
     let group = box_office();
     group.run("CREATE SCHEMA tenant; CREATE TABLE tenant.booking (seat text, price int)");
     let mut client = Raw::connect(&group.url(1));

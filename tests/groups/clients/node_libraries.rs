@@ -1,6 +1,6 @@
 //! knex, Lucid and Prisma 6 under contention. None of them survives a `COMMIT` that fails.
 
-use interlock_tests::{Group, Mode, run};
+use interlock_tests::{Group, run};
 use serde_json::{Value, json};
 
 use super::applications::node;
@@ -9,7 +9,7 @@ use super::applications::node;
 const SALES_EACH: usize = 40;
 
 fn confirms_exactly_what_is_stored(library: &str) {
-    let group = Group::in_mode(Mode::Default, 3);
+    let group = Group::start(3);
     group.run(
         "CREATE TABLE quota (id int PRIMARY KEY, sold int NOT NULL); INSERT INTO quota VALUES (1, 0);
          CREATE TABLE sale (id int PRIMARY KEY)",

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
-use interlock_tests::{Group, Load, Session, wait_until};
+use interlock_tests::{Group, Load, Session, optimistic_groups, wait_until};
 
 /// All that `listener` hears up to a last notification sent now.
 fn heard(listener: &Session) -> Vec<String> {
@@ -25,6 +25,7 @@ fn listeners(group: &Group) -> [Session; 3] {
 
 #[test]
 fn every_member_hears_what_committed_and_nothing_else() {
+    optimistic_groups();
     let group = Group::start(3);
     group.run(
         "CREATE TABLE seat (id int PRIMARY KEY, buyer text);

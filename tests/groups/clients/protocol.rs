@@ -2,7 +2,7 @@
 //! conflicts, retries, pre-emption and cancel. `protocol_fuzz` covers the rest.
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Raw, Session, State, wait_until};
+use interlock_tests::{Group, Raw, Session, State, optimistic_groups, wait_until};
 use interlock_wire::frontend::put_function_call;
 use nix::sys::signal::{SIGTERM, kill};
 use nix::unistd::Pid;
@@ -27,6 +27,7 @@ fn overtake(group: &Group) {
 
 #[test]
 fn a_loser_is_run_again_only_if_its_client_has_seen_nothing() {
+    optimistic_groups();
     let group = group_with_a_row(1);
     let (winner, mut loser) = (group.session(1), Raw::connect(&group.url(1)));
     let update = "UPDATE t SET n = n + 1 RETURNING n";
@@ -87,6 +88,7 @@ fn the_unnamed_statement_is_described_in_a_failed_block_if_it_returns_no_rows() 
 
 #[test]
 fn a_preempted_transaction_fails_at_its_next_statement_for_good() {
+    optimistic_groups();
     let group = group_with_a_row(3);
     let mut idle = Raw::connect(&group.url(1));
     let hold = "BEGIN; UPDATE t SET n = -1; SAVEPOINT a";
@@ -121,6 +123,7 @@ fn a_preempted_transaction_fails_at_its_next_statement_for_good() {
 
 #[test]
 fn a_retry_that_is_pipelined_behind_its_rollback_is_told_of_its_own_preemption() {
+    optimistic_groups();
     let group = group_with_a_row(3);
     let mut client = Raw::connect(&group.url(1));
     for (recovery, ending, answer) in [
@@ -159,6 +162,7 @@ fn a_timeout_that_strikes_at_a_flush_is_reported() {
 
 #[test]
 fn a_blocker_is_rolled_back_while_it_runs_copies_or_is_not_read() {
+    optimistic_groups();
     let group = group_with_a_row(3);
     let (mut blocker, watcher) = (Raw::connect(&group.url(1)), group.session(1));
     let endless = "SELECT repeat('x', 1000), generate_series(1, 1000000000)";

@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use interlock_tests::requests::{EXECUTE, Sync, bind, parse, query};
-use interlock_tests::{Group, Plain, Raw, Session, wait_until};
+use interlock_tests::{Group, Plain, Raw, Session, optimistic_groups, wait_until};
 
 /// `sell()` waits while a session is called `gate`, and then updates the only train.
 const SCHEMA: &str = "
@@ -343,6 +343,7 @@ fn a_function_never_has_the_variable_types_of_another_client() {
 
 #[test]
 fn a_statement_that_loses_at_its_own_commit_keeps_no_lock() {
+    optimistic_groups();
     let group = start();
     let (keeper, rival, observer) = (group.session(1), group.synchronized(2), group.superuser(1));
     let waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";

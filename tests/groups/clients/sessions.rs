@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use interlock_tests::{Group, Load, Raw, Session, SqlError, wait_until};
+use interlock_tests::{Group, Load, Raw, Session, SqlError, optimistic_groups, wait_until};
 
 const SEAT: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text)";
 
@@ -25,6 +25,7 @@ fn show(session: &Session, names: &[&str]) -> String {
 
 #[test]
 fn settings_follow_their_client_however_they_were_made() {
+    optimistic_groups();
     let group = Group::start(3);
     group.run(SEAT);
     group.run(
@@ -197,6 +198,7 @@ fn staging_tables_can_feed_a_replicated_table() {
 
 #[test]
 fn synchronized_takes_effect_at_once() {
+    optimistic_groups();
     let group = Group::start(3);
     group.run(SEAT);
     let (fast, slow) = (group.leader(), group.follower());
@@ -276,6 +278,7 @@ fn under_load_no_client_ever_sees_the_settings_of_another() {
 
 #[test]
 fn views_show_the_group_and_its_conflicts() {
+    optimistic_groups();
     let group = Group::start(3);
     group.run(SEAT);
     let ann = group.session(1);

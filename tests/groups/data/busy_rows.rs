@@ -1,6 +1,6 @@
 //! A row with many old versions is found by a hint, which must never change an answer.
 
-use interlock_tests::{Group, Session};
+use interlock_tests::{Group, Session, optimistic_groups};
 
 /// Each update moves a row, since it changes an indexed column.
 const SEATS: &str = "
@@ -59,6 +59,7 @@ fn a_busy_row_is_read_and_updated_without_visiting_its_old_versions() {
 
 #[test]
 fn a_hint_changes_no_answer() {
+    optimistic_groups();
     let group = Group::start(3);
     let holder = with_old_versions(&group);
     let [writer, client, earlier] = [1, 2, 2].map(|member| by_index(&group, member));

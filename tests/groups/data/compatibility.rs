@@ -1,7 +1,7 @@
 //! Differences from plain PostgreSQL that its regression suite and sqlsmith brought to light.
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Raw, wait_until};
+use interlock_tests::{Group, Raw, optimistic_groups, wait_until};
 
 #[test]
 fn rows_lie_in_the_order_in_which_they_were_last_written() {
@@ -126,6 +126,7 @@ fn a_statement_without_rows_is_described_in_a_failed_block() {
 
 #[test]
 fn a_statement_without_rows_is_described_after_losing_to_another_member() {
+    optimistic_groups();
     let group = Group::start(3);
     group.run("CREATE TABLE t AS SELECT 1 n");
     let mut client = Raw::connect(&group.url(1));

@@ -1,6 +1,6 @@
 //! Transactions that are too large for memory, or older than the certifier's history.
 
-use interlock_tests::{Group, Load, Session, wait_until};
+use interlock_tests::{Group, Load, Session, optimistic_groups, wait_until};
 
 /// More rows than fit in one piece, with more claims than fit in a write set.
 const MANY: u64 = 100_000;
@@ -76,6 +76,7 @@ fn a_load_conflicts_only_with_those_who_wrote_its_rows() {
 /// Each row has eight claims, so that few rows are more than a job may reserve one by one.
 #[test]
 fn loads_that_reserve_a_whole_table_still_conflict_only_by_their_rows() {
+    optimistic_groups();
     let group = Group::start(1);
     group.run(
         "CREATE TABLE t (id int PRIMARY KEY, a int UNIQUE, b int UNIQUE, c int UNIQUE, d int UNIQUE,
@@ -118,6 +119,7 @@ fn outlast_the_history(group: &Group, session: &Session) {
 
 #[test]
 fn a_transaction_that_is_older_than_the_history_commits_unless_it_conflicts() {
+    optimistic_groups();
     let group = Group::start(2);
     group.run(
         "CREATE TABLE filler (id int PRIMARY KEY); INSERT INTO filler SELECT generate_series(1, 64000);

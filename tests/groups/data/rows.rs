@@ -7,7 +7,7 @@ use std::thread;
 
 use bytes::Bytes;
 use futures_util::SinkExt;
-use interlock_tests::{Group, Session, block_on, wait_until};
+use interlock_tests::{Group, Session, block_on, optimistic_groups, wait_until};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -301,6 +301,7 @@ fn a_commit_is_answered_as_postgresql_would() {
 
 #[test]
 fn a_snapshot_older_than_shared_memory_remembers_keeps_its_exact_position() {
+    optimistic_groups();
     let group = Group::start(1);
     let (old, busy) = (group.session(1), group.session(1));
     busy.run("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0), (2, 0)");

@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use interlock_dev::{Link, Rig};
-use interlock_tests::{Group, MemberId, Mode, Session, Stopped, eventually, wait_until};
+use interlock_tests::{
+    Group, MemberId, Mode, Session, Stopped, eventually, optimistic_groups, wait_until,
+};
 
 use crate::transactions::snapshots::PATIENT;
 
@@ -335,6 +337,7 @@ fn a_setval_under_a_table_lock_is_not_stored_before_its_transactions_rows() {
 /// A backup or a void would keep whatever state the member is in.
 #[test]
 fn a_sequence_is_not_set_back_before_the_earlier_commits_are_applied() {
+    optimistic_groups();
     let group = start(&["replication.appliers=4"]);
     group.run("CREATE TABLE other (n int)");
     let (client, holder, watcher) = (group.session(1), group.synchronized(2), group.operator(2));

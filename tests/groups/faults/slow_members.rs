@@ -3,7 +3,9 @@
 //! Each fault here lasts until the test has seen that, so none of them asserts a speed.
 
 use interlock_dev::{Disk, Link, Rig};
-use interlock_tests::{Group, MemberId, Session, SqlError, State, Stopped, eventually, wait_until};
+use interlock_tests::{
+    Group, MemberId, Session, SqlError, State, Stopped, eventually, optimistic_groups, wait_until,
+};
 
 const TABLES: &str = "
     CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0), (2, 0), (3, 0);
@@ -226,6 +228,7 @@ fn hold_stubbornly(group: &Group, member: u64) -> (Session, Stopped) {
 
 #[test]
 fn sales_go_on_while_stubborn_backends_hold_up_a_majority() {
+    optimistic_groups();
     let (group, _) = start(&[]);
     let holders = [2, 3].map(|member| hold_stubbornly(&group, member));
     let seller = group.session(1);
@@ -241,6 +244,7 @@ fn sales_go_on_while_stubborn_backends_hold_up_a_majority() {
 
 #[test]
 fn one_member_restarts_its_postgresql_if_stubborn_backends_hold_up_all() {
+    optimistic_groups();
     let (group, _) = start(&[]);
     let holders = [1, 2, 3].map(|member| hold_stubbornly(&group, member));
     let (ann, bob) = (group.session(1), group.session(2));

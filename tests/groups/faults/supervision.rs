@@ -8,7 +8,8 @@ use std::process::Command;
 
 use interlock_member::admin::Freeze;
 use interlock_tests::{
-    Group, Load, Machine, MemberId, State, Stopped, eventually, processes_in, run, wait_until,
+    Group, Load, Machine, MemberId, State, Stopped, eventually, optimistic_groups, processes_in,
+    run, wait_until,
 };
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -269,6 +270,7 @@ fn a_member_ends_an_applier_that_hangs() {
 
 #[test]
 fn a_member_gets_rid_of_a_backend_that_computes_for_ever_in_the_way_of_a_commit() {
+    optimistic_groups();
     let group = Group::start_with(3, &["replication.hang_max_ms=2000"]);
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/groups/faults/spin.c");
     let headers = run(Command::new("pg_config").arg("--includedir-server")).succeeds();
@@ -305,6 +307,7 @@ fn a_member_whose_appliers_all_hang_catches_up_by_itself() {
 
 #[test]
 fn a_member_gets_rid_of_a_backend_that_hangs_in_the_way_of_a_commit() {
+    optimistic_groups();
     let group = Group::start_with(3, &["replication.hang_max_ms=2000"]);
     group.run("CREATE TABLE seat AS SELECT 0 buyer");
     let sick = group.follower();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::process::Command;
 
-use interlock_tests::{Group, Machine, State, run, wait_until};
+use interlock_tests::{Group, Machine, State, optimistic_groups, run, wait_until};
 
 const RULES: &str = include_str!("../../../deploy/alerts.yml");
 const STORIES: &str = include_str!("alerts.yml");
@@ -24,6 +24,7 @@ fn each_rule_fires_in_its_story_and_in_no_other() {
 /// The stories' series are made up, so a metric that was renamed would not show in them.
 #[test]
 fn members_serve_every_series_that_the_rules_read() {
+    optimistic_groups();
     let group = Group::start_with(3, &["replication.transfer_rate=32kB"]);
     group.run("CREATE TABLE seat (id int PRIMARY KEY)");
     let (ann, bob) = (group.session(1), group.session(2));

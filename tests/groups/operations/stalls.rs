@@ -2,7 +2,7 @@
 
 use interlock_dev::MemberId;
 use interlock_tests::{
-    Group, Output, StallCause, State, Stopped, eventually, interlock, wait_until,
+    Group, Output, StallCause, State, Stopped, eventually, interlock, optimistic_groups, wait_until,
 };
 
 const SALE: &str = "UPDATE seat SET buyer = 'ann'";
@@ -60,6 +60,7 @@ fn a_stall_shows_everywhere_and_lets_an_operator_in() {
 
 #[test]
 fn a_backend_that_blocks_an_applier_is_named() {
+    optimistic_groups();
     let group = start(&[]);
     let holder = group.session(2);
     let pid = holder.process_id(&format!("BEGIN; {SALE}; SELECT pg_backend_pid()"));
@@ -70,6 +71,7 @@ fn a_backend_that_blocks_an_applier_is_named() {
 
 #[test]
 fn the_holders_of_a_fence_and_of_a_reservation_are_named() {
+    optimistic_groups();
     let group = start(&["replication.fence_max_ms=600000"]);
     let (seller, migrator, reader) = (group.session(1), group.session(2), group.session(3));
     seller.run("SET interlock.retries = 1000");

@@ -3,7 +3,9 @@
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
-use interlock_tests::{Group, Load, MemberId, State, Stopped, eventually, run, scratch_dir};
+use interlock_tests::{
+    Group, Load, MemberId, State, Stopped, eventually, optimistic_groups, run, scratch_dir,
+};
 
 /// The page's document after it has asked the group a few times.
 fn render(group: &Group, id: u64) -> String {
@@ -34,6 +36,7 @@ fn wait_for_page(group: &Group, id: u64, expected: &[&str]) -> String {
 
 #[test]
 fn the_page_shows_members_charts_and_conflicts_but_no_row() {
+    optimistic_groups();
     let group = Group::start(3);
     let table = r#""<script>seat""#;
     group.run(&format!("CREATE TABLE {table} (buyer text PRIMARY KEY)"));
