@@ -1,10 +1,18 @@
 # Every target first installs the Debian packages that it needs and the machine lacks.
 
+# The major version of PostgreSQL. Only 15 is supported, and `check-port` alone takes another.
+PG ?= 15
+ifneq ($(PG),15)
+ifneq ($(MAKECMDGOALS),check-port)
+$(error PostgreSQL $(PG) is not supported yet; `make check-port PG=$(PG)` lists what does not compile)
+endif
+endif
+
 CARGO ?= cargo
 TARGET = $(or $(CARGO_TARGET_DIR),target)
 RELEASE = $(TARGET)/release
 
-.PHONY: build test check lints test-debug test-release record-formats audit demo package
+.PHONY: build test check check-port lints test-debug test-release record-formats audit demo package
 
 ## Leaves target/release/interlock, and the extension beside it, ready to run.
 build:
@@ -23,6 +31,12 @@ test:
 check:
 	@scripts/install-packages build
 	@$(MAKE) --no-print-directory --jobs=2 lints test-debug NEXTEST_PROFILE=check
+
+## Lists what keeps the extension from compiling for PostgreSQL 16, 17 or 18, as in `make check-port PG=18`.
+check-port:
+	@scripts/install-packages build
+	pg_config=$$(scripts/install-postgres $(PG)) && PGRX_PG_CONFIG_PATH=$$pg_config $(CARGO) check --locked \
+		-p interlock-extension --no-default-features --features pg$(PG) --target-dir $(TARGET)/pg$(PG) --message-format short
 
 # In a directory of its own, so that it waits for no other build.
 lints:

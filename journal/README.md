@@ -55,6 +55,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [sessions](sessions.md): settings, temporary tables, `NOTIFY` and advisory locks on pooled backends.
 - [keys-and-names](keys-and-names.md): one search path for every function that computes a key, and no `reg*` in a unique one.
 - [createrole](createrole.md): which roles the database's owner may manage on PostgreSQL 15.
+- [generated-declarations](generated-declarations.md): taking PostgreSQL's symbols from its headers, and what is left to do for 16 to 18.
 
 ## Serving clients
 

@@ -12,6 +12,7 @@ use crate::data::keys::BTREE_COMPARISON;
 use crate::data::table::{OpenIndexes, Table, Tuple, place_of, tid_of};
 use crate::data::values::fields;
 use crate::pg::backend::{Local, Scratch};
+use crate::pg::compat;
 
 /// A page with room for fewer rows than this is pruned, so that an update can stay on it.
 const ROOM_ROWS_MIN: usize = 4;
@@ -66,7 +67,7 @@ impl Finder {
                 let (index, _) = indexes.open(table, at);
                 let columns: Vec<_> = table.indexes[at].key_columns().collect();
                 let keys = scan_keys(index, columns.len());
-                let scan = pg_sys::index_beginscan(relation, index, snapshot, keys.len() as _, 0);
+                let scan = compat::begin_index_scan(relation, index, snapshot, keys.len());
                 Scan::Index { scan, columns, keys }
             };
             let mut scans: Vec<_> = table.finders().map(by_index).collect();

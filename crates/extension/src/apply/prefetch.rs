@@ -12,7 +12,7 @@ use pgrx::pg_sys::{self, BlockNumber, Relation};
 use crate::data::table::Entry;
 use crate::pg::backend::Local;
 use crate::pg::compat::BtreePage;
-use crate::pg::sys;
+use crate::pg::{compat, sys};
 
 /// Rows of one batch that are prefetched. More would push the first pages out again, and a
 /// transaction that large mostly writes neighbouring rows.
@@ -84,7 +84,7 @@ pub unsafe fn leaf(index: Relation, entry: &mut Entry) {
         pgrx::itemptr::item_pointer_set_all(&mut (*tuple).t_tid, BlockNumber::MAX - 1, 1);
         let key = sys::_bt_mkscankey(index, tuple);
         let shared = pg_sys::BUFFER_LOCK_SHARE as c_int;
-        let mut buffer = sys::_bt_getroot(index, shared);
+        let mut buffer = compat::read_root(index);
         while buffer != pg_sys::InvalidBuffer as pg_sys::Buffer {
             let inner = pg_sys::BufferGetPage(buffer);
             let step = BtreePage::inner(inner).map(|BtreePage { level, children }| {

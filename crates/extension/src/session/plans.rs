@@ -16,6 +16,7 @@ use pgrx::{pg_guard, pg_sys};
 use super::settings::{OF_ANALYSIS, Settings};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, C_LANGUAGE, SQL_LANGUAGE};
+use crate::pg::compat;
 use crate::pg::settings::{builtin, is_client};
 
 /// A hash of the settings under which the cached statements were analyzed.
@@ -92,11 +93,7 @@ pub fn before_inlining(function: pg_sys::Oid) {
 
 /// The right to a function that is inlined or folded is checked only by the planner.
 fn note_rights(function: pg_sys::Oid) {
-    // SAFETY: the function exists, and no role stands for PUBLIC.
-    let is_public = || unsafe {
-        pg_sys::pg_proc_aclcheck(function, pg_sys::Oid::INVALID, pg_sys::ACL_EXECUTE)
-            == pg_sys::AclResult::ACLCHECK_OK
-    };
+    let is_public = || compat::is_public_function(function);
     // The member's own queries must not open a shared catalog, since they run when the lock table is full.
     if IS_PLANNING.get() && is_client() && !is_public() {
         GUARDED_CALLS.with(|count| *count += 1);

@@ -371,9 +371,7 @@ unsafe fn follow_hint(scan: IndexScanDesc, table: Relation) -> bool {
         let Some(tid) = found else { return false };
         ((*scan).xs_heaptid, (*scan).xs_recheck) = (tid, false);
         // The B-tree counts its scans itself, and an index without any looks unused.
-        if let Some(statistics) = (*index).pgstat_info.as_mut() {
-            statistics.t_counts.t_numscans += 1;
-        }
+        compat::count_scan(index);
         true
     }
 }

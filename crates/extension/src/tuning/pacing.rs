@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use pgrx::pg_sys;
 
-use crate::pg::backend::text;
 use crate::pg::compat;
+use crate::pg::compat::RelationFile;
 
 /// Longer than the time between two signals, so that a backend which has stopped stays so.
 const SLEEP: Duration = Duration::from_millis(4);
@@ -58,21 +58,16 @@ unsafe extern "C-unwind" fn on_signal(_: c_int) {
 /// # Safety
 /// The transaction has committed and released its locks, and its files have not been deleted yet.
 pub unsafe fn shrink_dropped_files() {
-    let mut dropped = std::ptr::null_mut();
     // SAFETY: as the caller promises. Nobody else can open these relations any more, and once their
     // buffers are gone nobody writes to them.
     unsafe {
-        for at in 0..pg_sys::smgrGetPendingDeletes(true, &mut dropped) as usize {
-            let node = *dropped.add(at);
-            let (backend, fork) = (pg_sys::InvalidBackendId, pg_sys::ForkNumber::MAIN_FORKNUM);
-            let path =
-                pg_sys::GetRelationPath(node.dbNode, node.spcNode, node.relNode, backend, fork);
-            let path = text(path);
+        for file in RelationFile::dropped_at_commit() {
+            let path = &file.path();
             // Without the mark, the member would take the shorter file for an old copy.
             if std::fs::metadata(path).is_ok_and(|it| it.len() > 2 * SHRINK_BYTES)
-                && crate::data::rewrites::mark(node.relNode.to_u32()).is_ok()
+                && crate::data::rewrites::mark(file.number.to_u32()).is_ok()
             {
-                pg_sys::DropRelFileNodesAllBuffers(&mut pg_sys::smgropen(node, backend), 1);
+                file.drop_buffers();
                 let later = (1..).map(|segment| format!("{path}.{segment}"));
                 let paths = std::iter::once(path.to_owned()).chain(later);
                 let segments: Vec<_> =

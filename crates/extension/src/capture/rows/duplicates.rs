@@ -11,6 +11,7 @@ use pgrx::pg_sys::{self, IndexFetchTableData, ItemPointer, Relation, Snapshot, T
 use super::kept_values;
 use crate::capture::transaction;
 use crate::pg::backend::{Local, text};
+use crate::pg::compat;
 use crate::pg::constant;
 use crate::pg::error::raise;
 
@@ -97,7 +98,7 @@ pub type Command = (pg_sys::LocalTransactionId, pg_sys::CommandId);
 /// The command that is running.
 pub fn command() -> Command {
     // SAFETY: a transaction is running.
-    unsafe { ((*pg_sys::MyProc).lxid, pg_sys::GetCurrentCommandId(false)) }
+    unsafe { (compat::local_transaction_id(), pg_sys::GetCurrentCommandId(false)) }
 }
 
 /// The moment at which a command last made a check start again.

@@ -222,7 +222,7 @@ impl Container {
                         lower: at == 0,
                     });
                     let entry = &mut without_comparison(entry);
-                    compat::range_serialize(entry, &mut lower, &mut upper, parts.len() != 2).into()
+                    compat::make_range(entry, &mut lower, &mut upper, parts.len() != 2).into()
                 }
                 Self::Multirange { entry, .. } => {
                     if parts.contains(&None) {

@@ -30,3 +30,19 @@ impl BtreePage {
         .then_some(Self { level: trailer.btpo_level, children })
     }
 }
+
+/// The root of a B-tree, pinned and locked for reading. It is the invalid buffer if the tree is empty.
+///
+/// # Safety
+/// `index` is an open B-tree.
+pub unsafe fn read_root(index: pg_sys::Relation) -> pg_sys::Buffer {
+    // SAFETY: as the caller promises. The table is needed only to create a root.
+    unsafe {
+        sys::_bt_getroot(
+            index,
+            #[cfg(not(pg_before = "16"))]
+            std::ptr::null_mut(),
+            pg_sys::BUFFER_LOCK_SHARE as _,
+        )
+    }
+}

@@ -3,6 +3,10 @@
 
 use pgrx::pg_sys;
 
+// No header has these structs, so the compiler would not notice.
+#[cfg(not(pg_before = "17"))]
+compile_error!("the queue of notifications has another layout from PostgreSQL 17 on");
+
 /// `NotifyQueueLock`.
 const LOCK: usize = 27;
 

@@ -1,23 +1,33 @@
-//! All that differs between PostgreSQL 15 and 18. Only 15 has been built and tested.
+//! Wraps what differs between PostgreSQL 15 and 18. `cfg(pg_before = "17")` holds on 15 and 16.
+//!
+//! Only 15 builds so far. `../README.md` says how to see what is left for another version.
 
 mod btree;
 mod copy;
+mod files;
 mod listeners;
 mod own_locks;
 mod parser;
 mod relations;
+mod rights;
 mod statistics;
 
 use std::ffi::c_int;
 
+#[cfg(pg_before = "17")]
+use pg_sys::{ShmemVariableCache as TransamVariables, VariableCacheData as TransamVariablesData};
+#[cfg(not(pg_before = "17"))]
+use pg_sys::{TransamVariables, TransamVariablesData};
 use pgrx::pg_sys::{self, Oid};
 
 pub use self::btree::*;
 pub use self::copy::*;
+pub use self::files::*;
 pub use self::listeners::listeners_behind;
 pub use self::own_locks::weakly_locked;
 pub use self::parser::*;
 pub use self::relations::*;
+pub use self::rights::*;
 pub use self::statistics::*;
 use crate::pg::backend::Local;
 use crate::pg::sys::{self, unguarded};
@@ -29,17 +39,14 @@ use crate::pg::sys::{self, unguarded};
 pub unsafe fn swap_next_oid(next: Oid) -> Oid {
     // SAFETY: nobody else uses the counter. With none in reserve, the next one is logged.
     unsafe {
-        #[cfg(any(feature = "pg15", feature = "pg16"))]
-        let counters = &mut *pg_sys::ShmemVariableCache;
-        #[cfg(not(any(feature = "pg15", feature = "pg16")))]
-        let counters = &mut *pg_sys::TransamVariables;
+        let counters = &mut *TransamVariables;
         counters.oidCount = 0;
         std::mem::replace(&mut counters.nextOid, next)
     }
 }
 
 /// Where the server's counters are, while this process uses a copy.
-static SHARED_COUNTERS: Local<Option<pg_sys::VariableCache>> = Local::new(None);
+static SHARED_COUNTERS: Local<Option<*mut TransamVariablesData>> = Local::new(None);
 
 /// Has this process draw `next` as its next OID, from a copy of the server's counters.
 ///
@@ -47,14 +54,14 @@ static SHARED_COUNTERS: Local<Option<pg_sys::VariableCache>> = Local::new(None);
 /// Until [`use_shared_counters`], it draws one OID, and neither takes a snapshot nor begins or ends a transaction.
 pub unsafe fn use_own_counters(next: Oid) {
     // SAFETY: it holds only numbers.
-    static mut COPY: pg_sys::VariableCacheData = unsafe { std::mem::zeroed() };
+    static mut COPY: TransamVariablesData = unsafe { std::mem::zeroed() };
     use_shared_counters();
     // SAFETY: the pointer is this process's own. With one in reserve, the draw is not logged.
     unsafe {
-        let shared = pg_sys::ShmemVariableCache;
-        COPY = pg_sys::VariableCacheData { nextOid: next, oidCount: 1, ..shared.read_volatile() };
+        let shared = TransamVariables;
+        COPY = TransamVariablesData { nextOid: next, oidCount: 1, ..shared.read_volatile() };
         SHARED_COUNTERS.set(Some(shared));
-        pg_sys::ShmemVariableCache = &raw mut COPY;
+        TransamVariables = &raw mut COPY;
         // Serving an interrupt could do anything.
         pg_sys::InterruptHoldoffCount += 1;
     }
@@ -64,7 +71,7 @@ pub fn use_shared_counters() {
     if let Some(shared) = SHARED_COUNTERS.with(Option::take) {
         // SAFETY: plain globals. An error clears the count.
         unsafe {
-            pg_sys::ShmemVariableCache = shared;
+            TransamVariables = shared;
             pg_sys::InterruptHoldoffCount = pg_sys::InterruptHoldoffCount.saturating_sub(1);
         }
     }
@@ -102,7 +109,11 @@ pub fn next_message() -> Option<u8> {
     // SAFETY: with data in the buffer, peeking reads nothing from the socket. PostgreSQL expects
     // even a peek to be announced, which fails only in the middle of a message.
     unsafe {
-        (unguarded::pq_buffer_has_data() && !unguarded::pq_is_reading_msg()).then(|| {
+        let has_data = cfg_select! {
+            pg_before = "17" => unguarded::pq_buffer_has_data(),
+            _ => unguarded::pq_buffer_remaining_data() > 0,
+        };
+        (has_data && !unguarded::pq_is_reading_msg()).then(|| {
             unguarded::pq_startmsgread();
             let kind = unguarded::pq_peekbyte() as u8;
             unguarded::pq_endmsgread();
@@ -123,18 +134,20 @@ pub fn set_start_times(transaction: pg_sys::TimestampTz, statement: pg_sys::Time
     }
 }
 
+/// The columns of a row's layout.
+///
 /// # Safety
-/// `layout` outlives the result. From 18 on, the attributes lie after a compact copy of them.
+/// `layout` outlives the result.
 pub unsafe fn attributes<'a>(layout: pg_sys::TupleDesc) -> &'a [pg_sys::FormData_pg_attribute] {
-    // SAFETY: as the caller promises.
-    unsafe { (*layout).attrs.as_slice((*layout).natts as usize) }
-}
-
-/// # Safety
-/// `relation` is open. From 16 on, the field is `rd_locator.relNumber`.
-pub unsafe fn file_number(relation: pg_sys::Relation) -> u32 {
-    // SAFETY: as the caller promises.
-    unsafe { (*relation).rd_node.relNode.to_u32() }
+    // SAFETY: as the caller promises. From 18 on, they lie after a compact copy of them.
+    unsafe {
+        let count = (*layout).natts as usize;
+        let first = cfg_select! {
+            pg_before = "18" => (*layout).attrs.as_ptr(),
+            _ => (*layout).compact_attrs.as_ptr().add(count).cast(),
+        };
+        std::slice::from_raw_parts(first, count)
+    }
 }
 
 /// Replaces a version, waiting for whoever holds it. Returns whether the new one needs index
@@ -175,8 +188,52 @@ pub unsafe fn delete_version(
     }
 }
 
-/// From 16 on, this takes a context for soft errors as well.
-pub use pg_sys::range_serialize;
+/// Makes a range from its bounds, which are compared but not canonicalized.
+///
+/// # Safety
+/// `of_type` describes a range type, and the bounds are of its subtype.
+pub unsafe fn make_range(
+    of_type: *mut pg_sys::TypeCacheEntry,
+    lower: &mut pg_sys::RangeBound,
+    upper: &mut pg_sys::RangeBound,
+    is_empty: bool,
+) -> *mut pg_sys::RangeType {
+    // SAFETY: as the caller promises.
+    unsafe {
+        pg_sys::range_serialize(
+            of_type,
+            lower,
+            upper,
+            is_empty,
+            #[cfg(not(pg_before = "16"))]
+            std::ptr::null_mut(),
+        )
+    }
+}
+
+/// Starts a scan of an index that will have this many conditions, and no order by distance.
+///
+/// # Safety
+/// The table and its index are open, and they and the snapshot outlive the scan.
+pub unsafe fn begin_index_scan(
+    table: pg_sys::Relation,
+    index: pg_sys::Relation,
+    snapshot: pg_sys::Snapshot,
+    conditions: usize,
+) -> pg_sys::IndexScanDesc {
+    // SAFETY: as the caller promises.
+    unsafe {
+        pg_sys::index_beginscan(
+            table,
+            index,
+            snapshot,
+            #[cfg(not(pg_before = "18"))]
+            std::ptr::null_mut(),
+            conditions as _,
+            0,
+        )
+    }
+}
 
 /// Sleeps until `socket` is ready for `event` or the latch is set, then serves interrupts.
 pub fn wait_for_socket(socket: i32, event: u32) {
@@ -200,9 +257,9 @@ pub fn guc_variables() -> &'static [*mut pg_sys::config_generic] {
     // SAFETY: PostgreSQL 15 hands out its own array. Later versions allocate a copy in the
     // current memory context.
     unsafe {
-        #[cfg(feature = "pg15")]
+        #[cfg(pg_before = "16")]
         let (variables, count) = (pg_sys::get_guc_variables(), pg_sys::GetNumConfigOptions());
-        #[cfg(not(feature = "pg15"))]
+        #[cfg(not(pg_before = "16"))]
         let (variables, count) = {
             let mut count = 0;
             (pg_sys::get_guc_variables(&mut count), count)
@@ -227,25 +284,36 @@ pub fn find_guc(name: &std::ffi::CStr) -> Option<*mut pg_sys::config_generic> {
 pub fn is_lock_held(tag: &pg_sys::LOCKTAG, mode: pg_sys::LOCKMODE) -> bool {
     // SAFETY: a look-up in this backend's own lock table.
     unsafe {
-        #[cfg(any(feature = "pg15", feature = "pg16"))]
-        return pg_sys::LockHeldByMe(tag, mode);
-        #[cfg(not(any(feature = "pg15", feature = "pg16")))]
-        return pg_sys::LockHeldByMe(tag, mode, false);
+        pg_sys::LockHeldByMe(
+            tag,
+            mode,
+            #[cfg(not(pg_before = "17"))]
+            false,
+        )
     }
 }
 
-/// The process that uses a temporary schema. From 17 on, the number in its name is a `ProcNumber`.
+/// The process that uses a temporary schema.
 pub fn owner_of_temporary_schema(schema: Oid) -> Option<i32> {
-    // SAFETY: process records are in shared memory.
-    unsafe {
-        sys::BackendIdGetProc(pg_sys::GetTempNamespaceBackendId(schema)).as_ref().map(|it| it.pid)
-    }
+    // SAFETY: any OID may be looked up.
+    let number = unsafe {
+        cfg_select! {
+            pg_before = "17" => pg_sys::GetTempNamespaceBackendId(schema),
+            _ => pg_sys::GetTempNamespaceProcNumber(schema),
+        }
+    };
+    process_numbered(number).map(|it| it.pid)
 }
 
-/// From 18 on, the function is `pqsignal_be`.
+/// Installs a handler for a signal.
 pub fn set_signal_handler(signal: c_int, handler: unsafe extern "C-unwind" fn(c_int)) {
     // SAFETY: it only registers the function.
-    unsafe { pg_sys::pqsignal(signal, Some(handler)) };
+    unsafe {
+        #[cfg(pg_before = "18")]
+        pg_sys::pqsignal(signal, Some(handler));
+        #[cfg(not(pg_before = "18"))]
+        pg_sys::pqsignal_be(signal, Some(handler));
+    }
 }
 
 /// Has SIGTERM end a background worker at its next safe point, as it does a backend.
@@ -276,5 +344,26 @@ pub unsafe fn move_snapshot(snapshot: pg_sys::Snapshot, newer: pg_sys::Snapshot)
         snapshot.subxcnt = if newer.suboverflowed { 0 } else { newer.subxcnt };
         snapshot.xip = copied(newer.xip, snapshot.xcnt as usize);
         snapshot.subxip = copied(newer.subxip, snapshot.subxcnt as usize);
+    }
+}
+
+/// The number that this backend has given its running transaction.
+pub fn local_transaction_id() -> pg_sys::LocalTransactionId {
+    // SAFETY: every backend has a process record.
+    let process = unsafe { &*pg_sys::MyProc };
+    cfg_select! {
+        pg_before = "17" => process.lxid,
+        _ => process.vxid.lxid,
+    }
+}
+
+/// The record of the backend with this number, which is its place in shared memory and not its pid.
+fn process_numbered(number: c_int) -> Option<&'static pg_sys::PGPROC> {
+    // SAFETY: any number may be looked up, and process records stay in shared memory.
+    unsafe {
+        cfg_select! {
+            pg_before = "17" => sys::BackendIdGetProc(number).as_ref(),
+            _ => sys::ProcNumberGetProc(number).as_ref(),
+        }
     }
 }

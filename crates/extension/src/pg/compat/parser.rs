@@ -8,17 +8,26 @@ use pgrx::pg_sys::{self};
 
 pub type Mutator = unsafe extern "C-unwind" fn(*mut pg_sys::Node, *mut c_void) -> *mut pg_sys::Node;
 
-/// Copies an expression or a query, with `mutator` applied to each child. From 16 on, the
-/// functions end in `_impl` and declare the callback's arguments.
+/// Copies an expression or a query, with `mutator` applied to each child.
 pub fn mutate_children(node: *mut pg_sys::Node, mutator: Mutator) -> *mut pg_sys::Node {
-    type Undeclared = unsafe extern "C-unwind" fn() -> *mut pg_sys::Node;
-    // SAFETY: PostgreSQL calls the mutator with a node and the context.
+    #[cfg(pg_before = "16")]
+    use pg_sys::{expression_tree_mutator, query_tree_mutator};
+    #[cfg(not(pg_before = "16"))]
+    use pg_sys::{
+        expression_tree_mutator_impl as expression_tree_mutator,
+        query_tree_mutator_impl as query_tree_mutator,
+    };
+    // SAFETY: PostgreSQL calls the mutator with a node and the context, although 15 does not declare that.
     unsafe {
-        let mutator = Some(std::mem::transmute::<Mutator, Undeclared>(mutator));
+        #[cfg(pg_before = "16")]
+        let mutator = std::mem::transmute::<
+            Mutator,
+            unsafe extern "C-unwind" fn() -> *mut pg_sys::Node,
+        >(mutator);
         if pgrx::is_a(node, pg_sys::NodeTag::T_Query) {
-            pg_sys::query_tree_mutator(node.cast(), mutator, null_mut(), 0).cast()
+            query_tree_mutator(node.cast(), Some(mutator), null_mut(), 0).cast()
         } else {
-            pg_sys::expression_tree_mutator(node, mutator, null_mut())
+            expression_tree_mutator(node, Some(mutator), null_mut())
         }
     }
 }

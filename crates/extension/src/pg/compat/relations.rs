@@ -90,7 +90,7 @@ pub unsafe fn in_columns_of_partition(
 pub unsafe fn build_in_new_file(table: &PgRelation, index: &PgRelation) {
     // SAFETY: as the caller promises.
     unsafe {
-        pg_sys::RelationSetNewRelfilenode(index.as_ptr(), (*index.rd_rel).relpersistence);
+        super::set_new_file(index);
         let info = pg_sys::BuildIndexInfo(index.as_ptr());
         ((*info).ii_Unique, (*info).ii_ExclusionOps) = (false, std::ptr::null_mut());
         pg_sys::index_build(table.as_ptr(), index.as_ptr(), info, true, false);
@@ -125,22 +125,8 @@ pub fn copy_to_new_file(sequence: Oid) {
     unsafe { sys::SequenceChangePersistence(sequence, persistence) }
 }
 
-/// Gives a relation, which must be locked exclusively, an empty file. From 16 on, the function is
-/// `RelationSetNewRelfilenumber`.
-pub fn set_new_file(relation: &PgRelation) {
-    // SAFETY: the relation is open.
-    unsafe {
-        pg_sys::RelationSetNewRelfilenode(relation.as_ptr(), (*relation.rd_rel).relpersistence)
-    }
-}
-
 pub fn is_created_by_this_transaction(relation: &PgRelation) -> bool {
     relation.rd_createSubid != 0
-}
-
-/// From 16 on, the second field is `rd_firstRelfilelocatorSubid`.
-pub fn has_file_of_this_transaction(relation: &PgRelation) -> bool {
-    relation.rd_createSubid != 0 || relation.rd_firstRelfilenodeSubid != 0
 }
 
 /// How a table is partitioned.
@@ -200,8 +186,7 @@ pub fn set_populated(view: &PgRelation, populated: bool) {
     unsafe { sys::SetMatViewPopulatedState(view.as_ptr(), populated) }
 }
 
-/// Enters an index in the catalogs and leaves its file unwritten. From 16 on, `DefineIndex` also
-/// takes the number of partitions.
+/// Enters an index in the catalogs and leaves its file unwritten.
 ///
 /// # Safety
 /// `statement` was parsed from `source`, and `table` is its table, locked.
@@ -215,7 +200,18 @@ pub unsafe fn define_unbuilt_index(
     unsafe {
         let index = analyze_index(table, statement, source);
         pg_sys::DefineIndex(
-            table, index, none, none, none, altering, check, check, skip_build, quiet,
+            table,
+            index,
+            none,
+            none,
+            none,
+            #[cfg(not(pg_before = "16"))]
+            -1,
+            altering,
+            check,
+            check,
+            skip_build,
+            quiet,
         )
         .objectId
     }
@@ -293,7 +289,7 @@ pub unsafe fn restore_size_estimate(
             class.relpages as _,
             class.reltuples.into(),
             class.relallvisible as _,
-            #[cfg(feature = "pg18")]
+            #[cfg(not(pg_before = "18"))]
             (class.relallfrozen as _),
             class.relhasindex,
             pg_sys::InvalidTransactionId,
@@ -305,7 +301,7 @@ pub unsafe fn restore_size_estimate(
     }
 }
 
-/// A transaction that holds a lock. From 17 on, its first field is `procNumber`.
+/// A transaction that holds a lock.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct LockHolder {
     backend: c_int,
@@ -317,8 +313,13 @@ impl LockHolder {
     /// Waits for the transaction's end as for a lock, so timeouts and the search for deadlocks apply.
     pub fn await_end(self) {
         let (backend, transaction) = (self.backend, self.transaction);
-        let id =
-            pg_sys::VirtualTransactionId { backendId: backend, localTransactionId: transaction };
+        let id = pg_sys::VirtualTransactionId {
+            #[cfg(pg_before = "17")]
+            backendId: backend,
+            #[cfg(not(pg_before = "17"))]
+            procNumber: backend,
+            localTransactionId: transaction,
+        };
         // SAFETY: a transaction is running, and the other may have ended.
         unsafe { pg_sys::VirtualXactLock(id, true) };
     }
@@ -333,8 +334,12 @@ pub fn lock_holders(relation: Oid, mode: u32) -> Vec<LockHolder> {
     unsafe {
         let ids = pg_sys::GetLockConflicts(&tag, mode as _, &mut count);
         let holders = std::slice::from_raw_parts(ids, count as usize).iter().filter_map(|id| {
-            let process = sys::BackendIdGetProc(id.backendId).as_ref()?;
-            let (backend, transaction, pid) = (id.backendId, id.localTransactionId, process.pid);
+            let backend = cfg_select! {
+                pg_before = "17" => id.backendId,
+                _ => id.procNumber,
+            };
+            let process = super::process_numbered(backend)?;
+            let (transaction, pid) = (id.localTransactionId, process.pid);
             let is_client = process.statusFlags & PROC_IS_AUTOVACUUM == 0;
             is_client.then_some(LockHolder { backend, transaction, pid })
         });
@@ -404,5 +409,19 @@ pub fn leave_lock_group() {
     if let Some(leader) = OWN_LEADER.with(Option::take) {
         // SAFETY: it is this process's own record.
         unsafe { (*pg_sys::MyProc).lockGroupLeader = leader };
+    }
+}
+
+/// Builds all indexes of a table anew, by these `REINDEX_REL_` flags. Returns false if it has none, or is gone.
+pub fn reindex(table: Oid, flags: u32, options: &mut pg_sys::ReindexParams) -> bool {
+    // SAFETY: PostgreSQL takes the locks that it needs.
+    unsafe {
+        pg_sys::reindex_relation(
+            #[cfg(not(pg_before = "17"))]
+            std::ptr::null(),
+            table,
+            flags as _,
+            options,
+        )
     }
 }

@@ -25,9 +25,25 @@ pub fn written_tables(mut visit: impl FnMut(pg_sys::Oid, Counts)) {
                     updated: sum.updated + it.tuples_updated,
                     deleted: sum.deleted + it.tuples_deleted,
                 });
-                // From 16 on, the field is `id`.
-                visit((*table.parent).t_id, counts);
+                let id = cfg_select! {
+                    pg_before = "16" => (*table.parent).t_id,
+                    _ => (*table.parent).id,
+                };
+                visit(id, counts);
             }
         }
+    }
+}
+
+/// Counts a scan of an index in its statistics.
+///
+/// # Safety
+/// `index` is open.
+pub unsafe fn count_scan(index: pg_sys::Relation) {
+    // SAFETY: as the caller promises.
+    let Some(statistics) = (unsafe { (*index).pgstat_info.as_mut() }) else { return };
+    cfg_select! {
+        pg_before = "16" => statistics.t_counts.t_numscans += 1,
+        _ => statistics.counts.numscans += 1,
     }
 }

@@ -44,8 +44,7 @@ impl Pair {
     /// The same, after a wait. Appliers check no rights, so the names must still lead to `parent`,
     /// and the user must still own it.
     fn still_named_by(tree: Tree, parent: Oid) -> Self {
-        // SAFETY: it only looks up a table that has just been found.
-        let is_own = || unsafe { pg_sys::pg_class_ownercheck(parent, pg_sys::GetUserId()) };
+        let is_own = || compat::owns_relation(parent);
         let pair = Self::named_by(tree).filter(|it| it.parent.0.oid == parent && is_own());
         pair.unwrap_or_else(|| claims::lose_to_schema_change())
     }

@@ -7,6 +7,7 @@ use pgrx::pg_sys::{self, ObjectType, Oid};
 use super::{Stage, steps};
 use crate::hooks::Utility;
 use crate::pg::catalog::{self, Class};
+use crate::pg::compat;
 use crate::pg::error::{fail, refuse};
 use crate::pg::tree::{Tree, c_text};
 use crate::schema::claims;
@@ -76,10 +77,7 @@ fn check_rights(index: Oid) {
     let Some(class) = Class::of(index) else { claims::lose_to_schema_change() };
     // SAFETY: catalog look-ups, and an error.
     unsafe {
-        let user = pg_sys::GetUserId();
-        if !pg_sys::pg_class_ownercheck(index, user)
-            && !pg_sys::pg_namespace_ownercheck(class.0.relnamespace, user)
-        {
+        if !compat::owns_relation(index) && !compat::owns_schema(class.0.relnamespace) {
             let (denied, name) = (pg_sys::AclResult::ACLCHECK_NOT_OWNER, class.name().relation);
             pg_sys::aclcheck_error(denied, ObjectType::OBJECT_INDEX, c_text(&name));
         }

@@ -7,6 +7,7 @@ use pgrx::pg_sys::{self, ObjectType, Oid, ReindexObjectType, SysCacheIdentifier}
 
 use super::{Stage, steps};
 use crate::pg::catalog::{self, Class, null, resolve};
+use crate::pg::compat;
 use crate::pg::tree::{Tree, c_text, word};
 use crate::schema::claims::{self, fences};
 use crate::schema::online::{index, worker};
@@ -21,7 +22,6 @@ pub fn indexes_for(request: &pg_sys::ReindexStmt) -> Option<Vec<Oid>> {
     use ReindexObjectType::*;
     // SAFETY: catalog look-ups, and errors. The name is the statement's own.
     let tables = unsafe {
-        let user = pg_sys::GetUserId();
         match request.kind {
             REINDEX_OBJECT_INDEX | REINDEX_OBJECT_TABLE => {
                 let target = resolve(Tree::of(request.relation)).and_then(Class::of)?;
@@ -36,7 +36,7 @@ pub fn indexes_for(request: &pg_sys::ReindexStmt) -> Option<Vec<Oid>> {
                 }
                 let kind =
                     if is_index { ObjectType::OBJECT_INDEX } else { ObjectType::OBJECT_TABLE };
-                let is_owner = pg_sys::pg_class_ownercheck(target.0.oid, user);
+                let is_owner = compat::owns_relation(target.0.oid);
                 require_owner(is_owner, kind, &target.name().relation);
                 let mut family = catalog::family(target.0.oid);
                 if is_index {
@@ -48,7 +48,7 @@ pub fn indexes_for(request: &pg_sys::ReindexStmt) -> Option<Vec<Oid>> {
             }
             REINDEX_OBJECT_SCHEMA => {
                 let schema = pg_sys::get_namespace_oid(request.name, false);
-                let is_owner = pg_sys::pg_namespace_ownercheck(schema, user);
+                let is_owner = compat::owns_schema(schema);
                 require_owner(is_owner, ObjectType::OBJECT_SCHEMA, word(request.name));
                 catalog::query_oids(
                     c"SELECT oid FROM pg_class WHERE relnamespace = $1[1]",
@@ -60,7 +60,7 @@ pub fn indexes_for(request: &pg_sys::ReindexStmt) -> Option<Vec<Oid>> {
                 if name != word(request.name) {
                     return None;
                 }
-                let is_owner = pg_sys::pg_database_ownercheck(pg_sys::MyDatabaseId, user);
+                let is_owner = compat::owns_database();
                 require_owner(is_owner, ObjectType::OBJECT_DATABASE, name);
                 catalog::query_oids(c"SELECT oid FROM pg_class WHERE relkind <> 't'", &[])
             }

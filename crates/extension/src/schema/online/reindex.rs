@@ -13,6 +13,7 @@ use crate::data::values::is_founding;
 use crate::hooks::Utility;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, resolve};
+use crate::pg::compat;
 use crate::pg::error::refuse;
 use crate::pg::tree::{Tree, c_text, each, option_is_on, word};
 use crate::schema::claims::{fences, table_locks};
@@ -73,18 +74,18 @@ fn tables_one_by_one(request: &pg_sys::ReindexStmt) -> Option<Vec<Oid>> {
     }
     // SAFETY: catalog look-ups. The name is the statement's own.
     let schemas = unsafe {
-        let (user, database) = (pg_sys::GetUserId(), pg_sys::MyDatabaseId);
+        let database = pg_sys::MyDatabaseId;
         match request.kind {
             REINDEX_OBJECT_SCHEMA => {
                 let schema = pg_sys::get_namespace_oid(request.name, true);
                 let is_ours =
                     !is_founding(schema) || schema.to_u32() == pg_sys::PG_PUBLIC_NAMESPACE;
                 let is_ours = schema != Oid::INVALID && is_ours;
-                (is_ours && pg_sys::pg_namespace_ownercheck(schema, user)).then(|| vec![schema])?
+                (is_ours && compat::owns_schema(schema)).then(|| vec![schema])?
             }
             REINDEX_OBJECT_DATABASE => {
                 let is_this = word(pg_sys::get_database_name(database)) == word(request.name);
-                (is_this && pg_sys::pg_database_ownercheck(database, user)).then(Vec::new)?
+                (is_this && compat::owns_database()).then(Vec::new)?
             }
             _ => return None,
         }
@@ -125,7 +126,7 @@ fn run_one_by_one(utility: &Utility, tables: Vec<Oid>) {
         unsafe {
             pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
             fences::ahead_of_lock([table]);
-            if pg_sys::reindex_relation(table, flags as _, &mut params) && is_verbose {
+            if compat::reindex(table, flags, &mut params) && is_verbose {
                 let name = Class::of(table).expect("it is locked").name();
                 pgrx::info!("table \"{name}\" was reindexed");
             }
@@ -165,7 +166,7 @@ fn abandoned_target(utility: &Utility) -> Option<Oid> {
     let is_possible = unsafe {
         request.kind == pg_sys::ReindexObjectType::REINDEX_OBJECT_INDEX
             && Stage::of(index).awaits_log()
-            && pg_sys::pg_class_ownercheck(index, pg_sys::GetUserId())
+            && compat::owns_relation(index)
             && !pg_sys::XactReadOnly
     };
     is_possible.then(|| {

@@ -312,10 +312,10 @@ fn discard_storage(table: &PgRelation) {
         if toast != Oid::INVALID {
             compat::set_new_file(&catalog::open(toast, pg_sys::AccessExclusiveLock));
         }
-        let flags = pg_sys::REINDEX_REL_PROCESS_TOAST as _;
+        let flags = pg_sys::REINDEX_REL_PROCESS_TOAST;
         index::as_for_rows(table, || {
             let options = &mut pg_sys::ReindexParams::default();
-            resend::without_calls(|| pg_sys::reindex_relation(table.oid(), flags, options));
+            resend::without_calls(|| compat::reindex(table.oid(), flags, options));
         });
         pg_sys::pgstat_count_truncate(table.as_ptr());
     }

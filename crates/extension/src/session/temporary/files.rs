@@ -2,16 +2,17 @@
 
 use std::ffi::c_int;
 
-use pgrx::pg_sys::{self, Oid, RelFileNode};
+use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgSqlErrorCode, pg_guard};
 
 use super::catalog_copy::Image;
 use crate::pg::backend::Local;
+use crate::pg::compat::RelationFile;
 use crate::pg::error::fail;
 
 /// Files that no catalog may know of, so that nothing else would remove them at the backend's exit.
 /// It is `None` until the callback for that is registered.
-static PRESERVED: Local<Option<Vec<RelFileNode>>> = Local::new(None);
+static PRESERVED: Local<Option<Vec<RelationFile>>> = Local::new(None);
 
 /// Keeps the running transaction's abort from removing any file of `image`.
 pub fn preserve(image: &Image) {
@@ -21,7 +22,7 @@ pub fn preserve(image: &Image) {
         if PRESERVED.with(|preserved| preserved.is_none()) {
             pg_sys::before_shmem_exit(Some(remove_preserved), pg_sys::Datum::null());
         }
-        files.iter().for_each(|&file| pg_sys::RelationPreserveStorage(file, false));
+        files.iter().for_each(|&file| pg_sys::RelationPreserveStorage(file.locator(), false));
     }
     PRESERVED.set(Some(files));
 }
@@ -29,43 +30,36 @@ pub fn preserve(image: &Image) {
 /// Removes the files that only `other` has. The catalogs must hold `current`.
 pub fn keep_only(current: &Image, other: &Image) {
     let kept = files_of(current);
-    let is_kept = |file: &RelFileNode| {
-        kept.iter().any(|it| (it.spcNode, it.relNode) == (file.spcNode, file.relNode))
-    };
-    files_of(other).into_iter().filter(|file| !is_kept(file)).for_each(remove);
+    files_of(other).into_iter().filter(|file| !kept.contains(file)).for_each(remove);
     PRESERVED.set(Some(Vec::new()));
 }
 
 /// Fails if another session has dropped one of the image's relations, as `DROP OWNED` can.
 pub fn check(image: &Image) {
     // SAFETY: it only looks at the disk.
-    let exists =
-        |&file| unsafe { pg_sys::smgrexists(open(file), pg_sys::ForkNumber::MAIN_FORKNUM) };
+    let exists = |file: &RelationFile| unsafe {
+        pg_sys::smgrexists(file.open_temporary(), pg_sys::ForkNumber::MAIN_FORKNUM)
+    };
     if !files_of(image).iter().all(exists) {
         let message = "a temporary table of this session was dropped during its commit";
         fail(PgSqlErrorCode::ERRCODE_UNDEFINED_TABLE, message);
     }
 }
 
-fn files_of(image: &Image) -> Vec<RelFileNode> {
+fn files_of(image: &Image) -> Vec<RelationFile> {
     // SAFETY: plain globals.
     let (database, default) = unsafe { (pg_sys::MyDatabaseId, pg_sys::MyDatabaseTableSpace) };
     let stored = image.classes().filter(|it| it.is_temporary() && it.0.relfilenode != Oid::INVALID);
-    let file = |class: pg_sys::FormData_pg_class| RelFileNode {
-        spcNode: if class.reltablespace == Oid::INVALID { default } else { class.reltablespace },
-        dbNode: database,
-        relNode: class.relfilenode,
+    let file = |class: pg_sys::FormData_pg_class| RelationFile {
+        tablespace: if class.reltablespace == Oid::INVALID { default } else { class.reltablespace },
+        database,
+        number: class.relfilenode,
     };
     stored.map(|class| file(class.0)).collect()
 }
 
-fn open(file: RelFileNode) -> pg_sys::SMgrRelation {
-    // SAFETY: it only makes a handle. The backend's number makes it one of a temporary file.
-    unsafe { pg_sys::smgropen(file, pg_sys::MyBackendId) }
-}
-
-fn remove(file: RelFileNode) {
-    let mut handle = open(file);
+fn remove(file: RelationFile) {
+    let mut handle = file.open_temporary();
     // SAFETY: these are the steps of `smgrDoPendingDeletes`, and nothing will use the file again.
     unsafe {
         pg_sys::smgrdounlinkall(&mut handle, 1, false);

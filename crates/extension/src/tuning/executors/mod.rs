@@ -20,8 +20,9 @@ use pgrx::pg_sys::{self, CmdType, MemoryContext, Oid, QueryDesc, SysCacheIdentif
 
 use self::nodes::Holdings;
 use crate::pg::backend::{Local, pointers};
+use crate::pg::compat;
 use crate::pg::sys::unguarded::{
-    AfterTriggerBeginQuery, ExecCheckRTPerms, GetCurrentCommandId, GetUserId, MemoryContextAlloc,
+    AfterTriggerBeginQuery, GetCurrentCommandId, GetUserId, MemoryContextAlloc,
     MemoryContextDelete, MemoryContextMemAllocated, MemoryContextRegisterResetCallback,
     MemoryContextSetParent, RegisterSnapshot, UnregisterSnapshot,
 };
@@ -164,7 +165,7 @@ unsafe fn resume(kept: &mut Kept, query: &mut QueryDesc) -> bool {
             return false;
         }
         if kept.conditions == Conditions::of(query) {
-            ExecCheckRTPerms(planned.rtable, true);
+            compat::require_rights_of(planned);
             // Waiting for a lock brings news of the catalog.
             kept.holdings.lock();
         }
