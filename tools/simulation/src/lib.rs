@@ -7,6 +7,7 @@
 
 mod dice;
 mod disk;
+mod draws;
 pub mod fuzz;
 mod ledger;
 mod locks;
@@ -21,8 +22,9 @@ mod world;
 
 pub use dice::Dice;
 pub use disk::MemoryDisk;
+pub use draws::DrawBug;
 pub use locks::LockBug;
-pub use nemesis::{simulate, simulate_locks};
+pub use nemesis::{simulate, simulate_draws, simulate_locks};
 pub use oracle::Tally;
 pub use seeds::{Failure, run_seeds};
 pub use weather::{Bug, Weather};

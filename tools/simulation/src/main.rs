@@ -5,7 +5,9 @@ use std::process::ExitCode;
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use interlock_simulation::model::Restarts;
 use interlock_simulation::model::growth::Growth;
-use interlock_simulation::{Bug, LockBug, Tally, fuzz, run_seeds, simulate, simulate_locks};
+use interlock_simulation::{
+    Bug, DrawBug, LockBug, Tally, fuzz, run_seeds, simulate, simulate_draws, simulate_locks,
+};
 
 #[derive(Parser)]
 struct Cli {
@@ -34,6 +36,13 @@ enum Command {
         seeds: Seeds,
         #[arg(long, value_enum)]
         plant: Option<LockBug>,
+    },
+    /// The same, while clients draw from a sequence.
+    Draws {
+        #[command(flatten)]
+        seeds: Seeds,
+        #[arg(long, value_enum)]
+        plant: Option<DrawBug>,
     },
     /// Feeds running members garbled messages.
     FuzzPeers(Seeds),
@@ -64,6 +73,9 @@ fn main() -> ExitCode {
         }
         Command::Locks { seeds, plant } => {
             run(&mode("locks", plant), &seeds, threads, |seed| simulate_locks(seed, plant))
+        }
+        Command::Draws { seeds, plant } => {
+            run(&mode("draws", plant), &seeds, threads, |seed| simulate_draws(seed, plant))
         }
         Command::FuzzPeers(seeds) => run("fuzz-peers", &seeds, threads, fuzz::peer_protocol),
         Command::FuzzLog(seeds) => run("fuzz-log", &seeds, threads, fuzz::log_reader),

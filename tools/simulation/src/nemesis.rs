@@ -7,6 +7,7 @@ use clap::ValueEnum;
 use interlock_consensus::Change;
 use interlock_writeset::MemberId;
 
+use crate::draws::{DrawBug, Drawing};
 use crate::locks::{LockBug, Locking};
 use crate::{Backup, Bug, Dice, Tally, Weather, World};
 
@@ -66,6 +67,8 @@ struct Nemesis {
     large_percent: u64,
     /// Set if clients take locks too.
     locking: Option<Locking>,
+    /// Set if they draw from a sequence instead.
+    drawing: Option<Drawing>,
 }
 
 /// Panics if a promise is broken.
@@ -108,6 +111,26 @@ pub fn simulate_locks(seed: u64, bug: Option<LockBug>) -> Tally {
     nemesis.world.tally
 }
 
+/// The same faults, while clients draw from a sequence. In the calm after them each client must draw,
+/// also once a member has died for good.
+pub fn simulate_draws(seed: u64, bug: Option<DrawBug>) -> Tally {
+    let mut nemesis = Nemesis::new(seed, Weather::draw(&mut Dice::new(!seed)), None);
+    nemesis.drawing = Some(Drawing::new(bug));
+    nemesis.rage();
+    nemesis.relent();
+    let mut voters = nemesis.calm_voters();
+    let (mut drawing, victim) = (nemesis.drawing.take().expect("it was set"), nemesis.victim());
+    let world = &mut nemesis.world;
+    drawing.expect_progress(world, &voters, RECOVERY_MAX);
+    if voters.len() >= 3 && voters.contains(&victim) {
+        voters.retain(|&voter| voter != victim);
+        world.cut_power(victim);
+        drawing.expect_progress(world, &voters, Duration::from_secs(2));
+        world.tally.add("deaths that draws outlived in time", 1);
+    }
+    nemesis.world.tally
+}
+
 /// Only the faults, under the given weather.
 pub(crate) fn storm(seed: u64, weather: Weather) -> Tally {
     let mut nemesis = Nemesis::new(seed, weather, None);
@@ -133,6 +156,7 @@ impl Nemesis {
             request_gap: Duration::from_millis(dice.pick(&[30, 100, 400])),
             large_percent: u64::from(dice.percent(2)),
             locking: None,
+            drawing: None,
         }
     }
 
@@ -171,9 +195,10 @@ impl Nemesis {
             let reader = world.dice.pick(&self.machines);
             world.read(reader);
             let gap = world.dice.up_to(self.request_gap);
-            match &mut self.locking {
-                Some(locking) => locking.run_for(world, gap),
-                None => world.run_for(gap),
+            match (&mut self.locking, &mut self.drawing) {
+                (Some(locking), _) => locking.run_for(world, gap),
+                (_, Some(drawing)) => drawing.run_for(world, gap),
+                _ => world.run_for(gap),
             }
         }
     }

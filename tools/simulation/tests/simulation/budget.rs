@@ -7,7 +7,9 @@ use std::thread::available_parallelism;
 use clap::ValueEnum;
 use interlock_simulation::model::growth::{Growth, Proof};
 use interlock_simulation::model::{Restarts, Rule, Witness};
-use interlock_simulation::{Bug, LockBug, Tally, fuzz, run_seeds, simulate, simulate_locks};
+use interlock_simulation::{
+    Bug, DrawBug, LockBug, Tally, fuzz, run_seeds, simulate, simulate_draws, simulate_locks,
+};
 
 fn threads() -> usize {
     available_parallelism().map_or(1, NonZero::get).min(4)
@@ -79,6 +81,22 @@ fn locks_exclude_and_make_progress_under_random_faults() {
         "locks of dead members that fell in time",
     ] {
         assert!(tally.get(what) > 0, "no {what} in:\n{tally}");
+    }
+}
+
+#[test]
+fn a_sequence_counts_in_order_under_random_faults() {
+    let tally = passes("draws", 0..50, |seed| simulate_draws(seed, None));
+    for what in ["draws", "raises of a ceiling", "deaths that draws outlived in time"] {
+        assert!(tally.get(what) > 0, "no {what} in:\n{tally}");
+    }
+}
+
+#[test]
+fn every_bug_that_is_planted_around_the_counter_is_caught() {
+    for &bug in DrawBug::value_variants() {
+        let (_, failures) = run_seeds(0..50, threads(), 1, |seed| simulate_draws(seed, Some(bug)));
+        assert!(!failures.is_empty(), "{bug:?} went unnoticed");
     }
 }
 
