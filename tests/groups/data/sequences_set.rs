@@ -130,7 +130,15 @@ fn a_lock_on_another_table_does_not_let_a_sequence_be_set_back_below_sales() {
 
 #[test]
 fn the_only_client_sets_a_sequence_back_between_its_own_sales() {
-    let group = start(&[]);
+    set_back_between_own_sales(Mode::Default, sell_until_values_are_left);
+    // In a block it draws from a copy once it has set the sequence back, and no values are left in that.
+    set_back_between_own_sales(Mode::Optimistic, |client| {
+        client.run("INSERT INTO ticket SELECT FROM generate_series(1, 5)");
+    });
+}
+
+fn set_back_between_own_sales(mode: Mode, sell: fn(&Session)) {
+    let group = start_in(mode);
     let client = group.session(2);
     let resets = [
         "SELECT setval('number', 1, false)",
@@ -140,7 +148,7 @@ fn the_only_client_sets_a_sequence_back_between_its_own_sales() {
         for (begin, commit) in [("BEGIN", "COMMIT"), ("SELECT", "SELECT")] {
             client.run(begin);
             for _ in 0..2 {
-                sell_until_values_are_left(&client);
+                sell(&client);
                 client.run("DELETE FROM ticket");
                 client.run(reset);
                 assert_eq!(client.number(SALE), 1);
@@ -285,19 +293,40 @@ fn a_setval_fails_no_sale_in_flight_and_gives_its_number_again() {
     assert_eq!(seller.number(SALE), sold);
 }
 
+const GATE: &str = "CREATE TABLE gate (id int PRIMARY KEY, n int); INSERT INTO gate VALUES (1, 0)";
+const PASS: &str = "BEGIN; UPDATE gate SET n = n + 1";
+
 /// On PostgreSQL the operator would have waited for the sale's lock.
 #[test]
 fn an_optimistic_sale_loses_to_a_setval_under_the_lock_of_its_row() {
-    let group = start_in(Mode::Optimistic);
-    group.run("CREATE TABLE gate (id int PRIMARY KEY, n int); INSERT INTO gate VALUES (1, 0)");
-    let (operator, seller) = (group.synchronized(1), group.synchronized(2));
-    let sale = format!("BEGIN; UPDATE gate SET n = n + 1; {SALE}");
-    seller.run(&format!("{sale}; COMMIT"));
-    seller.run(&sale);
-    operator.run(&format!("BEGIN; UPDATE gate SET n = 0; {REPAIR}; ROLLBACK"));
+    let group = start_in(Mode::Default);
+    group.run(GATE);
+    let (operator, seller) = (group.session(1), group.optimistic(2));
+    seller.run(SALE);
+    seller.run(&format!("{PASS}; {SALE}"));
+    [PASS, REPAIR, "ROLLBACK"].into_iter().for_each(|it| _ = operator.run(it));
     seller.fails("COMMIT", "40001");
-    seller.run(&format!("{sale}; COMMIT"));
+    seller.run(SALE);
     assert_eq!(seller.number(REPEATS), 0);
+}
+
+/// Here too.
+#[test]
+fn a_setval_that_has_not_locked_its_row_gives_no_number_of_the_rows_holder_again() {
+    let group = start_in(Mode::Default);
+    group.run(GATE);
+    let seller = group.session(2);
+    seller.run(SALE);
+    for operator in [group.optimistic(1), group.session(1)] {
+        seller.run(&format!("{PASS}; {SALE}"));
+        let (repair, start) = (operator.send(&format!("{PASS}; {REPAIR}; COMMIT")), Instant::now());
+        wait_until("it has had its time", || repair.is_answered() || start.elapsed() > WATCH);
+        let answers = [seller.try_run("COMMIT"), repair.wait()];
+        assert!(answers.iter().all(|it| it.as_ref().err().is_none_or(|it| it.code == "40001")));
+        operator.run("ROLLBACK");
+        seller.run(SALE);
+        assert_eq!(seller.number(REPEATS), 0, "{answers:?}");
+    }
 }
 
 #[test]

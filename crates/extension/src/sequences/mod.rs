@@ -26,6 +26,7 @@ use crate::capture::{convoy, transaction};
 use crate::locks;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
+use crate::pg::isolation;
 use crate::pg::settings::{is_client, refuse_in_background};
 use crate::pg::tree::Tree;
 use crate::schema::claims::{fences, table_locks};
@@ -225,8 +226,11 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
     batches::forget(sequence.oid());
     if is_shared {
         transaction::before_immediate_effect();
-        // The value may rest on what was done under a table lock. Only the verdict shows that the lock held.
-        if table_locks::holds_any() || private::is_locked(sequence) {
+        // The value may rest on a table lock, or on row locks that were never taken. Only the
+        // transaction's verdict shows that nobody came between.
+        let lacks_locks =
+            !isolation::is_locking() && set::relies_on_row_locks(sequence, (value, is_called));
+        if lacks_locks || table_locks::holds_any() || private::is_locked(sequence) {
             private::take(sequence);
         }
     }

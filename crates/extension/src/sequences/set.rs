@@ -21,6 +21,12 @@ pub enum Cause {
     Ceiling,
 }
 
+/// Whether this `setval` may go back, in a transaction that has written or locked rows. On one server
+/// the locks on those rows may be what keeps sales out meanwhile.
+pub fn relies_on_row_locks(sequence: &PgRelation, state: State) -> bool {
+    transaction::has_changes() && !page::limits(sequence).is_beyond(state, page::read(sequence))
+}
+
 /// `setval` for the whole group. The sequence's counter ends at this place in the log.
 pub fn set(sequence: &PgRelation, state: State) -> Result<(), Reserved> {
     convoy::refuse_at_once();
@@ -28,9 +34,8 @@ pub fn set(sequence: &PgRelation, state: State) -> Result<(), Reserved> {
     let PageClaims { definition, state: claim } = PageClaims::of(name.key());
     // It does not lose to the counter's ceilings, which would starve a member that is far away.
     let (claims, mut late_claims) = (definition.into(), vec![(Position::FUTURE, claim)]);
-    // On one server the locks on its rows may have kept sales out. Those that took none must not commit.
-    let may_go_back = || !page::limits(sequence).is_beyond(state, page::read(sequence));
-    let stops_unlocked = transaction::has_changes() && may_go_back();
+    // Its locks have not kept out those who take none.
+    let stops_unlocked = relies_on_row_locks(sequence, state);
     if stops_unlocked {
         let unlocked = Claim::exclusive(LockKeys::named(&name).unlocked_drawers());
         late_claims.push((Position::FUTURE, unlocked));
