@@ -41,8 +41,8 @@ pub use lock::{
     LockMode, LockRefusal, LockRelease, LockRequest, LockScope, PLAIN_LINES, TableMode, WaitPolicy,
 };
 pub use report::{
-    Abandoned, Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Reading, Report,
-    Resume, Session, UNKNOWN_STATEMENT_SQLSTATE, Waiter,
+    Abandoned, Adoption, Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Reading,
+    Report, Resume, Session, UNKNOWN_STATEMENT_SQLSTATE, Waiter, WriteLocks,
 };
 
 /// The superuser that the member itself connects as. No client may log in as it.

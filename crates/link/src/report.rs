@@ -54,6 +54,10 @@ pub enum Report<'a> {
     Unrepeatable,
     /// The transaction block has got a lock in the group.
     Locked,
+    /// The running transaction has begun to write without locks, as [`WriteLocks::Skipped`] lets it.
+    SkippedLocks,
+    /// It is now about to do something after which it could not be run again, and fails instead.
+    NeedsLocks,
     /// A transaction block is being rolled back before its commit. `begin` would start one with its modes.
     /// If it `has_own_parsing`, it has changed a setting by which statements are parsed.
     RolledBack { begin: &'a str, has_own_parsing: bool },
@@ -149,6 +153,26 @@ pub struct Resume<'a> {
     pub chain: Option<&'a str>,
 }
 
+/// Whether a transaction takes locks for its writes. Those that it asks for by name it always takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteLocks {
+    /// As its mode says.
+    #[default]
+    ByMode,
+    /// It has arrived whole, so the gateway can run it again unseen.
+    Skipped,
+    /// Even if it is optimistic, since its last try has yielded to a holder.
+    Taken,
+}
+
+/// The argument of `interlock.adopt`. It holds for the backend's transactions until the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Adoption<'a> {
+    pub write_locks: WriteLocks,
+    /// The [`Session::state`] to go on with, if that changes. An empty one is a new backend's.
+    pub state: Option<&'a [u8]>,
+}
+
 /// What must follow a client from one pooled backend to the next.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Session {
@@ -166,6 +190,8 @@ pub struct Session {
     pub consistency: Option<Consistency>,
     /// `interlock.locking`.
     pub locking: bool,
+    /// `interlock.optimistic`, unless `interlock.locking` overrides it.
+    pub optimistic: bool,
     /// `interlock.retries`.
     pub retries: u32,
     /// `idle_session_timeout`, or zero.

@@ -29,4 +29,5 @@ mod reads;
 pub mod row_locks;
 pub mod snapshots;
 mod twins;
+mod whole;
 pub mod yielding;

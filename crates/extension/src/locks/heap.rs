@@ -96,18 +96,23 @@ unsafe fn locked(
             guarded(|| table::note_writer(relation));
         }
         guarded(|| tables::before_write(relation));
-        if !isolation::is_locking() {
-            unlocked::note_write();
-            return match operation {
-                Operation::Update(tid, _) => local::after_writer(relation, tid, XLTW_Update, write),
-                Operation::Delete(tid) => local::after_writer(relation, tid, XLTW_Delete, write),
-                _ => write(),
-            };
+        let is_locking = isolation::is_locking();
+        let write = || {
+            if !is_locking {
+                unlocked::note_write();
+                return write();
+            }
+            let attempt = guarded(|| rows::begin(relation, operation));
+            let result = write();
+            guarded(|| attempt.end(result));
+            result
+        };
+        match operation {
+            _ if is_locking && !unlocked::is_skipping() => write(),
+            Operation::Update(tid, _) => local::after_writer(relation, tid, XLTW_Update, write),
+            Operation::Delete(tid) => local::after_writer(relation, tid, XLTW_Delete, write),
+            _ => write(),
         }
-        let attempt = guarded(|| rows::begin(relation, operation));
-        let result = write();
-        guarded(|| attempt.end(result));
-        result
     }
 }
 
@@ -312,7 +317,7 @@ unsafe extern "C-unwind" fn tuple_lock(
         let is_check = is_key_share && guarded(|| pg_sys::InNoForceRLSOperation());
         let intent = if is_selected && !is_check { Intent::Select } else { Intent::Hold };
         // Most writers are not in the way of `FOR KEY SHARE`.
-        let meets_writers = !is_locking && !is_key_share;
+        let meets_writers = (!is_locking || unlocked::is_skipping()) && !is_key_share;
         let lock_in_group = |row, flags, awaits_verdicts: bool| loop {
             let is_free =
                 !awaits_verdicts || guarded(|| local::wait_for_verdict(relation, row, blocks));

@@ -35,6 +35,9 @@ unsafe extern "C-unwind" fn putmessage(kind: c_char, body: *const c_char, length
         if matches!(kind as u8, EMPTY_QUERY_RESPONSE | FUNCTION_CALL_RESPONSE) {
             pgrx_extern_c_guard(|| before_reply(kind as u8));
         }
+        // An empty message may have no address.
+        let bytes = if length == 0 { &[] } else { std::slice::from_raw_parts(body.cast(), length) };
+        super::unlocked::note_reply(kind as u8, bytes);
         (*SOCKET.get()).putmessage.expect("every connection has one")(kind, body, length)
     }
 }

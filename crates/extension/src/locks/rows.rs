@@ -15,7 +15,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub use super::held::Outcome;
 use super::held::{self, Mark, lock_for};
-use super::{first_writer, twins, values};
+use super::{first_writer, twins, unlocked, values};
+use crate::capture::convoy;
 use crate::capture::transaction::{self, read_committed, start};
 use crate::data::keys::{Claimant, Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
@@ -100,6 +101,8 @@ struct Rivals {
     deferrable: Values,
     /// Those that many values share, if a row has this very one and may be about to go.
     taken: Values,
+    /// Those of a whole transaction that a row has already. Its remover may be waited for.
+    duplicates: Values,
 }
 
 /// What one operation needs. The buffers are kept for the next.
@@ -364,6 +367,10 @@ fn wants_locks(table: &Table, operation: Operation) -> bool {
     if operation.needs_own_lock(table) {
         return true;
     }
+    let is_for_write = !matches!(operation, Operation::Lock(_, Intent::Select | Intent::Check, ..));
+    if is_for_write && unlocked::skip_lock() {
+        return false;
+    }
     let strength = match operation {
         Operation::Insert(..) => None,
         Operation::Update(..) => Some(Strength::NoKeyUpdate),
@@ -428,6 +435,10 @@ unsafe fn lock_new_value(
         return lock_value(claimant, at, version, &mut rivals.deferrable);
     }
     lock_value(claimant, at, version, locks);
+    // SAFETY: as the caller promises.
+    if unlocked::is_skipping() && unsafe { is_duplicate(relation, claimant, at, version) } {
+        lock_value(claimant, at, version, &mut rivals.duplicates);
+    }
     if index.is_unique
         && !index.has_exact_keys()
         && let Some(entry) = claimant.indexes.entry(table, at, version)
@@ -477,7 +488,8 @@ impl Needs {
     /// mostly show that they would not.
     fn check_later(&self, table: &Rc<Table>, claims: &[Claim]) {
         let last_rival = if self.is_locked { held::last_conflict() } else { position::visible() };
-        if last_rival > start::position() {
+        // The verdict on a whole transaction comes soon enough, since its client sees nothing before.
+        if last_rival > start::position() && !unlocked::is_skipping() {
             first_writer::check_later(table, claims.iter().copied());
         }
     }
@@ -519,6 +531,11 @@ impl Needs {
             // SAFETY: as the caller promises, and the statement's snapshot keeps newer versions.
             unsafe { self.work_out(relation, table, operation, version) };
             if !is_wanted {
+                // A violation is not run again, so it first waits for whoever is removing that value.
+                if unlocked::is_skipping() && !convoy::is_running() {
+                    self.rivals.taken.drain(..).for_each(values::await_removals);
+                    self.rivals.duplicates.drain(..).for_each(super::await_free);
+                }
                 return outcome;
             }
             self.rivals.taken.drain(..).for_each(values::await_removals);
@@ -599,6 +616,7 @@ impl Needs {
         self.values.clear();
         self.rivals.deferrable.clear();
         self.rivals.taken.clear();
+        self.rivals.duplicates.clear();
         (self.gate, self.renamed, self.ends_at_duplicate) = (None, None, false);
         (self.row_lock, self.strength, self.is_twin, self.is_own) = (None, None, false, false);
         let memory = Scratch::new();
@@ -716,7 +734,9 @@ impl Needs {
             _ => Intent::Write,
         };
         // Whoever wrote a version has kept out all but `FOR KEY SHARE` already.
-        let is_covered = self.is_twin || isolation::is_locking() && strength < Strength::Update;
+        let is_covered = self.is_twin
+            || isolation::is_locking() && strength < Strength::Update
+            || unlocked::is_skipping();
         let lock = Lock { key: row.key, mode: intent.mode(strength) };
         self.row_lock = Some(lock).filter(|_| !(is_covered && self.is_own));
         self.strength = Some(strength);

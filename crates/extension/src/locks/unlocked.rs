@@ -1,20 +1,73 @@
-//! Knows whether the running transaction has written without locks. Its write set then yields to
-//! their holders. See `crates/locks/README.md`.
+//! Writes that take no locks in the group: those of an optimistic transaction, and those of one that
+//! has arrived whole. Both yield to the holders of locks. See `README.md`.
 
+use interlock_link::{Report, WriteLocks};
+use pgrx::PgSqlErrorCode::ERRCODE_QUERY_CANCELED;
+
+use crate::capture::convoy;
 use crate::pg::backend::Local;
+use crate::pg::error::fail;
 use crate::pg::settings::YIELD_TO_LOCKS;
+use crate::pg::{isolation, link};
 
+/// A whole transaction takes its locks after all if its replies pass this size before its first write.
+/// It is well below what the gateway holds back for a transaction that may be run again.
+const REPLY_BYTES_MAX: usize = 32 << 10;
+
+/// Whether the running transaction has written as an optimistic one, and as a whole one.
 static HAS_WRITTEN: Local<bool> = Local::new(false);
+static HAS_SKIPPED: Local<bool> = Local::new(false);
 
-/// A row is about to be written, or held for a foreign key, with no lock in the group.
+/// The size of the replies since the backend was last idle. It is the most once the gateway may have
+/// shown any, or anything else has ruled out a second run.
+static REPLY_BYTES: Local<usize> = Local::new(0);
+
+/// An optimistic transaction is about to write a row.
 pub fn note_write() {
     HAS_WRITTEN.set(true);
 }
 
+/// Whether a transaction that would lock what it writes does without, because it has arrived whole.
+pub fn is_skipping() -> bool {
+    isolation::WRITE_LOCKS.get() == WriteLocks::Skipped
+        && isolation::is_locking()
+        && (HAS_SKIPPED.get() || REPLY_BYTES.get() < REPLY_BYTES_MAX)
+}
+
+/// Like [`is_skipping`], for an operation that is about to go ahead on that answer.
+pub fn skip_lock() -> bool {
+    let skips = is_skipping();
+    if skips && !HAS_SKIPPED.with(|it| std::mem::replace(it, true)) {
+        link::report(&Report::SkippedLocks);
+    }
+    skips
+}
+
 pub fn must_yield() -> bool {
-    HAS_WRITTEN.get() && YIELD_TO_LOCKS.get()
+    HAS_SKIPPED.get() || HAS_WRITTEN.get() && YIELD_TO_LOCKS.get()
+}
+
+/// A message of this type is on its way to the gateway, which may pass a notice on at once. It
+/// raises no error.
+pub fn note_reply(kind: u8, body: &[u8]) {
+    REPLY_BYTES.with(|bytes| match (kind, body) {
+        (b'Z', b"I") => *bytes = 0,
+        (b'Z' | b'E' | b'N', _) => *bytes = REPLY_BYTES_MAX,
+        _ => *bytes = bytes.saturating_add(5 + body.len()),
+    });
+}
+
+/// Something is about to be done that no rollback undoes, so the transaction must not lose at its
+/// commit. One that has skipped locks is first run again with them. No `WHEN OTHERS` catches its error.
+pub fn before_lasting_effect() {
+    REPLY_BYTES.set(REPLY_BYTES_MAX);
+    if HAS_SKIPPED.get() && !convoy::is_running() {
+        link::report(&Report::NeedsLocks);
+        fail(ERRCODE_QUERY_CANCELED, "canceling statement to run it again with locks");
+    }
 }
 
 pub fn end() {
     HAS_WRITTEN.set(false);
+    HAS_SKIPPED.set(false);
 }

@@ -12,6 +12,7 @@
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 
+use interlock_link::WriteLocks;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, GucSource};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_guard};
@@ -26,7 +27,7 @@ const READ_COMMITTED: c_int = pg_sys::XACT_READ_COMMITTED as c_int;
 /// The value of `default_transaction_isolation` while nobody has named a level.
 const UNNAMED: c_int = -1;
 
-const OPTIMISTIC_NAME: &CStr = c"interlock.optimistic";
+pub const OPTIMISTIC_NAME: &CStr = c"interlock.optimistic";
 
 /// `interlock.optimistic`. On, a transaction has one snapshot and its writes take no locks, which saves
 /// a barrier for each statement and a round trip for each row.
@@ -46,6 +47,9 @@ static WAS_OPTIMISTIC: Local<Option<bool>> = Local::new(None);
 /// owner should turn it on only for programs that cannot retry. See `journal/lock-manager.md`, and
 /// `journal/cost-of-the-fixes.md` for what has been added to that cost since.
 static LOCKING: GucSetting<bool> = GucSetting::<bool>::new(false);
+
+/// What the gateway has last said about the locks of its client's writes.
+pub static WRITE_LOCKS: Local<WriteLocks> = Local::new(WriteLocks::ByMode);
 
 /// Whether this process, which serves no client, has chosen its own default level.
 static HAS_OWN_DEFAULT: Local<bool> = Local::new(false);
@@ -135,9 +139,10 @@ fn has_one_snapshot() -> bool {
     level() == SNAPSHOT_ISOLATION
 }
 
-/// Whether this transaction's writes take locks in the group.
+/// Whether this transaction's writes take locks in the group, unless it has
+/// [arrived whole](crate::locks::unlocked).
 pub fn is_locking() -> bool {
-    is_client() && !is_optimistic()
+    is_client() && (!is_optimistic() || WRITE_LOCKS.get() == WriteLocks::Taken)
 }
 
 /// Whether this client's transaction has one snapshot and no write locks, by `interlock.optimistic`.

@@ -22,7 +22,7 @@ pub static PORTABLE_TYPES: GucSetting<Option<CString>> = GucSetting::<Option<CSt
 /// client's writes would then stay on one member. Only the member turns it on, for its own
 /// connections. There is no gain to measure. See `journal/apply.md`.
 static APPLIER: GucSetting<bool> = GucSetting::<bool>::new(false);
-/// Off, a write set without locks commits whoever holds its rows, and the holder loses at its commit.
+/// Off, an optimistic transaction commits whoever holds its rows, and the holder loses at its commit.
 /// Only a superuser may choose that. See `journal/yielding.md`.
 pub static YIELD_TO_LOCKS: GucSetting<bool> = GucSetting::<bool>::new(true);
 static LOAD_BALANCE: GucSetting<LoadBalance> = GucSetting::<LoadBalance>::new(LoadBalance::Auto);
@@ -97,7 +97,7 @@ pub fn define() {
     );
     GucRegistry::define_bool_guc(
         c"interlock.yield_to_locks",
-        c"Whether a transaction that takes no locks for its writes loses to the holders of locks.",
+        c"Whether an optimistic transaction loses to the holders of locks.",
         c"Off, it commits, and a holder of one of its rows gets 40001 at its COMMIT.",
         &YIELD_TO_LOCKS,
         GucContext::Suset,

@@ -29,6 +29,7 @@ pub fn before_call(function: Oid) {
 pub fn before_acting() {
     if is_client() {
         convoy::refuse_at_once();
+        crate::locks::unlocked::before_lasting_effect();
         super::tell_gateway(&Report::Unrepeatable);
         link::flush();
     }

@@ -31,7 +31,7 @@ mod timeout;
 
 use std::ffi::CStr;
 
-use interlock_link::{Report, Session};
+use interlock_link::{Adoption, Report, Session};
 use interlock_writeset::codec;
 use pgrx::{PgSqlErrorCode, pg_sys};
 use serde::{Deserialize, Serialize};
@@ -128,12 +128,17 @@ fn settle(settings: Settings) {
 }
 
 /// Continues a client's session on this backend.
-fn adopt(bytes: &[u8]) {
+fn adopt(argument: &[u8]) {
+    let malformed = |error: codec::Malformed| -> ! {
+        fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
+    };
+    let Adoption { write_locks, state } =
+        codec::decode(argument).unwrap_or_else(|it| malformed(it));
+    isolation::WRITE_LOCKS.set(write_locks);
+    let Some(bytes) = state else { return };
     let state = match bytes {
         [] => State { settings: Settings::NONE, sequences: Memory::default() },
-        _ => codec::decode(bytes).unwrap_or_else(|error| {
-            fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
-        }),
+        _ => codec::decode(bytes).unwrap_or_else(|it| malformed(it)),
     };
     currval::restore(state.sequences);
     if forget().as_ref() != Some(&state.settings) {
@@ -184,6 +189,12 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
             consistency::before_statement();
             crate::schema::claims::fresh_plans::before_utility(utility.tag());
         }
+    }
+    if matches!(
+        utility.tag(),
+        T_PrepareStmt | T_DeallocateStmt | T_DiscardStmt | T_DeclareCursorStmt
+    ) {
+        locks::unlocked::before_lasting_effect();
     }
     // SAFETY: the tag says which statement the node is.
     unsafe {
@@ -445,6 +456,8 @@ fn describe(settings: Settings, sequences: Memory) -> Session {
         parsing: settings.parsing(),
         consistency: consistency::of(&settings),
         locking: isolation::is_locking_on(),
+        optimistic: !isolation::is_locking_on()
+            && *settings.get(isolation::OPTIMISTIC_NAME) == *c"on",
         retries: consistency::retries_of(&settings),
         idle_timeout_ms: timeout::idle_ms_of(&settings),
         idle_in_block_timeout_ms: timeout::idle_in_block_ms_of(&settings),

@@ -80,6 +80,7 @@ pub fn declared(name: &CStr) {
 }
 
 pub fn seeded() {
+    crate::locks::unlocked::before_lasting_effect();
     PINS.with(|pins| pins.seeded = true);
 }
 

@@ -3,9 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use interlock_link::{Reading, Session};
+use interlock_link::{Adoption, Reading, Session, WriteLocks};
 use interlock_wire::backend::{Status, put_parameter_status};
+use interlock_wire::frontend::put_function_call;
 use interlock_wire::{Frame, Violation};
+use interlock_writeset::codec;
 use rustc_hash::FxHashMap;
 
 use super::buffers::{Outbox, shrink};
@@ -54,6 +56,8 @@ pub struct Backend {
     /// The session it last adopted or reported, if that is known.
     pub session: Option<Rc<Session>>,
     pub parameters: Parameters,
+    /// What its last adoption said.
+    pub write_locks: WriteLocks,
     /// As of its last ReadyForQuery.
     pub status: Status,
     pub has_begin: bool,
@@ -73,6 +77,7 @@ impl Backend {
             outgoing: Outbox::default(),
             partial: Vec::new(),
             session: None,
+            write_locks: WriteLocks::default(),
             parameters: Parameters::default(),
             status: Status::Idle,
             has_begin: false,
@@ -82,6 +87,12 @@ impl Backend {
             clock: 0,
             created: 0,
         }
+    }
+
+    /// Appends the call by which it adopts a session to `out`, which must then be sent to it.
+    pub fn put_adoption(&mut self, out: &mut Vec<u8>, adoption: Adoption) {
+        self.write_locks = adoption.write_locks;
+        put_function_call(out, ADOPT_OID, &codec::encode(&adoption));
     }
 
     pub fn new_slot(&mut self) -> Slot {

@@ -85,7 +85,7 @@ impl Conversation {
 
     /// Interrupts the backend. The transaction is not given up before the backend has answered,
     /// because it may have ended already, and a commit of temporary rows or of settings stands.
-    fn roll_back(&mut self, cause: Cause, error: Diagnostic) {
+    pub(super) fn roll_back(&mut self, cause: Cause, error: Diagnostic) {
         let only_adopts =
             self.expected.len() == 1 && matches!(self.expected[0].reply, Reply::Adopt);
         if matches!(self.phase, Phase::Serving) && !only_adopts {
@@ -317,7 +317,9 @@ impl Conversation {
     }
 
     pub(super) fn can_retry(&self) -> bool {
-        let is_allowed = |unit: &Unit| unit.retries < self.session.retries && unit.work < WORK_MAX;
+        let is_allowed = |unit: &Unit| {
+            unit.has_skipped_locks || unit.retries < self.session.retries && unit.work < WORK_MAX
+        };
         self.unit.as_ref().is_some_and(is_allowed)
     }
 
@@ -327,7 +329,7 @@ impl Conversation {
         let retried = cause.invites_retry() && self.can_retry();
         self.count_loss(cause, error.table.clone(), retried);
         if retried && let Some(unit) = &mut self.unit {
-            unit.retries += 1;
+            (unit.retries, unit.has_skipped_locks) = (unit.retries + 1, false);
             self.output.retract(unit.output_before);
             let elapsed = std::mem::take(&mut unit.elapsed);
             if elapsed >= NOTICE_AFTER {

@@ -3,8 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use interlock_link::resumed;
-use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target, put_function_call};
+use interlock_link::{Adoption, WriteLocks, resumed};
+use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target};
 use interlock_wire::{Diagnostic, put_message};
 
 use super::backend::{ADOPT_OID, OPEN_SESSION_OID, Slot};
@@ -33,7 +33,7 @@ impl Conversation {
             return Step::Again;
         }
         if !self.is_running() {
-            self.start_running(now);
+            self.start_running(self.write_locks(message.unread), now);
         }
         match request {
             Request::Query { text } => self.query(text, message, now),
@@ -111,11 +111,11 @@ impl Conversation {
 
     /// Queues the session and the deferred BEGIN, so that they leave in one write with the first
     /// statement. BEGIN goes without a Sync, so its reply comes back with that statement's too.
-    pub(super) fn start_running(&mut self, now: Duration) {
+    pub(super) fn start_running(&mut self, write_locks: WriteLocks, now: Duration) {
         let deferred = matches!(self.transaction, Transaction::Deferred);
         self.transaction =
             Transaction::Running(Running { began: now, deferred, ..Running::default() });
-        self.adopt();
+        self.adopt(write_locks);
         self.send_closures();
         match self.begin.take() {
             _ if !deferred => {}
@@ -150,12 +150,16 @@ impl Conversation {
         self.send(Request::Execute { portal: b"", rows_max: 0 }, Reply::Begin { plain });
     }
 
-    /// Makes the backend this client's session, unless it is that already.
-    pub(super) fn adopt(&mut self) {
+    /// Makes the backend this client's session, and tells it about the locks of its next
+    /// transaction. It sends nothing if the backend knows both.
+    pub(super) fn adopt(&mut self, write_locks: WriteLocks) {
         let backend = self.backend.as_mut().expect("a session is adopted by a backend");
         let same = |it: &Rc<_>| Rc::ptr_eq(it, &self.session) || it.state == self.session.state;
-        if !backend.session.as_ref().is_some_and(same) {
-            put_function_call(&mut backend.outgoing.bytes, ADOPT_OID, &self.session.state);
+        let state = (!backend.session.as_ref().is_some_and(same)).then_some(&*self.session.state);
+        if state.is_some() || backend.write_locks != write_locks {
+            let mut out = std::mem::take(&mut backend.outgoing.bytes);
+            backend.put_adoption(&mut out, Adoption { write_locks, state });
+            backend.outgoing.bytes = out;
             backend.session = Some(self.session.clone());
             self.expected.push_back(Expected { at: self.cursor.at, reply: Reply::Adopt });
         }

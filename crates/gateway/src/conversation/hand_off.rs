@@ -177,6 +177,8 @@ impl Conversation {
         let hand_off = handed_off.report();
         self.may_have_committed |=
             matches!(outcome, Ok(Verdict::Commit) | Err(CommitError::Unknown));
+        self.has_yielded &= outcome != Ok(Verdict::Commit);
+        self.has_yielded |= matches!(outcome, Ok(Verdict::Yielded { .. }));
         let (cause, error) = match outcome {
             Ok(Verdict::Commit) => {
                 return match hand_off.waiter {
@@ -262,7 +264,8 @@ impl Conversation {
             self.transaction = Transaction::Deferred;
         } else if self.backend.is_some() && self.session.pinned {
             // A LISTEN must take effect now, and not when the client next speaks.
-            self.adopt();
+            let write_locks = self.backend().write_locks;
+            self.adopt(write_locks);
             if !self.expected.is_empty() {
                 let running = Running { began: now, stalled: true, ..Running::default() };
                 self.transaction = Transaction::Running(running);

@@ -7,6 +7,7 @@
 //! - `hand_off` takes a commit to its verdict. `in_place` is for a backend that waits for it.
 //! - `ending` rolls a transaction back under its client, and runs a unit again. `postponing` and
 //!   `housekeeping` choose when its client is told, and `closing` ends the conversation.
+//! - `whole` chooses whether a transaction takes locks for its writes.
 //! - `preview`, `trip` and `convoy` are for transactions that want a hot row.
 
 mod backend;
@@ -34,12 +35,13 @@ mod step_limit;
 #[cfg(test)]
 mod tests;
 mod transaction;
+mod whole;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use backend::{ADOPT_OID, Backend, OPEN_SESSION_OID, Parameters};
+pub use backend::{Backend, OPEN_SESSION_OID, Parameters};
 pub use convoy::{Breakdown, deal};
 use interlock_link::{Abandoned, ClientState, Session};
 use interlock_replicator::Standing;
@@ -154,6 +156,8 @@ pub struct Conversation {
     has_savepoint: bool,
     /// The client's block has taken a lock in the group.
     has_locked: bool,
+    /// A write set has yielded to a holder, and none has committed since. Its retry joins the lock's queue.
+    has_yielded: bool,
     /// The block that was rolled back had changed a setting by which statements are parsed.
     has_own_parsing: bool,
     /// The block has failed, but no write has been told why, so its program may not know yet.
@@ -242,6 +246,7 @@ impl Conversation {
             bound_housekeeping: None,
             has_savepoint: false,
             has_locked: false,
+            has_yielded: false,
             has_own_parsing: false,
             is_error_due: false,
             is_ready: true,
@@ -445,12 +450,17 @@ impl Conversation {
     /// The running statement has turned out to be long.
     pub fn linger(&mut self) {
         if matches!(self.phase, Phase::Serving) {
-            self.unit.take_if(|unit| {
-                unit.is_long = true;
-                unit.has_notice
-            });
+            self.unit.iter_mut().for_each(|unit| unit.is_long = true);
+            self.show_progress();
         }
         self.interrupt_again();
+    }
+
+    /// Ends the unit of a long statement that has sent a notice.
+    fn show_progress(&mut self) {
+        if self.unit.as_ref().is_some_and(|it| it.is_long && it.has_notice) && self.may_end_unit() {
+            self.unit = None;
+        }
     }
 
     fn can_release(&self) -> bool {

@@ -133,7 +133,7 @@ impl Conversation {
             (Ok(()), None) => {}
             (Err(_), _) => self.terminate(&errors::backend_lost()),
         }
-        if self.output.held_bytes() > HELD_BYTES_MAX && matches!(self.phase, Phase::Serving) {
+        if self.output.held_bytes() > HELD_BYTES_MAX && self.is_serving() && self.may_end_unit() {
             self.output.overtake(HELD_BYTES_MAX / 2);
             self.show();
         }
@@ -222,6 +222,8 @@ impl Conversation {
                 self.show();
             }
             Report::Unrepeatable => self.show(),
+            Report::SkippedLocks => self.unit.iter_mut().for_each(|it| it.has_skipped_locks = true),
+            Report::NeedsLocks => self.roll_back(Cause::NeedsLocks, errors::needs_locks()),
             Report::Locked => self.has_locked |= self.is_serving(),
             Report::RolledBack { begin, has_own_parsing } => {
                 // A deferred BEGIN that was cut short has not set all its modes.
@@ -268,10 +270,8 @@ impl Conversation {
         };
         if wanted && self.is_serving() {
             self.pass_on_diagnostic(frame, self.shift());
-            self.unit.take_if(|unit| {
-                unit.has_notice = true;
-                unit.is_long
-            });
+            self.unit.iter_mut().for_each(|unit| unit.has_notice = true);
+            self.show_progress();
             // PostgreSQL sends a notice at once, with whatever came before it.
             if self.unit.is_none() {
                 self.output.release_rows();

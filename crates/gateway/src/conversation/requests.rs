@@ -15,7 +15,7 @@ use crate::{Cause, errors};
 
 /// Messages kept because they may have to be sent again. Past it a unit can no longer be run
 /// again, and a pipeline waits for its replies.
-const KEPT_BYTES_MAX: u64 = 256 << 10;
+pub const KEPT_BYTES_MAX: u64 = 256 << 10;
 
 /// The message at the cursor.
 #[derive(Clone, Copy)]
@@ -26,7 +26,8 @@ pub struct Message<'a> {
     pub done: &'a [u8],
     pub at: u64,
     pub length: usize,
-    /// What has arrived after it.
+    /// What has arrived from its start on, and after its end.
+    pub unread: &'a [u8],
     pub following: &'a [u8],
     /// How its statement starts, if it has or names one.
     pub head: Head,
@@ -223,6 +224,7 @@ impl Conversation {
             done,
             at,
             length,
+            unread,
             following: &unread[length..],
             head,
             statement_bytes,

@@ -211,7 +211,8 @@ impl Conversation {
                     }
                     self.statements.set(self.cursor.at, b"", unnamed);
                 }
-                (self.first, self.transaction) = (false, Transaction::None);
+                (self.first, self.has_yielded, self.transaction) =
+                    (false, false, Transaction::None);
                 (self.cursor, self.skip) = (Place::start_of(ride.end), Skip::Answered);
             }
             Arrival::Unknown => {

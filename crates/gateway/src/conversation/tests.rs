@@ -41,6 +41,7 @@ impl Script {
             parsing: 0,
             consistency,
             locking: false,
+            optimistic: true,
             retries: 1,
             idle_timeout_ms: 0,
             idle_in_block_timeout_ms: 0,
@@ -333,7 +334,7 @@ fn a_message_that_will_be_refused_does_not_wait_behind_its_own_adoption() {
 
     let (mut it, mut call) = (Script::local(), Vec::new());
     it.idle.as_mut().unwrap().session = None;
-    interlock_wire::frontend::put_function_call(&mut call, ADOPT_OID, b"");
+    interlock_wire::frontend::put_function_call(&mut call, backend::ADOPT_OID, b"");
     it.conversation.receive_from_client(&call);
     assert_eq!((it.client_gets().as_str(), it.idle.is_some()), ("E42501 ZI", true));
 }

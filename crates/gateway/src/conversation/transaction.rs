@@ -142,6 +142,8 @@ pub struct Unit {
     /// names of custom settings.
     pub session: Option<Rc<Session>>,
     pub retries: u32,
+    /// This attempt has written without locks, and so must be run again if it loses.
+    pub has_skipped_locks: bool,
     /// It has been put off a convoy.
     pub runs_alone: bool,
     /// A long statement's notices report its progress, so they are not held back.

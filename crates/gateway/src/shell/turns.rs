@@ -244,7 +244,7 @@ impl Client<'_> {
         self.contender.cues = cues;
         // With locking it queues for the row itself, and need not keep others waiting before that.
         keys.is_empty()
-            || self.conversation.session().locking
+            || self.conversation.session().locking && !self.conversation.will_skip_locks()
             || Box::pin(self.wait_for_turns(&keys)).await
     }
 

@@ -101,6 +101,7 @@ impl Client {
             parsing: 0,
             consistency: None,
             locking: false,
+            optimistic: false,
             retries: random.random_range(0..3),
             idle_timeout_ms: 0,
             idle_in_block_timeout_ms: 0,

@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use interlock_link::Session;
+use interlock_link::{Adoption, Session};
 use interlock_wire::Diagnostic;
 use interlock_wire::frontend::put_function_call;
 use interlock_wire::startup::Startup;
 
 use super::{Failure, pass_on};
-use crate::conversation::{ADOPT_OID, OPEN_SESSION_OID, Parameters};
+use crate::conversation::{OPEN_SESSION_OID, Parameters};
 use crate::errors;
 use crate::pool::{Purpose, RoleKey};
 use crate::shell::event_loop::{EventLoop, Seat};
@@ -59,7 +59,7 @@ pub(super) async fn open_session(
         return Ok(opened);
     }
     let mut calls = Vec::new();
-    put_function_call(&mut calls, ADOPT_OID, &[]);
+    backend.put_adoption(&mut calls, Adoption { write_locks: <_>::default(), state: Some(&[]) });
     put_function_call(&mut calls, OPEN_SESSION_OID, startup.encoded_pairs());
     backend.session = None;
     lease.socket.exchange(&calls, 2, &mut backend).await.map_err(failed)?;
