@@ -62,6 +62,9 @@ pub enum LockMode {
     /// Has every member's plain statements ask for a table in one mode, and is granted once they do. It
     /// conflicts with nothing.
     Watch,
+    /// A place at the head of a row's queue, which is taken before the snapshot. It is as strong as
+    /// [`NoKeyUpdate`](Self::NoKeyUpdate), and gives way to the backend that it is lent to.
+    Place,
 }
 
 /// PostgreSQL's modes for a table, weakest first.
@@ -111,7 +114,7 @@ impl LockMode {
     /// The mode of `SELECT ... FOR` that is as strong as a writer's. Any other is returned as it is.
     pub fn without_write(self) -> Self {
         match self {
-            Self::WriteNoKey | Self::UniqueValue => Self::NoKeyUpdate,
+            Self::WriteNoKey | Self::UniqueValue | Self::Place => Self::NoKeyUpdate,
             Self::WriteKey | Self::Rename => Self::Update,
             Self::KeyShareAtOnce => Self::KeyShare,
             mode => mode,
@@ -141,6 +144,7 @@ impl LockMode {
             Self::AdvisoryShared => "advisory shared",
             Self::AdvisoryExclusive => "advisory exclusive",
             Self::Turn => "turn",
+            Self::Place => "place",
             Self::Running => "running",
             Self::Completion => "completion",
             Self::StrongTable => "table lock",

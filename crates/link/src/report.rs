@@ -35,6 +35,8 @@ pub enum Report<'a> {
     Committed,
     /// The running statement has met another writer of the row with this key, and waits for it.
     Contended(Key),
+    /// It has waited in the group for a lock on the row with this key.
+    Queued(Key),
     /// A batch was rolled back before its commit.
     Abandoned(Abandoned),
     /// The statement of a [`Waiter`] has been canceled, or has timed out. It goes on waiting.

@@ -81,6 +81,14 @@ impl Graph {
                 self.passes.push(waiter);
                 continue;
             }
+            let wants_place = |&&party: &&Party| {
+                table.wanted(party, self.waits).is_some_and(|it| it.mode == LockMode::Place)
+            };
+            // Its transaction has not begun, and can do without.
+            if let Some(&party) = cycle.iter().find(wants_place) {
+                table.refuse(party, String::new());
+                continue;
+            }
             let only_queues =
                 |&&party: &&Party| matches!(self.blockers(table, party), Some(Blockers::Queue(_)));
             match cycle.iter().find(only_queues) {

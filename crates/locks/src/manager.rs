@@ -194,6 +194,7 @@ impl Manager {
             ToManager::Watching(version) => {
                 (link.watches.answered, link.unwatched_ticks) = (version, 0);
             }
+            ToManager::Lend(owner, pid) => self.table.lend(Party { member, owner }, pid),
             ToManager::Confirm => link.channel.send(ToProxy::Confirmed),
             ToManager::List => {
                 let rows: Vec<_> = self.table.list().take(LISTING_ROWS_MAX).collect();

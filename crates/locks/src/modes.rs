@@ -21,7 +21,7 @@ pub enum Kind {
 pub fn kind(mode: LockMode) -> Kind {
     match mode {
         KeyShare | Share | NoKeyUpdate | Update | WriteNoKey | WriteKey | UniqueValue => Kind::Row,
-        Rename | KeyShareAtOnce => Kind::Row,
+        Rename | KeyShareAtOnce | Place => Kind::Row,
         TableShared | TableExclusive => Kind::Table,
         AdvisoryShared | AdvisoryExclusive => Kind::Advisory,
         Turn => Kind::Turn,
@@ -56,6 +56,8 @@ pub fn conflicts(one: LockMode, other: LockMode) -> bool {
 pub fn claims_of(Lock { key, mode }: Lock) -> impl Iterator<Item = Claim> {
     let (own, reference) = (Claim::exclusive(key), || keys::reference(key));
     let claims = match mode.without_write() {
+        // Its own transaction may write without locks.
+        _ if mode == Place => [None, None],
         KeyShare => [None, Some(Claim::shared(reference()))],
         Share => [Some(Claim::shared(key)), None],
         // Every writer of a table shares its key.

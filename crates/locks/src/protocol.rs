@@ -49,6 +49,8 @@ pub enum ToManager {
     Declared,
     Acquire(LockRequest),
     Release(LockRelease),
+    /// The places of this owner are for the backend with this process id.
+    Lend(LockOwner, i32),
     /// Answered with [`ToProxy::Confirmed`], which shows that all before it is done.
     Confirm,
     /// Answered with the parts of a listing, and then like `Confirm`.

@@ -166,7 +166,9 @@ impl<W> Proxy<W> {
         for (&owner, account) in &self.accounts {
             let release = account.logged_release.as_ref();
             let stands = |it: &&Holding| !release.is_some_and(|by| by.covers(it.scope, it.number));
-            for holding in account.holdings.iter().filter(stands) {
+            // The new manager would not know whom a place is lent to, or whether that has used it.
+            let is_place = |it: &Holding| it.locks.iter().any(|it| it.mode == LockMode::Place);
+            for holding in account.holdings.iter().filter(stands).filter(|it| !is_place(it)) {
                 self.channel.send(ToManager::Declare(owner, holding.clone()));
             }
         }
@@ -229,6 +231,11 @@ impl<W> Proxy<W> {
         self.channel.send(ToManager::Acquire(request.clone()));
         let owner = request.owner;
         self.accounts.entry(owner).or_default().open = Some((request, waiter));
+    }
+
+    /// Has the places that `owner` holds give way to the backend with this process id.
+    pub fn lend(&mut self, owner: LockOwner, pid: i32) {
+        self.channel.send(ToManager::Lend(owner, pid));
     }
 
     pub fn release(&mut self, release: LockRelease) {

@@ -95,6 +95,8 @@ struct Entry {
     seen: Option<Party>,
     /// At how many looks in a row it was seen.
     looks: u32,
+    /// A request for a place has gone to the front, and none of those that it passed has had its lock since.
+    is_passed: bool,
 }
 
 impl Entry {
@@ -177,6 +179,8 @@ impl Entry {
         if stands_aside(mode) {
             self.found.insert(party, self.conflicting_holders(party, mode).collect());
         }
+        let passes = mode == LockMode::Place && !std::mem::replace(&mut self.is_passed, true);
+        let place = place.or(passes.then_some(0));
         self.queue.insert(place.unwrap_or_else(|| self.place_for(party, mode)), (party, mode));
     }
 
@@ -219,6 +223,8 @@ pub struct Table {
     held: FxHashMap<Party, Vec<Held>>,
     waiting: FxHashMap<Party, Waiting>,
     waits: u64,
+    /// The holder of the places that are lent to each backend, by its member and process id.
+    lenders: FxHashMap<(MemberId, i32), Party>,
     /// Members whose locks have made another skip one, since that was last asked.
     skipped_for: BTreeSet<MemberId>,
     /// For each member, through how many looks its recent turns have lasted.
@@ -248,6 +254,30 @@ impl Table {
         let party = Party { member, owner: request.owner };
         self.withdraw(party);
         self.settle();
+        let Some(&lender) = self.lenders.get(&(member, party.owner.pid)) else {
+            return self.start(party, request);
+        };
+        // No queue moves between the end of a place and the grant to its backend.
+        let is_used = |place: Lock| {
+            request.locks.iter().any(|it| it.key == place.key && conflicts(it.mode, place.mode))
+        };
+        self.drop_held(lender, false, |held| is_used(held.lock));
+        self.start(party, request);
+        // With a place that it has yet to use, its wait could close a cycle that the table does not see.
+        if self.waiting.contains_key(&party) {
+            self.drop_held(lender, false, |_| true);
+        }
+        self.settle();
+    }
+
+    /// Has the places that `lender` holds give way to the backend with this process id.
+    pub fn lend(&mut self, lender: Party, pid: i32) {
+        if self.held.contains_key(&lender) {
+            self.lenders.insert((lender.member, pid), lender);
+        }
+    }
+
+    fn start(&mut self, party: Party, request: LockRequest) {
         let granted_max = match request.policy {
             WaitPolicy::Block => return self.advance(party, request, 0, None),
             WaitPolicy::Skip { granted_max } => granted_max,
@@ -550,6 +580,9 @@ impl Table {
         }
         if held.is_empty() {
             self.held.remove(&party);
+            if party.owner.pid == 0 {
+                self.lenders.retain(|_, lender| *lender != party);
+            }
         }
         if let Some(looks) = turn_length {
             // One turn that is given up early says little.
@@ -565,13 +598,14 @@ impl Table {
             while let Some(entry) = self.entries.get_mut(&changed) {
                 let mut waiters = entry.queue.iter().enumerate().skip(place);
                 let found = waiters.find(|&(at, &(party, mode))| entry.admits(party, mode, at));
-                let Some((at, &(party, _))) = found else {
+                let Some((at, &(party, mode))) = found else {
                     if entry.holders.is_empty() && entry.queue.is_empty() {
                         self.entries.remove(&changed);
                     }
                     break;
                 };
                 entry.queue.remove(at);
+                entry.is_passed &= mode == LockMode::Place && !entry.queue.is_empty();
                 entry.found.remove(&party);
                 let waiting = self.waiting.remove(&party).expect("a party in a queue waits");
                 self.grant(party, waiting);
@@ -627,6 +661,53 @@ mod tests {
         assert_eq!(answered(&mut table), [12]);
         [11, 21, 31].into_iter().for_each(|serial| end(&mut table, serial));
         assert!(table.entries.is_empty() && table.held.is_empty());
+    }
+
+    /// Asks for rows in one mode. Owner 21 is the first of member 2, and its process id is its number.
+    fn ask_rows(table: &mut Table, serial: u64, mode: LockMode, keys: &[u64]) -> Party {
+        let pid = if mode == LockMode::Place { 0 } else { serial as i32 };
+        let party = Party { member: MemberId(serial / 10), owner: LockOwner { pid, serial } };
+        let locks = keys.iter().map(|&key| Lock { key: Key::from_hash(key), mode }).collect();
+        let (owner, scope, policy) = (party.owner, LockScope::Transaction, WaitPolicy::Block);
+        table.acquire(party.member, LockRequest { owner, number: 0, scope, policy, locks });
+        party
+    }
+
+    fn release_rows(table: &mut Table, Party { member, owner }: Party) {
+        let scope = LockScope::Transaction;
+        table.release(member, &LockRelease { owner, scope, requests: 0..=0, is_barrier: false });
+    }
+
+    #[test]
+    fn a_place_passes_the_queue_once_and_gives_way_to_its_backend() {
+        let mut table = Table::default();
+        let [first, second] = [11, 12].map(|it| ask_rows(&mut table, it, LockMode::Update, &[2]));
+        let place = ask_rows(&mut table, 21, LockMode::Place, &[2]);
+        release_rows(&mut table, first);
+        table.lend(place, 22);
+        let backend = ask_rows(&mut table, 22, LockMode::WriteNoKey, &[2]);
+        let next_place = ask_rows(&mut table, 31, LockMode::Place, &[2]);
+        [backend, second, next_place].into_iter().for_each(|it| release_rows(&mut table, it));
+        assert_eq!(answered(&mut table), [11, 21, 22, 12, 31]);
+        assert!(table.entries.is_empty() && table.lenders.is_empty());
+    }
+
+    #[test]
+    fn a_place_is_in_no_deadlock() {
+        let mut table = Table::default();
+        ask_rows(&mut table, 11, LockMode::Update, &[2]);
+        let place = ask_rows(&mut table, 21, LockMode::Place, &[4]);
+        table.lend(place, 22);
+        ask_rows(&mut table, 11, LockMode::Update, &[4]);
+        ask_rows(&mut table, 22, LockMode::Update, &[2]);
+        assert_eq!(answered(&mut table), [11, 21, 11]);
+
+        ask_rows(&mut table, 31, LockMode::Place, &[6, 2]);
+        let closer = ask_rows(&mut table, 11, LockMode::Update, &[6]);
+        crate::deadlock::Graph::new(u64::MAX).break_cycles_through(&mut table, closer);
+        assert!(
+            matches!(&table.decisions[..], [it] if it.party.owner.serial == 31 && it.outcome.is_err())
+        );
     }
 
     #[test]

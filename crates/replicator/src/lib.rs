@@ -25,6 +25,7 @@ mod hand_offs;
 mod history;
 mod jobs;
 mod locks;
+mod places;
 mod postgres;
 mod screening;
 mod sequences;
@@ -53,6 +54,7 @@ use interlock_writeset::{
 };
 pub use jobs::{JobError, JobStatus, Vote};
 pub use locks::{KeptLocks, Tenure, Turn};
+pub use places::Place;
 pub use screening::Writes;
 pub use stats::{MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
@@ -262,6 +264,12 @@ impl Replicator {
     /// sees all earlier turns.
     pub async fn turn(&self, keys: &[Key]) -> Result<Turn, CommitError> {
         Turn::take(&self.shared, keys).await
+    }
+
+    /// Waits for a place at the rows with these keys, one after the other. A snapshot taken then sees
+    /// all their earlier holders' commits.
+    pub async fn place(&self, rows: &[Key]) -> Option<Place> {
+        Place::take(&self.shared, rows).await
     }
 
     /// Takes over the locks of a transaction that has been handed off, unless they are gone. If

@@ -93,7 +93,7 @@ impl Locks {
     }
 
     /// Calls the proxy, and then sends its notes and its answers.
-    fn with<R>(&self, call: impl FnOnce(&mut Proxy<Waiter>) -> R) -> R {
+    pub fn with<R>(&self, call: impl FnOnce(&mut Proxy<Waiter>) -> R) -> R {
         let mut proxy = self.proxy.lock();
         let serial = |proxy: &Proxy<_>| proxy.watchlist().map(|it| it.serial);
         let (before, result) = (serial(&proxy), call(&mut proxy));

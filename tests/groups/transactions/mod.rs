@@ -19,6 +19,7 @@ mod lock_limits;
 mod lock_manager;
 pub mod lock_queues;
 mod locking;
+mod mixed_modes;
 mod moving_rows;
 mod outcomes;
 mod outside_effects;

@@ -102,7 +102,7 @@ unsafe fn locked(
                 unlocked::note_write();
                 return write();
             }
-            let attempt = guarded(|| rows::begin(relation, operation));
+            let attempt = begin_when_free(relation, operation);
             let result = write();
             guarded(|| attempt.end(result));
             result
@@ -112,6 +112,27 @@ unsafe fn locked(
             Operation::Update(tid, _) => local::after_writer(relation, tid, XLTW_Update, write),
             Operation::Delete(tid) => local::after_writer(relation, tid, XLTW_Delete, write),
             _ => write(),
+        }
+    }
+}
+
+/// Takes the locks of a write. A writer on this member that has the row without a lock is waited for
+/// without one too, or it would hold up the whole group for as long as it is idle.
+///
+/// # Safety
+/// As for [`locked`].
+unsafe fn begin_when_free(relation: Relation, operation: Operation) -> Attempt {
+    // SAFETY: as the caller promises.
+    unsafe {
+        loop {
+            let attempt = guarded(|| rows::begin(relation, operation));
+            let row = operation.row().filter(|_| attempt.outcome == Outcome::Granted);
+            let Some(taken) = row.and_then(|tid| guarded(|| local::being_written(relation, tid)))
+            else {
+                return attempt;
+            };
+            guarded(|| attempt.end(TM_Result::TM_WouldBlock));
+            local::after_writer(relation, taken, XLTW_Update, || ());
         }
     }
 }

@@ -68,6 +68,19 @@ pub unsafe fn after_writer<R>(
     }
 }
 
+/// The newest version of the row at `tid`, if another transaction that is still running has written it.
+///
+/// # Safety
+/// As for [`after_writer`].
+pub unsafe fn being_written(relation: Relation, tid: ItemPointerData) -> Option<ItemPointerData> {
+    // SAFETY: as the caller promises, and the statement's snapshot keeps newer versions.
+    unsafe {
+        let newest = newest_version(relation, tid);
+        let (writer, _) = last_writer(relation, newest)?;
+        pg_sys::TransactionIdIsInProgress(writer).then_some(newest)
+    }
+}
+
 /// Waits for the verdict on a writer of this version that has been handed off. Returns false
 /// instead, if it must not wait.
 ///

@@ -160,6 +160,10 @@ fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
     if let Some(lock) = locks.iter().find(is_to_write).filter(|_| grant.has_waited) {
         report_contention(|| lock.key);
     }
+    let is_on_row = |lock: &&Lock| lock.mode.without_write() <= LockMode::Update;
+    if let Some(lock) = locks.iter().find(is_on_row).filter(|_| grant.has_waited) {
+        crate::session::tell_gateway(&Report::Queued(lock.key));
+    }
     // SAFETY: a transaction is running.
     let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
     let is_first_lock = !grant.granted.is_empty() && STATE.with(|it| it.first_requests.is_empty());

@@ -328,7 +328,7 @@ impl Attempt {
 }
 
 impl Operation<'_> {
-    fn row(self) -> Option<ItemPointerData> {
+    pub fn row(self) -> Option<ItemPointerData> {
         match self {
             Self::Insert(..) => None,
             Self::Update(tid, _) | Self::Delete(tid) | Self::Lock(tid, ..) => Some(tid),

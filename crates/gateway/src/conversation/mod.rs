@@ -213,6 +213,7 @@ pub struct Conversation {
     losses: Vec<Loss>,
     abandoned: Option<Abandoned>,
     contended: Option<Key>,
+    queued: Option<Key>,
     /// What came with the last hand-off, until the shell takes it.
     fence: Option<FenceId>,
     locks: Option<HeldLocks>,
@@ -280,6 +281,7 @@ impl Conversation {
             losses: Vec::new(),
             abandoned: None,
             contended: None,
+            queued: None,
             fence: None,
             locks: None,
             xid: None,
@@ -440,6 +442,11 @@ impl Conversation {
     /// The last row that a statement has waited for.
     pub fn take_contended(&mut self) -> Option<Key> {
         self.contended.take()
+    }
+
+    /// The last row whose lock it has waited for in the group.
+    pub fn take_queued(&mut self) -> Option<Key> {
+        self.queued.take()
     }
 
     /// The tables of a batch that was rolled back before its commit.

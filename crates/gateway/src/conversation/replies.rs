@@ -216,6 +216,7 @@ impl Conversation {
             }
             Report::Reading(reading) => self.backend().reading = reading,
             Report::Contended(row) => self.contended = Some(row),
+            Report::Queued(row) => self.queued = Some(row),
             Report::Abandoned(tables) => self.abandoned = Some(tables),
             Report::IndexLogged => {
                 self.running().index_logged = true;

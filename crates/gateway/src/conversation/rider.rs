@@ -88,7 +88,10 @@ impl Conversation {
     pub fn board(&mut self) -> Option<Trip> {
         let unit = self.unit.as_ref().filter(|it| it.start == self.cursor && !it.runs_alone)?;
         // So that a convoy's loss is never the one that its client is told of.
-        if unit.retries >= RIDES_MAX.min(self.session.retries) || self.cursor.skip > 0 {
+        if unit.retries >= RIDES_MAX.min(self.session.retries)
+            || self.cursor.skip > 0
+            || self.has_yielded
+        {
             return None;
         }
         let (mut trip, ride) = match (&self.transaction, self.ahead().next()?.0) {
@@ -211,8 +214,7 @@ impl Conversation {
                     }
                     self.statements.set(self.cursor.at, b"", unnamed);
                 }
-                (self.first, self.has_yielded, self.transaction) =
-                    (false, false, Transaction::None);
+                (self.first, self.transaction) = (false, Transaction::None);
                 (self.cursor, self.skip) = (Place::start_of(ride.end), Skip::Answered);
             }
             Arrival::Unknown => {

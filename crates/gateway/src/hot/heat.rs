@@ -48,6 +48,8 @@ pub enum Retry {
 struct Row {
     losses: u32,
     hot_until: Duration,
+    /// Until then it counts as locked by transactions that take no turns.
+    locked_until: Duration,
 }
 
 #[derive(Default)]
@@ -104,6 +106,26 @@ impl Heat {
     /// that their losses may never be frequent, though each wastes the time of all who wait.
     pub fn lost_in_turn(&mut self, claim: Claim, now: Duration) {
         (0..HOT_LOSSES_MIN).for_each(|_| self.lost(claim, now));
+    }
+
+    /// A transaction has lost this row to the holder of its lock.
+    pub fn lost_to_holder(&mut self, key: Key, now: Duration) {
+        if let Some(row) = self.rows.get_mut(&key) {
+            row.locked_until = now + self.pace.stretch(COOLS_AFTER);
+        }
+    }
+
+    /// Those of these rows at which a turn is not enough, so that its holder needs a place too.
+    pub fn locked_among(&self, keys: &[Key], now: Duration) -> Vec<Key> {
+        let is_locked = |key: &Key| self.rows.get(key).is_some_and(|row| row.locked_until > now);
+        keys.iter().copied().filter(is_locked).collect()
+    }
+
+    /// No place was to be had at these rows. Their holder is idle, and best waited for at the write.
+    pub fn missed_place(&mut self, keys: &[Key]) {
+        for key in keys {
+            self.rows.entry(*key).and_modify(|row| row.locked_until = Duration::ZERO);
+        }
     }
 
     /// Somebody has had to wait for a turn at this row, or for one in which it wrote this row.

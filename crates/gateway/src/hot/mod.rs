@@ -6,9 +6,11 @@ mod escalation;
 mod fingerprints;
 mod heat;
 mod pace;
+mod starvation;
 
 pub use convoy_queues::{Conductor, Lines};
 pub use escalation::{Enclosure, Siege};
 pub use fingerprints::{Cue, Cues};
 pub use heat::{COOLS_AFTER, Heat, Retry};
 pub use pace::Pace;
+pub use starvation::{PLACE_PATIENCE, Starvation};

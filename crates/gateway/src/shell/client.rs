@@ -174,6 +174,7 @@ impl<'a> Client<'a> {
     }
 
     pub fn lease(&mut self, (lease, backend): (Lease, Box<Backend>)) {
+        self.contender.lend_place(&lease);
         self.lease = Some(lease);
         self.doubt.inspect(|it| it.restrain(self.seat));
         self.conversation.lease(backend);
@@ -395,11 +396,14 @@ impl<'a> Client<'a> {
         if let Some(row) = self.conversation.take_contended() {
             self.contender.waited(&self.attachment.hot, row);
         }
+        if let Some(row) = self.conversation.take_queued() {
+            self.contender.starvation.waited(row);
+        }
         if let Some(tables) = self.conversation.take_abandoned() {
             self.contender.siege.abandoned(tables);
         }
         while let Some(loss) = self.conversation.take_loss() {
-            self.contender.lost(loss.cause);
+            self.contender.lost(&self.attachment.hot, loss.cause);
             self.seat.home.stats().record_loss(loss);
         }
     }

@@ -10,18 +10,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use interlock_link::Session;
-use interlock_replicator::{CommitError, KeptLocks, Turn, Undecided, Writes};
+use interlock_replicator::{CommitError, KeptLocks, Place, Turn, Undecided, Writes};
 use interlock_wire::startup::CancelKey;
 use interlock_writeset::{Key, Verdict};
 use tokio::sync::oneshot;
+use tokio::time::error::Elapsed;
+use tokio::time::timeout;
 
 use super::client::Client;
 use super::event_loop::{EventLoop, Seat};
 use super::lease::{Committing, Lease, PoolRole};
-use super::turns::{claims_of, commit_past_fences, queue_for};
+use super::turns::{claims_of, commit_past_fences, lend, queue_for};
 use super::{Attachment, now};
 use crate::conversation::{Arrival, Breakdown, Conversation, Need, Trip, deal};
-use crate::hot::{Conductor, Cue, Cues};
+use crate::hot::{Conductor, Cue, Cues, PLACE_PATIENCE};
 use crate::pool::{Purpose, RoleKey};
 use crate::stats::Loss;
 use crate::{Cause, Stage};
@@ -113,15 +115,17 @@ impl Convoy {
         let seat = Seat::take(self.home.clone()).await;
         // Out of service there are no turns, and the convoy finds that out like any transaction.
         let turn = queue_for(&self.attachment, &self.route.keys).await.ok();
+        let place = self.wait_for_place().await;
         let (mut riders, next) = self.attachment.hot.lines.lock().depart(&self.route);
         self.send_for(next);
+        let Ok(place) = place else { return dismiss(riders, || Arrival::Alone) };
         for _ in 0..RUNS_MAX {
             riders.retain(|rider| !rider.arrival.is_closed());
             if riders.is_empty() {
                 return;
             }
             let trips: Vec<_> = riders.iter().map(|rider| &rider.trip).collect();
-            match self.run(&seat, &trips).await {
+            match self.run(&seat, &trips, place.as_ref()).await {
                 Ok((handed_off, arrivals)) => {
                     return self.certify(handed_off, turn, riders, arrivals).await;
                 }
@@ -142,6 +146,17 @@ impl Convoy {
         self.put_back(riders);
     }
 
+    /// Takes a place at those of its rows that others lock without a turn. Fails if a holder is idle.
+    async fn wait_for_place(&self) -> Result<Option<Place>, Elapsed> {
+        let Attachment { replicator, hot, .. } = &*self.attachment;
+        let rows = hot.with(|heat| heat.locked_among(&self.route.keys, now()));
+        if rows.is_empty() {
+            return Ok(None);
+        }
+        let place = timeout(hot.pace().stretch(PLACE_PATIENCE), replicator.place(&rows)).await;
+        place.inspect_err(|_| hot.with(|heat| heat.missed_place(&rows)))
+    }
+
     fn put_back(&self, riders: Vec<Rider>) {
         let conductor = self.attachment.hot.lines.lock().put_back(&self.route, riders);
         self.send_for(conductor);
@@ -152,11 +167,14 @@ impl Convoy {
         &self,
         seat: &Seat,
         trips: &[&Trip],
+        place: Option<&Place>,
     ) -> Result<(Option<HandedOff>, Vec<Arrival>), Breakdown> {
         let conversation = Conversation::convoy(&self.session, trips, rand::random());
         let mut client = Client::new(seat, &self.attachment, self.role.id, None, conversation);
         let leased = Lease::take(seat, &self.role, Purpose::Turn).await;
-        client.lease(leased.map_err(|_| Breakdown::Whole)?);
+        let leased = leased.map_err(|_| Breakdown::Whole)?;
+        place.into_iter().for_each(|place| lend(place, &leased.0));
+        client.lease(leased);
 
         let time_max = self.attachment.hot.pace().stretch(RUN_TIME_MAX);
         let (mut expiry, mut is_cut_off) = (pin!(tokio::time::sleep(time_max)), false);
@@ -206,7 +224,10 @@ impl Convoy {
                 match commit_past_fences(&self.attachment, write_set, writes, turn, rows).await {
                     Ok(Verdict::Commit) => None,
                     Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => Some(Cause::Fenced),
-                    Ok(Verdict::Yielded { .. }) => Some(Cause::Yielded),
+                    Ok(Verdict::Yielded { key, .. }) => {
+                        hot.with(|heat| heat.lost_to_holder(key, now()));
+                        Some(Cause::Yielded)
+                    }
                     Ok(_) => Some(Cause::Conflict),
                     Err(CommitError::Unknown) => return dismiss(riders, || Arrival::Unknown),
                     Err(_) => return dismiss(riders, || Arrival::Alone),

@@ -1,4 +1,4 @@
-//! Gets a client's transaction the turns, the convoy or the fence that `hot` advises, and reports
+//! Gets a client's transaction the turns, the place, the convoy or the fence that `hot` advises, and reports
 //! back what came of it.
 
 use std::pin::{Pin, pin};
@@ -8,17 +8,17 @@ use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_replicator::{CommitError, Fence, Turn, Undecided, Writes};
+use interlock_replicator::{CommitError, Fence, Place, Turn, Undecided, Writes};
 use interlock_writeset::{Claim, FenceId, Key, Mode, Verdict, WriteSet, codec};
 use parking_lot::Mutex;
 use tokio::time::{Sleep, sleep, timeout};
 
 use super::client::Client;
 use super::convoy::{Rider, Route};
-use super::lease::PoolRole;
+use super::lease::{Lease, PoolRole};
 use super::{Attachment, now};
 use crate::conversation::Need;
-use crate::hot::{COOLS_AFTER, Cues, Enclosure, Heat, Lines, Pace, Retry, Siege};
+use crate::hot::{COOLS_AFTER, Cues, Enclosure, Heat, Lines, Pace, Retry, Siege, Starvation};
 use crate::{Cause, Stage};
 
 /// A transaction that has not reached its commit by then goes on without its turns. Other members
@@ -26,7 +26,7 @@ use crate::{Cause, Stage};
 /// [`HotRows::turn_time_max`] for a slow member.
 const TURN_TIME_MAX: Duration = Duration::from_millis(40);
 
-/// Likewise for a batch and its fence, which keeps others waiting for as long as it stands.
+/// Likewise for a batch and its fence, which keeps others waiting for as long as it stands, and for a place.
 const FENCE_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// A transaction that has queued this long for a row gets 53000. That is thousands ahead of it.
@@ -86,7 +86,10 @@ pub struct Contender {
     /// When the running transaction got its turns, even if it has given them up since.
     turn_began: Option<Duration>,
     pub siege: Siege,
+    pub starvation: Starvation,
     advantage: Option<Box<Advantage>>,
+    /// It outlasts the turn, which may be over before the transaction comes to its row.
+    place: Option<(Place, Pin<Box<Sleep>>)>,
 }
 
 /// What the running transaction keeps others waiting with. Dropping it lets them go.
@@ -98,11 +101,21 @@ struct Advantage {
 
 impl Contender {
     pub fn keeps_others_waiting(&self) -> bool {
-        self.advantage.is_some()
+        self.advantage.is_some() || self.place.is_some()
     }
 
     pub fn poll_expiry(&mut self, cx: &mut Context) {
         self.advantage.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
+        self.place.take_if(|(_, expiry)| expiry.as_mut().poll(cx).is_ready());
+    }
+
+    pub fn lend_place(&self, lease: &Lease) {
+        self.place.iter().for_each(|(place, _)| lend(place, lease));
+    }
+
+    /// The connection's run of losses is over.
+    fn forget_losses(&mut self) {
+        (self.siege, self.starvation) = Default::default();
     }
 
     fn hold(&mut self, turn: Option<Turn>, fence: Option<Fence>, time_max: Duration) {
@@ -118,21 +131,24 @@ impl Contender {
         self.awaited = Some(row);
     }
 
-    pub fn lost(&mut self, cause: Cause) {
+    pub fn lost(&mut self, hot: &HotRows, cause: Cause) {
         if matches!(cause, Cause::LocalConflict | Cause::Preempted) {
             (self.cues, self.retry) = (
                 Cues::default(),
                 self.awaited.take().map_or(Retry::AfterLoss, Retry::AfterConflict),
             );
             self.siege.lost(&[]);
+            if let Some(row) = self.starvation.lost() {
+                hot.with(|heat| heat.lost_to_holder(row, now()));
+            }
         }
     }
 
     /// The transaction has ended without a write set.
     pub fn ended(&mut self, hot: &HotRows) {
-        self.advantage = None;
+        (self.advantage, self.place) = (None, None);
         if self.retry == Retry::No {
-            self.siege = Siege::default();
+            self.forget_losses();
         }
         let cues = std::mem::take(&mut self.cues);
         if !cues.is_empty() {
@@ -157,6 +173,11 @@ pub async fn queue_for(attachment: &Attachment, keys: &[Key]) -> Result<Turn, Co
         keep_hot();
     }
     Ok(turn)
+}
+
+/// Has a place give way to the backend that its transaction runs on.
+pub fn lend(place: &Place, lease: &Lease) {
+    lease.socket.process.pid.get().into_iter().for_each(|pid| place.lend(pid));
 }
 
 /// Commits a write set, and submits it again while a fence turns it away, for about as long as a
@@ -218,7 +239,7 @@ impl Client<'_> {
     pub(super) async fn contend(&mut self, role: &PoolRole) -> bool {
         let hot = &self.attachment.hot;
         (self.contender.advantage, self.contender.awaited) = (None, None);
-        self.contender.turn_began = None;
+        (self.contender.turn_began, self.contender.place) = (None, None);
         if !hot.any.load(Relaxed) && !self.contender.siege.has_begun() {
             return true;
         }
@@ -241,14 +262,23 @@ impl Client<'_> {
             Box::pin(self.ride(trip, cues, keys, role)).await;
             return false;
         }
+        let is_rerun = self.conversation.is_retrying();
+        let mut rows = self.contender.starvation.rows_for(cues.iter().next(), is_rerun).to_vec();
         self.contender.cues = cues;
         // With locking it queues for the row itself, and need not keep others waiting before that.
-        keys.is_empty()
-            || self.conversation.session().locking && !self.conversation.will_skip_locks()
-            || Box::pin(self.wait_for_turns(&keys)).await
+        let queues = self.conversation.session().locking && !self.conversation.will_skip_locks();
+        if !keys.is_empty() && !queues {
+            if !Box::pin(self.wait_for_turns(&keys)).await {
+                return false;
+            }
+            if rows.is_empty() && !is_rerun {
+                rows = hot.with(|heat| heat.locked_among(&keys, super::now()));
+            }
+        }
+        rows.is_empty() || Box::pin(self.wait_for_place(&rows)).await
     }
 
-    // If either of these two fails, the member is out of service, which the transaction will be
+    // If one of these fails, the member is out of service, which the transaction will be
     // told in the usual way.
 
     async fn raise_fence(&mut self, enclosure: Enclosure) -> bool {
@@ -289,6 +319,23 @@ impl Client<'_> {
         true
     }
 
+    async fn wait_for_place(&mut self, rows: &[Key]) -> bool {
+        let Attachment { replicator, hot, .. } = &**self.attachment;
+        let (began, patience) = (now(), self.contender.starvation.patience());
+        let waited =
+            self.during(Need::Backend, pin!(timeout(patience, replicator.place(rows)))).await;
+        self.seat.home.record(Stage::Turn, now() - began);
+        match waited {
+            Some(Ok(Some(place))) => {
+                self.contender.place = Some((place, Box::pin(sleep(FENCE_TIME_MAX.max(patience)))));
+            }
+            Some(Ok(None)) => self.contender.starvation.was_refused(),
+            Some(Err(_)) => hot.with(|heat| heat.missed_place(rows)),
+            None => return false,
+        }
+        true
+    }
+
     /// Gets the verdict. The turns pass on right behind the write set.
     pub(super) async fn certify(
         &mut self,
@@ -324,8 +371,9 @@ impl Client<'_> {
                 None => write_set = codec::encode(&WriteSet { fence: Some(id), ..set }).into(),
             }
         }
+        let place = self.contender.place.take();
         let outcome = if self.conversation.is_job() {
-            drop(turn);
+            drop((turn, place));
             Box::pin(self.commit_job(&write_set)).await?
         } else {
             let (writes, rows) = (self.conversation.writes(), self.rows.take());
@@ -336,16 +384,21 @@ impl Client<'_> {
             Ok(Verdict::Conflict { claim, key, .. } | Verdict::Yielded { claim, key }) => {
                 let set = decode(&write_set);
                 if let Some((_, claim)) = set.all_claims().nth(claim as usize) {
-                    hot.with(|heat| match turn_began {
-                        Some(_) => heat.lost_in_turn(claim, now()),
-                        None => heat.lost(claim, now()),
+                    hot.with(|heat| match (&outcome, turn_began) {
+                        // Once is enough, since its client may try again through another connection.
+                        (Ok(Verdict::Yielded { .. }), _) => {
+                            heat.lost_in_turn(claim, now());
+                            heat.lost_to_holder(key, now());
+                        }
+                        (_, Some(_)) => heat.lost_in_turn(claim, now()),
+                        (_, None) => heat.lost(claim, now()),
                     });
                 }
                 self.contender.retry = Retry::AfterConflict(key);
                 self.contender.siege.lost(&set.claims);
             }
             Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => {}
-            _ => self.contender.siege = Siege::default(),
+            _ => self.contender.forget_losses(),
         }
         Some(outcome)
     }
