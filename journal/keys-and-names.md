@@ -37,7 +37,8 @@ A function that needs `public` would pass `CREATE INDEX` on an empty table, and 
 
 The same reading decides, at each write, whether an index from an older build may be used. So nothing that is created later may change the answer, or it would stop sales:
 
-- A stranger's object counts only if it is older than the function. Otherwise a function `public.if()` would stop a table.
+- An object counts only if its owner has the rights of the function's, or of the database's. Otherwise a stranger's `public.if()` would stop a table.
+  At first a stranger's object counted too if it was older than the function, but a stranger can rename an old one.
 - A namesake of a built-in counts only if the function has values of its types. Otherwise every `=` would, once `citext` is installed.
 - One that takes only built-in types must also be older. Otherwise `CREATE EXTENSION pg_trgm` would stop a checksum that uses `%`.
 

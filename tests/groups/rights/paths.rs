@@ -723,6 +723,7 @@ fn a_strangers_function_is_not_called_for_an_index_that_exposes_oids_and_stops_n
     let group = Group::start(3);
     group.run(&format!(
         "{PARTNER}; GRANT CREATE ON SCHEMA public TO partner; CREATE SCHEMA agency;
+         CREATE FUNCTION own.older() RETURNS int RETURN 1; ALTER FUNCTION own.older OWNER TO partner;
          CREATE FUNCTION agency.fold(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
              AS 'BEGIN IF (v IS NULL) THEN RETURN NULL; END IF; RETURN lower(v); END';
          CREATE TABLE agency.booking (name varchar, kind regclass DEFAULT 'pg_class');
@@ -734,6 +735,7 @@ fn a_strangers_function_is_not_called_for_an_index_that_exposes_oids_and_stops_n
                  AS $$ BEGIN RAISE 'ran as %', current_user; END $$"
         ));
     }
+    partner(&group, 1).run("ALTER FUNCTION own.older RENAME TO if");
     let owner = group.synchronized(2);
     for path in ["agency", "public, agency"] {
         owner.run(&format!("SET search_path = {path}; INSERT INTO booking VALUES ('Ann')"));

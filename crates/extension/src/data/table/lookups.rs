@@ -2,7 +2,7 @@
 //!
 //! A body that is a string is read only when it runs, and PL/pgSQL's only branch by branch. So this goes by
 //! its tokens. A name that it misses fails when it is reached, or has its built-in meaning for everybody.
-//! What a stranger creates later never counts, or any role could stop the writes to a table.
+//! Only the objects of the function's owner and the database's count, or any role could stop a table's writes.
 
 use std::ffi::{CStr, c_void};
 use std::rc::Rc;
@@ -227,16 +227,17 @@ impl Reader {
         objects.retain(|it| {
             // SAFETY: these only look up a schema and roles.
             let (schema, is_temporary, is_trusted) = unsafe {
-                let is_trusted = pg_sys::has_privs_of_role(it.owner, self.function.proowner);
+                let owners = [self.function.proowner, sys::ROLE_PG_DATABASE_OWNER];
+                let is_trusted =
+                    owners.into_iter().any(|role| pg_sys::has_privs_of_role(it.owner, role));
                 let schema = word(pg_sys::get_namespace_name(it.schema));
                 (schema, pg_sys::isAnyTempNamespace(it.schema), is_trusted)
             };
-            let is_older = it.oid.to_u32() < self.function.oid.to_u32();
             match &mention.schema {
-                _ if it.is_builtin() || is_temporary => false,
-                Some(named) => named == schema && (is_trusted || is_older),
-                None if has_builtin => is_trusted && self.may_prefer(it, is_older),
-                None => !is_parameter && (is_trusted || is_older),
+                _ if it.is_builtin() || is_temporary || !is_trusted => false,
+                Some(named) => named == schema,
+                None if has_builtin => self.may_prefer(it),
+                None => !is_parameter,
             }
         });
         objects
@@ -244,7 +245,8 @@ impl Reader {
 
     /// Whether a namesake of something built in is for values that the function has. One that takes only
     /// built-in types must be older than the function, so that a new extension stops no writes.
-    fn may_prefer(&self, overload: &Object, is_older: bool) -> bool {
+    fn may_prefer(&self, overload: &Object) -> bool {
+        let is_older = overload.oid.to_u32() < self.function.oid.to_u32();
         let has = |it: &Oid| self.types.contains(it);
         let added = Vec::from_iter(overload.takes.iter().filter(|&&it| !is_founding(it)));
         match added.is_empty() {
