@@ -67,6 +67,21 @@ The maintenance worker logged such keys at first. One run in a few lost that lin
 
 The tests of the comparisons now expect the refusal, and then the right rows once the function has a path. Ten were renamed, because their names spoke of comparing or of the open bugs.
 
+## What it costs
+
+CPU time of PostgreSQL for each row, in microseconds. Release builds of de37ec2 and of this change, one member, writes without locks, three runs of each in turn on a very busy machine.
+Each run inserts 20,000 rows under a unique index on `lower(v)` or a wrapper of it, and calls that on 200,000 values in a query. The new build has other changes too, so the first row is the control.
+
+| The index's function | Insert, before | Insert, now | Query, before | Query, now |
+|---|--:|--:|--:|--:|
+| Built in | 16.1, 15.5, 16.5 | 14.7, 16.0, 16.3 | 0.7, 0.6, 0.7 | 0.6, 0.7, 0.7 |
+| SQL, which was inlined | 23.5, 21.5, 29.7 | 30.6, 33.0, 30.7 | 0.7, 0.5, 0.6 | 4.9, 6.2, 6.4 |
+| PL/pgSQL | 18.5, 16.1, 20.1 | 21.2, 26.2, 23.6 | 1.0, 1.2, 1.5 | 4.2, 4.8, 4.7 |
+| PL/pgSQL, with another schema on the path | 23.9, 26.0, 28.1 | 21.8, 23.8, 26.7 | | |
+
+So each call costs 3 to 6 µs more. We did not profile it, and take most of that to be the setting and resetting of the path. A scan that calls such a function for every row is four to twelve times slower.
+A `RETURN` body that calls only built-in functions is still inlined. Only a writer whose paths used to be compared gains. We had guessed one or two microseconds.
+
 ## Limits
 
 - A function's own `SET search_path` is believed, though a schema on it may gain an overload later. That is so in PostgreSQL too.
