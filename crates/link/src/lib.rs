@@ -42,7 +42,7 @@ pub use lock::{
 };
 pub use report::{
     Abandoned, Adoption, Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Reading,
-    Report, Resume, Session, UNKNOWN_STATEMENT_SQLSTATE, Waiter, WriteLocks,
+    Report, Resume, Session, UNKNOWN_STATEMENT_SQLSTATE, Waiter, WriteLocks, Writes,
 };
 
 /// The superuser that the member itself connects as. No client may log in as it.

@@ -96,8 +96,7 @@ pub struct HandOff<'a> {
     pub fence: Option<FenceId>,
     /// Likewise its locks, which are the receiver's to release.
     pub locks: Option<HeldLocks>,
-    /// It has written rows without locking them, and so yields to the holders of locks.
-    pub is_unlocked: bool,
+    pub writes: Writes,
     /// Its id in this PostgreSQL, if other writers of its rows will ask for its verdict.
     pub xid: Option<u32>,
     /// Which table each claim came from, for error messages: runs of claims, each given by its
@@ -114,6 +113,15 @@ pub struct HandOff<'a> {
     /// If there is one, the backend itself goes on after the verdict, and `resume` does not apply.
     #[serde(borrow)]
     pub waiter: Option<Waiter<'a>>,
+}
+
+/// Whether a transaction took locks for what it wrote. If not, it yields to the holders of locks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Writes {
+    Locked,
+    /// A statement had too many rows to lock them all.
+    PartlyLocked,
+    Unlocked,
 }
 
 /// A backend that has rolled back already, and waits for the verdict in the middle of its commit.

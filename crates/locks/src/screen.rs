@@ -6,7 +6,7 @@ use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
 use interlock_certifier::{Mark, Stamp};
-use interlock_writeset::{Claim, LockOwner, MemberId, Position};
+use interlock_writeset::{Claim, Key, LockOwner, MemberId, Position};
 use rustc_hash::FxHashMap;
 
 use crate::table::Party;
@@ -29,6 +29,8 @@ pub struct Unlocked {
     /// The owner of the locks that it has nevertheless, as by `SELECT ... FOR`.
     pub owner: Option<LockOwner>,
     pub claims: Vec<Claim>,
+    /// Whether it passes a lock on all rows of a table, as the inserts of one that takes locks do.
+    pub passes_tables: bool,
 }
 
 /// One member's screen. The shell shares it between the thread that appends and the manager's.
@@ -39,6 +41,8 @@ pub struct Screen {
     /// How many locks stand for each claim, in all and for each holder.
     held: FxHashMap<Claim, u32>,
     held_by: FxHashMap<(Party, Claim), u32>,
+    /// How many of those locks are on all rows of the table with this key.
+    tables: FxHashMap<Key, u32>,
     /// The write sets that have passed and are not yet certified, oldest first.
     passed: VecDeque<(EntryId, Vec<Claim>)>,
     /// The last of them that has each claim.
@@ -63,9 +67,11 @@ impl Screen {
     ) -> Option<Stamp> {
         let epoch = self.epoch.filter(|_| !sets.is_empty())?;
         let mut marks = Vec::new();
-        for Unlocked { command, owner, claims } in sets {
+        for Unlocked { command, owner, claims, passes_tables } in sets {
             let party = owner.map(|owner| Party { member, owner });
-            match claims.iter().position(|&claim| self.is_locked_against(party, claim)) {
+            let is_passed = |claim: Claim| passes_tables && self.tables.contains_key(&claim.key());
+            match claims.iter().position(|&it| self.is_locked_against(party, it) && !is_passed(it))
+            {
                 Some(at) => marks.push(Mark { command, claim: at as u32, key: claims[at].key() }),
                 None => self.let_pass(entry, claims),
             }
@@ -120,6 +126,11 @@ impl Screen {
         count(&mut self.held, claim, is_held);
         count(&mut self.held_by, (party, claim), is_held);
     }
+
+    /// That lock is on all rows of the table with this key.
+    pub(crate) fn set_table_held(&mut self, table: Key, is_held: bool) {
+        count(&mut self.tables, table, is_held);
+    }
 }
 
 fn count<K: Copy + Eq + Hash>(counts: &mut FxHashMap<K, u32>, key: K, rises: bool) {
@@ -132,8 +143,6 @@ fn count<K: Copy + Eq + Hash>(counts: &mut FxHashMap<K, u32>, key: K, rises: boo
 
 #[cfg(test)]
 mod tests {
-    use interlock_writeset::Key;
-
     use super::*;
 
     const ROW: Key = Key::from_hash(2);
@@ -147,7 +156,8 @@ mod tests {
     }
 
     fn passes(screen: &mut Screen, entry: EntryId, pid: i32, claims: Vec<Claim>) -> bool {
-        let set = Unlocked { command: 0, owner: Some(party(pid).owner), claims };
+        let set =
+            Unlocked { command: 0, owner: Some(party(pid).owner), claims, passes_tables: false };
         screen.stamp(entry, MemberId(1), vec![set]).unwrap().marks.is_empty()
     }
 

@@ -4,7 +4,7 @@
 use std::ops::DerefMut;
 
 use interlock_certifier::{Certifier, Screening, ScreeningSwitch};
-use interlock_link::WaitPolicy;
+use interlock_link::{LockMode, WaitPolicy};
 use interlock_writeset::{Claim, JobId, Position};
 
 use crate::modes::claims_of;
@@ -82,11 +82,14 @@ impl Screener {
             skip_reserved(table, log);
         }
         let changes = table.row_changes.drain(..).flat_map(|(party, lock, is_held)| {
-            claims_of(lock).map(move |claim| (party, claim, is_held))
+            claims_of(lock).map(move |claim| (party, lock.mode, claim, is_held))
         });
         for changes in changes.collect::<Vec<_>>().chunks(CHANGES_AT_ONCE) {
             let mut screen = screen();
-            for &(party, claim, is_held) in changes {
+            for &(party, mode, claim, is_held) in changes {
+                if mode == LockMode::TableExclusive {
+                    screen.set_table_held(claim.key(), is_held);
+                }
                 screen.set_held(party, claim, is_held);
                 self.held = if is_held { self.held + 1 } else { self.held - 1 };
             }

@@ -47,6 +47,8 @@ pub enum Command<'a> {
     UnlockedWrite(#[serde(serialize_with = "codec::as_bytes")] &'a [u8]),
     /// Likewise for the commands of a job that make claims. It passes the locks of this owner.
     UnlockedJob(JobId, Option<LockOwner>, #[serde(borrow)] JobCommand<'a>),
+    /// The same for a job that took locks up to a limit. It also passes a lock on all rows of a table.
+    PartlyLockedJob(JobId, Option<LockOwner>, #[serde(borrow)] JobCommand<'a>),
 }
 
 impl<'a> Command<'a> {

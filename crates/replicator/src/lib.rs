@@ -47,6 +47,7 @@ pub use flow::Standing;
 pub use guards::Fence;
 pub use hand_offs::Undecided;
 use interlock_link::ASK_SOCKET_NAME;
+pub use interlock_link::Writes;
 pub use interlock_peer::Vigil;
 use interlock_peer::{Index, Peer};
 use interlock_writeset::{
@@ -55,7 +56,6 @@ use interlock_writeset::{
 pub use jobs::{JobError, JobStatus, Vote};
 pub use locks::{KeptLocks, Tenure, Turn};
 pub use places::Place;
-pub use screening::Writes;
 pub use stats::{MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
 pub use voiding::{Crashes, Lives, StuckCommit, VoidError, tell_absence};

@@ -18,14 +18,6 @@ use crate::jobs::JobCommand;
 const PAUSE_MIN: Duration = Duration::from_millis(2);
 const PAUSE_MAX: Duration = Duration::from_millis(32);
 
-/// Whether a transaction took locks for all that it wrote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Writes {
-    Locked,
-    /// Its write set yields to the holders of locks.
-    Unlocked,
-}
-
 /// This member's screen. It stamps no more once this is dropped.
 pub struct SharedScreen(Arc<ScreenStamper>);
 
@@ -69,17 +61,19 @@ impl Stamper for ScreenStamper {
 }
 
 fn unlocked(command: u32, bytes: &[u8]) -> Option<Unlocked> {
-    let write_set = match Command::decode(bytes).ok()?.1 {
-        Command::UnlockedWrite(write_set) => write_set,
-        Command::UnlockedJob(_, _, JobCommand::Prepare(prepare)) => prepare.write_set,
-        Command::UnlockedJob(_, owner, JobCommand::Reserve(claims)) => {
-            return Some(Unlocked { command, owner, claims });
+    let (write_set, passes_tables) = match Command::decode(bytes).ok()?.1 {
+        Command::UnlockedWrite(write_set) => (write_set, false),
+        Command::UnlockedJob(_, _, JobCommand::Prepare(prepare)) => (prepare.write_set, false),
+        Command::PartlyLockedJob(_, _, JobCommand::Prepare(prepare)) => (prepare.write_set, true),
+        Command::UnlockedJob(_, owner, JobCommand::Reserve(claims))
+        | Command::PartlyLockedJob(_, owner, JobCommand::Reserve(claims)) => {
+            return Some(Unlocked { command, owner, claims, passes_tables: false });
         }
         _ => return None,
     };
     let set: WriteSet = codec::decode(write_set).ok()?;
     let claims = set.all_claims().map(|(_, claim)| claim).collect();
-    Some(Unlocked { command, owner: set.locks.map(|held| held.owner), claims })
+    Some(Unlocked { command, owner: set.locks.map(|held| held.owner), claims, passes_tables })
 }
 
 /// The waits of one write set for a leader that screens.

@@ -84,7 +84,9 @@ impl Ledger {
         for (number, bytes) in (0..).zip(&proposal.commands) {
             let (ticket, command) = Command::decode(bytes)?;
             let objection = match command {
-                Command::UnlockedWrite(_) | Command::UnlockedJob(..) => {
+                Command::UnlockedWrite(_)
+                | Command::UnlockedJob(..)
+                | Command::PartlyLockedJob(..) => {
                     self.screening.objection(self.certifier.roster(), stamp.as_ref(), number)
                 }
                 _ => None,
@@ -143,7 +145,9 @@ impl Ledger {
                     })
                 });
             }
-            Command::Job(job, command) | Command::UnlockedJob(job, _, command) => {
+            Command::Job(job, command)
+            | Command::UnlockedJob(job, _, command)
+            | Command::PartlyLockedJob(job, _, command) => {
                 effect.reply = command.is_answered().then_some(Reply::Done);
                 let from = Proposer { member, incarnation: caller.incarnation, index: self.index };
                 effect.endings =

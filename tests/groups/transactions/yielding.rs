@@ -160,3 +160,36 @@ fn a_holder_outlasts_a_leader_that_hands_over() {
 fn a_holder_outlasts_a_lock_manager_that_dies_while_its_member_leads() {
     a_holder_outlasts(Group::kill_postgres);
 }
+
+#[test]
+fn a_statement_that_has_stopped_locking_yields_for_the_rest_of_its_rows() {
+    let group = Group::in_mode(Mode::Default, 3);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY, sold int)");
+    let [ann, bob] = [1, 2].map(|id| group.session(id));
+    let load = |from| format!("INSERT INTO seat SELECT generate_series({from}, {from} + 8499), 0");
+    ann.run("BEGIN; INSERT INTO seat VALUES (8400, 1)");
+    assert!(yields(&bob, &load(1)));
+    ann.run("COMMIT");
+
+    // This update locks all rows of the table at once, and a load passes that lock.
+    bob.run(&load(10_000));
+    ann.run("BEGIN; UPDATE seat SET sold = 2");
+    assert!(!yields(&bob, &load(20_000)));
+    ann.run("COMMIT");
+    assert_eq!(
+        bob.run("SELECT sold, count(*) FROM seat GROUP BY 1 ORDER BY 1"),
+        ["0|8500", "2|8501"]
+    );
+}
+
+#[test]
+fn an_upsert_that_only_locks_its_row_yields_too() {
+    let group = start(3);
+    let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
+    ann.run("BEGIN; SELECT FROM seat WHERE id = 1 FOR UPDATE");
+    assert!(yields(
+        &bob,
+        "INSERT INTO seat VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET sold = 2 WHERE false"
+    ));
+    ann.run("UPDATE seat SET sold = 1 WHERE id = 1; COMMIT");
+}

@@ -333,6 +333,7 @@ unsafe extern "C-unwind" fn tuple_lock(
             return lock(first, wait, flags);
         }
         if !is_locking && !is_selected {
+            unlocked::note_write();
             return local::after_writer(relation, first, XLTW_Lock, || lock(first, wait, flags));
         }
         let is_check = is_key_share && guarded(|| pg_sys::InNoForceRLSOperation());

@@ -259,6 +259,9 @@ unsafe fn begin_if(
         held::note_selected(held::count().saturating_sub(mark.held));
     }
     let is_locked = is_wanted && needs.row_lock.is_none_or(held::covers);
+    if !is_locked && operation.is_for_write() && attempt.outcome != Outcome::Refused {
+        unlocked::note_limit();
+    }
     let may_go_on = is_locked || needs.is_own || attempt.outcome == Outcome::Refused;
     if is_wanted && !may_go_on && operation.needs_own_lock(&table) {
         raise_table_full();
@@ -340,6 +343,11 @@ impl Operation<'_> {
         matches!(self, Self::Lock(_, Intent::Select, ..)) && !has_every_row(table)
     }
 
+    /// Whether it is a write, or locks a row on behalf of one.
+    fn is_for_write(self) -> bool {
+        !matches!(self, Self::Lock(_, Intent::Select | Intent::Check, ..))
+    }
+
     fn may_wait(self) -> bool {
         !matches!(self, Self::Lock(.., policy) if policy != LockWaitPolicy::LockWaitBlock)
     }
@@ -367,8 +375,7 @@ fn wants_locks(table: &Table, operation: Operation) -> bool {
     if operation.needs_own_lock(table) {
         return true;
     }
-    let is_for_write = !matches!(operation, Operation::Lock(_, Intent::Select | Intent::Check, ..));
-    if is_for_write && unlocked::skip_lock() {
+    if operation.is_for_write() && unlocked::skip_lock() {
         return false;
     }
     let strength = match operation {
@@ -396,6 +403,7 @@ fn wants_locks(table: &Table, operation: Operation) -> bool {
         && let Some(grant) = super::acquire_within(whole, ESCALATION_PATIENCE)
     {
         held::add(&[whole], &grant);
+        unlocked::note_escalation();
         return false;
     }
     has_room && !is_optional

@@ -1,7 +1,7 @@
 //! Writes that take no locks in the group: those of an optimistic transaction, and those of one that
 //! has arrived whole. Both yield to the holders of locks. See `README.md`.
 
-use interlock_link::{Report, WriteLocks};
+use interlock_link::{Report, WriteLocks, Writes};
 use pgrx::PgSqlErrorCode::ERRCODE_QUERY_CANCELED;
 
 use crate::capture::convoy;
@@ -18,11 +18,14 @@ const REPLY_BYTES_MAX: usize = 32 << 10;
 static HAS_WRITTEN: Local<bool> = Local::new(false);
 static HAS_SKIPPED: Local<bool> = Local::new(false);
 
+static HAS_MET_LIMIT: Local<bool> = Local::new(false);
+static HAS_ESCALATED: Local<bool> = Local::new(false);
+
 /// The size of the replies since the backend was last idle. It is the most once the gateway may have
 /// shown any, or anything else has ruled out a second run.
 static REPLY_BYTES: Local<usize> = Local::new(0);
 
-/// An optimistic transaction is about to write a row.
+/// An optimistic transaction is about to write a row, or to lock one on behalf of a write.
 pub fn note_write() {
     HAS_WRITTEN.set(true);
 }
@@ -43,8 +46,25 @@ pub fn skip_lock() -> bool {
     skips
 }
 
-pub fn must_yield() -> bool {
-    HAS_SKIPPED.get() || HAS_WRITTEN.get() && YIELD_TO_LOCKS.get()
+/// A row is about to be written without its locks, because there are too many.
+pub fn note_limit() {
+    HAS_MET_LIMIT.set(true);
+}
+
+/// It has locked all rows of a table at once. Those who wait for that may hold some of its rows
+/// already, so it must not yield to them.
+pub fn note_escalation() {
+    HAS_ESCALATED.set(true);
+}
+
+pub fn writes() -> Writes {
+    if HAS_SKIPPED.get() || HAS_WRITTEN.get() && YIELD_TO_LOCKS.get() {
+        Writes::Unlocked
+    } else if HAS_MET_LIMIT.get() && !HAS_ESCALATED.get() {
+        Writes::PartlyLocked
+    } else {
+        Writes::Locked
+    }
 }
 
 /// A message of this type is on its way to the gateway, which may pass a notice on at once. It
@@ -70,4 +90,6 @@ pub fn before_lasting_effect() {
 pub fn end() {
     HAS_WRITTEN.set(false);
     HAS_SKIPPED.set(false);
+    HAS_MET_LIMIT.set(false);
+    HAS_ESCALATED.set(false);
 }

@@ -35,7 +35,7 @@ pub struct HandedOff {
     /// It only completes an index, which exists whatever the verdict.
     index_logged: bool,
     is_job: bool,
-    is_unlocked: bool,
+    writes: Writes,
     /// The client has asked to cancel. Only a job takes notice.
     pub is_canceled: bool,
     /// What came before it, if its backend has been unwound since.
@@ -99,7 +99,7 @@ impl Conversation {
                 parameters,
                 index_logged,
                 is_job: hand_off.is_job,
-                is_unlocked: hand_off.is_unlocked,
+                writes: hand_off.writes,
                 is_canceled: false,
                 earlier: self.committed(),
             };
@@ -154,7 +154,7 @@ impl Conversation {
     /// How the write set that needs a verdict was written.
     pub fn writes(&self) -> Writes {
         match &self.phase {
-            Phase::Certifying(handed_off) if handed_off.is_unlocked => Writes::Unlocked,
+            Phase::Certifying(handed_off) => handed_off.writes,
             _ => Writes::Locked,
         }
     }

@@ -100,7 +100,7 @@ impl Script {
                         waiter: None,
                         write_set: b"set",
                         is_job: false,
-                        is_unlocked: false,
+                        writes: interlock_link::Writes::Locked,
                         trial_timeout_ms: None,
                         fence: None,
                         tables: Vec::new(),

@@ -75,9 +75,11 @@ struct Sender {
 
 impl Sender {
     fn address(self, command: JobCommand<'_>) -> Command<'_> {
-        match (self.writes, &command) {
-            (Writes::Unlocked, JobCommand::Prepare(_) | JobCommand::Reserve(_)) => {
-                Command::UnlockedJob(self.job, self.owner, command)
+        let makes_claims = matches!(command, JobCommand::Prepare(_) | JobCommand::Reserve(_));
+        match self.writes {
+            Writes::Unlocked if makes_claims => Command::UnlockedJob(self.job, self.owner, command),
+            Writes::PartlyLocked if makes_claims => {
+                Command::PartlyLockedJob(self.job, self.owner, command)
             }
             _ => Command::Job(self.job, command),
         }

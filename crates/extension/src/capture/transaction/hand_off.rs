@@ -145,7 +145,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
         trial_timeout_ms,
         fence: with(|it| it.fence),
         locks,
-        is_unlocked: crate::locks::unlocked::must_yield(),
+        writes: crate::locks::unlocked::writes(),
         // A job may wait for the locks of the very transactions that would wait for it.
         xid: if is_job { None } else { crate::capture::undecided::mark() },
         tables: tables.iter().map(|(length, table)| (*length, &**table)).collect(),

@@ -260,7 +260,7 @@ impl ModelBackend {
             resume,
             session: None,
             is_job: false,
-            is_unlocked: false,
+            writes: interlock_link::Writes::Locked,
             trial_timeout_ms: None,
             fence: None,
         };
