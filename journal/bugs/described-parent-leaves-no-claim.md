@@ -1,6 +1,6 @@
 # A migration passes a transaction that has only described a statement on a partitioned table
 
-**State:** open
+**State:** mended
 
 **Scripts:** none. It is what remains of [this](bound-write-leaves-no-claim.md).
 
@@ -18,10 +18,8 @@ in an earlier transaction, as a pooled one has, or if the Describe followed the 
 
 **Not tried.** Having the gateway tell the backend of each Bind and Describe that no Execute follows.
 
-**Test.** `open::lock_holders::a_described_parent_is_not_held_by_a_sale_that_writes_its_partition`.
+**Mended** by [every member holding the strong locks](../table-locks-on-every-member.md). The migration waits for the lock, whyever the backend has it.
+
+**Test.** `transactions::strong_locks::a_described_parent_is_held_by_a_sale_that_writes_its_partition`.
 
 **Independent attack.** It shows as described, with locking off and on.
-
-## What to avoid
-
-Do not rely on the lock of a statement that you have not run. Use `LOCK TABLE`.

@@ -1,6 +1,6 @@
 # The lock of a plain write or query does not always wait for those of other members
 
-**State:** open
+**State:** mended
 
 **Scripts:** none. These are variants of `row-lock-with-work-on-a-second-connection-sells-a-number-twice.py`.
 
@@ -46,10 +46,9 @@ last release, and stopped locking past 8,192 rows. A foreign key's check took `F
 
 A statement outside a block could meet `LOCK TABLE` as those in a block do. That was not built. Its client gets no answer while it has the lock, so only a function that reaches out, or a pipeline without `BEGIN`, can work under it.
 
-**Test.** `a_lock_that_a_statement_takes_on_its_own_member_alone_is_held_beside_anothers`, in `open/lock_holders.rs`.
+**Tables are mended** by [every member holding the strong locks](../table-locks-on-every-member.md). What is left is a limit, by points 1 and 2: an optimistic write asks for no row lock, and a member that is cut off answers `local` reads.
 
-**What to avoid.** Write in the transaction that holds the lock. To guard work on another connection, have every client ask for its lock by name: an
-advisory lock, `SELECT ... FOR`, or `LOCK TABLE`.
+**Tests.** `transactions::strong_locks`, and `transactions::plain_locks`.
 
 **Independent attack.** Only by reading, and before point 4 was written. Points 1 and 2 hold as long as plain writers do not wait and a member that is cut off answers `local` reads, both of which are promised. Point 3 rules out only that the locker pays alone.
 One lock was missing from the mended part: with locking on, that of [a partition which a row passes](migration-of-partitions-deadlocks-with-sales.md).

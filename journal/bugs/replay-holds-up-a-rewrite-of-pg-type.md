@@ -1,6 +1,6 @@
 # A schema change that waits holds up a rewrite of `pg_type` on that member
 
-**State:** open
+**State:** mended
 
 **Scripts:** none
 
@@ -11,10 +11,9 @@ behind it for as long. Sales went on.
 
 **Cause.** A replay keeps the index of `pg_type` open and locked, since it chooses types' OIDs through that.
 
-**Why it stays.** That fix is safe only while no invalidation of the index can be heard, which the lock ensures. The old bug gave wrong values, and so was worse. No other fix was tried.
+**Why the lock stays.** That fix is safe only while no invalidation of the index can be heard, which the lock ensures. The old bug gave wrong values, and so was worse. No other fix was tried.
 
-**Test.** `open::hangs::a_replay_that_waits_for_a_reader_holds_up_a_rewrite_of_pg_type`, which looks for the lock.
+**Mended** in two parts. With [every member holding the strong locks](../table-locks-on-every-member.md), a migration waits for its readers at its statement, before any replay. And a rebuild of a catalog is refused at once with `55P03` while a job is open and that index is locked,
+so nobody queues behind it. PostgreSQL would let it run beside a migration that creates no type.
 
-## What to avoid
-
-Do not rewrite or reindex the catalogs during a migration.
+**Tests.** `ddl::lock_scope::a_migration_that_waits_for_a_reader_does_not_hold_up_a_rewrite_of_pg_type`, and `a_rewrite_of_pg_type_is_refused_while_a_replay_has_its_index`.

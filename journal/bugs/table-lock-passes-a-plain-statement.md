@@ -10,8 +10,8 @@
 
 **Cause.** A plain statement told nobody but its own PostgreSQL.
 
-**Fix.** The rare party pays. `LOCK TABLE` in `SHARE` mode or a stronger one has every registered member [watch its tables](../../crates/extension/src/locks/README.md#plain-statements), and waits for those who have them already.
-Only while a table is watched does a plain statement of a block ask the group for it. [What remains](locks-that-do-not-meet.md) is still open.
+**Fix.** The rare party pays. `LOCK TABLE` in `SHARE` mode or a stronger one has every registered member watch its tables, and waits for those who have them already.
+Only while a table is watched does a plain statement of a block ask the group for it. That has since been replaced by [every member holding the strong locks](../table-locks-on-every-member.md).
 
 **The fix broke readers,** as an independent tester found (`lt-read-only-block-gets-40001-behind-lock-table.py`). A block that only read waited for the lock, and got `40001` if its snapshot could not move, if the holder changed the schema, or if the waiters filled the pool.
 Now a block that has neither written nor locked anything waits only in its first statement, which has used no rows and which the gateway can run again. Its later queries pass a lock that is held, as they did before the fix, and that case is open again.

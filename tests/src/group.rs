@@ -267,6 +267,13 @@ impl Group {
         self.session(id).run(sql)
     }
 
+    /// From now on, new sessions neither hold up a table lock of the group nor wait for one, as if that had
+    /// been lost. Only their claims protect them, and a job's trial waits for their locks.
+    #[track_caller]
+    pub fn lose_table_locks(&self) {
+        self.run("ALTER DATABASE interlock SET interlock.rehearse_lost_table_locks = on");
+    }
+
     faults!(kill, cut_power, kill_postgres, stop, pause, resume, wipe);
 
     /// Starts a member that was killed, stopped or wiped, and does not wait for it.

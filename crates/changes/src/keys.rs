@@ -44,12 +44,6 @@ pub fn readers(table: Key) -> Key {
     within(table, b"readers")
 }
 
-/// In the lock table, it is held for those who have one of the three keys of a table's locks on their
-/// own member alone.
-pub fn users(lock: Key) -> Key {
-    within(lock, b"users")
-}
-
 /// Exclusive for a change to a type or a function that this table's values depend on; shared by a
 /// writer whose snapshot has moved past a schema change, from where it was before.
 pub fn values(table: Key) -> Key {

@@ -111,7 +111,7 @@ unsafe extern "C-unwind" fn memory_request() {
     crate::tuning::busy_rows::request_memory();
     wal_writer::request_memory();
     crate::capture::undecided::request_memory();
-    locks::users::request_memory();
+    crate::pg::deputy::request_memory();
     sequences::request_memory();
     schema::request_memory();
     memory::prepare_place();
@@ -128,7 +128,7 @@ unsafe extern "C-unwind" fn memory_startup() {
     crate::tuning::busy_rows::attach_memory();
     wal_writer::attach_memory();
     crate::capture::undecided::attach_memory();
-    locks::users::attach_memory();
+    crate::pg::deputy::attach_memory();
     sequences::attach_memory();
     schema::attach_memory();
 }
@@ -448,9 +448,9 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
                 schema::claims::renames::refresh();
                 outset = schema::claims::fresh_plans::before_start(&mut *query, outset);
             }
-            let note_plan =
-                || schema::claims::outdated_plans::before_start(&*(*query).plannedstmt, news);
-            let planned_at = transaction::is_capturing().then(note_plan).flatten();
+            if transaction::is_capturing() {
+                schema::claims::outdated_plans::before_start(&*(*query).plannedstmt, news);
+            }
             transaction::workers::refuse_nested(&*query);
             let readied = transaction::workers::before_start(&*(*query).plannedstmt);
             let build = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
@@ -461,10 +461,6 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             }
             if flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int != 0 {
                 return;
-            }
-            if transaction::is_capturing() {
-                locks::tables::before_run(&*(*query).plannedstmt, planned_at);
-                locks::plain::before_run(&*(*query).plannedstmt, planned_at);
             }
             if is_client() {
                 schema::claims::snapshots::check_query(&*query);

@@ -32,6 +32,7 @@ pub extern "C-unwind" fn _PG_init() {
         pgrx::error!("interlock must be loaded through shared_preload_libraries");
     }
     settings::define();
+    pg::deputy::define();
     apply::fault_injection::define();
     session::define();
     settings::protect_builtins();

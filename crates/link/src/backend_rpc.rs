@@ -39,12 +39,6 @@ pub enum Ask<'a> {
     },
     /// Take these keys out from behind this socket's fence. Answered at once.
     NarrowFence(Vec<Key>),
-    /// Have a worker take these locks beside the backend, which is about to hand off the job that
-    /// names this fence. Answered when it has them, or has failed.
-    TakeOverLocks {
-        fence: FenceId,
-        held: HeldTables,
-    },
     /// Roll back the transactions that these backends were running at this time on
     /// `CLOCK_MONOTONIC`, as for an applier. Answered at once.
     RollBack {
@@ -75,14 +69,6 @@ pub enum Ask<'a> {
         table: Key,
         claims: Vec<Claim>,
     },
-}
-
-/// The table locks of one backend.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HeldTables {
-    pub pid: i32,
-    /// Each table's OID on this member, and PostgreSQL's number for the mode.
-    pub locks: Vec<(u32, u32)>,
 }
 
 /// What is asked of the gateway, or said to it, about its clients' sessions.

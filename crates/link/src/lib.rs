@@ -19,6 +19,7 @@ mod backend_rpc;
 mod batch;
 mod clients;
 mod clock;
+mod deputy;
 mod draw;
 mod locales;
 mod lock;
@@ -26,19 +27,21 @@ mod report;
 pub mod resumed;
 
 pub use backend_rpc::{
-    ASK_SOCKET_NAME, Answer, Ask, Canceler, HeldTables, OFFERED_EXTENSIONS_SQL, RoleEvent,
-    SessionAsk,
+    ASK_SOCKET_NAME, Answer, Ask, Canceler, OFFERED_EXTENSIONS_SQL, RoleEvent, SessionAsk,
 };
 pub use batch::{Attempt, Batch, Changes, Fragment};
 pub use clients::{
     ClientList, ClientListing, ClientPid, ClientScope, ClientSignal, ClientState, Holder, LoginRole,
 };
 pub use clock::{may_have_literal, may_read_the_clock};
+pub use deputy::{
+    DeputyOrders, DeputyReport, LocalTransaction, RequestReport, TableRequest, ticket,
+};
 pub use draw::{Draw, Drawn, ValueBatch, Wish};
 pub use locales::LOCALES_IN_USE_SQL;
 pub use lock::{
     Grant, LOCK_SOCKET_NAME, LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk, LockListing,
-    LockMode, LockRefusal, LockRelease, LockRequest, LockScope, PLAIN_LINES, TableMode, WaitPolicy,
+    LockMode, LockRefusal, LockRelease, LockRequest, LockScope, TableMode, WaitPolicy,
 };
 pub use report::{
     Abandoned, Adoption, Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Reading,

@@ -15,10 +15,6 @@ pub const LOCK_SOCKET_NAME: &str = "locks";
 /// The most locks in one request.
 pub const LOCKS_PER_REQUEST_MAX: usize = 1024;
 
-/// Backends that wait for a table in the group line up at a lock of PostgreSQL's, on the part of that table
-/// whose number is their mode. Plain statements add this to it.
-pub const PLAIN_LINES: u16 = 16;
-
 /// Modes of different kinds (row, all rows, table, advisory, turn, completion) never conflict, even on one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LockMode {
@@ -52,16 +48,16 @@ pub enum LockMode {
     Completion,
     /// Orders the transactions that lock a table against writers, in whichever of PostgreSQL's modes.
     StrongTable,
-    /// PostgreSQL's lock on a table, for one who has it on its own member.
+    /// PostgreSQL's lock on a table. From `SHARE` mode up, it is granted once every member holds it too and
+    /// has entered those who are in its way.
     Table(TableMode),
-    /// The same, for one who has yet to get it there. It is in the way only of other members' owners,
-    /// since those of its own may have their locks there already.
-    TableElsewhere(TableMode),
+    /// Is granted once every member has entered those who are in the way of that mode. It conflicts with
+    /// nothing.
+    TableSurvey(TableMode),
+    /// Is held, on the [ticket](crate::ticket) of such a request, for each of those.
+    TableUser,
     /// Waits for those who are in the way of that mode now. It is never held, and nobody queues behind it.
     TableHolders(TableMode),
-    /// Has every member's plain statements ask for a table in one mode, and is granted once they do. It
-    /// conflicts with nothing.
-    Watch,
     /// A place at the head of a row's queue, which is taken before the snapshot. It is as strong as
     /// [`NoKeyUpdate`](Self::NoKeyUpdate), and gives way to the backend that it is lent to.
     Place,
@@ -124,7 +120,8 @@ impl LockMode {
     /// PostgreSQL's mode, if this is one of its locks on a table.
     pub fn on_table(self) -> Option<TableMode> {
         match self {
-            Self::Table(mode) | Self::TableElsewhere(mode) | Self::TableHolders(mode) => Some(mode),
+            Self::Table(mode) | Self::TableHolders(mode) => Some(mode),
+            Self::TableUser => Some(TableMode::AccessExclusive),
             _ => None,
         }
     }
@@ -148,10 +145,8 @@ impl LockMode {
             Self::Running => "running",
             Self::Completion => "completion",
             Self::StrongTable => "table lock",
-            Self::Watch => "watch",
-            Self::Table(mode) | Self::TableElsewhere(mode) | Self::TableHolders(mode) => {
-                mode.name()
-            }
+            Self::TableUser => "table in use",
+            Self::Table(mode) | Self::TableSurvey(mode) | Self::TableHolders(mode) => mode.name(),
         }
     }
 }

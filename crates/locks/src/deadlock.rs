@@ -62,8 +62,17 @@ impl Graph {
         }
     }
 
+    /// One who waits for a table's users is the last choice of victim. Each of them may close a cycle with
+    /// it, so it would never get a busy table. Otherwise the latest waiter is the first choice.
     pub fn break_all_cycles(&mut self, table: &mut Table) {
-        for party in table.waiters_since(self.waits).collect::<Vec<_>>() {
+        let mut waiters: Vec<_> = table.waiters_since(self.waits).collect();
+        waiters.sort_by_key(|&party| {
+            let mode = table.wanted(party, self.waits).map(|it| it.mode);
+            let is_for_users =
+                party.owner.pid >= 0 && matches!(mode, Some(LockMode::TableHolders(_)));
+            (is_for_users, std::cmp::Reverse(table.waiting_since(party)))
+        });
+        for party in waiters {
             self.break_cycles_through(table, party);
         }
     }

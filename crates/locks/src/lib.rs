@@ -8,6 +8,7 @@
 
 mod channel;
 mod deadlock;
+mod everywhere;
 mod lookout;
 mod manager;
 mod modes;
@@ -19,10 +20,10 @@ mod screen;
 mod screener;
 pub mod sequences;
 mod table;
-mod watches;
 
 use std::time::Duration;
 
+pub use everywhere::{Duties, Findings};
 pub use lookout::Lookout;
 pub use manager::{Health, Manager};
 pub use modes::conflicts;
@@ -30,7 +31,6 @@ pub use protocol::{LocalWait, Note};
 pub use proxy::{Proxy, Surroundings};
 pub use screen::{EntryId, Screen, Unlocked};
 pub use screener::{Log, UNLED_TICKS_MAX};
-pub use watches::Watchlist;
 
 /// How often [`Manager::tick`] and [`Proxy::tick`] must be called. Time is counted in ticks, so a
 /// member that was frozen does not blame others for it.

@@ -10,12 +10,12 @@ use interlock_writeset::{Claim, MemberId, Position, Registration};
 
 use crate::channel::Channel;
 use crate::deadlock::Graph;
+use crate::everywhere::Progress;
 use crate::protocol::{Body, Note, ToManager, ToProxy};
 use crate::reports::Reports;
 use crate::screen::Screen;
 use crate::screener::{Log, Screener};
 use crate::table::{Decision, Party, Table};
-use crate::watches::Progress;
 
 /// A member is evicted if it takes this many ticks to declare its locks, which all others wait for.
 const DECLARATION_TICKS_MAX: u32 = 14;
@@ -23,8 +23,8 @@ const DECLARATION_TICKS_MAX: u32 = 14;
 /// Or this many to acknowledge anything, although it is known to be up.
 const STALLED_TICKS_MAX: u32 = 100;
 
-/// Or this many to answer a `LOCK TABLE`, which takes a query of its PostgreSQL.
-const WATCH_TICKS_MAX: u32 = 60;
+/// Or this many to answer a request for tables, which takes a query of its PostgreSQL.
+const TABLES_TICKS_MAX: u32 = 60;
 
 /// A manager that does not hear a majority may itself be at fault. It evicts a member only after
 /// this many ticks, which outlast its consensus if it is cut off.
@@ -64,9 +64,9 @@ struct Link {
     must_tell: bool,
     /// Whether it was in another member's way at the last probe.
     is_in_the_way: bool,
-    watches: Progress,
-    /// For how many ticks a `LOCK TABLE` has waited for its next answer.
-    unwatched_ticks: u32,
+    tables: Progress,
+    /// For how many ticks a request for tables has waited for its next answer.
+    unanswered_ticks: u32,
     /// For how many ticks there has been reason to evict it.
     lost_ticks: u32,
     is_evicting: bool,
@@ -139,8 +139,8 @@ impl Manager {
                 undeclared_ticks: (registration.0 < self.epoch).then_some(0),
                 must_tell: false,
                 is_in_the_way: false,
-                watches: Progress::default(),
-                unwatched_ticks: 0,
+                tables: Progress::default(),
+                unanswered_ticks: 0,
                 lost_ticks: 0,
                 is_evicting: false,
             });
@@ -190,9 +190,9 @@ impl Manager {
                 });
                 self.table.release(member, &release);
             }
-            ToManager::HasWatches => link.watches.is_stale = true,
-            ToManager::Watching(version) => {
-                (link.watches.answered, link.unwatched_ticks) = (version, 0);
+            ToManager::TablesTaken(ticket) => {
+                link.tables.note_answer(ticket);
+                link.unanswered_ticks = 0;
             }
             ToManager::Lend(owner, pid) => self.table.lend(Party { member, owner }, pid),
             ToManager::Confirm => link.channel.send(ToProxy::Confirmed),
@@ -262,18 +262,18 @@ impl Manager {
             self.probe();
             self.tell_blockers();
         }
-        let (mut evictions, needed) = (Vec::new(), self.table.watches.needed());
+        let mut evictions = Vec::new();
         for (&member, link) in &mut self.links {
             link.channel.tick();
             link.undeclared_ticks = link.undeclared_ticks.map(|ticks| ticks + 1);
             link.must_tell = link.undeclared_ticks > Some(1);
-            let is_awaited = self.has_opened && link.watches.answered < needed;
-            link.unwatched_ticks = if is_awaited { link.unwatched_ticks + 1 } else { 0 };
+            link.unanswered_ticks =
+                if link.tables.owes_answer() { link.unanswered_ticks + 1 } else { 0 };
             let health = health(member);
             let is_lost = health == Health::Down
                 || health == Health::Stalled && link.is_in_the_way
                 || link.undeclared_ticks > Some(DECLARATION_TICKS_MAX)
-                || link.unwatched_ticks > WATCH_TICKS_MAX
+                || link.unanswered_ticks > TABLES_TICKS_MAX
                 || link.channel.stalled_ticks() > STALLED_TICKS_MAX;
             link.lost_ticks = if is_lost { link.lost_ticks + 1 } else { 0 };
             let is_sure = link.lost_ticks > if hears_majority { 0 } else { DOUBT_TICKS };
@@ -357,7 +357,7 @@ impl Manager {
         let latest =
             self.links.values().map(|it| it.applied).fold(certifier.position(), Position::max);
         for decision in std::mem::take(&mut self.table.decisions) {
-            let is_due = decision.is_screened() && self.all_watch(&decision);
+            let is_due = decision.is_screened() && self.all_have_answered(&decision);
             let Some(released) = is_due.then(|| self.last_release(&decision)).flatten() else {
                 self.table.decisions.push(decision);
                 continue;
@@ -386,9 +386,9 @@ impl Manager {
             {
                 send(member, Note { epoch, registration, body: Body::NewManager(manager) });
             }
-            // Until all have declared, the list may lack a key that is still held.
+            // Until all have declared, the list may lack a request that is still held.
             if self.has_opened {
-                self.table.watches.tell(&mut link.watches, &mut link.channel);
+                self.table.everywhere.tell(&mut link.tables, &mut link.channel);
             }
             while let Some(packet) = link.channel.next_packet() {
                 send(member, Note { epoch, registration, body: Body::ToProxy(packet) });
@@ -397,10 +397,12 @@ impl Manager {
         switch
     }
 
-    /// Whether every member watches the keys that a request has asked them to.
-    fn all_watch(&self, decision: &Decision) -> bool {
-        let needed = self.table.watches.needed_for(&decision.request.locks);
-        self.links.values().all(|link| link.watches.answered >= needed)
+    /// Whether every member has answered a request that concerns them all.
+    fn all_have_answered(&self, decision: &Decision) -> bool {
+        !self
+            .links
+            .values()
+            .any(|link| self.table.everywhere.awaits(&link.tables, &decision.request))
     }
 
     /// A position that covers all that was acknowledged before the granted locks were last

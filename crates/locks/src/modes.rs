@@ -15,7 +15,7 @@ pub enum Kind {
     Completion,
     StrongTable,
     Relation,
-    Watch,
+    Survey,
 }
 
 pub fn kind(mode: LockMode) -> Kind {
@@ -27,8 +27,8 @@ pub fn kind(mode: LockMode) -> Kind {
         Turn => Kind::Turn,
         Running | Completion => Kind::Completion,
         StrongTable => Kind::StrongTable,
-        Table(_) | TableElsewhere(_) | TableHolders(_) => Kind::Relation,
-        Watch => Kind::Watch,
+        Table(_) | TableUser | TableHolders(_) => Kind::Relation,
+        TableSurvey(_) => Kind::Survey,
     }
 }
 
@@ -79,11 +79,6 @@ fn table_modes_conflict(one: TableMode, other: TableMode) -> bool {
     }
 }
 
-/// Whether two owners on one member leave it to their PostgreSQL to keep these modes apart.
-pub fn meet_locally(one: LockMode, other: LockMode) -> bool {
-    [one, other].iter().any(|mode| matches!(mode, TableElsewhere(_) | TableHolders(_)))
-}
-
 /// Whether it conflicts with itself.
 fn is_exclusive(mode: LockMode) -> bool {
     matches!(
@@ -106,8 +101,7 @@ mod tests {
 
     #[test]
     fn the_table_modes_conflict_as_in_postgres() {
-        let mark =
-            |one, other| if conflicts(Table(one), TableElsewhere(other)) { "X" } else { "." };
+        let mark = |one, other| if conflicts(Table(one), Table(other)) { "X" } else { "." };
         let rows = TableMode::ALL.map(|one| TableMode::ALL.map(|other| mark(one, other)).concat());
         let weak = [".......X", "......XX", "....XXXX", "...XXXXX"];
         let strong = ["..XX.XXX", "..XXXXXX", ".XXXXXXX", "XXXXXXXX"];

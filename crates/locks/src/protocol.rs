@@ -1,6 +1,6 @@
 //! What a member's proxy and the lock manager say to each other.
 
-use interlock_link::{Lock, LockListing, LockRelease, LockRequest, LockScope};
+use interlock_link::{Lock, LockListing, LockRelease, LockRequest, LockScope, TableRequest};
 use interlock_writeset::{Key, LockOwner, MemberId, Position, Registration};
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +43,7 @@ pub struct Holding {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToManager {
-    /// An earlier manager granted this, or it stands for a [user](crate::watches).
+    /// An earlier manager granted this, or it stands for a [table's user](crate::everywhere).
     Declare(LockOwner, Holding),
     /// All holdings have been declared.
     Declared,
@@ -57,10 +57,8 @@ pub enum ToManager {
     List,
     /// Answers [`ToProxy::Probe`], in one part or more.
     Waits(u64, Vec<LocalWait<LockOwner>>),
-    /// It watches what an earlier manager told it to.
-    HasWatches,
-    /// Answers [`ToProxy::Watch`], once the users have been declared.
-    Watching(u64),
+    /// Answers [`ToProxy::TablesWanted`], once those who are in its way have been declared.
+    TablesTaken(Key),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,10 +87,12 @@ pub enum ToProxy {
     LetPass(i32),
     /// The job whose transaction holds this key as `Running` is the victim of a deadlock.
     AbortJob(Key),
-    /// A part of the next list of the keys that are held as `Watch`.
-    Watched(Vec<Key>),
-    /// Ends that list, and gives its version.
-    Watch(u64),
+    /// The member is to hold or survey these tables.
+    TablesWanted(TableRequest),
+    /// Ends the request with this ticket.
+    TablesReleased(Key),
+    /// Follows the requests that stood when the channel was opened.
+    AllTablesTold,
 }
 
 /// A wait that the lock table does not know of. `B` names a backend.
@@ -126,7 +126,7 @@ impl Message for ToProxy {
         32 + match self {
             Self::Granted { granted, .. } => 2 * granted.len(),
             Self::Deadlock { cycle, .. } => cycle.len(),
-            Self::Watched(keys) => 8 * keys.len(),
+            Self::TablesWanted(request) => 10 * request.tables.len(),
             Self::Listed(rows) => rows.iter().map(|row| 20 + 6 * row.blocked_by.len()).sum(),
             _ => 0,
         }

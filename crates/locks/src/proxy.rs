@@ -4,7 +4,6 @@
 use std::collections::VecDeque;
 
 use interlock_certifier::{Epoch, Roster, RosterCommand};
-use interlock_link::TableMode::{RowExclusive, RowShare};
 use interlock_link::{
     Grant, Lock, LockAnswer, LockListing, LockMode, LockRefusal, LockRelease, LockRequest,
     LockScope, WaitPolicy,
@@ -13,9 +12,9 @@ use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registra
 use rustc_hash::FxHashMap;
 
 use crate::channel::Channel;
+use crate::everywhere::{Duties, Findings};
 use crate::modes::{Kind, kind};
 use crate::protocol::{Body, Holding, LocalWait, Note, ToManager, ToProxy};
-use crate::watches::{Users, Watchlist};
 
 /// Locks of one owner, and of one member, past which requests for row locks are refused. Other
 /// kinds are bounded by PostgreSQL's own lock table and by the number of clients.
@@ -100,7 +99,8 @@ pub struct Proxy<W> {
     /// The backends that are to pass their queues. Each is named once.
     passes: Vec<i32>,
     victim: Option<Key>,
-    users: Users,
+    /// The table locks that this member is to hold for the group.
+    pub duties: Duties,
     answers: Vec<(W, LockAnswer)>,
 }
 
@@ -125,7 +125,7 @@ impl<W> Proxy<W> {
             is_wanted: false,
             passes: Vec::new(),
             victim: None,
-            users: Users::default(),
+            duties: Duties::default(),
             answers: Vec::new(),
         }
     }
@@ -157,7 +157,8 @@ impl<W> Proxy<W> {
         if now == (self.registration, self.epoch) {
             return;
         }
-        if self.registration.is_some() && self.registration != now.0 {
+        let has_stayed = self.registration == now.0;
+        if self.registration.is_some() && !has_stayed {
             self.lose_all();
         }
         (self.registration, self.epoch) = now;
@@ -172,7 +173,7 @@ impl<W> Proxy<W> {
                 self.channel.send(ToManager::Declare(owner, holding.clone()));
             }
         }
-        self.users.declare(&mut self.channel);
+        self.duties.declare(has_stayed, &mut self.channel);
         self.channel.send(ToManager::Declared);
         for (request, _) in self.accounts.values().filter_map(|it| it.open.as_ref()) {
             self.channel.send(ToManager::Acquire(request.clone()));
@@ -256,10 +257,7 @@ impl<W> Proxy<W> {
     /// For a member that refuses their commits anyway, and whose backends may be frozen.
     pub fn give_up_row_locks(&mut self) {
         let is_on_rows = |it: &Holding| {
-            it.locks.iter().any(|lock| match lock.mode {
-                LockMode::Table(mode) => [RowShare, RowExclusive].contains(&mode),
-                mode => matches!(kind(mode), Kind::Row | Kind::Table),
-            })
+            it.locks.iter().any(|lock| matches!(kind(lock.mode), Kind::Row | Kind::Table))
         };
         let mut releases = Vec::new();
         for (&owner, account) in self.accounts.iter().filter(|(_, it)| it.keepers == 0) {
@@ -397,9 +395,11 @@ impl<W> Proxy<W> {
                         has_waited,
                         registration: note.registration,
                     };
+                    self.duties.end_wait(owner, number, false);
                     self.granted(owner, number, grant);
                 }
                 ToProxy::Deadlock { owner, number, cycle } => {
+                    self.duties.end_wait(owner, number, true);
                     let Some((request, waiter)) = self.close(owner, number) else { continue };
                     let release = LockRelease {
                         owner,
@@ -425,8 +425,9 @@ impl<W> Proxy<W> {
                 ToProxy::LetPass(pid) if self.passes.contains(&pid) => {}
                 ToProxy::LetPass(pid) => self.passes.push(pid),
                 ToProxy::AbortJob(key) => self.victim = Some(key),
-                ToProxy::Watched(keys) => self.users.add_part(keys),
-                ToProxy::Watch(version) => self.users.complete(version),
+                ToProxy::TablesWanted(request) => self.duties.add(request),
+                ToProxy::TablesReleased(ticket) => self.duties.remove(ticket),
+                ToProxy::AllTablesTold => self.duties.complete(),
             }
         }
         self.set_applied(self.applied);
@@ -478,14 +479,9 @@ impl<W> Proxy<W> {
         std::mem::take(&mut self.passes)
     }
 
-    /// What PostgreSQL is to watch, if [`report_users`](Self::report_users) is due.
-    pub fn watchlist(&self) -> Option<&Watchlist> {
-        self.users.is_due().then(|| self.users.list())
-    }
-
-    /// `users` are the process ids and keys that PostgreSQL gave for the list with this serial.
-    pub fn report_users(&mut self, serial: u64, users: &[(i32, Key)]) {
-        self.users.report(serial, users, &mut self.channel);
+    /// Takes in what the deputy has found while it held or surveyed the tables of [`Self::duties`].
+    pub fn report_tables(&mut self, found: &Findings) {
+        self.duties.report(found, &mut self.channel);
     }
 
     /// `waits` name backends by their process ids, and must be from after the probe was taken.
@@ -495,10 +491,7 @@ impl<W> Proxy<W> {
         let running = self.accounts.iter().filter(|(_, it)| it.keepers == 0 || stays(it));
         let owners: FxHashMap<_, _> = running.map(|(&owner, _)| (owner.pid, owner)).collect();
         let owner = |pid| owners.get(&pid).copied().unwrap_or(LockOwner { pid, serial: 0 });
-        let of_users = self
-            .users
-            .waits()
-            .map(|(waiter, pid)| LocalWait::Backend { waiter, blocker: owner(pid) });
+        let of_stand_ins = self.duties.waits(owner).into_iter();
         let named = waits.iter().map(|&wait| match wait {
             LocalWait::Backend { waiter, blocker } => {
                 LocalWait::Backend { waiter: owner(waiter), blocker: owner(blocker) }
@@ -509,7 +502,7 @@ impl<W> Proxy<W> {
             LocalWait::Worker { key, worker } => LocalWait::Worker { key, worker: owner(worker) },
             LocalWait::Behind { key, worker } => LocalWait::Behind { key, worker: owner(worker) },
         });
-        let waits: Vec<_> = of_users.chain(named).take(WAITS_REPORTED_MAX).collect();
+        let waits: Vec<_> = of_stand_ins.chain(named).take(WAITS_REPORTED_MAX).collect();
         // Even an empty report replaces the last.
         for part in waits.chunks(1024).chain(waits.is_empty().then_some(&waits[..])) {
             self.channel.send(ToManager::Waits(probe, part.to_vec()));

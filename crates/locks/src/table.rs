@@ -9,10 +9,10 @@ use interlock_link::{
 use interlock_writeset::{Claim, Key, LockOwner, MemberId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::modes::{Kind, claims_of, conflicts, kind, meet_locally};
+use crate::everywhere::Requests;
+use crate::modes::{Kind, claims_of, conflicts, kind};
 use crate::protocol::Holding;
 use crate::releases::Releases;
-use crate::watches::Watches;
 
 /// Blockers that a listing names for one waiter.
 const BLOCKERS_LISTED_MAX: usize = 16;
@@ -73,8 +73,7 @@ fn is_on_rows(lock: Lock) -> bool {
 }
 
 fn is_in_the_way((one, its): (Party, LockMode), (other, mode): (Party, LockMode)) -> bool {
-    let is_left_to_member = one.member == other.member && meet_locally(its, mode);
-    one != other && conflicts(its, mode) && !is_left_to_member && !stands_aside(its)
+    one != other && conflicts(its, mode) && !stands_aside(its)
 }
 
 /// Whether it only waits for a lock's present holders.
@@ -143,20 +142,9 @@ impl Entry {
         mode: LockMode,
         place: usize,
     ) -> impl Iterator<Item = Party> {
-        let passes = kind(mode) == Kind::Row
-            || stands_aside(mode)
-            || self.is_held_by(party)
-            || self.is_awaited(party, mode);
+        let passes = kind(mode) == Kind::Row || stands_aside(mode) || self.is_held_by(party);
         let ahead = self.queue.iter().take(if passes { 0 } else { place });
         ahead.filter(move |&&it| is_in_the_way(it, (party, mode))).map(|it| it.0)
-    }
-
-    /// Whether a holder on its own member may be waiting there for the table that `party` has already.
-    fn is_awaited(&self, party: Party, mode: LockMode) -> bool {
-        let approaches =
-            |held| matches!(held, LockMode::TableElsewhere(_)) && conflicts(held, mode);
-        matches!(mode, LockMode::Table(_))
-            && self.holders_in(approaches).any(|it| it.member == party.member)
     }
 
     /// Where a new waiter joins the queue. Those of one member take their turns in a run, which
@@ -239,12 +227,13 @@ pub struct Table {
     /// The locks on rows that have been granted (true) or released since the screen was last told.
     pub row_changes: Vec<(Party, Lock, bool)>,
     pub releases: Releases,
-    pub watches: Watches,
+    pub everywhere: Requests,
 }
 
 impl Table {
     /// Enters what an earlier manager granted.
     pub fn declare(&mut self, party: Party, holding: Holding) {
+        self.everywhere.add(party, holding.number, &holding.locks);
         for lock in holding.locks {
             self.hold(party, Held { number: holding.number, scope: holding.scope, lock });
         }
@@ -418,6 +407,11 @@ impl Table {
         self.waiting.keys().copied().filter(move |&party| self.wanted(party, waits).is_some())
     }
 
+    /// The count of waits at which a party's wait began.
+    pub fn waiting_since(&self, party: Party) -> Option<u64> {
+        self.waiting.get(&party).map(|it| it.since)
+    }
+
     /// The lock that a party waits for, if it is among [`waiters_since`](Self::waiters_since).
     pub fn wanted(&self, party: Party, waits: u64) -> Option<Lock> {
         let waiting = self.waiting.get(&party).filter(|it| it.since < waits)?;
@@ -462,12 +456,12 @@ impl Table {
         entry.into_iter().flat_map(move |it| it.holders_in(move |mode| mode == lock.mode))
     }
 
-    /// Every lock that is wanted, and then every lock that is held. PostgreSQL's own table locks are
-    /// listed only while they are wanted, since nearly every holder of rows has some.
+    /// Every lock that is wanted, and then every lock that is held. Table locks are listed by
+    /// their modes only while they are wanted, since `pg_locks` has those that are held.
     pub fn list(&self) -> impl Iterator<Item = LockListing> {
         let row = |party: Party, lock, blockers: Vec<Party>| LockListing {
             member: party.member,
-            pid: party.owner.pid,
+            pid: party.owner.pid.abs(),
             lock,
             blocked_by: blockers
                 .iter()
@@ -484,7 +478,7 @@ impl Table {
         let held = self.held.iter().flat_map(move |(&party, held)| {
             let listed = held
                 .iter()
-                .filter(|it| !matches!(kind(it.lock.mode), Kind::Relation | Kind::Watch));
+                .filter(|it| !matches!(kind(it.lock.mode), Kind::Relation | Kind::Survey));
             listed.map(move |it| row(party, it.lock, Vec::new()))
         });
         wanted.chain(held)
@@ -497,9 +491,6 @@ impl Table {
     fn hold(&mut self, party: Party, held: Held) {
         if stands_aside(held.lock.mode) {
             return;
-        }
-        if held.lock.mode == LockMode::Watch {
-            self.watches.add(held.lock.key);
         }
         self.entries.entry(resource(held.lock)).or_default().add_holder(party, held.lock.mode);
         self.row_changes.extend(is_on_rows(held.lock).then_some((party, held.lock, true)));
@@ -527,6 +518,7 @@ impl Table {
             self.waits += 1;
             return self.unchecked.extend(self.held.contains_key(&party).then_some(party));
         }
+        self.everywhere.add(party, request.number, &request.locks);
         let outcome = Ok((0..request.locks.len() as u32).collect());
         self.decide(party, request, arrival.is_some(), outcome);
     }
@@ -559,13 +551,11 @@ impl Table {
     fn drop_held(&mut self, party: Party, is_barrier: bool, goes: impl Fn(&Held) -> bool) {
         let Some(held) = self.held.get_mut(&party) else { return };
         let mut turn_length = None;
-        for Held { lock, .. } in held.extract_if(.., |held| goes(held)) {
+        for Held { lock, number, .. } in held.extract_if(.., |held| goes(held)) {
             let entry = self.entries.entry(resource(lock)).or_default();
             entry.remove_holder(party, lock.mode);
             self.row_changes.extend(is_on_rows(lock).then_some((party, lock, false)));
-            if lock.mode == LockMode::Watch {
-                self.watches.remove(lock.key);
-            }
+            self.everywhere.remove(party, number, lock);
             if lock.mode == LockMode::Turn {
                 let looks = if entry.seen == Some(party) { entry.looks } else { 0 };
                 turn_length = turn_length.max(Some(looks.min(TURN_LOOKS_MAX)));
@@ -652,14 +642,14 @@ mod tests {
             table.acquire(MemberId(serial / 10), request);
         };
         let rows = LockMode::Table(TableMode::RowShare);
-        [11, 21, 22].into_iter().for_each(|serial| ask(&mut table, serial, rows));
+        [21, 22].into_iter().for_each(|serial| ask(&mut table, serial, rows));
         ask(&mut table, 12, LockMode::TableHolders(TableMode::Exclusive));
         end(&mut table, 21);
         [21, 31].into_iter().for_each(|serial| ask(&mut table, serial, rows));
-        assert_eq!(answered(&mut table), [11, 21, 22, 21, 31]);
+        assert_eq!(answered(&mut table), [21, 22, 21, 31]);
         end(&mut table, 22);
         assert_eq!(answered(&mut table), [12]);
-        [11, 21, 31].into_iter().for_each(|serial| end(&mut table, serial));
+        [21, 31].into_iter().for_each(|serial| end(&mut table, serial));
         assert!(table.entries.is_empty() && table.held.is_empty());
     }
 

@@ -111,10 +111,6 @@ impl Backend {
             Ask::Rival { since, table, claims } => Answer::Rival(
                 history::find_rival(&self.replicator.shared, since, table, claims).await?,
             ),
-            Ask::TakeOverLocks { fence, held } => {
-                self.replicator.shared.early_workers.open(fence, &held).await;
-                Answer::Done
-            }
             Ask::RollBack { pids, seen_at_nanos } => {
                 let preempt = &self.replicator.shared.hooks.preempt;
                 pids.into_iter().for_each(|pid| _ = preempt(pid, seen_at_nanos, None));

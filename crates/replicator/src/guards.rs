@@ -37,7 +37,6 @@ impl Fence {
 
 impl Drop for Fence {
     fn drop(&mut self) {
-        self.shared.early_workers.discard(self.id);
         self.shared.announce(Command::LiftFence(self.id));
     }
 }

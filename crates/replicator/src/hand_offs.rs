@@ -82,6 +82,24 @@ impl HandOffs {
         self.state(xid) != Some(false)
     }
 
+    /// Waits for the verdicts on all that are undecided now, and on `last`, whose hand-offs may be unread.
+    pub fn await_all(self: &Arc<Self>, last: &[u32]) -> impl Future<Output = ()> + use<> {
+        let entries = self.slots.iter().map(|slot| slot.load(SeqCst));
+        let undecided = entries.filter(|entry| entry & 1 == 1).map(|entry| (entry >> 1) as u32);
+        let (own, all): (_, Vec<_>) =
+            (self.clone(), undecided.chain(last.iter().copied()).collect());
+        async move {
+            for xid in all {
+                // The next caller need not wait again for a hand-off that never came.
+                let read = own.wait_until(xid, |state| state.is_some());
+                if tokio::time::timeout(REPORT_PATIENCE / 4, read).await.is_err() {
+                    own.set(xid, false);
+                }
+                own.wait_until(xid, |state| state != Some(false)).await;
+            }
+        }
+    }
+
     /// Says whether it had to wait.
     pub async fn await_verdict(&self, xid: u32) -> bool {
         let must_wait = !self.is_decided(xid).await;

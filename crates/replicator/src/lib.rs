@@ -17,6 +17,7 @@ mod backend_rpc;
 mod checkpoint;
 mod command;
 mod config;
+mod deputy;
 mod error;
 mod flow;
 mod format;
@@ -121,15 +122,20 @@ impl Replicator {
     /// Whether a snapshot taken now is within the staleness bound. If not, a transaction that did
     /// not ask for local reads must [`synchronize`](Self::synchronize) first.
     pub fn fresh(&self) -> bool {
-        self.shared.fresh()
+        self.shared.fresh() && self.shared.locks.has_tables()
     }
 
-    /// Waits until every commit acknowledged anywhere before this call is visible here.
+    /// Waits until every commit acknowledged anywhere before this call is visible here, and every table
+    /// lock that was granted by then is held here.
     pub async fn synchronize(&self) -> Result<(), Unavailable> {
+        let caught_up = async {
+            self.shared.barrier().await;
+            self.shared.locks.await_tables().await;
+        };
         tokio::select! {
             biased;
             standing = self.shared.out_of_service() => Err(Unavailable(standing)),
-            () = self.shared.barrier() => Ok(()),
+            () = caught_up => Ok(()),
         }
     }
 

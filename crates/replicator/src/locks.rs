@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use interlock_certifier::{Roster, RosterCommand};
@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::command::Command;
+use crate::deputy::Deputy;
 use crate::hand_offs::HandOffs;
 use crate::postgres::Connection;
 use crate::screening::SharedScreen;
@@ -41,8 +42,9 @@ const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
 /// How often a write set that was turned away looks whether its locks are free again.
 const RETAKE_PERIOD: Duration = Duration::from_millis(20);
 
-/// How often a member looks whether the plain statements that a `LOCK TABLE` waits for have ended.
-const USERS_PERIOD: Duration = Duration::from_millis(10);
+/// A member does not register while its PostgreSQL has owed the deputy's task an answer for this long.
+/// Each request for a table would only have to wait for its next eviction.
+const DEPUTY_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Three numbers for each wait in PostgreSQL's lock manager. See `extension/src/locks/queues.rs`.
 /// Reading them holds that up, so it is done only if somebody waits there.
@@ -59,8 +61,12 @@ pub struct Locks {
     peer: Peer,
     own_notes: mpsc::Sender<Note>,
     probes: watch::Sender<u64>,
-    /// The proxy has a new list of tables to watch.
-    must_watch: Notify,
+    /// The deputy has something new to do.
+    pub wake_deputy: Notify,
+    /// Whether it holds the table locks that were granted before this member registered.
+    has_tables: watch::Sender<bool>,
+    /// Since when its task has had no answer from PostgreSQL.
+    unanswered_since: Mutex<Option<Instant>>,
     /// The `Running` key of the last job that was the victim of a deadlock.
     victims: watch::Sender<Option<Key>>,
     /// How far into the log the proxy has followed the roster.
@@ -82,7 +88,9 @@ impl Locks {
             peer,
             own_notes,
             probes: watch::Sender::default(),
-            must_watch: Notify::new(),
+            wake_deputy: Notify::new(),
+            has_tables: watch::Sender::default(),
+            unanswered_since: Mutex::default(),
             victims: watch::Sender::default(),
             followed: watch::Sender::default(),
             workers: Mutex::default(),
@@ -95,10 +103,13 @@ impl Locks {
     /// Calls the proxy, and then sends its notes and its answers.
     pub fn with<R>(&self, call: impl FnOnce(&mut Proxy<Waiter>) -> R) -> R {
         let mut proxy = self.proxy.lock();
-        let serial = |proxy: &Proxy<_>| proxy.watchlist().map(|it| it.serial);
-        let (before, result) = (serial(&proxy), call(&mut proxy));
-        if serial(&proxy) > before {
-            self.must_watch.notify_one();
+        let (serial, had_tables) = (proxy.duties.serial(), proxy.duties.is_current());
+        let result = call(&mut proxy);
+        if proxy.duties.serial() != serial {
+            self.wake_deputy.notify_one();
+        }
+        if proxy.duties.is_current() != had_tables {
+            self.has_tables.send_replace(!had_tables);
         }
         // Sent under the lock, so that they leave in order.
         while let Some((manager, note)) = proxy.next_note() {
@@ -146,6 +157,17 @@ impl Locks {
     /// This member's registration, as far as the log has been read.
     pub fn registration(&self) -> Option<Registration> {
         self.proxy.lock().registration()
+    }
+
+    /// Whether this member holds all of the group's table locks. One that has just registered may not.
+    pub fn has_tables(&self) -> bool {
+        *self.has_tables.borrow()
+    }
+
+    pub async fn await_tables(&self) {
+        if !self.has_tables() {
+            let _ = self.has_tables.subscribe().wait_for(|&it| it).await;
+        }
     }
 
     pub fn backend_exited(&self, pid: i32) {
@@ -201,6 +223,13 @@ impl Locks {
     fn add_edge(self: &Arc<Self>, edge: (Key, Awaited)) -> WorkerEdge {
         self.workers.lock().push(edge);
         WorkerEdge { locks: self.clone(), edge }
+    }
+
+    /// The backends that work for jobs on this member.
+    pub fn worker_pids(&self) -> Vec<i32> {
+        let pid_of =
+            |wait| if let LocalWait::Worker { worker, .. } = wait { Some(worker) } else { None };
+        self.worker_waits().into_iter().filter_map(pid_of).collect()
     }
 
     fn worker_waits(&self) -> Vec<LocalWait<i32>> {
@@ -606,8 +635,11 @@ impl LockService {
 }
 
 fn surroundings(shared: &Shared, is_manager_up: bool) -> Surroundings {
+    let is_stuck =
+        shared.locks.unanswered_since.lock().is_some_and(|it| it.elapsed() > DEPUTY_PATIENCE);
+    let stays_out = is_stuck && shared.locks.proxy.lock().registration().is_none();
     Surroundings {
-        is_online: shared.standing() == Standing::Online,
+        is_online: shared.standing() == Standing::Online && !stays_out,
         is_leader: shared.peer.status().borrow().leader == Some(shared.config.member),
         is_manager_up,
     }
@@ -643,24 +675,28 @@ fn hears_majority(shared: &Shared) -> bool {
     2 * voters.iter().filter(is_heard).count() > voters.len()
 }
 
-/// Answers the manager's questions about this member's PostgreSQL: who uses the tables that are watched,
-/// and who waits for whom. If PostgreSQL does not tell, it is asked again.
+/// Does what the manager wants of this member's PostgreSQL: holds the group's table locks there, and tells
+/// who waits for whom. If PostgreSQL does not answer, it is asked again.
 pub async fn answer_manager(shared: Arc<Shared>) -> Result<(), Failure> {
     let (mut probes, mut connection) = (shared.locks.probes.subscribe(), None);
+    let mut deputy = Deputy::new(shared.clone());
     loop {
-        let is_watching = shared.locks.proxy.lock().watchlist().is_some();
         let probe = tokio::select! {
             Ok(()) = probes.changed() => Some(*probes.borrow_and_update()),
-            () = shared.locks.must_watch.notified() => None,
-            () = tokio::time::sleep(USERS_PERIOD), if is_watching => None,
+            () = deputy.due() => None,
         };
         let asked = async {
+            shared.locks.unanswered_since.lock().get_or_insert_with(Instant::now);
             let mut open = match connection.take() {
                 Some(open) => open,
-                None => Connection::open(&shared.config).await?,
+                None => {
+                    let mut fresh = Connection::open(&shared.config).await?;
+                    fresh.run("SET application_name = 'interlock deputy'").await?;
+                    fresh
+                }
             };
             // A user that has ended must not be taken for its backend's next transaction, which may wait.
-            report_users(&shared.locks, &mut open).await?;
+            deputy.tend(&mut open).await?;
             let mut pids = Vec::new();
             if probe.is_some() {
                 // The last probe has found these queues in a cycle.
@@ -669,29 +705,19 @@ pub async fn answer_manager(shared: Arc<Shared>) -> Result<(), Failure> {
                 }
                 pids = open.column(LOCAL_WAITS_SQL).await?;
             }
-            connection = Some(open);
+            (connection, *shared.locks.unanswered_since.lock()) = (Some(open), None);
             Ok::<Vec<i32>, Failure>(pids)
         };
-        let pids =
-            asked.await.inspect_err(|error| tracing::debug!("could not list locks: {error}"));
+        let pids = asked.await.inspect_err(|error| {
+            tracing::debug!("could not hold or list locks: {error}");
+            deputy.note_lost();
+        });
         if let Some(probe) = probe {
             let waits =
                 lasting_waits(pids.unwrap_or_default().as_chunks().0, shared.locks.worker_waits());
             shared.locks.with(|proxy| proxy.report_waits(probe, &waits));
         }
     }
-}
-
-/// See `extension/src/locks/users.rs`.
-async fn report_users(locks: &Locks, connection: &mut Connection) -> Result<(), Failure> {
-    let Some(list) = locks.proxy.lock().watchlist().cloned() else { return Ok(()) };
-    let keys: Vec<String> = list.keys.iter().map(|key| (key.bits() as i64).to_string()).collect();
-    let query = format!("SELECT pg_catalog.unnest(interlock.watch('{{{}}}'))", keys.join(","));
-    let numbers: Vec<i64> = connection.column(&query).await?;
-    let user = |&[pid, key]: &[i64; 2]| (pid as i32, Key::from_hash(key as u64));
-    let users: Vec<_> = numbers.as_chunks().0.iter().map(user).collect();
-    locks.with(|proxy| proxy.report_users(list.serial, &users));
-    Ok(())
 }
 
 /// Adds PostgreSQL's edges to those of the jobs. A job's worker rolls back the writers in its way, so

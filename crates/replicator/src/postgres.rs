@@ -227,6 +227,19 @@ impl Connection {
         .await
     }
 
+    /// Waits for the end of a statement, and returns the last report that it has sent.
+    pub async fn last_report(&mut self) -> Result<Option<Bytes>, Failure> {
+        let mut last = None;
+        loop {
+            match self.next().await? {
+                Event::Report(report) => last = Some(report),
+                Event::Error(error) => return Err(refused(error)),
+                Event::Ready => return Ok(last),
+                Event::Value(_) => {}
+            }
+        }
+    }
+
     /// Waits for the next event. Nothing is lost if the wait is cancelled.
     pub async fn next(&mut self) -> Result<Event, Failure> {
         loop {

@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
-use crate::apply::EarlyWorkers;
 use crate::command::{Command, Reply, Ticket};
 use crate::flow::{Cuts, GOSSIP_CHANNEL, Monitor};
 use crate::history::Archive;
@@ -74,7 +73,6 @@ pub struct Shared {
     pub jobs: watch::Sender<Vec<Job>>,
     pub coordinator: Mutex<Coordinator>,
     pub pacing: Pacing,
-    pub early_workers: EarlyWorkers,
     ledgers: mpsc::Sender<LedgerRequest>,
     pub archive: Archive,
     pub locks: Arc<Locks>,
@@ -127,7 +125,6 @@ impl Shared {
             jobs: watch::Sender::default(),
             coordinator: Mutex::default(),
             pacing: Pacing::default(),
-            early_workers: EarlyWorkers::default(),
             ledgers,
             archive: Archive::default(),
             locks,

@@ -490,6 +490,7 @@ fn a_begin_leaves_a_portal_only_if_its_client_bound_one() {
 #[test]
 fn a_procedure_that_waits_for_the_group_between_its_transactions_can_be_canceled() {
     let group = Group::start_with(3, &["replication.staleness_max_ms=600000"]);
+    group.lose_table_locks();
     group.run(
         "CREATE TABLE booking (seat int); CREATE TABLE gate ();
          CREATE PROCEDURE report() LANGUAGE plpgsql AS $$ BEGIN
@@ -500,7 +501,8 @@ fn a_procedure_that_waits_for_the_group_between_its_transactions_can_be_canceled
     caller.query("SET interlock.consistency = synchronized");
     keeper.run("BEGIN; LOCK gate");
     caller.send(&[query("CALL report()")]);
-    let waits = "SELECT count(*) FROM pg_locks WHERE relation = 'gate'::regclass";
+    let waits = "SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid)
+                 WHERE relation = 'gate'::regclass AND usename = current_user";
     wait_until("the procedure is at the gate", || watcher.number(waits) == 2);
     let _stopped = Stopped::appliers(&group, &[1]);
     group.session(2).run("INSERT INTO booking VALUES (1)");

@@ -69,6 +69,7 @@ fn concurrently_is_an_error_where_postgresql_makes_it_one() {
 #[test]
 fn a_concurrent_index_build_that_is_pre_empted_is_not_run_again() {
     let group = Group::start(3);
+    group.lose_table_locks();
     // The sandbox takes a superuser's functions at their word.
     group.superuser(1).run(
         "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
@@ -88,6 +89,8 @@ fn a_concurrent_index_build_that_is_pre_empted_is_not_run_again() {
          END $$",
     );
     let (builder, other, watcher) = (group.session(1), group.synchronized(2), group.superuser(1));
+    // Otherwise this might get the table first, and the client would only wait.
+    let worker = interlock_tests::Stopped::worker(&group, 1);
     let build = builder.send("CREATE INDEX CONCURRENTLY ON t (stalls(n))");
     wait_until("the build has begun", || {
         watcher.number("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") > 0
@@ -98,6 +101,7 @@ fn a_concurrent_index_build_that_is_pre_empted_is_not_run_again() {
     other.run("SELECT setval('gate', 1)");
 
     assert_eq!(build.wait().unwrap_err().code, "57014");
+    drop(worker);
     let validity = "SELECT indisvalid FROM pg_index WHERE indrelid = 't'::regclass";
     for id in group.members() {
         let session = group.synchronized(id);

@@ -152,6 +152,7 @@ fn no_value_repeats_across_members_crashes_and_lost_disks() {
 #[test]
 fn whoever_has_altered_a_sequence_sees_every_number_that_is_sold() {
     let group = Group::start(3);
+    group.lose_table_locks();
     group.run("CREATE TABLE ticket (number serial); INSERT INTO ticket DEFAULT VALUES");
     let (operator, clerk) = (group.synchronized(1), group.synchronized(2));
     let renumber = "SELECT setval('ticket_number_seq', max(number)) FROM ticket";

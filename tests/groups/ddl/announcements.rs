@@ -41,19 +41,14 @@ pub fn commit_until(group: &Group, changer: &Session, moment: &str) -> PathBuf {
 #[test]
 fn a_sale_with_a_label_that_has_just_been_renamed_does_not_commit() {
     let (group, _library) = start();
+    group.lose_table_locks();
     group.run("CREATE TABLE basket ()");
     let tally = || group.status(1).replication.unwrap().tally;
     let sale = "INSERT INTO booking VALUES ('paid')";
     // A transaction that has written cannot move its snapshot past the change.
     let beginnings = ["SELECT", "INSERT INTO basket DEFAULT VALUES", sale];
-    let observer = group.operator(1);
-    let waits = "SELECT FROM pg_stat_activity WHERE wait_event = 'Extension' AND query LIKE 'INSERT INTO booking%'";
     for (locking, beginning) in ["off", "on"].into_iter().flat_map(|it| beginnings.map(|b| (it, b)))
     {
-        // With locking on, the change waits for an open sale, and a later one for the change.
-        if (locking, beginning) == ("on", sale) {
-            continue;
-        }
         group.run(&format!("ALTER DATABASE interlock SET interlock.locking = {locking}"));
         group.run("CREATE TYPE state AS ENUM ('paid'); CREATE TABLE booking (state state)");
         let (changer, clerk) = (client(&group), client(&group));
@@ -66,9 +61,7 @@ fn a_sale_with_a_label_that_has_just_been_renamed_does_not_commit() {
         let (before, selling) = (tally(), clerk.send(&format!("{sale}; COMMIT")));
         wait_until("it is decided", || {
             let now = tally();
-            selling.is_answered()
-                || now.commits + now.conflicts > before.commits + before.conflicts
-                || locking == "on" && !observer.run(waits).is_empty()
+            selling.is_answered() || now.commits + now.conflicts > before.commits + before.conflicts
         });
         assert_eq!(tally().commits, before.commits, "{beginning}, with locking {locking}");
         fs::remove_file(held).unwrap();
@@ -82,15 +75,19 @@ fn a_sale_with_a_label_that_has_just_been_renamed_does_not_commit() {
 #[test]
 fn a_writer_that_gets_a_lock_the_moment_that_a_change_releases_it_commits() {
     let (group, _library) = start();
+    group.lose_table_locks();
     group.run("CREATE TABLE train (id int PRIMARY KEY, name text)");
     let (changer, writer, observer) = (client(&group), client(&group), group.operator(1));
     changer.run("BEGIN; CREATE INDEX ON train (name)");
     // This takes its snapshot, which may still move.
     writer.run("BEGIN; PREPARE unused AS SELECT");
+    let held = commit_until(&group, &changer, "hold-before-invalidations");
     let writing = writer.send("INSERT INTO train VALUES (1); COMMIT");
     let waits = "SELECT FROM pg_locks WHERE NOT granted AND relation = 'train'::regclass";
     wait_until("the writer waits", || !observer.run(waits).is_empty());
-    let held = commit_until(&group, &changer, "hold-after-locks");
+    fs::write(held.with_file_name("hold-after-locks"), "").unwrap();
+    fs::remove_file(&held).unwrap();
+    wait_until("the commit is held up again", || held.exists());
     let holds =
         "SELECT FROM pg_locks WHERE relation = 'train'::regclass AND mode = 'RowExclusiveLock'
                  AND pid IN (SELECT pid FROM pg_stat_activity WHERE usename = 'app')";

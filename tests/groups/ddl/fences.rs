@@ -33,6 +33,7 @@ fn raises_fence(group: &Group, run: impl FnOnce()) -> bool {
 #[test]
 fn a_fence_falls_when_its_lock_does() {
     let group = start();
+    group.lose_table_locks();
     let (holder, writer) = (group.session(1), without_retries(group.session(2)));
     holder.run("BEGIN; SAVEPOINT start");
     holder.fails("ALTER TABLE booking ADD id int", "42701");
@@ -51,6 +52,7 @@ fn a_fence_falls_when_its_lock_does() {
 #[test]
 fn a_writer_waits_out_a_fence_whose_transaction_does_not_touch_it() {
     let group = start();
+    group.lose_table_locks();
     let (holder, writer) = (group.session(1), without_retries(group.session(2)));
     holder.run("BEGIN; LOCK booking");
     let insert = writer.send("INSERT INTO booking VALUES (1)");
@@ -160,6 +162,7 @@ fn a_role_that_owns_nothing_cannot_keep_beating_schema_changes() {
 #[test]
 fn a_change_to_a_type_aborts_only_the_writers_of_tables_that_depend_on_it() {
     let group = start();
+    group.lose_table_locks();
     group.run(
         "CREATE SCHEMA own; CREATE TYPE own.class AS ENUM ('a', 'b'); CREATE DOMAIN own.kind AS own.class;
          CREATE TYPE own.pair AS (kinds own.kind[]); CREATE TABLE trip (pair own.pair);

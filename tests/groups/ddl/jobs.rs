@@ -1,6 +1,7 @@
 //! Schema changes are tried by every member, and voted on, before they commit.
 //!
-//! A reader keeps a job open for as long as a test likes, because the job waits for its lock.
+//! A reader keeps a job open for as long as a test likes, because the job waits for its lock. It hides that lock,
+//! or the statement would wait for it.
 
 use interlock_replicator::{JobStatus, Vote};
 use interlock_tests::requests::{pipeline, query};
@@ -10,6 +11,8 @@ use interlock_tests::{
 use interlock_wire::frontend::Request;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+
+use crate::transactions::plain_locks::UNSEEN;
 
 const TIMETABLE: &str =
     "CREATE TABLE timetable (id serial PRIMARY KEY); INSERT INTO timetable DEFAULT VALUES";
@@ -23,7 +26,7 @@ fn jobs(group: &Group, member: u64) -> Vec<JobStatus> {
 
 fn reading(group: &Group, member: u64) -> Session {
     let reader = group.synchronized(member);
-    reader.run("BEGIN; SELECT FROM timetable");
+    reader.run(&format!("BEGIN; {UNSEEN}; SELECT FROM timetable"));
     reader
 }
 
@@ -218,6 +221,7 @@ fn a_change_that_waited_for_a_job_goes_by_the_schema_which_that_left() {
 #[test]
 fn a_transaction_that_renames_and_then_writes_conflicts_with_writers_under_the_old_name() {
     let group = Group::start(3);
+    group.lose_table_locks();
     let (renamer, rival) = (group.synchronized(1), group.synchronized(2));
     for (key, rename, old_value) in [
         ("int", "ALTER SCHEMA s RENAME TO r; INSERT INTO r.t VALUES (1)", "1"),
@@ -274,6 +278,7 @@ fn a_schema_change_that_waits_does_not_keep_the_log_from_being_trimmed() {
 #[test]
 fn jobs_beyond_the_bound_wait_for_a_place() {
     let group = Group::start_with(3, &["clients.backends_max=64"]);
+    group.lose_table_locks();
     group.wait_until_acquainted();
     let (tables, reader) = (0..26, group.synchronized(3));
     let each = |sql: &str| tables.clone().map(|n| format!("{sql} t{n};")).collect::<String>();
@@ -394,6 +399,7 @@ fn wait_until_two_jobs_wait_for_a_reader_each(group: &Group) {
 #[test]
 fn a_deadlock_of_two_jobs_with_two_readers_is_found() {
     let group = Group::start(3);
+    group.lose_table_locks();
     group.wait_until_acquainted();
     group.run("CREATE TABLE booking (id int); CREATE TABLE fare (id int)");
     let [one, other, ann, bob] = [1, 1, 2, 3].map(|member| group.synchronized(member));

@@ -86,7 +86,7 @@ fn a_check_of_a_foreign_key_loses_only_to_locks_that_would_stop_it() {
         // Without a primary key, this changes what those claim who remove the row.
         ("CREATE UNIQUE INDEX ON station (code)", false),
     ] {
-        let seller = begin(&group, 2, if change.contains("LOCK") { UNSEEN } else { "SELECT" });
+        let seller = begin(&group, 2, if commits { "SELECT" } else { UNSEEN });
         seller.run("INSERT INTO ticket (train, station) VALUES (1, 1)");
         client(&group, 1).run(change);
         assert_eq!(seller.try_run("COMMIT").is_ok(), commits, "{change}");
@@ -211,6 +211,7 @@ fn strong_locks_wait_for_each_other_across_members() {
 #[test]
 fn a_deadlock_through_a_commit_that_waits_for_a_reader_is_found() {
     let group = start();
+    group.lose_table_locks();
     let changer = begin(&group, 1, "SELECT pg_advisory_xact_lock(1); ALTER TABLE train ADD a int");
     let reader = begin(&group, 2, "TABLE train");
     let commit = changer.send("COMMIT");
@@ -243,6 +244,7 @@ fn taking_over_locks_leaves_a_workers_own_lock_group_intact() {
 #[test]
 fn a_deadlock_through_a_load_that_waits_for_a_schema_change_is_found() {
     let group = start();
+    group.lose_table_locks();
     group.run("CREATE TYPE class AS ENUM ('a', 'b'); CREATE TABLE seat (class class)");
     let (reader, changer) = (begin(&group, 2, "TABLE train"), client(&group, 1));
     let change =
@@ -254,4 +256,30 @@ fn a_deadlock_through_a_load_that_waits_for_a_schema_change_is_found() {
     reader.fails("SELECT pg_advisory_xact_lock(1)", "40P01");
     change.wait().unwrap();
     assert_eq!(load.wait().unwrap_err().code, "40001");
+}
+
+#[test]
+fn a_migration_that_waits_for_a_reader_does_not_hold_up_a_rewrite_of_pg_type() {
+    let group = start();
+    let (reader, changer) = (begin(&group, 2, "TABLE train"), client(&group, 1));
+    let change = changer.send("ALTER TABLE train ADD seats int");
+    wait_for_group_waits(&group, 1);
+    group.superuser(2).run("REINDEX INDEX pg_type_oid_index");
+    reader.run("COMMIT");
+    change.wait().unwrap();
+}
+
+#[test]
+fn a_rewrite_of_pg_type_is_refused_while_a_replay_has_its_index() {
+    let group = start();
+    let (reader, changer) =
+        (begin(&group, 2, &format!("{UNSEEN}; TABLE train")), client(&group, 1));
+    let change = changer.send("ALTER TABLE train ADD seats int");
+    wait_for_lock_waits(&group, 2, 1);
+    for rewrite in ["VACUUM FULL pg_type", "REINDEX SYSTEM interlock"] {
+        let error = group.superuser(2).fails(rewrite, "55P03");
+        assert!(error.message.contains("while a schema change"), "{error:?}");
+    }
+    reader.run("COMMIT");
+    change.wait().unwrap();
 }

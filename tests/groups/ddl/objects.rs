@@ -140,6 +140,7 @@ fn a_statement_does_not_walk_again_what_its_transaction_has_claimed() {
 #[test]
 fn an_open_job_delays_only_related_changes_and_those_then_commit() {
     let group = Group::start(3);
+    group.lose_table_locks();
     group.wait_until_acquainted();
     group.run("CREATE TABLE slow (n int); CREATE TABLE quick (n int)");
     let (reader, changer) = (group.synchronized(3), group.synchronized(1));
@@ -246,6 +247,7 @@ fn a_long_statement_is_not_run_again_in_silence() {
 #[test]
 fn roles_get_their_oids_in_the_same_order_on_every_member() {
     let group = Group::start(3);
+    group.lose_table_locks();
     group.wait_until_acquainted();
     group.run("CREATE TABLE slow (n int)");
     let (reader, one, other) = (group.synchronized(3), group.session(1), group.session(2));

@@ -569,9 +569,14 @@ fn a_reindex_of_many_tables_does_not_lose_to_another_members_writer() {
     let first = owner.value(file);
 
     let (_builder, rebuilt) = stalled(&group, 1, "REINDEX SCHEMA public");
-    let _ = writer.try_run("INSERT INTO ticket VALUES (101, 101)");
+    let sale = crate::transactions::row_locks::blocked(
+        &group,
+        &writer,
+        "INSERT INTO ticket VALUES (101, 101)",
+    );
     open_gate(&group);
     rebuilt.wait().unwrap();
+    sale.wait().unwrap();
     let second = owner.value(file);
     eventually(|| owner.try_run("REINDEX (VERBOSE) SCHEMA public"));
     assert!(first != second && second != owner.value(file));

@@ -45,6 +45,7 @@ const RIVALS: [(&str, &str); 15] = [
 #[test]
 fn a_write_in_flight_loses_to_a_schema_change() {
     let group = Group::start(3);
+    group.lose_table_locks();
     let (writer, changer) = (group.synchronized(1), group.synchronized(2));
     let reshape = ("UPDATE s.t SET leg = ROW(1)", "ALTER TYPE s.leg ADD ATTRIBUTE b int");
     for (write, change) in RIVALS.into_iter().chain([reshape]) {
@@ -60,6 +61,7 @@ fn a_write_in_flight_loses_to_a_schema_change() {
 #[test]
 fn a_composite_value_in_flight_loses_only_to_a_change_that_could_reach_it() {
     let group = Group::start(3);
+    group.lose_table_locks();
     let (writer, changer) = (group.synchronized(1), group.synchronized(2));
     for (field, value, change, commits) in [
         ("int", "1", "ALTER TABLE s.other ENABLE ROW LEVEL SECURITY", true),
@@ -128,6 +130,7 @@ fn a_load_of_names_survives_what_a_parallel_restore_runs_beside_it() {
 #[test]
 fn a_write_that_comes_while_a_table_is_being_changed_loses_or_is_seen() {
     let group = Group::start(3);
+    group.lose_table_locks();
     let (writer, changer) = (group.synchronized(1), group.synchronized(2));
     writer.run("SET interlock.retries = 0");
     for (write, change) in &RIVALS[..12] {
@@ -427,6 +430,7 @@ fn a_busy_table_does_not_starve_a_schema_change() {
 
 fn writes_go_on_while_an_index_is_built_concurrently(die: Death) {
     let group = Group::start(3);
+    group.lose_table_locks();
     let load = Load::start(&group);
     // Every build stalls on one old row until the moment that this test names in the gate.
     group.run(
@@ -540,6 +544,7 @@ fn a_migration_that_begins_with_lock_table_deadlocks_with_no_reader_on_another_m
 #[test]
 fn a_reader_may_go_on_to_write_while_a_schema_change_waits_for_it() {
     let group = Group::start(1);
+    group.lose_table_locks();
     group.run("CREATE TABLE seat (id int PRIMARY KEY); CREATE TABLE coach (id int PRIMARY KEY)");
     let (reader, migration, watcher) = (group.session(1), group.session(1), group.session(1));
     migration.run("SET interlock.retries = 0");
@@ -587,7 +592,7 @@ fn an_internal_error_becomes_a_conflict_only_if_a_race_can_explain_it() {
         other.run("SELECT pg_advisory_lock(1)");
         let change = changer.send("ALTER TABLE t ADD n int DEFAULT broken()");
         let is_running = "SELECT count(*) FROM pg_locks WHERE relation = 't'::regclass AND mode = 'AccessExclusiveLock'";
-        wait_until("it is under way", || other.number(is_running) == 1);
+        wait_until("it has the table beside the deputy", || other.number(is_running) == 2);
         other.run(beside);
         other.run("SELECT pg_advisory_unlock(1)");
         assert_eq!(change.wait().unwrap_err().code, code, "{failure}, beside {beside}");

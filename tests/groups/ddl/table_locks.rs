@@ -219,6 +219,7 @@ fn a_statement_that_waits_for_a_parent_finds_its_new_partition() {
 #[test]
 fn a_snapshot_does_not_move_past_a_change_that_invalidates_its_rows() {
     let group = start();
+    group.lose_table_locks();
     group.run("CREATE TYPE class AS ENUM ('first'); CREATE TABLE seat (class class)");
     let writer = having_read(&group, 1, "migration");
     writer.run("INSERT INTO seat VALUES ('first')");

@@ -477,12 +477,15 @@ fn no_function_may_choose_a_partition_by_an_oid() {
 #[test]
 fn a_default_travels_even_if_its_table_got_its_name_while_the_statement_waited() {
     let group = Group::start(3);
+    group.lose_table_locks();
     let (all, watcher, reader) = (sessions(&group), group.superuser(1), group.synchronized(2));
     all[0].run("CREATE TABLE t AS SELECT 1 n");
     reader.run("BEGIN; TABLE t");
     let rename = all[2].send("ALTER TABLE t RENAME TO u");
     let locks = |which| watcher.number(&format!("SELECT count(*) FROM pg_locks WHERE {which}"));
-    wait_until("member 1 has tried the rename", || locks("mode = 'AccessExclusiveLock'") > 0);
+    wait_until("member 1 has tried the rename", || {
+        locks("locktype = 'object' AND mode = 'ExclusiveLock'") > 0
+    });
     let change = all[0].send("ALTER TABLE u ADD pid int DEFAULT pg_backend_pid()");
     wait_until("the statement waits for it", || locks("NOT granted") > 0);
     reader.run("COMMIT");

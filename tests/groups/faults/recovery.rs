@@ -100,6 +100,7 @@ fn a_stuck_member_gives_its_database_after_a_restart_too() {
 #[test]
 fn a_stuck_member_gives_its_database_while_a_large_job_is_open() {
     let group = Group::start_with(3, &[SHORT_LOG, FAILS]);
+    group.lose_table_locks();
     group.run(&format!("{TABLES}; CREATE TABLE fare (id int)"));
     leave_one_behind(&group);
     let (changer, client, reader) = (group.session(1), group.session(1), group.session(2));
@@ -246,6 +247,7 @@ fn a_schema_change_ends_a_check_and_does_not_wait_for_it() {
 #[test]
 fn a_check_does_not_wait_at_its_mark_for_a_schema_change() {
     let group = Group::start(3);
+    group.lose_table_locks();
     group.run("CREATE TABLE fare (id int)");
     let [changer, reader] = [1, 3].map(|id| group.synchronized(id));
     reader.run("BEGIN; TABLE fare");

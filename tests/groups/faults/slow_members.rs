@@ -177,6 +177,7 @@ fn a_far_follower_that_holds_a_wanted_row_steps_aside_although_nothing_commits()
 #[test]
 fn a_job_outlasts_a_cut_between_two_followers() {
     let (group, origin) = start(&[]);
+    group.lose_table_locks();
     let leader = group.leader();
     let deaf = group.others(&[leader, origin])[0];
     let (author, reader) = (group.session(origin), group.session(leader));

@@ -9,6 +9,7 @@ use nix::unistd::Pid;
 #[test]
 fn a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales() {
     let group = Group::start(3);
+    group.lose_table_locks();
     group.wait_until_acquainted();
     group.superuser(1).run(
         "CREATE FUNCTION started() RETURNS timestamptz IMMUTABLE LANGUAGE internal
@@ -33,7 +34,8 @@ fn a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales() {
         let votes = [Vote::Ready, Vote::Ready, Vote::WaitingForLock];
         jobs.iter().any(|job| job.votes.values().eq(&votes))
     });
-    let holder = "SELECT DISTINCT pid FROM pg_locks WHERE relation = 'fare'::regclass";
+    let holder = "SELECT DISTINCT pid FROM pg_locks JOIN pg_stat_activity USING (pid)
+                  WHERE relation = 'fare'::regclass AND query LIKE '%replay%'";
     let worker = watcher.number(holder);
     let stopped = Stopped::new([worker]);
     kill(Pid::from_raw(worker as i32), Signal::SIGTERM).unwrap();
@@ -87,26 +89,4 @@ fn a_job_that_no_member_finishes_gives_up_its_tables() {
     let has_lasted = || jobs().iter().any(|job| job.age.as_secs() > 10);
     wait_until("it ends, or has lasted", || change.is_answered() || has_lasted());
     expect_open("unfinished-job-keeps-its-tables", !change.is_answered());
-}
-
-/// On PostgreSQL, a migration that waits for a table has no lock on that catalog.
-#[test]
-fn a_replay_that_waits_for_a_reader_holds_up_a_rewrite_of_pg_type() {
-    let group = Group::start(3);
-    group.run("CREATE TABLE other (a int)");
-    let (admin, reader, operator) = (group.session(1), group.synchronized(3), group.superuser(3));
-    reader.run("BEGIN; TABLE other");
-    operator.run("SET interlock.consistency = local");
-    let _migration = admin.send("ALTER TABLE other ADD b int");
-    let waiter = "SELECT pid FROM pg_locks WHERE relation = 'other'::regclass AND NOT granted";
-    let held = format!(
-        "SELECT count(*) FILTER (WHERE relation = 'pg_type_oid_index'::regclass)
-         FROM pg_locks WHERE pid IN ({waiter}) HAVING count(*) > 0"
-    );
-    let mut locks = Vec::new();
-    wait_until("the replay waits", || {
-        locks = operator.run(&held);
-        !locks.is_empty()
-    });
-    expect_open("replay-holds-up-a-rewrite-of-pg-type", locks != ["0"]);
 }

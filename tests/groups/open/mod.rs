@@ -3,7 +3,6 @@
 
 mod disks;
 mod hangs;
-mod lock_holders;
 mod read_committed;
 mod recovery;
 

@@ -75,7 +75,7 @@ fn the_holders_of_a_fence_and_of_a_reservation_are_named() {
     let group = start(&["replication.fence_max_ms=600000"]);
     let (seller, migrator, reader) = (group.session(1), group.session(2), group.session(3));
     seller.run("SET interlock.retries = 1000");
-    reader.run("BEGIN; SELECT FROM seat");
+    reader.run(&format!("BEGIN; {}; SELECT FROM seat", crate::transactions::plain_locks::UNSEEN));
     migrator.run("BEGIN; ALTER TABLE seat ADD price int");
     let _sale = seller.send(SALE);
     assert!(stall(&group, 1, StallCause::Fence).contains("on member 2"));

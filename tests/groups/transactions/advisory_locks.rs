@@ -217,6 +217,7 @@ fn a_commit_that_is_refused_for_its_temporary_table_frees_its_lock_at_once() {
 #[test]
 fn a_job_does_not_commit_once_its_lock_has_gone_to_another() {
     let group = Group::start(3);
+    group.lose_table_locks();
     group.run("CREATE TABLE version (n int); CREATE TABLE station (id int)");
     let (ann, bob) = (group.session(1), group.synchronized(2));
     let readers = [2, 3].map(|id| group.synchronized(id));

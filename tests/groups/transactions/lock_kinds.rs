@@ -362,7 +362,9 @@ fn a_job_does_not_commit_once_its_row_or_table_has_gone_to_another() {
         let (group, [ann, bob]) = start("off");
         group.run("CREATE TABLE station (id int)");
         let readers = [2, 3].map(|id| group.synchronized(id));
-        readers.iter().for_each(|reader| drop(reader.run("BEGIN; TABLE station")));
+        readers
+            .iter()
+            .for_each(|reader| drop(reader.run(&format!("BEGIN; {UNSEEN}; TABLE station"))));
         let _job =
             ann.send(&format!("BEGIN; {hers}; {NEXT}; ALTER TABLE station ADD n int; COMMIT"));
         let jobs = || bob.try_run("TABLE interlock.jobs").map(|rows| rows.len());

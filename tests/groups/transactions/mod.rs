@@ -29,6 +29,7 @@ mod procedures;
 mod reads;
 pub mod row_locks;
 pub mod snapshots;
+mod strong_locks;
 mod twins;
 mod whole;
 pub mod yielding;

@@ -5,9 +5,9 @@ use interlock_tests::{Stopped, eventually};
 use super::lock_kinds::{assert_in_turn, lock, start};
 use super::row_locks::blocked;
 
-/// Takes the snapshot, and then hides a transaction's plain statements from other members' `LOCK TABLE`.
-/// Only their claims protect them.
-pub const UNSEEN: &str = "SELECT; SET LOCAL interlock.consistency = local";
+/// Takes the snapshot, and then hides a transaction from the table locks of the group, as if those had been
+/// lost. Only its claims protect it.
+pub const UNSEEN: &str = "SELECT; SET LOCAL interlock.rehearse_lost_table_locks = on";
 
 #[test]
 fn plain_queries_and_table_locks_take_turns() {
@@ -18,6 +18,9 @@ fn plain_queries_and_table_locks_take_turns() {
             ("LOCK part", "TABLE shown"),
             ("LOCK shown", "SELECT FROM part WHERE false"),
             ("LOCK series", "DO 'BEGIN PERFORM FROM series; END'"),
+            ("LOCK series", "SET LOCAL interlock.consistency = local; TABLE series"),
+            ("ALTER TABLE series ADD m int", "TABLE series"),
+            ("TRUNCATE series CASCADE", "EXPLAIN TABLE series"),
         ] {
             assert_in_turn(&group, &sessions, table, query);
             assert_in_turn(&group, &sessions, query, table);
@@ -122,29 +125,30 @@ fn a_table_lock_does_not_wait_for_ever_for_a_member_whose_postgresql_hangs() {
 #[test]
 fn a_block_that_has_only_read_does_not_lose_to_a_table_lock() {
     let (group, [ann, bob]) = start("off");
-    bob.run("SET lock_timeout = '5s'");
     bob.run("SET interlock.optimistic = on");
     ann.run("BEGIN; LOCK ticket");
     bob.run("BEGIN; TABLE series");
     group.synchronized(3).run("UPDATE series SET n = n + 1");
     ann.run("INSERT INTO ticket VALUES (1)");
-    assert_eq!(bob.number("SELECT count(*) FROM ticket"), 0);
+    let reading = blocked(&group, &bob, "SELECT count(*) FROM ticket");
     ann.run("COMMIT");
-    assert_eq!(bob.number("SELECT count(*) FROM ticket"), 0);
+    assert_eq!(reading.wait().unwrap(), ["0"]);
     bob.run("COMMIT");
 }
 
 #[test]
 fn a_query_that_cannot_be_run_again_does_not_wait_to_be_rolled_back_by_a_migration() {
     let (group, [ann, bob]) = start("off");
-    bob.run("SET lock_timeout = '5s'");
-    ann.run("BEGIN; LOCK ticket");
-    for first in ["SET LOCAL work_mem = '8MB'", "SELECT 1", "SAVEPOINT a"] {
-        ["BEGIN", first, "TABLE ticket", "COMMIT"].iter().for_each(|it| drop(bob.run(it)));
+    for (first, n) in ["SET LOCAL work_mem = '8MB'", "SELECT 1", "SAVEPOINT a", "TABLE series"]
+        .into_iter()
+        .zip(1..)
+    {
+        ann.run("BEGIN; LOCK ticket");
+        ["BEGIN", first].iter().for_each(|it| drop(bob.run(it)));
+        let reading = blocked(&group, &bob, "SELECT count(*) FROM ticket; COMMIT");
+        ann.run(&format!(
+            "ALTER TABLE ticket ADD note_{n} text; INSERT INTO ticket VALUES (1); COMMIT"
+        ));
+        assert_eq!(reading.wait().unwrap(), [n.to_string()], "{first}");
     }
-    let reader = group.synchronized(2);
-    reader.run("BEGIN");
-    let reading = blocked(&group, &reader, "SELECT count(*) FROM ticket; COMMIT");
-    ann.run("ALTER TABLE ticket ADD note text; INSERT INTO ticket VALUES (1); COMMIT");
-    assert_eq!(reading.wait().unwrap(), ["1"]);
 }

@@ -28,7 +28,7 @@ fn wait_until_awaiting_verdict(observer: &Session) {
     wait_until("the procedure waits for its verdict", || observer.number(sql) == 1);
 }
 
-/// Locks `gate` on one member, and keeps nobody out on the others.
+/// Locks `gate` through one member.
 fn close_gate(group: &Group, member: u64) -> Session {
     let keeper = group.synchronized(member);
     keeper.run("BEGIN; LOCK gate");
@@ -101,6 +101,7 @@ fn procedures_commit_as_on_postgresql() {
 #[test]
 fn a_procedure_is_run_again_only_if_it_has_committed_nothing() {
     let group = Group::in_mode(Mode::Optimistic, 3);
+    group.lose_table_locks();
     group.run(SCHEMA);
     let (ann, bob, observer) = (group.synchronized(1), group.synchronized(2), group.operator(1));
     let sale = "UPDATE seat SET sales = sales + 1 WHERE id = 2";
@@ -112,7 +113,7 @@ fn a_procedure_is_run_again_only_if_it_has_committed_nothing() {
         let appliers = Stopped::appliers(&group, &[1]);
         bob.run(sale);
         keeper.run("ROLLBACK");
-        let idle = "SELECT count(*) FROM pg_locks WHERE relation = 'gate'::regclass";
+        let idle = "SELECT count(*) FROM pg_locks WHERE relation = 'gate'::regclass AND mode = 'AccessShareLock'";
         wait_until("it has handed off", || observer.number(idle) == 0);
         drop(appliers);
         call.wait()
@@ -141,6 +142,7 @@ fn a_procedure_is_run_again_only_if_it_has_committed_nothing() {
 #[test]
 fn a_procedure_can_be_stopped_while_it_waits_for_a_verdict() {
     let group = Group::start(3);
+    group.lose_table_locks();
     group.wait_until_acquainted();
     group.run(SCHEMA);
     let (mut ann, observer) = (Raw::connect(&group.url(1)), group.operator(1));

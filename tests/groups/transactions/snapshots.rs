@@ -202,6 +202,7 @@ fn a_change_to_a_table_that_is_mistaken_for_another_hides_no_lock_on_that() {
 #[test]
 fn a_sale_that_was_parsed_before_a_swap_of_schemas_does_not_go_to_the_old_table() {
     let group = Group::start(3);
+    group.lose_table_locks();
     for locking in ["off", "on"] {
         set_locking(&group, locking);
         commit(&group, SCHEMAS);
@@ -251,6 +252,7 @@ fn a_snapshot_does_not_move_past_a_setval_of_a_sequence_that_it_has_drawn_from()
 #[test]
 fn a_lock_that_leaves_no_change_behind_is_claimed_all_the_same() {
     let group = Group::in_mode(Mode::Optimistic, 3);
+    group.lose_table_locks();
     group.run(
         "CREATE TABLE line (id int PRIMARY KEY, code text UNIQUE, is_open bool);
          CREATE TABLE booking (id int PRIMARY KEY, code text REFERENCES line (code));
@@ -529,6 +531,7 @@ fn a_rider_that_has_waited_for_a_table_sees_what_its_holder_wrote() {
 #[test]
 fn a_sale_holds_the_tables_that_it_has_only_parsed_or_planned_against() {
     let group = Group::start(3);
+    group.lose_table_locks();
     group.run(
         "CREATE TABLE pending (seat int); CREATE TABLE booking (seat int);
          CREATE RULE closed AS ON INSERT TO booking DO INSTEAD NOTHING;
@@ -587,6 +590,7 @@ fn clerk_with_cached_statements(group: &Group, statements: &[&str]) -> Raw {
 #[test]
 fn a_sale_holds_the_tables_that_it_has_locked_without_running_a_statement() {
     let group = Group::start(3);
+    group.lose_table_locks();
     let many: Vec<_> = (0..20).map(|it| format!("other_{it}")).collect();
     many.iter().for_each(|it| drop(group.run(&format!("CREATE TABLE {it} ()"))));
     group.run(
@@ -653,6 +657,7 @@ fn a_later_explain_does_not_take_an_older_lock_for_its_own() {
 #[test]
 fn a_sale_holds_the_table_of_a_bound_write_while_it_reads_another() {
     let group = Group::start(3);
+    group.lose_table_locks();
     group.run("CREATE TABLE booking (seat int); CREATE TABLE fare AS SELECT 1 AS cents");
     const SALE: &str = "INSERT INTO booking VALUES (1)";
     for locking in ["off", "on"] {
@@ -672,6 +677,7 @@ fn a_sale_holds_the_table_of_a_bound_write_while_it_reads_another() {
 #[test]
 fn a_sale_does_not_hold_the_partitions_that_it_prunes_or_the_parent_of_one_that_it_writes() {
     let group = Group::start(3);
+    group.lose_table_locks();
     group.run("CREATE TABLE trip (seat int) PARTITION BY LIST (seat)");
     for seat in 1..=4 {
         group.run(&format!("CREATE TABLE trip_{seat} PARTITION OF trip FOR VALUES IN ({seat})"));

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 pub use crate::data::blockers::{holders, open_relation};
 use crate::data::position;
 use crate::data::values::{mismatch, well_formed};
+pub use crate::pg::backend::argument;
 use crate::pg::backend::{Local, Scratch};
 pub use crate::pg::lock_queue::{awaits_against, holds_against, relation_tag};
 use crate::pg::settings::require_applier;
@@ -77,22 +78,12 @@ unsafe fn replay(call: pg_sys::FunctionCallInfo) -> Datum {
     require_applier("interlock.replay()");
     // SAFETY: the function is strict, and takes one `bytea`.
     let fragment: Fragment = well_formed(codec::decode(unsafe { argument(call) }));
-    schema::claims::lock_transfer::before_replay();
+    crate::pg::deputy::borrow_the_rest();
     let mut applier = Applier::new(fragment.attempt);
     applier.is_job = true;
     applier.apply_all(&[fragment.changes]);
     applier.close();
     Datum::null()
-}
-
-/// # Safety
-/// The call's first argument is a `bytea` that is not null, and the bytes do not outlive the call.
-pub unsafe fn argument<'a>(call: pg_sys::FunctionCallInfo) -> &'a [u8] {
-    // SAFETY: as the caller promises.
-    unsafe {
-        let argument = (*call).args.as_slice(1)[0].value;
-        pgrx::varlena_to_byte_slice(pg_sys::pg_detoast_datum_packed(argument.cast_mut_ptr()))
-    }
 }
 
 struct Applier<'a> {

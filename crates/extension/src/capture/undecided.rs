@@ -62,6 +62,7 @@ pub fn mark() -> Option<u32> {
     for xid in children.iter().map(|&child| child.into()).chain([top]) {
         slot(xid).store(u64::from(xid) << 32 | u64::from(top), SeqCst);
     }
+    crate::pg::deputy::note_hand_off(top);
     Some(top)
 }
 

@@ -12,7 +12,7 @@ use pgrx::pg_sys::{self, MultiXactStatus, Oid, Relation, TransactionId};
 use crate::data::table::Version;
 use crate::pg::backend::{now, text};
 use crate::pg::settings::is_applier;
-use crate::pg::{link, lock_queue};
+use crate::pg::{deputy, link, lock_queue};
 
 /// Opens a table or an index. An applier first reports who holds or awaits a lock in its way.
 ///
@@ -24,7 +24,7 @@ pub unsafe fn open_relation(oid: Oid, lock: u32) -> Relation {
         if !is_applier() {
             return pg_sys::relation_open(oid, lock as _);
         }
-        if !pg_sys::ConditionalLockRelationOid(oid, lock as _) {
+        if !pg_sys::ConditionalLockRelationOid(oid, lock as _) && !deputy::lock_past(oid, lock) {
             report_queue(&lock_queue::relation_tag(oid), lock, text(pg_sys::get_rel_name(oid)));
             pg_sys::LockRelationOid(oid, lock as _);
         }

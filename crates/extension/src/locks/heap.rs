@@ -95,7 +95,6 @@ unsafe fn locked(
         if matches!(operation, Operation::Insert(..) | Operation::Update(..)) {
             guarded(|| table::note_writer(relation));
         }
-        guarded(|| tables::before_write(relation));
         let is_locking = isolation::is_locking();
         let write = || {
             if !is_locking {
@@ -185,7 +184,6 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
     unsafe {
         if is_captured(relation) {
             guarded(|| table::note_writer(relation));
-            guarded(|| tables::before_write(relation));
             if !isolation::is_locking() {
                 unlocked::note_write();
             }

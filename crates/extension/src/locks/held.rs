@@ -23,9 +23,6 @@ static LAST_CONFLICT: Local<Position> = Local::new(Position(0));
 /// How many of the held locks `SELECT ... FOR` has taken. It may be too high after some were released.
 static SELECTED: Local<usize> = Local::new(0);
 
-/// The latest of the transaction's grants' [`Grant::released`].
-static LAST_RELEASE: Local<Position> = Local::new(Position(0));
-
 /// A moment in the transaction, to which its locks can be released.
 #[derive(Clone, Copy)]
 pub struct Mark {
@@ -61,19 +58,14 @@ pub fn last_conflict() -> Position {
     LAST_CONFLICT.get()
 }
 
-/// A position that covers what earlier holders of its locks did through other connections.
-pub fn last_release() -> Position {
-    LAST_RELEASE.get()
-}
-
 /// Whether it holds a row, or a table by `LOCK TABLE`. A schema change's tables stay locked by its trials.
 pub fn has_guards() -> bool {
     use LockMode::*;
     let is_guard = |lock: &Lock| {
         let mode = lock.mode.without_write();
-        matches!(mode, KeyShare | Share | NoKeyUpdate | Update | TableElsewhere(_))
+        matches!(mode, KeyShare | Share | NoKeyUpdate | Update | Table(_))
     };
-    HELD.with(|held| held.keys().any(is_guard))
+    HELD.with(|held| held.keys().any(is_guard)) || super::tables::has_guards()
 }
 
 /// Keeps only the first locks.
@@ -158,7 +150,6 @@ pub fn add(locks: &[Lock], grant: &Grant) {
     // SAFETY: a transaction is running.
     let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
     LAST_CONFLICT.with(|last| *last = grant.last_conflict.max(*last));
-    LAST_RELEASE.with(|last| *last = grant.released.max(*last));
     HELD.with(|held| {
         for &at in &grant.granted {
             held.entry(locks[at as usize]).or_insert(subtransaction);
@@ -184,7 +175,6 @@ pub fn roll_back_to(subtransaction: SubTransactionId) {
     truncate(HELD.with(|held| held.partition_point(|_, &asker| asker < subtransaction)));
     HELD.with(|held| {
         if subtransaction == 0 {
-            LAST_RELEASE.set(Position(0));
             held.shrink_to(LOCKS_PER_REQUEST_MAX);
         }
     });

@@ -3,14 +3,13 @@
 //! Callers only [`acquire`]. A transaction's locks end by themselves: with the savepoint or the
 //! transaction that took them or, after a hand-off, with the verdict on its write set.
 
-pub mod changes;
+mod deputy;
 pub mod first_writer;
 pub mod heap;
 mod held;
 mod local;
 mod pages;
 pub mod pings;
-pub mod plain;
 mod queues;
 pub mod rerun;
 mod rows;
@@ -20,7 +19,6 @@ mod twin_search;
 pub mod twins;
 pub mod unlocked;
 mod upsert;
-pub mod users;
 pub mod values;
 
 use std::io::{self, ErrorKind, Read, Write};
@@ -133,6 +131,11 @@ pub fn last_request() -> u64 {
 
 fn last_ask() -> u64 {
     STATE.with(|state| state.last_ask)
+}
+
+/// The key that names one of the transaction's requests for tables.
+fn ticket(request: u64) -> Key {
+    interlock_link::ticket(STATE.with(State::owner), request)
 }
 
 /// Gives back, unused, what the transaction has asked for since [`last_ask`] gave this number.
@@ -331,7 +334,6 @@ fn is_any_lost(is_exact: bool) -> bool {
 /// Checks the locks that are older than the client's message, once for each message. A convoy's
 /// riders hear nothing before its verdict.
 pub fn before_statement(has_passed_barrier: bool) {
-    plain::note_statement();
     if STATE.with(|state| state.checked_in != message_start())
         && !crate::capture::convoy::is_running()
     {
@@ -410,7 +412,7 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
     pages::forget();
     first_writer::roll_back_to(subtransaction);
     held::roll_back_to(subtransaction);
-    users::roll_back_to(subtransaction);
+    tables::roll_back_to(subtransaction);
     running::roll_back_to(subtransaction);
     STATE.with(|state| {
         let kept = state.first_requests.partition_point(|&(it, _)| it < subtransaction);
@@ -433,7 +435,6 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
 /// The transaction has ended in this backend.
 pub fn end() {
     roll_back_to(0);
-    plain::end();
     rows::end();
     twins::end();
     unlocked::end();

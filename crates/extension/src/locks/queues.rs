@@ -2,21 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use interlock_link::PLAIN_LINES;
 use pgrx::pg_sys::{self, Datum, LOCKMODE, LockInstanceData};
 use pgrx::{FromDatum, IntoDatum};
 
 use crate::apply::{awaits_against, holds_against};
-use crate::pg::compat;
 use crate::pg::settings::require_applier;
+use crate::pg::{compat, deputy};
 use crate::sql_function;
 
 sql_function!("interlock_waits", waits);
 sql_function!("interlock_let_pass", let_pass);
 
 /// `interlock.waits()` gives three numbers for each edge of the graph of waits: a waiter, one that it
-/// waits for, and 1 if only the order of a queue makes it wait, or 2 if that one holds a table for more than reading,
-/// or its plain statement waits for a `LOCK TABLE`.
+/// waits for, and 1 if only the order of a queue makes it wait, or 2 if that one holds a table for more than reading.
 ///
 /// A crowd may wait for a crowd. So those who want one lock in one mode point to a negative number,
 /// and that to all who are in their way.
@@ -34,14 +32,15 @@ unsafe fn waits(_: pg_sys::FunctionCallInfo) -> Datum {
     };
     let wanted = all.iter().filter(|it| it.waitLockMode != 0);
     let mut queues: BTreeMap<_, _> = wanted.map(|it| (name(it), Vec::new())).collect();
-    for lock in all {
+    for lock in all.iter().filter(|it| it.pid != deputy::pid()) {
         queues.entry(name(lock)).and_modify(|queue| queue.push(lock));
     }
-    let in_lines = all.iter().filter(|it| is_plain_line(it)).map(|it| it.leaderPid).collect();
+    // Those who wait for the deputy are in the group's table, and the order of their queue means nothing.
+    let closed: BTreeSet<_> = all.iter().filter(|it| it.pid == deputy::pid()).map(name).collect();
     let mut edges = Vec::new();
-    for queue in queues.values() {
+    for (lock, queue) in &queues {
         (1..=pg_sys::AccessExclusiveLock)
-            .for_each(|mode| add_edges(queue, mode as _, &in_lines, &mut edges));
+            .for_each(|mode| add_edges(queue, mode as _, closed.contains(lock), &mut edges));
     }
     edges.into_flattened().into_datum().expect("an array is never NULL")
 }
@@ -50,7 +49,7 @@ unsafe fn waits(_: pg_sys::FunctionCallInfo) -> Datum {
 fn add_edges(
     queue: &[&LockInstanceData],
     mode: LOCKMODE,
-    in_lines: &BTreeSet<i32>,
+    is_closed: bool,
     edges: &mut Vec<[i32; 3]>,
 ) {
     let leaders = |is_chosen: &dyn Fn(&LockInstanceData) -> bool| -> Vec<i32> {
@@ -61,13 +60,11 @@ fn add_edges(
         return;
     }
     let holders = leaders(&|it| holds_against(it, mode));
-    let is_queued = holders.is_empty();
+    let is_queued = holders.is_empty() && !is_closed;
     let blockers = if is_queued { leaders(&|it| awaits_against(it, mode)) } else { holders };
     let crowd = -1 - edges.len() as i32;
     let writers: BTreeSet<_> = leaders(&is_writer).into_iter().collect();
-    let is_on_table = queue[0].locktag.locktag_type == pg_sys::LockTagType::LOCKTAG_RELATION as u8;
-    let yields = |pid| writers.contains(&pid) || is_on_table && in_lines.contains(&pid);
-    let kind = |blocker, other| if !is_queued && yields(blocker) { 2 } else { other };
+    let kind = |blocker, other| if !is_queued && writers.contains(&blocker) { 2 } else { other };
     edges.extend(blockers.iter().map(|&blocker| [crowd, blocker, kind(blocker, 0)]));
     for waiter in waiters {
         if blockers.contains(&waiter) {
@@ -78,12 +75,6 @@ fn add_edges(
             edges.push([waiter, crowd, is_queued.into()]);
         }
     }
-}
-
-fn is_plain_line(lock: &LockInstanceData) -> bool {
-    lock.locktag.locktag_type == pg_sys::LockTagType::LOCKTAG_OBJECT as u8
-        && lock.locktag.locktag_field2 == pg_sys::RelationRelationId.to_u32()
-        && lock.locktag.locktag_field4 > PLAIN_LINES
 }
 
 fn is_writer(lock: &LockInstanceData) -> bool {

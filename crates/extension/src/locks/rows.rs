@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use indexmap::IndexSet;
 use interlock_changes::keys;
-use interlock_link::{Lock, LockMode, TableMode};
+use interlock_link::{Lock, LockMode};
 use interlock_writeset::{Claim, Key, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_OUT_OF_MEMORY;
 use pgrx::pg_sys::panic::ErrorReport;
@@ -191,8 +191,7 @@ pub fn room_for_batch(table: &Table, strength: Strength) -> usize {
 
 /// Whether a lock on the table keeps out all who could lock its rows.
 fn has_every_row(table: &Table) -> bool {
-    let has = |mode| held::covers(Lock { key: table.key, mode: LockMode::Table(mode) });
-    has(TableMode::Exclusive) || has(TableMode::AccessExclusive)
+    super::tables::has_every_row(table.key)
 }
 
 fn raise_table_full() -> ! {

@@ -1,74 +1,272 @@
-//! PostgreSQL's table locks, in the group: those of `LOCK TABLE`, and those that go with a statement
-//! which locks its rows there. `README.md` has the argument.
+//! Takes a transaction's strong table locks on every member. `README.md` has the argument.
 
-use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock, LockMode, TableMode, WaitPolicy};
-use interlock_writeset::Position;
+use std::time::{Duration, Instant};
+
+use interlock_link::{
+    Ask, Grant, LOCKS_PER_REQUEST_MAX, Lock, LockMode, LockRefusal, LockScope, TableMode,
+    WaitPolicy,
+};
+use interlock_writeset::Key;
 use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
-use pgrx::pg_sys::{self, Oid, RowMarkType};
+use pgrx::pg_sys::{self, Oid, RowMarkType, SubTransactionId};
 
-use super::held::{self, Outcome};
-use super::plain;
-use crate::capture::convoy;
-use crate::capture::transaction::snapshot;
-use crate::data::table::{LockKeys, Table};
-use crate::pg::backend::pointers;
-use crate::pg::catalog::{self, Class};
+use super::held;
+use crate::pg::backend::{Local, pointers};
+use crate::pg::catalog::Class;
 use crate::pg::error::fail;
-use crate::pg::isolation;
-use crate::schema::claims::outdated_plans;
+use crate::pg::{deputy, isolation, link};
+
+/// How long a lock's first try may keep newcomers waiting for the sake of a transaction that has not
+/// ended, or of a slow member. Each further try takes twice as long, so that the lock does not starve.
+const FIRST_PATIENCE: Duration = Duration::from_millis(200);
+
+/// One of PostgreSQL's locks on a table.
+#[derive(Clone, Copy)]
+pub struct TableLock {
+    pub table: Oid,
+    /// That of the name by which the other members know the table.
+    pub key: Key,
+    pub mode: u32,
+}
+
+impl TableLock {
+    pub fn on(table: &Class, mode: u32) -> Self {
+        Self { table: table.0.oid, key: table.name().key(), mode }
+    }
+
+    fn in_group(self, kind: fn(TableMode) -> LockMode) -> Lock {
+        Lock { key: self.key, mode: kind(table_mode(self.mode)) }
+    }
+
+    fn covers(self, other: Self) -> bool {
+        let least = other.mode.max(pg_sys::ShareRowExclusiveLock);
+        self.table == other.table && (self.mode == other.mode || self.mode >= least)
+    }
+}
+
+/// Why a lock is taken.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// A statement will probably take it. It lasts as long as the [`Guesses`] that were begun before.
+    Guess,
+    /// A schema change has taken it. Should the group lose it, the job's workers still have it.
+    Change,
+    /// Only the group has it, so the transaction must not commit once it is lost.
+    Guard,
+}
+
+/// A lock that every member holds for the transaction.
+struct Everywhere {
+    lock: TableLock,
+    purpose: Purpose,
+    request: u64,
+    savepoint: SubTransactionId,
+}
+
+static EVERYWHERE: Local<Vec<Everywhere>> = Local::new(Vec::new());
 
 /// `mode` is one of PostgreSQL's, which count from 1.
 pub(super) fn table_mode(mode: u32) -> TableMode {
     TableMode::ALL[mode as usize - 1]
 }
 
-/// Waits for the holders on other members, before `LOCK TABLE` takes its locks on this one.
-pub fn approach(tables: &[Class], mode: u32, may_wait: bool) {
-    take(tables, LockMode::TableElsewhere(table_mode(mode)), may_wait);
+/// Takes locks in the group, before or after the transaction takes them on this member. Those from
+/// `SHARE` mode up are then held on every member, and all that their earlier holders did is visible.
+/// Returns whether it had to wait.
+pub fn lock(locks: &[TableLock], purpose: Purpose, may_wait: bool) -> bool {
+    let (mut strong, weak): (Vec<_>, Vec<_>) =
+        locks.iter().partition(|it| it.mode >= pg_sys::ShareLock);
+    strong.retain(|&it| {
+        !is_held(it, |held| held.purpose != Purpose::Guess || purpose == held.purpose)
+    });
+    let has_waited = !strong.is_empty() && lock_everywhere(&strong, purpose, may_wait);
+    take(&weak, LockMode::Table, may_wait) || has_waited
 }
 
-/// Like [`approach`], for a lock that must also queue as `StrongTable`. It waits for neither while it
-/// has the other, unless that changes hands meanwhile: the holder of one may yet ask for the other.
-pub fn approach_strongly(tables: &[Class], mode: u32, may_wait: bool) {
-    let mark = held::mark();
-    approach(tables, mode, may_wait);
-    let mut queued = locks_on(tables, LockMode::StrongTable);
-    if may_wait && held::acquire(&mut queued, false) == Outcome::Refused {
+fn is_held(lock: TableLock, counts: impl Fn(&Everywhere) -> bool) -> bool {
+    EVERYWHERE.with(|all| all.iter().any(|it| it.lock.covers(lock) && counts(it)))
+}
+
+fn lock_everywhere(locks: &[TableLock], purpose: Purpose, may_wait: bool) -> bool {
+    let (began, mut patience, mut has_waited) = (Instant::now(), FIRST_PATIENCE, false);
+    // After a right guess nobody is in the way.
+    let mut is_clear = locks.iter().all(|&it| is_held(it, |_| true));
+    let requests = loop {
+        has_waited |= !std::mem::take(&mut is_clear) && await_users(locks, may_wait);
+        let mark = held::mark();
+        has_waited |= queue(locks, may_wait);
+        if let Some(requests) = close(locks, patience) {
+            break requests;
+        }
         held::release_since(mark);
-        take(tables, LockMode::StrongTable, true);
-        approach(tables, mode, true);
+        super::release_after(mark.last_ask);
+        if super::timeout().is_some_and(|timeout| began.elapsed() >= timeout) {
+            super::raise_refusal(LockRefusal::TimedOut);
+        }
+        patience *= 2;
+    };
+    // SAFETY: a transaction is running.
+    let savepoint = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    for (locks, request) in locks.chunks(LOCKS_PER_REQUEST_MAX).zip(requests) {
+        let held = locks.iter().map(|&lock| Everywhere { lock, purpose, request, savepoint });
+        EVERYWHERE.with(|all| all.extend(held));
     }
+    let tables = held_tables();
+    deputy::borrow(|table| tables.contains(&table));
+    // Earlier holders may have worked through other connections.
+    link::ask(&Ask::Synchronize);
+    has_waited
 }
 
-/// `LOCK TABLE` has its locks on this member. Waits for the verdicts on their last holders here, and
-/// has the transaction see what all earlier holders did.
-pub fn confirm(tables: &[Class], mode: u32, may_wait: bool) {
-    take(tables, LockMode::Table(table_mode(mode)), may_wait);
+fn held_tables() -> rustc_hash::FxHashSet<Oid> {
+    EVERYWHERE.with(|all| all.iter().map(|it| it.lock.table).collect())
 }
 
-/// PostgreSQL's modes are taken in its order, and so deadlock only where they would there. Every schema
-/// change takes `StrongTable` in the order of the keys.
-pub(super) fn locks_on(tables: &[Class], mode: LockMode) -> Vec<Lock> {
-    let mut locks: Vec<_> = tables.iter().map(|it| Lock { key: it.name().key(), mode }).collect();
-    if mode == LockMode::StrongTable {
-        locks.sort_unstable_by_key(|lock| lock.key);
-    }
-    locks
-}
-
-pub(super) fn take(tables: &[Class], mode: LockMode, may_wait: bool) {
-    let mut locks = locks_on(tables, mode);
-    locks.retain(|&lock| !held::covers(lock));
-    let skip = WaitPolicy::Skip { granted_max: u32::MAX };
+/// Waits for those on any member who are in the way of these locks now. Nobody queues behind that.
+fn await_users(locks: &[TableLock], may_wait: bool) -> bool {
+    let mut has_waited = false;
     for locks in locks.chunks(LOCKS_PER_REQUEST_MAX) {
-        let policy = if may_wait { WaitPolicy::Block } else { skip };
-        let Ok(grant) = super::acquire(locks, policy) else { continue };
-        held::add(locks, &grant);
-        let Some(refused) = locks.iter().find(|&&lock| !held::covers(lock)) else { continue };
-        let mut names = tables.iter().map(Class::name).filter(|it| it.key() == refused.key);
-        let name = names.next().map(|it| it.relation).unwrap_or_default();
-        fail(ERRCODE_LOCK_NOT_AVAILABLE, format!("could not obtain lock on relation \"{name}\""));
+        let before = super::last_ask();
+        // This is no wait for a holder, so `lock_timeout` does not count. A member that is silent is evicted.
+        let ended = ask(&in_group(locks, LockMode::TableSurvey), WaitPolicy::Block, None).and_then(
+            |(survey, _)| ask(&[users_of(survey, locks)], policy(may_wait), super::timeout()),
+        );
+        let (_, grant) = ended.unwrap_or_else(|refusal| super::raise_refusal(refusal));
+        super::release_after(before);
+        if grant.granted.is_empty() {
+            fail_to_lock(locks[0]);
+        }
+        has_waited |= grant.has_waited;
     }
+    has_waited
+}
+
+/// Has every member keep newcomers out of the tables, and waits for those who were in by then. Returns the
+/// numbers of its requests, unless that takes too long.
+fn close(locks: &[TableLock], patience: Duration) -> Option<Vec<u64>> {
+    let deadline = Instant::now() + patience;
+    let ask_in_time = |locks: &[Lock]| {
+        let left = deadline.saturating_duration_since(Instant::now());
+        match ask(locks, WaitPolicy::Block, Some(left)) {
+            Ok(granted) => Some(granted),
+            Err(LockRefusal::TimedOut | LockRefusal::Deadlock(_)) => None,
+            Err(refusal) => super::raise_refusal(refusal),
+        }
+    };
+    let close_some = |locks: &[TableLock]| {
+        let (request, _) = ask_in_time(&in_group(locks, LockMode::Table))?;
+        ask_in_time(&[users_of(request, locks)]).map(|_| request)
+    };
+    locks.chunks(LOCKS_PER_REQUEST_MAX).map(close_some).collect()
+}
+
+/// The lock that waits for those whom the members have found in the way of a request.
+fn users_of(request: u64, locks: &[TableLock]) -> Lock {
+    let strongest = locks.iter().map(|it| it.mode).max().expect("it asked for some");
+    Lock { key: super::ticket(request), mode: LockMode::TableHolders(table_mode(strongest)) }
+}
+
+fn in_group(locks: &[TableLock], kind: fn(TableMode) -> LockMode) -> Vec<Lock> {
+    locks.iter().map(|it| it.in_group(kind)).collect()
+}
+
+fn ask(
+    locks: &[Lock],
+    policy: WaitPolicy,
+    timeout: Option<Duration>,
+) -> Result<(u64, Grant), LockRefusal> {
+    let (number, grant) = super::try_request(locks, LockScope::Transaction, policy, timeout)?;
+    super::note_grant(locks, number, &grant);
+    Ok((number, grant))
+}
+
+fn policy(may_wait: bool) -> WaitPolicy {
+    if may_wait { WaitPolicy::Block } else { WaitPolicy::Skip { granted_max: u32::MAX } }
+}
+
+/// Queues behind all who lock these tables in `SHARE UPDATE EXCLUSIVE` mode or above. Returns whether it
+/// had to wait.
+pub fn queue(locks: &[TableLock], may_wait: bool) -> bool {
+    let mut locks = locks.to_vec();
+    locks.sort_unstable_by_key(|it| it.key);
+    take(&locks, |_| LockMode::StrongTable, may_wait)
+}
+
+fn take(locks: &[TableLock], kind: fn(TableMode) -> LockMode, may_wait: bool) -> bool {
+    let is_missing = |lock: &TableLock| !held::covers(lock.in_group(kind));
+    let missing: Vec<_> = locks.iter().copied().filter(is_missing).collect();
+    let mut has_waited = false;
+    for locks in missing.chunks(LOCKS_PER_REQUEST_MAX) {
+        let wanted = in_group(locks, kind);
+        let Ok(grant) = super::acquire(&wanted, policy(may_wait)) else { continue };
+        held::add(&wanted, &grant);
+        locks.iter().copied().find(is_missing).inspect(|&it| fail_to_lock(it));
+        has_waited |= grant.has_waited;
+    }
+    has_waited
+}
+
+fn fail_to_lock(lock: TableLock) {
+    let name = Class::of(lock.table).map(|it| it.name().relation).unwrap_or_default();
+    fail(ERRCODE_LOCK_NOT_AVAILABLE, format!("could not obtain lock on relation \"{name}\""));
+}
+
+/// Takes on this member what the group has granted to a `NOWAIT`. PostgreSQL would refuse it for the sake
+/// of the deputy, which is the transaction's own or about to let go.
+pub fn take_from_deputy(locks: &[TableLock]) {
+    for lock in locks.iter().filter(|it| deputy::holds(it.table)) {
+        // SAFETY: any OID may be locked.
+        unsafe { pg_sys::LockRelationOid(lock.table, lock.mode as _) };
+    }
+}
+
+/// Releases, when it is dropped, the locks that were taken as guesses since it was made.
+pub struct Guesses {
+    after: u64,
+}
+
+impl Guesses {
+    pub fn begin() -> Self {
+        Self { after: super::last_ask() }
+    }
+}
+
+impl Drop for Guesses {
+    fn drop(&mut self) {
+        let is_ours = |it: &Everywhere| it.purpose == Purpose::Guess && it.request > self.after;
+        let mut requests = forget(is_ours);
+        requests.dedup();
+        requests.into_iter().for_each(super::release_request);
+    }
+}
+
+/// Returns the requests of the locks that it has forgotten.
+fn forget(goes: impl Fn(&Everywhere) -> bool) -> Vec<u64> {
+    let gone: Vec<_> =
+        EVERYWHERE.with(|all| all.extract_if(.., |it| goes(it)).map(|it| it.request).collect());
+    if !gone.is_empty() {
+        let tables = held_tables();
+        deputy::give_back(|table| tables.contains(&table));
+    }
+    gone
+}
+
+/// Forgets the locks that end with this subtransaction, or with the transaction if it is 0.
+pub(super) fn roll_back_to(subtransaction: SubTransactionId) {
+    forget(|it| it.savepoint >= subtransaction);
+    if subtransaction == 0 {
+        deputy::give_back_all();
+    }
+}
+
+pub(super) fn has_guards() -> bool {
+    EVERYWHERE.with(|all| all.iter().any(|it| it.purpose == Purpose::Guard))
+}
+
+/// Whether a lock on the table with this key keeps out all who could lock its rows.
+pub(super) fn has_every_row(table: Key) -> bool {
+    let is_enough = |it: &Everywhere| it.lock.key == table && it.lock.mode >= pg_sys::ExclusiveLock;
+    EVERYWHERE.with(|all| all.iter().any(is_enough))
 }
 
 /// Whether the rows that this plan selects `FOR ...` are locked in the group. With locking off, the
@@ -89,87 +287,4 @@ pub unsafe fn locks_selected_rows(planned: &pg_sys::PlannedStmt) -> bool {
 pub fn is_unlocked_check() -> bool {
     // SAFETY: it only reads a global, which the queries behind a foreign key set.
     !isolation::is_locking() && unsafe { pg_sys::InNoForceRLSOperation() }
-}
-
-/// Takes the table locks that go with a statement's row locks, even if it will find no row.
-///
-/// # Safety
-/// The executor has started this plan, and has not yet run it. It knew the schema as of `planned_at`.
-pub unsafe fn before_run(planned: &pg_sys::PlannedStmt, planned_at: Option<Position>) {
-    let strongest = match isolation::is_locking() {
-        true => pg_sys::RowExclusiveLock,
-        // SAFETY: as the caller promises.
-        false if unsafe { locks_selected_rows(planned) } => pg_sys::RowShareLock,
-        false => return,
-    };
-    // SAFETY: the list is of such entries. Only that of a relation has a mode.
-    let used = unsafe {
-        let entries = pointers::<pg_sys::RangeTblEntry>(planned.rtable);
-        entries.map(|it| ((*it).relid, (*it).rellockmode as u32))
-    };
-    let is_wanted = |it: &(Oid, u32)| (pg_sys::RowShareLock..=strongest).contains(&it.1);
-    let used: Vec<_> = used.filter(is_wanted).collect();
-    if catalog::is_querying() || !share(&used, 0) {
-        return;
-    }
-    planned_at.inspect(|&at| outdated_plans::check_after_wait(at, held::last_release()));
-    let may_move = isolation::is_read_committed() || !convoy::is_running();
-    if may_move && held::last_release() > snapshot::position() {
-        let _ = snapshot::advance();
-    }
-}
-
-/// For tables that no plan has named: that of a `COPY`, or a row's partition and those that it has
-/// passed on its way there.
-///
-/// # Safety
-/// The relation is open.
-pub unsafe fn before_write(relation: pg_sys::Relation) {
-    // SAFETY: as the caller promises.
-    let is_partition = unsafe { (*(*relation).rd_rel).relispartition };
-    if !(isolation::is_locking() || is_partition && plain::takes_part()) {
-        return;
-    }
-    let mode = pg_sys::RowExclusiveLock;
-    // SAFETY: as the caller promises.
-    let (oid, table) = unsafe { ((*relation).rd_id, Table::of(relation)) };
-    let above = table.partitions_above.iter().rev().copied();
-    let passed = above.filter(|&it| catalog::holds_lock(it, mode));
-    let used = passed.chain([oid]).map(|it| (it, mode));
-    match isolation::is_locking() {
-        true => _ = share(&used.collect::<Vec<_>>(), 0),
-        false => _ = plain::take(used),
-    }
-}
-
-/// Takes locks that the transaction has on this member already. Returns whether it had to ask.
-/// `lines` is added to a mode to give the line in which it waits.
-pub(super) fn share(tables: &[(Oid, u32)], lines: u16) -> bool {
-    let lock = |&(table, mode): &(Oid, u32)| {
-        Some(Lock { key: LockKeys::of(table)?.writers, mode: LockMode::Table(table_mode(mode)) })
-    };
-    let (mark, may_wait) = (held::mark(), convoy::is_running());
-    let outcome = held::acquire(&mut tables.iter().filter_map(lock).collect(), may_wait);
-    if outcome == Outcome::Refused {
-        // It must not hold a partition while it waits for the parent.
-        held::release_since(mark);
-        for used in tables {
-            lock(used)
-                .filter(|&it| !held::covers(it))
-                .inspect(|&it| wait_in_line(it, used.0, lines + used.1 as u16));
-        }
-    }
-    outcome != Outcome::Unasked
-}
-
-/// One backend of a member waits in the group, and the others wait for it in PostgreSQL. There the
-/// gateway finds them, and takes their backends if they would fill its pool.
-fn wait_in_line(lock: Lock, table: Oid, line: u16) {
-    let (class, alone) = (pg_sys::RelationRelationId, pg_sys::ExclusiveLock as _);
-    // SAFETY: any object may be locked. After an error, the abort releases it.
-    unsafe {
-        pg_sys::LockDatabaseObject(class, table, line, alone);
-        held::acquire(&mut vec![lock], true);
-        pg_sys::UnlockDatabaseObject(class, table, line, alone);
-    }
 }

@@ -203,3 +203,13 @@ macro_rules! sql_function {
         };
     };
 }
+
+/// # Safety
+/// The call's first argument is a `bytea` that is not null, and the bytes do not outlive the call.
+pub unsafe fn argument<'a>(call: pg_sys::FunctionCallInfo) -> &'a [u8] {
+    // SAFETY: as the caller promises.
+    unsafe {
+        let argument = (*call).args.as_slice(1)[0].value;
+        pgrx::varlena_to_byte_slice(pg_sys::pg_detoast_datum_packed(argument.cast_mut_ptr()))
+    }
+}

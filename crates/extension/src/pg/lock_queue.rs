@@ -3,6 +3,7 @@
 use pgrx::pg_sys::{self, Datum, LOCKMODE, LOCKTAG, LockInstanceData, LockTagType, Oid};
 use pgrx::{FromDatum, IntoDatum};
 
+use crate::pg::deputy;
 use crate::pg::settings::require_applier;
 use crate::sql_function;
 
@@ -48,19 +49,57 @@ pub fn is_held(tag: &LOCKTAG) -> bool {
     count > 0
 }
 
-/// The other backends that would get this lock before a request in `mode` that is made now.
-pub fn ahead_of_request(tag: &LOCKTAG, mode: LOCKMODE) -> Vec<i32> {
+/// Every backend's locks and requests, as of one moment.
+fn all_locks() -> &'static [LockInstanceData] {
     // SAFETY: the copy has as many items as it counts, and lives in the current context.
-    let (locks, me) = unsafe {
+    unsafe {
         let all = &*pg_sys::GetLockStatusData();
-        (std::slice::from_raw_parts(all.locks, all.nelements as usize), pg_sys::MyProcPid)
+        std::slice::from_raw_parts(all.locks, all.nelements as usize)
+    }
+}
+
+/// Those of [`all_locks`] that are on users' relations.
+pub fn on_users_relations() -> Vec<LockInstanceData> {
+    let is_chosen = |it: &&LockInstanceData| {
+        it.locktag.locktag_field2 >= pg_sys::FirstNormalObjectId
+            && is_same(&it.locktag, &relation_tag(it.locktag.locktag_field2.into()))
     };
-    let queue = locks.iter().filter(|it| is_same(&it.locktag, tag) && it.leaderPid != me);
-    queue.filter(|it| holds_against(it, mode) || awaits_against(it, mode)).map(leader).collect()
+    all_locks().iter().filter(is_chosen).copied().collect()
+}
+
+/// The other processes that hold this lock in a mode that conflicts with `mode`.
+pub fn holders(tag: &LOCKTAG, mode: LOCKMODE) -> Vec<i32> {
+    let me = std::process::id().cast_signed();
+    let queue = all_locks().iter().filter(|it| is_same(&it.locktag, tag) && it.pid != me);
+    queue.filter(|it| holds_against(it, mode)).map(|it| it.pid).collect()
+}
+
+/// The other backends that would get this lock before an applier's request in `mode` that is made now.
+pub fn ahead_of_request(tag: &LOCKTAG, mode: LOCKMODE) -> Vec<i32> {
+    let me = std::process::id().cast_signed();
+    let queue = all_locks().iter().filter(|it| is_same(&it.locktag, tag)).copied();
+    ahead_in(&queue.collect::<Vec<_>>(), me, mode, |_| true)
+}
+
+/// Those in `queue` whom the backend `pid` must let go first, if it wants this mode. Where the deputy has
+/// the lock, that and all who wait are passed.
+fn ahead_in(
+    queue: &[LockInstanceData],
+    pid: i32,
+    mode: LOCKMODE,
+    is_earlier: impl Fn(i32) -> bool,
+) -> Vec<i32> {
+    let passes = queue.iter().any(|it| it.pid == deputy::pid());
+    let others = queue.iter().filter(|it| it.leaderPid != pid && it.pid != deputy::pid());
+    let is_ahead = |it: &&LockInstanceData| {
+        holds_against(it, mode) || !passes && is_earlier(it.pid) && awaits_against(it, mode)
+    };
+    others.filter(is_ahead).map(leader).collect()
 }
 
 /// `interlock.rivals(pid)` is like `pg_blocking_pids`, but leaves out the holders of brief locks.
 /// It learns the kind of lock and its holders in one look, so it cannot mix up two waits.
+/// If only the deputy is in that backend's way, it gets its lock.
 unsafe fn rivals(call: pg_sys::FunctionCallInfo) -> Datum {
     require_applier("interlock.rivals()");
     let mut rivals = Vec::new();
@@ -68,6 +107,7 @@ unsafe fn rivals(call: pg_sys::FunctionCallInfo) -> Datum {
     // the locks and a range of the waiters.
     unsafe {
         let pid = i32::from_datum((*call).args.as_slice(1)[0].value, false).expect("STRICT");
+        deputy::let_pass(pid, |_| true);
         let found = &*pg_sys::GetBlockerStatusData(pid);
         for blocked in std::slice::from_raw_parts(found.procs, found.nprocs as usize) {
             let queue = found.locks.add(blocked.first_lock as usize);
@@ -86,14 +126,7 @@ fn rivals_in(queue: &[LockInstanceData], blocked: i32, earlier: &[i32]) -> Vec<i
     let is_lasting =
         |it: &&LockInstanceData| !BRIEF_LOCKS.contains(&it.locktag.locktag_type.into());
     let Some(request) = request.filter(is_lasting) else { return Vec::new() };
-    let mode = request.waitLockMode;
-    let others = queue.iter().filter(|it| it.leaderPid != request.leaderPid);
-    others
-        .filter(|it| {
-            holds_against(it, mode) || earlier.contains(&it.pid) && awaits_against(it, mode)
-        })
-        .map(leader)
-        .collect()
+    ahead_in(queue, request.leaderPid, request.waitLockMode, |it| earlier.contains(&it))
 }
 
 /// A parallel worker is rolled back through the backend that started it.

@@ -5,6 +5,7 @@ pub mod catalog;
 pub mod compat;
 pub mod constant;
 pub mod deadline;
+pub mod deputy;
 pub mod error;
 pub mod isolation;
 pub mod link;

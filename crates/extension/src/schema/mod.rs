@@ -13,8 +13,7 @@ use interlock_link::Attempt;
 use pgrx::pg_sys;
 
 use self::claims::{
-    fences, footprint, fresh_plans, lock_transfer, named_tables, outdated_plans, renames,
-    snapshots, table_locks,
+    fences, footprint, fresh_plans, named_tables, outdated_plans, renames, snapshots, table_locks,
 };
 use self::kinds::Kind;
 pub use self::online::Stage;
@@ -141,7 +140,6 @@ pub fn on_transaction_end() {
     snapshots::on_transaction_end();
     widened_types::on_transaction_end();
     table_locks::on_transaction_end();
-    lock_transfer::on_transaction_end();
     sequences::private::on_transaction_end();
 }
 

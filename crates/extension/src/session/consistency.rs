@@ -119,7 +119,7 @@ unsafe extern "C-unwind" fn assigned(level: c_int, _extra: *mut c_void) {
 }
 
 /// Whether the client reads without regard to the group.
-pub fn is_local() -> bool {
+fn is_local() -> bool {
     // SAFETY: a plain global.
     unsafe { LEVEL == LOCAL }
 }

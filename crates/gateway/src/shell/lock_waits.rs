@@ -23,13 +23,10 @@ const PROBE_PERIOD: Duration = Duration::from_millis(20);
 const PROBE_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Reading `pg_locks` holds up the lock manager, so it is done only if somebody waits for a table.
-/// Those who wait for another member's lock on one stand in line for an object, as
-/// `extension/src/locks/tables.rs` says.
 const WAITERS: &str = "
-    SELECT pid, coalesce(relation, objid), hashtext(concat(mode, objsubid)) FROM pg_locks
-     WHERE (locktype = 'relation' OR locktype = 'object' AND objsubid > 0)
-       AND NOT granted AND pid IS NOT NULL
-       AND EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event IN ('relation', 'object'))";
+    SELECT pid, relation, hashtext(mode) FROM pg_locks
+     WHERE locktype = 'relation' AND NOT granted AND pid IS NOT NULL
+       AND EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event = 'relation')";
 
 /// A lock that a backend has asked for. While one backend waits for it, so would any other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -5,7 +5,7 @@ use tokio_postgres::Client;
 use crate::error::{Result, failed};
 
 /// Each is a script, and the objects that it makes.
-const ADDITIONS: [(&str, &[&str]); 4] = [
+const ADDITIONS: [(&str, &[&str]); 3] = [
     (
         include_str!("../../../extension/sql/46-locales.sql"),
         &[
@@ -19,7 +19,6 @@ const ADDITIONS: [(&str, &[&str]); 4] = [
         include_str!("../../../extension/sql/48-waits.sql"),
         &["FUNCTION interlock.waits", "FUNCTION interlock.let_pass"],
     ),
-    (include_str!("../../../extension/sql/49-watch.sql"), &["FUNCTION interlock.watch"]),
 ];
 
 /// Users' event triggers must not run as the member.

@@ -28,7 +28,7 @@ const SUSPECTS: &str = "
         SELECT pid, wait_event_type, is_own OR pid = ANY ($1) AS is_needed,
                NOT is_own AND pid = ANY ($1) AND backend_type = 'client backend' AS is_rival
         FROM pg_stat_activity,
-             LATERAL (SELECT application_name = 'interlock replicator' AND usename = current_user) it (is_own))
+             LATERAL (SELECT application_name IN ('interlock replicator', 'interlock deputy') AND usename = current_user) it (is_own))
     SELECT pid, wait_event_type IS NOT NULL OR is_needed IS NOT TRUE, is_rival IS TRUE FROM everyone
     WHERE is_needed
        OR EXISTS (SELECT FROM everyone WHERE is_needed AND wait_event_type = 'LWLock')";

@@ -94,17 +94,18 @@ async fn sample(member: &Member, is_quiet: bool) -> Option<Sample> {
     let group = member.peer().ok()?.status().borrow().clone();
     let gateway = member.gateway.stats();
     let leases = gateway.latency.get(&Stage::Queue).map_or(0, |it| it.counts.iter().sum());
-    let may_be_locked_out = is_quiet && replication.jobs.iter().any(|job| job.age >= LOOK);
+    let has_old_job = replication.jobs.iter().any(|job| job.age >= LOOK);
+    let may_be_locked_out = is_quiet && (has_old_job || !replication.fence_holders.is_empty());
     let is_locked_out = may_be_locked_out && has_client_waiting_for_a_job(member).await;
     Some(Sample { group, replication, pool: gateway.pool, leases, is_locked_out })
 }
 
-/// Only PostgreSQL knows of those who wait for the locks that a job's worker holds.
+/// Only PostgreSQL knows of those who wait for the locks that the deputy or a job's worker holds.
 async fn has_client_waiting_for_a_job(member: &Member) -> bool {
     const SQL: &str = "
         WITH workers AS (
             SELECT array_agg(pid) AS pids FROM pg_stat_activity
-            WHERE application_name = 'interlock replicator' AND usename = current_user)
+            WHERE application_name IN ('interlock replicator', 'interlock deputy') AND usename = current_user)
         SELECT FROM pg_stat_activity, workers
         WHERE wait_event_type = 'Lock' AND usename <> current_user AND pg_blocking_pids(pid) && pids";
     let ask = async { member.postgres.connect().await.ok()?.query(SQL, &[]).await.ok() };

@@ -10,7 +10,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use interlock_link::PLAIN_LINES;
 use interlock_writeset::Position;
 use nix::sys::signal::{Signal, kill};
 use nix::time::{ClockId, clock_gettime};
@@ -209,7 +208,7 @@ fn terminate(pid: i32) {
     end_backend(pid);
 }
 
-fn monotonic_nanos() -> u64 {
+pub fn monotonic_nanos() -> u64 {
     let clock = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("the monotonic clock exists");
     Duration::from(clock).as_nanos() as u64
 }
@@ -225,7 +224,6 @@ pub fn end_backend(pid: i32) {
 }
 
 /// Lists the backends that hold or want what `waiter` wants, other than to read a relation.
-/// So it does one whose plain statement waits for a `LOCK TABLE`, which may be the job's.
 /// A wait for a transaction's end, as `CONCURRENTLY` makes, is like a wait for a reader.
 fn writers_sql(waiter: i32) -> String {
     format!(
@@ -234,8 +232,6 @@ fn writers_sql(waiter: i32) -> String {
          WHERE wanted.pid = {waiter} AND NOT wanted.granted AND other.pid IS NOT NULL
            AND wanted.locktype <> 'virtualxid'
            AND (wanted.locktype <> 'relation'
-                OR other.relation = wanted.relation AND other.mode <> 'AccessShareLock'
-                OR other.classid = 'pg_class'::regclass AND other.locktype = 'object'
-                   AND other.objsubid > {PLAIN_LINES})"
+                OR other.relation = wanted.relation AND other.mode <> 'AccessShareLock')"
     )
 }

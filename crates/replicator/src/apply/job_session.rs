@@ -57,7 +57,7 @@ impl From<Failure> for Interruption {
 
 /// A worker's backend, with its transaction open. Dropping it terminates the backend, which no
 /// function in a job can catch.
-pub struct WorkerBackend {
+struct WorkerBackend {
     /// Gone once the backend is idle again, or has ended.
     connection: Option<Connection>,
     registration: Registration,
@@ -122,11 +122,7 @@ impl JobSession {
         turn: watch::Receiver<Option<Batch>>,
         &JobSpec { lock_timeout_ms, running, .. }: &JobSpec,
     ) -> Result<Self, Failure> {
-        let mut backend = match workshop.shared.early_workers.claim(&source.write_set).await {
-            Some(backend) => backend,
-            None => WorkerBackend::begin(&workshop, source.prepared_at).await?,
-        };
-        backend.registration.set(Precedence::Trial(source.prepared_at));
+        let mut backend = WorkerBackend::begin(&workshop, source.prepared_at).await?;
         if lock_timeout_ms > 0 {
             backend
                 .connection()

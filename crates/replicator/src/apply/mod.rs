@@ -2,7 +2,6 @@
 
 mod applier;
 mod blockers;
-mod early_workers;
 mod failed_batch;
 mod job_session;
 mod schedule;
@@ -14,8 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-pub use blockers::end_backend;
-pub use early_workers::EarlyWorkers;
+pub use blockers::{end_backend, monotonic_nanos};
 use interlock_certifier::Forgotten;
 use interlock_link::LOCK_SOCKET_NAME;
 use interlock_peer::{Committed, Index, Priority, make_real_time};

@@ -53,7 +53,6 @@ pub struct Workers {
 impl Workers {
     pub fn new(shared: Arc<Shared>, blockers: Arc<Blockers>) -> Self {
         let workshop = Arc::new(Workshop { shared, blockers, spares: Spares::default() });
-        let _ = workshop.shared.early_workers.workshop.set(Arc::downgrade(&workshop));
         Self { workshop, running: FxHashMap::default(), has_withdrawn_old_votes: false }
     }
 

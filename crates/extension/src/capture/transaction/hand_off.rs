@@ -133,9 +133,6 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
         tables.extend(it.late_claims.iter().map(|(_, _, table)| (1, table.clone())));
         (bytes, tables, late_from + draws_from as u32..late_from + draws_to as u32)
     });
-    if is_job {
-        crate::schema::claims::lock_transfer::offer();
-    }
     super::abandoned::forget();
     let last = LAST.get();
     let (tag, chain) = (last.tag(), last.chain.map(|chain| chain.begin()));

@@ -326,7 +326,7 @@ impl LockHolder {
 }
 
 /// The other transactions that hold a lock on a relation which conflicts with `mode`. It leaves out
-/// autovacuum, which gives way to whoever queues behind it.
+/// the deputy, and autovacuum, which gives way to whoever queues behind it.
 pub fn lock_holders(relation: Oid, mode: u32) -> Vec<LockHolder> {
     const PROC_IS_AUTOVACUUM: u8 = 1;
     let (tag, mut count) = (crate::apply::relation_tag(relation), 0);
@@ -340,75 +340,13 @@ pub fn lock_holders(relation: Oid, mode: u32) -> Vec<LockHolder> {
             };
             let process = super::process_numbered(backend)?;
             let (transaction, pid) = (id.localTransactionId, process.pid);
-            let is_client = process.statusFlags & PROC_IS_AUTOVACUUM == 0;
+            let is_client =
+                process.statusFlags & PROC_IS_AUTOVACUUM == 0 && pid != crate::pg::deputy::pid();
             is_client.then_some(LockHolder { backend, transaction, pid })
         });
         let holders = holders.collect();
         pg_sys::pfree(ids.cast());
         holders
-    }
-}
-
-/// Takes a lock that the backend `pid` holds in the same mode, ahead of all who wait for it.
-///
-/// Members of a lock group do not conflict, so this process poses as one of that backend's for a
-/// moment. It is on no list of members, which only the search for deadlocks and an exit would read.
-/// So [`leave_lock_group`] must be called at an abort, which comes before any exit.
-pub fn lock_beside(pid: i32, relation: Oid, mode: u32) {
-    let (tag, mut lock) = (crate::apply::relation_tag(relation), std::ptr::null_mut());
-    // SAFETY: process records are in shared memory, and `lock` is set unless an error is raised.
-    // Others may read the two leaders at any time, and either value is a valid record.
-    unsafe {
-        OWN_LEADER.set(Some((*pg_sys::MyProc).lockGroupLeader));
-        (*pg_sys::MyProc).lockGroupLeader = pg_sys::BackendPidGetProc(pid);
-        pg_sys::LockAcquireExtended(&tag, mode as _, false, false, true, &mut lock);
-        (*(*lock).proclock).groupLeader = pg_sys::MyProc;
-    }
-    leave_lock_group();
-}
-
-/// Grants a backend and its parallel workers the locks that they wait for, where only the order of a
-/// queue is in their way. PostgreSQL's own search for deadlocks does the like.
-pub fn grant_ahead_of_queue(pid: i32) {
-    // SAFETY: with all partitions of the lock table locked, in their order, no wait begins or ends.
-    // A process is in a queue exactly while it names a lock there.
-    unsafe {
-        let first = pg_sys::MainLWLockArray.add(pg_sys::LOCK_MANAGER_LWLOCK_OFFSET as usize);
-        let partitions =
-            (0..pg_sys::NUM_LOCK_PARTITIONS).map(|at| &raw mut (*first.add(at as _)).lock);
-        for partition in partitions.clone() {
-            pg_sys::LWLockAcquire(partition, pg_sys::LWLockMode::LW_EXCLUSIVE);
-        }
-        let all = &*pg_sys::ProcGlobal;
-        for process in (0..all.allProcCount).map(|at| all.allProcs.add(at as usize)) {
-            let (lock, request) = ((*process).waitLock, (*process).waitProcLock);
-            let mode = (*process).waitLockMode;
-            if !lock.is_null()
-                && (*(*request).groupLeader).pid == pid
-                && !pg_sys::LockCheckConflicts(
-                    pg_sys::GetLocksMethodTable(lock),
-                    mode,
-                    lock,
-                    request,
-                )
-            {
-                pg_sys::GrantLock(lock, request, mode);
-                pg_sys::ProcWakeup(process, pg_sys::ProcWaitStatus::PROC_WAIT_STATUS_OK);
-            }
-        }
-        partitions.rev().for_each(|partition| pg_sys::LWLockRelease(partition));
-    }
-}
-
-/// This process's true leader while it poses. That is itself once it has had parallel workers.
-static OWN_LEADER: crate::pg::backend::Local<Option<*mut pg_sys::PGPROC>> =
-    crate::pg::backend::Local::new(None);
-
-/// Ends what [`lock_beside`] began, if that was cut short.
-pub fn leave_lock_group() {
-    if let Some(leader) = OWN_LEADER.with(Option::take) {
-        // SAFETY: it is this process's own record.
-        unsafe { (*pg_sys::MyProc).lockGroupLeader = leader };
     }
 }
 

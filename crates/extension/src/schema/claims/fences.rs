@@ -1,31 +1,25 @@
 //! The fence that lets a transaction with a strong table lock win against other members' writers.
 //!
-//! A fence stands in for that lock on the other members. So it needs the rights that the lock
-//! needs, and falls when the lock does: with the transaction, with a savepoint, or as soon as it
-//! turns out that the statement did not take it.
+//! The lock itself is [held on every member](crate::locks::tables), unless the group loses it or its statement
+//! concerns one member alone. A fence needs the rights that the lock needs, and falls when the lock does: with
+//! the transaction, with a savepoint, or as soon as it turns out that the statement did not take it.
 
 use std::time::{Duration, Instant};
 
 use interlock_changes::schema::Name;
-use interlock_link::{Ask, LOCKS_PER_REQUEST_MAX, Lock, LockMode, WaitPolicy};
+use interlock_link::Ask;
 use interlock_writeset::{FenceId, Key};
-use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, AclMode, Oid, SubTransactionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::rekeying;
 use crate::capture::transaction;
-use crate::locks::changes::{self, Approach};
-use crate::locks::{self};
+use crate::locks::tables::{self, Guesses, Purpose, TableLock};
 use crate::pg::backend::{Local, random};
 use crate::pg::catalog::{self, Class};
-use crate::pg::error::fail;
 use crate::pg::tree::Tree;
 use crate::pg::{compat, link};
-use crate::schema::record::targets::{ExpectedLock, Targets};
-
-/// How long a schema change waits for local writers to drain before it queues behind them.
-const CLEARING_TIME_MAX: Duration = Duration::from_millis(250);
+use crate::schema::record::targets::Targets;
 
 /// A lock that is held for longer is taken to last until the end of its transaction.
 const BRIEF_HOLD: Duration = Duration::from_millis(25);
@@ -87,27 +81,8 @@ fn raise(tables: &[Class], may_wait: bool) -> bool {
 
 /// Takes these tables' locks in the group. Returns whether it had to wait.
 fn queue(tables: &[Class], may_wait: bool) -> bool {
-    let mut tables: Vec<_> = tables.iter().map(|table| (table.name().key(), table)).collect();
-    tables.retain(|&(key, _)| !encloses(key));
-    // All members take them in one order.
-    tables.sort_unstable_by_key(|&(key, _)| key);
-    let mut has_waited = false;
-    for tables in tables.chunks(LOCKS_PER_REQUEST_MAX) {
-        let lock = |&(key, _): &(Key, _)| Lock { key, mode: LockMode::StrongTable };
-        let locks: Vec<Lock> = tables.iter().map(lock).collect();
-        let policy =
-            if may_wait { WaitPolicy::Block } else { WaitPolicy::Skip { granted_max: u32::MAX } };
-        // If the lock table is full, the claims will decide.
-        let Ok(grant) = locks::acquire(&locks, policy) else { continue };
-        if let Some(at) = (0..tables.len()).find(|&at| grant.granted.get(at) != Some(&(at as u32)))
-        {
-            let message =
-                format!("could not obtain lock on relation \"{}\"", tables[at].1.name().relation);
-            fail(PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE, message);
-        }
-        has_waited |= grant.has_waited;
-    }
-    has_waited
+    let locks = tables.iter().map(|table| TableLock::on(table, pg_sys::ShareLock));
+    tables::queue(&locks.filter(|it| !encloses(it.key)).collect::<Vec<_>>(), may_wait)
 }
 
 /// Queues for a `LOCK TABLE` in a mode that lets writers pass. `SHARE UPDATE EXCLUSIVE` keeps out its
@@ -118,20 +93,16 @@ pub fn queue_without_fence(targets: &[Oid], mode: u32, may_wait: bool) {
         pg_sys::RowExclusiveLock => LOCK_RIGHTS | pg_sys::ACL_INSERT,
         _ => LOCK_RIGHTS,
     };
-    let tables = in_order_of(targets, lockable(targets.iter().copied(), rights));
-    if mode < pg_sys::ShareUpdateExclusiveLock {
-        return locks::tables::approach(&tables, mode, may_wait);
+    let tables = lockable(targets.iter().copied(), rights);
+    let locks: Vec<_> = tables.iter().map(|it| TableLock::on(it, mode)).collect();
+    if mode == pg_sys::ShareUpdateExclusiveLock {
+        queue(&tables, may_wait);
     }
-    locks::tables::approach_strongly(&tables, mode, may_wait);
-    queue(&tables, may_wait);
+    tables::lock(&locks, Purpose::Guard, may_wait);
+    if !may_wait {
+        tables::take_from_deputy(&locks);
+    }
     let _ = transaction::snapshot::advance();
-}
-
-fn in_order_of(targets: &[Oid], mut tables: Vec<Class>) -> Vec<Class> {
-    let places: FxHashMap<Oid, usize> =
-        targets.iter().enumerate().rev().map(|(at, &it)| (it, at)).collect();
-    tables.sort_by_key(|table| places.get(&table.0.oid).copied().unwrap_or(usize::MAX));
-    tables
 }
 
 /// Puts keys behind the fence, each with the table that it stands for.
@@ -219,109 +190,107 @@ fn rights_for(tree: Tree, targets: &Targets) -> AclMode {
     if may_define { LOCK_RIGHTS | pg_sys::ACL_REFERENCES } else { LOCK_RIGHTS }
 }
 
-/// Keeps this member's writers out of some fenced tables while a statement takes its own locks.
-/// After an error, the abort releases it.
+/// The locks that a statement is expected to take, which every member holds until this is dropped. What the
+/// statement has really locked must be [confirmed](confirm_locks) by then.
 #[must_use]
-#[derive(Default)]
 pub struct Foothold {
-    locks: Vec<ExpectedLock>,
-    approach: Approach,
+    _guesses: Guesses,
     /// It has queued behind another transaction's change to those tables.
     pub has_waited: bool,
 }
 
-impl Foothold {
-    /// Lets go once the statement has run, and lowers the fence where it has locked nothing.
-    /// A schema change keeps the result until it has [confirmed](confirm_locks) its locks.
-    pub fn release(self) -> Approach {
-        self.unlock();
-        if fenced(|fenced| !fenced.is_empty()) {
-            lower_unless_locked(&catalog::locked_against_writers());
-        }
-        self.approach
-    }
-
-    fn unlock(&self) {
-        // SAFETY: we hold these locks.
-        self.locks
-            .iter()
-            .for_each(|it| unsafe { pg_sys::UnlockRelationOid(it.table, it.mode as _) });
+/// A statement has run. Lowers the fence where it has locked nothing.
+pub fn after_statement() {
+    if fenced(|fenced| !fenced.is_empty()) {
+        lower_unless_locked(&catalog::locked_against_writers());
     }
 }
 
-/// Takes in the group those of the transaction's locks that are stronger than a writer's, under the
-/// names that their tables have, and those in `former`.
+/// Takes in the group those of the transaction's locks that are stronger than a writer's. A table that is
+/// in `former` goes by that name.
 pub fn confirm_locks(former: &[(Oid, Name)]) {
     let modes = pg_sys::ShareUpdateExclusiveLock..=pg_sys::AccessExclusiveLock;
     let locked = catalog::lockable(catalog::locked_at_least(*modes.start())).into_iter();
-    let present = locked.filter(|it| !it.is(pg_sys::RELKIND_SEQUENCE));
-    let present = present.map(|it| (it.0.oid, it.name().key()));
-    let tables = present.chain(former.iter().map(|(table, name)| (*table, name.key())));
-    let tables = tables.filter(|&(table, _)| !super::table_locks::has_created(table));
-    let held = |(table, key)| {
-        let modes = modes.clone().rev().filter(move |&mode| catalog::holds_lock(table, mode));
-        modes.map(move |mode| (key, mode))
+    let mut tables: FxHashMap<_, _> = locked.map(|it| (it.0.oid, it.name().key())).collect();
+    tables.extend(former.iter().rev().map(|(table, name)| (*table, name.key())));
+    tables.retain(|&table, _| !super::table_locks::has_created(table));
+    let strongest = |(table, key)| {
+        let mode = modes.clone().rev().find(|&mode| catalog::holds_lock(table, mode))?;
+        Some(TableLock { table, key, mode })
     };
-    let mut locks: Vec<_> = tables.flat_map(held).collect();
-    locks.sort_unstable();
-    locks.dedup();
-    changes::confirm(&locks);
+    let mut locks: Vec<_> = tables.into_iter().filter_map(strongest).collect();
+    locks.sort_unstable_by_key(|it| it.key);
+    tables::lock(&locks, Purpose::Change, true);
 }
 
-/// Waits for the holders of these locks on other members, in the order in which PostgreSQL would.
-fn approach(first: &[Oid], expected: &[ExpectedLock], tables: &[Class]) -> Approach {
-    let modes: FxHashMap<Oid, u32> = expected.iter().map(|it| (it.table, it.mode)).collect();
-    let mut tables = in_order_of(first, tables.to_vec());
-    tables.retain(|it| !super::table_locks::has_created(it.0.oid));
-    let lock = |it: &Class| Some((it.name().key(), *modes.get(&it.0.oid)?));
-    Approach::begin(&tables.iter().filter_map(lock).collect::<Vec<_>>(), &tables)
+/// For a statement that rebuilds tables or indexes on this member alone. Has every member hold them in its
+/// mode, and then fences them.
+pub fn clear_the_way_to_rebuild(targets: &[Oid], mode: u32) -> Foothold {
+    let _guesses = Guesses::begin();
+    let tables = lockable(targets.iter().copied().filter(|_| !is_read_only()), LOCK_RIGHTS);
+    let tables = tables.iter().filter(|it| !super::table_locks::has_created(it.0.oid));
+    let locks: Vec<_> = tables.map(|it| TableLock::on(it, mode)).collect();
+    let has_waited = tables::lock(&locks, Purpose::Guess, true);
+    ahead_of_lock(targets.iter().copied());
+    Foothold { _guesses, has_waited }
 }
 
-/// The same for `REINDEX` within a transaction, which keeps its locks.
-pub fn approach_for_reindex(targets: &[Oid]) -> Approach {
-    if is_read_only() {
-        return Approach::default();
-    }
-    let tables = lockable(targets.iter().copied(), LOCK_RIGHTS);
-    let lock = |&table| ExpectedLock { table, mode: pg_sys::ShareLock, is_named: true };
-    approach(targets, &targets.iter().map(lock).collect::<Vec<_>>(), &tables)
-}
-
-/// Prepares for the locks that a statement will probably take: waits for those who hold them on
-/// this member, and then fences the tables.
+/// Has every member hold the locks that a statement will probably take, and then fences those tables.
 pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
+    let _guesses = Guesses::begin();
+    guess_sequences(tree, targets);
     fence_sequences_to_drop(tree, targets);
-    let mut expected = targets.expected_locks(tree);
-    let lock = tree.get::<pg_sys::LockStmt>();
-    if expected.is_empty() || is_read_only() && lock.is_none() {
-        return Foothold::default();
+    let expected = targets.expected_locks(tree);
+    let by_name = tree.get::<pg_sys::LockStmt>();
+    if expected.is_empty() || is_read_only() && by_name.is_none() {
+        return Foothold { _guesses, has_waited: false };
     }
     let tables = lockable(expected.iter().map(|it| it.table), rights_for(tree, targets));
-    let allowed: FxHashSet<Oid> = tables.iter().map(|table| table.0.oid).collect();
-    expected.retain(|it| allowed.contains(&it.table));
+    let mut modes: FxHashMap<_, _> = expected.iter().map(|it| (it.table, it.mode)).collect();
+    modes.extend(rekeying::expected(tree, &tables).into_iter().map(|it| (it, rekeying::ROWS_LOCK)));
+    let shared = tables.iter().filter(|it| !super::table_locks::has_created(it.0.oid));
+    let locks: Vec<_> = shared.map(|it| TableLock::on(it, modes[&it.0.oid])).collect();
 
-    let may_wait = lock.is_none_or(|lock| !lock.nowait);
-    if may_wait && surely_locks_its_tables(tree) {
-        expected.iter().filter(|it| it.is_named).for_each(|it| await_holders(it.table, it.mode));
+    let may_wait = by_name.is_none_or(|lock| !lock.nowait);
+    // The group would wait for these too, but `pg_blocking_pids` would not show that.
+    let is_named: FxHashSet<_> =
+        expected.iter().filter(|it| it.is_named).map(|it| it.table).collect();
+    for lock in locks.iter().filter(|it| may_wait && is_named.contains(&it.table)) {
+        await_holders(lock.table, lock.mode);
     }
-    let mut approach = Approach::default();
-    if let Some(lock) = lock {
-        let tables = in_order_of(&targets.locked_targets(tree), tables.clone());
-        locks::plain::await_users(&tables, lock.mode as u32, may_wait);
-        locks::tables::approach_strongly(&tables, lock.mode as u32, may_wait);
-    } else if surely_locks_its_tables(tree) {
-        let (rekeyed, mut in_group) = (rekeying::expected(tree, &tables), expected.clone());
-        for lock in in_group.iter_mut().filter(|it| rekeyed.contains(&it.table)) {
-            lock.mode = rekeying::ROWS_LOCK;
-            await_holders(lock.table, lock.mode);
-        }
-        approach = self::approach(&targets.locked_targets(tree), &in_group, &tables);
+    let purpose = if by_name.is_some() { Purpose::Guard } else { Purpose::Guess };
+    let has_waited = tables::lock(&locks, purpose, may_wait) | raise(&tables, may_wait);
+    if !may_wait {
+        tables::take_from_deputy(&locks);
     }
-    let has_waited = raise(&tables, may_wait) || approach.has_waited;
     // The statement's own functions and triggers may read rows once it has its locks.
     let _ = transaction::snapshot::advance();
-    let locks = if may_wait && expected.len() > 1 { lock_at_once(&expected) } else { None };
-    Foothold { has_waited, approach, ..locks.unwrap_or_default() }
+    Foothold { _guesses, has_waited }
+}
+
+/// Has every member hold the sequences that the statement names and its user owns. They get no fence yet.
+fn guess_sequences(tree: Tree, targets: &Targets) {
+    let mode = match tree.tag() {
+        pg_sys::NodeTag::T_GrantStmt
+        | pg_sys::NodeTag::T_CommentStmt
+        | pg_sys::NodeTag::T_LockStmt => return,
+        _ if is_read_only() => return,
+        pg_sys::NodeTag::T_AlterSeqStmt => pg_sys::ShareRowExclusiveLock,
+        _ => pg_sys::AccessExclusiveLock,
+    };
+    // SAFETY: it only looks up roles.
+    let is_chosen = |it: &Class| unsafe {
+        it.is(pg_sys::RELKIND_SEQUENCE)
+            && pg_sys::has_privs_of_role(pg_sys::GetUserId(), it.0.relowner)
+            && !super::table_locks::has_created(it.0.oid)
+    };
+    let sequences =
+        catalog::lockable(targets.relations.iter().copied()).into_iter().filter(is_chosen);
+    tables::lock(
+        &sequences.map(|it| TableLock::on(&it, mode)).collect::<Vec<_>>(),
+        Purpose::Guess,
+        true,
+    );
 }
 
 /// A sequence is fenced only once it is locked, and one that has been dropped has no name to fence.
@@ -341,14 +310,6 @@ fn fence_sequences_to_drop(tree: Tree, targets: &Targets) {
     };
     let sequences = catalog::lockable(targets.relations.iter().copied());
     behind_lock(sequences.into_iter().filter(lock_if_own).map(|it| it.0.oid));
-}
-
-/// Others lock a table only if it has some part that they name, or lock only its index.
-fn surely_locks_its_tables(tree: Tree) -> bool {
-    use pg_sys::ObjectType::{OBJECT_INDEX, OBJECT_TABLE, OBJECT_VIEW};
-    let kinds = [OBJECT_INDEX, OBJECT_TABLE, OBJECT_VIEW];
-    tree.get::<pg_sys::DropStmt>().is_none_or(|drop| kinds.contains(&drop.removeType))
-        && tree.get::<pg_sys::AlterTableStmt>().is_none_or(|alter| alter.objtype != OBJECT_INDEX)
 }
 
 /// Waits for the transactions on this member that are in the way of a lock now. It joins no queue
@@ -372,26 +333,6 @@ pub fn lasting_holders(table: Oid, mode: u32) -> Vec<compat::LockHolder> {
         holders.retain(|holder| still.contains(holder));
     }
     holders
-}
-
-/// Waits a while for a moment at which nobody here is in the way of any of these locks, and takes
-/// them. To queue for one while holding another could deadlock with writers that are doomed anyway.
-fn lock_at_once(locks: &[ExpectedLock]) -> Option<Foothold> {
-    let start = Instant::now();
-    while start.elapsed() < CLEARING_TIME_MAX {
-        // SAFETY: any OID may be locked.
-        let is_free = |it: &ExpectedLock| unsafe {
-            pg_sys::ConditionalLockRelationOid(it.table, it.mode as _)
-        };
-        let held = locks.iter().copied().take_while(is_free).collect();
-        let foothold = Foothold { locks: held, ..Foothold::default() };
-        if foothold.locks.len() == locks.len() {
-            return Some(foothold);
-        }
-        foothold.unlock();
-        pause();
-    }
-    None
 }
 
 fn pause() {

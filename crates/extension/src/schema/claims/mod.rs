@@ -5,7 +5,6 @@ pub mod fences;
 pub mod footprint;
 pub mod fresh_plans;
 pub mod in_flight;
-pub mod lock_transfer;
 pub mod named_tables;
 pub mod outdated_plans;
 pub mod rekeying;

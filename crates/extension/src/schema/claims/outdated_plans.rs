@@ -1,8 +1,8 @@
 //! Fails a writer whose plan is older than a migration that its snapshot sees.
 //!
 //! On one server a writer waits for the migration's lock, and then looks up its table's name, makes its
-//! plan and checks its rights. Here it has done all that before it waits, or is not kept waiting at all.
-//! So it loses to a strong lock that came with a schema change, between its plan and its snapshot.
+//! plan and checks its rights. So it does here, unless the group has lost that lock. Then it is not kept
+//! waiting, and loses to a strong lock that came with a schema change, between its plan and its snapshot.
 
 use std::collections::BTreeMap;
 use std::ffi::c_int;
@@ -69,21 +69,19 @@ pub fn after_planning(news_before: u64) {
     }
 }
 
-/// Returns the position that the plan knew, if it writes or locks rows.
-///
 /// # Safety
 /// `plan` is about to be started, and was ready when [`news_count`] was `news_before`.
-pub unsafe fn before_start(plan: &pg_sys::PlannedStmt, news_before: u64) -> Option<Position> {
+pub unsafe fn before_start(plan: &pg_sys::PlannedStmt, news_before: u64) {
     // SAFETY: the list is of such entries. Only that of a relation has a mode.
     let entries = unsafe { pointers::<pg_sys::RangeTblEntry>(plan.rtable).map(|it| &*it) };
     let is_named = |it: &&pg_sys::RangeTblEntry| {
         it.requiredPerms != 0 && it.rellockmode >= pg_sys::RowShareLock as c_int
     };
-    entries.filter(is_named).map(|it| note(it.relid, it.rellockmode as u32, news_before)).min()
+    entries.filter(is_named).for_each(|it| note(it.relid, it.rellockmode as u32, news_before));
 }
 
-/// The running statement has found this table by its name. Returns the position that its plan knew.
-pub fn note(table: Oid, mode: u32, news_before: u64) -> Position {
+/// The running statement has found this table by its name.
+pub fn note(table: Oid, mode: u32, news_before: u64) {
     let announced = renames::hear();
     // SAFETY: these only read globals, and an active portal is running.
     let began = Some(unsafe {
@@ -101,7 +99,6 @@ pub fn note(table: Oid, mode: u32, news_before: u64) -> Position {
             claims::lose_to_schema_change();
         }
     }
-    known.when_planned
 }
 
 /// Asks now what the commit would tell, since a statement that finds no row has nothing to commit.
@@ -111,13 +108,6 @@ fn was_locked_after(table: Oid, mode: u32, position: Position) -> bool {
         && LockKeys::of(table).is_some_and(|keys| {
             transaction::has_rival_after(position, vec![Claim::shared(keys.shared_by(mode))])
         })
-}
-
-/// A statement has been granted its tables, which were last released at `released`. It too fails at once.
-pub fn check_after_wait(planned_at: Position, released: Position) {
-    if released > planned_at && last_change::of_schema() > planned_at {
-        claims::lose_to_schema_change();
-    }
 }
 
 /// The transaction is about to be handed off.

@@ -6,9 +6,9 @@
 use interlock_changes::schema::Name;
 use pgrx::pg_sys::{self, Oid};
 
-use super::{fences, table_locks};
+use super::table_locks;
 use crate::data::table::Table;
-use crate::locks::changes;
+use crate::locks::tables::{self, Purpose, TableLock};
 use crate::pg::catalog::{self, Class};
 use crate::pg::tree::Tree;
 
@@ -20,12 +20,13 @@ pub fn before_new_values(tables: &[Class], former: impl Fn(&Name) -> Option<Name
     let is_shared =
         |it: &&Class| !it.is(pg_sys::RELKIND_SEQUENCE) && !table_locks::has_created(it.0.oid);
     let lock = |table: &Class| match former(&table.name()) {
-        Some(name) => Some((name.key(), pg_sys::AccessExclusiveLock)),
-        None => table.is_replicated().then(|| (table.name().key(), ROWS_LOCK)),
+        Some(name) => {
+            Some(TableLock { key: name.key(), ..TableLock::on(table, pg_sys::AccessExclusiveLock) })
+        }
+        None => table.is_replicated().then(|| TableLock::on(table, ROWS_LOCK)),
     };
-    let locks = || tables.iter().filter(is_shared).filter_map(|it| Some((it.0.oid, lock(it)?)));
-    let await_local = || locks().for_each(|(table, (_, mode))| fences::await_holders(table, mode));
-    changes::retire_keys(&locks().map(|it| it.1).collect::<Vec<_>>(), await_local);
+    let locks: Vec<_> = tables.iter().filter(is_shared).filter_map(lock).collect();
+    tables::lock(&locks, Purpose::Guard, true);
 }
 
 /// These tables gain or lose a unique index. Without a primary key, the columns of all of those make a row's key.

@@ -83,7 +83,6 @@ pub fn check_copy(tree: Tree) {
         if copy.is_from {
             super::outdated_plans::note(table, lock as u32, super::outdated_plans::news_count());
         }
-        crate::locks::plain::before_copy(table, lock as u32);
         check(|| std::iter::once(table), pg_sys::GetActiveSnapshot());
         if copy.is_from {
             crate::schema::replay::widened_types::before_writing(table);

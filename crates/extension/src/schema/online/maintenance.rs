@@ -33,9 +33,13 @@ pub fn vacuum(utility: &Utility) {
         named.filter_map(|it| resolve(Tree::of(it.relation))).collect()
     };
     let tables = names_of_own(&relations);
-    if option_is_on(request.options, "full") {
-        fences::ahead_of_lock(relations.into_iter().flat_map(catalog::family));
-    }
+    let is_full = option_is_on(request.options, "full");
+    let rebuilt: Vec<_> =
+        relations.iter().filter(|_| is_full).flat_map(|&it| catalog::family(it)).collect();
+    // PostgreSQL locks several tables one at a time, so their readers must not wait for them all.
+    let _foothold = (rebuilt.len() == 1)
+        .then(|| fences::clear_the_way_to_rebuild(&rebuilt, pg_sys::AccessExclusiveLock));
+    fences::ahead_of_lock(rebuilt);
     let utility = &utility.with_own_tree();
     Tree(utility.node()).edit(keep_file_size);
     fences::across_commits(|| transaction::excused(|| utility.run()));

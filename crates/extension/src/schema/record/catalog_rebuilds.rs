@@ -6,7 +6,9 @@
 
 use pgrx::pg_sys::{self, ReindexObjectType};
 
-use crate::pg::catalog::resolve;
+use crate::pg::catalog::{self, resolve};
+use crate::pg::error::fail;
+use crate::pg::lock_queue;
 use crate::pg::tree::{Tree, all, option_is_on, word};
 
 /// Well over the second after which PostgreSQL cancels an autovacuum that is in the way.
@@ -22,15 +24,32 @@ pub fn limit_waits(tree: Tree, run: impl FnOnce()) {
             unsafe { pg_sys::LockTimeout = self.0 };
         }
     }
+    if !rebuilds_a_catalog(tree) {
+        return run();
+    }
+    refuse_beside_replay();
     // SAFETY: a plain global.
     let own = unsafe { pg_sys::LockTimeout };
-    if (1..=PATIENCE_MS).contains(&own) || !rebuilds_a_catalog(tree) {
+    if (1..=PATIENCE_MS).contains(&own) {
         return run();
     }
     let _restore = Restore(own);
     // SAFETY: a plain global.
     unsafe { pg_sys::LockTimeout = PATIENCE_MS };
     run();
+}
+
+/// A replay keeps the index of `pg_type` locked, as a migration on PostgreSQL does not. To queue for it would
+/// only hold up this member's new queries.
+fn refuse_beside_replay() {
+    let index = lock_queue::relation_tag(crate::schema::replay::type_oids::TYPES_BY_OID);
+    let is_held = !lock_queue::holders(&index, pg_sys::AccessExclusiveLock as _).is_empty();
+    if is_held && !catalog::query(c"SELECT true FROM interlock.jobs", &[]).is_empty() {
+        fail(
+            pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE,
+            "could not rebuild a system catalog while a schema change is being committed",
+        );
+    }
 }
 
 fn rebuilds_a_catalog(tree: Tree) -> bool {

@@ -14,6 +14,7 @@ use super::{push, refusals, temporary};
 use crate::capture::{rows, transaction};
 use crate::data::table::LockKeys;
 use crate::hooks::Utility;
+use crate::locks::tables::{self, Purpose, TableLock};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::error::refuse;
@@ -24,7 +25,7 @@ use crate::schema::claims::{self, discards, fences, table_locks};
 use crate::schema::online::index;
 use crate::schema::record;
 use crate::schema::replay::resend;
-use crate::{locks, sequences};
+use crate::sequences;
 
 /// A statement is filling a relation, and will be logged only when it has.
 static FILLING: Local<bool> = Local::new(false);
@@ -51,13 +52,11 @@ pub fn lock(utility: &Utility) {
         }
         fences::queue_without_fence(&Targets::of(tree).locked_targets(tree), mode, may_wait);
         utility.run();
-        let tables = locked_by(tree, mode);
-        locks::tables::confirm(&tables, mode, may_wait);
-        return table_locks::note_weakly_locked(&tables, mode);
+        return table_locks::note_weakly_locked(&locked_by(tree, mode), mode);
     }
-    let foothold = fences::clear_the_way(tree, &Targets::of(tree));
+    let _foothold = fences::clear_the_way(tree, &Targets::of(tree));
     utility.run();
-    foothold.release();
+    fences::after_statement();
     let locked = catalog::locked_against_writers();
     if mode == pg_sys::AccessExclusiveLock {
         let tables = Targets::of(tree).families().into_iter().filter(|it| locked.contains(it));
@@ -70,8 +69,9 @@ pub fn lock(utility: &Utility) {
         });
     }
     // Locking a view locks its tables too.
+    let by_name: Vec<_> = locked_by(tree, mode).iter().map(|it| TableLock::on(it, mode)).collect();
+    tables::lock(&by_name, Purpose::Guard, may_wait);
     fences::behind_lock(locked.iter().copied());
-    locks::tables::confirm(&locked_by(tree, mode), mode, may_wait);
     table_locks::note_locked(&catalog::lockable(locked), &[]);
 }
 
@@ -148,7 +148,7 @@ fn run_watched(utility: &Utility) -> Effects {
 
 pub fn truncate(utility: &Utility) {
     let tree = Tree(utility.node());
-    let foothold = fences::clear_the_way(tree, &Targets::of(tree));
+    let _foothold = fences::clear_the_way(tree, &Targets::of(tree));
     let truncated = run_watched(utility).truncated;
     let is_system = refusals::is_system();
     if let Some(own) = truncated.iter().filter(|&&it| is_system(it)).find_map(|&it| Class::of(it)) {
@@ -158,7 +158,7 @@ pub fn truncate(utility: &Utility) {
         );
     }
     let tables = catalog::replicated(truncated);
-    let _approach = foothold.release();
+    fences::after_statement();
     // A partitioned table has its sequences even while it has no partition.
     let locked = catalog::locked_against_writers();
     let is_sequence = |it: &Class| it.is(pg_sys::RELKIND_SEQUENCE);

@@ -92,7 +92,7 @@ pub fn define(utility: &Utility) {
         temporary::is_opened_by(|| effects = run_tentatively(&utility, statement.nonce));
     // Checking a function's body opens the tables it reads, but appliers do not check it.
     places.temporary |= opened_temporary && original.tag() != NodeTag::T_CreateFunctionStmt;
-    let _approach = foothold.release();
+    fences::after_statement();
     places.add(effects.places);
 
     // The hook misses much, and PostgreSQL may have found another object than `targets` did.

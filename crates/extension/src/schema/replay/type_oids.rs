@@ -19,7 +19,7 @@ use crate::pg::backend::Local;
 use crate::pg::catalog::{self, null};
 use crate::pg::compat;
 
-const TYPES_BY_OID: Oid = Oid::from_u32(2703);
+pub const TYPES_BY_OID: Oid = Oid::from_u32(2703);
 
 /// The first number that is given out here, and also how many there are. Some drivers keep an OID
 /// in a signed integer.

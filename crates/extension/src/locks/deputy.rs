@@ -1,0 +1,222 @@
+//! The deputy: the backend that holds the group's strong table locks on this member, and says who is in
+//! their way. `README.md` has the argument.
+//!
+//! It never waits. Each call brings its locks into line with the member's list of requests.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use interlock_changes::keys;
+use interlock_link::{
+    DeputyOrders, DeputyReport, LocalTransaction, RequestReport, TableMode, TableRequest,
+};
+use interlock_writeset::{Key, Position, codec};
+use pgrx::pg_sys::{self, Datum, LOCKMODE, LockInstanceData, Oid};
+use rustc_hash::FxHashMap;
+
+use super::tables::table_mode;
+use crate::data::values::well_formed;
+use crate::data::{last_change, position};
+use crate::pg::backend::Local;
+use crate::pg::lock_queue::{self, awaits_against, holds_against, relation_tag};
+use crate::pg::settings::{MEMBER_ID, require_applier};
+use crate::pg::{catalog, compat, deputy, link};
+use crate::sql_function;
+
+sql_function!("interlock_hold_tables", hold_tables);
+
+// `sql/` makes two functions of these, which `migrations/6-table-locks.sql` drops before anybody can call them.
+sql_function!("interlock_watch", dropped);
+sql_function!("interlock_take_over_locks", dropped);
+
+unsafe fn dropped(_: pg_sys::FunctionCallInfo) -> Datum {
+    Datum::null()
+}
+
+/// What the deputy does for one request.
+#[derive(Default)]
+struct Duty {
+    /// The key and the mode of each relation that it has found. It holds them, unless it surveys.
+    tables: FxHashMap<Oid, (Key, LOCKMODE)>,
+    is_survey: bool,
+    has_unknown_table: bool,
+    /// Those who were in the way at the first look, and still are.
+    users: Option<BTreeSet<LocalTransaction>>,
+}
+
+/// The relations by their keys, as they were once a position was visible.
+struct Names {
+    as_of: Position,
+    relations: FxHashMap<Key, Oid>,
+}
+
+static DUTIES: Local<BTreeMap<Key, Duty>> = Local::new(BTreeMap::new());
+static NAMES: Local<Option<Names>> = Local::new(None);
+
+/// `interlock.hold_tables(orders)` sends a [`DeputyReport`].
+unsafe fn hold_tables(call: pg_sys::FunctionCallInfo) -> Datum {
+    require_applier("interlock.hold_tables()");
+    // SAFETY: the function is strict, and takes one `bytea`.
+    let orders: DeputyOrders =
+        well_formed(codec::decode(unsafe { crate::pg::backend::argument(call) }));
+    deputy::take_office();
+    orders.victims.iter().for_each(|it| compat::fail_lock_wait(it.pid, it.number));
+    let report = DUTIES.with(|duties| {
+        let tickets: BTreeSet<Key> = orders.requests.iter().map(|it| it.ticket).collect();
+        duties.extract_if(.., |it, _| !tickets.contains(it)).for_each(|(_, duty)| duty.end());
+        take_on(duties, &orders.requests);
+        look(duties, &orders)
+    });
+    link::send_report(&codec::encode(&report));
+    Datum::null()
+}
+
+/// Begins the new requests. After a schema change, the others' keys may lead to further relations.
+fn take_on(duties: &mut BTreeMap<Key, Duty>, requests: &[TableRequest]) {
+    if requests.is_empty() {
+        return;
+    }
+    let known = NAMES.with(Option::take).filter(|it| last_change::of_schema() <= it.as_of);
+    let is_fresh = known.is_none();
+    let names = known.unwrap_or_else(Names::read);
+    for request in requests {
+        if is_fresh || !duties.contains_key(&request.ticket) {
+            duties.entry(request.ticket).or_default().extend(request, &names);
+        }
+    }
+    NAMES.set(Some(names));
+}
+
+impl Names {
+    fn read() -> Self {
+        let sql = c"
+            SELECT concat(c.oid, ' ', octet_length(nspname::text), ' ', nspname, relname)
+              FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+             WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'S') AND relpersistence <> 't'";
+        let parse = |row: &String| {
+            let (oid, rest) = row.split_once(' ')?;
+            let (length, names) = rest.split_once(' ')?;
+            let (schema, name) = names.split_at_checked(length.parse().ok()?)?;
+            Some((keys::table(schema, name), oid.parse::<u32>().ok()?.into()))
+        };
+        let as_of = position::visible();
+        Self { as_of, relations: catalog::query(sql, &[]).iter().filter_map(parse).collect() }
+    }
+}
+
+impl Duty {
+    fn extend(&mut self, request: &TableRequest, names: &Names) {
+        (self.is_survey, self.has_unknown_table) = (request.is_survey, false);
+        for &(key, mode) in &request.tables {
+            let mode = mode as u32 + 1;
+            let Some(&table) = names.relations.get(&key) else {
+                self.has_unknown_table = true;
+                continue;
+            };
+            if !self.tables.contains_key(&table)
+                && (self.is_survey || compat::seize_lock(table, mode, true))
+            {
+                self.tables.insert(table, (key, mode as _));
+            }
+        }
+    }
+
+    fn end(self) {
+        for (table, (_, mode)) in self.tables.into_iter().filter(|_| !self.is_survey) {
+            // SAFETY: it holds this lock for its session.
+            unsafe { pg_sys::LockRelease(&relation_tag(table), mode, true) };
+        }
+    }
+
+    fn mode_on(&self, lock: &LockInstanceData) -> Option<LOCKMODE> {
+        self.tables.get(&lock.locktag.locktag_field2.into()).map(|it| it.1)
+    }
+
+    fn blocks(&self, waiter: &LockInstanceData) -> bool {
+        !self.is_survey && self.mode_on(waiter).is_some_and(|mode| awaits_against(waiter, mode))
+    }
+
+    fn has_user(&self, pid: i32) -> bool {
+        self.users.iter().flatten().any(|it| it.pid == pid)
+    }
+}
+
+fn transaction_of(lock: &LockInstanceData) -> LocalTransaction {
+    LocalTransaction { pid: lock.pid, number: lock.lxid }
+}
+
+/// Finds who is in each request's way, and who waits for the deputy.
+fn look(duties: &mut BTreeMap<Key, Duty>, orders: &DeputyOrders) -> DeputyReport {
+    let may_have_users = |duty: &Duty| duty.users.as_ref().is_none_or(|it| !it.is_empty());
+    let is_needed = duties.values().any(may_have_users) || compat::has_lock_waiters();
+    let mut locks = if is_needed { lock_queue::on_users_relations() } else { Vec::new() };
+    locks.retain(|it| it.pid != deputy::pid());
+
+    let mut report = DeputyReport::default();
+    for request in &orders.requests {
+        let duty = duties.get_mut(&request.ticket).expect("it has been taken on");
+        let is_own = request.member.0 == MEMBER_ID.get() as u64;
+        let is_user = |lock: &&LockInstanceData| {
+            duty.mode_on(lock).is_some_and(|mode| holds_against(lock, mode))
+                && !(is_own && lock.pid == request.owner.pid)
+                && !deputy::is_rehearsing(lock.backend, lock.pid)
+                && (is_clients(lock.pid) || orders.workers.contains(&lock.pid))
+        };
+        let found: BTreeSet<_> = locks.iter().filter(is_user).map(transaction_of).collect();
+        let users = duty.users.get_or_insert_with(|| found.clone());
+        users.retain(|it| found.contains(it));
+        let (users, has_unknown_table) = (users.iter().copied().collect(), duty.has_unknown_table);
+        report.requests.push(RequestReport { users, has_unknown_table });
+    }
+    for waiter in locks.iter().filter(|it| it.waitLockMode != 0) {
+        attend(waiter, duties, orders, &mut report);
+    }
+    report.hand_offs = deputy::last_hand_offs();
+    report
+}
+
+/// Lets a waiter pass if all who keep it out are waiting for its transaction, and reports it otherwise.
+fn attend(
+    waiter: &LockInstanceData,
+    duties: &BTreeMap<Key, Duty>,
+    orders: &DeputyOrders,
+    report: &mut DeputyReport,
+) {
+    let (pid, table) = (waiter.leaderPid, Oid::from(waiter.locktag.locktag_field2));
+    let duty_of = |request: &TableRequest| &duties[&request.ticket];
+    let mut blockers: Vec<_> =
+        orders.requests.iter().filter(|it| duty_of(it).blocks(waiter)).collect();
+    let Some(key) = blockers.first().map(|it| duty_of(it).tables[&table].0) else { return };
+    blockers.retain(|it| !duty_of(it).has_user(pid));
+    if blockers.is_empty() || deputy::is_rehearsing(waiter.backend, waiter.pid) {
+        return deputy::let_pass(pid, |it| it == table);
+    }
+    if !is_clients(pid) {
+        return;
+    }
+    let stands = |request: &&TableRequest| !orders.released.contains(&request.ticket);
+    let waits_for_it = |blocker: &TableRequest| {
+        let mut standing = orders.requests.iter().filter(stands);
+        standing.any(|it| {
+            (it.member, it.owner) == (blocker.member, blocker.owner) && duty_of(it).has_user(pid)
+        })
+    };
+    if blockers.into_iter().filter(stands).any(waits_for_it) {
+        report.entangled.push(pid);
+    }
+    let mode: TableMode = table_mode(waiter.waitLockMode as u32);
+    report.waiters.push((transaction_of(waiter), key, mode));
+}
+
+fn process_of(pid: i32) -> Option<&'static pg_sys::PGPROC> {
+    // SAFETY: any number may be looked up, and process records are in shared memory.
+    unsafe { pg_sys::BackendPidGetProc(pid).as_ref() }
+}
+
+/// Autovacuum, a check and the worker that finishes indexes give way to a lock's owner or its job. A
+/// parallel worker ends before its leader, which has the table too.
+fn is_clients(pid: i32) -> bool {
+    let system_role = process_of(deputy::pid()).map(|it| it.roleId);
+    process_of(pid).is_some_and(|it| {
+        !it.isBackgroundWorker && it.roleId != Oid::INVALID && Some(it.roleId) != system_role
+    })
+}
