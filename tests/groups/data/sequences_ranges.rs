@@ -116,7 +116,7 @@ fn a_range_that_is_reserved_under_a_lock_that_no_member_sees_holds_no_value_that
 
 #[test]
 fn a_range_is_not_reserved_through_a_member_that_was_behind() {
-    let group = Group::start(3);
+    let group = Group::in_mode(Mode::Optimistic, 3);
     group.run("CREATE SEQUENCE number");
     for behind in [Group::follower, Group::leader] {
         let behind = behind(&group);
@@ -315,7 +315,7 @@ fn an_operator_sets_a_sequence_whose_last_value_was_overtaken() {
 
 /// A group without barriers, one of its members that is far away, and a seller on another.
 fn start_with_far_member() -> (Group, u64, Session) {
-    let group = Group::start_rigged(3, &[Rig::Links]);
+    let group = Group::found_in(Mode::Optimistic, 3, &[], &[Rig::Links]);
     group.run(NUMBERED);
     group.assert_identical();
     let far = group.follower();

@@ -16,9 +16,9 @@ const SALE: &str = "INSERT INTO ticket DEFAULT VALUES RETURNING n";
 const REPAIR: &str = "SELECT setval('number', max(n)) FROM ticket";
 const REPEATS: &str = "SELECT count(*) - count(DISTINCT n) FROM ticket";
 
-/// A member whose appliers are stopped must go on selling, however long the test takes.
+/// A group without barriers. A member whose appliers are stopped goes on serving, however long the test takes.
 fn start(settings: &[&str]) -> Group {
-    let group = Group::start_with(3, &[&[PATIENT], settings].concat());
+    let group = Group::found_in(Mode::Optimistic, 3, &[&[PATIENT], settings].concat(), &[]);
     group.run(TICKET);
     group
 }
@@ -235,9 +235,7 @@ fn a_sale_of_its_own_does_not_let_a_transaction_set_a_sequence_back_below_later_
 }
 
 fn start_locking() -> Group {
-    let group = start(&[]);
-    group.run("ALTER DATABASE interlock SET interlock.locking = on");
-    group
+    start_in(Mode::Locking)
 }
 
 #[test]
