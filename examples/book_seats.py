@@ -26,7 +26,12 @@ class Database:
         while not self.connection or self.connection.closed:
             try:
                 self.connection = psycopg.connect(
-                    self.url, target_session_attrs="read-write", connect_timeout=2, autocommit=True
+                    self.url,
+                    target_session_attrs="read-write",
+                    connect_timeout=2,
+                    autocommit=True,
+                    # The fastest mode, for a program that retries whole transactions.
+                    options="-c interlock.optimistic=on",
                 )
             except psycopg.OperationalError as error:
                 print(f"waiting for a member: {error}", file=sys.stderr)

@@ -56,6 +56,7 @@ def step_by_step(connection, passenger):
 def till(url, sell, sales):
     seats = []
     with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("SET interlock.optimistic = on")  # It retries, so it needs no locks.
         while len(seats) < sales:
             try:
                 seats.append(sell(connection, f"passenger {len(seats)}"))

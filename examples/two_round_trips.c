@@ -80,7 +80,10 @@ int main(int count, char **arguments)
 {
     if (count != 5)
         fail("usage: sell URL BUYER FIRST LAST\n");
-    connection = PQconnectdb(arguments[1]);
+    /* It retries, so it needs no locks. */
+    const char *keywords[] = {"options", "dbname", NULL};
+    const char *values[] = {"-c interlock.optimistic=on", arguments[1], NULL};
+    connection = PQconnectdbParams(keywords, values, true);
     if (PQstatus(connection) != CONNECTION_OK || !PQenterPipelineMode(connection))
         fail(PQerrorMessage(connection));
     for (int number = atoi(arguments[3]); number <= atoi(arguments[4]); number++) {

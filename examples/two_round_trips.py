@@ -71,6 +71,7 @@ def retrying(sell, connection, seat, buyer):
 if __name__ == "__main__":
     with psycopg.connect(sys.argv[1], autocommit=True) as connection:
         connection.execute(SCHEMA)
+        connection.execute("SET interlock.optimistic = on")  # It retries, so it needs no locks.
         for number, sell in enumerate((in_six_round_trips, in_two_round_trips, in_one_call)):
             seats, began = range(100 * number + 1, 100 * number + 101), time.monotonic()
             assert all(retrying(sell, connection, seat, "Ann") for seat in seats)

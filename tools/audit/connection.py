@@ -31,10 +31,9 @@ class Connection:
     serials = itertools.count(1)
 
     def __init__(self, url, consistency="auto", settings=(), statements=None):
-        options = "connect_timeout=2&options=-c%20client_min_messages%3Derror"
-        if consistency != "auto":
-            options += f"%20-c%20interlock.consistency%3D{consistency}"
-        options += "".join(quote(f" -c {setting}") for setting in settings)
+        # With locking on, interlock.optimistic has no effect.
+        common = ["client_min_messages=error", "interlock.optimistic=on", f"interlock.consistency={consistency}"]
+        options = "connect_timeout=2&options=" + quote(" ".join(f"-c {it}" for it in [*common, *settings]))
         self.libpq = pq.PGconn.connect(f"{url}{'&' if '?' in url else '?'}{options}".encode())
         if self.libpq.status != pq.ConnStatus.OK:
             raise Failed("refused")

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use interlock_dev::Rig;
 use interlock_tests::{
-    Group, Output, Plain, Session, executable, interlock, run, scratch_dir, wait_until,
+    Group, Mode, Output, Plain, Session, executable, interlock, run, scratch_dir, wait_until,
 };
 use serde_json::Value;
 
@@ -150,6 +150,27 @@ fn every_workload_passes_its_audit_on_a_group() {
     for workload in WORKLOADS {
         let arguments = format!("sale --workload={workload} --seconds=3 --rate=100 --locking");
         bench(&group, &arguments).succeeds();
+    }
+}
+
+#[test]
+fn sales_pass_their_audit_in_the_default_mode() {
+    let group = Group::in_mode(Mode::Default, 3);
+    for workload in ["seat", "first-free", "advisory"] {
+        let arguments = format!("sale --workload={workload} --seconds=3 --rate=100 --default-mode");
+        bench(&group, &arguments).succeeds();
+    }
+}
+
+/// The probe runs on a connection like a clerk's, and divides by zero at any other level.
+#[test]
+fn sales_are_optimistic_unless_the_default_mode_is_asked_for() {
+    let group = Group::in_mode(Mode::Default, 1);
+    for (option, level) in [("", "repeatable read"), (" --default-mode", "read committed")] {
+        let probe =
+            format!("SELECT 1 / (current_setting('transaction_isolation') = '{level}')::int");
+        let arguments = format!("sale --seconds=3 --rate=50 --any-speed{option}");
+        run(bench_command(&group, &arguments).args(["--damage", &probe])).succeeds();
     }
 }
 

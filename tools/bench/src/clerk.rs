@@ -181,7 +181,7 @@ impl<'a> Clerk<'a> {
     async fn open_till(&self, member: usize) -> Result<Till, Error> {
         let is_synchronized = self.workload == Workload::SynchronizedEnquiry;
         let client = self.railway.connect(member, is_synchronized).await?;
-        Ok(Till::new(client, self.railway.is_read_committed()))
+        Ok(Till::new(client, self.railway.second_writer_commits()))
     }
 
     async fn go_home(&mut self) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use futures_util::future::try_join_all;
+use interlock_dev::{Mode, set_locking};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinSet;
@@ -26,9 +27,13 @@ const LOADERS: usize = 4;
 /// Loading is over in seconds, so a member that stays busy for this many tries is broken.
 const LOAD_TRIES_MAX: u32 = 100;
 
-/// Without locking, a group shows that level but gives each transaction one snapshot.
-const IS_READ_COMMITTED: &str = "SELECT current_setting('transaction_isolation') = 'read committed'
+/// Whether a sale must lock what it reads. A group lets the second writer commit only with locking on.
+const SECOND_WRITER_COMMITS: &str =
+    "SELECT current_setting('transaction_isolation') = 'read committed'
     AND current_setting('interlock.locking', true) IS DISTINCT FROM 'off'";
+
+/// An older build lacks the setting, refuses a client that gives it, and is optimistic anyway.
+const HAS_OPTIMISTIC: &str = "SELECT current_setting('interlock.optimistic', true) IS NOT NULL";
 
 /// How seats are sold.
 #[derive(Args, Clone, Copy)]
@@ -36,13 +41,18 @@ pub struct Options {
     /// What a sale is, in any scenario that has sales
     #[arg(long, value_enum, default_value_t = Selling::Seat)]
     pub workload: Selling,
+    // It measures what a program gets that sets nothing. It is off because sales that retry are
+    // faster without locks. Give it to see what the default costs. See `journal/checking-every-mode.md`.
+    /// Leave a group's defaults: READ COMMITTED, row locks and synchronized reads [default: interlock.optimistic]
+    #[arg(long, conflicts_with = "locking")]
+    default_mode: bool,
     // It measures what programs that never retry get. It is off because the setting is: the plain
     // sale ran at 0.44 to 0.6 of its rate with it. Give it to compare with PostgreSQL at READ
     // COMMITTED. See `journal/lock-manager.md`.
     /// Turn interlock.locking on for the database, and leave it so
     #[arg(long)]
     locking: bool,
-    // It makes a plain PostgreSQL give the isolation that a group gives by default. It is off
+    // It makes a plain PostgreSQL give the isolation that an optimistic sale has. It is off
     // because applications seldom ask for it. Give it to compare like with like, as
     // `docs/performance.md` does. It gains no speed, and has no entry in the journal.
     /// Ask for REPEATABLE READ [default: the server's own level]
@@ -53,7 +63,9 @@ pub struct Options {
 pub struct Railway {
     pub options: Options,
     /// Known once the tables are loaded.
-    is_read_committed: AtomicBool,
+    second_writer_commits: AtomicBool,
+    /// Whether clients ask for `interlock.optimistic`. Known once loading has begun.
+    is_optimistic: AtomicBool,
     /// Where the tables are. It is chosen as they are loaded.
     schema: OnceLock<String>,
     pub members: Vec<Config>,
@@ -98,12 +110,21 @@ impl Railway {
             url.parse().with_context(|| format!("URL {} is not valid", index + 1))
         };
         let members = urls.iter().enumerate().map(parse).collect::<Result<_>>()?;
-        let (ledger, last_id, is_read_committed, schema) = Default::default();
-        Ok(Self { options, is_read_committed, schema, members, services, ledger, last_id })
+        let (ledger, last_id, second_writer_commits, is_optimistic, schema) = Default::default();
+        Ok(Self {
+            options,
+            second_writer_commits,
+            is_optimistic,
+            schema,
+            members,
+            services,
+            ledger,
+            last_id,
+        })
     }
 
-    pub fn is_read_committed(&self) -> bool {
-        self.is_read_committed.load(Ordering::Relaxed)
+    pub fn second_writer_commits(&self) -> bool {
+        self.second_writer_commits.load(Ordering::Relaxed)
     }
 
     /// Every try takes a new id, so that the audit notices if an aborted one left a row.
@@ -117,14 +138,20 @@ impl Railway {
         is_synchronized: bool,
     ) -> Result<Client, tokio_postgres::Error> {
         let mut config = self.members[member].clone();
-        let consistency = if is_synchronized { "synchronized" } else { "auto" };
-        let mode = format!("-c interlock.optimistic=on -c interlock.consistency={consistency}");
+        let is_optimistic = self.is_optimistic.load(Ordering::Relaxed);
+        let mode = if is_optimistic { Mode::Optimistic } else { Mode::Default }.options();
+        let consistency = match (is_synchronized, self.options.default_mode) {
+            (true, _) => "-c interlock.consistency=synchronized",
+            (false, true) => "",
+            (false, false) => "-c interlock.consistency=auto",
+        };
         let given = config.get_options().unwrap_or_default();
         let quiet = "-c client_min_messages=error";
-        let level = r"-c default_transaction_isolation=repeatable\ read";
-        let level = if self.options.repeatable_read { level } else { "" };
+        let level = if self.options.repeatable_read { Mode::RepeatableRead.options() } else { "" };
         let schema = self.schema.get().map_or("pg_catalog", String::as_str);
-        config.options(format!("{given} -c search_path={schema} {quiet} {mode} {level}"));
+        config.options(format!(
+            "{given} -c search_path={schema} {quiet} {mode} {consistency} {level}"
+        ));
         let (client, connection) = aside(async move { config.connect(NoTls).await }).await?;
         tokio::spawn(connection);
         Ok(client)
@@ -133,15 +160,15 @@ impl Railway {
     /// Creates the tables and fills them with random fares.
     pub async fn load(&self) -> Result<()> {
         let client = self.connect(0, true).await.context("could not connect to member 1")?;
+        let has_optimistic: bool = client.query_one(HAS_OPTIMISTIC, &[]).await?.get(0);
+        self.is_optimistic.store(has_optimistic && !self.options.default_mode, Ordering::Relaxed);
         let name = schema::choose_name(&client).await?;
         let name = self.schema.get_or_init(|| name);
         let client = self.connect(0, true).await?;
         schema::replace(&client, name).await?;
         execute(&client, &self.options.workload.schema()).await?;
         if self.options.locking {
-            let alter =
-                "format('ALTER DATABASE %I SET interlock.locking = on', current_database())";
-            execute(&client, &format!("DO $$ BEGIN EXECUTE {alter}; END $$")).await?;
+            execute(&client, &set_locking(true)).await?;
         }
         let chunks: Vec<i32> = (1..=self.services).step_by(SERVICES_PER_CHUNK).collect();
         let shares = chunks.chunks(chunks.len().div_ceil(LOADERS));
@@ -149,8 +176,8 @@ impl Railway {
         // Each member plans its own queries, from statistics of its own.
         try_join_all((0..self.members.len()).map(async |member| {
             let client = self.connect(member, true).await?;
-            let is_read_committed = client.query_one(IS_READ_COMMITTED, &[]).await?.get(0);
-            self.is_read_committed.store(is_read_committed, Ordering::Relaxed);
+            let second_writer_commits = client.query_one(SECOND_WRITER_COMMITS, &[]).await?.get(0);
+            self.second_writer_commits.store(second_writer_commits, Ordering::Relaxed);
             execute(&client, "VACUUM ANALYZE fare, seat, seat_map").await
         }))
         .await?;

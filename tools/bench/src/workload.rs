@@ -97,8 +97,8 @@ pub struct Till {
 type Parameters<'a> = &'a [&'a (dyn ToSql + Sync)];
 
 impl Till {
-    pub fn new(client: Client, is_read_committed: bool) -> Self {
-        let find_seat = if is_read_committed { FIND_AND_LOCK_SEAT } else { FIND_SEAT };
+    pub fn new(client: Client, second_writer_commits: bool) -> Self {
+        let find_seat = if second_writer_commits { FIND_AND_LOCK_SEAT } else { FIND_SEAT };
         Self { client, prepared: Vec::new(), find_seat, committing: None, is_in_block: false }
     }
 

@@ -13,6 +13,7 @@
 pub mod cli;
 mod faults;
 mod group;
+mod mode;
 mod plan;
 mod ports;
 mod processes;
@@ -23,6 +24,7 @@ mod wait;
 
 pub use group::{DevGroup, MemberStatus};
 pub use interlock_writeset::MemberId;
+pub use mode::{Mode, Modes, set_locking};
 pub use plan::{Plan, Setting};
 pub use ports::Reservation;
 pub use rig::{Disk, DiskFailure, Link, Rig};
