@@ -1,6 +1,7 @@
 //! A group survives a fixed budget of `interlock fuzz`. Its oracle passes plain PostgreSQL, and
 //! reports each kind of damage that is done to a database from outside.
 
+use interlock_dev::Modes;
 use interlock_fuzz::{Kind, Log, Round, Summary, Target, Verdict, inspect, replay};
 use interlock_tests::{Group, Plain, Session, interlock, scratch_dir};
 
@@ -19,20 +20,38 @@ fn assert_reports(verdict: &Verdict, kind: Kind, words: &str) {
     assert!(is_reported, "no {kind:?} about {words} among {:#?}", verdict.findings);
 }
 
+#[track_caller]
+fn survives(budget: &str) {
+    let out = scratch_dir().keep();
+    // What a failure leaves in `out` stays, so that it can be replayed.
+    let mut arguments = vec!["fuzz", "--out", out.to_str().unwrap()];
+    arguments.extend(budget.split(' '));
+    interlock(&arguments).succeeds();
+    std::fs::remove_dir(out).unwrap();
+}
+
 #[test]
 fn a_group_survives_six_thousand_random_statements() {
-    let out = scratch_dir().keep();
-    let budget = ["fuzz", "--seed=1", "--rounds=2", "--statements=3000", "--out"];
-    // What a failure leaves in `out` stays, so that it can be replayed.
-    interlock(&[&budget[..], &[out.to_str().unwrap()]].concat()).succeeds();
-    std::fs::remove_dir(out).unwrap();
+    survives("--mode=optimistic --seed=1 --rounds=2 --statements=3000");
+}
+
+#[test]
+fn a_group_survives_random_statements_in_a_mixture_of_modes() {
+    survives("--seed=1 --statements=2000");
+}
+
+#[test]
+fn a_group_survives_random_statements_in_each_mode_that_takes_locks() {
+    for mode in ["default", "repeatable-read", "locking"] {
+        survives(&format!("--mode={mode} --seed=1 --statements=1000"));
+    }
 }
 
 #[test]
 fn most_statements_succeed_on_plain_postgresql_and_their_log_rebuilds_the_schema() {
     let (first, second) = (Plain::start(), Plain::start());
     let urls = [like_a_group(&first), like_a_group(&second)];
-    let round = Round { seed: 1, statements: 1000, sessions: 1 };
+    let round = Round { seed: 1, statements: 1000, sessions: 1, modes: Modes::Mixed };
     let outcome = round.run(&Target::plain(&urls[0]).unwrap()).unwrap();
     assert!(outcome.verdict.findings.is_empty(), "{:#?}", outcome.verdict.findings);
     let mut summary = Summary::default();

@@ -25,6 +25,7 @@ pub async fn inflict(target: &Target, session: usize, action: &str, log: &Log) -
         session,
         connection: 0,
         role: String::new(),
+        mode: interlock_dev::Mode::Default,
         purpose: Purpose::Absence,
         protocol: Protocol::Simple,
         sql: action.into(),

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
-use interlock_dev::{DevGroup, Plan, Setting};
+use interlock_dev::{DevGroup, Modes, Plan, Setting};
 
 use crate::{Log, Outcome, Round, Summary, Target, replay};
 
@@ -26,6 +26,9 @@ pub struct Fuzz {
     /// Concurrent sessions, dealt out among the members
     #[arg(long, default_value_t = 6, value_parser = value_parser!(u16).range(1..))]
     sessions: u16,
+    /// How transactions run, unless they name a level
+    #[arg(long, default_value = "mixed")]
+    mode: Modes,
     /// A setting for every member, as for `dev up`
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<Setting>,
@@ -36,7 +39,7 @@ pub struct Fuzz {
     #[arg(long, value_name = "SUPERUSER_URL", conflicts_with_all = ["rounds", "members", "settings"])]
     plain: Option<String>,
     /// Send the statements in this log again, instead of generating any
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["statements", "sessions"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["statements", "sessions", "mode"])]
     replay: Option<PathBuf>,
     // It is off because it hides races. Give it first when you narrow a failure down. How much more
     // surely it repeats one was not measured. `journal/random-sql.md` is about the fuzzer.
@@ -82,7 +85,12 @@ impl Fuzz {
     }
 
     fn run_round(&self, seed: u64, target: &Target) -> Result<Outcome> {
-        let round = Round { seed, statements: self.statements, sessions: self.sessions.into() };
+        let round = Round {
+            seed,
+            statements: self.statements,
+            sessions: self.sessions.into(),
+            modes: self.mode,
+        };
         let outcome = match &self.replay {
             Some(path) if self.serial => replay(target, &Log::load(path)?.serialized())?,
             Some(path) => replay(target, &Log::load(path)?)?,

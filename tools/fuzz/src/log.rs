@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
+use interlock_dev::Mode;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,9 @@ pub struct Statement {
     /// Counts the session's connections, so a new number means that it logged in again.
     pub connection: u64,
     pub role: String,
+    /// What the connection asked for.
+    #[serde(default = "Mode::of_old_records")]
+    pub mode: Mode,
     pub purpose: Purpose,
     pub protocol: Protocol,
     pub sql: String,

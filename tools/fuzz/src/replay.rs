@@ -54,8 +54,10 @@ async fn run_session(
                 current.insert((number, open))
             }
             _ => {
-                let open =
-                    target.member_of(statement.session).session(&statement.role, OPTIONS).await?;
+                let open = target
+                    .member_of(statement.session)
+                    .session(&statement.role, statement.mode, OPTIONS)
+                    .await?;
                 current.insert((statement.connection, open))
             }
         };

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
+use interlock_dev::{Mode, Modes};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -37,6 +38,7 @@ pub struct Round {
     /// Generated statements, not counting those that begin and end transactions.
     pub statements: u64,
     pub sessions: usize,
+    pub modes: Modes,
 }
 
 pub struct Outcome {
@@ -51,7 +53,13 @@ impl Round {
         let mut grammar = Grammar::built_in();
         grammar.skew(&mut random);
         let catalog = Catalog::new(target.members[0].clone());
-        let shared = Shared { target: target.clone(), grammar, catalog, log: Log::default() };
+        let shared = Shared {
+            target: target.clone(),
+            modes: self.modes,
+            grammar,
+            catalog,
+            log: Log::default(),
+        };
         let verdict = block_on(self.run_stages(&shared, &mut random))?;
         Ok(Outcome { log: shared.log, verdict })
     }
@@ -105,6 +113,7 @@ impl StagePlan {
     }
 
     async fn run(&self, shared: &Shared, sessions: &mut [Session<'_>]) -> Result<()> {
+        sessions[0].choose_locking().await?;
         if self.is_first {
             sessions[0].furnish(&self.together).await?;
         }
@@ -149,8 +158,9 @@ pub fn inspect(target: &Target) -> Result<Verdict> {
 
 async fn prepare(target: &Target) -> Result<()> {
     oracle::prepare(target).await?;
-    let owner =
-        target.members[0].session(OWNER, "-c lock_timeout=0 -c statement_timeout=0").await?;
+    let owner = target.members[0]
+        .session(OWNER, Mode::Default, "-c lock_timeout=0 -c statement_timeout=0")
+        .await?;
     owner.rows(include_str!("setup.sql")).await.context("could not set up the database")?;
     for member in &target.members {
         // Waits until the member knows the new roles.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use interlock_dev::DevGroup;
+use interlock_dev::{DevGroup, Mode};
 use tokio_postgres::Config;
 
 use crate::connection::{Connection, PATIENCE};
@@ -16,8 +16,7 @@ pub const OWNER: &str = "app";
 const PASSWORD: &str = "fuzz";
 
 /// Keep a session from waiting long for another, or from running away.
-const SESSION_OPTIONS: &str =
-    "-c statement_timeout=10s -c lock_timeout=500ms -c interlock.optimistic=on";
+const SESSION_OPTIONS: &str = "-c statement_timeout=10s -c lock_timeout=500ms";
 
 /// Override whatever the grammar has stored for the whole database, and forbid every use of an
 /// index or a hash function: the oracle must not trust what it is checking.
@@ -81,13 +80,15 @@ impl Target {
 }
 
 impl Member {
-    /// Connects as an ordinary role.
-    pub async fn session(&self, role: &str, options: &str) -> Result<Connection> {
+    /// Connects as an ordinary role. An optimistic session does not wait for its member to catch up.
+    pub async fn session(&self, role: &str, mode: Mode, options: &str) -> Result<Connection> {
         let mut config: Config = self.owner_url.parse()?;
         if role != OWNER {
             config.password(PASSWORD);
         }
-        Connection::open(config.user(role).options(format!("{SESSION_OPTIONS} {options}"))).await
+        let lags = if mode == Mode::Optimistic { "-c interlock.consistency=auto" } else { "" };
+        let options = format!("{SESSION_OPTIONS} {} {lags} {options}", mode.options());
+        Connection::open(config.user(role).options(options)).await
     }
 
     /// Connects as a superuser who sees every commit that has been acknowledged.

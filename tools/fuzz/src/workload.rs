@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicI64, Ordering};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
+use interlock_dev::{Mode, Modes, set_locking};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -28,6 +29,11 @@ const SESSION_STATEMENT_SHARE: f64 = 0.08;
 const SAVEPOINT_SHARE: f64 = 0.25;
 const RECONNECT_SHARE: f64 = 0.01;
 
+/// In a mixed run, how many stages have `interlock.locking` on for the sessions that begin in them,
+/// and how many transaction blocks set `interlock.optimistic` for themselves.
+const LOCKING_SHARE: f64 = 0.3;
+const OWN_MODE_SHARE: f64 = 0.15;
+
 /// How often a recent statement is sent again, so that cached plans meet changed tables.
 const REPEAT_SHARE: f64 = 0.1;
 const RECENT_MAX: usize = 16;
@@ -45,6 +51,7 @@ const EXTENDED: [Protocol; 5] = [
 /// What all sessions of a round share.
 pub struct Shared {
     pub target: Target,
+    pub modes: Modes,
     pub grammar: Grammar,
     pub catalog: Catalog,
     pub log: Log,
@@ -62,6 +69,8 @@ pub struct Session<'a> {
     number: usize,
     random: StdRng,
     connection: Option<Connection>,
+    /// What the connection asked for.
+    mode: Mode,
     connections_opened: u64,
     recent: VecDeque<(String, Protocol)>,
     has_changed_schema: bool,
@@ -74,6 +83,7 @@ impl<'a> Session<'a> {
             number,
             random: StdRng::seed_from_u64(seed),
             connection: None,
+            mode: Mode::Default,
             connections_opened: 0,
             recent: VecDeque::new(),
             has_changed_schema: false,
@@ -121,7 +131,8 @@ impl<'a> Session<'a> {
         let is_lost = self.connection.as_ref().is_none_or(Connection::is_closed);
         if is_lost || self.random.random_bool(RECONNECT_SHARE) {
             let member = self.shared.target.member_of(self.number);
-            self.connection = Some(member.session(self.role(), "").await?);
+            self.mode = self.shared.modes.draw(&mut self.random);
+            self.connection = Some(member.session(self.role(), self.mode, "").await?);
             self.connections_opened += 1;
         }
         Ok(())
@@ -132,6 +143,23 @@ impl<'a> Session<'a> {
             // An old picture only makes more statements fail.
             drop(self.shared.catalog.refresh().await);
         }
+    }
+
+    /// Sets `interlock.locking` for a stage, by a statement that a replay sends too. This must be a
+    /// session of the database's owner.
+    pub async fn choose_locking(&mut self) -> Result<()> {
+        let is_on = match self.shared.modes {
+            _ if self.shared.target.group.is_none() => return Ok(()),
+            Modes::Mixed => self.random.random_bool(LOCKING_SHARE),
+            Modes::Only(Mode::Locking) => true,
+            Modes::Only(_) => return Ok(()),
+        };
+        // The old connection may have taken another role, and the new one keeps the old setting.
+        self.disconnect();
+        self.stay_connected().await?;
+        let sent = self.send(Purpose::Control, Protocol::Simple, &set_locking(is_on)).await;
+        self.disconnect();
+        sent.map_err(|failure| anyhow!("could not set interlock.locking: {}", failure.message))
     }
 
     /// Builds tables and what they need, before other sessions begin.
@@ -165,6 +193,10 @@ impl<'a> Session<'a> {
     ) -> Result<(), Failure> {
         let begin = self.draw("begin", stage).concat();
         self.control(&begin).await?;
+        if self.shared.modes == Modes::Mixed && self.random.random_bool(OWN_MODE_SHARE) {
+            let is_on = self.mode != Mode::Optimistic;
+            self.control(&format!("SET LOCAL interlock.optimistic = {is_on}")).await?;
+        }
         for _ in 0..length {
             // A checked commit is costly, so it should not be lost to one failing statement.
             let share =
@@ -253,6 +285,7 @@ impl<'a> Session<'a> {
             session: self.number,
             connection: self.connections_opened,
             role: self.role().into(),
+            mode: self.mode,
             purpose,
             protocol,
             sql: sql.into(),

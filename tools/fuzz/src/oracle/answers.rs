@@ -106,7 +106,9 @@ mod tests {
             let is_change = sql.starts_with("ALTER");
             let purpose = if is_change { Purpose::SchemaChange } else { Purpose::Rows };
             let (role, protocol, sql) = (String::new(), Protocol::Simple, (*sql).into());
-            let statement = Statement { session: 0, connection: 0, role, purpose, protocol, sql };
+            let mode = interlock_dev::Mode::Default;
+            let statement =
+                Statement { session: 0, connection: 0, role, mode, purpose, protocol, sql };
             Entry { began: 0, ended: Some(1), statement, failure: None }
         };
         let mut entries: Vec<_> = sent.iter().map(entry).collect();
