@@ -88,6 +88,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [simulation](simulation.md): the seeded simulation, the fuzzers and the model, and what they found.
 - [verify](verify.md): how `interlock verify` knows what happened.
 - [checking-locks](checking-locks.md): interleavings, PostgreSQL's isolation specs and verify, for locks and READ COMMITTED.
+- [checking-every-mode](checking-every-mode.md): verify and fuzz in all four modes and a mixture, the checks of the new promises, and what they found.
 - [bugs-found-by-verify](bugs-found-by-verify.md): what it found, and the planted bugs that it missed.
 - [checks-that-can-fail](checks-that-can-fail.md): teaching verify to find a double sale, two new bugs that it found, and showing that tests fail without their guards.
 - [random-sql](random-sql.md): a generator of SQL and its oracle, a million statements, and PostgreSQL with assertions.

@@ -3,10 +3,10 @@
 
 use std::process::Command;
 
-use interlock_tests::{Group, Ordeal, eventually, interlock, run, scratch_dir, wait_until};
+use interlock_tests::{Group, Ordeal, Output, eventually, interlock, run, scratch_dir, wait_until};
 use interlock_verify::check::Anomaly::{self, *};
 use interlock_verify::check::check;
-use interlock_verify::history::{History, Statement, Transaction};
+use interlock_verify::history::{Freshness, History, Mode, Statement, Transaction};
 use interlock_verify::{Endpoint, Fault, Trial, prepare};
 
 const RATE: u32 = 300;
@@ -26,6 +26,7 @@ fn a_short_run_passes_and_its_history_can_be_checked_again() {
         "--rate=300",
         "--seed=1",
         "--pause-max=60",
+        "--mode=optimistic",
         FAULTS,
     ];
     let printed =
@@ -46,8 +47,7 @@ fn a_short_run_passes_and_its_history_can_be_checked_again() {
 fn the_promises_hold_while_a_member_is_half_alive() {
     let dir = scratch_dir();
     for fault in ["large-packets", "hung-disk"] {
-        let options =
-            "--members=3 --seconds=2 --rate=100 --seed=1 --pause-max=60 --workloads=mutexes";
+        let options = "--members=3 --seconds=2 --rate=100 --seed=1 --pause-max=60 --workloads=mutexes --mode=optimistic";
         let mut arguments =
             vec!["verify", "--faults", fault, "--out", dir.path().to_str().unwrap()];
         arguments.extend(options.split(' '));
@@ -67,6 +67,7 @@ fn constraints_locks_schema_changes_and_a_restore_hold_under_faults() {
         "--rate=500",
         "--seed=1",
         "--pause-max=60",
+        "--mode=optimistic",
         faults,
     ];
     interlock(&[&arguments[..], &["--out", dir.path().to_str().unwrap()]].concat()).succeeds();
@@ -100,7 +101,7 @@ fn with_locking_no_increment_is_lost_and_no_two_holders_commit_under_faults() {
     let history = History::load(&dir.path().join("history.jsonl")).unwrap();
     for is_read_committed in [false, true] {
         let has_entered = |it: &Transaction| {
-            it.is_read_committed == is_read_committed
+            it.mode.is_read_committed() == is_read_committed
                 && it.is_acknowledged_change()
                 && it.statements().any(|it| matches!(it, Statement::Enter(_)))
         };
@@ -119,9 +120,81 @@ fn promises_hold_when_members_crash_without_a_reboot() {
         "--rate=300",
         "--seed=1",
         "--pause-max=60",
+        "--mode=optimistic",
         faults,
     ];
     interlock(&[&arguments[..], &["--out", dir.path().to_str().unwrap()]].concat()).succeeds();
+}
+
+/// Runs `interlock verify` on three members, and returns its output and its history.
+fn verify(options: &str) -> (Output, History) {
+    let dir = scratch_dir();
+    let mut arguments = vec!["verify", "--members=3", "--rate=300", "--seed=1", "--pause-max=60"];
+    arguments.extend(options.split(' ').chain(["--out", dir.path().to_str().unwrap()]));
+    let output = interlock(&arguments);
+    let history = History::load(&dir.path().join("history.jsonl"));
+    let history = history.unwrap_or_else(|error| panic!("{error:#}\n{}", output.stderr));
+    (output, history)
+}
+
+#[track_caller]
+fn holds_in(modes: &[Mode], options: &str) {
+    let (output, history) = verify(options);
+    output.succeeds();
+    let committed = history.transactions.iter().filter(|it| it.is_acknowledged_write());
+    for mode in modes {
+        assert!(committed.clone().any(|it| it.mode == *mode), "no commit in mode {mode:?}");
+    }
+    assert!(committed.clone().all(|it| modes.contains(&it.mode)));
+    assert!(committed.clone().any(|it| it.freshness == Freshness::ByDefault));
+}
+
+const BRIEF_FAULTS: &str =
+    "--seconds=12 --faults=kill,kill-all,pause,partition,postgres-crash,stutter";
+const ALL_MODES: [Mode; 4] = [Mode::Default, Mode::RepeatableRead, Mode::Optimistic, Mode::Locking];
+
+#[test]
+fn the_promises_hold_under_faults_in_the_default_mode() {
+    holds_in(&[Mode::Default], &format!("--mode=default {BRIEF_FAULTS}"));
+}
+
+#[test]
+fn the_promises_hold_under_faults_at_repeatable_read() {
+    holds_in(&[Mode::RepeatableRead], &format!("--mode=repeatable-read {BRIEF_FAULTS}"));
+}
+
+#[test]
+fn the_promises_hold_under_faults_in_a_mixture_of_modes() {
+    holds_in(&ALL_MODES, BRIEF_FAULTS);
+}
+
+/// Without faults and schema changes, nothing excuses a COMMIT that fails.
+#[test]
+fn no_rival_fails_a_commit_in_a_mixture_of_modes() {
+    holds_in(&ALL_MODES, "--seconds=8 --no-faults --workloads=bookings,locks,mutexes");
+}
+
+/// Clients that ask for nothing get neither locks nor synchronized snapshots from this group.
+#[test]
+fn it_catches_a_group_whose_defaults_were_changed() {
+    let (output, history) = verify(
+        "--mode=default --seconds=5 --faults=slow --workloads=cells \
+         --set=postgres.settings.interlock.optimistic=on \
+         --set=postgres.settings.interlock.consistency=auto",
+    );
+    output.fails_with("the run with seed 1 failed");
+    assert_finds(&history, &[StaleByDefault, RivalFailedCommit]);
+}
+
+#[test]
+fn it_catches_a_sequence_that_leases_ranges() {
+    let group = Group::start(3);
+    let trial = Trial::on(group.dev(), 1, RATE).unwrap();
+    eventually(|| group.session(1).try_run("ALTER SEQUENCE verify.receipts_drawn_seq CACHE 1000"));
+    let receipts = |id| group.session(id).number("SELECT count(*) FROM verify.receipts");
+    let before = receipts(1);
+    wait_until("the clients have been busy", || receipts(1) > before + 500);
+    assert_finds(&trial.finish(), &[SequenceOutOfOrder]);
 }
 
 #[track_caller]

@@ -1,7 +1,7 @@
 //! Runs one planned transaction on a connection, and notes what came back.
 
 use crate::connection::{Completed, Connection, Reply};
-use crate::history::{Ending, Serial, ServerError, Shape, Step};
+use crate::history::{Ending, Micros, RoundTrip, Serial, ServerError, Shape, Step};
 use crate::plan::{Finish, Plan};
 use crate::sql::{self, Command};
 
@@ -21,6 +21,7 @@ pub fn run(
     connection: &mut Connection,
     plan: &Plan,
     serial: Serial,
+    now: impl Fn() -> Micros,
     before_commit: impl Fn(&str),
 ) -> Attempt {
     let mut attempt = Attempt {
@@ -43,8 +44,12 @@ pub fn run(
             }
         }
 
-        let reply = connection.exchange();
+        let (sent, reply) = (now(), connection.exchange());
+        let time = RoundTrip { sent, answered: now() };
         let error = attempt.absorb(commands, &reply, is_last).err().or(reply.error);
+        for step in attempt.steps.iter_mut().filter(|step| step.seen.is_some()) {
+            step.time.get_or_insert(time);
+        }
         // A COMMIT's tag is an acknowledgement, whatever becomes of the connection after it.
         let is_committed = reply.completed.last().is_some_and(|last| last.tag == "COMMIT");
         if !is_committed && (error.is_some() || reply.status.is_none())

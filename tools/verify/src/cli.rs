@@ -5,18 +5,20 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum, value_parser};
-use interlock_dev::{DevGroup, Plan, Rig, Setting};
+use interlock_dev::{DevGroup, Mode, Modes, Plan, Rig, Setting};
 
 use crate::check::check;
 use crate::fault::{Fault, leader_of, members_of};
 use crate::history::History;
 use crate::nemesis::{Kind, Nemesis};
 use crate::summary::Summary;
-use crate::trial::{Trial, endpoints, turn_locking_on};
+use crate::trial::{Trial, endpoints, is_locking, set_locking};
 use crate::workloads::Workload;
 
 /// The calm before each fault.
 const QUIET_TIME: Duration = Duration::from_millis(500);
+/// For how long before that a mixed run has `interlock.locking` on.
+const LOCKING_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
 pub struct Verify {
@@ -36,10 +38,11 @@ pub struct Verify {
     /// What the clients do [default: all]
     #[arg(long, value_delimiter = ',')]
     workloads: Vec<Workload>,
-    // It puts the lock manager to the test. It is off because the setting is. Run both ways after a
-    // change to locks. There is no gain to measure. See `journal/checking-locks.md`.
-    /// Turn interlock.locking on, so that most clients run at READ COMMITTED
-    #[arg(long)]
+    /// How the transactions run
+    #[arg(long, default_value = "mixed")]
+    mode: Modes,
+    /// The same as --mode locking
+    #[arg(long, conflicts_with = "mode")]
     locking: bool,
     /// The kinds of fault to draw from [default: all]
     #[arg(long, value_delimiter = ',')]
@@ -98,6 +101,10 @@ impl Verify {
         if self.workloads.is_empty() { Workload::value_variants() } else { &self.workloads }
     }
 
+    fn modes(&self) -> Modes {
+        if self.locking { Modes::Only(Mode::Locking) } else { self.mode }
+    }
+
     fn kinds(&self) -> &[Kind] {
         if self.faults.is_empty() && !self.no_faults {
             Kind::value_variants()
@@ -107,15 +114,18 @@ impl Verify {
     }
 
     fn record(&self, group: &DevGroup, seed: u64, out: &Path) -> Result<History> {
-        if self.locking {
-            turn_locking_on(&endpoints(group)?[0])?;
+        if self.modes() == Modes::Only(Mode::Locking) {
+            set_locking(&endpoints(group)?[0], true)?;
         }
-        let history = Trial::with(self.workloads(), group, seed, self.rate).map(|mut trial| {
-            if let Err(error) = self.torment(&mut trial, group, seed) {
-                println!("stopping early: {error:#}");
-            }
-            trial.finish()
-        });
+        // A group that already has it on keeps it.
+        let admits_locking = self.modes() == Modes::Mixed && !is_locking(&endpoints(group)?[0])?;
+        let history =
+            Trial::with(self.workloads(), self.modes(), group, seed, self.rate).map(|mut trial| {
+                if let Err(error) = self.torment(&mut trial, group, seed, admits_locking) {
+                    println!("stopping early: {error:#}");
+                }
+                trial.finish()
+            });
         for id in group.members() {
             std::fs::copy(group.log_path(id), out.join(format!("member-{id}.log")))?;
         }
@@ -126,7 +136,13 @@ impl Verify {
     }
 
     /// Any error is in the trial's history too.
-    fn torment(&self, trial: &mut Trial, group: &DevGroup, seed: u64) -> Result<()> {
+    fn torment(
+        &self,
+        trial: &mut Trial,
+        group: &DevGroup,
+        seed: u64,
+        admits_locking: bool,
+    ) -> Result<()> {
         // A running group may lack a rig. A fault that was asked for by name then fails.
         let is_possible = |kind: &Kind| kind.rigs().iter().all(|&rig| group.has_rig(rig));
         let mut kinds = self.kinds().to_vec();
@@ -140,6 +156,9 @@ impl Verify {
         let mut wants_backup = self.workloads().contains(&Workload::Restore);
         let start = Instant::now();
         while start.elapsed().as_secs() < self.seconds {
+            if admits_locking {
+                trial.admit_locking(LOCKING_TIME)?;
+            }
             std::thread::sleep(QUIET_TIME);
             trial.await_writes(&members)?;
             if std::mem::take(&mut wants_backup) {

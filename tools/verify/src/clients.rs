@@ -6,12 +6,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use interlock_dev::Modes;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::connection::{Connection, Endpoint};
-use crate::history::{Freshness, Inquiry, Member, Micros, Serial, Transaction};
+use crate::history::{Freshness, Inquiry, Member, Micros, Mode, Serial, Transaction};
 use crate::plan::Plan;
 use crate::workloads::schema::Migrations;
 use crate::workloads::{bookings, locks, mutexes};
@@ -30,6 +31,10 @@ const MIGRATOR_SLOWNESS: u32 = 40;
 const STRIKE_MICROS: Micros = 100_000;
 /// With locking on, this share of the connections asks for REPEATABLE READ.
 const REPEATABLE_READ_SHARE: f64 = 0.25;
+/// Gives the default mode too, since `interlock.optimistic` yields to a level that is named.
+const NAMED_READ_COMMITTED: &str =
+    r"-c interlock.optimistic=on -c default_transaction_isolation=read\ committed";
+const NAMED_READ_COMMITTED_SHARE: f64 = 0.2;
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 /// Some clients give up on a silent member and go elsewhere; others outwait any fault.
 const PATIENCES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(20)];
@@ -37,8 +42,7 @@ const PATIENCES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(20
 /// What the clients share with each other and with the driver.
 pub struct Stage {
     pub endpoints: Vec<Endpoint>,
-    /// Whether READ COMMITTED is real, and the default.
-    is_locking: bool,
+    pub modes: Modes,
     pub stopping: AtomicBool,
     /// Transaction ids whose outcome is still to be asked for.
     pub questions: Mutex<VecDeque<(Serial, String)>>,
@@ -53,11 +57,11 @@ pub struct Stage {
 }
 
 impl Stage {
-    pub fn new(endpoints: Vec<Endpoint>, is_locking: bool) -> Self {
+    pub fn new(endpoints: Vec<Endpoint>, modes: Modes) -> Self {
         Self {
             newest_writes: endpoints.iter().map(|_| AtomicU64::new(0)).collect(),
             endpoints,
-            is_locking,
+            modes,
             stopping: AtomicBool::new(false),
             questions: Mutex::default(),
             commits: AtomicU64::new(0),
@@ -122,6 +126,15 @@ impl Role {
     }
 }
 
+/// What holds for all transactions of one connection.
+#[derive(Clone, Copy)]
+struct Terms {
+    mode: Mode,
+    freshness: Freshness,
+    /// Whether the connection has sent nothing yet.
+    is_new: bool,
+}
+
 pub struct Client {
     pub stage: Arc<Stage>,
     pub id: u32,
@@ -142,10 +155,8 @@ impl Client {
             if self.stage.stopping.load(SeqCst) {
                 break;
             }
-            let is_read_committed =
-                self.stage.is_locking && !self.rng.random_bool(REPEATABLE_READ_SHARE);
-            match self.connect(is_read_committed) {
-                Ok(connection) => self.converse(connection, number, is_read_committed, &mut record),
+            match self.connect() {
+                Ok((connection, terms)) => self.converse(connection, number, terms, &mut record),
                 Err(_) => sleep(RECONNECT_DELAY),
             }
             if self.role == Role::Roamer {
@@ -155,56 +166,87 @@ impl Client {
         record
     }
 
-    fn connect(&mut self, is_read_committed: bool) -> anyhow::Result<Connection> {
-        let options = match self.freshness {
+    fn connect(&mut self) -> anyhow::Result<(Connection, Terms)> {
+        let (mut mode, asked) = self.draw_mode();
+        // An optimistic run is the customer's, whose clients always say how fresh they read.
+        let may_ask_nothing = self.stage.modes != Modes::Only(Mode::Optimistic)
+            && self.freshness != Freshness::Connection;
+        let freshness = if may_ask_nothing && self.rng.random() {
+            Freshness::ByDefault
+        } else {
+            self.freshness
+        };
+        let consistency = match freshness {
+            Freshness::ByDefault => "",
             Freshness::Synchronized => "-c interlock.consistency=synchronized",
-            Freshness::Client => "-c interlock.consistency=auto",
+            Freshness::Client | Freshness::Opening => "-c interlock.consistency=auto",
             Freshness::Connection => "-c interlock.consistency=local",
         };
-        let must_ask = self.stage.is_locking && !is_read_committed;
-        let level =
-            if must_ask { r" -c default_transaction_isolation=repeatable\ read" } else { "" };
-        let options = &format!("-c interlock.optimistic=on {options}{level}");
+        let options = &format!("{asked} {consistency}");
         let patience = PATIENCES[usize::from(self.role != Role::Roamer || self.rng.random())];
         let mut connection = Connection::open(&self.stage.endpoints[self.home], options, patience)?;
         if self.rng.random_bool(0.7) {
             connection.name_statements();
         }
-        Ok(connection)
+        // In a mixed run the setting comes and goes, and a session keeps what it began with.
+        let is_mixed = self.stage.modes == Modes::Mixed;
+        if is_mixed && sql::is_locking(&mut connection)? {
+            mode = mode.with_locking();
+        }
+        Ok((connection, Terms { mode, freshness, is_new: !is_mixed }))
+    }
+
+    /// Returns a mode, and the options that ask for it.
+    fn draw_mode(&mut self) -> (Mode, &'static str) {
+        let mode = match self.stage.modes {
+            Modes::Only(Mode::Locking) if self.rng.random_bool(REPEATABLE_READ_SHARE) => {
+                Mode::RepeatableRead
+            }
+            modes => modes.draw(&mut self.rng),
+        };
+        let is_named = mode.is_read_committed() && self.rng.random_bool(NAMED_READ_COMMITTED_SHARE);
+        (mode, if is_named { NAMED_READ_COMMITTED } else { mode.options() })
     }
 
     fn converse(
         &mut self,
         mut connection: Connection,
         number: u32,
-        is_read_committed: bool,
+        Terms { mode, freshness, mut is_new }: Terms,
         record: &mut Vec<Transaction>,
     ) {
         let stage = Arc::clone(&self.stage);
         let member = stage.endpoints[self.home].member;
-        let mut is_first = true;
         while !stage.stopping.load(SeqCst) {
             let serial = stage.serials.fetch_add(1, SeqCst);
-            let plan = self.plan(serial, member, is_read_committed);
-            let is_synchronized =
-                plan.synchronizes || is_first && self.freshness == Freshness::Client;
-            is_first = false;
+            let plan = self.plan(serial, member, mode);
+            let freshness = match (freshness, std::mem::take(&mut is_new)) {
+                _ if plan.synchronizes => Freshness::Synchronized,
+                (Freshness::Client, true) => Freshness::Opening,
+                _ => freshness,
+            };
             let question = |name: &str| stage.questions.lock().push_back((serial, name.to_owned()));
 
             let began = stage.now();
-            let attempt = attempt::run(&mut connection, &plan, serial, |name| {
-                if plan.is_questioned {
-                    question(name);
-                }
-            });
+            let attempt = attempt::run(
+                &mut connection,
+                &plan,
+                serial,
+                || stage.now(),
+                |name| {
+                    if plan.is_questioned {
+                        question(name);
+                    }
+                },
+            );
             let transaction = Transaction {
                 serial,
                 client: self.id,
                 connection: number,
                 member,
                 shape: plan.shape,
-                freshness: if is_synchronized { Freshness::Synchronized } else { self.freshness },
-                is_read_committed,
+                freshness,
+                mode,
                 began,
                 ended: stage.now(),
                 steps: attempt.steps,
@@ -222,9 +264,9 @@ impl Client {
             record.push(transaction);
 
             let restlessness = if is_refused { 0.3 } else { 0.02 };
-            // With locking on, a new connection is also how the others come to try both levels.
-            let is_restless =
-                self.role == Role::Roamer || stage.is_locking && self.role.is_specialist();
+            // A new connection is also how the others come to try another mode, or the default freshness.
+            let is_varied = stage.modes != Modes::Only(Mode::Optimistic);
+            let is_restless = self.role == Role::Roamer || is_varied && self.role.is_specialist();
             if !attempt.is_idle || is_restless && self.rng.random_bool(restlessness) {
                 return;
             }
@@ -232,13 +274,13 @@ impl Client {
         }
     }
 
-    fn plan(&mut self, serial: Serial, member: Member, is_read_committed: bool) -> Plan {
+    fn plan(&mut self, serial: Serial, member: Member, mode: Mode) -> Plan {
         match self.role {
             Role::Pulse => Plan::pulse(member),
             Role::Sentry | Role::Doubter => Plan::survey(),
             Role::Stamper => Plan::stamp(),
             Role::Booker => bookings::plan(&mut self.rng, serial),
-            Role::Locker => locks::plan(&mut self.rng, is_read_committed),
+            Role::Locker => locks::plan(&mut self.rng, mode),
             Role::Holder => mutexes::plan(&mut self.rng),
             Role::Migrator => self.migrations.plan(&mut self.rng, serial),
             Role::Roamer if self.stage.is_rush() => Plan::rush(&mut self.rng, serial),

@@ -229,6 +229,7 @@ fn parse_error(body: &ErrorResponseBody) -> io::Result<ServerError> {
         match field.type_() {
             b'C' => error.code = value.into_owned(),
             b'M' => error.message = value.into_owned(),
+            b'D' => error.message += &format!(": {value}"),
             b'S' => error.fatal = value != "ERROR",
             _ => {}
         }

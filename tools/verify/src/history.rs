@@ -7,6 +7,7 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::Context;
+pub use interlock_dev::Mode;
 use serde::{Deserialize, Serialize};
 
 use crate::workloads::bookings::{Action, Alias, Booking, Extra, Refund};
@@ -40,6 +41,8 @@ pub struct History {
     pub alarms: Vec<String>,
     /// With fewer acknowledged writes than this, the run proves too little to pass.
     pub commits_min: u64,
+    /// Whether sequences were promised to rise in order. Builds that leased ranges left this out.
+    pub has_one_counter: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,9 +55,8 @@ pub struct Transaction {
     pub member: Member,
     pub shape: Shape,
     pub freshness: Freshness,
-    /// Each statement had a snapshot of its own, as `interlock.locking` allows.
-    #[serde(default)]
-    pub is_read_committed: bool,
+    #[serde(default = "Mode::of_old_records")]
+    pub mode: Mode,
     /// Before the first byte was sent.
     pub began: Micros,
     /// After the last byte was received.
@@ -77,11 +79,15 @@ pub enum Shape {
     Script,
 }
 
-/// What a transaction's snapshot was promised to include.
+/// What a transaction's snapshots were promised to include.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Freshness {
-    /// Every commit acknowledged anywhere before it began.
+    /// Every commit acknowledged anywhere before the statement that took it was sent.
     Synchronized,
+    /// The same, though the client has asked for nothing.
+    ByDefault,
+    /// Every commit acknowledged anywhere before it began: it is the first of an `auto` connection.
+    Opening,
     /// All that its client has seen, on any connection.
     Client,
     /// All that its connection has seen: the client asked for `local` when it connected.
@@ -96,11 +102,21 @@ pub struct Step {
     /// The bookings it returned.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bookings: Vec<Booking>,
+    /// `None` if unanswered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time: Option<RoundTrip>,
+}
+
+/// Before the first byte was sent, and after the last was received.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundTrip {
+    pub sent: Micros,
+    pub answered: Micros,
 }
 
 impl Step {
     pub fn unanswered(statement: Statement) -> Self {
-        Self { statement, seen: None, bookings: Vec::new() }
+        Self { statement, seen: None, bookings: Vec::new(), time: None }
     }
 }
 
@@ -140,6 +156,14 @@ impl Statement {
         match self {
             Self::Write { cell } | Self::WriteAndRead { cell, .. } => Some(cell),
             _ => None,
+        }
+    }
+
+    /// The cell whose version it replaces, even if that is undone.
+    pub fn replaced_cell(self) -> Option<u32> {
+        match self {
+            Self::UndoneWrite { cell } => Some(cell),
+            _ => self.written_cell(),
         }
     }
 
@@ -218,7 +242,7 @@ impl Transaction {
         })
     }
 
-    fn changes_anything(&self) -> bool {
+    pub fn changes_anything(&self) -> bool {
         self.writes() || self.stamps() || self.schema_changes().next().is_some()
     }
 
@@ -241,6 +265,17 @@ impl Transaction {
     pub fn met_only_silence(&self) -> bool {
         matches!(self.ending, Ending::Failed { error: None, .. })
             && self.steps.iter().all(|step| step.seen.is_none())
+    }
+
+    /// A time before this step was sent.
+    pub fn sent(&self, step: usize) -> Micros {
+        self.steps[step].time.map_or(self.began, |time| time.sent)
+    }
+
+    /// A time after this step was answered, if it was.
+    pub fn answered(&self, step: usize) -> Option<Micros> {
+        let Step { seen, time, .. } = &self.steps[step];
+        seen.as_ref().map(|_| time.map_or(self.ended, |time| time.answered))
     }
 
     pub fn error(&self) -> Option<&ServerError> {
@@ -321,7 +356,12 @@ pub struct Receipt {
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Line {
-    Run { seed: u64, commits_min: u64 },
+    Run {
+        seed: u64,
+        commits_min: u64,
+        #[serde(default)]
+        has_one_counter: bool,
+    },
     Episode(Episode),
     Stall(String),
     Alarm(String),
@@ -333,7 +373,8 @@ enum Line {
 
 impl History {
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        let lines = [Line::Run { seed: self.seed, commits_min: self.commits_min }]
+        let Self { seed, commits_min, has_one_counter, .. } = *self;
+        let lines = [Line::Run { seed, commits_min, has_one_counter }]
             .into_iter()
             .chain(self.episodes.iter().cloned().map(Line::Episode))
             .chain(self.stalls.iter().cloned().map(Line::Stall))
@@ -358,10 +399,13 @@ impl History {
             File::open(path).with_context(|| format!("could not open {}", path.display()))?;
         let mut history = Self::default();
         for (number, line) in (1..).zip(BufReader::new(file).lines()) {
-            let line = serde_json::from_str(&line?)
+            // Earlier builds had READ COMMITTED only with locking on, and recorded it so.
+            let line = line?.replace(r#""is_read_committed":true"#, r#""mode":"locking""#);
+            let line = serde_json::from_str(&line)
                 .with_context(|| format!("invalid history at {}:{number}", path.display()))?;
             match line {
-                Line::Run { seed, commits_min } => {
+                Line::Run { seed, commits_min, has_one_counter } => {
+                    history.has_one_counter = has_one_counter;
                     (history.seed, history.commits_min) = (seed, commits_min);
                 }
                 Line::Episode(episode) => history.episodes.push(episode),
@@ -393,11 +437,11 @@ impl std::error::Error for ServerError {}
 
 impl fmt::Display for Transaction {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { serial, client, member, shape, .. } = self;
+        let Self { serial, client, member, shape, mode, .. } = self;
         let (began, ended) = (seconds(self.began), seconds(self.ended));
         write!(
             f,
-            "T{serial} ({shape:?}, client {client}, member {member}, {began:.4}-{ended:.4} s)"
+            "T{serial} ({mode:?}, {shape:?}, client {client}, member {member}, {began:.4}-{ended:.4} s)"
         )
     }
 }

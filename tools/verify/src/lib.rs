@@ -22,5 +22,5 @@ pub mod workloads;
 pub use connection::Endpoint;
 pub use fault::Fault;
 pub use summary::Summary;
-pub use trial::{Trial, endpoints, prepare, turn_locking_on};
+pub use trial::{Trial, endpoints, prepare};
 pub use workloads::Workload;

@@ -109,6 +109,11 @@ pub fn outcome(connection: &mut Connection, name: &str) -> anyhow::Result<String
     connection.value(&format!("SELECT interlock.outcome('{name}')"))
 }
 
+/// Whether this session began with `interlock.locking` on.
+pub fn is_locking(connection: &mut Connection) -> anyhow::Result<bool> {
+    Ok(connection.value("SHOW interlock.locking")? == "on")
+}
+
 pub fn create_tables(connection: &mut Connection) -> anyhow::Result<()> {
     connection.query(include_str!("schema.sql"))?;
     connection.query(&format!(

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::history::{Ending, Episode, History, Micros, Statement, Transaction, seconds};
+use clap::ValueEnum;
+
+use crate::check::undisturbed_commits;
+use crate::history::{Ending, Episode, History, Micros, Mode, Statement, Transaction, seconds};
 
 pub struct Summary<'a>(pub &'a History);
 
@@ -70,9 +73,11 @@ impl fmt::Display for Summary<'_> {
             transactions.len(),
             tally(transactions.iter().map(fate))
         )?;
-        let fates = tally(transactions.iter().filter(|t| t.is_read_committed).map(fate));
-        if !fates.is_empty() {
-            writeln!(f, "  of them at READ COMMITTED: {fates}")?;
+        for &mode in Mode::value_variants() {
+            let fates = tally(transactions.iter().filter(|t| t.mode == mode).map(fate));
+            if !fates.is_empty() {
+                writeln!(f, "  of them in mode {mode:?}: {fates}")?;
+            }
         }
         for (name, is_part) in WORKLOADS {
             let part = transactions.iter().filter(|t| t.statements().any(is_part));
@@ -80,6 +85,10 @@ impl fmt::Display for Summary<'_> {
             if !fates.is_empty() {
                 writeln!(f, "  of them {name}: {fates}")?;
             }
+        }
+        let undisturbed = undisturbed_commits(self.0).filter(|it| it.changes_anything()).count();
+        if undisturbed > 0 {
+            writeln!(f, "{undisturbed} commits with locks met no fault and no schema change")?;
         }
         if let Some(restore) = &self.0.restore {
             let answers = tally(restore.answers.iter().map(|(_, answer)| answer.clone()));

@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use interlock_dev::{DevGroup, MemberId};
+use interlock_dev::{DevGroup, MemberId, Mode, Modes};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -59,44 +59,49 @@ pub fn prepare(endpoint: &Endpoint) -> Result<()> {
         .context("could not create the tables")
 }
 
-/// Without locking, a group shows that level but gives each transaction one snapshot.
-fn is_read_committed(endpoint: &Endpoint) -> Result<bool> {
-    let query = "SELECT current_setting('transaction_isolation') = 'read committed'
-        AND current_setting('interlock.locking', true) IS DISTINCT FROM 'off'";
-    Ok(Connection::open(endpoint, "", PATIENCE)?.value(query)? == "t")
+/// Whether `interlock.locking` is on for the sessions that begin now.
+pub fn is_locking(endpoint: &Endpoint) -> Result<bool> {
+    sql::is_locking(&mut Connection::open(endpoint, "", PATIENCE)?)
 }
 
-/// Turns `interlock.locking` on for the database. A trial that starts afterwards notices.
-pub fn turn_locking_on(endpoint: &Endpoint) -> Result<()> {
-    let alter = "format('ALTER DATABASE %I SET interlock.locking = on', current_database())";
-    let sql = format!("DO $$ BEGIN EXECUTE {alter}; END $$");
-    Connection::open(endpoint, "", PATIENCE)?.query(&sql)?;
-    ensure!(is_read_committed(endpoint)?, "with locking on, the level is still not READ COMMITTED");
-    Ok(())
+/// Sets `interlock.locking` for the sessions that begin afterwards.
+pub fn set_locking(endpoint: &Endpoint, is_on: bool) -> Result<()> {
+    let sql = interlock_dev::set_locking(is_on);
+    wait(|| {
+        let set = Connection::open(endpoint, "", PATIENCE).and_then(|mut it| it.query(&sql));
+        set.err().map(|error| format!("could not set interlock.locking ({error:#})"))
+    })
 }
 
 impl Trial {
-    /// Prepares a group and sets clients to work on its cells, at about `rate` transactions a second.
+    /// Prepares a group and sets optimistic clients to work on its cells, at about `rate` transactions a second.
     pub fn on(group: &DevGroup, seed: u64, rate: u32) -> Result<Self> {
-        Self::with(&[], group, seed, rate)
+        Self::with(&[], Modes::Only(Mode::Optimistic), group, seed, rate)
     }
 
-    /// Like [`Self::on`], and adds the clients of these workloads.
-    pub fn with(workloads: &[Workload], group: &DevGroup, seed: u64, rate: u32) -> Result<Self> {
+    /// Like [`Self::on`], in these modes, and adds the clients of these workloads.
+    pub fn with(
+        workloads: &[Workload],
+        modes: Modes,
+        group: &DevGroup,
+        seed: u64,
+        rate: u32,
+    ) -> Result<Self> {
         let endpoints = endpoints(group)?;
         prepare(&endpoints[0])?;
-        let mut trial = Self::start_with(workloads, endpoints, seed, rate)?;
+        let mut trial = Self::start_with(workloads, modes, endpoints, seed, rate)?;
         trial.group = Some(group.clone());
         Ok(trial)
     }
 
     /// Returns once every endpoint has acknowledged a write.
     pub fn start(endpoints: Vec<Endpoint>, seed: u64, rate: u32) -> Result<Self> {
-        Self::start_with(&[], endpoints, seed, rate)
+        Self::start_with(&[], Modes::Only(Mode::Optimistic), endpoints, seed, rate)
     }
 
     fn start_with(
         workloads: &[Workload],
+        modes: Modes,
         endpoints: Vec<Endpoint>,
         seed: u64,
         rate: u32,
@@ -106,8 +111,13 @@ impl Trial {
             Connection::open(endpoint, SYNCHRONIZED, PATIENCE)?.query("TABLE verify.cells")?;
         }
         let members = endpoints.len();
-        let is_read_committed = is_read_committed(&endpoints[0])?;
-        let stage = Arc::new(Stage::new(endpoints, is_read_committed));
+        if let Modes::Only(mode) = modes {
+            let is_on = is_locking(&endpoints[0])?;
+            let state = if is_on { "on" } else { "off" };
+            let fits = is_on == (mode == Mode::Locking);
+            ensure!(fits, "cannot run in this mode while interlock.locking is {state}");
+        }
+        let stage = Arc::new(Stage::new(endpoints, modes));
         let mut rng = StdRng::seed_from_u64(seed);
         let think_time = Duration::from_secs((members * ROAMERS_PER_MEMBER) as u64) / rate;
 
@@ -138,7 +148,12 @@ impl Trial {
         let inquirer = Inquirer::new(Arc::clone(&stage), rng);
         let inquirer = Some(thread::spawn(|| inquirer.run()));
 
-        let history = History { seed, commits_min: COMMITS_PER_EPISODE_MIN, ..History::default() };
+        let history = History {
+            seed,
+            commits_min: COMMITS_PER_EPISODE_MIN,
+            has_one_counter: true,
+            ..History::default()
+        };
         let mut trial = Self {
             stage,
             clients,
@@ -201,6 +216,16 @@ impl Trial {
     /// Waits until each of these members has acknowledged a write that began after this call.
     pub fn await_writes(&mut self, members: &[Member]) -> Result<()> {
         let result = self.writes_by(members, self.stage.now());
+        self.note(result)
+    }
+
+    /// Turns `interlock.locking` on for a while, so that the sessions which begin meanwhile have it.
+    pub fn admit_locking(&mut self, length: Duration) -> Result<()> {
+        let endpoint = self.stage.endpoints[0].clone();
+        let result = set_locking(&endpoint, true).and_then(|()| {
+            sleep(length);
+            set_locking(&endpoint, false)
+        });
         self.note(result)
     }
 

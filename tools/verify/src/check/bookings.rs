@@ -178,7 +178,7 @@ impl<'a> Obstacles<'a> {
                 let coach = coach_of(seat);
                 let is_by_code =
                     matches!(action, Action::AddExtra { reference: Reference::ByCode, .. });
-                refused.is_read_committed
+                refused.mode.is_read_committed()
                     && met(Obstacle::Booking { coach })
                     && (met(Obstacle::Release { coach })
                         || is_by_code && met(Obstacle::Recode { coach }))

@@ -1,6 +1,6 @@
-//! Unique values, foreign keys and sequences, which can break without two writers sharing a row.
+//! Unique values and foreign keys, which can break without two writers sharing a row.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use super::bookings::Obstacles;
 use super::ledger::Ledger;
@@ -15,14 +15,6 @@ pub fn check(history: &History, tables: &Tables, ledger: &Ledger, findings: &mut
     for &(train, holder) in tables.tickets.iter().filter(|ticket| !runs(tables, ticket.0)) {
         let example = format!("T{holder} holds a ticket for train {train}, which is gone");
         findings.add(Anomaly::ForeignKeyViolation, example);
-    }
-    let mut drawers: BTreeMap<u64, Serial> = BTreeMap::new();
-    for receipt in &tables.receipts {
-        let (drawn, drawer) = (receipt.drawn, receipt.made.writer);
-        if let Some(other) = drawers.insert(drawn, drawer) {
-            let example = format!("T{other} and T{drawer} both drew {drawn}");
-            findings.add(Anomaly::RepeatedSequenceValue, example);
-        }
     }
 
     let holders: BTreeSet<Serial> =

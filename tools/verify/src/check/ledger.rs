@@ -53,6 +53,16 @@ impl Ledger {
         self.receipts.get(&serial).map_or(&[], Vec::as_slice)
     }
 
+    /// The receipt of each of a transaction's writes, with its step.
+    pub fn receipts_by_step(&self, writer: &Transaction) -> impl Iterator<Item = (usize, Receipt)> {
+        let mut receipts = self.receipts(writer.serial).to_vec();
+        writer.statements().enumerate().filter_map(move |(step, statement)| {
+            let cell = statement.written_cell()?;
+            let at = receipts.iter().position(|receipt| receipt.made.cell == cell)?;
+            Some((step, receipts.remove(at)))
+        })
+    }
+
     pub fn writer(&self, cell: u32, number: u64) -> Option<Serial> {
         if number == 0 { Some(NOBODY) } else { self.writers.get(&(cell, number)).copied() }
     }

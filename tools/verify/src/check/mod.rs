@@ -5,7 +5,9 @@
 
 mod answers;
 mod bookings;
+mod commits;
 mod constraints;
+mod first_writer;
 mod graph;
 mod ledger;
 mod mutexes;
@@ -13,12 +15,14 @@ mod order;
 mod reads;
 mod restore;
 mod schema;
+mod sequence;
 mod stamps;
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use crate::history::{Audit, History};
+pub(crate) use commits::undisturbed_commits;
 use ledger::Ledger;
 
 /// Examples kept of each anomaly. One bug can show thousands of times; the rest are counted.
@@ -31,6 +35,7 @@ pub enum Anomaly {
     DoubleApply,
     PartialCommit,
     LostUpdate,
+    SecondWriterWon,
     UnequalMembers,
     DirtyRead,
     FracturedRead,
@@ -39,15 +44,18 @@ pub enum Anomaly {
     ContradictionAfterFailover,
     CommitHiddenOnItsMember,
     StaleSynchronizedRead,
+    StaleByDefault,
     CommitsOutOfOrder,
     LockIgnored,
     TwoHolders,
+    RivalFailedCommit,
     MinorityWrite,
     WrongOutcome,
     ExclusionViolation,
     UniqueViolation,
     ForeignKeyViolation,
     RepeatedSequenceValue,
+    SequenceOutOfOrder,
     WrongError,
     MemberBroke,
     NoProgress,
@@ -61,6 +69,9 @@ impl fmt::Display for Anomaly {
             Self::DoubleApply => "transaction applied twice",
             Self::PartialCommit => "transaction applied in part, or not as reported",
             Self::LostUpdate => "lost update (promise 2)",
+            Self::SecondWriterWon => {
+                "a write over a commit since its transaction began (promise 2)"
+            }
             Self::UnequalMembers => "unequal members (promise 3)",
             Self::DirtyRead => "dirty read (promise 4)",
             Self::FracturedRead => "fractured read (snapshot isolation)",
@@ -69,15 +80,18 @@ impl fmt::Display for Anomaly {
             Self::ContradictionAfterFailover => "contradiction after a failover (promise 7)",
             Self::CommitHiddenOnItsMember => "commit not visible on its own member",
             Self::StaleSynchronizedRead => "stale synchronized read (promise 4)",
+            Self::StaleByDefault => "stale read with default settings",
             Self::CommitsOutOfOrder => "commits visible against their real order (promise 3)",
             Self::LockIgnored => "a locked row was changed before its locker committed",
             Self::TwoHolders => "two holders of one lock both committed (promise 8)",
+            Self::RivalFailedCommit => "a rival failed the COMMIT of a transaction with locks",
             Self::MinorityWrite => "minority write (promise 5)",
             Self::WrongOutcome => "wrong answer from interlock.outcome",
             Self::ExclusionViolation => "exclusion constraint violated: a seat was sold twice",
             Self::UniqueViolation => "unique constraint violated",
             Self::ForeignKeyViolation => "foreign key violated",
             Self::RepeatedSequenceValue => "repeated sequence value",
+            Self::SequenceOutOfOrder => "sequence values against the order of the calls",
             Self::WrongError => "wrong error",
             Self::MemberBroke => "a member diverged or crashed by itself",
             Self::NoProgress => "too little progress",
@@ -133,6 +147,7 @@ pub fn check(history: &History) -> Findings {
     }
     answers::check_error_codes(history, &mut findings);
     answers::check_minority_writes(history, &mut findings);
+    commits::check(history, &mut findings);
 
     // If members differ, the content that most of them hold is taken for the truth.
     let Some(reference) = history.audits.iter().rev().max_by_key(|audit| audit.members.len())
@@ -147,6 +162,8 @@ pub fn check(history: &History) -> Findings {
     let ledger = Ledger::new(history, &reference.tables, &mut findings);
     let reads = reads::check(history, &ledger, &mut findings);
     order::check(history, &ledger, &reads, &mut findings);
+    first_writer::check(history, &ledger, &mut findings);
+    sequence::check(history, &reference.tables, &ledger, &mut findings);
     constraints::check(history, &reference.tables, &ledger, &mut findings);
     stamps::check(history, &reference.tables, &mut findings);
     bookings::check(history, &reference.tables, &ledger, &mut findings);

@@ -1,58 +1,65 @@
 //! Each transaction on its own: it saw one steady snapshot of committed versions, plus its own
 //! writes. This holds for those that failed too, since their clients saw what they read.
 //!
-//! At READ COMMITTED a later statement may see newer versions, so only one statement's snapshot is
-//! passed on to be ordered.
+//! At READ COMMITTED each statement has a snapshot of its own, and may see newer versions.
 
 use std::collections::BTreeMap;
 
 use super::ledger::Ledger;
 use super::{Anomaly, Findings};
-use crate::history::{History, Statement, Transaction, Version};
+use crate::history::{History, Transaction, Version};
 
-/// Returns, for each transaction, the committed versions known to be in its snapshot.
-pub fn check(history: &History, ledger: &Ledger, findings: &mut Findings) -> Vec<Vec<Version>> {
+/// Committed versions that were all current at one moment.
+pub struct Snapshot {
+    /// The first step that used it.
+    pub step: usize,
+    pub versions: Vec<Version>,
+}
+
+/// Returns each transaction's snapshots in order, apart from those of which nothing is known.
+pub fn check(history: &History, ledger: &Ledger, findings: &mut Findings) -> Vec<Vec<Snapshot>> {
     let check_one = |transaction: &Transaction| {
-        let mut snapshot = snapshot_of(transaction, findings);
-        snapshot.retain(|&version| is_committed(transaction, version, ledger, findings));
-        if transaction.is_read_committed {
-            return of_one_statement(transaction, &snapshot);
-        }
+        let mut sights = sights_of(transaction, findings);
+        sights.retain(|&(_, version)| is_committed(transaction, version, ledger, findings));
 
         // Receipts say what a write replaced even if its client never heard.
-        for receipt in ledger.receipts(transaction.serial) {
+        for (step, receipt) in ledger.receipts_by_step(transaction) {
             let (cell, writer) = (receipt.made.cell, receipt.previous);
             let number = receipt.made.number.saturating_sub(1);
             if writer != transaction.serial && ledger.writer(cell, number) == Some(writer) {
-                snapshot.push(Version { cell, number, writer });
+                sights.push((step, Version { cell, number, writer }));
             }
         }
-        snapshot.sort_unstable();
-        snapshot.dedup();
-        snapshot
+        into_snapshots(transaction, sights)
     };
     history.transactions.iter().map(check_one).collect()
 }
 
-/// Those of the `committed` versions that were all current at one moment: what the first plain
-/// read saw, or else what the first write replaced. A write goes on from the newest version, which
-/// the rest of its statement need not see.
-fn of_one_statement(transaction: &Transaction, committed: &[Version]) -> Vec<Version> {
-    let answered =
-        || transaction.steps.iter().filter_map(|it| Some((it.statement, it.seen.as_ref()?)));
-    let read = answered().find(|(statement, _)| matches!(statement, Statement::Read { .. }));
-    let write = || answered().find(|(statement, _)| statement.written_cell().is_some());
-    let Some((statement, seen)) = read.or_else(write) else { return Vec::new() };
-    let is_current = |it: &Version| statement.written_cell().is_none_or(|cell| cell == it.cell);
-    seen.iter().copied().filter(|it| is_current(it) && committed.contains(it)).collect()
+/// At READ COMMITTED a write goes on from the newest version, which the rest of its statement need
+/// not see. So that version is a snapshot by itself, after its statement's.
+fn into_snapshots(transaction: &Transaction, sights: Vec<(usize, Version)>) -> Vec<Snapshot> {
+    let mut snapshots: BTreeMap<(usize, bool), Vec<Version>> = BTreeMap::new();
+    for (step, version) in sights {
+        let is_replaced = transaction.steps[step].statement.replaced_cell() == Some(version.cell);
+        let moment =
+            if transaction.mode.is_read_committed() { (step, is_replaced) } else { (0, false) };
+        snapshots.entry(moment).or_default().push(version);
+    }
+    let snapshot = |((step, _), mut versions): (_, Vec<Version>)| {
+        versions.sort_unstable();
+        versions.dedup();
+        Snapshot { step, versions }
+    };
+    snapshots.into_iter().map(snapshot).collect()
 }
 
-/// The first version it saw of each cell. Later sights must follow from that one, or at READ
-/// COMMITTED be newer, as long as it has not written the cell. Those are returned too.
-fn snapshot_of(transaction: &Transaction, findings: &mut Findings) -> Vec<Version> {
-    let mut snapshot = Vec::new();
+/// The versions that each step saw of others' work. A later sight of a cell must follow from the
+/// one before, or at READ COMMITTED be newer, as long as the transaction has not written the cell.
+fn sights_of(transaction: &Transaction, findings: &mut Findings) -> Vec<(usize, Version)> {
+    let is_read_committed = transaction.mode.is_read_committed();
+    let mut sights = Vec::new();
     let mut view: BTreeMap<u32, Version> = BTreeMap::new();
-    for step in &transaction.steps {
+    for (at, step) in transaction.steps.iter().enumerate() {
         let Some(seen) = &step.seen else { break };
         if !seen.iter().map(|version| version.cell).eq(step.statement.cells()) {
             let example = format!("{transaction} ran {:?} and got {seen:?}", step.statement);
@@ -60,15 +67,15 @@ fn snapshot_of(transaction: &Transaction, findings: &mut Findings) -> Vec<Versio
         }
         for &version in seen {
             match view.insert(version.cell, version) {
-                None => snapshot.push(version),
-                Some(expected) if expected == version => {}
+                None => sights.push((at, version)),
                 Some(older)
-                    if transaction.is_read_committed
+                    if is_read_committed
                         && older.writer != transaction.serial
-                        && older.number < version.number =>
+                        && (older == version || older.number < version.number) =>
                 {
-                    snapshot.push(version);
+                    sights.push((at, version));
                 }
+                Some(expected) if expected == version => {}
                 Some(expected) => {
                     let example = format!("{transaction} had {expected}, then saw {version}");
                     findings.add(Anomaly::FracturedRead, example);
@@ -79,7 +86,7 @@ fn snapshot_of(transaction: &Transaction, findings: &mut Findings) -> Vec<Versio
             }
         }
     }
-    snapshot
+    sights
 }
 
 fn is_committed(

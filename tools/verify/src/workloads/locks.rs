@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::history::Statement;
+use crate::history::{Mode, Statement};
 use crate::plan::{Plan, any_shape};
 
 /// The numbers of these cells. They are few, so that a locked one is often wanted elsewhere.
@@ -40,6 +40,11 @@ impl Lock {
         Self::SkippedDelete,
     ];
 
+    /// Whether the statement asks for the lock in so many words.
+    pub(crate) fn is_by_name(self) -> bool {
+        matches!(self, Self::ForUpdate | Self::ForNoKeyUpdate | Self::ForShare)
+    }
+
     /// Its one parameter is the gate.
     pub(crate) fn text(self) -> &'static str {
         match self {
@@ -57,7 +62,7 @@ impl Lock {
     }
 }
 
-pub(crate) fn plan(rng: &mut impl Rng, is_read_committed: bool) -> Plan {
+pub(crate) fn plan(rng: &mut impl Rng, mode: Mode) -> Plan {
     let (locked, written) = (rng.random_range(GATES), rng.random_range(GATES));
     let how = *Lock::ALL.choose(rng).expect("there are locks");
     let mut statements = vec![
@@ -70,8 +75,12 @@ pub(crate) fn plan(rng: &mut impl Rng, is_read_committed: bool) -> Plan {
         statements.swap(1, 2);
     }
     // Only a read after the lock then shows which version was locked.
-    if is_read_committed {
+    if mode.is_read_committed() {
         statements.rotate_left(1);
+    }
+    // A lock must not let it write over what it has seen in an older version.
+    if mode == Mode::Default && rng.random() {
+        statements.insert(0, statements[2]);
     }
     Plan::of(any_shape(rng), statements, rng)
 }

@@ -52,7 +52,7 @@ impl Story {
             member: serial,
             shape: Shape::Interactive,
             freshness: Freshness::Client,
-            is_read_committed: false,
+            mode: Mode::Optimistic,
             began: serial * 10,
             ended: serial * 10 + 5,
             steps: steps.into(),

@@ -130,7 +130,8 @@ fn a_key_refuses_although_nobody_took_the_code_or_touched_the_reference() {
         (Action::AddExtra { seat: 0, reference: Reference::Cascading }, "23503", &[WrongError]),
     ] {
         let mut story = sold(&[first]);
-        story.vanish([run(Statement::Booking(action))], error(code)).is_read_committed = true;
+        story.vanish([Step::unanswered(Statement::Booking(action))], error(code)).mode =
+            Mode::Locking;
         story.tampered_shows(stamped(&[1], |tables| tables.bookings = vec![first]), anomalies);
     }
 }
@@ -249,7 +250,7 @@ fn read_committed_may_see_newer_versions_but_loses_no_increment_and_never_goes_b
     ] {
         let mut story = Story::default();
         story.commit([write(X, 0, NOBODY)]);
-        story.commit(steps).is_read_committed = true;
+        story.commit(steps).mode = Mode::Locking;
         story.shows(anomalies);
     }
 }

@@ -1,0 +1,56 @@
+# Checking every mode
+
+## The problem
+
+The default became READ COMMITTED with locks, and there are now four ways to run a transaction, which may share a row. `verify`, `fuzz` and `bench` knew one, and `verify --locking` a second.
+At READ COMMITTED `verify` let one statement stand for the whole transaction, so a later statement could be stale or fractured unseen. It had no check of promise 2 at that level, where
+`SET number = number + 1` loses nothing even if the second writer commits: the receipts form a perfect chain either way. Three new promises had no check at all.
+
+The checks were written from the design, by somebody who had written none of the server's new code.
+
+## Decisions
+
+**A node for each statement's snapshot.** Each step now records when it was sent and answered, and the graph has a chain of snapshots for each transaction. Choosing a random statement to stand for it would have
+kept the graph as it was, but cannot show that a second statement saw less than the first.
+
+**Promise 2 needs three kinds of evidence.** The transaction had seen an older version of the row; or it had an answer before the other writer sent its `COMMIT`; or the graph puts that commit after its first snapshot.
+Each has a story that only it catches. Without the clock, a transaction that read a quiet row first could overwrite anything.
+
+**Mixing in `interlock.locking`.** It belongs to the database, so no connection can ask for it. The options:
+
+| Option | |
+|---|---|
+| Leave it out of the mixture | Misses what every user passes through: pools that have not yet reconnected. |
+| On for whole episodes | Clients reconnect about once a second, so the modes would meet only just after each switch. |
+| **On for 250 ms before each fault** | Chosen. All four are there when the fault strikes. In a first run of 3,651 transactions, 866 were in the default mode, 821 at REPEATABLE READ, 1,662 optimistic and 302 locking. |
+
+A client in a mixed run asks `SHOW interlock.locking` after its login. That uses up its first transaction, so only the single modes check that the first transaction under `auto` is synchronized.
+A client never asks the server for the default of `interlock.consistency` or `interlock.optimistic`: a wrong default would then switch its own check off.
+
+**What excuses a failed `COMMIT`.** Going by the error's words was rejected, since a member could then talk its way out. The excuses are times: a fault, a stall of a second, a schema change or lock of the same table.
+Under faults 15 to 60% of the commits have none of them, and without faults about 85% in the default mode. So one test runs with neither faults nor schema changes.
+The check covers transactions that arrive whole too: the gateway may run them again, but their client must not see a rival's `40001` after its last statement has succeeded.
+
+**The old tests keep their workload.** They say `--mode=optimistic`, in which the clients draw as before. The new checks apply to them too.
+
+**`bench` asks whether the server has `interlock.optimistic`.** The first version simply sent it. Plain PostgreSQL takes that, and `de37ec2` refuses the login: `"interlock" is a reserved prefix`.
+In the default mode a sale does not lock the seat that it reads, since promise 2 protects it. So both modes run the same statements.
+
+## Wrong guesses
+
+- The first failed commits were the tool's own doing: it asks for the outcome of some transactions as they commit, which aborts them.
+- Switching `interlock.locking` was expected to fail commits, as a schema change may. It needed no excuse.
+
+## The checks can fail
+
+Each has hand-written stories in `tools/verify/tests/checker/modes.rs`. Three also fail on real groups, in `tests/groups/tools/verify.rs`: with `optimistic=on` and `consistency=auto` as the server's settings, and with a sequence that has `CACHE 1000`.
+Before sequences had one counter, each of 11 runs found 330 to 859 values out of order. Since then none has.
+
+## What it found
+
+- **At REPEATABLE READ, an advisory lock was granted and the `COMMIT` then failed,** if another had held the lock and committed since the snapshot. It needed no fault: 1 to 5 times in each of 7 runs that had that level.
+  Now the locking statement fails.
+
+## Totals
+
+TOTALS
