@@ -22,13 +22,13 @@ Each has a story that only it catches. Without the clock, a transaction that rea
 |---|---|
 | Leave it out of the mixture | Misses what every user passes through: pools that have not yet reconnected. |
 | On for whole episodes | Clients reconnect about once a second, so the modes would meet only just after each switch. |
-| **On for 250 ms before each fault** | Chosen. All four are there when the fault strikes. In a first run of 3,651 transactions, 866 were in the default mode, 821 at REPEATABLE READ, 1,662 optimistic and 302 locking. |
+| **On for 250 ms before each fault** | Chosen. All four are there when the fault strikes. In a first run of 3,651 transactions, 864 were in the default mode, 821 at REPEATABLE READ, 1,664 optimistic and 302 locking. |
 
 A client in a mixed run asks `SHOW interlock.locking` after its login. That uses up its first transaction, so only the single modes check that the first transaction under `auto` is synchronized.
 A client never asks the server for the default of `interlock.consistency` or `interlock.optimistic`: a wrong default would then switch its own check off.
 
 **What excuses a failed `COMMIT`.** Going by the error's words was rejected, since a member could then talk its way out. The excuses are times: a fault, a stall of a second, a schema change or lock of the same table.
-Under faults 15 to 60% of the commits have none of them, and without faults about 85% in the default mode. So one test runs with neither faults nor schema changes.
+Under faults 19 to 62% of the commits have none of them, and without faults about 85% in the default mode. So one test runs with neither faults nor schema changes.
 The check covers transactions that arrive whole too: the gateway may run them again, but their client must not see a rival's `40001` after its last statement has succeeded.
 
 **The old tests keep their workload.** They say `--mode=optimistic`, in which the clients draw as before. The new checks apply to them too.
@@ -48,7 +48,7 @@ Before sequences had one counter, each of 11 runs found 330 to 859 values out of
 
 ## What it found
 
-- **At REPEATABLE READ, an advisory lock was granted and the `COMMIT` then failed,** if another had held the lock and committed since the snapshot. It needed no fault: 1 to 5 times in each of 7 runs that had that level.
+- **At REPEATABLE READ, an advisory lock was granted and the `COMMIT` then failed,** if another had held the lock and committed since the snapshot. It needed no fault: 1 to 5 times in 7 of the 9 runs that had that level.
   Now the locking statement fails.
 
 ## Totals

@@ -48,6 +48,8 @@ pub struct Stage {
     pub questions: Mutex<VecDeque<(Serial, String)>>,
     /// Acknowledged writes.
     pub commits: AtomicU64,
+    /// Whether one of them was in [`Mode::Locking`].
+    pub has_locking_commit: AtomicBool,
     /// When the newest fault began to strike.
     pub struck: AtomicU64,
     /// For each endpoint, when its newest acknowledged write began.
@@ -65,6 +67,7 @@ impl Stage {
             stopping: AtomicBool::new(false),
             questions: Mutex::default(),
             commits: AtomicU64::new(0),
+            has_locking_commit: AtomicBool::new(false),
             struck: AtomicU64::new(0),
             serials: AtomicU64::new(1),
             start: Instant::now(),
@@ -255,6 +258,7 @@ impl Client {
             if transaction.is_acknowledged_write() {
                 stage.newest_writes[self.home].fetch_max(began, SeqCst);
                 stage.commits.fetch_add(1, SeqCst);
+                stage.has_locking_commit.fetch_or(mode == Mode::Locking, SeqCst);
             } else if let Some(name) = attempt.name.filter(|_| transaction.is_in_doubt()) {
                 question(&name);
             }

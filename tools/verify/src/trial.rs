@@ -220,10 +220,13 @@ impl Trial {
     }
 
     /// Turns `interlock.locking` on for a while, so that the sessions which begin meanwhile have it.
+    /// The first time, it stays on until one of them has committed.
     pub fn admit_locking(&mut self, length: Duration) -> Result<()> {
         let endpoint = self.stage.endpoints[0].clone();
         let result = set_locking(&endpoint, true).and_then(|()| {
             sleep(length);
+            let has_committed = || self.stage.has_locking_commit.load(SeqCst);
+            wait(|| (!has_committed()).then(|| "no session with locking committed".into()))?;
             set_locking(&endpoint, false)
         });
         self.note(result)
