@@ -506,6 +506,11 @@ unsafe extern "C-unwind" fn executor_run(
         } else {
             execute(query);
         }
+        // The portal of a query that only locks is not finished until it is dropped, perhaps by the COMMIT.
+        let plan = &*(*query).plannedstmt;
+        if plan.commandType == pg_sys::CmdType::CMD_SELECT && !plan.hasModifyingCTE {
+            rethrow::hook(locks::first_writer::check);
+        }
         rethrow::hook(after_statement_work);
     }
 }

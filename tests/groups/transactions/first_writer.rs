@@ -286,6 +286,23 @@ fn with_one_snapshot_an_advisory_lock_comes_in_time_or_fails_its_statement() {
     assert_eq!(ann.value("SELECT count(*), count(DISTINCT n) FROM quiet"), "6|6");
 }
 
+#[test]
+fn with_one_snapshot_a_row_lock_that_comes_too_late_fails_its_statement_by_either_protocol() {
+    let (group, ann, _) = start();
+    let (bob, lock) = (group.repeatable_read(2), "SELECT FROM seat WHERE id = 1 FOR UPDATE");
+    for is_extended in [false, true] {
+        bob.run("BEGIN; TABLE seat");
+        ann.run(&format!("BEGIN; {lock}; INSERT INTO quiet VALUES (1); COMMIT"));
+        if is_extended {
+            let error = interlock_tests::block_on(bob.client().query(lock, &[])).unwrap_err();
+            assert_eq!(error.code().unwrap().code(), "40001");
+        } else {
+            bob.fails(lock, "40001");
+        }
+        bob.run("ROLLBACK");
+    }
+}
+
 /// `#` and `@` stand for numbers from a few.
 const STATEMENTS: [&str; 22] = [
     "SELECT * FROM seat WHERE id = #",
