@@ -39,6 +39,7 @@ In the default mode a sale does not lock the seat that it reads, since promise 2
 ## Wrong guesses
 
 - The first failed commits were the tool's own doing: it asks for the outcome of some transactions as they commit, which aborts them.
+- 250 ms of locking was not always enough on a busy machine: one mixed run in ten had no commit in that mode. The first time, it now stays on until there is one.
 - Switching `interlock.locking` was expected to fail commits, as a schema change may. It needed no excuse.
 
 ## The checks can fail
@@ -50,7 +51,10 @@ Before sequences had one counter, each of 11 runs found 330 to 859 values out of
 
 - **At REPEATABLE READ, an advisory lock was granted and the `COMMIT` then failed,** if another had held the lock and committed since the snapshot. It needed no fault: 1 to 5 times in 7 of the 9 runs that had that level.
   Now the locking statement fails.
+- **The same for `SELECT ... FOR`, by the extended protocol only,** if another had merely locked the row and committed since the snapshot. The check ran in `ExecutorFinish`, and a query's portal
+  is finished only when it is dropped, which the `COMMIT` did. It showed 2 or 3 times in each of 3 runs of 15 s on the locks alone, and in 6 of 20 runs of the new tests. The check now also follows `ExecutorRun`.
+  The same script passed as simple queries, which is how the server's own tests sent it.
 
 ## Totals
 
-TOTALS
+Since those two were mended, 20 runs of the tests that had shown them have passed.
