@@ -52,10 +52,11 @@ Three were found after the first version, and each now shows at a statement or n
 - An insert into a table without a key lost to the delete of an equal row. Our first fix only kept the insert from losing, and a random test then had the delete lose to it within a few
   hundred commits. So the insert now locks its set at the commit, for one more round trip. A second key that only orders appliers would be free, but every delete would have to claim it.
 
-An attack on promise 2 found two holes. `xmin` misses an update that changed nothing, since no applier repeats it, so rows without a key are now claimed from the start too. And claims miss
+An attack on promise 2 found three holes. In a table with a unique column and no primary key, a writer of a row did not lose to whoever had inserted it or changed that column, and so overwrote an update: only
+the key that it is locked by was claimed from the start, and now that of all its values is too. `xmin` misses an update that changed nothing, since no applier repeats it, so rows without a key are now claimed from the start too. And claims miss
 a writer from before a table was renamed, so `xmin` is now compared after any schema change. A primary key that another deletes before such a rename can still be inserted again.
 
-These remain: a deferred trigger that writes a row which has changed, a bulk statement past its locks, and a drawn key that another inserts by hand.
+These remain: a deferred trigger that writes a row which has changed, a bulk statement past its locks, and a drawn key that another inserts by hand. At REPEATABLE READ, so does a commit that only locked the parent of a deferred foreign key.
 
 **Not done: no second request for a row that is locked and then written.** The prototype gained 0 to 14% on the plain sale. But only the second request tells the manager that a duplicate must wait. Without it
 an insert on the same member takes the key's lock and waits in the heap, and deadlocks when the holder deletes the row. A request that is not waited for would leave a race of the same kind.
@@ -67,6 +68,20 @@ duplicates that were turned into conflicts, and the gateway's guess from the tex
 
 Two guards stay in the default mode. A caught `40001` still fails its transaction, since PostgreSQL would have made that write. And a commit that only locked a row still beats an older writer of it,
 because its claim is what protects an optimistic writer's rivals.
+
+## What it costs
+
+A sale of six round trips that writes three cold rows, by pgbench with 36 clients. Three members and the clients shared four cores of a very busy machine, with data in memory and the
+development build. Three runs of 6 s took turns, at `4eeb40f9`, where weak table locks were still taken in the group.
+
+| | Sales a second | The members' processor time for each, ms |
+|---|--:|--:|
+| Optimistic, with `auto` reads, which was the default | 2,340 / 2,208 / 2,169 | 1.34 / 1.47 / 1.52 |
+| Optimistic and synchronized | 1,970 / 2,013 / 1,932 | 1.52 / 1.55 / 1.61 |
+| The new default | 834 / 834 / 766 | 3.63 / 3.58 / 3.73 |
+
+So one barrier costs about a tenth, and the default runs at **0.35 to 0.38** of the former rate. The prototype reached 0.6 only with leases for barriers and with local table locks.
+The question to the certifier was not measured by itself.
 
 ## Promises that were reworded
 

@@ -383,3 +383,18 @@ fn a_rename_does_not_hide_the_first_writer() {
     bob.run("UPDATE place SET n = 2 WHERE id = 2");
     bob.fails("UPDATE place SET n = 2 WHERE id = 1", "40001");
 }
+
+#[test]
+fn a_row_without_a_primary_key_is_not_overwritten_after_it_got_another_unique_value() {
+    let (_group, ann, bob) = start();
+    ann.run("CREATE TABLE account (id int, code int UNIQUE, n int)");
+    for first in ["UPDATE account SET code = 3, n = 5", "INSERT INTO account VALUES (2, 3, 5)"] {
+        for code in ["1", "NULL"] {
+            ann.run(&format!("DELETE FROM account; INSERT INTO account VALUES (1, {code}, 0)"));
+            bob.run("BEGIN; TABLE account");
+            ann.run(first);
+            bob.fails("UPDATE account SET n = 1 WHERE code = 3", "40001");
+            bob.run("ROLLBACK");
+        }
+    }
+}

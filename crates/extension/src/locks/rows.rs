@@ -126,7 +126,7 @@ struct Needs {
     /// The key of the row without one of its own that is being updated, and where its new version goes.
     renamed: Option<(Key, *mut TupleTableSlot)>,
     claims: Vec<Claim>,
-    /// The keys of the rows that it writes: that of the version which it replaces, and new primary keys.
+    /// The keys of the rows that it writes: first those of the version which it replaces, and then new primary keys.
     written: Vec<Key>,
     /// The operation has asked for its own locks.
     is_locked: bool,
@@ -731,6 +731,10 @@ impl Needs {
         (self.is_twin, self.is_own) = (table.may_have_twins(old), version.is_own());
         if !(self.is_twin && self.is_own || matches!(operation, Operation::Lock(..))) {
             written.push(row.key);
+            // Whoever made this version has claimed it by all its values, and not by that key.
+            if table.row_index().is_none() && !self.is_twin && !self.is_own {
+                written.push(claimant.row_key(old));
+            }
         }
         let is_in_doubt = !isolation::is_locking() && !self.is_twin && !operation.may_wait();
         self.local_lock = is_in_doubt.then(|| super::local::own_lock(&version)).flatten();

@@ -174,8 +174,8 @@ pub fn end_table(table: &Rc<Table>) {
     });
 }
 
-/// Makes the claims that a cut has put off, from the position that is visible now. With locking
-/// on, or after a `SKIP LOCKED`, it first waits for those that are committing other rows of those sets.
+/// Makes the claims that a cut has put off, from the position that is visible now. If its writes
+/// take locks, or after a `SKIP LOCKED`, it first waits for those that are committing other rows of those sets.
 pub fn claim_sets() {
     // A schema change may follow, and give those places to other rows.
     TWINS.with(|twins| twins.iter_mut().for_each(|it| it.stand_ins.clear()));

@@ -30,7 +30,7 @@ const BYTES_PER_ENTRY: usize = 8;
 /// so that a bulk load need not reserve its whole table.
 const VERSIONS_BY_OVERLAP_MAX: usize = 256;
 
-/// The same with locking on. So many rows have locked their cells, and no lock covers a wider claim.
+/// The same for a writer that takes locks. So many rows have locked their cells, and no lock covers a wider claim.
 const LOCKED_VERSIONS_BY_OVERLAP_MAX: usize = 8 << 10;
 
 /// Buffers that are kept from one transaction to the next, so that a small one allocates nothing.
