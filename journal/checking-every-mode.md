@@ -57,4 +57,19 @@ Before sequences had one counter, each of 11 runs found 330 to 859 values out of
 
 ## Totals
 
-Since those two were mended, 20 runs of the tests that had shown them have passed.
+All on four cores of a machine that was busy, so the runs are short. Most had three members, and faults of six kinds. One had five members and drew from all kinds.
+
+| After | Modes | Runs | Faults | Transactions | Committed | Violations |
+|---|---|---|---|---|---|---|
+| One counter for each sequence | All but `repeatable-read` | 4 | 10 | 22,958 | 16,852 | None, though the two above were still there |
+| Whole transactions without locks | All but `optimistic` | 6 | 29 | 46,964 | 30,686 | None |
+| Table locks on every member | All | 6 | 10 | 22,804 | 17,217 | None |
+
+Since the two were mended, 20 runs of the tests that had shown them have passed too. `fuzz` passed 3,000 statements in each of `mixed`, `locking` and `default`, and its tests in all five.
+`tools/audit/run` passed with 120,504 transactions, before the counter. `compare-schedules` ran 362 schedules in the default mode. It could not explain one, in which a `SKIP LOCKED` had passed the row of a transaction that later lost; PostgreSQL gave the same answer.
+
+## Not done
+
+- `tools/audit` has no clients in the default mode.
+- Since table locks are held on every member, a schema change should seldom fail a `COMMIT`. `verify` still excuses that.
+- Six files of PostgreSQL's regression suite were run at READ COMMITTED, and the rest were not counted again.
