@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use interlock_link::{DeputyOrders, DeputyReport, LocalTransaction, RequestReport, TableRequest};
+use interlock_link::{DeputyOrders, DeputyReport, LocalTransaction, TableRequest};
 use interlock_locks::Findings;
 use interlock_writeset::{Key, codec};
 use tokio::task::JoinHandle;
@@ -142,8 +142,13 @@ impl Deputy {
             if found.has_unknown_table && !has_caught_up {
                 duty.catch_up.get_or_insert_with(|| Wait::for_barrier(&self.shared));
             } else if duty.release.is_none() {
-                let users = duty.users(found, &report.hand_offs, &self.shared);
-                findings.users.insert(ticket, users.unwrap_or_else(|| vec![deputy]));
+                let mut users = found.users;
+                // The owner waits only for those who are entered with the answer, so this one is there
+                // from the start.
+                if duty.awaits_verdicts(&users, &report.hand_offs, &self.shared) {
+                    users.push(deputy);
+                }
+                findings.users.insert(ticket, users);
             }
         }
         self.shared.locks.with(|proxy| proxy.report_tables(&findings));
@@ -197,15 +202,15 @@ impl Duty {
             && self.request.tables.iter().any(is_shared)
     }
 
-    /// Those who are in its way. There is no list while only write sets that await their verdicts may be.
-    fn users(
+    /// Whether a user's write set may still lack its verdict.
+    fn awaits_verdicts(
         &mut self,
-        found: RequestReport,
+        users: &[LocalTransaction],
         last_hand_offs: &[u32],
         shared: &Arc<Shared>,
-    ) -> Option<Vec<LocalTransaction>> {
-        if self.request.is_survey || !found.users.is_empty() {
-            return Some(found.users);
+    ) -> bool {
+        if self.request.is_survey || !users.is_empty() {
+            return !self.request.is_survey;
         }
         let verdicts = self.verdicts.get_or_insert_with(|| {
             let decided = shared.locks.hand_offs.await_all(last_hand_offs);
@@ -213,7 +218,7 @@ impl Duty {
                 _ = tokio::time::timeout(VERDICTS_PATIENCE, decided).await
             })
         });
-        verdicts.is_over().then(Vec::new)
+        !verdicts.is_over()
     }
 }
 
