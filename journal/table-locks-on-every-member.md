@@ -52,6 +52,9 @@ The times are within the machine's noise, but a schema change does hear from all
 ## What we got wrong
 
 - **A deputy that was terminated while idle left its locks behind for ever.** PostgreSQL releases a session's table locks only with an abort. The next backend with that process record then got "lock is already held". A test found it.
+- **The wait for hand-offs was entered too late.** The owner waits only for the users that it finds, and the stand-in for undecided write sets came once those had ended. So a sale could meet the fence after all:
+  2 runs in about 20 under load failed one. That stand-in is now there from the first answer.
+- **A weak `LOCK TABLE` first waited in the group's table.** `pg_repack` looks for that wait in `pg_locks`, so it now waits in PostgreSQL first.
 - **We took every backend but the appliers for a user.** A migration then waited hours for `interlock check`, which used to give way. Now only clients and jobs' workers count.
 - **`VACUUM FULL` first took only `SHARE` on all members,** to spare the readers elsewhere. On its own member that is an upgrade of a lock, and deadlocked with each sale that read before it wrote. It now takes what PostgreSQL does.
 - **A member that applies slowly could have kept a table closed,** since its hand-offs are decided only when they are visible there. That wait is now bounded at half a second.

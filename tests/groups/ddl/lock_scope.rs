@@ -49,6 +49,18 @@ fn a_reader_that_queues_behind_a_change_does_not_overtake_its_commit() {
     assert_eq!(read.wait().unwrap(), ["1|first|9"]);
 }
 
+/// As `pg_repack` hands a table to its second connection.
+#[test]
+fn a_weak_table_lock_that_queues_behind_a_change_shows_in_pg_locks() {
+    let group = start();
+    let changer = begin(&group, 1, "LOCK train; ALTER TABLE train ADD seats int DEFAULT 9");
+    let second = client(&group, 1);
+    let locking = second.send("BEGIN; LOCK train IN ACCESS SHARE MODE; TABLE train");
+    wait_for_lock_waits(&group, 1, 1);
+    changer.run("COMMIT");
+    assert_eq!(locking.wait().unwrap(), ["1|first|9"]);
+}
+
 #[test]
 fn a_writer_that_waited_for_an_index_build_commits() {
     let group = start();

@@ -50,8 +50,15 @@ pub fn lock(utility: &Utility) {
         if is_dump(mode) {
             return utility.run();
         }
+        // It waits in PostgreSQL where it can, since tools such as `pg_repack` look for it in `pg_locks`.
+        let waits_here = may_wait && mode < pg_sys::ShareUpdateExclusiveLock;
+        if waits_here {
+            utility.run();
+        }
         fences::queue_without_fence(&Targets::of(tree).locked_targets(tree), mode, may_wait);
-        utility.run();
+        if !waits_here {
+            utility.run();
+        }
         return table_locks::note_weakly_locked(&locked_by(tree, mode), mode);
     }
     let _foothold = fences::clear_the_way(tree, &Targets::of(tree));
