@@ -297,6 +297,20 @@ fn what_a_transaction_drew_from_a_sequence_that_it_renamed_is_not_drawn_again_af
 }
 
 #[test]
+fn a_draw_does_not_lose_to_a_change_that_its_own_savepoint_has_undone() {
+    let group = Group::in_mode(Mode::Default, 3);
+    group.run("CREATE SEQUENCE s");
+    let sessions = [1, 2, 3].map(|id| group.session(id));
+    for (session, turn) in sessions.iter().cycle().zip(1..=30) {
+        let undo = "SAVEPOINT p; ALTER SEQUENCE s RESTART; ROLLBACK TO p";
+        let drawn =
+            session.run(&format!("BEGIN; SELECT nextval('s'); {undo}; SELECT nextval('s')"));
+        session.run("ROLLBACK");
+        assert_eq!(drawn, [2 * turn - 1, 2 * turn].map(|it| it.to_string()));
+    }
+}
+
+#[test]
 fn a_change_of_a_sequence_leaves_no_gap() {
     let group = Group::in_mode(Mode::Default, 3);
     group.run("CREATE SEQUENCE s");

@@ -160,6 +160,7 @@ fn when_free(
         }
         // A job may have reserved it without its lock, as one does that renames its schema.
         std::thread::sleep(RESERVATION_POLL);
+        pgrx::check_for_interrupts!();
         polled += RESERVATION_POLL;
     }
 }
@@ -171,10 +172,15 @@ fn await_change(sequence: &PgRelation) {
     // SAFETY: `open` took this lock, and the relation stays open.
     unsafe { pg_sys::UnlockRelationOid(sequence.oid(), mode as _) };
     let has_used_it = catalog::holds_lock(sequence.oid(), mode);
-    if has_used_it || convoy::is_running() {
+    if convoy::is_running() {
         give_up(sequence);
     }
-    locks::await_free(Lock { key: class_of(sequence).name().key(), mode: LockMode::StrongTable });
+    // Nobody else can have locked a sequence that it holds. The fence may be its own, which the
+    // rollback to a savepoint has only begun to lift.
+    if !has_used_it {
+        let key = class_of(sequence).name().key();
+        locks::await_free(Lock { key, mode: LockMode::StrongTable });
+    }
 }
 
 fn give_up(sequence: &PgRelation) -> ! {
