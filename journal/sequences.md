@@ -86,6 +86,8 @@ So the sequence adds 0.4 to 0.9 s to the first, as before, and 1.6 to 2.0 s to t
 - *A ceiling can be raised in the background.* By reasoning, that raise could land between a lone client's last draw and its `ALTER SEQUENCE`, and roll it back. So the draw that causes a raise waits for it, and others pass it.
 - *With one counter `setval` needs no guard at all.* PostgreSQL's writers lock their rows, so a client may use a row to keep sales out while it sets a sequence back. Optimistic and whole transactions take no such lock.
   Two rules are left for that, and neither guesses at the value's meaning. The second was found only after the first had landed.
+- *A transaction is run again only before its `setval`.* Whole transactions came later, and learned of the `setval` only once it was logged. Their rerun then set the sequence twice. They are now told first.
+- *A transaction that has drawn may give up at any fence.* The fence can be its own, which a savepoint's rollback lifts through the log: 14 of 90 such draws got `40001` with no rival. It now keeps asking.
 - *A cancel can wait until the `setval` is applied.* An applier that needs one of the transaction's rows rolls it back by a cancel, so each would wait for the other. It waits only for the verdict.
 - *A batch can last as long as its statement.* A loop that takes a lock for each row would then have the ledger's bug again. A request for a lock ends it.
 

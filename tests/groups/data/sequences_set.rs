@@ -328,6 +328,14 @@ fn a_setval_that_has_not_locked_its_row_gives_no_number_of_the_rows_holder_again
 }
 
 #[test]
+fn a_transaction_that_arrives_whole_sets_its_sequence_once() {
+    let group = start_in(Mode::Default);
+    group.run(GATE);
+    group.run("CREATE FUNCTION leap() RETURNS bigint RETURN (SELECT setval('number', last_value + 1000) FROM number)");
+    assert_eq!(group.session(2).number("UPDATE gate SET n = 1; SELECT leap()"), 1001);
+}
+
+#[test]
 fn a_setval_that_is_canceled_has_taken_effect_or_never_will() {
     let group = Group::start_rigged(3, &[Rig::Links]);
     group.run(TICKET);

@@ -4,6 +4,7 @@
 //! claim. Like that lock, it outlasts the rollback to a savepoint.
 
 use interlock_changes::schema::Name;
+use interlock_link::Writes;
 use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::Oid;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -11,6 +12,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use crate::capture::transaction;
 use crate::data::last_change;
 use crate::data::table::LockKeys;
+use crate::locks::unlocked;
 use crate::pg::backend::Local;
 use crate::pg::isolation;
 
@@ -47,7 +49,7 @@ pub fn pass_own_setval(sequence: Oid) {
 
 /// Called when the transaction is handed off.
 pub fn claim() {
-    let is_locking = isolation::is_locking();
+    let is_locking = isolation::is_locking() && unlocked::writes() != Writes::Unlocked;
     DRAWS.with(|all| {
         for Drawn { keys, since, set_at } in all.values() {
             transaction::claim_from(*since, Claim::shared(keys.drawers()), &keys.name);
