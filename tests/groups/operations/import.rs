@@ -274,7 +274,6 @@ fn restore_a_backup_from_an_older_build(schema: &str) -> Machine {
         "FUNCTION interlock.zone_hash",
         "FUNCTION interlock.waits",
         "FUNCTION interlock.let_pass",
-        "FUNCTION interlock.watch",
     ] {
         backdoor.run(&format!("ALTER EXTENSION interlock DROP {object}; DROP {object}"));
     }
