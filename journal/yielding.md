@@ -48,6 +48,12 @@ only one that has already written is run again.
 **We guessed wrong** that nobody could tell. An insert got `23505` at once, where PostgreSQL waits for the transaction that is deleting the duplicate. Running each violation again would have
 drawn two serial numbers for each failed insert. It now looks into the index first, and waits only if the value is there.
 
+A tester found four more ways to tell. A function that took a row by `SET n = n` and then inserted `max + 1` got `23505` in 4 of 240 calls, so an error after an update is now run again. Such a function sold
+a number twice beside a holder that worked through a second connection and rolled back, so the screen now keeps the dates of releases. A script that filled a table and called `setval` got the ids 3 and 4, so
+that text is not whole. And an update of a row without a key passed `FOR KEY SHARE`, so it takes its locks.
+
+**Not mended:** a job, and a transaction that outlasts screening, still pass a holder that has rolled back. And any second run skips serial numbers, even with no rival.
+
 ## Starvation
 
 To retry with locks is not enough. The retry takes its snapshot, queues, and then loses to the holder before it, as does every transaction in the default mode. Turns help only if the holders take them too.

@@ -148,6 +148,10 @@ pub fn kinds(text: &[u8]) -> impl Iterator<Item = Kind> {
     pieces.map(|piece| Head::of(piece).kind)
 }
 
+pub fn names_setval(text: &[u8]) -> bool {
+    text.windows(6).any(|it| it.eq_ignore_ascii_case(b"setval"))
+}
+
 pub fn is_one_statement(text: &[u8]) -> bool {
     Words(text).is_last()
 }

@@ -56,8 +56,9 @@ pub enum Report<'a> {
     Unrepeatable,
     /// The transaction block has got a lock in the group.
     Locked,
-    /// The running transaction has begun to write without locks, as [`WriteLocks::Skipped`] lets it.
-    SkippedLocks,
+    /// The running transaction has begun to write without locks, as [`WriteLocks::Skipped`] lets it. It
+    /// says so again at the first row that was there before, whose lock may have stood for anything.
+    SkippedLocks { of_old_row: bool },
     /// It is now about to do something after which it could not be run again, and fails instead.
     NeedsLocks,
     /// A transaction block is being rolled back before its commit. `begin` would start one with its modes.
@@ -122,6 +123,8 @@ pub enum Writes {
     /// A statement had too many rows to lock them all.
     PartlyLocked,
     Unlocked,
+    /// It has arrived whole, and must come out as if it had held its locks.
+    Skipped,
 }
 
 /// A backend that has rolled back already, and waits for the verdict in the middle of its commit.

@@ -37,7 +37,7 @@ fn guards() -> impl Iterator<Item = LockMode> {
 }
 
 /// Rounds count from 1. Zero stands for never.
-type Round = u64;
+pub type Round = u64;
 
 #[derive(Clone, Copy)]
 struct Release {
@@ -111,7 +111,21 @@ impl Releases {
         let rivals = guards().filter(|&mode| conflicts(mode, wanted.mode));
         let releases = rivals.filter_map(|mode| self.find(Lock { mode, ..wanted }));
         let rounds = releases.map(|it| if it.by == party { it.other_round } else { it.round });
-        match rounds.fold(self.floor, Round::max) {
+        self.date_of(rounds.fold(self.floor, Round::max))
+    }
+
+    /// The round that a release goes into now.
+    pub fn open_round(&self) -> Round {
+        self.closed + 1
+    }
+
+    /// The round that [`record_all`](Self::record_all) was last called in, or a later one.
+    pub fn floor(&self) -> Round {
+        self.floor
+    }
+
+    pub fn date_of(&self, round: Round) -> Option<Position> {
+        match round {
             0 => Some(Position::default()),
             round => {
                 let age = self.dated.checked_sub(round)? as usize;

@@ -15,6 +15,9 @@ use crate::table::Party;
 /// are forgotten, and every grant waits for their entries.
 const PENDING_CLAIMS_MAX: usize = 1 << 20;
 
+/// Releases that are remembered. Past it they all count as the latest of them.
+const RELEASES_MAX: usize = 1 << 16;
+
 /// An entry of the log. Once a greater one is committed, it is either committed too or never will be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EntryId {
@@ -31,6 +34,8 @@ pub struct Unlocked {
     pub claims: Vec<Claim>,
     /// Whether it passes a lock on all rows of a table, as the inserts of one that takes locks do.
     pub passes_tables: bool,
+    /// Set if it must have seen all that earlier holders did through other connections.
+    pub began_at: Option<Position>,
 }
 
 /// One member's screen. The shell shares it between the thread that appends and the manager's.
@@ -43,6 +48,12 @@ pub struct Screen {
     held_by: FxHashMap<(Party, Claim), u32>,
     /// How many of those locks are on all rows of the table with this key.
     tables: FxHashMap<Key, u32>,
+    /// For each claim, the date of its lock's last release other than by a commit. Any lock may have
+    /// been released at `released_floor`. A date that is not known yet is [`Position::FUTURE`].
+    released: FxHashMap<Claim, Position>,
+    pub(crate) released_floor: Position,
+    /// The latest of the dates that were forgotten for lack of room.
+    released_forgotten: Position,
     /// The write sets that have passed and are not yet certified, oldest first.
     passed: VecDeque<(EntryId, Vec<Claim>)>,
     /// The last of them that has each claim.
@@ -67,11 +78,14 @@ impl Screen {
     ) -> Option<Stamp> {
         let epoch = self.epoch.filter(|_| !sets.is_empty())?;
         let mut marks = Vec::new();
-        for Unlocked { command, owner, claims, passes_tables } in sets {
+        for Unlocked { command, owner, claims, passes_tables, began_at } in sets {
             let party = owner.map(|owner| Party { member, owner });
             let is_passed = |claim: Claim| passes_tables && self.tables.contains_key(&claim.key());
-            match claims.iter().position(|&it| self.is_locked_against(party, it) && !is_passed(it))
-            {
+            let yields = |&claim: &Claim| {
+                self.is_locked_against(party, claim) && !is_passed(claim)
+                    || began_at.is_some_and(|it| it < self.last_release(claim))
+            };
+            match claims.iter().position(yields) {
                 Some(at) => marks.push(Mark { command, claim: at as u32, key: claims[at].key() }),
                 None => self.let_pass(entry, claims),
             }
@@ -84,6 +98,24 @@ impl Screen {
         let own = |claim| party.and_then(|it| self.held_by.get(&(it, claim)));
         claim.rivals().any(|rival| self.held.get(&rival) > own(rival))
             && own(claim).or(own(Claim::exclusive(claim.key()))).is_none()
+    }
+
+    fn last_release(&self, claim: Claim) -> Position {
+        let dates = claim.rivals().filter_map(|rival| self.released.get(&rival).copied());
+        dates.fold(self.released_floor.max(self.released_forgotten), Position::max)
+    }
+
+    /// A lock that stood for this claim was last released at this date.
+    pub(crate) fn set_released(&mut self, claim: Claim, date: Position) {
+        self.released.insert(claim, date);
+    }
+
+    /// Makes room for further releases. All must have their dates.
+    pub(crate) fn trim_releases(&mut self) {
+        if self.released.len() > RELEASES_MAX {
+            let dates = self.released.drain().map(|(_, date)| date);
+            self.released_forgotten = dates.fold(self.released_forgotten, Position::max);
+        }
     }
 
     fn let_pass(&mut self, entry: EntryId, claims: Vec<Claim>) {
@@ -156,8 +188,13 @@ mod tests {
     }
 
     fn passes(screen: &mut Screen, entry: EntryId, pid: i32, claims: Vec<Claim>) -> bool {
-        let set =
-            Unlocked { command: 0, owner: Some(party(pid).owner), claims, passes_tables: false };
+        let set = Unlocked {
+            command: 0,
+            owner: Some(party(pid).owner),
+            claims,
+            passes_tables: false,
+            began_at: None,
+        };
         screen.stamp(entry, MemberId(1), vec![set]).unwrap().marks.is_empty()
     }
 

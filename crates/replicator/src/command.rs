@@ -49,12 +49,16 @@ pub enum Command<'a> {
     UnlockedJob(JobId, Option<LockOwner>, #[serde(borrow)] JobCommand<'a>),
     /// The same for a job that took locks up to a limit. It also passes a lock on all rows of a table.
     PartlyLockedJob(JobId, Option<LockOwner>, #[serde(borrow)] JobCommand<'a>),
+    /// Like `UnlockedWrite`. It also yields to a holder that has ended without a commit since it began.
+    WholeWrite(#[serde(serialize_with = "codec::as_bytes")] &'a [u8]),
 }
 
 impl<'a> Command<'a> {
     pub fn encode(&self, ticket: Ticket) -> Bytes {
         let payload = match self {
-            Self::Write(bytes) | Self::UnlockedWrite(bytes) => bytes.len(),
+            Self::Write(bytes) | Self::UnlockedWrite(bytes) | Self::WholeWrite(bytes) => {
+                bytes.len()
+            }
             _ => 0,
         };
         let mut out = Vec::with_capacity(payload + 24);

@@ -190,12 +190,14 @@ impl Replicator {
         if writes == Writes::Locked {
             return self.propose_once(Command::Write(&write_set), turn, locks).await;
         }
+        let command =
+            if writes == Writes::Skipped { Command::WholeWrite } else { Command::UnlockedWrite };
         let mut backoff = Backoff::FIRST;
         loop {
             let Ok(locks) = locks.as_ref().map(KeptLocks::try_clone).transpose() else {
                 return Ok(Verdict::LocksLost);
             };
-            match self.propose_once(Command::UnlockedWrite(&write_set), turn.take(), locks).await? {
+            match self.propose_once(command(&write_set), turn.take(), locks).await? {
                 Verdict::Unscreened => backoff.wait().await,
                 verdict => return Ok(verdict),
             }

@@ -61,19 +61,28 @@ impl Stamper for ScreenStamper {
 }
 
 fn unlocked(command: u32, bytes: &[u8]) -> Option<Unlocked> {
-    let (write_set, passes_tables) = match Command::decode(bytes).ok()?.1 {
-        Command::UnlockedWrite(write_set) => (write_set, false),
+    let (_, decoded) = Command::decode(bytes).ok()?;
+    let is_whole = matches!(decoded, Command::WholeWrite(_));
+    let (write_set, passes_tables) = match decoded {
+        Command::UnlockedWrite(write_set) | Command::WholeWrite(write_set) => (write_set, false),
         Command::UnlockedJob(_, _, JobCommand::Prepare(prepare)) => (prepare.write_set, false),
         Command::PartlyLockedJob(_, _, JobCommand::Prepare(prepare)) => (prepare.write_set, true),
         Command::UnlockedJob(_, owner, JobCommand::Reserve(claims))
         | Command::PartlyLockedJob(_, owner, JobCommand::Reserve(claims)) => {
-            return Some(Unlocked { command, owner, claims, passes_tables: false });
+            return Some(Unlocked { command, owner, claims, passes_tables: false, began_at: None });
         }
         _ => return None,
     };
     let set: WriteSet = codec::decode(write_set).ok()?;
+    let began_at = is_whole.then(|| crate::history::oldest_position(&set));
     let claims = set.all_claims().map(|(_, claim)| claim).collect();
-    Some(Unlocked { command, owner: set.locks.map(|held| held.owner), claims, passes_tables })
+    Some(Unlocked {
+        command,
+        owner: set.locks.map(|held| held.owner),
+        claims,
+        passes_tables,
+        began_at,
+    })
 }
 
 /// The waits of one write set for a leader that screens.

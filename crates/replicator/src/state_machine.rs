@@ -85,6 +85,7 @@ impl Ledger {
             let (ticket, command) = Command::decode(bytes)?;
             let objection = match command {
                 Command::UnlockedWrite(_)
+                | Command::WholeWrite(_)
                 | Command::UnlockedJob(..)
                 | Command::PartlyLockedJob(..) => {
                     self.screening.objection(self.certifier.roster(), stamp.as_ref(), number)
@@ -122,7 +123,9 @@ impl Ledger {
     ) -> Result<Effect, codec::Malformed> {
         let mut effect = Effect::default();
         match command {
-            Command::Write(encoded) | Command::UnlockedWrite(encoded) => {
+            Command::Write(encoded)
+            | Command::UnlockedWrite(encoded)
+            | Command::WholeWrite(encoded) => {
                 let set: WriteSet = codec::decode(encoded)?;
                 let certified = self.certifier.certify_unless(objection, &set);
                 effect.reply = Some(Reply::Verdict(certified.verdict));

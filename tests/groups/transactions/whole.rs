@@ -128,3 +128,50 @@ fn a_large_whole_transaction_waits_for_a_holder_too() {
     all.wait().unwrap();
     assert_eq!(holder.number("SELECT sum(sold) FROM seat"), 3001);
 }
+
+/// The function takes seat 1 as a mutex, and reads the next number under it.
+#[test]
+fn a_whole_transaction_sees_what_a_holder_did_through_another_connection() {
+    let group = start(Mode::Default);
+    let [gate, holder, helper, client] = [1, 1, 3, 2].map(|id| group.session(id));
+    // Without a key the second number would commit, and with one it would be a false duplicate.
+    for key in ["", "PRIMARY KEY"] {
+        group.run(&format!(
+            "DROP TABLE IF EXISTS ticket; CREATE TABLE ticket (number int {key});
+             CREATE OR REPLACE FUNCTION issue() RETURNS void LANGUAGE plpgsql AS $$
+             DECLARE next int; BEGIN
+                 {SELL}; SELECT count(*) + 1 INTO next FROM ticket;
+                 PERFORM pg_advisory_xact_lock_shared(1); INSERT INTO ticket VALUES (next);
+             END$$"
+        ));
+        gate.run("BEGIN; SELECT pg_advisory_xact_lock(1)");
+        holder.run("BEGIN; SELECT FROM seat WHERE id = 1 FOR UPDATE");
+        let sale = client.send("SELECT issue()");
+        wait_for_waiter(&gate, "advisory shared");
+        helper.run("INSERT INTO ticket VALUES (1)");
+        holder.run("ROLLBACK");
+        gate.run("COMMIT");
+        sale.wait().unwrap();
+        assert_eq!(helper.run("TABLE ticket ORDER BY 1"), ["1", "2"]);
+    }
+}
+
+#[test]
+fn a_script_that_fills_a_table_and_sets_its_sequence_is_run_once() {
+    let group = start(Mode::Default);
+    group.run("CREATE TABLE kind (id serial PRIMARY KEY, name text)");
+    group.run("INSERT INTO kind (name) VALUES ('a'), ('b'); SELECT setval('kind_id_seq', max(id)) FROM kind");
+    assert_eq!(group.run("SELECT id FROM kind ORDER BY 1"), ["1", "2"]);
+}
+
+#[test]
+fn a_whole_update_of_a_row_without_a_key_waits_for_one_who_refers_to_it() {
+    let group = start(Mode::Default);
+    group.run("CREATE TABLE bare (n int); INSERT INTO bare VALUES (0)");
+    let [holder, client] = [1, 2].map(|id| group.session(id));
+    holder.run("BEGIN; SELECT FROM bare FOR KEY SHARE");
+    let update = client.send("UPDATE bare SET n = 1");
+    wait_for_waiter(&holder, "update");
+    holder.run("COMMIT");
+    update.wait().unwrap();
+}

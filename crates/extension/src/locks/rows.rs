@@ -374,7 +374,12 @@ fn wants_locks(table: &Table, operation: Operation) -> bool {
     if operation.needs_own_lock(table) {
         return true;
     }
-    if operation.is_for_write() && unlocked::skip_lock() {
+    // The locks of rows without a key stand for more than their claims say.
+    let may_skip =
+        operation.is_for_write() && (operation.row().is_none() || table.row_index().is_some());
+    if may_skip
+        && unlocked::skip_lock(operation.row().is_some() && !operation.may_lock_old_version())
+    {
         return false;
     }
     let strength = match operation {
@@ -496,7 +501,7 @@ impl Needs {
     fn check_later(&self, table: &Rc<Table>, claims: &[Claim]) {
         let last_rival = if self.is_locked { held::last_conflict() } else { position::visible() };
         // The verdict on a whole transaction comes soon enough, since its client sees nothing before.
-        if last_rival > start::position() && !unlocked::is_skipping() {
+        if last_rival > start::position() && !unlocked::has_skipped() {
             first_writer::check_later(table, claims.iter().copied());
         }
     }
@@ -747,7 +752,7 @@ impl Needs {
         // Whoever wrote a version has kept out all but `FOR KEY SHARE` already.
         let is_covered = self.is_twin
             || isolation::is_locking() && strength < Strength::Update
-            || unlocked::is_skipping();
+            || unlocked::has_skipped() && table.row_index().is_some();
         let lock = Lock { key: row.key, mode: intent.mode(strength) };
         self.row_lock = Some(lock).filter(|_| !(is_covered && self.is_own));
         self.strength = Some(strength);

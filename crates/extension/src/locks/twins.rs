@@ -185,7 +185,7 @@ pub fn claim_sets() {
     let gates: FxHashSet<_> = locks.iter().copied().collect();
     let sets = deferred.iter().flat_map(|it| &it.1).map(lock_for);
     let mut sets: Vec<_> = sets.filter(|it| !gates.contains(it)).collect();
-    if (isolation::is_locking() && !super::unlocked::is_skipping() || with(|it| it.has_searched))
+    if (isolation::is_locking() && !super::unlocked::has_skipped() || with(|it| it.has_searched))
         && sets.len() <= LOCKS_PER_REQUEST_MAX
     {
         sets.sort_unstable_by_key(|lock| lock.key);

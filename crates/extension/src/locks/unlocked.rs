@@ -17,6 +17,7 @@ const REPLY_BYTES_MAX: usize = 32 << 10;
 /// Whether the running transaction has written as an optimistic one, and as a whole one.
 static HAS_WRITTEN: Local<bool> = Local::new(false);
 static HAS_SKIPPED: Local<bool> = Local::new(false);
+static HAS_SKIPPED_OLD_ROW: Local<bool> = Local::new(false);
 
 static HAS_MET_LIMIT: Local<bool> = Local::new(false);
 static HAS_ESCALATED: Local<bool> = Local::new(false);
@@ -37,13 +38,20 @@ pub fn is_skipping() -> bool {
         && (HAS_SKIPPED.get() || REPLY_BYTES.get() < REPLY_BYTES_MAX)
 }
 
-/// Like [`is_skipping`], for an operation that is about to go ahead on that answer.
-pub fn skip_lock() -> bool {
-    let skips = is_skipping();
-    if skips && !HAS_SKIPPED.with(|it| std::mem::replace(it, true)) {
-        link::report(&Report::SkippedLocks);
+/// Like [`is_skipping`], for an operation that is about to go ahead on that answer. `of_old_row` says
+/// whether it keeps other writers from a row that exists.
+pub fn skip_lock(of_old_row: bool) -> bool {
+    let (skips, known) =
+        (is_skipping(), if of_old_row { &HAS_SKIPPED_OLD_ROW } else { &HAS_SKIPPED });
+    if skips && !known.with(|it| std::mem::replace(it, true)) {
+        HAS_SKIPPED.set(true);
+        link::report(&Report::SkippedLocks { of_old_row });
     }
     skips
+}
+
+pub fn has_skipped() -> bool {
+    HAS_SKIPPED.get()
 }
 
 /// A row is about to be written without its locks, because there are too many.
@@ -58,7 +66,9 @@ pub fn note_escalation() {
 }
 
 pub fn writes() -> Writes {
-    if HAS_SKIPPED.get() || HAS_WRITTEN.get() && YIELD_TO_LOCKS.get() {
+    if HAS_SKIPPED.get() {
+        Writes::Skipped
+    } else if HAS_WRITTEN.get() && YIELD_TO_LOCKS.get() {
         Writes::Unlocked
     } else if HAS_MET_LIMIT.get() && !HAS_ESCALATED.get() {
         Writes::PartlyLocked
@@ -90,6 +100,7 @@ pub fn before_lasting_effect() {
 pub fn end() {
     HAS_WRITTEN.set(false);
     HAS_SKIPPED.set(false);
+    HAS_SKIPPED_OLD_ROW.set(false);
     HAS_MET_LIMIT.set(false);
     HAS_ESCALATED.set(false);
 }

@@ -329,7 +329,8 @@ impl Conversation {
         let retried = cause.invites_retry() && self.can_retry();
         self.count_loss(cause, error.table.clone(), retried);
         if retried && let Some(unit) = &mut self.unit {
-            (unit.retries, unit.has_skipped_locks) = (unit.retries + 1, false);
+            unit.retries += 1;
+            (unit.has_skipped_locks, unit.has_skipped_old_row) = (false, false);
             self.output.retract(unit.output_before);
             let elapsed = std::mem::take(&mut unit.elapsed);
             if elapsed >= NOTICE_AFTER {

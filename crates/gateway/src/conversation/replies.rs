@@ -223,7 +223,10 @@ impl Conversation {
                 self.show();
             }
             Report::Unrepeatable => self.show(),
-            Report::SkippedLocks => self.unit.iter_mut().for_each(|it| it.has_skipped_locks = true),
+            Report::SkippedLocks { of_old_row } => self.unit.iter_mut().for_each(|unit| {
+                unit.has_skipped_locks = true;
+                unit.has_skipped_old_row |= of_old_row;
+            }),
             Report::NeedsLocks => self.roll_back(Cause::NeedsLocks, errors::needs_locks()),
             Report::Locked => self.has_locked |= self.is_serving(),
             Report::RolledBack { begin, has_own_parsing } => {
@@ -564,6 +567,10 @@ impl Conversation {
             return;
         }
         let conflict = field(b'C') == Some(b"40001") && field(b'R') != Some(b"exec_stmt_raise");
+        if self.is_error_in_doubt(field(b'C').unwrap_or_default()) {
+            let error = Diagnostic::decode(frame.body());
+            return self.abort(Some(at), Some(Cause::NeedsLocks), error, false);
+        }
         // PostgreSQL itself gives none of these for what drivers send, so they would not hear them.
         let is_unheard = field(b'C').is_some_and(errors::is_of_group)
             && (self.was_keeping_house(at)

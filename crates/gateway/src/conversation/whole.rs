@@ -50,6 +50,12 @@ impl Conversation {
                 _ if bytes as u64 > KEPT_BYTES_MAX => false,
                 Request::Sync => return !shape.is_open,
                 _ if is_flushed => false,
+                // It would be run twice, and a script that fills a table would not get its first numbers.
+                Request::Query { text } | Request::Parse { text, .. }
+                    if sql::names_setval(text) =>
+                {
+                    false
+                }
                 Request::Query { text } if is_first => {
                     let mut kinds = sql::kinds(text.get(self.cursor.skip..).unwrap_or_default());
                     return kinds.all(|kind| shape.add(kind)) && !shape.is_open;
@@ -73,6 +79,14 @@ impl Conversation {
             }
         }
         false
+    }
+
+    /// Whether this error may be one that the locks which were skipped would have prevented. That is
+    /// any but a conflict, a timeout or a lack of resources.
+    pub(super) fn is_error_in_doubt(&self, sqlstate: &[u8]) -> bool {
+        let is_of_circumstance =
+            matches!(sqlstate, [b'4', b'0', ..] | [b'5', b'3' | b'4' | b'7', ..] | b"55P03");
+        self.unit.as_ref().is_some_and(|unit| unit.has_skipped_old_row) && !is_of_circumstance
     }
 
     /// Replies are due that would end the unit. If its transaction has skipped locks, it is run again

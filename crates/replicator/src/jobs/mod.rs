@@ -77,7 +77,9 @@ impl Sender {
     fn address(self, command: JobCommand<'_>) -> Command<'_> {
         let makes_claims = matches!(command, JobCommand::Prepare(_) | JobCommand::Reserve(_));
         match self.writes {
-            Writes::Unlocked if makes_claims => Command::UnlockedJob(self.job, self.owner, command),
+            Writes::Unlocked | Writes::Skipped if makes_claims => {
+                Command::UnlockedJob(self.job, self.owner, command)
+            }
             Writes::PartlyLocked if makes_claims => {
                 Command::PartlyLockedJob(self.job, self.owner, command)
             }

@@ -31,6 +31,7 @@ impl Stamper for SharedScreen {
                 owner: set.locks.map(|held| held.owner),
                 claims,
                 passes_tables: false,
+                began_at: None,
             })
         };
         let sets = (0..).zip(&proposal.commands).filter_map(unlocked).collect();
