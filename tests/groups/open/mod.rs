@@ -3,6 +3,7 @@
 
 mod disks;
 mod hangs;
+mod local_ids;
 mod read_committed;
 mod recovery;
 
