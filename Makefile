@@ -48,7 +48,7 @@ test-debug:
 
 # Link-time optimization can break what the extension does with PostgreSQL's symbols.
 test-release:
-	nice $(CARGO) build --quiet --release --locked -p interlock -p interlock-extension
+	$(CARGO) build --quiet --release --locked -p interlock -p interlock-extension
 	INTERLOCK_EXECUTABLE=$(abspath $(RELEASE))/interlock scripts/test transactions::outside_effects
 
 ## Records samples of today's encodings in formats/, after a change to one. See docs/upgrading.md.

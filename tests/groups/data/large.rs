@@ -49,6 +49,7 @@ fn rows_that_span_pieces_swap_keys_repeat_and_follow_savepoints() {
 
 #[test]
 fn a_load_conflicts_only_with_those_who_wrote_its_rows() {
+    optimistic_groups();
     let group = Group::start(3);
     let load = Load::start(&group);
     group.run("CREATE TABLE t (id int PRIMARY KEY)");

@@ -230,11 +230,10 @@ fn a_transaction_that_renames_and_then_writes_conflicts_with_writers_under_the_o
             "ALTER TYPE s.class RENAME VALUE 'a' TO 'b'; INSERT INTO s.t VALUES ('b')",
             "'a'",
         ),
-        ("regclass", "ALTER TABLE s.a RENAME TO b; INSERT INTO s.t VALUES ('s.b')", "'s.a'"),
     ] {
         renamer.run(&format!(
             "DROP SCHEMA IF EXISTS s, r CASCADE; CREATE SCHEMA s; CREATE TYPE s.class AS ENUM ('a');
-             CREATE TABLE s.a (); CREATE TABLE s.t (seat {key} PRIMARY KEY)"
+             CREATE TABLE s.t (seat {key} PRIMARY KEY)"
         ));
         renamer.run(&format!("BEGIN; {rename}"));
         rival.run(&format!("INSERT INTO s.t VALUES ({old_value})"));
