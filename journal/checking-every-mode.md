@@ -66,7 +66,7 @@ All on four cores of a machine that was busy, so the runs are short. Most had th
 | Table locks on every member | All | 6 | 10 | 22,804 | 17,217 | None |
 
 Since the two were mended, 20 runs of the tests that had shown them have passed too. `fuzz` passed 3,000 statements in each of `mixed`, `locking` and `default`, and its tests in all five.
-`tools/audit/run` passed with 120,504 transactions, before the counter. `compare-schedules` ran 362 schedules in the default mode. It could not explain one, in which a `SKIP LOCKED` had passed the row of a transaction that later lost; PostgreSQL gave the same answer.
+`tools/audit/run` passed with 120,504 transactions before the counter, and with 118,388 after table locks. `compare-schedules` ran 362 schedules in the default mode. It could not explain one, in which a `SKIP LOCKED` had passed the row of a transaction that later lost; PostgreSQL gave the same answer.
 
 ## Not done
 
