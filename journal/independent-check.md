@@ -724,3 +724,59 @@ This was a release build. The present code differs from it by two small checks o
 The fuzzer's test passed 31 more runs at `437f429`.
 
 **Not run on this code:** `tools/audit/run`, PostgreSQL's isolation specs, and the two seeds that had failed at `a68a482`.
+
+## READ COMMITTED by default, from `1e8095df` to `3ffc079d`
+
+Someone who wrote none of it tested for 45 minutes while it was being written: debug builds, three members on four cores, at a load of about 120. Plain PostgreSQL was the control.
+**Twelve faults were found, and none showed in a record under faults.** All came from comparing two or three clients with PostgreSQL, and most from tables without a primary key or from whole transactions.
+
+| Check | What was run | Result |
+|---|---|---|
+| Random pairs of 27 statements, on five kinds of table and in mixed modes | 8,303, and 4,395 of a whole transaction against a holder | Six of the faults below |
+| Stories by hand: the start that moves, sequences, names, local ids, whole transactions, table locks | 170 | The other six |
+| Nine ways to raise one counter, beside readers and draws, with renames, `ALTER`s and locks | Seven runs, of which three killed, paused and cut off members, mostly the leader | No lost update or commit, stale read, hang or starved client. Of over 110,000 values none came twice or out of order |
+| The recorder, in the default mode | Seeds 101 and 103: 39 faults, 57,635 transactions | One false alarm |
+| The recorder, optimistic | Seeds 102 and 104: 44 faults, 45,666 transactions | **Both failed,** by assuming the former default. Nothing else showed |
+| The recorder, with locking on, unchanged | Seed 105: 15 faults, 21,712 transactions | No violation |
+| Eight drivers in the default mode, under faults, at `8bf23341` | 16,955 confirmed sales | No wrong answer |
+| The interleavings, two of each placing | 1,094 | None wrong or hung |
+
+### The faults
+
+| What happened | State |
+|---|---|
+| **A lost update.** With a nullable unique column and no primary key, a rival that changed that column, or inserted the row, was overwritten. The former default refused it. | Mended |
+| Without a key, both writers committed if the first left the values as they were. | Mended |
+| Both writers committed if the table was renamed between them. | Mended |
+| Without a key, at REPEATABLE READ, one who had only locked the row failed the `COMMIT`. | Mended |
+| An update of 40,000 rows stopped locking, and failed a holder's `COMMIT`. | Mended |
+| So did an optimistic upsert whose `WHERE` was false. | Mended |
+| So did a whole update of a row without a key, under `FOR KEY SHARE`. | Mended |
+| A whole function that took a row by `SET n = n`, and inserted `max + 1`, got `23505` in 4 of 240 calls. | Mended |
+| A lone client's first rows got the ids 3 and 4, since its script was run twice. | Mended for `setval`. Other second runs skip numbers, which is documented |
+| `nextval` got `40001` in 14 of 90 tries, just after a savepoint had undone an `ALTER SEQUENCE`. | Mended |
+| **A number was sold twice,** by a whole function and a holder's second connection. | Mended if it is small and quick, and otherwise [open](bugs/whole-transaction-passes-a-holder.md) |
+| At REPEATABLE READ, a deferred foreign key loses at `COMMIT` to one who has only locked the parent. | [Open](bugs/deferred-reference-loses-at-commit.md) |
+
+**Seen once, and not explained.** At `e2342126`, in a run with faults and schema changes, one REPEATABLE READ `COMMIT` lost to "a conflicting change". A manager that does not lead switches screening off, which would do that. Nothing wrong was stored.
+
+### Where the checks assume the former default
+
+- **The recorder has no default mode.** A copy judged each statement by its own snapshot, made every client synchronized, and kept the increments that read without a lock. Its check for a needless `40001` was turned into one for a failed `COMMIT`.
+  That gave the false alarm: the client had ignored an error of its statement, and sent `COMMIT` all the same.
+- **Unchanged and optimistic, it reported 31 caught conflicts that committed, and 28 places taken twice.** It excuses the first at REPEATABLE READ, which optimistic now is. In all 28, one taker had read the table
+  before it locked another row, while the last holder had worked through a second connection. PostgreSQL does the same at that level. The former default gave `40001`, so **this is a protection that optimistic transactions have lost.** Those runs count as neither passed nor faults.
+- One run of the counters ended in an exception of its own. A whole update found no row while a rival deleted and inserted it, as on PostgreSQL.
+
+### Tests that were changed or have gone
+
+All changes to `tests/groups/faults` and `open` since `de37ec2` were read. No limit, timing, workload or seed has changed.
+
+- Three tests of forced voids expect `unknown` for `aborted`. That is right, since such a commit may have been acknowledged.
+- Four tests of stubborn backends stay optimistic, and four of jobs run without table locks. They are as strict as before, but **none has a twin in the default mode.**
+- The two tests of founders' snapshots now set a size, and demand that the group waits and then has the sale. A group that has outgrown its size is covered only by the model.
+- A machine's old memory and an overwritten file are now limits. Their tests make the same steps, and still demand that the loss shows.
+- 29 names have gone. 24 have a successor under another name, which was matched by its name and commit, and not always read. Three tested code that was deleted: `only_a_copy_of_a_whole_table_is_taken_for_one`,
+  `an_answer_is_never_too_early_however_much_is_forgotten` and `a_member_keeps_its_port_while_it_does_not_listen`. The two of old asyncpg became one, which asks only that it does as against PostgreSQL. That is weaker, and is in the changelog.
+
+**Not run:** the recorder's standard set, groups founded with five members, real disks, release builds, the other nine drivers, dumps and restores of sequences. On the last fixes, only the twelve reproductions were run.
