@@ -90,7 +90,7 @@ asyncpg and the default mode, and the old guide already asked for a load balance
 | `row-lock-is-released-before-the-commit.sh` | 1 of 10 jobs "handed out twice" | It gives the first session 250 ms to log in and lock, and counts a second session that came first as a fault. A copy that waits for the lock: 0 of 40, on both builds |
 | `cancel-is-lost-behind-a-load-balancer.sh` | 6 of 6 twice on the first build; on the second no verdict, and then 5 of 6 | It gives psql one second to log in. A copy that waits until the statement runs: 12 of 12 |
 | `overload-denies-a-sale-that-asyncpg-has-committed.py` | Ran past a limit of 150 s that we had set | Passed in 239 s, within its usual 400 s |
-| `backup-has-a-setval-without-its-rows.py` | The same, after 8 sound backups | Passed in 230 s on the first build |
+| `backup-has-a-setval-without-its-rows.py` | The same, after 8 sound backups | Passed in 230 s on the first build, and in 75 s on the second |
 | `load-starves-the-log.py` | "The sales were slow even before the load" | `de37ec2` said the same on those cores. **It has no verdict,** and needs a quiet machine |
 
 The load is our reading of the first two, and the copies bear it out. They were not compared with `de37ec2`.
