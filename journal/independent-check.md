@@ -779,4 +779,7 @@ All changes to `tests/groups/faults` and `open` since `de37ec2` were read. No li
 - 29 names have gone. 24 have a successor under another name, which was matched by its name and commit, and not always read. Three tested code that was deleted: `only_a_copy_of_a_whole_table_is_taken_for_one`,
   `an_answer_is_never_too_early_however_much_is_forgotten` and `a_member_keeps_its_port_while_it_does_not_listen`. The two of old asyncpg became one, which asks only that it does as against PostgreSQL. That is weaker, and is in the changelog.
 
-**Not run:** the recorder's standard set, groups founded with five members, real disks, release builds, the other nine drivers, dumps and restores of sequences. On the last fixes, only the twelve reproductions were run.
+**Not run:** the recorder's standard set, groups founded with five members, real disks, release builds, the other nine drivers, dumps and restores of sequences.
+
+**At `3ffc079d`,** eleven of the twelve reproductions pass, and one more run of the counters, with four faults, had no violation. Whole transactions against holders failed no `COMMIT`.
+Two of those runs had 53 differences from PostgreSQL. In the eight that were read, the control was stuck in a failed block, or the group had run a waiting statement again and so seen the holder's commit.
