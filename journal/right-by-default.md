@@ -91,3 +91,13 @@ None of the customer's changed. Promise 2 is checked from the same moment as bef
 |---|---|---|
 | D1 | By default a transaction has one snapshot. | That was the cause of the losses above. Each statement now has its own, as on PostgreSQL, and each is still a prefix of the one order. |
 | D4 | Whatever commits could have committed at READ COMMITTED. | It now names the default mode. It never covered REPEATABLE READ, and an optimistic transaction is that. |
+
+## The server's size
+
+We expected the six mechanisms to shrink the server, since each replaces a pile of guards. **They did not.** Lines of Rust in `crates/`, with comments and the unit tests that share a file with their code:
+
+| | `de37ec2` | `3ffc079` |
+|---|--:|--:|
+| All | 91,494 | 97,870 |
+
+After the move of the files, 6,364 lines were deleted and 13,053 added, tests of the crates included. The guards went, but the counter, the deputy that holds table locks, yielding and the directory of clients are each a protocol between members, where a guard was local. The formats' versions and samples are in the total too.
