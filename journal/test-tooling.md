@@ -154,6 +154,9 @@ The release build, four minutes of link-time optimization, ran before any test.
 | One `initdb` for each run, kept in a directory | It only keeps what we had: nextest gives each test a process, and the image was in that process's memory. |
 | Clippy and the release build beside the tests | Takes their five minutes or so off the path of a cold run. Clippy needs a target directory of its own, or it holds cargo's lock. |
 
+**The result,** on 32 cores with little else running, in one run: 1,796 tests took 4 min 21 s. From a fresh clone, with the packages installed, all of `make test` took 10 min 5 s, against 25 minutes.
+Its end is the release build of the extension, which is one thread for minutes. A few other tests ran beside its last three minutes.
+
 **Not built:** founding each size of database once. After the first two steps the run was inside its goal, and a shared founding would give every group the same identity and passwords.
 
 We had rejected data in memory because it changes the timing of every flush. It did, and the first run failed three tests of 1,586. None was the test's fault:

@@ -258,3 +258,14 @@ fn a_caught_refusal_of_a_member_that_was_cut_off_fails_the_commit() {
     session.run(&ignoring("others", "PERFORM nextval('ticket')"));
     session.run("COMMIT");
 }
+
+/// PostgreSQL would have made the write, since the rival has only locked the row.
+#[test]
+fn at_repeatable_read_a_conflict_that_postgresql_lacks_cannot_be_caught() {
+    let stage = Stage::new(Mode::Default);
+    stage.overtake(
+        ASKING,
+        "BEGIN; SELECT FROM train FOR SHARE; INSERT INTO note VALUES (0); COMMIT",
+    );
+    stage.bob.fails(&ignoring("serialization_failure", SELL), "40001");
+}

@@ -2,7 +2,8 @@
 //!
 //! A program written for READ COMMITTED never meets `40001`. If its savepoint or its
 //! `EXCEPTION WHEN others` swallows one, it would commit without the write that PostgreSQL would
-//! have made. One that has one snapshot knows what the error means, and may go on.
+//! have made. One that has one snapshot knows what PostgreSQL's own error means, and may go on. But ours
+//! also come where PostgreSQL has none, as after a rival that only locked the row.
 //!
 //! No program expects a member to refuse a lease, a lock or a barrier while it is cut off. So that
 //! counts as a conflict at every level.
@@ -93,7 +94,8 @@ unsafe fn is_unexpected() -> bool {
     match unsafe { pg_sys::geterrcode() }.into() {
         // A `RAISE` is the program's own doing, and would have happened in PostgreSQL too.
         ERRCODE_T_R_SERIALIZATION_FAILURE => {
-            isolation::is_read_committed() && !is_raised_by("exec_stmt_raise")
+            is_raised_by("interlock")
+                || isolation::is_read_committed() && !is_raised_by("exec_stmt_raise")
         }
         ERRCODE_READ_ONLY_SQL_TRANSACTION | ERRCODE_CANNOT_CONNECT_NOW => {
             !sandbox::is_read_only() && is_raised_by("interlock")
@@ -123,7 +125,7 @@ pub fn check() {
         let code = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
         let message = "could not serialize access due to concurrent update";
         let detail = "A savepoint or an exception block caught a conflict in this transaction, or a refusal by a member that was out of service.";
-        let hint = "Retry the transaction. To handle conflicts within it, ask for REPEATABLE READ.";
+        let hint = "Retry the transaction.";
         raise(ErrorReport::new(code, message, "interlock").set_detail(detail).set_hint(hint));
     }
 }
