@@ -122,7 +122,7 @@ impl Group {
             "postgres.settings.interlock.optimistic=on",
             "postgres.settings.interlock.consistency=auto",
         ];
-        let optimistic = optimistic.iter().filter(|_| is_this_build && mode == Mode::Optimistic);
+        let optimistic = optimistic.iter().filter(|_| mode == Mode::Optimistic);
         let settings = patient.into_iter().chain(optimistic).chain(settings);
         let plan = Plan {
             executable: Some(executable),
