@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use interlock_tests::requests::{self, EXECUTE, bind, parse, pipeline};
-use interlock_tests::{Group, Raw, Session, SqlError, block_on, wait_until};
+use interlock_tests::{Group, Raw, Session, SqlError, block_on, optimistic_groups, wait_until};
 use parking_lot::Mutex;
 
 const CLIENTS: u64 = 18;
@@ -188,9 +188,11 @@ fn each_rider_keeps_its_own_errors_checks_clock_settings_and_sequences() {
 }
 
 /// Sales and price changes both only go up. If one snapshot has more sales and another more price
-/// changes, they are not both prefixes of one order.
+/// changes, they are not both prefixes of one order. At READ COMMITTED a volatile function takes
+/// snapshots of its own, as on PostgreSQL, so this needs transactions that have only one.
 #[test]
 fn a_follower_sees_a_prefix_of_the_log_however_it_reads() {
+    optimistic_groups();
     let group = start(
         "CREATE TABLE fare (class int2, name varchar, pence int, PRIMARY KEY (class, name));
          INSERT INTO fare SELECT class, 'adult', 0 FROM generate_series(-500, 500) class;
