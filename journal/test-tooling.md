@@ -164,3 +164,11 @@ We had rejected data in memory because it changes the timing of every flush. It 
 - [The last audit of pages stopped at a gap in the WAL](bugs/last-audit-stops-at-a-gap.md). On a disk the story was slow enough for another audit to come first.
 - An empty member did not answer a voter that was not standing, whose status then named the wrong cause for ever.
 - `LOCK TABLE ... NOWAIT` was granted past a plain query on another member, under load. Table locks were being redesigned anyway.
+
+## Tests that moved to the new default
+
+Every folder but `ddl/`, `open/` and `tools/` now runs in the default mode (`OPTIMISTIC_FOLDERS` in `tests/src/group.rs`). Of the 615 tests of clients, data, faults, operations and rights, 37 failed there at first.
+Nearly all hung, since their set-up needs a writer that does not wait. Those call `optimistic_groups()`.
+
+**A test can pass in the wrong mode by luck.** `hot_rows::a_follower_sees_a_prefix_of_the_log_however_it_reads` passed several whole runs at READ COMMITTED, and then failed 5 of 40. Each time it was the case that reads through a volatile
+function, which at that level takes later snapshots than its statement, as on PostgreSQL. With one snapshot, as it was written for, it passed 30 of 30. Most moved tests have had fewer than ten runs in the default mode.
