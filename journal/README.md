@@ -86,6 +86,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 ## Finding bugs
 
 - [test-tooling](test-tooling.md): real groups on one machine, and where the tests' time goes.
+- [unsteady-tests](unsteady-tests.md): each test that failed now and then, its cause and its mend.
 - [simulation](simulation.md): the seeded simulation, the fuzzers and the model, and what they found.
 - [verify](verify.md): how `interlock verify` knows what happened.
 - [checking-locks](checking-locks.md): interleavings, PostgreSQL's isolation specs and verify, for locks and READ COMMITTED.

@@ -2,19 +2,26 @@
 
 use std::fs;
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use interlock_dev::Process;
+use nix::sys::signal::Signal;
 
 use crate::{Group, Session, eventually, wait_until};
 
 /// Processes that are stopped, and so keep their locks, until this is dropped.
-pub struct Stopped(Vec<Pid>);
+pub struct Stopped(Vec<Process>);
 
 impl Stopped {
     pub fn new(pids: impl IntoIterator<Item = i64>) -> Self {
-        let pids: Vec<_> = pids.into_iter().map(|pid| Pid::from_raw(pid as i32)).collect();
-        pids.iter().for_each(|&pid| kill(pid, Signal::SIGSTOP).expect("it is running"));
-        Self(pids)
+        let running = |pid: i64| Process::with_id(pid as i32).expect("it is running");
+        let processes: Vec<_> = pids.into_iter().map(running).collect();
+        processes.iter().for_each(|process| process.signal(Signal::SIGSTOP));
+        Self(processes)
+    }
+
+    /// Those of these backends that still run, each at a moment when it sleeps.
+    fn in_their_sleep(pids: &[String]) -> Self {
+        let running = |pid: &String| Process::with_id(pid.parse().expect("a process id"));
+        Self(pids.iter().filter_map(running).filter(|&it| stop_in_its_sleep(it)).collect())
     }
 
     /// The appliers of these members, which go on storing the log. They should be idle.
@@ -22,8 +29,7 @@ impl Stopped {
         let sql =
             "SELECT pid FROM pg_stat_activity WHERE application_name = 'interlock replicator'";
         let pids: Vec<_> = members.iter().flat_map(|&id| group.operator(id).run(sql)).collect();
-        let pids = pids.iter().map(|pid| Pid::from_raw(pid.parse().expect("a process id")));
-        Self(pids.filter(|&pid| stop_in_its_sleep(pid)).collect())
+        Self::in_their_sleep(&pids)
     }
 
     /// The worker that finishes this member's indexes, at a moment when it holds no lock.
@@ -34,8 +40,7 @@ impl Stopped {
                         AND pid NOT IN (SELECT pid FROM pg_locks WHERE pid IS NOT NULL)";
         eventually(|| {
             let pids = operator.run(idle);
-            let pid = pids.iter().map(|pid| Pid::from_raw(pid.parse().expect("a process id")));
-            let stopped = Self(pid.filter(|&pid| stop_in_its_sleep(pid)).collect());
+            let stopped = Self::in_their_sleep(&pids);
             let is_idle = !stopped.0.is_empty() && operator.run(idle) == pids;
             is_idle.then_some(stopped).ok_or("the worker is busy")
         })
@@ -44,19 +49,19 @@ impl Stopped {
 
 /// A backend that is stopped at work may hold a lightweight lock, and so stop all of PostgreSQL.
 /// Returns false if it has exited, as one does that was opened for a single statement.
-fn stop_in_its_sleep(pid: Pid) -> bool {
-    let read = |name| fs::read_to_string(format!("/proc/{pid}/{name}")).ok();
+fn stop_in_its_sleep(process: Process) -> bool {
+    let read = |name| fs::read_to_string(format!("/proc/{}/{name}", process.pid)).ok();
     let state = || read("stat")?.rsplit_once(") ")?.1.chars().next().filter(|&it| it != 'Z');
     wait_until("an applier is stopped in its sleep", || {
         let call = read("syscall");
         if state() != Some('S') {
             return matches!(state(), None | Some('T'));
         }
-        let _ = kill(pid, Signal::SIGSTOP);
+        process.signal(Signal::SIGSTOP);
         wait_until("it has stopped", || matches!(state(), None | Some('T')));
         let has_slept_on = read("syscall") == call;
         if !has_slept_on {
-            let _ = kill(pid, Signal::SIGCONT);
+            process.signal(Signal::SIGCONT);
         }
         has_slept_on
     });
@@ -81,9 +86,6 @@ impl Group {
 
 impl Drop for Stopped {
     fn drop(&mut self) {
-        // They may have been killed meanwhile.
-        for &pid in &self.0 {
-            let _ = kill(pid, Signal::SIGCONT);
-        }
+        self.0.iter().for_each(|process| process.signal(Signal::SIGCONT));
     }
 }

@@ -99,8 +99,8 @@ fn a_change_waits_for_a_reader_elsewhere_while_other_tables_are_written() {
         .for_each(|id| drop(group.session(id).run("INSERT INTO sale DEFAULT VALUES")));
     assert!(!change.is_answered());
     // Its own member's lock does not keep the reader from writing, but the reservation does.
-    reader.run("INSERT INTO timetable VALUES (2)");
-    reader.fails("COMMIT", "40001");
+    let written = reader.try_run("INSERT INTO timetable VALUES (2)");
+    assert_eq!(written.and_then(|_| reader.try_run("COMMIT")).unwrap_err().code, "40001");
     change.wait().unwrap();
     load.finish(&group);
     assert_timetable(&group, CHANGED);

@@ -6,20 +6,17 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use interlock_dev::Process;
 use interlock_member::admin::Freeze;
 use interlock_tests::{
     Group, Load, Machine, MemberId, State, Stopped, eventually, optimistic_groups, processes_in,
     run, wait_until,
 };
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::sys::signal::Signal;
 
-fn postmaster(group: &Group, id: u64) -> u32 {
-    eventually(|| group.status(id).postgres_pid.ok_or("PostgreSQL is down"))
-}
-
-fn signal(pid: u32, signal: Signal) {
-    kill(Pid::from_raw(pid.cast_signed()), signal).unwrap();
+fn postmaster(group: &Group, id: u64) -> Process {
+    let running = || Process::with_id(group.status(id).postgres_pid?.cast_signed());
+    eventually(|| running().ok_or("PostgreSQL is down"))
 }
 
 #[test]
@@ -28,13 +25,15 @@ fn a_crashed_postgres_is_restarted_and_what_it_forgot_is_replayed() {
     let load = Load::start(&group);
     let id = group.leader();
     let member = group.status(id).pid;
-    let a_backend = || group.session(id).process_id("SELECT pg_backend_pid()") as u32;
-    let victims: [&dyn Fn() -> u32; 2] = [&a_backend, &|| postmaster(&group, id)];
+    let a_backend = || {
+        Process::with_id(group.session(id).process_id("SELECT pg_backend_pid()") as i32).unwrap()
+    };
+    let victims: [&dyn Fn() -> Process; 2] = [&a_backend, &|| postmaster(&group, id)];
     for victim in victims {
         load.wait_for_commits_on(&[id], 50);
         let (before, client) = (postmaster(&group, id), group.session(id));
         let seen = client.number("SELECT count(*) FROM load_receipt");
-        signal(victim(), Signal::SIGKILL);
+        victim().signal(Signal::SIGKILL);
         wait_until("it has a new PostgreSQL", || postmaster(&group, id) != before);
         assert!(client.try_run("SELECT 1").is_err(), "a client outlived its PostgreSQL");
         assert!(group.local(id).number("SELECT count(*) FROM load_receipt") >= seen);
@@ -50,13 +49,13 @@ fn a_hung_postgres_is_reported_and_then_replaced() {
     let load = Load::start(&group);
     let id = group.follower();
     let hung = postmaster(&group, id);
-    signal(hung, Signal::SIGSTOP);
+    hung.signal(Signal::SIGSTOP);
     wait_until("it is not ready", || group.admin(id).get("/ready").is_err());
     load.wait_for_commits_on(&group.others(&[id]), 20);
 
     wait_until("it has a new PostgreSQL", || postmaster(&group, id) != hung);
     load.wait_for_commits_on(&[id], 20);
-    assert!(!Path::new(&format!("/proc/{hung}")).exists());
+    assert!(!hung.is_alive());
     load.finish(&group);
 }
 
@@ -77,7 +76,7 @@ fn a_member_whose_gateway_freezes_is_not_ready_and_restarts_itself() {
             // This pause lasts longer than the freeze that restarts the other member.
             group.pause(paused);
             wait_until("it restarts", || group.log(id).contains("restarting"));
-            wait_until("it is down", || !Path::new(&format!("/proc/{before}")).exists());
+            wait_until("it is down", || !before.is_alive());
             group.resume(paused);
         }
         wait_until("it has a new PostgreSQL", || postmaster(&group, id) != before);
@@ -230,7 +229,7 @@ fn a_member_that_starts_on_a_full_disk_says_so_and_goes_on_once_there_is_room() 
 #[test]
 fn a_first_start_of_postgres_that_runs_out_of_room_is_tried_again() {
     let group = Group::start(1);
-    let real = fs::read_link(format!("/proc/{}/exe", postmaster(&group, 1))).unwrap();
+    let real = fs::read_link(format!("/proc/{}/exe", postmaster(&group, 1).pid)).unwrap();
     group.stop(1);
     let bin_dir = group.data_dir(1).with_file_name("bin");
     let (program, full) = (bin_dir.join("postgres"), bin_dir.join("full"));

@@ -27,6 +27,7 @@ pub use interlock_writeset::MemberId;
 pub use mode::{Mode, Modes, set_locking};
 pub use plan::{Plan, Setting};
 pub use ports::Reservation;
+pub use processes::Process;
 pub use rig::{Disk, DiskFailure, Link, Rig};
 pub use site::Site;
 pub use wait::{map_in_parallel, wait_until};

@@ -59,7 +59,7 @@ impl Process {
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let mut child = spawn_detached(command)?;
         let pid = child.id() as i32;
-        let process = Stat::read(pid).map_or(Self { pid, started_ticks: 0 }, |stat| stat.process);
+        let process = Self::with_id(pid).unwrap_or(Self { pid, started_ticks: 0 });
         if let Err(error) = fs::write(pid_file, format!("{pid} {}\n", process.started_ticks)) {
             child.kill()?;
             return Err(error).context("could not record the member's process");
@@ -67,6 +67,11 @@ impl Process {
         // A caller that lives on, such as a test, must not collect zombies.
         thread::spawn(move || child.wait());
         Ok(process)
+    }
+
+    /// The process that has this id now, if any.
+    pub fn with_id(pid: i32) -> Option<Self> {
+        Stat::read(pid).map(|stat| stat.process)
     }
 
     /// The process that `pid_file` records, if it still runs.
@@ -89,9 +94,11 @@ impl Process {
         self.state() == Some('T')
     }
 
+    /// Does nothing if it has exited, since another process may have its id by now.
     pub fn signal(self, signal: Signal) {
-        // It may have exited by itself meanwhile, which is no reason to spare the others.
-        let _ = signal::kill(Pid::from_raw(self.pid), signal);
+        if self.is_alive() {
+            let _ = signal::kill(Pid::from_raw(self.pid), signal);
+        }
     }
 
     pub fn wait_for_exit(self) -> Result<()> {
