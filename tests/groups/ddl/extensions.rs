@@ -47,6 +47,17 @@ fn a_scheduler_whose_jobs_would_never_run_is_refused() {
     let root = group.superuser(1);
     root.fails("CREATE EXTENSION pg_cron", "0A000");
     assert_eq!(root.value("SELECT to_regnamespace('cron') IS NULL"), "t");
+
+    // An older build installed it. These stand for what that left.
+    root.run(
+        "CREATE FUNCTION schedule(text, text) RETURNS int8 LANGUAGE c AS '$libdir/pg_cron', 'cron_schedule';
+         CREATE FUNCTION reload() RETURNS trigger LANGUAGE c AS '$libdir/pg_cron', 'cron_job_cache_invalidate';
+         CREATE TABLE job (command text);
+         CREATE TRIGGER reload AFTER INSERT ON job EXECUTE FUNCTION reload()",
+    );
+    root.fails("SELECT schedule('* * * * *', 'SELECT')", "0A000");
+    root.fails("INSERT INTO job VALUES ('SELECT')", "0A000");
+    root.run("DROP TABLE job; DROP FUNCTION schedule, reload");
 }
 
 /// A PostgreSQL of one member's own, whose files are links to the machine's. The server finds
