@@ -262,16 +262,32 @@ impl Group {
     /// afterwards see its effect, because their first transaction is synchronized.
     #[track_caller]
     pub fn run(&self, sql: &str) -> Vec<String> {
-        let is_online = |id: &u64| self.state(*id) == Some(State::Online);
-        let id = eventually(|| self.members().into_iter().find(is_online).ok_or("none is online"));
-        self.session(id).run(sql)
+        self.session(self.first_online()).run(sql)
     }
 
     /// From now on, new sessions neither hold up a table lock of the group nor wait for one, as if that had
     /// been lost. Only their claims protect them, and a job's trial waits for their locks.
     #[track_caller]
     pub fn lose_table_locks(&self) {
+        self.allow_lost_table_locks();
         self.run("ALTER DATABASE interlock SET interlock.rehearse_lost_table_locks = on");
+    }
+
+    /// Lets every session set `interlock.rehearse_lost_table_locks`.
+    #[track_caller]
+    pub fn allow_lost_table_locks(&self) {
+        let grant = "GRANT SET ON PARAMETER interlock.rehearse_lost_table_locks TO PUBLIC";
+        self.superuser(self.first_online()).run(grant);
+        // A session that is already open may not wait for its member to catch up.
+        for id in self.members().into_iter().filter(|&id| self.state(id) == Some(State::Online)) {
+            self.synchronized(id).run("SELECT FROM pg_parameter_acl");
+        }
+    }
+
+    #[track_caller]
+    fn first_online(&self) -> u64 {
+        let is_online = |id: &u64| self.state(*id) == Some(State::Online);
+        eventually(|| self.members().into_iter().find(is_online).ok_or("none is online"))
     }
 
     faults!(kill, cut_power, kill_postgres, stop, pause, resume, wipe);

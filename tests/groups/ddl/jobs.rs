@@ -25,6 +25,7 @@ fn jobs(group: &Group, member: u64) -> Vec<JobStatus> {
 }
 
 fn reading(group: &Group, member: u64) -> Session {
+    group.allow_lost_table_locks();
     let reader = group.synchronized(member);
     reader.run(&format!("BEGIN; {UNSEEN}; SELECT FROM timetable"));
     reader

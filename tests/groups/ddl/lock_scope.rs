@@ -87,6 +87,7 @@ fn a_change_that_waits_for_its_lock_stops_nobody() {
 #[test]
 fn a_check_of_a_foreign_key_loses_only_to_locks_that_would_stop_it() {
     let group = start();
+    group.allow_lost_table_locks();
     group.run(
         "CREATE TABLE station (id int UNIQUE, code int); INSERT INTO station VALUES (1, 1);
          ALTER TABLE ticket ADD station int REFERENCES station (id)",
@@ -284,6 +285,7 @@ fn a_migration_that_waits_for_a_reader_does_not_hold_up_a_rewrite_of_pg_type() {
 #[test]
 fn a_rewrite_of_pg_type_is_refused_while_a_replay_has_its_index() {
     let group = start();
+    group.allow_lost_table_locks();
     let (reader, changer) =
         (begin(&group, 2, &format!("{UNSEEN}; TABLE train")), client(&group, 1));
     let change = changer.send("ALTER TABLE train ADD seats int");

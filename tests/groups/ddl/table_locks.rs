@@ -193,6 +193,7 @@ fn a_new_function_with_other_rights_or_settings_is_not_given_old_rows() {
 #[test]
 fn a_statement_that_waits_for_a_parent_finds_its_new_partition() {
     let group = start();
+    group.allow_lost_table_locks();
     group.run(
         "CREATE TABLE payment (day int) PARTITION BY LIST (day);
          CREATE TABLE rest PARTITION OF payment DEFAULT; INSERT INTO payment VALUES (2)",
@@ -249,6 +250,7 @@ fn a_value_from_before_the_snapshot_moved_cannot_break_a_new_constraint() {
 #[test]
 fn a_writer_loses_to_the_locks_that_would_have_waited_for_it() {
     let group = start();
+    group.allow_lost_table_locks();
     group.run(
         "CREATE TABLE payment (id int) PARTITION BY LIST (id);
          CREATE TABLE payments PARTITION OF payment DEFAULT; CREATE VIEW tariff AS TABLE fare",
@@ -293,6 +295,7 @@ fn a_refresh_does_not_replace_a_newer_one() {
 #[test]
 fn setval_under_a_table_lock_stands_only_if_the_lock_did() {
     let group = start();
+    group.allow_lost_table_locks();
     group.run("CREATE TABLE ticket (number serial UNIQUE); INSERT INTO ticket DEFAULT VALUES");
     let repair = "LOCK ticket IN EXCLUSIVE MODE; SELECT setval('ticket_number_seq', max(number)) FROM ticket";
     let issue = "INSERT INTO ticket DEFAULT VALUES";

@@ -73,6 +73,7 @@ fn a_backend_that_blocks_an_applier_is_named() {
 fn the_holders_of_a_fence_and_of_a_reservation_are_named() {
     optimistic_groups();
     let group = start(&["replication.fence_max_ms=600000"]);
+    group.allow_lost_table_locks();
     let (seller, migrator, reader) = (group.session(1), group.session(2), group.session(3));
     seller.run("SET interlock.retries = 1000");
     reader.run(&format!("BEGIN; {}; SELECT FROM seat", crate::transactions::plain_locks::UNSEEN));

@@ -90,3 +90,21 @@ fn the_owner_still_manages_ordinary_roles_and_they_do_not_manage_it() {
     desk.run("CREATE ROLE kiosk; ALTER ROLE kiosk PASSWORD 'k'; DROP ROLE kiosk");
     desk.fails("ALTER ROLE app PASSWORD 'mine'", "42501");
 }
+
+#[test]
+fn only_a_superuser_rehearses_a_fault() {
+    let group = Group::in_mode(Mode::Default, 1);
+    let (admin, owner) = (group.superuser(1), group.session(1));
+    let names = admin.run("SELECT name FROM pg_settings WHERE name LIKE 'interlock.rehearse%'");
+    assert!(names.len() >= 3, "{names:?}");
+    for name in names {
+        for way in ["SET", "ALTER ROLE app SET", "ALTER DATABASE interlock SET"] {
+            let is_of_session = name == "interlock.rehearse_lost_table_locks";
+            owner.fails(
+                &format!("{way} {name} = on"),
+                if is_of_session { "42501" } else { "55P02" },
+            );
+        }
+    }
+    admin.run("SET interlock.rehearse_lost_table_locks = on");
+}

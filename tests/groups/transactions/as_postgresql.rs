@@ -477,7 +477,8 @@ fn a_writer_with_leased_values_waits_for_an_open_change_of_its_sequence() {
 
 #[test]
 fn a_writer_that_drew_before_a_change_of_its_sequence_is_told_so() {
-    let (_group, ann, bob) = start("on", "CREATE TABLE ticket (number serial)");
+    let (group, ann, bob) = start("on", "CREATE TABLE ticket (number serial)");
+    group.allow_lost_table_locks();
     [&ann, &bob].iter().for_each(|it| drop(it.run("SET interlock.rehearse_lost_table_locks = on")));
     bob.run("BEGIN; INSERT INTO ticket DEFAULT VALUES");
     ann.run("BEGIN; ALTER SEQUENCE ticket_number_seq INCREMENT BY 1; TABLE ticket");

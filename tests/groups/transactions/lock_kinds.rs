@@ -323,6 +323,7 @@ fn a_schema_change_that_waits_for_another_members_row_lock_stops_nobody() {
 #[test]
 fn a_commit_that_waits_out_a_fence_does_not_overlook_the_next_holder_of_its_locks() {
     let (group, [ann, bob]) = start("off");
+    group.allow_lost_table_locks();
     ann.run("SET interlock.optimistic = on");
     group.run("CREATE TABLE note (n int)");
     let (clerk, fencer) = (group.synchronized(3), group.synchronized(3));
@@ -340,6 +341,7 @@ fn a_commit_that_waits_out_a_fence_does_not_overlook_the_next_holder_of_its_lock
 #[test]
 fn a_holder_whose_locks_nobody_has_used_waits_out_a_fence() {
     let (group, [ann, _]) = start("off");
+    group.allow_lost_table_locks();
     ann.run("SET interlock.optimistic = on");
     group.run("CREATE TABLE note (n int)");
     let (clerk, fencer) = (group.synchronized(3), group.synchronized(3));
@@ -360,6 +362,7 @@ fn a_holder_whose_locks_nobody_has_used_waits_out_a_fence() {
 fn a_job_does_not_commit_once_its_row_or_table_has_gone_to_another() {
     for hers in [ROW, &lock("SHARE UPDATE EXCLUSIVE")] {
         let (group, [ann, bob]) = start("off");
+        group.allow_lost_table_locks();
         group.run("CREATE TABLE station (id int)");
         let readers = [2, 3].map(|id| group.synchronized(id));
         readers

@@ -48,7 +48,8 @@ fn plain_writes_and_table_locks_take_turns() {
 
 #[test]
 fn only_the_plain_statements_that_are_in_its_way_keep_a_table_lock_out() {
-    let (_group, [ann, bob]) = start("off");
+    let (group, [ann, bob]) = start("off");
+    group.allow_lost_table_locks();
     for (hers, mode, is_free) in [
         ("TABLE series", "ACCESS EXCLUSIVE", false),
         ("TABLE series", "EXCLUSIVE", true),

@@ -28,7 +28,7 @@ static HAS_BORROWED: Local<bool> = Local::new(false);
 // On, the session's transactions neither hold up another member's table lock nor wait for it, as if that
 // had been lost with an eviction. It is off because they then get `40001` where they could have waited.
 // Turn it on to test that the claims alone keep the data right, or to hold a job open. There is no gain to
-// measure. See `journal/table-locks-on-every-member.md`.
+// measure. It takes a superuser, since it makes others lose too. See `journal/table-locks-on-every-member.md`.
 static mut REHEARSES: bool = false;
 
 pub fn define() {
@@ -46,7 +46,7 @@ pub fn define() {
             c"".as_ptr(),
             &raw mut REHEARSES,
             false,
-            pg_sys::GucContext::PGC_USERSET,
+            pg_sys::GucContext::PGC_SUSET,
             0,
             None,
             Some(assigned),
