@@ -18,7 +18,7 @@ use crate::pg::sys::unguarded::{
     standard_planner,
 };
 use crate::pg::{link, rethrow};
-use crate::session::local_ids::system_columns;
+use crate::session::local_ids::{addresses, system_columns};
 use crate::tuning::{executors, memory, small_tables, wal_writer};
 use crate::{locks, schema, sequences, session};
 
@@ -323,6 +323,7 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
         || sandbox::needs_hook(function)
         || session::fixed_path::of(function).is_some()
         || oid_watch::forbids_inlining(function)
+        || system_columns::forbids_inlining(function)
         || PREVIOUS.get().needs_call_hook.is_some_and(asks)
 }
 
@@ -411,8 +412,8 @@ unsafe extern "C-unwind" fn planner(
         let was_planning = session::IS_PLANNING.with(|it| std::mem::replace(it, true));
         let news = schema::claims::outdated_plans::news_count();
         let guarded_calls = session::guarded_calls();
-        let plan =
-            PREVIOUS.get().planner.unwrap_or(standard_planner)(query, source, options, params);
+        let next = PREVIOUS.get().planner.unwrap_or(standard_planner);
+        let plan = system_columns.plan(query, |query| next(query, source, options, params));
         session::IS_PLANNING.set(was_planning);
         (*plan).dependsOnRole |= session::guarded_calls() != guarded_calls;
         schema::claims::outdated_plans::after_planning(news);
@@ -422,7 +423,7 @@ unsafe extern "C-unwind" fn planner(
         pg_sys::panic::pgrx_extern_c_guard(|| {
             schema::claims::named_tables::after_planning(&*plan, source, !params.is_null());
             schema::claims::named_tables::complete(&mut *plan, named);
-            system_columns::mark(&mut *plan, system_columns);
+            crate::pg::compat::interpret_if_replaced(&mut *plan);
         });
         if is_marked {
             pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::mark(plan));
@@ -501,11 +502,13 @@ unsafe extern "C-unwind" fn executor_run(
         let execute = move |query| {
             running::around(query, is_exhaustive, || next(query, direction, count, once))
         };
-        if rerun::before_run(query, direction, is_last) {
-            rethrow::hook(|| rerun::run(query, execute));
-        } else {
-            execute(query);
-        }
+        addresses::record_result(query, || {
+            if rerun::before_run(query, direction, is_last) {
+                rethrow::hook(|| rerun::run(query, execute));
+            } else {
+                execute(query);
+            }
+        });
         // The portal of a query that only locks is not finished until it is dropped, perhaps by the COMMIT.
         let plan = &*(*query).plannedstmt;
         if plan.commandType == pg_sys::CmdType::CMD_SELECT && !plan.hasModifyingCTE {

@@ -142,6 +142,178 @@ fn a_ctid_finds_rows_only_in_the_transaction_that_read_it() {
 }
 
 #[test]
+fn a_ctid_from_another_member_is_refused_whatever_else_the_transaction_has_read() {
+    let (group, session) = start(2);
+    let address = session.value("SELECT ctid FROM fare WHERE id = 1");
+    session.run(
+        "CREATE TABLE saved AS SELECT ctid AS address, ctid::text AS spelled FROM fare WHERE id = 1;
+         CREATE VIEW placed AS SELECT ctid AS address, ctid::text AS spelled, id FROM fare;
+         CREATE FUNCTION at(tid) RETURNS SETOF fare STABLE LANGUAGE sql AS 'SELECT * FROM fare WHERE ctid = $1';
+         CREATE FUNCTION is_at(tid, text) RETURNS bool STABLE LANGUAGE sql AS 'SELECT $1 = $2::tid';
+         CREATE FUNCTION parsed(text) RETURNS tid LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+         CREATE TABLE request (address tid);
+         CREATE FUNCTION serve() RETURNS trigger LANGUAGE plpgsql AS
+             'BEGIN DELETE FROM fare WHERE ctid = NEW.address; RETURN NULL; END';
+         CREATE TRIGGER serve BEFORE INSERT ON request FOR EACH ROW EXECUTE FUNCTION serve()",
+    );
+    let other = group.synchronized(2);
+    for read in [
+        "SELECT ctid FROM fare WHERE false",
+        "SELECT ctid FROM fare ORDER BY id OFFSET 1",
+        "SELECT max(ctid) FROM fare",
+        "SELECT id FROM fare WHERE ctid IN (SELECT ctid FROM fare) ORDER BY ctid",
+        "SELECT ctid FROM saved",
+        "SELECT ctid, 'ADDRESS' FROM fare WHERE id = 2",
+    ] {
+        for using in [
+            "DELETE FROM fare WHERE ctid = 'ADDRESS'",
+            "DELETE FROM fare USING saved WHERE fare.ctid = 'ADDRESS' RETURNING saved.ctid",
+            "DELETE FROM fare USING saved WHERE fare.ctid = address",
+            "DELETE FROM fare WHERE ctid::text IN (SELECT spelled FROM saved)",
+            "DELETE FROM fare WHERE ctid::text LIKE 'ADDRESS%'",
+            "DELETE FROM fare WHERE ctid IN (SELECT max(ctid) FROM fare UNION SELECT 'ADDRESS')",
+            r#"DELETE FROM fare USING json_to_record('{"a": "ADDRESS"}') j (a tid) WHERE ctid = a"#,
+            "DELETE FROM fare WHERE ctid = parsed('ADDRESS')",
+            "DELETE FROM fare WHERE is_at(ctid, 'ADDRESS')",
+            "SELECT ctid FROM fare WHERE ctid = coalesce('ADDRESS', ctid)",
+            "SELECT id FROM placed WHERE address = 'ADDRESS'",
+            "SELECT id FROM placed WHERE spelled = 'ADDRESS'",
+            "SELECT * FROM at('ADDRESS')",
+            "INSERT INTO request VALUES ('ADDRESS')",
+        ] {
+            other.run(&format!("BEGIN; {read}").replace("ADDRESS", &address));
+            refused(&other, &using.replace("ADDRESS", &address));
+        }
+    }
+}
+
+#[test]
+fn a_ctid_comes_back_however_its_transaction_was_given_it() {
+    let (_group, session) = start(1);
+    session.run(
+        "CREATE VIEW placed AS SELECT ctid AS address, id FROM fare;
+         CREATE FUNCTION place_of(int) RETURNS SETOF tid STABLE LANGUAGE sql AS 'SELECT ctid FROM fare WHERE id = $1';
+         CREATE FUNCTION at(tid) RETURNS SETOF fare STABLE LANGUAGE sql AS 'SELECT * FROM fare WHERE ctid = $1'",
+    );
+    let address = session.value("SELECT ctid FROM fare WHERE id = 3");
+    for read in [
+        "SELECT ctid FROM fare WHERE id = 3 FOR UPDATE SKIP LOCKED",
+        "SELECT id, ctid::text FROM fare",
+        "SELECT array_agg(ctid) FROM fare GROUP BY price",
+        "SELECT json_agg(placed) FROM placed",
+        "SELECT NULL UNION SELECT address FROM placed",
+        "SELECT * FROM place_of(3)",
+        "DECLARE places CURSOR FOR SELECT ctid FROM fare ORDER BY id; FETCH 3 places",
+        "CREATE TEMP TABLE kept (address tid); INSERT INTO kept SELECT ctid FROM fare",
+    ] {
+        session.run(&format!("BEGIN; {read}"));
+        for using in [
+            "SELECT id FROM fare WHERE ctid::text = 'ADDRESS'",
+            "SELECT id FROM fare WHERE ctid = ANY (ARRAY['ADDRESS']::text[]::tid[])",
+            "SELECT id FROM placed JOIN unnest(ARRAY['ADDRESS'::tid]) address USING (address)",
+            "SELECT id FROM at('ADDRESS')",
+            "DELETE FROM fare WHERE ctid = 'ADDRESS' RETURNING id",
+        ] {
+            assert_eq!(session.run(&using.replace("ADDRESS", &address)), ["3"], "{read}; {using}");
+        }
+        session.run("ROLLBACK");
+    }
+    let plan = session
+        .run("SET enable_seqscan = off; EXPLAIN (COSTS OFF) SELECT FROM fare WHERE ctid = '(0,3)'");
+    assert_eq!(plan[0], "Tid Scan on fare");
+
+    // A plan that is kept checks each of its parameters.
+    session.run("SET plan_cache_mode = force_generic_plan");
+    session.run(
+        "BEGIN; PREPARE find (tid) AS SELECT id FROM fare WHERE ctid = $1; SELECT place_of(3)",
+    );
+    (0..3).for_each(|_| assert_eq!(session.run(&format!("EXECUTE find ('{address}')")), ["3"]));
+    refused(&session, "EXECUTE find ('(0,1)')");
+}
+
+#[test]
+fn the_usual_ways_to_delete_by_ctid_work() {
+    let (group, session) = start(2);
+    session.run(
+        "CREATE FUNCTION remove(address tid) RETURNS void LANGUAGE sql AS 'DELETE FROM fare WHERE ctid = $1';
+         CREATE VIEW placed AS SELECT ctid AS address, id FROM fare;
+         CREATE FUNCTION instead() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM remove(OLD.address); RETURN OLD; END';
+         CREATE TRIGGER instead INSTEAD OF DELETE ON placed FOR EACH ROW EXECUTE FUNCTION instead();
+         CREATE FUNCTION after() RETURNS trigger LANGUAGE plpgsql AS
+             'BEGIN PERFORM remove(OLD.ctid), remove(NEW.ctid); RETURN NEW; END';
+         CREATE TRIGGER after AFTER UPDATE ON fare FOR EACH ROW EXECUTE FUNCTION after();
+         CREATE TABLE parts (id int) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parts DEFAULT;
+         INSERT INTO parts VALUES (1)",
+    );
+    for (id, sql) in (1..).zip([
+        "DELETE FROM fare WHERE ctid IN (SELECT ctid FROM fare ORDER BY id LIMIT 1 FOR UPDATE)",
+        "WITH first AS (SELECT ctid FROM fare WHERE id = 2) DELETE FROM fare USING first WHERE fare.ctid = first.ctid",
+        "WITH RECURSIVE walk (at) AS (SELECT ctid FROM fare WHERE id = 3 UNION SELECT ctid FROM fare, walk WHERE ctid = at)
+         DELETE FROM fare WHERE ctid IN (SELECT a FROM unnest(ARRAY(TABLE walk)) a)",
+        "SELECT remove(address => ctid) FROM fare WHERE id = 4",
+        "DELETE FROM placed WHERE id = 5",
+        "UPDATE fare SET price = 1 WHERE id = 6",
+        "DO $$ DECLARE r record; BEGIN FOR r IN SELECT ctid, * FROM fare WHERE id = 7 LOOP
+             EXECUTE format('DELETE FROM fare WHERE ctid = %L', r.ctid); END LOOP; END $$",
+        "DO $$ DECLARE c CURSOR FOR SELECT ctid FROM fare WHERE id = 8 FOR UPDATE; BEGIN
+             FOR r IN c LOOP DELETE FROM fare WHERE CURRENT OF c; END LOOP; END $$",
+    ]) {
+        session.run(sql);
+        assert_eq!(session.value("SELECT min(id), count(*) FROM fare"), format!("{}|{}", id + 1, 9 - id));
+    }
+    for (read, used) in [("parts", "part"), ("part", "parts")] {
+        let address = session.value(&format!("BEGIN; SELECT ctid FROM {read}"));
+        assert_eq!(
+            session.run(&format!("SELECT id FROM {used} WHERE ctid = '{address}'; COMMIT")),
+            ["1"]
+        );
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_transaction_forgets_its_oldest_addresses_rather_than_grow() {
+    let (_group, session) = start(1);
+    let oldest = session.value("BEGIN; SELECT ctid FROM fare WHERE id = 1");
+    // This gives it an address on each of 900,000 pages, without a table of that size.
+    session.run(
+        "DO $$ BEGIN PERFORM replace(ctid::text, '(0', '(' || page) FROM fare, generate_series(1, 900000) page
+                     WHERE id = 2; END $$",
+    );
+    session.run("SELECT FROM fare WHERE ctid IN ('(500001,2)', '(900000,2)')");
+    refused(&session, &format!("SELECT FROM fare WHERE ctid = '{oldest}'"));
+}
+
+#[test]
+fn an_inlined_function_is_held_to_the_rules_for_stamps() {
+    let (_group, session) = start(1);
+    let define = |column: &str| {
+        session.run(&format!(
+            "CREATE OR REPLACE FUNCTION stamps() RETURNS SETOF text STABLE LANGUAGE sql AS 'SELECT {column}::text FROM fare'"
+        ))
+    };
+    for column in ["xmin", "xmax", "cmin", "cmax"] {
+        define(column);
+        refused(&session, "SELECT * FROM stamps()");
+        refused(&session, "SELECT ctid, stamps FROM fare, stamps()");
+    }
+    define("age(xmin)");
+    assert_eq!(session.number("SELECT count(*) FROM stamps()"), 9);
+    define("tableoid");
+    assert!(session.value("EXPLAIN SELECT * FROM stamps()").contains(" on fare"));
+}
+
+#[test]
+fn a_compiled_query_gets_no_local_ids_either() {
+    let (_group, session) = start(1);
+    let pid = session.value("SELECT pg_backend_pid()");
+    session.run("SET jit = on; SET jit_above_cost = 0");
+    assert_eq!(session.value("SELECT pg_backend_pid()"), pid);
+    refused(&session, "UPDATE fare SET price = txid_current()");
+    refused(&session, "DELETE FROM fare WHERE ctid = '(0,1)'");
+}
+
+#[test]
 fn an_exported_snapshot_stays_on_its_member() {
     let (group, exporter) = start(2);
     let name = exporter.value("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()");

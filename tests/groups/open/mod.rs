@@ -4,7 +4,6 @@
 mod default_mode;
 mod disks;
 mod hangs;
-mod local_ids;
 mod read_committed;
 mod recovery;
 

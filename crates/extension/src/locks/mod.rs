@@ -7,7 +7,7 @@ mod deputy;
 pub mod first_writer;
 pub mod heap;
 mod held;
-mod local;
+pub mod local;
 mod pages;
 pub mod pings;
 mod queues;

@@ -71,6 +71,7 @@ tagged! {
     IndexStmt T_IndexStmt
     LockStmt T_LockStmt
     MinMaxExpr T_MinMaxExpr
+    NamedArgExpr T_NamedArgExpr
     NextValueExpr T_NextValueExpr
     OpExpr T_OpExpr
     Param T_Param
@@ -88,6 +89,7 @@ tagged! {
     RenameStmt T_RenameStmt
     RoleSpec T_RoleSpec
     RuleStmt T_RuleStmt
+    ScalarArrayOpExpr T_ScalarArrayOpExpr
     String T_String
     SubLink T_SubLink
     TableLikeClause T_TableLikeClause

@@ -84,7 +84,7 @@ unsafe extern "C-unwind" fn draws(node: *mut Node, context: *mut c_void) -> bool
 unsafe extern "C-unwind" fn with_calls(node: *mut Node, _context: *mut c_void) -> *mut Node {
     match Tree(node).get() {
         Some(draw) => call_for(draw).0,
-        None => compat::mutate_children(node, with_calls),
+        None => compat::mutate_children(node, with_calls, std::ptr::null_mut()),
     }
 }
 

@@ -79,6 +79,27 @@ pub fn use_shared_counters() {
     }
 }
 
+static REPLACED_BUILTINS: Local<Vec<u32>> = Local::new(Vec::new());
+
+/// Keeps a plan from being compiled if it may call a function that [`replace_builtin`] has replaced.
+/// Compiled code finds a function by its symbol, and so would call the original.
+pub fn interpret_if_replaced(plan: &mut pg_sys::PlannedStmt) {
+    if plan.jitFlags == 0 {
+        return;
+    }
+    // PostgreSQL has no walk over all of a plan's expressions, but it can print them.
+    // SAFETY: a plan is a node.
+    let text =
+        crate::pg::tree::word(unsafe { pg_sys::nodeToString(std::ptr::from_mut(plan).cast()) });
+    let mut called = text.split("funcid ").filter_map(|it| it.split_once(' ')?.0.parse().ok());
+    // A domain's checks are not in the plan, but are compiled with it.
+    if text.contains("{COERCETODOMAIN ")
+        || REPLACED_BUILTINS.with(|all| called.any(|it| all.contains(&it)))
+    {
+        plan.jitFlags = 0;
+    }
+}
+
 /// Has this process call `new` wherever it would call a built-in function through `fmgr`.
 ///
 /// # Safety
@@ -88,6 +109,7 @@ pub unsafe fn replace_builtin(
     new: unsafe extern "C-unwind" fn(pg_sys::FunctionCallInfo) -> pg_sys::Datum,
 ) -> std::io::Result<()> {
     let entry = builtin(function).ok_or(std::io::ErrorKind::NotFound)?;
+    REPLACED_BUILTINS.with(|all| all.push(function));
     // SAFETY: as the caller promises, and PostgreSQL has one thread.
     unsafe { crate::pg::constant::replace(&raw const (*entry).func, Some(new)).map(drop) }
 }

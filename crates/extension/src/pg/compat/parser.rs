@@ -1,15 +1,20 @@
 //! The lexer, and walks over a tree.
 
 use std::ffi::{c_char, c_int, c_void};
-use std::ptr::null_mut;
 
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self};
 
+use crate::pg::tree::Tree;
+
 pub type Mutator = unsafe extern "C-unwind" fn(*mut pg_sys::Node, *mut c_void) -> *mut pg_sys::Node;
 
 /// Copies an expression or a query, with `mutator` applied to each child.
-pub fn mutate_children(node: *mut pg_sys::Node, mutator: Mutator) -> *mut pg_sys::Node {
+pub fn mutate_children(
+    node: *mut pg_sys::Node,
+    mutator: Mutator,
+    context: *mut c_void,
+) -> *mut pg_sys::Node {
     #[cfg(pg_before = "16")]
     use pg_sys::{expression_tree_mutator, query_tree_mutator};
     #[cfg(not(pg_before = "16"))]
@@ -25,11 +30,24 @@ pub fn mutate_children(node: *mut pg_sys::Node, mutator: Mutator) -> *mut pg_sys
             unsafe extern "C-unwind" fn() -> *mut pg_sys::Node,
         >(mutator);
         if pgrx::is_a(node, pg_sys::NodeTag::T_Query) {
-            query_tree_mutator(node.cast(), Some(mutator), null_mut(), 0).cast()
+            query_tree_mutator(node.cast(), Some(mutator), context, 0).cast()
         } else {
-            expression_tree_mutator(node, Some(mutator), null_mut())
+            expression_tree_mutator(node, Some(mutator), context)
         }
     }
+}
+
+/// The nodes directly within an expression or a list.
+pub fn children(node: Tree) -> Vec<Tree> {
+    unsafe extern "C-unwind" fn collect(child: *mut pg_sys::Node, all: *mut c_void) -> bool {
+        // SAFETY: the context is the vector below.
+        unsafe { (*all.cast::<Vec<Tree>>()).push(Tree(child)) };
+        false
+    }
+    let mut all = Vec::new();
+    // SAFETY: the walker passes that context on.
+    unsafe { pg_sys::expression_tree_walker(node.0, Some(collect), (&raw mut all).cast()) };
+    all
 }
 
 /// What the lexer makes of a piece of text.

@@ -4,6 +4,7 @@
 //! and come back meaning something else. README.md has the rules.
 
 mod activity;
+pub mod addresses;
 mod holders;
 mod lock_views;
 pub mod pids;
@@ -39,6 +40,7 @@ pub fn install() {
     let wrappers = [
         pids::WRAPPERS,
         activity::WRAPPERS,
+        addresses::WRAPPERS,
         lock_views::WRAPPERS,
         snapshots::WRAPPERS,
         transaction_ids::WRAPPERS,
@@ -60,5 +62,6 @@ pub fn after_transaction(committed: bool) {
     pids::after_transaction();
     lock_views::after_transaction();
     crate::capture::transaction::local_values::after_transaction();
-    system_columns::after_transaction(committed);
+    system_columns::after_transaction();
+    addresses::after_transaction(committed);
 }

@@ -6,7 +6,7 @@
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use pgrx::{FromDatum, IntoDatum, pg_guard};
 
-use super::{Builtin, system_columns};
+use super::{Builtin, addresses};
 use crate::pg::backend::{Local, random};
 use crate::pg::error::refuse;
 use crate::pg::tree::{c_text, each, word};
@@ -30,13 +30,13 @@ fn suffix() -> String {
 unsafe extern "C-unwind" fn export_snapshot(call: FunctionCallInfo) -> Datum {
     // SAFETY: PostgreSQL made the call record, and the function returns text.
     let name = unsafe { String::from_datum(pg_sys::pg_export_snapshot(call), false) };
-    system_columns::note_shared_snapshot();
+    addresses::note_shared_snapshot();
     (name.unwrap_or_default() + &suffix()).into_datum().expect("a string is never null")
 }
 
 /// Puts PostgreSQL's own name into a `SET TRANSACTION SNAPSHOT`, or refuses another server's.
 pub fn before_import(set: &pg_sys::VariableSetStmt) {
-    system_columns::note_shared_snapshot();
+    addresses::note_shared_snapshot();
     for argument in each(set.args) {
         argument.edit(|constant: &mut pg_sys::A_Const| {
             // SAFETY: the grammar takes only a string here.

@@ -1,4 +1,4 @@
-//! Refuses the uses of `xmin`, `xmax`, `cmin`, `cmax` and `ctid` that cannot be right in a group.
+//! Refuses the uses of `xmin`, `xmax`, `cmin` and `cmax` that cannot be right in a group, and finds those of `ctid`.
 //!
 //! Every member stores its own copy of a row, under its own transaction id and at its own address. So does
 //! the member that wrote it, once it commits. Catalogs and temporary tables are not copied in that way.
@@ -11,68 +11,63 @@ use std::ffi::c_void;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Node, NodeTag, Oid, PlanInvalItem};
 
+use super::addresses::probes;
 use super::transaction_ids::{ONLY_COMPARED, is_own_id};
-use crate::capture::transaction::in_place;
 use crate::pg::backend::{Local, pointers};
-use crate::pg::catalog::Class;
+use crate::pg::catalog::{self, Class, SQL_LANGUAGE};
 use crate::pg::error::refuse;
 use crate::pg::tree::{Tree, all, append, each, make};
 
-const CTID: i16 = pg_sys::SelfItemPointerAttributeNumber as i16;
+pub(super) const CTID: i16 = pg_sys::SelfItemPointerAttributeNumber as i16;
 const XMIN: i16 = pg_sys::MinTransactionIdAttributeNumber as i16;
 
 /// The columns that tell of transactions, by their numbers.
 const STAMPS: [(i16, &str); 4] = [(XMIN, "xmin"), (-3, "cmin"), (-4, "xmax"), (-5, "cmax")];
 
 /// A finding travels among a plan's dependencies, which are copied and cached with it. Its cache is
-/// negative, so that nothing invalidates it: a stamp's column number, or one of these. Its hash is the table.
-const READS_CTID: i32 = CTID as i32;
-const GIVEN_CTID: i32 = -100;
-/// The query uses a stamp, rightly. It names no table.
-const RIGHT_USE: i32 = -101;
+/// negative, so that nothing invalidates it, and its hash is the table. The cache is a stamp's column number, or
+/// counts down from this one for the columns of the result that hold addresses.
+const FIRST_RESULT_COLUMN: i32 = -100;
 
-/// The tables whose addresses this transaction has read, and so may be given back.
-static ADDRESSED: Local<Vec<Oid>> = Local::new(Vec::new());
+/// An error may leave it set until the transaction ends, which costs only speed.
+static FORBIDS_INLINING: Local<bool> = Local::new(false);
 
-/// Sessions that share a snapshot are on one member, and may share addresses too.
-static SHARES_SNAPSHOT: Local<bool> = Local::new(false);
+/// What [`examine`] has found in a query.
+#[derive(Clone, Copy)]
+pub struct Findings {
+    items: *mut pg_sys::List,
+    /// A copy of the query, if the planner may put the body of a function in its `FROM`.
+    spare: Option<Tree>,
+}
 
 /// The state of a walk over one statement.
 #[derive(Default)]
 struct Examination {
     /// The queries around the node, the innermost last.
     queries: Vec<*const pg_sys::Query>,
-    clause: Clause,
+    is_in_returning: bool,
     stamps: Vec<(i16, Oid)>,
-    has_right_use: bool,
     addressed: Vec<Oid>,
-    /// It has an address that it does not read from a row itself.
-    has_given_address: bool,
+    may_inline: bool,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Clause {
-    Condition,
-    Returning,
-    #[default]
-    Other,
-}
-
-/// Examines a query that is about to be planned, and returns the findings for [`mark`].
+/// Examines a query that is about to be planned, and adds probes to it if it mentions a `ctid`.
 ///
 /// # Safety
 /// `query` is the planner's argument.
-pub unsafe fn examine(query: *mut pg_sys::Query) -> *mut pg_sys::List {
+pub unsafe fn examine(query: *mut pg_sys::Query) -> Findings {
     let mut walk = Examination::default();
     if crate::session::is_from_gateway() {
         // SAFETY: as the caller promises.
         unsafe { walk.query(query) };
     }
-    let use_of_ctid = if walk.has_given_address { GIVEN_CTID } else { READS_CTID };
+    // SAFETY: the planner may change its argument.
+    let probed = (!walk.addressed.is_empty()).then(|| unsafe { &mut *query });
+    let columns = probed.into_iter().flat_map(|it| probes::add(it, &walk.addressed));
+    let columns = columns.map(|(at, table)| (FIRST_RESULT_COLUMN - at as i32, table));
     let stamps = walk.stamps.iter().map(|&(column, table)| (i32::from(column), table));
-    let addresses = walk.addressed.iter().map(|&table| (use_of_ctid, table));
-    let right_use = walk.has_right_use.then_some((RIGHT_USE, Oid::INVALID));
-    stamps.chain(addresses).chain(right_use).fold(std::ptr::null_mut(), add_finding)
+    let items = stamps.chain(columns).fold(std::ptr::null_mut(), add_finding);
+    Findings { items, spare: walk.may_inline.then(|| Tree::of(query).copy()) }
 }
 
 fn add_finding(findings: *mut pg_sys::List, (kind, table): (i32, Oid)) -> *mut pg_sys::List {
@@ -82,25 +77,56 @@ fn add_finding(findings: *mut pg_sys::List, (kind, table): (i32, Oid)) -> *mut p
     )
 }
 
-/// Adds to a plan what [`examine`] found in its query.
-pub fn mark(plan: &mut pg_sys::PlannedStmt, findings: *mut pg_sys::List) {
-    let findings = if findings.is_null() { examine_inlined(plan) } else { findings };
-    plan.invalItems = each(findings).fold(plan.invalItems, append);
-}
-
-/// Finds the system columns of functions that the planner has inlined. Only their names are left to go by.
-fn examine_inlined(plan: &pg_sys::PlannedStmt) -> *mut pg_sys::List {
-    let mut findings = std::ptr::null_mut();
-    for entry in all::<pg_sys::RangeTblEntry>(plan.rtable) {
-        for column in [CTID, XMIN].map(i32::from) {
-            let member = column - pg_sys::FirstLowInvalidHeapAttributeNumber;
-            // SAFETY: an entry has a set of columns, which may be null.
-            if unsafe { pg_sys::bms_is_member(member, entry.selectedCols) } && is_copied(entry) {
-                findings = add_finding(findings, (column, entry.relid));
+impl Findings {
+    /// Plans the query, and adds the findings to its plan. An error may jump over this frame.
+    ///
+    /// A function that the planner inlines has not been examined. So if the plan turns out to have a system
+    /// column, it is made again without inlining, and the function's body is then a statement of its own.
+    ///
+    /// # Safety
+    /// These are the findings of `query`, and `planner` returns a plan.
+    pub unsafe fn plan(
+        self,
+        query: *mut pg_sys::Query,
+        planner: impl Fn(*mut pg_sys::Query) -> *mut pg_sys::PlannedStmt,
+    ) -> *mut pg_sys::PlannedStmt {
+        use pg_sys::panic::pgrx_extern_c_guard as guarded;
+        let mut plan = planner(query);
+        // SAFETY: as the caller promises.
+        unsafe {
+            if let Some(spare) = self.spare.filter(|_| guarded(|| has_system_column(&*plan))) {
+                let outer = FORBIDS_INLINING.with(|it| std::mem::replace(it, true));
+                plan = planner(spare.0.cast());
+                FORBIDS_INLINING.set(outer);
+            }
+            if !self.items.is_null() {
+                (*plan).invalItems = guarded(|| each(self.items).fold((*plan).invalItems, append));
             }
         }
+        plan
     }
-    findings
+}
+
+fn has_system_column(plan: &pg_sys::PlannedStmt) -> bool {
+    all::<pg_sys::RangeTblEntry>(plan.rtable).any(|entry| {
+        // SAFETY: an entry has a set of columns, which may be null.
+        let lowest = unsafe { pg_sys::bms_next_member(entry.selectedCols, TABLEOID_MEMBER) };
+        (0..-pg_sys::FirstLowInvalidHeapAttributeNumber).contains(&lowest) && is_copied(entry)
+    })
+}
+
+/// In a set of columns, `tableoid` comes first, and the other system columns next.
+const TABLEOID_MEMBER: i32 =
+    pg_sys::TableOidAttributeNumber - pg_sys::FirstLowInvalidHeapAttributeNumber;
+
+pub fn forbids_inlining(function: Oid) -> bool {
+    FORBIDS_INLINING.get() && may_bring_tables(function)
+}
+
+/// Whether inlining this function could add tables to a query.
+fn may_bring_tables(function: Oid) -> bool {
+    function.to_u32() >= pg_sys::FirstNormalObjectId
+        && catalog::function(function).is_some_and(|it| it.proretset && it.prolang == SQL_LANGUAGE)
 }
 
 /// Whether the entry is a table of which every member has its own copy.
@@ -109,10 +135,17 @@ fn is_copied(entry: &pg_sys::RangeTblEntry) -> bool {
         && Class::of(entry.relid).is_some_and(|it| it.is_shared())
 }
 
-/// Refuses a plan that is about to run, if its use of system columns cannot be right.
+/// The columns of a plan's result that may hold addresses, from 0, each with its table.
+pub(super) fn address_columns(plan: &pg_sys::PlannedStmt) -> impl Iterator<Item = (usize, Oid)> {
+    all::<PlanInvalItem>(plan.invalItems).filter_map(|it| {
+        Some((usize::try_from(FIRST_RESULT_COLUMN - it.cacheId).ok()?, Oid::from(it.hashValue)))
+    })
+}
+
+/// Refuses a plan that is about to run, if its use of stamps cannot be right.
 pub fn before_run(plan: &pg_sys::PlannedStmt) {
-    let findings = || all::<PlanInvalItem>(plan.invalItems).filter(|it| it.cacheId < 0);
-    for finding in findings().filter(|_| super::are_hidden()) {
+    let findings = all::<PlanInvalItem>(plan.invalItems).filter(|it| it.cacheId < 0);
+    for finding in findings.filter(|_| super::are_hidden()) {
         let table = Oid::from(finding.hashValue);
         let name = || Class::of(table).map(|it| it.name().relation).unwrap_or_default();
         if let Some((_, column)) = STAMPS.iter().find(|it| i32::from(it.0) == finding.cacheId) {
@@ -125,49 +158,11 @@ pub fn before_run(plan: &pg_sys::PlannedStmt) {
                  To look into one member, set interlock.local_ids.",
             );
         }
-        if finding.cacheId == GIVEN_CTID && !may_be_given_addresses(table) {
-            refuse(
-                format!(
-                    "cannot find rows of table \"{}\" by a ctid from outside this transaction",
-                    name()
-                ),
-                "A row has another ctid on each member. Use its primary key, \
-                 or read its ctid in the same transaction.",
-            );
-        }
-    }
-    for finding in findings().filter(|it| it.cacheId == READS_CTID) {
-        let family = crate::pg::catalog::family(Oid::from(finding.hashValue));
-        ADDRESSED.with(|tables| {
-            family.into_iter().for_each(|it| {
-                if !tables.contains(&it) {
-                    tables.push(it)
-                }
-            });
-        });
     }
 }
 
-fn may_be_given_addresses(table: Oid) -> bool {
-    // A trigger has the address of its row without a query.
-    // SAFETY: the function takes no arguments, and returns an integer.
-    let trigger_depth =
-        || unsafe { pgrx::direct_function_call::<i32>(pg_sys::pg_trigger_depth, &[]) };
-    ADDRESSED.with(|tables| tables.contains(&table))
-        || SHARES_SNAPSHOT.get()
-        || trigger_depth() > Some(0)
-}
-
-pub(super) fn note_shared_snapshot() {
-    SHARES_SNAPSHOT.set(true);
-}
-
-pub(super) fn after_transaction(committed: bool) {
-    SHARES_SNAPSHOT.set(false);
-    // A procedure stays on its member, and may loop over addresses with a commit in each round.
-    if !((committed || in_place::is_under_way()) && in_place::is_in_procedure()) {
-        ADDRESSED.with(Vec::clear);
-    }
+pub(super) fn after_transaction() {
+    FORBIDS_INLINING.set(false);
 }
 
 impl Examination {
@@ -175,13 +170,13 @@ impl Examination {
     /// `query` has been analyzed.
     unsafe fn query(&mut self, query: *mut pg_sys::Query) {
         self.queries.push(query);
-        let outer = std::mem::take(&mut self.clause);
+        let outer = std::mem::take(&mut self.is_in_returning);
         // SAFETY: as the caller promises, and `visit` takes this context.
         unsafe {
             let flags = pg_sys::QTW_IGNORE_JOINALIASES as _;
             pg_sys::query_tree_walker(query, Some(visit), std::ptr::from_mut(self).cast(), flags)
         };
-        self.clause = outer;
+        self.is_in_returning = outer;
         self.queries.pop();
     }
 
@@ -194,15 +189,9 @@ impl Examination {
                 return self.query(node.0.cast());
             }
             let (query, outer) =
-                (&**self.queries.last().expect("a query is being walked"), self.clause);
-            if node.0 == query.jointree.cast() {
-                self.clause = Clause::Condition;
-            } else if node.0 == query.returningList.cast() {
-                self.clause = Clause::Returning;
-            }
-            if self.is_right_use_of_stamp(node) {
-                self.has_right_use = true;
-            } else {
+                (&**self.queries.last().expect("a query is being walked"), self.is_in_returning);
+            self.is_in_returning |= node.0 == query.returningList.cast();
+            if !self.is_right_use_of_stamp(node) {
                 self.note(node);
                 pg_sys::expression_tree_walker(
                     node.0,
@@ -210,34 +199,24 @@ impl Examination {
                     std::ptr::from_mut(self).cast(),
                 );
             }
-            self.clause = outer;
+            self.is_in_returning = outer;
         }
     }
 
     fn note(&mut self, node: Tree) {
-        let is_address = |of_type| [pg_sys::TIDOID, pg_sys::TIDARRAYOID].contains(&of_type);
-        if let Some(column) = node.get::<pg_sys::Var>() {
-            let may_matter = column.varattno < 0 || is_address(column.vartype);
-            let Some(table) = may_matter.then(|| self.table_of(column)).flatten() else { return };
+        if let Some(column) = node.get::<pg_sys::Var>().filter(|it| it.varattno < 0) {
+            let Some(table) = self.table_of(column) else { return };
             // An upsert tells its inserts from its updates by the `xmax` that it returns.
-            let is_own_write = self.clause == Clause::Returning && column.varattno != XMIN;
+            let is_own_write = self.is_in_returning && column.varattno != XMIN;
             match column.varattno {
-                CTID => self.addressed.push(table),
-                0.. => self.has_given_address = true,
+                CTID if !self.addressed.contains(&table) => self.addressed.push(table),
                 stamp if STAMPS.iter().any(|it| it.0 == stamp) && !is_own_write => {
                     self.stamps.push((stamp, table));
                 }
                 _ => {}
             }
-        } else if let Some(constant) = node.get::<pg_sys::Const>() {
-            self.has_given_address |= is_address(constant.consttype) && !constant.constisnull;
-        } else if let Some(parameter) = node.get::<pg_sys::Param>() {
-            self.has_given_address |= is_address(parameter.paramtype)
-                && parameter.paramkind == pg_sys::ParamKind::PARAM_EXTERN;
-        } else if let Some(cast) = node.get::<pg_sys::CoerceViaIO>() {
-            let is_compared_as_text = self.clause == Clause::Condition
-                && Tree::of(cast.arg).get::<pg_sys::Var>().is_some_and(|it| it.varattno == CTID);
-            self.has_given_address |= is_address(cast.resulttype) || is_compared_as_text;
+        } else if let Some(call) = node.get::<pg_sys::FuncExpr>() {
+            self.may_inline |= call.funcretset && may_bring_tables(call.funcid);
         }
     }
 

@@ -85,8 +85,9 @@ pub fn watch_catalog() {
 /// A function is being compiled into an expression, or its body is being inlined in one.
 pub fn before_function(function: Oid) {
     let function = function.to_u32();
+    // The last carries the checks of a `ctid`, which remember that a parameter has passed.
     if function >= pg_sys::FirstNormalObjectId
-        || [pg_sys::F_SET_CONFIG, pg_sys::F_SETSEED].contains(&function)
+        || [pg_sys::F_SET_CONFIG, pg_sys::F_SETSEED, pg_sys::F_PG_TRIGGER_DEPTH].contains(&function)
     {
         UNFIT_CALLS.with(|calls| *calls += 1);
     }
