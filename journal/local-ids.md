@@ -70,6 +70,37 @@ So a transaction may read one or write. The price is that a harmless `SELECT txi
 
 **Exported snapshots** are named by a backend's number and two counters, which another member can match. The name now ends in a random number of that server's.
 
+## Which addresses a transaction was given
+
+The rule above for `ctid` [left a wrong answer](bugs/local-ids-get-past-their-refusal.md), so we built what it had set aside.
+
+**Where to record.**
+
+| Option | Verdict |
+|---|---|
+| At the scan | `SELECT max(ctid)` would give every address of the table. |
+| A call around each `ctid` in the select list | It runs below a sort and an `OFFSET`, so likewise. |
+| **Between the executor and its destination** | Chosen. It sees just what leaves, to a client, a cursor or PL/pgSQL. Columns that are made from a `ctid` but have another type are searched as text. |
+
+Addresses also leave as a function's argument and in written rows, and those do get a call. With that alone, `WHERE is_at(ctid, '(0,1)')` would vouch for its own constant at the first row.
+So what a statement passes to a function does not count for that statement.
+
+**Where to check.** A list of sources had already missed functions and temporary tables. A list of comparisons would miss `UNION` and `coalesce`. The rule is now the complement: any value of type `tid` that is
+not made from a `ctid` of this statement is checked as it is computed. A shape that we did not think of is thus checked, and passes if its address was given. Text counts where it is compared for equality with a `ctid`'s.
+
+**What makes the call.** A function of our own would need a migration. `pg_trigger_depth()` is strict, stable and parallel restricted, which is what a probe needs, and SQL cannot give it arguments. Scans by `ctid` keep their plans.
+
+**Triggers** were exempt, since they read `NEW.ctid` without a query. Recording each trigger's rows would cost every sale. Instead a trigger may use the address of a row that its transaction has written or locked, which is looked up only when the set lacks it.
+
+**Inlined functions.** Searching a body's text would miss views. Inlining them ourselves, before the planner, would expand recursive ones in branches that it drops. So a query that calls one in `FROM` is copied, and planned again without inlining if its plan has a system column.
+
+**Memory.** One word holds 64 neighbouring addresses. There are two generations of 400,000 words, about 50 MB in all by our estimate, and the older is dropped. Refusing at the limit would stop a loop over a large table, which needs only its latest address.
+
+**Cost.** A statement without a `ctid` pays one look at its plan's list of dependencies for each run. We did not measure that.
+In one run of a development build on a busy machine, selecting 50,000 rows took 8 ms for their keys, 28 ms for `ctid` and 93 ms for `ctid::text`. A loop that looked each up again took 556 ms, and 412 ms with `interlock.local_ids` on.
+
+**A wrong assumption.** We took PostgreSQL's table of built-in functions for the only way to them. The JIT compiler goes by their symbols. It is off by default, but any session can turn it on. Such a plan is now interpreted.
+
 ## The switch
 
 `interlock.local_ids` gives PostgreSQL's own behaviour back to a session. An operator needs it to match `top` with a query, and so do the tests that stop a backend with a signal.
