@@ -15,7 +15,7 @@ CREATE TABLE booking_rest PARTITION OF booking DEFAULT;
 
 CREATE TABLE seat (id int PRIMARY KEY, buyer text);
 CREATE TABLE invoice (number bigint PRIMARY KEY DEFAULT nextval('invoice_number'));
-CREATE TABLE audited (relation regclass UNIQUE, times int);
+CREATE TABLE audited (relation :name_type UNIQUE, times int);
 CREATE TABLE twin (what text);
 CREATE TABLE named (transaction_id text);
 

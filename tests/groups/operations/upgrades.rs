@@ -29,6 +29,14 @@ const OUR_OBJECTS: &str = "
 fn a_group_of_format_5_that_was_killed_opens_in_place_with_the_commits_in_its_log() {
     let mut group = OldGroup::unpack("group-5");
     group.start();
+    group.assert_advises_on_keys();
+    group.assert_whole_and_working();
+}
+
+#[test]
+fn a_group_of_format_6_that_was_killed_opens_in_place_with_the_commits_in_its_log() {
+    let mut group = OldGroup::unpack("group-6");
+    group.start();
     group.assert_whole_and_working();
 }
 
@@ -64,6 +72,7 @@ fn a_migration_that_is_interrupted_at_each_step_runs_again() {
     group.machines.iter_mut().for_each(kill);
     assert!(group.machines.iter().all(|it| checkpoint_format(it) != FORMAT));
     group.start();
+    group.assert_advises_on_keys();
     group.assert_whole_and_working();
 
     // The checkpoint is new too.
@@ -175,10 +184,14 @@ impl OldGroup {
         }
     }
 
-    fn assert_whole_and_working(&self) {
-        self.assert_holds(&self.contents);
+    /// Format 5 allowed a key that later formats refuse.
+    fn assert_advises_on_keys(&self) {
         let advice = "\"public.audited_relation_key\", whose unique key has type regclass";
         wait_until("it says what to change", || self.machines[0].log().contains(advice));
+    }
+
+    fn assert_whole_and_working(&self) {
+        self.assert_holds(&self.contents);
         let sessions = self.sessions();
         for session in &sessions {
             let outcomes = "SELECT DISTINCT interlock.outcome(transaction_id) FROM named";
