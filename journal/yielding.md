@@ -52,7 +52,40 @@ A tester found four more ways to tell. A function that took a row by `SET n = n`
 a number twice beside a holder that worked through a second connection and rolled back, so the screen now keeps the dates of releases. A script that filled a table and called `setval` got the ids 3 and 4, so
 that text is not whole. And an update of a row without a key passed `FOR KEY SHARE`, so it takes its locks.
 
-**Not mended:** a job, and a transaction that outlasts screening, still pass a holder that has rolled back. And any second run skips serial numbers, even with no rival.
+## A holder that has gone
+
+The dates of releases were first checked only for a small write set, while screening was on. No stamp meant "pass", so a timer of 5 s decided whether [a number was sold twice](bugs/whole-transaction-passes-a-holder.md).
+Reading for the whole kind found seven ways past the check:
+
+| Way | Now |
+|---|---|
+| A job's commands did not say where it began | They do. |
+| Screening had been switched off | The log keeps the last commit before that switch. One that began earlier needs a stamp. |
+| A new manager, with screening off | The same. It has no stamp, or the new manager's, which marks it. |
+| A manager without the lead switched screening off while rows were held | That is a third state, suspended, in which a whole transaction needs a stamp. |
+| A revalidation moves an old snapshot, which stood for the start | The start is taken before, and is in the command. |
+| An exception block undoes the write, and so drops its claim | It is run again. |
+| A job reserves whole tables, or waits for readers, and so keeps nobody from its rows | It is run again: the first if it has changed rows, the second before its `REFRESH`. |
+
+The first three and the sixth have group tests, and the fourth has a unit test. The others were found and mended by reading. The options were argued, not measured:
+
+| Option | |
+|---|---|
+| Run every job again with locks | Doubles each statement of 2,048 rows, and skips its serial numbers, with no rival. |
+| Run it again if it took over 5 s | A clock would decide, and a proposal can be late for any time after that check. |
+| Never switch screening off | The leader hashes every claim of every sale, and every failover waits for the declarations. |
+| Run again all that began before the switch | Their locks switch screening on again, so under steady load it would never stay off. A long load would run twice for another table's lock. |
+| Date the switch by its own position | No snapshot gets there until the next commit, so on a quiet group every transaction would count as older. |
+| **Date it by the last commit, and let the leader stamp the few that began before** | Chosen. While screening is off, the leader takes one mutex for each proposal and reads the head of each command. |
+
+Switches of format 6 get no date. One member replays such a switch and another has it in its checkpoint, and they must agree.
+
+A manager also counted its ticks without the lead while no row was locked, and stopped asking after 1.5 s. It could so give up without ever having asked. It now counts only while screening is wanted, and goes on asking.
+
+**What is left** is the limit of any bulk statement: the rows that it writes past its locks guard nothing that another does through a second connection. That goes for the new rows of a load of over 4 million claims, too.
+
+**A second run still skips serial numbers,** even with no rival. Giving it the first run's numbers looked cheap. But it may wait for a lock in between, and would then store a lower id than
+the holder before it, which [one counter for each sequence](../crates/extension/src/sequences/README.md) is there to prevent. PostgreSQL allows a gap, and not that.
 
 ## Starvation
 
@@ -75,7 +108,7 @@ A place is as strong as `FOR NO KEY UPDATE` even if its transaction only waited 
 
 | Part | Round trips between members | Other work |
 |---|---|---|
-| Yielding, while no row is locked | None | One mutex for each round of the leader, and for each turn of the manager's loop |
+| Yielding, while no row is locked | None | One mutex for each proposal, and for each turn of the manager's loop. The leader reads the head of each command |
 | Yielding, while rows are locked | None for a sale. One round of the log for the first lock after 5 s without any | The leader decodes each unlocked write set, and has about five hash operations for each claim. A stamp is a few bytes an entry |
 | A whole transaction | Saves one for each row and key, and that which confirms their release if it has no other lock | One function call when its backend last ran another kind. One more search of each unique index for a new value |
 | A whole transaction that meets a holder | Its first run's commit | It runs twice |

@@ -1,6 +1,6 @@
 # A large or slow whole transaction passes a holder that rolls back
 
-**State:** open
+**State:** mended
 
 **Found by** an independent tester of whole transactions.
 
@@ -12,10 +12,6 @@ The former default sold the number twice too.
 
 **Tried.** [The screen keeps the dates of releases](../yielding.md), which is for the usual case. That leaves a transaction of 2,048 rows or more, a job, and one that commits over 5 s after the release.
 
-**Not tried.** Running such a transaction again with its locks, before it is submitted.
+**Fix.** [It commits only if the screen or the log vouches for it](../yielding.md#a-holder-that-has-gone), and is otherwise run again with its locks.
 
-**Test.** `open::default_mode::a_large_whole_transaction_passes_a_holder_that_rolls_back`.
-
-## What to avoid
-
-Take a row that guards other connections' work by `SELECT ... FOR UPDATE`, in every client. Or end the holder's transaction with `COMMIT`.
+**Tests.** `transactions::gone_holders`.

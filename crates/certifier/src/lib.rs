@@ -23,7 +23,7 @@ use interlock_writeset::{
 };
 pub use reservations::{BULK_CLAIMS_MAX, Bulk, JOBS_MAX};
 pub use roster::{Epoch, Roster, RosterCommand};
-pub use screening::{Mark, Screening, ScreeningSwitch, Stamp};
+pub use screening::{Mark, Screening, ScreeningState, ScreeningSwitch, Stamp};
 use serde::{Deserialize, Serialize};
 pub use window::WindowSize;
 

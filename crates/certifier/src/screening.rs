@@ -25,40 +25,62 @@ pub struct Mark {
     pub key: Key,
 }
 
-/// Turns screening on or off, if the epoch that began at this position lasts. It is stored in the log.
+/// Changes the state of screening, if the epoch that began at this position lasts. It is stored in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScreeningSwitch {
     pub epoch: Position,
-    pub is_on: bool,
+    pub to: ScreeningState,
 }
 
-/// It is on while anybody may hold a lock on a row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScreeningState {
+    /// Nobody holds a lock on a row.
+    #[default]
+    Off,
+    /// Anybody may, so a write set without locks needs a stamp.
+    On,
+    /// Anybody may, but the manager cannot stamp.
+    Suspended,
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Screening {
-    is_on: bool,
+    pub state: ScreeningState,
+    /// The last commit before the last switch. While screening is off, every holder had ended by that
+    /// switch, so a snapshot from here on sees all that their clients did under the locks.
+    pub since: Position,
 }
 
 impl Screening {
     pub fn is_on(self) -> bool {
-        self.is_on
+        self.state == ScreeningState::On
     }
 
-    pub fn switch(&mut self, roster: &Roster, switch: ScreeningSwitch) {
+    pub fn may_have_holders(self) -> bool {
+        self.state != ScreeningState::Off
+    }
+
+    pub fn switch(&mut self, roster: &Roster, switch: ScreeningSwitch, last_commit: Position) {
         if is_current(roster, switch.epoch) {
-            self.is_on = switch.is_on;
+            *self = Self { state: switch.to, since: last_commit };
         }
     }
 
     /// Why a write set without locks must not commit, whatever its claims. It is the command with
-    /// this number in an entry with this stamp.
+    /// this number in an entry with this stamp. `began_at` is set if it is a whole transaction's.
     pub fn objection(
         self,
         roster: &Roster,
         stamp: Option<&Stamp>,
         command: u32,
+        began_at: Option<Position>,
     ) -> Option<Verdict> {
         let Some(stamp) = stamp.filter(|it| is_current(roster, it.epoch)) else {
-            return self.is_on.then_some(Verdict::Unscreened);
+            return match self.state {
+                ScreeningState::On => Some(Verdict::Unscreened),
+                ScreeningState::Off => (began_at? < self.since).then_some(Verdict::NeedsLocks),
+                ScreeningState::Suspended => began_at.and(Some(Verdict::NeedsLocks)),
+            };
         };
         let at = stamp.marks.binary_search_by_key(&command, |mark| mark.command).ok()?;
         let Mark { claim, key, .. } = stamp.marks[at];
@@ -74,6 +96,7 @@ fn is_current(roster: &Roster, epoch: Position) -> bool {
 mod tests {
     use interlock_writeset::{Claim, FenceId, MemberId, Registration, WriteSet};
 
+    use super::ScreeningState::*;
     use super::*;
     use crate::{Certifier, RosterCommand};
 
@@ -91,18 +114,37 @@ mod tests {
         let (mut log, mut screening) = (Certifier::default(), Screening::default());
         log.change_roster(MEMBER, RosterCommand::Register { life: 1 });
         let epoch = take_over(&mut log);
-        assert_eq!(screening.objection(log.roster(), None, 0), None);
+        assert_eq!(screening.objection(log.roster(), None, 0, None), None);
 
-        screening.switch(log.roster(), ScreeningSwitch { epoch, is_on: true });
+        screening.switch(log.roster(), ScreeningSwitch { epoch, to: On }, epoch);
         let stamp = Stamp { epoch, marks: vec![Mark { command: 1, claim: 3, key: ROW }] };
-        let judge = |stamp, command| screening.objection(log.roster(), stamp, command);
+        let judge = |stamp, command| screening.objection(log.roster(), stamp, command, None);
         assert_eq!(judge(None, 0), Some(Verdict::Unscreened));
         assert_eq!(judge(Some(&stamp), 0), None);
         assert_eq!(judge(Some(&stamp), 1), Some(Verdict::Yielded { claim: 3, key: ROW }));
 
         take_over(&mut log);
-        screening.switch(log.roster(), ScreeningSwitch { epoch, is_on: false });
-        assert_eq!(screening.objection(log.roster(), Some(&stamp), 0), Some(Verdict::Unscreened));
+        screening.switch(log.roster(), ScreeningSwitch { epoch, to: Off }, epoch);
+        assert_eq!(
+            screening.objection(log.roster(), Some(&stamp), 0, None),
+            Some(Verdict::Unscreened)
+        );
+    }
+
+    #[test]
+    fn a_whole_transaction_needs_a_stamp_unless_it_began_after_the_last_holder() {
+        let (mut log, mut screening) = (Certifier::default(), Screening::default());
+        log.change_roster(MEMBER, RosterCommand::Register { life: 1 });
+        let (epoch, rerun) = (take_over(&mut log), Some(Verdict::NeedsLocks));
+        let stamp = Stamp { epoch, marks: Vec::new() };
+        for (to, expected) in [(Suspended, [None, rerun, rerun]), (Off, [None, rerun, None])] {
+            screening.switch(log.roster(), ScreeningSwitch { epoch, to }, Position(7));
+            let judge = |stamp| {
+                [None, Some(Position(6)), Some(Position(7))]
+                    .map(|began_at| screening.objection(log.roster(), stamp, 0, began_at))
+            };
+            assert_eq!((judge(None), judge(Some(&stamp))), (expected, [None; 3]));
+        }
     }
 
     #[test]

@@ -124,7 +124,10 @@ pub enum Writes {
     PartlyLocked,
     Unlocked,
     /// It has arrived whole, and must come out as if it had held its locks.
-    Skipped,
+    Skipped {
+        /// Some would have kept other writers from rows that existed.
+        of_old_rows: bool,
+    },
 }
 
 /// A backend that has rolled back already, and waits for the verdict in the middle of its commit.

@@ -446,7 +446,7 @@ fn last_commit(certifier: &Certifier, lock: Lock, applied: Position) -> Option<P
 mod tests {
     use std::cell::RefCell;
 
-    use interlock_certifier::Screening;
+    use interlock_certifier::{Screening, ScreeningState};
     use interlock_link::{LockAnswer, LockScope, WaitPolicy};
     use interlock_writeset::{Key, LockOwner};
 
@@ -458,8 +458,7 @@ mod tests {
 
     /// Flushes with screening on, and no write set under way.
     fn flush(manager: &mut Manager, certifier: &Certifier, send: impl FnMut(MemberId, Note)) {
-        let mut screening = Screening::default();
-        screening.switch(certifier.roster(), ScreeningSwitch { epoch: manager.epoch, is_on: true });
+        let screening = Screening { state: ScreeningState::On, since: manager.epoch };
         let log =
             Log { certifier, screening, last_entry: <_>::default(), jobs_behind_readers: &[] };
         SCREEN.with(|screen| manager.flush(&log, || screen.borrow_mut(), send));

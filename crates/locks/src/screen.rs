@@ -43,6 +43,8 @@ pub struct Unlocked {
 pub struct Screen {
     /// The epoch for which it stamps entries, if it does.
     pub(crate) epoch: Option<Position>,
+    /// Set while screening is off. Only a whole transaction that began before this then needs a stamp.
+    pub(crate) off_since: Option<Position>,
     /// How many locks stand for each claim, in all and for each holder.
     held: FxHashMap<Claim, u32>,
     held_by: FxHashMap<(Party, Claim), u32>,
@@ -66,6 +68,10 @@ pub struct Screen {
 impl Screen {
     pub fn is_stamping(&self) -> bool {
         self.epoch.is_some()
+    }
+
+    pub fn off_since(&self) -> Option<Position> {
+        self.off_since
     }
 
     /// Marks those of an entry's write sets that a lock is in the way of, and remembers the others.

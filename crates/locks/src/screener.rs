@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::ops::DerefMut;
 
+use interlock_certifier::ScreeningState::{self, Off, On, Suspended};
 use interlock_certifier::{Certifier, Screening, ScreeningSwitch};
 use interlock_link::{LockMode, WaitPolicy};
 use interlock_writeset::{Claim, JobId, Position};
@@ -22,7 +23,7 @@ const IDLE_TICKS_MAX: u32 = 100;
 /// commits meanwhile. A leader that serves has taken over long before.
 const LEAD_WANTED_TICKS: u32 = 4;
 
-/// After so many it switches screening off, so that sales go on. Holders can then lose to them.
+/// After so many it suspends screening, so that sales go on. Holders can then lose to optimistic ones.
 pub const UNLED_TICKS_MAX: u32 = 30;
 
 /// Changes that are made to the screen at one go. The thread that keeps time may be waiting for it.
@@ -49,30 +50,27 @@ pub struct Screener {
     held: usize,
     /// For how many more ticks screening stays on if no row is locked.
     lingering_ticks: u32,
-    /// For how many ticks another member has led.
+    /// For how many ticks another member has led while screening was wanted.
     unled_ticks: u32,
-    is_on: bool,
+    state: ScreeningState,
     /// The releases that have no date yet, oldest first, and the round of the last for each claim.
     undated: VecDeque<(Round, Claim)>,
     last_rounds: FxHashMap<Claim, Round>,
     /// The switch that has been proposed, and is not yet in the log.
-    proposed: Option<bool>,
+    proposed: Option<ScreeningState>,
 }
 
 impl Screener {
     pub fn tick(&mut self, is_leader: bool) {
         self.lingering_ticks = self.lingering_ticks.saturating_sub(1);
-        self.unled_ticks = if is_leader { 0 } else { self.unled_ticks.saturating_add(1) };
+        let lacks_lead = !is_leader && self.lingering_ticks > 0;
+        self.unled_ticks = if lacks_lead { self.unled_ticks.saturating_add(1) } else { 0 };
     }
 
     pub fn wants_lead(&self) -> bool {
-        self.lingering_ticks > 0
-            && (LEAD_WANTED_TICKS..=UNLED_TICKS_MAX).contains(&self.unled_ticks)
-            && self.unled_ticks.is_multiple_of(LEAD_WANTED_TICKS)
-    }
-
-    fn has_given_up(&self) -> bool {
-        self.unled_ticks > UNLED_TICKS_MAX
+        let every =
+            if self.unled_ticks > UNLED_TICKS_MAX { UNLED_TICKS_MAX } else { LEAD_WANTED_TICKS };
+        self.unled_ticks > 0 && self.unled_ticks.is_multiple_of(every)
     }
 
     /// Brings the screen up to date with a table that knows all holders, and then clears the
@@ -110,14 +108,16 @@ impl Screener {
         let switch = self.next_switch(log, table.decisions.iter().any(|it| !it.is_screened()));
 
         let mut screen = screen();
-        screen.epoch = (self.is_on || self.proposed.is_some()).then_some(epoch);
+        screen.epoch = Some(epoch);
+        screen.off_since =
+            (self.state == Off && self.proposed.is_none()).then_some(log.screening.since);
         screen.pass_on(log.last_entry);
         screen.released_floor =
             table.releases.date_of(table.releases.floor()).unwrap_or(Position::FUTURE);
         if self.undated.is_empty() {
             screen.trim_releases();
         }
-        if self.is_on && self.proposed.is_none() || self.has_given_up() {
+        if self.state != Off && self.proposed.is_none_or(|to| to == Suspended) {
             // A rival that comes later is marked, so a claim that is clear stays so.
             let is_clear =
                 |claim: &mut _| !screen.has_pending_rival(*claim) && !log.is_reserved(*claim);
@@ -125,7 +125,7 @@ impl Screener {
                 while claims.pop_if(is_clear).is_some() {}
             }
         }
-        switch.map(|is_on| ScreeningSwitch { epoch, is_on })
+        switch.map(|to| ScreeningSwitch { epoch, to })
     }
 
     /// Tells the screen of the releases that will be dated, and of the dates that have come.
@@ -158,15 +158,18 @@ impl Screener {
     }
 
     /// One switch is under way at a time, so the manager knows what the log says after it.
-    fn next_switch(&mut self, log: &Log, has_waiting_grants: bool) -> Option<bool> {
-        let was_on = std::mem::replace(&mut self.is_on, log.screening.is_on());
-        self.proposed.take_if(|&mut is_on| is_on == self.is_on);
-        if self.held > 0 || has_waiting_grants || self.is_on && !was_on {
+    fn next_switch(&mut self, log: &Log, has_waiting_grants: bool) -> Option<ScreeningState> {
+        let was_off = std::mem::replace(&mut self.state, log.screening.state) == Off;
+        self.proposed.take_if(|&mut to| to == self.state);
+        if self.held > 0 || has_waiting_grants || was_off && self.state != Off {
             self.lingering_ticks = IDLE_TICKS_MAX;
         }
-        let is_wanted = self.lingering_ticks > 0 && !self.has_given_up();
-        (self.proposed.is_none() && is_wanted != self.is_on)
-            .then(|| *self.proposed.insert(is_wanted))
+        let wanted = match (self.lingering_ticks, self.unled_ticks) {
+            (0, _) => Off,
+            (_, ..=UNLED_TICKS_MAX) => On,
+            _ => Suspended,
+        };
+        (self.proposed.is_none() && wanted != self.state).then(|| *self.proposed.insert(wanted))
     }
 }
 

@@ -14,7 +14,7 @@ use interlock_writeset::{FORMAT, Position, codec};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::Failure;
-use crate::format::Ledger5;
+use crate::format::{Ledger5, Ledger6};
 use crate::postgres::Connection;
 use crate::state::Shared;
 use crate::state_machine::Ledger;
@@ -167,7 +167,8 @@ fn decode(bytes: &[u8]) -> Result<Ledger, Failure> {
     }
     let parts = content.strip_prefix(MAGIC).and_then(<[u8]>::split_first);
     match parts.map(|(&format, body)| (format.into(), body)) {
-        Some((6 | FORMAT, body)) => codec::decode(body).map_err(|_| damaged()),
+        Some((FORMAT, body)) => codec::decode(body).map_err(|_| damaged()),
+        Some((6, body)) => codec::decode(body).map(Ledger6::into).map_err(|_| damaged()),
         Some((FORMAT_5, body)) => codec::decode(body).map(Ledger5::into).map_err(|_| damaged()),
         _ => Err(Failure::Disk("the certifier's checkpoint was written by another version".into())),
     }

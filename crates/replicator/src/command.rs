@@ -6,7 +6,7 @@ use bytes::Bytes;
 use interlock_certifier::{RosterCommand, ScreeningSwitch};
 use interlock_link::LockRelease;
 use interlock_writeset::{
-    FenceId, JobId, Key, LockOwner, Outcome, Registration, TransactionId, Verdict, codec,
+    FenceId, JobId, Key, LockOwner, Outcome, Position, Registration, TransactionId, Verdict, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,21 +42,39 @@ pub enum Command<'a> {
     NarrowFence(FenceId, Vec<Key>),
     /// Changes nothing, but must be applied like a commit. It shows who can still do that.
     Pulse,
-    Screening(ScreeningSwitch),
+    /// Like `Screening`. Only logs of format 6 hold this.
+    UndatedScreening {
+        epoch: Position,
+        is_on: bool,
+    },
     /// Like `Write`, for a write set that yields to the holders of locks.
     UnlockedWrite(#[serde(serialize_with = "codec::as_bytes")] &'a [u8]),
     /// Likewise for the commands of a job that make claims. It passes the locks of this owner.
     UnlockedJob(JobId, Option<LockOwner>, #[serde(borrow)] JobCommand<'a>),
     /// The same for a job that took locks up to a limit. It also passes a lock on all rows of a table.
     PartlyLockedJob(JobId, Option<LockOwner>, #[serde(borrow)] JobCommand<'a>),
-    /// Like `UnlockedWrite`. It also yields to a holder that has ended without a commit since it began.
-    WholeWrite(#[serde(serialize_with = "codec::as_bytes")] &'a [u8]),
+    /// Like `UnlockedWrite`. Only logs of format 6 hold this.
+    UndatedWholeWrite(#[serde(serialize_with = "codec::as_bytes")] &'a [u8]),
+    /// Like `UnlockedWrite`. It also yields to a holder that has ended without a commit since this
+    /// position, where it began. Its snapshot will not do, since a revalidation moves that.
+    WholeWrite(Position, #[serde(serialize_with = "codec::as_bytes")] &'a [u8]),
+    /// The same for `UnlockedJob`.
+    WholeJob(Position, JobId, Option<LockOwner>, #[serde(borrow)] JobCommand<'a>),
+    Screening(ScreeningSwitch),
 }
 
 impl<'a> Command<'a> {
+    /// Where its transaction began, if that has arrived whole.
+    pub fn began_at(&self) -> Option<Position> {
+        match *self {
+            Self::WholeWrite(position, _) | Self::WholeJob(position, ..) => Some(position),
+            _ => None,
+        }
+    }
+
     pub fn encode(&self, ticket: Ticket) -> Bytes {
         let payload = match self {
-            Self::Write(bytes) | Self::UnlockedWrite(bytes) | Self::WholeWrite(bytes) => {
+            Self::Write(bytes) | Self::UnlockedWrite(bytes) | Self::WholeWrite(_, bytes) => {
                 bytes.len()
             }
             _ => 0,

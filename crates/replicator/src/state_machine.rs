@@ -1,7 +1,7 @@
 //! Everything that is a function of the log alone, at one index of it.
 
 use bytes::Bytes;
-use interlock_certifier::{Certifier, Roster, Screening, Stamp};
+use interlock_certifier::{Certifier, Roster, Screening, ScreeningSwitch, Stamp};
 use interlock_link::LockRelease;
 use interlock_peer::{Committed, Index, Repeats};
 use interlock_writeset::{MemberId, Position, Registration, Verdict, WriteSet, codec};
@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::apply::{Task, Work, confirmation_of};
 use crate::command::{Caller, Command, Reply};
+use crate::format::screening_state;
 use crate::jobs::{Board, Ending, Proposer};
 use crate::timeline::Lineage;
 use crate::voiding::{Event, Reports};
@@ -85,11 +86,16 @@ impl Ledger {
             let (ticket, command) = Command::decode(bytes)?;
             let objection = match command {
                 Command::UnlockedWrite(_)
-                | Command::WholeWrite(_)
+                | Command::UndatedWholeWrite(_)
+                | Command::WholeWrite(..)
+                | Command::WholeJob(..)
                 | Command::UnlockedJob(..)
-                | Command::PartlyLockedJob(..) => {
-                    self.screening.objection(self.certifier.roster(), stamp.as_ref(), number)
-                }
+                | Command::PartlyLockedJob(..) => self.screening.objection(
+                    self.certifier.roster(),
+                    stamp.as_ref(),
+                    number,
+                    command.began_at(),
+                ),
                 _ => None,
             };
             let caller = Caller { incarnation: proposal.incarnation, ticket };
@@ -125,7 +131,8 @@ impl Ledger {
         match command {
             Command::Write(encoded)
             | Command::UnlockedWrite(encoded)
-            | Command::WholeWrite(encoded) => {
+            | Command::UndatedWholeWrite(encoded)
+            | Command::WholeWrite(_, encoded) => {
                 let set: WriteSet = codec::decode(encoded)?;
                 let certified = self.certifier.certify_unless(objection, &set);
                 effect.reply = Some(Reply::Verdict(certified.verdict));
@@ -150,6 +157,7 @@ impl Ledger {
             }
             Command::Job(job, command)
             | Command::UnlockedJob(job, _, command)
+            | Command::WholeJob(_, job, _, command)
             | Command::PartlyLockedJob(job, _, command) => {
                 effect.reply = command.is_answered().then_some(Reply::Done);
                 let from = Proposer { member, incarnation: caller.incarnation, index: self.index };
@@ -200,7 +208,13 @@ impl Ledger {
             }
             Command::Screening(switch) => {
                 self.certifier.advance();
-                self.screening.switch(self.certifier.roster(), switch);
+                self.screening.switch(self.certifier.roster(), switch, self.stored);
+            }
+            Command::UndatedScreening { epoch, is_on } => {
+                self.certifier.advance();
+                // A member whose checkpoint of format 6 lies after this has no date for it either.
+                let switch = ScreeningSwitch { epoch, to: screening_state(is_on) };
+                self.screening.switch(self.certifier.roster(), switch, Position::default());
             }
             Command::Pulse => {
                 self.certifier.advance();

@@ -45,11 +45,14 @@ pub struct Tally {
     pub too_old: u64,
     pub disowned: u64,
     pub locks_lost: u64,
-    /// Write sets without locks that met a holder, and those that had to be submitted again.
+    /// Write sets without locks that met a holder or may have, and those that had to be submitted again.
     #[serde(default)]
     pub yielded: u64,
     #[serde(default)]
     pub unscreened: u64,
+    /// Whether anybody may hold a lock on a row, as the log has it.
+    #[serde(default)]
+    pub may_have_holders: bool,
     /// Commits that were voided afterwards.
     pub voided: u64,
     pub batches: u64,
@@ -121,7 +124,7 @@ impl Tally {
             Verdict::SnapshotTooOld => &mut self.too_old,
             Verdict::Disowned => &mut self.disowned,
             Verdict::LocksLost => &mut self.locks_lost,
-            Verdict::Yielded { .. } => &mut self.yielded,
+            Verdict::Yielded { .. } | Verdict::NeedsLocks => &mut self.yielded,
             Verdict::Unscreened => &mut self.unscreened,
         } += 1;
     }

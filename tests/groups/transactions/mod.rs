@@ -9,6 +9,7 @@ mod constraints;
 mod crowds;
 mod equality;
 mod first_writer;
+mod gone_holders;
 mod hermitage;
 mod hot_rows;
 mod libraries;

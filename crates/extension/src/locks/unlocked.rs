@@ -3,6 +3,7 @@
 
 use interlock_link::{Report, WriteLocks, Writes};
 use pgrx::PgSqlErrorCode::ERRCODE_QUERY_CANCELED;
+use pgrx::pg_sys::{self, SubTransactionId};
 
 use crate::capture::convoy;
 use crate::pg::backend::Local;
@@ -18,6 +19,11 @@ const REPLY_BYTES_MAX: usize = 32 << 10;
 static HAS_WRITTEN: Local<bool> = Local::new(false);
 static HAS_SKIPPED: Local<bool> = Local::new(false);
 static HAS_SKIPPED_OLD_ROW: Local<bool> = Local::new(false);
+
+/// The youngest subtransaction that has skipped the lock of an old row, and whether such a one was
+/// rolled back. That drops its claims, by which it would have yielded, and keeps what it has read.
+static SKIPPED_IN: Local<SubTransactionId> = Local::new(0);
+static HAS_DROPPED_CLAIMS: Local<bool> = Local::new(false);
 
 static HAS_MET_LIMIT: Local<bool> = Local::new(false);
 static HAS_ESCALATED: Local<bool> = Local::new(false);
@@ -47,7 +53,24 @@ pub fn skip_lock(of_old_row: bool) -> bool {
         HAS_SKIPPED.set(true);
         link::report(&Report::SkippedLocks { of_old_row });
     }
+    if skips && of_old_row {
+        // SAFETY: it only reads the transaction's state.
+        SKIPPED_IN.set(SKIPPED_IN.get().max(unsafe { pg_sys::GetCurrentSubTransactionId() }));
+    }
     skips
+}
+
+/// This subtransaction has been rolled back, and all younger ones with it.
+pub fn after_savepoint_rollback(id: SubTransactionId) {
+    HAS_DROPPED_CLAIMS.set(HAS_DROPPED_CLAIMS.get() || SKIPPED_IN.get() >= id);
+}
+
+/// Has a whole transaction run again if its claims no longer show all the locks that it has skipped.
+pub fn before_commit() {
+    if HAS_DROPPED_CLAIMS.get() {
+        convoy::refuse_at_once();
+        before_lasting_effect();
+    }
 }
 
 pub fn has_skipped() -> bool {
@@ -67,7 +90,7 @@ pub fn note_escalation() {
 
 pub fn writes() -> Writes {
     if HAS_SKIPPED.get() {
-        Writes::Skipped
+        Writes::Skipped { of_old_rows: HAS_SKIPPED_OLD_ROW.get() }
     } else if HAS_WRITTEN.get() && YIELD_TO_LOCKS.get() {
         Writes::Unlocked
     } else if HAS_MET_LIMIT.get() && !HAS_ESCALATED.get() {
@@ -100,6 +123,8 @@ pub fn before_lasting_effect() {
 pub fn end() {
     HAS_WRITTEN.set(false);
     HAS_SKIPPED.set(false);
+    SKIPPED_IN.set(0);
+    HAS_DROPPED_CLAIMS.set(false);
     HAS_SKIPPED_OLD_ROW.set(false);
     HAS_MET_LIMIT.set(false);
     HAS_ESCALATED.set(false);

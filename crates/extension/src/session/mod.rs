@@ -196,6 +196,10 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
     ) {
         locks::unlocked::before_lasting_effect();
     }
+    // Its job may wait for readers, and meanwhile keeps nobody from the rows that it has not locked.
+    if utility.tag() == T_RefreshMatViewStmt {
+        locks::unlocked::before_lasting_effect();
+    }
     // SAFETY: the tag says which statement the node is.
     unsafe {
         match utility.tag() {

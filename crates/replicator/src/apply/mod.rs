@@ -308,6 +308,7 @@ impl Follower {
             self.shared.turn_passed(tasks);
         }
         self.tally.history = self.ledger.certifier.history_len() as u64;
+        self.tally.may_have_holders = self.ledger.screening.may_have_holders();
         self.tally.certified = self.ledger.certifier.position();
         self.tally.horizon = self.ledger.certifier.horizon();
         self.shared.archive.receive(self.tally.horizon, self.ledger.certifier.take_forgotten());

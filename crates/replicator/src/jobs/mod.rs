@@ -17,7 +17,7 @@ use crate::state::Shared;
 pub use coordinator::{Coordinator, GroupView};
 use interlock_certifier::Bulk;
 use interlock_link::{Answer, Canceler};
-use interlock_writeset::{Claim, JobId, LockOwner, MemberId, codec};
+use interlock_writeset::{Claim, JobId, LockOwner, MemberId, Position, codec};
 pub use open_jobs::{Board, Ending, Job, Proposer, Source};
 pub use origin::run;
 pub use pacing::Pacing;
@@ -70,6 +70,7 @@ impl JobCommand<'_> {
 struct Sender {
     job: JobId,
     writes: Writes,
+    began_at: Position,
     owner: Option<LockOwner>,
 }
 
@@ -77,9 +78,10 @@ impl Sender {
     fn address(self, command: JobCommand<'_>) -> Command<'_> {
         let makes_claims = matches!(command, JobCommand::Prepare(_) | JobCommand::Reserve(_));
         match self.writes {
-            Writes::Unlocked | Writes::Skipped if makes_claims => {
-                Command::UnlockedJob(self.job, self.owner, command)
+            Writes::Skipped { .. } if makes_claims => {
+                Command::WholeJob(self.began_at, self.job, self.owner, command)
             }
+            Writes::Unlocked if makes_claims => Command::UnlockedJob(self.job, self.owner, command),
             Writes::PartlyLocked if makes_claims => {
                 Command::PartlyLockedJob(self.job, self.owner, command)
             }

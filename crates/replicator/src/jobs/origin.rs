@@ -7,7 +7,7 @@ use std::time::Duration;
 use interlock_writeset::{Claim, FenceId, JobId, Position, Verdict, WriteSet, codec};
 use tokio::sync::oneshot;
 
-use super::spool::SpoolReader;
+use super::spool::{SpoolReader, escalated_tables};
 use super::upload::Upload;
 use super::vacuum::reclaim;
 use super::{Job, JobCommand, JobError, Prepare, Sender};
@@ -48,7 +48,14 @@ pub async fn run(
     let spool = set.job.as_mut().and_then(|spec| spec.spool.take());
     let spool = spool.map(|contents| SpoolReader::open(&shared.config.spool_dir, contents));
     let spool = spool.transpose().map_err(|error| JobError::unreadable(&error))?;
-    let (snapshot, _pin) = (set.snapshot, shared.archive.pin(history::oldest_position(&set)));
+    // The screen sees no row of a table that is reserved as a whole.
+    if matches!(writes, Writes::Skipped { of_old_rows: true })
+        && spool.as_ref().is_some_and(|it| !escalated_tables(&it.contents.claims).is_empty())
+    {
+        return Ok(Verdict::NeedsLocks);
+    }
+    let (snapshot, began_at) = (set.snapshot, history::oldest_position(&set));
+    let _pin = shared.archive.pin(began_at);
     let running = set.job.as_ref().and_then(|spec| spec.running);
     let cancel = async {
         tokio::select! {
@@ -75,7 +82,7 @@ pub async fn run(
                     return Ok(Err(verdict));
                 }
             }
-            Open::prepare(shared, &set, writes, spool.as_ref(), snapshot).await.map(Ok)
+            Open::prepare(shared, &set, writes, began_at, spool.as_ref(), snapshot).await.map(Ok)
         };
         let job = match unless_canceled(cancel.as_mut(), prepared).await? {
             Ok(job) => job,
@@ -205,12 +212,13 @@ impl<'a> Open<'a> {
         shared: &'a Shared,
         set: &WriteSet<'_>,
         writes: Writes,
+        began_at: Position,
         spool: Option<&'a SpoolReader>,
         snapshot: Position,
     ) -> Result<Self, CommitError> {
         // Small enough for an operator to type, and for JSON to carry exactly.
         let id = JobId(rand::random::<u64>() >> 16);
-        let sender = Sender { job: id, writes, owner: set.locks.map(|held| held.owner) };
+        let sender = Sender { job: id, writes, began_at, owner: set.locks.map(|held| held.owner) };
         let upload = match spool {
             Some(spool) => Some(Upload::plan(shared, sender, spool, snapshot).await?),
             None => None,

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlock_certifier::{Certifier, RosterCommand, Screening, ScreeningSwitch, Stamp};
+use interlock_certifier::{
+    Certifier, RosterCommand, Screening, ScreeningState, ScreeningSwitch, Stamp,
+};
 use interlock_link::{LockAnswer, LockListing, LockRelease};
 use interlock_locks::{
     EntryId, Health, LocalWait, Log, Manager, Note, Proxy, Screen, Surroundings, TICK,
@@ -138,7 +140,11 @@ impl Member {
             let log = Log { certifier, screening, last_entry, jobs_behind_readers: &[] };
             let screen = || self.screen.screen.lock();
             if let Some(switch) = manager.flush(&log, screen, |to, note| notes.push((to, note))) {
-                let what = if switch.is_on { "starts of screening" } else { "ends of screening" };
+                let what = if switch.to == ScreeningState::On {
+                    "starts of screening"
+                } else {
+                    "ends of screening"
+                };
                 world.tally.add(what, 1);
                 world.propose_lock_command(self.id, &codec::encode(&Command::Screening(switch)));
             }
@@ -171,8 +177,12 @@ impl Member {
                     let stamp = stamp
                         .as_deref()
                         .map(|it| codec::decode::<Stamp>(it).expect("it is well-formed"));
-                    let objection =
-                        self.screening.objection(self.certifier.roster(), stamp.as_ref(), *number);
+                    let objection = self.screening.objection(
+                        self.certifier.roster(),
+                        stamp.as_ref(),
+                        *number,
+                        None,
+                    );
                     let is_planted = rules.bug == Some(LockBug::NoStampNeeded);
                     let objection =
                         objection.filter(|&it| !is_planted || it != Verdict::Unscreened);
@@ -185,7 +195,7 @@ impl Member {
                 }
                 Command::Screening(switch) => {
                     let (position, was_on) = (self.certifier.advance(), self.screening.is_on());
-                    self.screening.switch(self.certifier.roster(), switch);
+                    self.screening.switch(self.certifier.roster(), switch, position);
                     if self.screening.is_on() && !was_on {
                         self.switched_on_at = position;
                     }
