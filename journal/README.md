@@ -14,6 +14,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 
 - [architecture](architecture.md): stock PostgreSQL behind a gateway, and why only the applier commits.
 - [format-versions](format-versions.md): one number for all formats, migrations at the start, and testing them without the old build.
+- [no-rival-fails-a-commit](no-rival-fails-a-commit.md): locks in batches behind a bulk statement, and the two cases that remain.
 - [right-by-default](right-by-default.md): READ COMMITTED for real, and why the first writer still wins.
 - [cost-of-the-new-default](cost-of-the-new-default.md): the rate and latency of READ COMMITTED with locks, beside the former default.
 - [baseline](baseline.md): v0.1.0, beside Galera and quorum PostgreSQL.

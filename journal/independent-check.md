@@ -756,7 +756,7 @@ Someone who wrote none of it tested for 45 minutes while it was being written: d
 | A lone client's first rows got the ids 3 and 4, since its script was run twice. | Mended for `setval`. Other second runs skip numbers, which is documented |
 | `nextval` got `40001` in 14 of 90 tries, just after a savepoint had undone an `ALTER SEQUENCE`. | Mended |
 | **A number was sold twice,** by a whole function and a holder's second connection. | [Mended](bugs/whole-transaction-passes-a-holder.md) |
-| At REPEATABLE READ, a deferred foreign key loses at `COMMIT` to one who has only locked the parent. | [Open](bugs/deferred-reference-loses-at-commit.md) |
+| At REPEATABLE READ, a deferred foreign key loses at `COMMIT` to one who has only locked the parent. | [Mended](bugs/deferred-reference-loses-at-commit.md) |
 
 **Seen once, and not explained.** At `e2342126`, in a run with faults and schema changes, one REPEATABLE READ `COMMIT` lost to "a conflicting change". A manager that does not lead switches screening off, which would do that. Nothing wrong was stored.
 

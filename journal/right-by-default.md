@@ -56,7 +56,7 @@ An attack on promise 2 found three holes. In a table with a unique column and no
 the key that it is locked by was claimed from the start, and now that of all its values is too. `xmin` misses an update that changed nothing, since no applier repeats it, so rows without a key are now claimed from the start too. And claims miss
 a writer from before a table was renamed, so `xmin` is now compared after any schema change. A primary key that another deletes before such a rename can still be inserted again.
 
-These remain: a deferred trigger that writes a row which has changed, a bulk statement past its locks, and a drawn key that another inserts by hand. At REPEATABLE READ, so does a commit that only locked the parent of a deferred foreign key.
+These remained, and [were taken up later](no-rival-fails-a-commit.md): a deferred trigger that writes a row which has changed, a bulk statement past its locks, and a drawn key that another inserts by hand. At REPEATABLE READ, so does a commit that only locked the parent of a deferred foreign key.
 
 **Not done: no second request for a row that is locked and then written.** The prototype gained 0 to 14% on the plain sale. But only the second request tells the manager that a duplicate must wait. Without it
 an insert on the same member takes the key's lock and waits in the heap, and deadlocks when the holder deletes the row. A request that is not waited for would leave a race of the same kind.

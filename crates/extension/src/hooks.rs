@@ -535,6 +535,7 @@ unsafe extern "C-unwind" fn executor_finish(query: *mut pg_sys::QueryDesc) {
 /// A query or a utility statement has done its work, or a part of it.
 fn after_statement_work() {
     if running::query().is_null() && !transaction::statement::is_in_utility() {
+        locks::owed::settle();
         transaction::caught_conflicts::before_success();
     }
 }

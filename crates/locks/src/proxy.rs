@@ -24,6 +24,9 @@ const LOCKS_PER_MEMBER_MAX: usize = 1 << 19;
 /// An owner gets so many even if others have taken its member's share.
 const LOCKS_PER_OWNER_MIN: usize = 256;
 
+/// One with fewer than so many has a further half of that share, which bulk statements cannot use up.
+const LOCKS_PER_LARGE_OWNER_MIN: usize = 32 << 10;
+
 /// Waits within a member that it reports for one probe.
 const WAITS_REPORTED_MAX: usize = 16 << 10;
 
@@ -224,8 +227,9 @@ impl<W> Proxy<W> {
 
     pub fn acquire(&mut self, request: LockRequest, waiter: W) {
         let own = self.accounts.get(&request.owner).map_or(0, |it| it.lock_count);
+        let reserve = if own < LOCKS_PER_LARGE_OWNER_MIN { LOCKS_PER_MEMBER_MAX / 2 } else { 0 };
         let is_full = own >= LOCKS_PER_OWNER_MAX
-            || own >= LOCKS_PER_OWNER_MIN && self.lock_count >= LOCKS_PER_MEMBER_MAX;
+            || own >= LOCKS_PER_OWNER_MIN && self.lock_count >= LOCKS_PER_MEMBER_MAX + reserve;
         if is_full && request.locks.iter().any(|lock| kind(lock.mode) == Kind::Row) {
             return self.answers.push((waiter, LockAnswer::Refused(LockRefusal::TableFull)));
         }
@@ -560,8 +564,14 @@ mod tests {
     #[test]
     fn a_small_transaction_gets_its_rows_on_a_member_whose_share_is_taken() {
         let (mut proxy, _, LockRelease { owner, scope, .. }) = holding(LockMode::Update);
-        proxy.lock_count = LOCKS_PER_MEMBER_MAX;
-        for (own, refusals) in [(1, 0), (LOCKS_PER_OWNER_MIN, 1)] {
+        let (share, with_reserve) = (LOCKS_PER_MEMBER_MAX, LOCKS_PER_MEMBER_MAX * 3 / 2);
+        for (all, own, refusals) in [
+            (with_reserve, 1, 0),
+            (with_reserve, LOCKS_PER_OWNER_MIN, 1),
+            (share, LOCKS_PER_OWNER_MIN, 0),
+            (share, LOCKS_PER_LARGE_OWNER_MIN, 1),
+        ] {
+            proxy.lock_count = all;
             proxy.accounts.get_mut(&owner).unwrap().lock_count = own;
             let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::Update }];
             proxy.acquire(

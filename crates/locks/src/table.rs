@@ -190,7 +190,7 @@ struct Held {
 
 struct Waiting {
     request: LockRequest,
-    /// The index of the lock that it waits for. It holds those before.
+    /// The index of the lock that it waits for. It holds those before, unless that is `TableShared`.
     next: usize,
     /// The table's count of waits when this one began.
     since: u64,
@@ -246,7 +246,8 @@ impl Table {
         self.withdraw(party);
         self.settle();
         let Some(&lender) = self.lenders.get(&(member, party.owner.pid)) else {
-            return self.start(party, request);
+            self.start(party, request);
+            return self.settle();
         };
         // No queue moves between the end of a place and the grant to its backend.
         let is_used = |place: Lock| {
@@ -507,6 +508,10 @@ impl Table {
                 self.hold(party, Held { number: request.number, scope: request.scope, lock });
                 continue;
             }
+            // Whoever has all rows of a table may yet ask for the very row that this request has got.
+            if lock.mode == LockMode::TableShared {
+                self.drop_held(party, false, |held| held.number == request.number);
+            }
             let entry = self.entries.entry(resource(lock)).or_default();
             // It passes those who came while it waited for its earlier turns. At the back it would
             // keep all who queue for those waiting through this whole queue, one after the other.
@@ -529,7 +534,8 @@ impl Table {
     fn grant(&mut self, party: Party, Waiting { request, next, arrival, .. }: Waiting) {
         let lock = request.locks[next];
         self.hold(party, Held { number: request.number, scope: request.scope, lock });
-        self.advance(party, request, next + 1, Some(arrival));
+        let from = if lock.mode == LockMode::TableShared { 0 } else { next + 1 };
+        self.advance(party, request, from, Some(arrival));
     }
 
     fn withdraw(&mut self, party: Party) -> Option<Waiting> {

@@ -207,9 +207,9 @@ fn a_transaction_with_very_many_rows_can_still_update_rows_that_changed_since() 
     assert_eq!(bob.number("SELECT sum(n) FROM train"), 6);
 
     // Its insert of this key took no lock. Updating the other's row must not excuse that claim.
-    ann.run("BEGIN; INSERT INTO train SELECT generate_series(30000, 50000)");
-    bob.run("INSERT INTO train VALUES (50000, NULL, 7)");
-    ann.fails("SELECT FROM train WHERE id = 50000 AND n = 7 FOR UPDATE; COMMIT", "40001");
+    ann.run("BEGIN; INSERT INTO train SELECT generate_series(30000, 165000)");
+    bob.run("INSERT INTO train VALUES (165000, NULL, 7)");
+    ann.fails("SELECT FROM train WHERE id = 165000 AND n = 7 FOR UPDATE; COMMIT", "40001");
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod advisory_locks;
 mod as_postgresql;
 mod cancels;
 mod caught_errors;
+mod commits;
 mod conflicts;
 mod constraints;
 mod crowds;

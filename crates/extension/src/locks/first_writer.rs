@@ -5,12 +5,12 @@
 
 use std::rc::Rc;
 
-use interlock_writeset::Claim;
+use interlock_writeset::{Claim, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::pg_sys::{self, SubTransactionId, TransactionId};
 
-use super::Unused;
+use super::{Unused, held};
 use crate::capture::transaction::{self, start};
 use crate::data::table::Table;
 use crate::pg::backend::Local;
@@ -23,6 +23,7 @@ const BATCH_CLAIMS_MAX: usize = 4096;
 struct Batch {
     table: Rc<Table>,
     subtransaction: SubTransactionId,
+    since: Position,
     claims: Vec<Claim>,
 }
 
@@ -37,26 +38,40 @@ pub fn check_writer(table: &Table, writer: TransactionId) {
 
 /// Has these claims checked from the start, by the end of the statement at the latest.
 pub fn check_later(table: &Rc<Table>, claims: impl Iterator<Item = Claim>) {
+    check_later_from(start::position(), table, claims);
+}
+
+/// Like [`check_later`], for claims that have their locks, each from a position of its own.
+pub fn check_granted(table: &Rc<Table>, mut claims: Vec<(Position, Claim)>) {
+    claims.retain(|&(since, _)| since < held::last_conflict());
+    claims.sort_unstable();
+    for run in claims.chunk_by(|one, other| one.0 == other.0) {
+        check_later_from(run[0].0, table, run.iter().map(|it| it.1));
+    }
+}
+
+fn check_later_from(since: Position, table: &Rc<Table>, claims: impl Iterator<Item = Claim>) {
     // SAFETY: a transaction is running.
     let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
     let is_closed = |it: &Batch| {
         it.table.key != table.key
             || it.subtransaction != subtransaction
+            || it.since != since
             || it.claims.len() >= BATCH_CLAIMS_MAX
     };
     if UNCHECKED.with(|it| it.as_ref().is_some_and(is_closed)) {
         check();
     }
-    let new = || Batch { table: table.clone(), subtransaction, claims: Vec::new() };
+    let new = || Batch { table: table.clone(), subtransaction, since, claims: Vec::new() };
     let claims: Vec<_> = claims.collect();
     UNCHECKED.with(|it| it.get_or_insert_with(new).claims.extend(claims));
 }
 
 /// Raises `40001` if any claim that is still to be checked would lose.
 pub fn check() {
-    let Some(Batch { table, claims, .. }) = UNCHECKED.with(Option::take) else { return };
+    let Some(Batch { table, since, claims, .. }) = UNCHECKED.with(Option::take) else { return };
     if !claims.is_empty()
-        && let Some(key) = transaction::known_rival(table.key, claims)
+        && let Some(key) = transaction::known_rival(since, table.key, claims)
     {
         super::report_contention(|| key);
         lose(&table);

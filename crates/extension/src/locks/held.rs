@@ -7,7 +7,7 @@ use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, SubTransactionId};
 use rustc_hash::FxBuildHasher;
 
-use super::twins;
+use super::{twins, unlocked};
 use crate::capture::convoy;
 use crate::data::position;
 use crate::pg::backend::Local;
@@ -17,6 +17,10 @@ use crate::pg::error::fail;
 /// share of the lock table bounds it.
 static HELD: Local<IndexMap<Lock, SubTransactionId, FxBuildHasher>> =
     Local::new(IndexMap::with_hasher(FxBuildHasher));
+
+/// Past this many locks for its writes, a transaction asks only for the first few of each statement.
+/// That leaves it half of its share of the lock table.
+pub const WRITE_LOCKS_MAX: usize = 128 << 10;
 
 static LAST_CONFLICT: Local<Position> = Local::new(Position(0));
 
@@ -99,7 +103,10 @@ pub fn acquire(locks: &mut Vec<Lock>, may_wait: bool) -> Outcome {
         let skip = WaitPolicy::Skip { granted_max: locks.len() as u32 };
         // A convoy that waited with its earlier riders' locks could deadlock where no rider would.
         let policy = if may_wait && !convoy::is_following() { WaitPolicy::Block } else { skip };
-        let Ok(grant) = super::acquire(locks, policy) else { break };
+        let Ok(grant) = super::acquire(locks, policy) else {
+            unlocked::note_limit();
+            break;
+        };
         add(locks, &grant);
         if grant.granted.len() < locks.len() {
             if may_wait {

@@ -8,6 +8,7 @@ pub mod first_writer;
 pub mod heap;
 mod held;
 pub mod local;
+pub mod owed;
 mod pages;
 pub mod pings;
 mod queues;
@@ -411,6 +412,7 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
     heap::forget_speculation();
     pages::forget();
     first_writer::roll_back_to(subtransaction);
+    owed::roll_back_to(subtransaction);
     held::roll_back_to(subtransaction);
     tables::roll_back_to(subtransaction);
     running::roll_back_to(subtransaction);

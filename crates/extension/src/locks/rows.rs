@@ -7,7 +7,7 @@ use std::time::Duration;
 use indexmap::IndexSet;
 use interlock_changes::keys;
 use interlock_link::{Lock, LockMode};
-use interlock_writeset::{Claim, Key, Position};
+use interlock_writeset::{Claim, Key, Mode, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_OUT_OF_MEMORY;
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::pg_sys::{self, ItemPointerData, LockWaitPolicy, Relation, TM_Result, TupleTableSlot};
@@ -15,7 +15,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub use super::held::Outcome;
 use super::held::{self, Mark, lock_for};
-use super::{first_writer, twins, unlocked, values};
+use super::{first_writer, owed, twins, unlocked, values};
 use crate::capture::convoy;
 use crate::capture::transaction::{self, read_committed, start};
 use crate::data::keys::{Claimant, Precision, Strength};
@@ -27,14 +27,14 @@ use crate::pg::{compat, isolation};
 use crate::sequences::currval::is_current_value;
 
 /// A statement that has locked this many rows of one table is a bulk statement. If it changes rows
-/// there, it locks the whole table instead. It asks for no further locks on new values, or on the
-/// rows that its foreign keys refer to. `SELECT ... FOR` is never one.
+/// there, it locks the whole table instead. Its further locks on new values, and on the rows that its
+/// foreign keys refer to, are [owed]. `SELECT ... FOR` is never one.
 const BULK_ROWS_MIN: usize = 8 << 10;
 
 /// How long a bulk statement waits for a whole table, with other writers queued behind it.
 const ESCALATION_PATIENCE: Duration = Duration::from_secs(1);
 
-/// Past this many locks, a statement asks only for those of `SELECT ... FOR`, and for its
+/// Past this many locks, a statement owes all but those of `SELECT ... FOR`, and its
 /// first few in each table.
 const LOCKS_MAX: usize = 32 << 10;
 const FIRST_ROWS: usize = 64;
@@ -78,6 +78,19 @@ impl Intent {
             _ => mode_of(strength),
         }
     }
+}
+
+/// When an operation asks for its locks.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Timing {
+    /// Before it calls the heap.
+    First,
+    /// It has got them with those of its page.
+    Granted,
+    /// Afterwards, in a batch with those of other rows. Until then they are [owed].
+    Later,
+    #[default]
+    Never,
 }
 
 /// An operation that has its locks. [`Attempt::end`] must follow, unless it raises an error.
@@ -128,8 +141,13 @@ struct Needs {
     claims: Vec<Claim>,
     /// The keys of the rows that it writes: first those of the version which it replaces, and then new primary keys.
     written: Vec<Key>,
-    /// The operation has asked for its own locks.
-    is_locked: bool,
+    /// How many of the first claims are those of the lock on its row.
+    row_claims: usize,
+    timing: Timing,
+    /// It is the check of a foreign key.
+    is_reference: bool,
+    /// How many of its locks are on values that hold a number just drawn from a sequence.
+    drawn: usize,
     /// In the order of the indexes, in which PostgreSQL would wait for them.
     values: Values,
     /// They end at a value that is taken. The others are needed only if that has gone after the wait.
@@ -158,7 +176,7 @@ static USAGE: Local<FxHashMap<Key, Usage>> = Local::new(FxHashMap::with_hasher(F
 /// `relation` is an open, replicated table, and `operation` is on its rows.
 pub unsafe fn begin(relation: Relation, operation: Operation) -> Attempt {
     // SAFETY: as the caller promises.
-    unsafe { begin_if(relation, operation, |table| wants_locks(table, operation)) }
+    unsafe { begin_if(relation, operation, |table| timing_of(table, operation)) }
 }
 
 /// Like [`begin`], for a row whose lock has come in a batch.
@@ -169,7 +187,7 @@ pub unsafe fn begin_granted(relation: Relation, operation: Operation) -> Attempt
     let count = |table: &Table| {
         with_usage(table, |usage| usage.rows += 1);
         held::note_selected(1);
-        false
+        Timing::Granted
     };
     // SAFETY: as the caller promises.
     unsafe { begin_if(relation, operation, count) }
@@ -207,7 +225,7 @@ fn raise_table_full() -> ! {
 unsafe fn begin_if(
     relation: Relation,
     operation: Operation,
-    wants_locks: impl FnOnce(&Table) -> bool,
+    timing: impl FnOnce(&Table) -> Timing,
 ) -> Attempt {
     // SAFETY: as the caller promises.
     let table = unsafe { Table::of(relation) };
@@ -216,7 +234,9 @@ unsafe fn begin_if(
     needs.written.clear();
     needs.renamed = None;
     needs.rivals.deferrable.clear();
-    let (is_wanted, mark) = (wants_locks(&table), held::mark());
+    needs.timing = timing(&table);
+    needs.is_reference = operation.is_for_write() && operation.may_lock_old_version();
+    let (is_wanted, mark) = (needs.timing == Timing::First, held::mark());
     let replaces = matches!(operation, Operation::Update(..) | Operation::Delete(_));
     let mut attempt =
         Attempt { outcome: Outcome::Unasked, mark, since: Position(0), is_recent: false, replaces };
@@ -234,10 +254,13 @@ unsafe fn begin_if(
             && !matches!(operation, Operation::Lock(..))
             && position::visible() > start::position()
     };
-    if is_wanted || read_committed::takes_claims(&table) || may_be_second() || is_recent() {
+    if needs.timing != Timing::Never
+        || read_committed::takes_claims(&table)
+        || may_be_second()
+        || is_recent()
+    {
         // SAFETY: as the caller promises.
-        attempt.outcome = unsafe { needs.meet(relation, &table, operation, is_wanted) };
-        needs.is_locked = is_wanted;
+        attempt.outcome = unsafe { needs.meet(relation, &table, operation) };
         if let Operation::Update(tid, _) | Operation::Delete(tid) = operation
             && may_be_second()
         {
@@ -258,7 +281,11 @@ unsafe fn begin_if(
         held::note_selected(held::count().saturating_sub(mark.held));
     }
     let is_locked = is_wanted && needs.row_lock.is_none_or(held::covers);
-    if !is_locked && operation.is_for_write() && attempt.outcome != Outcome::Refused {
+    if !is_locked
+        && needs.timing != Timing::Later
+        && operation.is_for_write()
+        && attempt.outcome != Outcome::Refused
+    {
         unlocked::note_limit();
     }
     let may_go_on = is_locked || needs.is_own || attempt.outcome == Outcome::Refused;
@@ -313,13 +340,16 @@ impl Attempt {
     pub fn end(self, result: TM_Result::Type) {
         match result {
             TM_Result::TM_Ok => {
-                let Some(needs) = NEEDS.with(Option::take) else { return };
-                if let Some(table) = &needs.table {
+                let Some(mut needs) = NEEDS.with(Option::take) else { return };
+                if let Some(table) = &needs.table.clone() {
                     if let Some((origin, slot)) = needs.renamed {
                         // SAFETY: the update has just put the new version's place into its slot.
                         twins::note_origin(table, place_of(unsafe { (*slot).tts_tid }), origin);
                     }
                     needs.claim(table, self);
+                    if needs.timing == Timing::Later {
+                        needs.owe(table, self);
+                    }
                 }
                 NEEDS.set(Some(needs));
             }
@@ -369,10 +399,10 @@ fn with_usage<R>(table: &Table, use_it: impl FnOnce(&mut Usage) -> R) -> R {
     })
 }
 
-/// Whether an operation is to take locks of its own. A bulk statement may lock the table instead.
-fn wants_locks(table: &Table, operation: Operation) -> bool {
+/// When an operation is to take its locks. A bulk statement may lock the table here, in place of its rows.
+fn timing_of(table: &Table, operation: Operation) -> Timing {
     if operation.needs_own_lock(table) {
-        return true;
+        return Timing::First;
     }
     // The locks of rows without a key stand for more than their claims say.
     let may_skip =
@@ -380,7 +410,7 @@ fn wants_locks(table: &Table, operation: Operation) -> bool {
     if may_skip
         && unlocked::skip_lock(operation.row().is_some() && !operation.may_lock_old_version())
     {
-        return false;
+        return Timing::Never;
     }
     let strength = match operation {
         Operation::Insert(..) => None,
@@ -388,29 +418,45 @@ fn wants_locks(table: &Table, operation: Operation) -> bool {
         Operation::Delete(_) => Some(Strength::Update),
         Operation::Lock(.., strength, _) => Some(strength),
     };
-    let whole = Lock { key: table.key, mode: LockMode::TableExclusive };
     let may_escalate = strength >= Some(Strength::NoKeyUpdate) && isolation::is_locking();
-    if may_escalate && held::covers(whole) {
-        return false;
+    if may_escalate && held::covers(all_rows(table)) {
+        return timing_in_bulk(table, operation);
     }
     let usage = with_usage(table, |usage| *usage);
     let is_selected = matches!(operation, Operation::Lock(_, Intent::Select, ..));
     let count = if is_selected { held::count() } else { held::count_for_writes() };
     let has_room = count < LOCKS_MAX || usage.rows < FIRST_ROWS;
-    let is_optional = strength <= Some(Strength::KeyShare);
-    let is_bulk = usage.rows >= BULK_ROWS_MIN;
-    if !operation.may_wait() || has_room && !is_bulk {
-        return true;
+    if !operation.may_wait() || has_room && usage.rows < BULK_ROWS_MIN {
+        return Timing::First;
     }
     if may_escalate
         && !with_usage(table, |it| std::mem::replace(&mut it.has_tried_escalation, true))
-        && let Some(grant) = super::acquire_within(whole, ESCALATION_PATIENCE)
+        && let Some(grant) = super::acquire_within(all_rows(table), ESCALATION_PATIENCE)
     {
-        held::add(&[whole], &grant);
-        unlocked::note_escalation();
-        return false;
+        held::add(&[all_rows(table)], &grant);
+    } else if has_room && strength > Some(Strength::KeyShare) {
+        return Timing::First;
     }
-    has_room && !is_optional
+    timing_in_bulk(table, operation)
+}
+
+/// Like [`timing_of`], for a statement that is to be spared a round trip for each row.
+fn timing_in_bulk(table: &Table, operation: Operation) -> Timing {
+    let is_full = held::count_for_writes() >= held::WRITE_LOCKS_MAX;
+    // SAFETY: a plain global. Deferred triggers fire after the client's last portal has run.
+    let is_at_commit = unsafe { pg_sys::ActivePortal.is_null() };
+    match operation {
+        _ if is_full || !operation.is_for_write() || has_every_row(table) => Timing::Never,
+        // `COPY` brings its own batches.
+        Operation::Insert([_, _, ..], _) => Timing::First,
+        // No statement is left that could fail for a rival who gets in first.
+        Operation::Lock(.., Strength::KeyShare, _) if is_at_commit => Timing::First,
+        _ => Timing::Later,
+    }
+}
+
+fn all_rows(table: &Table) -> Lock {
+    Lock { key: table.key, mode: LockMode::TableExclusive }
 }
 
 pub fn mode_of(strength: Strength) -> LockMode {
@@ -499,7 +545,8 @@ impl Needs {
     /// Has the statement find out whether these claims of the operation would lose. Their grants
     /// mostly show that they would not.
     fn check_later(&self, table: &Rc<Table>, claims: &[Claim]) {
-        let last_rival = if self.is_locked { held::last_conflict() } else { position::visible() };
+        let last_rival =
+            if self.timing == Timing::First { held::last_conflict() } else { position::visible() };
         // The verdict on a whole transaction comes soon enough, since its client sees nothing before.
         if last_rival > start::position() && !unlocked::has_skipped() {
             first_writer::check_later(table, claims.iter().copied());
@@ -513,36 +560,86 @@ impl Needs {
             // A duplicate is no conflict, and the indexes have yet to look for one.
             let new = self.written.iter().skip(usize::from(attempt.replaces));
             self.check_later(table, &new.copied().map(Claim::exclusive).collect::<Vec<_>>());
-        } else if !isolation::is_read_committed() && isolation::is_locking() {
+        } else if !isolation::is_read_committed() && isolation::is_locking() && !self.is_reference {
             self.check_later(table, &self.claims);
         }
         match attempt.is_recent {
             true => read_committed::claim_recent(table, attempt.since, &self.claims),
             false => read_committed::claim(table, attempt.since, &self.claims),
         }
+        // Claims that share a position are certified from before their grants.
+        let is_full = isolation::is_read_committed() && !read_committed::takes_claims(table);
+        if is_full && matches!(self.timing, Timing::First | Timing::Granted) {
+            first_writer::check_granted(table, self.dated_claims(table, attempt));
+        }
     }
 
-    /// Works out the operation's claims and, if `is_wanted`, takes its locks.
+    /// The operation's claims, each with the position from which it will be certified. That of a
+    /// reference is left out if the cut makes it, since no earlier rival counts then.
+    fn dated_claims(&self, table: &Table, attempt: Attempt) -> Vec<(Position, Claim)> {
+        let is_weak = self.strength == Some(Strength::KeyShare) && !self.is_twin;
+        let date = |(at, &claim)| {
+            let earlier = match isolation::is_read_committed() {
+                true => read_committed::shared_position(table, claim, at < self.row_claims),
+                false => Some(start::position()),
+            };
+            (earlier.is_none() || !is_weak).then_some((earlier.unwrap_or(attempt.since), claim))
+        };
+        self.claims.iter().enumerate().filter_map(date).collect()
+    }
+
+    /// Leaves the locks of an operation that the heap has done to a later batch.
+    fn owe(&mut self, table: &Rc<Table>, attempt: Attempt) {
+        // A lock on all rows keeps out neither `FOR KEY SHARE` nor an insert.
+        let has_row = self.strength < Some(Strength::Update) && held::covers(all_rows(table));
+        // Whoever wants a unique value that was there before finds it taken, and fails no commit.
+        let is_contested = |lock: &Lock| {
+            self.claims.iter().any(|it| {
+                it.key() == lock.key
+                    && (it.mode() == Mode::Exclusive || lock.mode != LockMode::UniqueValue)
+            })
+        };
+        self.locks.retain(|lock| match Some(*lock) == self.row_lock {
+            true => !has_row,
+            false => {
+                !attempt.replaces
+                    || self.row_lock.is_none_or(|it| it.key != lock.key) && is_contested(lock)
+            }
+        });
+        self.locks.extend(self.rivals.deferrable.drain(..));
+        // An equal row that has no number claims its set at once, and the cut does not lock that.
+        self.locks.extend(self.claims.first().filter(|_| self.is_twin).map(lock_for));
+        self.locks.retain(|&lock| !held::covers(lock));
+        if !self.locks.is_empty() {
+            owed::add(table, &self.locks, self.dated_claims(table, attempt));
+        }
+    }
+
+    /// Works out the operation's claims and, if they come first, takes its locks.
     ///
     /// A row is locked by the key of its newest version. That can change during the wait, and always
     /// does in a row without a key. The lock then moves on, or it could deadlock with a key's return.
     ///
     /// # Safety
     /// As for [`begin`], and `table` describes `relation`.
-    unsafe fn meet(
-        &mut self,
-        relation: Relation,
-        table: &Table,
-        operation: Operation,
-        is_wanted: bool,
-    ) -> Outcome {
+    unsafe fn meet(&mut self, relation: Relation, table: &Table, operation: Operation) -> Outcome {
         // SAFETY: as the caller promises.
         let newest = || operation.row().map(|tid| unsafe { newest_version(relation, tid) });
         let (mark, mut outcome, mut version) = (held::mark(), Outcome::Unasked, newest());
         loop {
             // SAFETY: as the caller promises, and the statement's snapshot keeps newer versions.
             unsafe { self.work_out(relation, table, operation, version) };
-            if !is_wanted {
+            // A drawn number has no rival but one that is inserted by hand, so only a statement's first waits at once.
+            if self.timing == Timing::First
+                && matches!(operation, Operation::Insert(_, OnDuplicate::Fails))
+                && self.drawn > 0
+                && self.drawn == self.locks.len()
+                && self.rivals.deferrable.is_empty()
+                && with_usage(table, |usage| usage.rows > 0)
+            {
+                self.timing = timing_in_bulk(table, operation);
+            }
+            if self.timing != Timing::First {
                 // A violation is not run again, so it first waits for whoever is removing that value.
                 if unlocked::is_skipping() && !convoy::is_running() {
                     self.rivals.taken.drain(..).for_each(values::await_removals);
@@ -565,6 +662,7 @@ impl Needs {
                 held::acquire(&mut vec![Lock { mode: LockMode::KeyShareAtOnce, ..row }], false);
             }
             // The table comes last, so that whoever waits for a row is not in the way of an escalation.
+            // One that must wait for the table is without its row meanwhile.
             self.locks.extend(shared);
             let mut asked = held::acquire(&mut self.locks, operation.may_wait());
             // `SKIP LOCKED` and `NOWAIT` are about rows, and wait for a table as in PostgreSQL.
@@ -629,6 +727,7 @@ impl Needs {
         self.rivals.deferrable.clear();
         self.rivals.taken.clear();
         self.rivals.duplicates.clear();
+        (self.row_claims, self.drawn) = (0, 0);
         (self.gate, self.renamed, self.ends_at_duplicate) = (None, None, false);
         (self.row_lock, self.strength, self.is_twin, self.is_own) = (None, None, false, false);
         let memory = Scratch::new();
@@ -673,7 +772,6 @@ impl Needs {
         written.extend(table.row_index().map(|_| claimant.row_key(new)));
         // SAFETY: as the caller promises.
         let columns = unsafe { compat::attributes((*relation).rd_att) };
-        // No other transaction draws the same number from a sequence.
         let is_drawn = |column: usize| {
             let integers = [pg_sys::INT2OID, pg_sys::INT4OID, pg_sys::INT8OID];
             table.serial.contains(&column)
@@ -682,15 +780,21 @@ impl Needs {
         };
         let last = table.indexes.iter().rposition(|index| index.constraint.is_some());
         for (at, index) in table.indexes.iter().enumerate() {
-            if index.is_unique && index.key_columns().any(is_drawn) {
+            let (is_drawn, before) =
+                (index.is_unique && index.key_columns().any(is_drawn), values.len());
+            let may_end = on_duplicate == OnDuplicate::Fails
+                && Some(at) < last
+                && !is_drawn
+                && self.timing != Timing::Later;
+            if is_drawn && self.timing == Timing::Never {
                 continue;
             }
-            let may_end = on_duplicate == OnDuplicate::Fails && Some(at) < last;
             // SAFETY: as the caller promises.
             *ends_at_duplicate = unsafe {
                 lock_new_value(relation, &mut claimant, at, new, (values, rivals));
                 may_end && is_duplicate(relation, &mut claimant, at, new)
             };
+            self.drawn += if is_drawn { values.len() - before } else { 0 };
             if *ends_at_duplicate {
                 break;
             }
@@ -733,6 +837,7 @@ impl Needs {
             twins::number_selected(claimant.row_key(old), place_of(newest));
         }
         let row = claimant.lock(old, place_of(newest), strength);
+        self.row_claims = claimant.claims.len();
         (self.is_twin, self.is_own) = (table.may_have_twins(old), version.is_own());
         if !(self.is_twin && self.is_own || matches!(operation, Operation::Lock(..))) {
             written.push(row.key);

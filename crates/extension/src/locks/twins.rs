@@ -110,7 +110,7 @@ pub(super) fn end() {
 
 /// Whether claims other than those on sets may still be put off.
 pub fn has_room() -> bool {
-    with(|it| it.deferred.len() < NUMBERED_MAX)
+    with(|it| it.deferred.len() <= held::WRITE_LOCKS_MAX)
 }
 
 /// Puts a claim on a set off until [`claim_sets`]. [`end_table`] must follow.
@@ -183,11 +183,15 @@ pub fn claim_sets() {
     let Some(deferred) = deferred.filter(|it| !it.is_empty()) else { return };
     let mut locks = with(|it| std::mem::take(&mut it.gates));
     let gates: FxHashSet<_> = locks.iter().copied().collect();
-    let sets = deferred.iter().flat_map(|it| &it.1).map(lock_for);
+    let open = deferred.iter().filter(|it| !super::tables::has_every_row(it.0.key));
+    let sets = open.flat_map(|it| &it.1).map(lock_for);
     let mut sets: Vec<_> = sets.filter(|it| !gates.contains(it)).collect();
-    if (isolation::is_locking() && !super::unlocked::has_skipped() || with(|it| it.has_searched))
-        && sets.len() <= LOCKS_PER_REQUEST_MAX
+    let locks_all = isolation::is_locking() && !super::unlocked::has_skipped();
+    if locks_all
+        && held::count_for_writes() + sets.len() > held::WRITE_LOCKS_MAX + LOCKS_PER_REQUEST_MAX
     {
+        super::unlocked::note_limit();
+    } else if locks_all || with(|it| it.has_searched) && sets.len() <= LOCKS_PER_REQUEST_MAX {
         sets.sort_unstable_by_key(|lock| lock.key);
         locks.append(&mut sets);
     }

@@ -26,7 +26,6 @@ static SKIPPED_IN: Local<SubTransactionId> = Local::new(0);
 static HAS_DROPPED_CLAIMS: Local<bool> = Local::new(false);
 
 static HAS_MET_LIMIT: Local<bool> = Local::new(false);
-static HAS_ESCALATED: Local<bool> = Local::new(false);
 
 /// The size of the replies since the backend was last idle. It is the most once the gateway may have
 /// shown any, or anything else has ruled out a second run.
@@ -82,18 +81,12 @@ pub fn note_limit() {
     HAS_MET_LIMIT.set(true);
 }
 
-/// It has locked all rows of a table at once. Those who wait for that may hold some of its rows
-/// already, so it must not yield to them.
-pub fn note_escalation() {
-    HAS_ESCALATED.set(true);
-}
-
 pub fn writes() -> Writes {
     if HAS_SKIPPED.get() {
         Writes::Skipped { of_old_rows: HAS_SKIPPED_OLD_ROW.get() }
     } else if HAS_WRITTEN.get() && YIELD_TO_LOCKS.get() {
         Writes::Unlocked
-    } else if HAS_MET_LIMIT.get() && !HAS_ESCALATED.get() {
+    } else if HAS_MET_LIMIT.get() {
         Writes::PartlyLocked
     } else {
         Writes::Locked
@@ -127,5 +120,4 @@ pub fn end() {
     HAS_DROPPED_CLAIMS.set(false);
     HAS_SKIPPED_OLD_ROW.set(false);
     HAS_MET_LIMIT.set(false);
-    HAS_ESCALATED.set(false);
 }

@@ -2,6 +2,7 @@
 
 use interlock_changes::net::{self, Place, Run, Write};
 use interlock_changes::{Row, Rows, keys, stream};
+use interlock_link::Writes;
 use interlock_writeset::{Claim, Position, consolidate};
 use pgrx::pg_sys::{self, Oid, Relation};
 
@@ -15,7 +16,7 @@ use crate::data::table::{
     two_roles,
 };
 use crate::data::values::Purpose;
-use crate::locks::twins;
+use crate::locks::{twins, unlocked};
 use crate::pg::backend::Scratch;
 use crate::pg::error::{fail, refuse};
 use crate::pg::{catalog, isolation};
@@ -30,7 +31,8 @@ const BYTES_PER_ENTRY: usize = 8;
 /// so that a bulk load need not reserve its whole table.
 const VERSIONS_BY_OVERLAP_MAX: usize = 256;
 
-/// The same for a writer that takes locks. So many rows have locked their cells, and no lock covers a wider claim.
+/// The same for a writer that takes locks, unless it has them for all its rows. Those have locked their cells, and
+/// no lock covers a wider claim.
 const LOCKED_VERSIONS_BY_OVERLAP_MAX: usize = 8 << 10;
 
 /// Buffers that are kept from one transaction to the next, so that a small one allocates nothing.
@@ -144,6 +146,7 @@ impl Encoder {
         let Self { runs, writes, superseded, locks, claims, scratch, rows } = self;
         let memory = Scratch::new();
         let versions_max = match isolation::is_locking() {
+            true if unlocked::writes() == Writes::Locked => usize::MAX,
             true => LOCKED_VERSIONS_BY_OVERLAP_MAX,
             false => VERSIONS_BY_OVERLAP_MAX,
         };
@@ -161,16 +164,33 @@ impl Encoder {
                 claims,
                 scratch,
             };
+            // No commit that is visible yet has removed a row that the heap still holds `FOR KEY SHARE`.
+            let (mut references, visible) = (Vec::new(), position::visible());
+            let waits_for_rivals = isolation::is_locking() && !unlocked::has_skipped();
+            let flush_references = |references: &mut Vec<Claim>| {
+                transaction::read_committed::complete(table, references);
+                transaction::add_claims_from(Some(visible), table, references);
+                references.clear();
+            };
             for &(first, count, strength) in &*locks {
                 for place in (0..count).map(|distance| first.plus(distance)) {
                     let is_weak = strength == Strength::KeyShare;
                     let place = if is_weak { twins::stand_in(table, place) } else { place };
                     let version = Version::read(relation, place, &mut rows.old);
+                    let before = claimant.claims.len();
                     memory.run(|| claimant.lock(&rows.old, place, strength));
+                    if is_weak && waits_for_rivals && !table.may_have_twins(&rows.old) {
+                        references.extend(claimant.claims.drain(before..));
+                    }
                     version.release();
                     rows.flush_if_full(table, claimant.claims);
+                    if references.len() >= transaction::CLAIMS_MAX {
+                        flush_references(&mut references);
+                        pgrx::check_for_interrupts!();
+                    }
                 }
             }
+            flush_references(&mut references);
             for write in &*superseded {
                 let old = write.old.map(|place| Version::read(relation, place, &mut rows.old));
                 let new = write.new.map(|place| Version::read(relation, place, &mut rows.new));

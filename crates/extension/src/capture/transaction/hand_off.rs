@@ -72,6 +72,8 @@ const PATIENCE_STEP_MS: u64 = 250;
 /// Turns the transaction into the report that hands it off.
 pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     super::check_late_locks();
+    // A procedure commits in the middle of its statement.
+    crate::locks::owed::settle();
     let snapshot = position::of_transaction();
     // Names in the write set must be no older than that position.
     // SAFETY: a transaction is running.

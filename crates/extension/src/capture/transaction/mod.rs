@@ -264,16 +264,17 @@ pub fn lock_granted(claim: Claim, is_for_session: bool, released_at: Position) {
     }
     // SAFETY: a plain global. One that cannot write cannot lose at its commit either.
     let may_write = unsafe { !pg_sys::XactReadOnly };
-    if is_late || may_write && known_rival(keys::ADVISORY, vec![claim]).is_some() {
+    if is_late || may_write && known_rival(start::position(), keys::ADVISORY, vec![claim]).is_some()
+    {
         crate::locks::note_unheard(crate::locks::Unused::Last);
         raise_missed_holder();
     }
 }
 
-/// The key of one of these claims within `table` that would lose to a commit since the transaction's start,
+/// The key of one of these claims within `table` that would lose to a commit after `since`,
 /// as far as this member has read the log.
-pub fn known_rival(table: Key, claims: Vec<Claim>) -> Option<Key> {
-    match link::ask(&Ask::Rival { since: start::position(), table, claims }) {
+pub fn known_rival(since: Position, table: Key, claims: Vec<Claim>) -> Option<Key> {
+    match link::ask(&Ask::Rival { since, table, claims }) {
         Answer::Rival(key) => key,
         other => unreachable!("asked for a rival and got {other:?}"),
     }

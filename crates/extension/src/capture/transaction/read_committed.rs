@@ -202,6 +202,17 @@ pub fn complete(table: &Table, claims: &mut Vec<Claim>) -> Option<Position> {
     })
 }
 
+/// The position from which the cut will check a claim that no operation has made, its table being full.
+/// One that `is_on_row` is made by a lock on that row, and not by a new value.
+pub fn shared_position(table: &Table, claim: Claim, is_on_row: bool) -> Option<Position> {
+    POSITIONS.with(|positions| {
+        let it = positions.as_ref()?;
+        let is_excused =
+            || (is_on_row || claim.mode() == Mode::Shared) && it.recent.contains(&claim);
+        it.tables.get(&table.key)?.full_at.filter(|_| !it.has(claim) && !is_excused())
+    })
+}
+
 /// The position from which a writer claims this table, unless that is the transaction's.
 pub fn first_used_at(table: &Table) -> Option<Position> {
     POSITIONS.with(|it| Some(it.as_ref()?.tables.get(&table.key)?.first))

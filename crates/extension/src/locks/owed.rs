@@ -1,0 +1,79 @@
+//! Takes a bulk statement's locks in batches, after its writes and before it ends.
+//!
+//! A rival may commit between a write and its lock. So once it has the locks, the statement asks the member's
+//! certifier about their claims, and fails where its `COMMIT` would have. See `README.md`.
+
+use std::rc::Rc;
+
+use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock};
+use interlock_writeset::{Claim, Position};
+use pgrx::pg_sys::{self, SubTransactionId};
+
+use super::{first_writer, held};
+use crate::data::table::Table;
+use crate::pg::backend::Local;
+
+/// What the operations of one subtransaction in one table have gone ahead without.
+struct Debt {
+    table: Rc<Table>,
+    subtransaction: SubTransactionId,
+    locks: Vec<Lock>,
+    /// Each with the position from which it will be certified.
+    claims: Vec<(Position, Claim)>,
+}
+
+/// Those of the running subtransaction, and of the ones within it, come last.
+static DEBTS: Local<Vec<Debt>> = Local::new(Vec::new());
+
+/// How many locks they hold in all.
+static COUNT: Local<usize> = Local::new(0);
+
+/// Notes the locks that an operation has gone ahead without, and takes them if that fills a batch.
+pub fn add(table: &Rc<Table>, locks: &[Lock], claims: Vec<(Position, Claim)>) {
+    if COUNT.get() + locks.len() > LOCKS_PER_REQUEST_MAX {
+        settle();
+    }
+    COUNT.set(COUNT.get() + locks.len());
+    let subtransaction = running_subtransaction();
+    DEBTS.with(|debts| {
+        let is_ours = |it: &Debt| (it.table.key, it.subtransaction) == (table.key, subtransaction);
+        if let Some(debt) = debts.iter_mut().rfind(|it| is_ours(it)) {
+            debt.locks.extend(locks);
+            debt.claims.extend(claims);
+        } else {
+            debts.push(Debt { table: table.clone(), subtransaction, locks: locks.into(), claims });
+        }
+    });
+}
+
+/// Waits for the locks that are owed, and raises `40001` if a rival has got in before them. Those of outer
+/// subtransactions stay owed, since a rollback of this one would release them.
+pub fn settle() {
+    if DEBTS.with(|debts| debts.is_empty()) {
+        return;
+    }
+    let debts = take_from(running_subtransaction());
+    held::acquire(&mut debts.iter().flat_map(|it| &it.locks).copied().collect(), true);
+    for Debt { table, claims, .. } in debts {
+        first_writer::check_granted(&table, claims);
+    }
+    first_writer::check();
+}
+
+/// Forgets the debts that end with this subtransaction, or with the transaction if it is 0.
+pub fn roll_back_to(subtransaction: SubTransactionId) {
+    take_from(subtransaction);
+}
+
+fn take_from(subtransaction: SubTransactionId) -> Vec<Debt> {
+    let taken = DEBTS.with(|debts| {
+        debts.split_off(debts.partition_point(|it| it.subtransaction < subtransaction))
+    });
+    COUNT.set(COUNT.get() - taken.iter().map(|it| it.locks.len()).sum::<usize>());
+    taken
+}
+
+fn running_subtransaction() -> SubTransactionId {
+    // SAFETY: it only reads the state of the running transaction.
+    unsafe { pg_sys::GetCurrentSubTransactionId() }
+}
