@@ -53,4 +53,8 @@ Ann inserts a booking. Bob commits a change to the train's row. Ann sends `COMMI
 - No statement of hers is left. Which row the trigger writes is known only by running it, and to run it sooner changes what it sees.
 - She cannot count as having begun later, or be run again, since her client has seen answers and may have acted on them.
 
-It is the same if Bob only locked the row, as at any statement: the log does not tell that from an update that changed nothing. A program can send `SET CONSTRAINTS ALL IMMEDIATE` before its `COMMIT`, and then gets the error there.
+An independent check confirmed this, and saw PostgreSQL fail the same `COMMIT` at REPEATABLE READ. A program can send `SET CONSTRAINTS ALL IMMEDIATE` before its `COMMIT`, and then gets the error there.
+
+**We wrongly took the same for granted if Bob only locked the row,** and that check refuted it: promise 2 does not ask for it. The log does not tell a lock from a write, and a second claim for every write would tax every sale.
+So a deferred trigger claims its row from the grant, and finds earlier writers by the version's `xmin`, which is read past freezing. Only an update that changes nothing leaves no version. That one now makes a second claim, and the
+trigger claims the same key from its start. Ordinary statements are still judged by the certifier alone.

@@ -22,7 +22,7 @@ fn on_both(tables: &str, story: impl Fn(&Stage)) {
 
     let group = Group::in_mode(Mode::Default, 3);
     group.run(tables);
-    let [ann, bob, observer] = [1, 2, 3].map(|id| group.session(id));
+    let [ann, bob, observer] = [1, 2, 1].map(|id| group.session(id));
     story(&Stage { ann, bob, observer, is_group: true });
     group.assert_identical();
 }
@@ -223,5 +223,40 @@ fn a_deferred_trigger_that_is_the_second_writer_of_a_row_fails_where_it_fires() 
         }
         let counts = bob.run("SELECT sum(sold) FROM train UNION SELECT count(*) FROM booking");
         assert_eq!(counts, [if *is_group { "3" } else { "5" }]);
+    });
+}
+
+#[test]
+fn a_deferred_trigger_loses_to_every_writer_of_its_row_and_to_no_locker() {
+    let tables = "
+        CREATE TABLE keyed (id int PRIMARY KEY, n int); CREATE TABLE coded (id int UNIQUE, n int);
+        CREATE TABLE keyless (id int, n int); CREATE TABLE task (work text);
+        INSERT INTO keyed VALUES (1, 0); INSERT INTO coded TABLE keyed; INSERT INTO keyless TABLE keyed;
+        CREATE FUNCTION work() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN EXECUTE NEW.work; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER work AFTER INSERT ON task INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION work()";
+    on_both(tables, |stage @ Stage { ann, bob, is_group, .. }| {
+        for level in ["READ COMMITTED", "REPEATABLE READ"] {
+            for table in ["keyed", "coded", "keyless"] {
+                let update = format!("UPDATE {table} SET n = n + 1");
+                let commits_after = |rival: &str| {
+                    ann.run(&format!("BEGIN ISOLATION LEVEL {level}; TABLE task"));
+                    bob.run(&format!("BEGIN; {rival}; INSERT INTO task VALUES ('SELECT'); COMMIT"));
+                    stage.observer.run(&format!("VACUUM (FREEZE, TRUNCATE false) {table}"));
+                    ann.run(&format!("INSERT INTO task VALUES ('{update}'), ('{update}')"));
+                    ann.try_run("COMMIT").inspect_err(|it| assert_eq!(it.code, "40001")).is_ok()
+                };
+                for strength in ["SHARE", "UPDATE"] {
+                    let lock = format!("TABLE {table} FOR {strength}");
+                    assert!(commits_after(&lock), "{level}, {lock}");
+                }
+                let replace = format!("DELETE FROM {table}; INSERT INTO {table} VALUES (1, 0)");
+                for write in [&update, &format!("UPDATE {table} SET n = n"), &replace] {
+                    let both_commit = !is_group && level == "READ COMMITTED";
+                    assert_eq!(commits_after(write), both_commit, "{level}, {write}");
+                }
+            }
+        }
     });
 }

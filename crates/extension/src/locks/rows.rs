@@ -17,7 +17,7 @@ pub use super::held::Outcome;
 use super::held::{self, Mark, lock_for};
 use super::{first_writer, owed, twins, unlocked, values};
 use crate::capture::convoy;
-use crate::capture::transaction::{self, read_committed, start};
+use crate::capture::transaction::{self, read_committed, start, statement};
 use crate::data::keys::{Claimant, Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
 use crate::data::{last_change, position};
@@ -144,6 +144,8 @@ struct Needs {
     /// How many of the first claims are those of the lock on its row.
     row_claims: usize,
     timing: Timing,
+    /// A deferred trigger writes or locks this row. It loses only to those who have written it, since it fails the `COMMIT`.
+    is_deferred: bool,
     /// It is the check of a foreign key.
     is_reference: bool,
     /// How many of its locks are on values that hold a number just drawn from a sequence.
@@ -237,13 +239,18 @@ unsafe fn begin_if(
     needs.timing = timing(&table);
     needs.is_reference = operation.is_for_write() && operation.may_lock_old_version();
     let (is_wanted, mark) = (needs.timing == Timing::First, held::mark());
+    needs.is_deferred = is_wanted
+        && statement::is_at_commit()
+        && isolation::is_locking()
+        && operation.row().is_some()
+        && !needs.is_reference;
     let replaces = matches!(operation, Operation::Update(..) | Operation::Delete(_));
     let mut attempt =
         Attempt { outcome: Outcome::Unasked, mark, since: Position(0), is_recent: false, replaces };
     // SAFETY: as the caller promises, and the statement's snapshot keeps newer versions.
     let writer = |tid| unsafe {
         let version = Version::pin(relation, place_of(newest_version(relation, tid)));
-        let writer = version.xmin();
+        let writer = version.writer();
         version.release();
         writer
     };
@@ -265,7 +272,7 @@ unsafe fn begin_if(
             && may_be_second()
         {
             // Claims do not tell equal rows apart, and a schema change may have given the row another key.
-            if needs.is_twin || last_change::of_schema() > start::position() {
+            if needs.is_twin || needs.is_deferred || last_change::of_schema() > start::position() {
                 first_writer::check_writer(&table, writer(tid));
             }
             needs.check_later(
@@ -313,6 +320,9 @@ unsafe fn begin_if(
     }
     (attempt.since, attempt.is_recent) = (position::visible(), is_recent());
     read_committed::before_operation(&table, attempt.since, operation.may_lock_old_version());
+    attempt.is_recent |= needs.is_deferred
+        && !read_committed::takes_claims(&table)
+        && read_committed::has_room_for_recent();
     needs.table = Some(table);
     NEEDS.set(Some(needs));
     attempt
@@ -443,14 +453,12 @@ fn timing_of(table: &Table, operation: Operation) -> Timing {
 /// Like [`timing_of`], for a statement that is to be spared a round trip for each row.
 fn timing_in_bulk(table: &Table, operation: Operation) -> Timing {
     let is_full = held::count_for_writes() >= held::WRITE_LOCKS_MAX;
-    // SAFETY: a plain global. Deferred triggers fire after the client's last portal has run.
-    let is_at_commit = unsafe { pg_sys::ActivePortal.is_null() };
     match operation {
         _ if is_full || !operation.is_for_write() || has_every_row(table) => Timing::Never,
         // `COPY` brings its own batches.
         Operation::Insert([_, _, ..], _) => Timing::First,
         // No statement is left that could fail for a rival who gets in first.
-        Operation::Lock(.., Strength::KeyShare, _) if is_at_commit => Timing::First,
+        Operation::Lock(.., Strength::KeyShare, _) if statement::is_at_commit() => Timing::First,
         _ => Timing::Later,
     }
 }
@@ -561,7 +569,12 @@ impl Needs {
             let new = self.written.iter().skip(usize::from(attempt.replaces));
             self.check_later(table, &new.copied().map(Claim::exclusive).collect::<Vec<_>>());
         } else if !isolation::is_read_committed() && isolation::is_locking() && !self.is_reference {
-            self.check_later(table, &self.claims);
+            let from_grant = if attempt.is_recent { self.row_claims } else { 0 };
+            self.check_later(table, &self.claims[from_grant..]);
+            if let Some(&unchanged) = self.written.first().filter(|_| self.is_deferred) {
+                transaction::claim_on(table, Claim::exclusive(unchanged));
+                self.check_later(table, &[Claim::exclusive(unchanged)]);
+            }
         }
         match attempt.is_recent {
             true => read_committed::claim_recent(table, attempt.since, &self.claims),
@@ -839,7 +852,10 @@ impl Needs {
         let row = claimant.lock(old, place_of(newest), strength);
         self.row_claims = claimant.claims.len();
         (self.is_twin, self.is_own) = (table.may_have_twins(old), version.is_own());
-        if !(self.is_twin && self.is_own || matches!(operation, Operation::Lock(..))) {
+        let replaces = !(self.is_twin && self.is_own || matches!(operation, Operation::Lock(..)));
+        if replaces && self.is_deferred {
+            written.push(keys::unchanged(claimant.row_key(old)));
+        } else if replaces {
             written.push(row.key);
             // Whoever made this version has claimed it by all its values, and not by that key.
             if table.row_index().is_none() && !self.is_twin && !self.is_own {
@@ -917,7 +933,9 @@ impl Needs {
             Operation::Update(_, slot) if keeps_key && !is_kept_out => {
                 self.row_lock = self.row_lock.map(|it| Lock { mode: LockMode::Rename, ..it });
                 if is_numbered && twins::has_room_for_origin() {
+                    let before = self.claims.len();
                     self.claims.retain(|claim| claim.key() != reference);
+                    self.row_claims -= before - self.claims.len();
                     self.renamed = Some((key, slot));
                 } else {
                     twins::lose_track();

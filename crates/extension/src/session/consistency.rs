@@ -196,9 +196,7 @@ pub fn is_each_statement_synchronized() -> bool {
 /// Under READ COMMITTED, passes a barrier for the checks that run at a commit, or during a
 /// `COPY` from the client. The gateway has passed none for those, since most have nothing to check.
 fn before_late_query() {
-    // SAFETY: plain globals. Deferred triggers fire after the client's last portal has run.
-    let (is_at_commit, now) =
-        unsafe { (pg_sys::ActivePortal.is_null(), pg_sys::GetCurrentStatementStartTimestamp()) };
+    let (is_at_commit, now) = (statement::is_at_commit(), message_start());
     // SAFETY: every backend has this entry, in which a `COPY` first counts the bytes that it has read.
     let bytes = || unsafe { (*pg_sys::MyBEEntry).st_progress_param[0] };
     let has_read_more = COPIED.with(|last| last.is_some() && last.replace(bytes()) != *last);

@@ -163,7 +163,11 @@ pub fn is_recent(table: &Table, writer: impl FnOnce() -> pg_sys::TransactionId) 
     })
 }
 
-/// Like [`claim`], for a row that [`is_recent`].
+pub fn has_room_for_recent() -> bool {
+    with(|it| it.recent.len() < CLAIMS_MAX)
+}
+
+/// Like [`claim`], for a row that [`is_recent`], or that a deferred trigger has locked at any level.
 pub fn claim_recent(table: &Table, since: Position, claims: &[Claim]) {
     with(|it| {
         for &claim in claims {
@@ -241,9 +245,7 @@ pub fn after_rider(was_first: bool) {
 }
 
 pub fn savepoint() {
-    if isolation::is_read_committed() {
-        with(|it| it.savepoints.push([it.claimed.len(), it.recent.len(), it.written.len()]));
-    }
+    with(|it| it.savepoints.push([it.claimed.len(), it.recent.len(), it.written.len()]));
 }
 
 /// Ends the innermost savepoint, and forgets the claims since then unless they are `kept`.

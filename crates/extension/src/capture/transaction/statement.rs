@@ -84,6 +84,12 @@ pub fn is_procedure_running() -> bool {
     IN_UTILITY.get() && super::in_place::is_in_procedure()
 }
 
+/// Whether the client's last portal has run, so that any query is a deferred trigger's.
+pub fn is_at_commit() -> bool {
+    // SAFETY: a plain global.
+    unsafe { pg_sys::ActivePortal.is_null() }
+}
+
 pub fn is_in_utility() -> bool {
     IN_UTILITY.get()
 }

@@ -64,6 +64,10 @@ impl Claimant<'_> {
     pub fn update(&mut self, old: &Tuple, place: Place, new: &Tuple, changed: &[usize]) {
         let row = self.lock(old, place, self.table.strength_of_update(old, changed));
         self.appear(new, Some(changed), row.is_numbered);
+        if changed.is_empty() {
+            let unchanged = interlock_changes::keys::unchanged(self.row_key(old));
+            self.claims.push(Claim::shared(unchanged));
+        }
     }
 
     pub fn delete(&mut self, old: &Tuple, place: Place) {

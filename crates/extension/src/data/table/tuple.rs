@@ -163,6 +163,16 @@ impl Version {
         unsafe { pg_sys::HeapTupleHeaderGetXmin(self.header) }
     }
 
+    /// Like [`Self::xmin`], even if a vacuum has frozen it, unless that id is so old that it would pass for a future one.
+    pub fn writer(&self) -> pg_sys::TransactionId {
+        // SAFETY: the page is pinned, and freezing leaves that field as it was.
+        unsafe {
+            let raw = (*self.header).t_choice.t_heap.t_xmin;
+            let next = (pg_sys::ReadNextFullTransactionId().value as u32).into();
+            if pg_sys::TransactionIdPrecedes(raw, next) { raw } else { self.xmin() }
+        }
+    }
+
     /// The command that wrote it, which must be one of the running transaction.
     pub fn command(&self) -> pg_sys::CommandId {
         // SAFETY: the page is pinned, and only this backend changes that field while it runs.
