@@ -58,3 +58,13 @@ An independent check confirmed this, and saw PostgreSQL fail the same `COMMIT` a
 **We wrongly took the same for granted if Bob only locked the row,** and that check refuted it: promise 2 does not ask for it. The log does not tell a lock from a write, and a second claim for every write would tax every sale.
 So a deferred trigger claims its row from the grant, and finds earlier writers by the version's `xmin`, which is read past freezing. Only an update that changes nothing leaves no version. That one now makes a second claim, and the
 trigger claims the same key from its start. Ordinary statements are still judged by the certifier alone.
+
+## What it costs
+
+An insert whose only key is serial takes one more round trip, and a bulk statement one for each 1,024 further locks. We tried to measure the processor time of three members, in the development build, with old and new taking turns.
+The machine was so busy that the old build's own runs differ twofold, so **this shows nothing about the cost,** and certainly no gain.
+
+| | Before, s | After, s |
+|---|--:|--:|
+| 500 transactions of one insert with a serial key | 5.9 / 2.8 / 4.7 | 3.5 / 3.0 / 3.3 |
+| `COPY` of 100,000 keys | 5.4 / 2.3 / 6.5 | 3.0 / 2.8 / 3.4 |
