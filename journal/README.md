@@ -45,6 +45,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [table-locks](table-locks.md): migrations that lost sales, and moving a snapshot forward.
 - [schema-locks](schema-locks.md): stopping only whom PostgreSQL's locks would stop, and passing locks to a job's worker.
 - [table-locks-on-every-member](table-locks-on-every-member.md): PostgreSQL's own strong locks on every member, in place of weak ones in the group.
+- [locks-before-fences](locks-before-fences.md): whatever takes a whole table locks it first, so that it fails nobody's `COMMIT`.
 - [claims](claims.md): a seat sold twice, locks and equalities that claims missed, and conflicts by overlap.
 - [read-committed-rule](read-committed-rule.md): why one snapshot broke programs for READ COMMITTED, and the claims and errors that mend them.
 - [apply](apply.md): writing straight to the heap, and what that costs.

@@ -65,7 +65,7 @@ The times are within the machine's noise, but a schema change does hear from all
 
 - Readers on other members now wait through both runs of a rewrite. Before, only the origin's did.
 - A waiter on a member that is behind waits until that has caught up, even after a rollback.
-- `VACUUM FULL` of several tables, `REFRESH`, and the steps of the `CONCURRENTLY` forms still have only their fences.
-- A large transaction is no user between its hand-off and the start of its workers. A lock that is taken just then costs one of the two a `40001`.
+- `VACUUM FULL` of several tables, `REFRESH`, and the steps of the `CONCURRENTLY` forms had only their fences, until [locks-before-fences](locks-before-fences.md).
+- A large transaction is no user between its hand-off and the start of its workers. A lock that is taken just then costs one of the two a `40001`. That entry mends this too.
 - Two owners in `SHARE` mode still wait for each other.
 - The claims for weak locks (`named_tables.rs`, `outdated_plans.rs`) now matter only after a lost lock. They could go if a write set named its member's registration, and lost with it. That was not tried.

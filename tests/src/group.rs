@@ -1,7 +1,6 @@
 //! A small group that belongs to one test. Members are named by plain numbers, from 1.
 
 use std::cell::Cell;
-use std::panic::Location;
 use std::path::{Path, PathBuf};
 use std::thread;
 
@@ -32,9 +31,6 @@ pub enum Mode {
     /// With `interlock.locking`.
     Locking,
 }
-
-/// The folders of `groups/` whose tests assume writers that do not wait, unless they name a mode.
-const OPTIMISTIC_FOLDERS: &[&str] = &["ddl/", "open/", "tools/"];
 
 thread_local! {
     /// The mode of this test's groups, unless they name one.
@@ -106,10 +102,7 @@ impl Group {
     /// With both settings and rigs.
     #[track_caller]
     pub fn found(members: u64, settings: &[&str], rigs: &[Rig]) -> Self {
-        let file = Location::caller().file();
-        let is_optimistic = OPTIMISTIC_FOLDERS.iter().any(|folder| file.contains(folder));
-        let mode = if is_optimistic { Mode::Optimistic } else { UNNAMED_MODE.get() };
-        Self::found_in(mode, members, settings, rigs)
+        Self::found_in(UNNAMED_MODE.get(), members, settings, rigs)
     }
 
     #[track_caller]

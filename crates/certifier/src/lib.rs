@@ -241,6 +241,11 @@ impl Certifier {
             || self.reservations.in_the_way(claim).is_some()
     }
 
+    /// Whether a job reserves whole tables. Nothing, unless it is open.
+    pub fn is_escalated(&self, job: JobId) -> Option<bool> {
+        self.reservations.of(job).map(|it| !it.bulk.tables.is_empty())
+    }
+
     pub fn has_open_jobs(&self) -> bool {
         !self.reservations.is_empty()
     }

@@ -123,6 +123,10 @@ impl Reservations {
         self.0.iter().filter_map(|loser| Some((loser.job, lost_key(loser)?))).collect()
     }
 
+    pub fn of(&self, job: JobId) -> Option<&Reservation> {
+        self.0.iter().find(|it| it.job == job)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -49,7 +49,7 @@ pub enum Schema {
     BeginDetach { parent: Name, partition: Name },
     /// Wait for the transactions that are using these tables. It changes nothing.
     AwaitReaders(Vec<Name>),
-    /// The same for the transactions that are writing this table.
+    /// Changes nothing. Only older logs have it.
     AwaitWriters(Name),
     /// The statement before has changed what these relations' names or rows mean, without locking them.
     Redefined(Vec<Name>),

@@ -41,6 +41,8 @@ pub struct DeputyOrders {
     pub released: Vec<Key>,
     /// The process ids of the jobs' workers. No other backend of the member's own is waited for.
     pub workers: Vec<i32>,
+    /// Each of these backends may pass the request with that ticket, which was made for its sake.
+    pub guests: Vec<(i32, Key)>,
     /// These are to stop waiting, with the error for a deadlock.
     pub victims: Vec<LocalTransaction>,
 }

@@ -177,8 +177,6 @@ pub enum WaitPolicy {
     FirstFree { seen: Position },
     /// Take none, unless all are free.
     AllOrNone,
-    /// The same, for a write set that takes its locks again. The log has released them by `seen`.
-    Again { seen: Position },
 }
 
 /// Asks for some locks, which are taken in order. An owner has one request open at a time.

@@ -66,6 +66,8 @@ pub enum Report<'a> {
     RolledBack { begin: &'a str, has_own_parsing: bool },
     /// The transaction block has taken the one snapshot that all its statements will use.
     OneSnapshot,
+    /// Whether the running statement waits for a strong table lock.
+    AwaitsTable(bool),
 }
 
 /// The settings by which the bytes of a statement become its tokens.

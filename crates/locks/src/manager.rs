@@ -217,9 +217,7 @@ impl Manager {
                 self.table.releases.record_all();
             }
             let is_due = |(_, request): &mut (_, LockRequest)| match request.policy {
-                WaitPolicy::FirstFree { seen } | WaitPolicy::Again { seen } => {
-                    seen <= self.certified
-                }
+                WaitPolicy::FirstFree { seen } => seen <= self.certified,
                 WaitPolicy::Block | WaitPolicy::Skip { .. } | WaitPolicy::AllOrNone => true,
             };
             for (member, request) in self.deferred.extract_if(.., is_due) {

@@ -5,8 +5,7 @@ use std::collections::VecDeque;
 
 use interlock_certifier::{Epoch, Roster, RosterCommand};
 use interlock_link::{
-    Grant, Lock, LockAnswer, LockListing, LockMode, LockRefusal, LockRelease, LockRequest,
-    LockScope, WaitPolicy,
+    Grant, LockAnswer, LockListing, LockMode, LockRefusal, LockRelease, LockRequest, LockScope,
 };
 use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registration};
 use rustc_hash::FxHashMap;
@@ -323,27 +322,6 @@ impl<W> Proxy<W> {
         holdings.flat_map(|it| &it.locks).any(|it| matches!(kind(it.mode), Kind::Row | Kind::Table))
     }
 
-    /// The locks that end with a write set.
-    pub fn locks_of(&self, held: &HeldLocks) -> Vec<Lock> {
-        let ending = LockRelease::of_write_set(held, true);
-        let holdings = self.accounts.get(&held.owner).into_iter().flat_map(|it| &it.holdings);
-        let ending = holdings.filter(|it| ending.covers(it.scope, it.number));
-        ending.flat_map(|it| &it.locks).copied().collect()
-    }
-
-    /// Asks again, without waiting, for the locks of a write set that is kept. Its verdict has
-    /// released them, and is visible.
-    pub fn acquire_again(&mut self, held: &HeldLocks, locks: Vec<Lock>, seen: Position, waiter: W) {
-        let Some(account) = self.account_of(held) else {
-            return self.answers.push((waiter, LockAnswer::Refused(LockRefusal::Lost)));
-        };
-        account.logged_release = None;
-        // No backend uses this number, and the next verdict's release covers it.
-        let (owner, number, scope) = (held.owner, 0, LockScope::Transaction);
-        let policy = WaitPolicy::Again { seen };
-        self.acquire(LockRequest { owner, number, scope, policy, locks }, waiter);
-    }
-
     /// Undoes a [`keep`](Self::keep) that succeeded. The last one releases the transaction's locks.
     pub fn let_go(&mut self, held: &HeldLocks) {
         let Some(account) = self.account_of(held) else { return };
@@ -537,6 +515,7 @@ impl<W> Proxy<W> {
 #[cfg(test)]
 mod tests {
     use interlock_certifier::Certifier;
+    use interlock_link::{Lock, WaitPolicy};
     use interlock_writeset::Key;
 
     use super::*;

@@ -181,7 +181,7 @@ fn skip_reserved(table: &mut Table, log: &Log) {
         let is_partial = match request.policy {
             WaitPolicy::Block => continue,
             WaitPolicy::Skip { .. } | WaitPolicy::FirstFree { .. } => true,
-            WaitPolicy::AllOrNone | WaitPolicy::Again { .. } => false,
+            WaitPolicy::AllOrNone => false,
         };
         if decision.granted().any(is_reserved) {
             table.take_back(at, |lock| !is_partial || is_reserved(lock));

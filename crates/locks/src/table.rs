@@ -274,8 +274,12 @@ impl Table {
             WaitPolicy::Block => return self.advance(party, request, 0, None),
             WaitPolicy::Skip { granted_max } => granted_max,
             WaitPolicy::FirstFree { .. } => 1,
-            WaitPolicy::AllOrNone | WaitPolicy::Again { .. } => {
-                if request.locks.iter().all(|&it| self.admits(party, it)) { u32::MAX } else { 0 }
+            WaitPolicy::AllOrNone => {
+                if request.locks.iter().all(|&it| self.admits(party, it)) {
+                    u32::MAX
+                } else {
+                    0
+                }
             }
         };
         let mut granted = Vec::new();

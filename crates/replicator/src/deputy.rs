@@ -14,6 +14,7 @@ use tokio::task::JoinHandle;
 
 use crate::apply::monotonic_nanos;
 use crate::postgres::Connection;
+use crate::slow_commits::Users;
 use crate::state::Shared;
 use crate::{Failure, Standing};
 
@@ -75,6 +76,8 @@ struct Duty {
     catch_up: Option<Wait>,
     /// For the verdicts on the users whose locks ended with a hand-off.
     verdicts: Option<Wait>,
+    /// Those of them whose verdicts may take long.
+    slow_commits: Option<Users>,
     /// Its owner has released it. Those who wait for it must see what that one did.
     release: Option<Wait>,
 }
@@ -171,7 +174,13 @@ impl Deputy {
                 Some(duty) => duty.release = None,
                 None if must_wait => {}
                 None => {
-                    let duty = Duty { request, catch_up: None, verdicts: None, release: None };
+                    let duty = Duty {
+                        request,
+                        catch_up: None,
+                        verdicts: None,
+                        slow_commits: None,
+                        release: None,
+                    };
                     self.duties.insert(duty.request.ticket, duty);
                     self.newest_came_at = Instant::now();
                 }
@@ -185,6 +194,7 @@ impl Deputy {
             requests: self.duties.values().map(|it| it.request.clone()).collect(),
             released: released.map(|it| *it.0).collect(),
             workers: self.shared.locks.worker_pids(),
+            guests: self.shared.locks.guests.passes(),
             victims: Vec::new(),
         }
     }
@@ -198,7 +208,12 @@ impl Duty {
     /// Whether it is about to let go of one of the tables of another request.
     fn is_leaving(&self, other: &TableRequest) -> bool {
         let is_shared = |&(key, _): &(Key, _)| other.tables.iter().any(|it| it.0 == key);
+        // A member's own lock may be passing to its guest, and nobody must get in between.
+        let is_passed_on = self.request.owner.pid == 0
+            && other.owner.pid != 0
+            && self.request.member == other.member;
         self.release.as_ref().is_some_and(Wait::is_worth_awaiting)
+            && !is_passed_on
             && self.request.tables.iter().any(is_shared)
     }
 
@@ -209,13 +224,24 @@ impl Duty {
         last_hand_offs: &[u32],
         shared: &Arc<Shared>,
     ) -> bool {
-        if self.request.is_survey || !users.is_empty() {
-            return !self.request.is_survey;
+        if !self.request.is_survey
+            && (!users.is_empty() || self.awaits_hand_offs(last_hand_offs, shared))
+        {
+            return true;
         }
+        let find = || shared.locks.slow_commits.users_of(&self.request);
+        !self.slow_commits.get_or_insert_with(find).are_decided()
+    }
+
+    fn awaits_hand_offs(&mut self, last_hand_offs: &[u32], shared: &Arc<Shared>) -> bool {
         let verdicts = self.verdicts.get_or_insert_with(|| {
             let decided = shared.locks.hand_offs.await_all(last_hand_offs);
             Wait::begin(shared, async {
-                _ = tokio::time::timeout(VERDICTS_PATIENCE, decided).await
+                if tokio::time::timeout(VERDICTS_PATIENCE, decided).await.is_err() {
+                    tracing::info!(
+                        "a table lock goes ahead of commits that still await their verdicts here"
+                    );
+                }
             })
         });
         !verdicts.is_over()

@@ -93,6 +93,7 @@ impl HandOffs {
                 // The next caller need not wait again for a hand-off that never came.
                 let read = own.wait_until(xid, |state| state.is_some());
                 if tokio::time::timeout(REPORT_PATIENCE / 4, read).await.is_err() {
+                    tracing::info!("a table lock goes ahead of a hand-off that has not come");
                     own.set(xid, false);
                 }
                 own.wait_until(xid, |state| state != Some(false)).await;

@@ -15,6 +15,7 @@
 mod apply;
 mod backend_rpc;
 mod checkpoint;
+mod closed_tables;
 mod command;
 mod config;
 mod deputy;
@@ -26,10 +27,13 @@ mod hand_offs;
 mod history;
 mod jobs;
 mod locks;
+mod own_locks;
 mod places;
 mod postgres;
+mod resubmission;
 mod screening;
 mod sequences;
+mod slow_commits;
 mod state;
 mod state_machine;
 mod stats;
@@ -42,6 +46,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub use checkpoint::{checkpoint_index, install_checkpoint};
+pub use closed_tables::ClosedTables;
 pub use config::{AskHook, Hooks, MarkHook, PreemptHook, ReplicatorConfig, SessionsHook};
 pub use error::{CommitError, Failure, Unavailable};
 pub use flow::Standing;
@@ -55,7 +60,7 @@ use interlock_writeset::{
     FenceId, HeldLocks, Key, MemberId, Outcome, Position, TransactionId, Verdict, WriteSet, codec,
 };
 pub use jobs::{JobError, JobStatus, Vote};
-pub use locks::{KeptLocks, Tenure, Turn};
+pub use locks::{KeptLocks, Turn};
 pub use places::Place;
 pub use stats::{MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
@@ -161,20 +166,24 @@ impl Replicator {
                 .await;
         }
         let held = set.locks;
-        let Ok(locks) = held.map(|held| self.shared.locks.keep(held)).transpose() else {
+        let keep = || held.map(|held| self.shared.locks.keep(held)).transpose();
+        let (Ok(locks), Ok(spare)) = (keep(), keep()) else {
             return Ok(Verdict::LocksLost);
         };
-        let verdict = if history::is_too_old(&self.shared, &set) {
+        let mut verdict = if history::is_too_old(&self.shared, &set) {
             drop(turn);
             Box::pin(self.commit_old(set, writes, locks)).await?
         } else {
             let began_at = history::oldest_position(&set);
             drop(set);
-            self.propose(write_set, writes, began_at, turn, locks).await?
+            self.propose(write_set.clone(), writes, began_at, turn, locks).await?
         };
         drop(rows);
+        if resubmission::may_follow(verdict) {
+            verdict = Box::pin(self.resubmit(&write_set, writes, spare.as_ref(), verdict)).await?;
+        }
         self.shared.locks.release_decided(held, verdict == Verdict::Commit).await;
-        if matches!(verdict, Verdict::Fenced { .. } | Verdict::Reserved { .. }) {
+        if matches!(verdict, Verdict::Reserved { .. }) {
             self.hold_back(verdict).await;
         }
         Ok(verdict)
@@ -249,7 +258,9 @@ impl Replicator {
         let set = decode(write_set)?;
         let held = set.locks;
         let _locks = held.map(|held| self.shared.locks.keep(held)).transpose()?;
+        let user = self.shared.locks.slow_commits.enter(&set);
         let verdict = jobs::run(&self.shared, set, writes, trial_timeout, cancel).await;
+        drop(user);
         if verdict != Err(CommitError::Unknown) {
             self.shared.locks.release_decided(held, verdict == Ok(Verdict::Commit)).await;
         }
@@ -262,10 +273,7 @@ impl Replicator {
     async fn hold_back(&self, verdict: Verdict) {
         let cleared = async {
             match verdict {
-                Verdict::Fenced { fence, .. } => {
-                    let mut fences = self.shared.fences.subscribe();
-                    let _ = fences.wait_for(|active| active.iter().all(|it| it.0 != fence)).await;
-                }
+                Verdict::Fenced { fence, .. } => resubmission::fall_of(&self.shared, fence).await,
                 Verdict::Reserved { job, .. } => self.shared.job_ended(job).await,
                 _ => {}
             }
@@ -291,9 +299,14 @@ impl Replicator {
         self.shared.locks.keep(held).ok()
     }
 
-    /// Like [`keep_locks`](Self::keep_locks), for a write set that may have to be submitted again.
-    pub fn tenure(&self, held: HeldLocks) -> Option<Tenure> {
-        Tenure::begin(&self.shared, held)
+    /// Keeps all others from writing these tables or locking their rows, for a batch that has yet to begin.
+    pub async fn close_tables(&self, tables: &[Key]) -> Option<ClosedTables> {
+        ClosedTables::close(&self.shared, tables).await
+    }
+
+    /// Whether any transaction in the group has locked a row in the last few seconds.
+    pub async fn has_row_lockers(&self) -> bool {
+        self.shared.with_ledger(|it| it.screening.is_on()).await == Some(true)
     }
 
     /// Has other writers of a transaction's rows on this member wait until the result is dropped.

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use interlock_certifier::{Roster, RosterCommand};
 use interlock_link::{
-    LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk, LockMode, LockRefusal, LockRelease,
-    LockRequest, LockScope, WaitPolicy,
+    Lock, LockAnswer, LockAsk, LockMode, LockRefusal, LockRelease, LockRequest, LockScope,
+    WaitPolicy,
 };
 use interlock_locks::{
     EntryId, Health, LocalWait, Log, Lookout, Manager, Note, Proxy, Surroundings,
@@ -21,11 +21,13 @@ use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registra
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+use crate::closed_tables::Guests;
 use crate::command::Command;
 use crate::deputy::Deputy;
 use crate::hand_offs::HandOffs;
 use crate::postgres::Connection;
 use crate::screening::SharedScreen;
+use crate::slow_commits::SlowCommits;
 use crate::state::{Shared, next_ticket};
 use crate::state_machine::Ledger;
 use crate::{CommitError, Failure, JobError, Standing};
@@ -38,9 +40,6 @@ const OWN_NOTES_MAX: usize = 1024;
 
 /// How long a commit's answer waits for the manager to confirm that its locks are free.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
-
-/// How often a write set that was turned away looks whether its locks are free again.
-const RETAKE_PERIOD: Duration = Duration::from_millis(20);
 
 /// A member does not register while its PostgreSQL has owed the deputy's task an answer for this long.
 /// Each request for a table would only have to wait for its next eviction.
@@ -74,6 +73,8 @@ pub struct Locks {
     /// What the holder of each key that is held as `Running` waits for.
     workers: Mutex<Vec<(Key, Awaited)>>,
     pub hand_offs: Arc<HandOffs>,
+    pub slow_commits: SlowCommits,
+    pub guests: Guests,
     /// A backend has been granted a lock after a wait, since flow control last looked.
     pub has_waited: AtomicBool,
 }
@@ -95,6 +96,8 @@ impl Locks {
             followed: watch::Sender::default(),
             workers: Mutex::default(),
             hand_offs: Arc::default(),
+            guests: Guests::default(),
+            slow_commits: SlowCommits::default(),
             has_waited: AtomicBool::new(false),
         };
         (Arc::new(locks), inbox)
@@ -188,8 +191,7 @@ impl Locks {
         self.with(|proxy| proxy.has_rows(&held))
     }
 
-    /// Releases the locks of a write set that has its verdict, even if it will be submitted again:
-    /// a waiter for them may be what its obstacle waits for.
+    /// Releases the locks of a write set that has its verdict.
     ///
     /// The verdict may be known here before the manager has it, as when the leader's disk is slow.
     /// So this waits for the manager's word, since the client may next tell another that they are free.
@@ -267,44 +269,6 @@ impl KeptLocks {
 impl Drop for KeptLocks {
     fn drop(&mut self) {
         self.locks.with(|proxy| proxy.let_go(&self.held));
-    }
-}
-
-/// The locks of a write set that may be submitted more than once. Each verdict releases them.
-pub struct Tenure {
-    shared: Arc<Shared>,
-    kept: KeptLocks,
-    locks: Vec<Lock>,
-    /// It had them all when this position was visible.
-    held_at: Position,
-}
-
-impl Tenure {
-    pub(crate) fn begin(shared: &Arc<Shared>, held: HeldLocks) -> Option<Self> {
-        let kept = shared.locks.keep(held).ok()?;
-        let held_at = shared.applied.borrow().position;
-        let locks = shared.locks.proxy.lock().locks_of(&held);
-        Some(Self { shared: shared.clone(), kept, locks, held_at })
-    }
-
-    /// Takes the locks again once they are all free. Returns false if another has held one meanwhile,
-    /// and may have committed something through a second connection. No claim would tell.
-    pub async fn resume(&self) -> bool {
-        if self.locks.is_empty() || self.locks.len() > LOCKS_PER_REQUEST_MAX {
-            return self.locks.is_empty();
-        }
-        loop {
-            let (held, seen) = (&self.kept.held, self.shared.applied.borrow().position);
-            let again = |proxy: &mut Proxy<_>, waiter| {
-                proxy.acquire_again(held, self.locks.clone(), seen, waiter);
-            };
-            match self.shared.locks.ask(again).await {
-                LockAnswer::Granted(grant) if grant.granted.is_empty() => {}
-                LockAnswer::Granted(grant) => return grant.released <= self.held_at,
-                _ => return false,
-            }
-            tokio::time::sleep(RETAKE_PERIOD).await;
-        }
     }
 }
 
@@ -389,7 +353,11 @@ async fn registration(shared: &Shared, owner: LockOwner, is_exact: bool) -> Opti
 async fn acquire(shared: &Shared, request: LockRequest) -> LockAnswer {
     let is_advisory = request.locks.iter().any(|lock| lock.mode.is_advisory());
     let is_backend = request.owner.pid != 0;
-    let answer = shared.locks.ask(|proxy, waiter| proxy.acquire(request, waiter));
+    let host = shared.locks.guests.host_in_the_way_of(&request);
+    let answer = shared.locks.ask(|proxy, waiter| {
+        proxy.acquire(request, waiter);
+        host.into_iter().for_each(|release| proxy.release(release));
+    });
     // An advisory lock may guard anything, so its holder must see all that was acknowledged.
     if is_advisory {
         shared.barrier().await;

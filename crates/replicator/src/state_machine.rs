@@ -136,7 +136,10 @@ impl Ledger {
                 let set: WriteSet = codec::decode(encoded)?;
                 let certified = self.certifier.certify_unless(objection, &set);
                 effect.reply = Some(Reply::Verdict(certified.verdict));
-                let ending = set.locks.filter(|_| certified.verdict != Verdict::Unscreened);
+                // Its origin may submit it again, and otherwise releases its locks itself.
+                let may_return = certified.verdict == Verdict::Unscreened
+                    || crate::resubmission::may_follow(certified.verdict);
+                let ending = set.locks.filter(|_| !may_return);
                 effect.release = ending.map(|held| {
                     let has_committed = certified.verdict == Verdict::Commit;
                     (held.registration, LockRelease::of_write_set(&held, has_committed))

@@ -22,6 +22,7 @@ fn an_applier_evaluates_no_index_expression() {
 #[test]
 fn entries_in_flight_never_reach_another_index_of_the_same_name() {
     let group = Group::start(3);
+    group.lose_table_locks();
     group.run("CREATE TABLE t (n int); CREATE INDEX a ON t ((n + 1)); CREATE INDEX b ON t ((-n))");
     let writer = group.session(1);
     writer.run("BEGIN; INSERT INTO t VALUES (1)");

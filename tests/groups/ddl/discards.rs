@@ -1,6 +1,6 @@
 //! A transaction that copies a table and then discards it loses no sale that its snapshot lacks.
 
-use interlock_tests::{Group, Mode, Session, wait_until};
+use interlock_tests::{Group, Mode, Session, optimistic_groups, wait_until};
 
 use crate::transactions::snapshots::{PATIENT, set_locking};
 
@@ -47,6 +47,7 @@ fn migrate(group: &Group, admin: &Session, sale: &str, migration: &str) -> Optio
 
 #[test]
 fn a_table_is_not_discarded_after_a_copy_that_has_missed_a_sale() {
+    optimistic_groups();
     let group = Group::start(2);
     let admin = group.synchronized(2);
     let commits = |discard: &&str| {
@@ -105,6 +106,7 @@ fn a_table_that_was_not_read_is_truncated_beside_a_sale() {
 
 #[test]
 fn a_truncation_goes_by_every_kind_of_read() {
+    optimistic_groups();
     let group = Group::start(2);
     let admin = group.superuser(2);
     admin.run(

@@ -1,6 +1,6 @@
 //! A role can stop or abort others' work only as far as its rights would let it in PostgreSQL.
 
-use interlock_tests::{Group, Session, eventually, wait_until};
+use interlock_tests::{Group, Session, eventually, optimistic_groups, wait_until};
 
 fn start() -> Group {
     let group = Group::start(2);
@@ -90,6 +90,7 @@ fn a_statement_raises_a_fence_only_with_the_rights_for_its_lock() {
 
 #[test]
 fn a_batch_that_keeps_losing_gets_its_table_only_if_it_could_lock_it() {
+    optimistic_groups();
     let group = start();
     for (round, (right, may_lock)) in [("INSERT", false), ("UPDATE", true)].into_iter().enumerate()
     {
@@ -209,6 +210,7 @@ fn notifications_are_bounded_only_by_memory() {
 /// the gateway drops.
 #[test]
 fn a_fence_falls_although_its_write_set_never_reaches_the_log() {
+    optimistic_groups();
     let group = Group::start_with(3, &["replication.fence_max_ms=600000"]);
     group.run(
         "CREATE TABLE seat (id int); CREATE TABLE other (id int PRIMARY KEY, n int);

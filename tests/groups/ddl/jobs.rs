@@ -51,6 +51,8 @@ fn open_job(group: &Group) -> (Session, Pending, Session) {
     group.run(TIMETABLE);
     let last = group.members().len() as u64;
     let (reader, changer) = (reading(group, last), group.synchronized(1));
+    // A retry by the gateway would hide what became of this job.
+    changer.run("SET interlock.retries = 0");
     let change = changer.send(CHANGE);
     wait_until_held_up_by(group, last);
     (changer, change, reader)
@@ -251,7 +253,7 @@ fn an_open_job_turns_away_writers_of_a_type_that_it_has_locked() {
         (reading(&group, 3), group.synchronized(1), group.synchronized(3));
     let change = changer.send(&format!("{CHANGE}; ALTER TYPE leg RENAME ATTRIBUTE a TO b"));
     wait_until_held_up_by(&group, 3);
-    writer.run("BEGIN; INSERT INTO trip VALUES (ROW(1))");
+    writer.run(&format!("BEGIN; {UNSEEN}; INSERT INTO trip VALUES (ROW(1))"));
     writer.fails("COMMIT", "40001");
     reader.run("COMMIT");
     change.wait().unwrap();
@@ -589,6 +591,25 @@ fn a_lock_is_given_up_when_its_client_has_said_goodbye_in_an_open_block() {
     wait_until("it is canceled", || watcher.run(waiting).is_empty());
     abandon(&pipeline(&["BEGIN", "LOCK timetable"]));
     wait_until("it is canceled", || watcher.run(waiting).is_empty());
+}
+
+#[test]
+fn a_change_stops_waiting_for_its_lock_when_its_client_has_said_goodbye() {
+    let group = Group::start(2);
+    group.run(TIMETABLE);
+    let watcher = group.operator(1);
+    let waiting = "SELECT FROM pg_stat_activity WHERE state = 'active' AND query ~ '^TRUNCATE'";
+    for member in [1, 2] {
+        let (reader, mut changer) = (group.session(member), Raw::connect(&group.url(1)));
+        reader.run("BEGIN; TABLE timetable");
+        changer.send(&[query("TRUNCATE timetable")]);
+        wait_until("it waits", || !watcher.run(waiting).is_empty());
+        changer.send(&[Request::Terminate]);
+        drop(changer);
+        wait_until("it is canceled", || watcher.run(waiting).is_empty());
+        reader.run("COMMIT");
+    }
+    assert_timetable(&group, UNCHANGED);
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! A schema change stops whom PostgreSQL's locks would stop, for as long, and nobody else.
 
-use interlock_replicator::Vote;
 use interlock_tests::{Group, Session, block_on, wait_until};
 
 use crate::transactions::plain_locks::UNSEEN;
+use crate::transactions::row_locks::blocked;
 
 fn start() -> Group {
     let group = Group::start(2);
@@ -109,6 +109,7 @@ fn a_check_of_a_foreign_key_loses_only_to_locks_that_would_stop_it() {
 #[test]
 fn renaming_an_index_aborts_writers_only_if_they_name_it() {
     let group = start();
+    group.lose_table_locks();
     group.run("CREATE INDEX plain ON ticket (note); CREATE INDEX computed ON ticket (lower(note))");
     for (index, commits) in [("plain", true), ("computed", false)] {
         let seller = begin(&group, 2, "INSERT INTO ticket VALUES (1, 'a')");
@@ -153,19 +154,17 @@ fn tables_that_a_long_change_does_not_lock_are_written_meanwhile() {
 #[test]
 fn a_concurrent_index_waits_for_open_writers_and_stops_nobody() {
     let group = start();
+    group.allow_lost_table_locks();
     let open = [1, 2].map(|it| begin(&group, it, &format!("INSERT INTO train VALUES (1{it})")));
     let builder = client(&group, 1);
-    let build = builder.send("CREATE INDEX CONCURRENTLY ON train ((1 / id))");
-    wait_until("both members wait", || {
-        let jobs = group.status(1).replication.map(|it| it.jobs).unwrap_or_default();
-        jobs.iter().any(|job| job.votes.values().all(|&vote| vote == Vote::WaitingForLock))
-    });
+    let build = blocked(&group, &builder, "CREATE INDEX CONCURRENTLY ON train ((1 / id))");
     client(&group, 2).run("INSERT INTO train VALUES (3)");
-    // These are not waited for, and their row could not be indexed.
-    let late = [1, 2].map(|it| begin(&group, it, "INSERT INTO train VALUES (0)"));
+    // This one has lost the table's lock, and its row could not be indexed.
+    let unseen = format!("{UNSEEN}; INSERT INTO train VALUES (0)");
+    let late = begin(&group, 2, &unseen);
     open.iter().for_each(|writer| drop(writer.run("COMMIT")));
     build.wait().unwrap();
-    late.iter().for_each(|writer| drop(writer.fails("COMMIT", "40001")));
+    late.fails("COMMIT", "40001");
     group.wait_for_indexes();
     group.assert_identical();
 }

@@ -1,6 +1,7 @@
 //! Schema changes, roles and extensions: replicated correctly, or refused.
 
 pub mod announcements;
+mod bystanders;
 mod discards;
 mod extensions;
 mod fences;

@@ -1,7 +1,7 @@
 //! Schema changes conflict when they concern the same objects, and only then.
 
 use interlock_replicator::Vote;
-use interlock_tests::{Group, MemberId, wait_until};
+use interlock_tests::{Group, MemberId, optimistic_groups, wait_until};
 
 const FIXTURE: &str = "
     DROP SCHEMA IF EXISTS s, first, other, moved CASCADE; CREATE SCHEMA s; CREATE SCHEMA first;
@@ -190,6 +190,7 @@ fn a_change_queues_behind_an_open_one_to_its_table_on_another_member() {
 
 #[test]
 fn a_table_that_is_newer_than_the_snapshot_can_be_used_if_it_was_still_empty() {
+    optimistic_groups();
     let group = Group::start(3);
     let (old, changer) = (group.synchronized(1), group.synchronized(2));
     let begin_before = |change: &str| {

@@ -1,7 +1,9 @@
 //! Changes to the very tables that are being written, which must not hold up their writers.
 
 use interlock_replicator::{JobStatus, Vote};
-use interlock_tests::{Group, Load, MemberId, Pending, Session, block_on, eventually, wait_until};
+use interlock_tests::{
+    Group, Load, MemberId, Pending, Session, block_on, eventually, optimistic_groups, wait_until,
+};
 
 const VALIDITY: &str = "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('one_each')";
 const CREATE: &str = "CREATE UNIQUE INDEX CONCURRENTLY one_each ON ticket (stalls(id, seat))";
@@ -92,6 +94,7 @@ fn assert_enforced(group: &Group) {
 
 #[test]
 fn a_table_is_written_on_every_member_while_its_unique_index_is_built() {
+    optimistic_groups();
     let group = with_slow_member(3);
     let (_builder, build) = stalled_build(&group);
     for member in group.members() {
@@ -112,7 +115,8 @@ fn a_table_is_written_on_every_member_while_its_unique_index_is_built() {
     // A writer that is in flight when the index is filled is waited for, and not aborted.
     late.run("BEGIN; INSERT INTO ticket VALUES (203, 203)");
     open_gate(&group);
-    wait_for_vote_of_third(&group, Vote::WaitingForLock);
+    let waiters = "SELECT FROM interlock.locks WHERE NOT granted";
+    wait_until("the build waits", || !early.run(waiters).is_empty());
     early.run("INSERT INTO ticket VALUES (204, 204)");
     late.run("COMMIT");
     build.wait().unwrap();
@@ -270,6 +274,7 @@ fn an_index_is_dropped_without_queueing_anybody_behind_a_reader() {
 
 #[test]
 fn a_partition_is_detached_without_queueing_anybody_behind_a_reader() {
+    optimistic_groups();
     let group = with_slow_member(0);
     group.run(
         "CREATE TABLE sale (day int PRIMARY KEY, ticket int REFERENCES ticket) PARTITION BY RANGE (day);

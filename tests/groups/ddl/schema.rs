@@ -1,6 +1,6 @@
 //! Schema changes of every kind, through any member, leave all members the same.
 
-use interlock_tests::{Group, Session, block_on, eventually, wait_until};
+use interlock_tests::{Group, Session, block_on, eventually, optimistic_groups, wait_until};
 
 /// Runs each statement through the next member in turn.
 fn run_in_turn(group: &Group, statements: &[&str]) {
@@ -289,6 +289,7 @@ fn temporary_objects_stay_local_and_never_block_a_replay() {
 
 #[test]
 fn an_old_snapshot_cannot_make_an_index_build_fail_on_one_member() {
+    optimistic_groups();
     let group = Group::start(3);
     group.run("CREATE TABLE t (v text); INSERT INTO t VALUES ('1'), ('not a number')");
     let reader = group.session(2);

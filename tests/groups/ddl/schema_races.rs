@@ -3,7 +3,8 @@
 use std::thread;
 
 use interlock_tests::{
-    Death, Group, Load, SqlError, eventually, wait_until, with_and_without_a_reboot,
+    Death, Group, Load, SqlError, eventually, optimistic_groups, wait_until,
+    with_and_without_a_reboot,
 };
 
 use crate::transactions::plain_locks::UNSEEN;
@@ -91,6 +92,7 @@ fn a_composite_value_in_flight_loses_only_to_a_change_that_could_reach_it() {
 #[test]
 fn a_row_in_flight_on_which_a_replaced_function_fails_does_not_commit() {
     let group = Group::start(3);
+    group.lose_table_locks();
     let (writer, changer) = (group.synchronized(1), group.synchronized(2));
     changer.run(FIXTURE);
     writer.run("BEGIN; INSERT INTO s.t VALUES (0)");
@@ -178,6 +180,7 @@ fn a_validation_does_not_stop_writers_and_is_not_repeated_on_their_rows() {
 
 #[test]
 fn an_older_snapshot_is_never_shown_a_table_as_empty() {
+    optimistic_groups();
     let group = Group::start(3);
     let (reader, changer) = (group.synchronized(1), group.synchronized(2));
     changer.run("CREATE TABLE busy ()");
@@ -231,6 +234,7 @@ fn writers_of_object_names_yield_to_a_schema_change_and_cannot_starve_it() {
 
 #[test]
 fn of_two_schema_changes_the_second_loses() {
+    optimistic_groups();
     let group = Group::start(3);
     let (one, other) = (group.synchronized(1), group.synchronized(2));
     one.run("CREATE TYPE class AS ENUM ('a'); CREATE ROLE clerk; CREATE TABLE t ()");
@@ -605,6 +609,7 @@ fn an_internal_error_becomes_a_conflict_only_if_a_race_can_explain_it() {
 /// As graphile-worker migrates: the row comes first, so that a rival waits there.
 #[test]
 fn a_migration_that_a_rival_has_done_meanwhile_fails_with_a_conflict() {
+    optimistic_groups();
     let group = Group::start(3);
     group.run("CREATE TABLE migration (id int PRIMARY KEY)");
     let (loser, winner) = (group.synchronized(1), group.synchronized(2));
@@ -628,6 +633,7 @@ fn a_migration_that_a_rival_has_done_meanwhile_fails_with_a_conflict() {
 /// The rival stands in for a replay that is about to commit.
 #[test]
 fn a_migration_that_has_waited_for_a_rivals_row_in_a_catalog_fails_with_a_conflict() {
+    optimistic_groups();
     let group = Group::start(1);
     group.run("CREATE TABLE migration (id int PRIMARY KEY)");
     let (loser, rival, watcher) = (group.session(1), group.backdoor(1), group.superuser(1));
@@ -643,6 +649,7 @@ fn a_migration_that_has_waited_for_a_rivals_row_in_a_catalog_fails_with_a_confli
 /// Sends `before` in a block, has a rival send `rival` and change the schema, and then sends
 /// `failing`, whose error has nothing to do with that.
 fn error_beside_a_migration(before: &str, rival: &str, failing: &str) -> SqlError {
+    optimistic_groups();
     let group = Group::start(3);
     group.run(
         "CREATE TABLE trail (said text); CREATE INDEX ON trail (said);

@@ -1,7 +1,7 @@
 //! Open bugs: hangs.
 
 use interlock_replicator::Vote;
-use interlock_tests::{Group, Stopped, eventually, expect_open, wait_until};
+use interlock_tests::{Group, Stopped, eventually, expect_open, optimistic_groups, wait_until};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -52,6 +52,7 @@ fn a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales() {
 /// A backend that is stopped stands for one that computes, and does not look for interrupts.
 #[test]
 fn a_member_serves_although_a_statement_that_ignores_interrupts_holds_a_row() {
+    optimistic_groups();
     let group = Group::start(3);
     group.run("CREATE TABLE seat AS SELECT 0 buyer");
     let sick = group.follower();

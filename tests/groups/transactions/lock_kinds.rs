@@ -319,7 +319,7 @@ fn a_schema_change_that_waits_for_another_members_row_lock_stops_nobody() {
     assert_eq!(bob.run("SELECT n FROM series ORDER BY id"), ["7", "3"]);
 }
 
-/// Ann's commit waits at a fence without her locks, while Bob holds them and sells the same number.
+/// Ann's commit gives up at a fence. Only then does Bob get her locks, and sell the same number.
 #[test]
 fn a_commit_that_waits_out_a_fence_does_not_overlook_the_next_holder_of_its_locks() {
     let (group, [ann, bob]) = start("off");
@@ -349,9 +349,9 @@ fn a_holder_whose_locks_nobody_has_used_waits_out_a_fence() {
     eventually(|| {
         fencer.run("BEGIN; LOCK note");
         ann.run(&format!("BEGIN; {ROW}; {UNSEEN}; INSERT INTO note VALUES (1)"));
-        let commit = ann.send("COMMIT");
-        let rows = "SELECT count(*) FROM interlock.locks WHERE member_id = 1";
-        wait_until("she has let go", || commit.is_answered() || clerk.number(rows) == 0);
+        let fenced = || group.status(1).replication.map_or(0, |it| it.tally.fenced);
+        let (before, commit) = (fenced(), ann.send("COMMIT"));
+        wait_until("she has met the fence", || commit.is_answered() || fenced() > before);
         clerk.run(NEXT);
         fencer.run("ROLLBACK");
         commit.wait()

@@ -47,8 +47,9 @@ pub fn attach_memory() {
     }
 }
 
-/// Marks the running transaction as handed off, and returns its id, if it has one.
-pub fn mark() -> Option<u32> {
+/// Marks the running transaction as handed off, and returns its id, if it has one. The rows of a job
+/// are left free, since it may wait for the locks of the very transactions that would wait for it.
+pub fn mark(is_job: bool) -> Option<u32> {
     let mut children = std::ptr::null_mut();
     // SAFETY: a transaction is running, and the array of its children lasts until it ends.
     let (top, children): (u32, &[TransactionId]) = unsafe {
@@ -59,7 +60,7 @@ pub fn mark() -> Option<u32> {
     if top == 0 {
         return None;
     }
-    for xid in children.iter().map(|&child| child.into()).chain([top]) {
+    for xid in children.iter().map(|&child| child.into()).chain([top]).filter(|_| !is_job) {
         slot(xid).store(u64::from(xid) << 32 | u64::from(top), SeqCst);
     }
     crate::pg::deputy::note_hand_off(top);

@@ -186,7 +186,7 @@ fn attend(
     let mut blockers: Vec<_> =
         orders.requests.iter().filter(|it| duty_of(it).blocks(waiter)).collect();
     let Some(key) = blockers.first().map(|it| duty_of(it).tables[&table].0) else { return };
-    blockers.retain(|it| !duty_of(it).has_user(pid));
+    blockers.retain(|it| !duty_of(it).has_user(pid) && !orders.guests.contains(&(pid, it.ticket)));
     if blockers.is_empty() || deputy::is_rehearsing(waiter.backend, waiter.pid) {
         return deputy::let_pass(pid, |it| it == table);
     }

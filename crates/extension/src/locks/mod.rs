@@ -8,6 +8,7 @@ pub mod first_writer;
 pub mod heap;
 mod held;
 pub mod local;
+pub mod missed_tables;
 pub mod owed;
 mod pages;
 pub mod pings;
@@ -155,6 +156,18 @@ fn release_request(number: u64) {
 /// Tells the gateway of a wait for a row, so that its writers can queue before their snapshots.
 pub fn report_contention(row: impl FnOnce() -> Key) {
     crate::session::tell_gateway(&Report::Contended(row()));
+}
+
+/// Runs a wait for a strong table lock. The gateway ends that if the client has gone.
+pub fn while_awaiting_table<R>(wait: impl FnOnce() -> R) -> R {
+    let tell = |is_waiting| {
+        crate::session::tell_gateway(&Report::AwaitsTable(is_waiting));
+        crate::pg::link::flush();
+    };
+    tell(true);
+    let result = wait();
+    tell(false);
+    result
 }
 
 fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
@@ -437,6 +450,7 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
 /// The transaction has ended in this backend.
 pub fn end() {
     roll_back_to(0);
+    missed_tables::end();
     rows::end();
     twins::end();
     unlocked::end();

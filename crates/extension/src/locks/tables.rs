@@ -79,7 +79,8 @@ pub fn lock(locks: &[TableLock], purpose: Purpose, may_wait: bool) -> bool {
     strong.retain(|&it| {
         !is_held(it, |held| held.purpose != Purpose::Guess || purpose == held.purpose)
     });
-    let has_waited = !strong.is_empty() && lock_everywhere(&strong, purpose, may_wait);
+    let has_waited = !strong.is_empty()
+        && super::while_awaiting_table(|| lock_everywhere(&strong, purpose, may_wait));
     take(&weak, LockMode::Table, may_wait) || has_waited
 }
 
@@ -87,23 +88,42 @@ fn is_held(lock: TableLock, counts: impl Fn(&Everywhere) -> bool) -> bool {
     EVERYWHERE.with(|all| all.iter().any(|it| it.lock.covers(lock) && counts(it)))
 }
 
+/// Whether every member holds this lock for the transaction, or a stronger one.
+pub fn has(lock: TableLock) -> bool {
+    is_held(lock, |_| true)
+}
+
 fn lock_everywhere(locks: &[TableLock], purpose: Purpose, may_wait: bool) -> bool {
     let (began, mut patience, mut has_waited) = (Instant::now(), FIRST_PATIENCE, false);
     // After a right guess nobody is in the way.
-    let mut is_clear = locks.iter().all(|&it| is_held(it, |_| true));
-    let requests = loop {
+    let mut is_clear = locks.iter().copied().all(has);
+    loop {
         has_waited |= !std::mem::take(&mut is_clear) && await_users(locks, may_wait);
         let mark = held::mark();
         has_waited |= queue(locks, may_wait);
-        if let Some(requests) = close(locks, patience) {
-            break requests;
+        if hold(locks, purpose, patience, mark) {
+            return has_waited;
         }
-        held::release_since(mark);
-        super::release_after(mark.last_ask);
         if super::timeout().is_some_and(|timeout| began.elapsed() >= timeout) {
             super::raise_refusal(LockRefusal::TimedOut);
         }
         patience *= 2;
+    }
+}
+
+/// Like [`lock`] for a guess at strong locks, but gives up if their users stay for more than a moment.
+pub fn try_guess(locks: &[TableLock]) -> bool {
+    let mark = held::mark();
+    queue(locks, true);
+    hold(locks, Purpose::Guess, FIRST_PATIENCE, mark)
+}
+
+/// Has every member hold the locks. If that takes too long, it gives back all that came after `mark`.
+fn hold(locks: &[TableLock], purpose: Purpose, patience: Duration, mark: held::Mark) -> bool {
+    let Some(requests) = close(locks, patience) else {
+        held::release_since(mark);
+        super::release_after(mark.last_ask);
+        return false;
     };
     // SAFETY: a transaction is running.
     let savepoint = unsafe { pg_sys::GetCurrentSubTransactionId() };
@@ -115,7 +135,7 @@ fn lock_everywhere(locks: &[TableLock], purpose: Purpose, may_wait: bool) -> boo
     deputy::borrow(|table| tables.contains(&table));
     // Earlier holders may have worked through other connections.
     link::ask(&Ask::Synchronize);
-    has_waited
+    true
 }
 
 fn held_tables() -> rustc_hash::FxHashSet<Oid> {

@@ -158,7 +158,7 @@ pub fn apply(change: &Schema, attempt: Attempt) {
         Schema::Index { index, step, nonce } => online::apply(index, *step, *nonce, attempt),
         Schema::BeginDetach { parent, partition } => online::detach::apply_mark(parent, partition),
         Schema::AwaitReaders(tables) => online::detach::await_readers(tables),
-        Schema::AwaitWriters(table) => online::steps::apply_await_writers(table, attempt),
+        Schema::AwaitWriters(_) => {}
         Schema::Redefined(names) => redefined::note_dependents(names),
         Schema::Truncate(table) => contents::apply_truncate(table),
         Schema::Refresh { view, populated } => contents::apply_refresh(view, *populated),

@@ -136,6 +136,11 @@ impl Conversation {
         self.close(None);
     }
 
+    /// Whether the running statement waits for a strong table lock.
+    pub fn awaits_table(&self) -> bool {
+        matches!((&self.phase, &self.transaction), (Phase::Serving, Transaction::Running(it)) if it.awaits_table)
+    }
+
     /// Ends the conversation on an operator's order. A commit that is under way is answered first,
     /// so that its client is not left in doubt. If that is a job, it is canceled.
     pub fn dismiss(&mut self) {

@@ -222,6 +222,11 @@ impl Conversation {
                 self.running().index_logged = true;
                 self.show();
             }
+            Report::AwaitsTable(awaits) => {
+                if let Transaction::Running(running) = &mut self.transaction {
+                    running.awaits_table = awaits;
+                }
+            }
             Report::Unrepeatable => self.show(),
             Report::SkippedLocks { of_old_row } => self.unit.iter_mut().for_each(|unit| {
                 unit.has_skipped_locks = true;

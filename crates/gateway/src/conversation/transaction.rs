@@ -73,6 +73,8 @@ pub struct Running {
     pub has_snapshot: bool,
     /// Its later statements will take no other.
     pub keeps_snapshot: bool,
+    /// Its statement waits for a strong table lock.
+    pub awaits_table: bool,
     /// It has asked for synchronized reads, whatever the session says.
     pub is_synchronized: bool,
     /// The running statement must not succeed unless the session may keep its backend.

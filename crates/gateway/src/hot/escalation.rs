@@ -51,9 +51,13 @@ impl Siege {
     pub fn take_enclosure(&mut self) -> Option<Enclosure> {
         match std::mem::take(&mut self.rows) {
             rows if !rows.is_empty() => Some(Enclosure::Rows(rows)),
-            _ if self.losses >= TABLE_LOSSES_MIN => self.tables.clone().map(Enclosure::Tables),
-            _ => None,
+            _ => self.tables(),
         }
+    }
+
+    /// Its tables, if it has lost often enough for that.
+    pub fn tables(&self) -> Option<Enclosure> {
+        self.tables.clone().filter(|_| self.losses >= TABLE_LOSSES_MIN).map(Enclosure::Tables)
     }
 }
 

@@ -126,6 +126,8 @@ pub(super) struct Client<'a> {
     writing: bool,
     /// Runs once the client has closed its half.
     next_probe: Option<Pin<Box<Sleep>>>,
+    /// Runs while a statement waits for a table lock, and its client has gone.
+    grace: Option<Pin<Box<Sleep>>>,
     /// Runs while the session is idle, if it has a timeout. The number stands for that spell.
     idle_timer: Option<(u64, Pin<Box<Sleep>>)>,
     /// TLS may be holding on to bytes that it took.
@@ -165,6 +167,7 @@ impl<'a> Client<'a> {
             reading: true,
             writing: true,
             next_probe: None,
+            grace: None,
             idle_timer: None,
             unflushed: false,
             logged_in_at: now(),
@@ -483,6 +486,16 @@ impl<'a> Client<'a> {
         {
             next.set(sleep(PROBE_PERIOD));
             self.conversation.probe_client();
+        }
+        // Nobody is left who could cancel it, and it might close its table hours from now.
+        if !self.writing && self.conversation.awaits_table() {
+            let grace =
+                self.grace.get_or_insert_with(|| Box::pin(sleep(super::job::GRACE_AFTER_GOODBYE)));
+            if grace.as_mut().poll(cx).is_ready() {
+                self.conversation.close(None);
+            }
+        } else {
+            self.grace = None;
         }
     }
 

@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use super::client::Client;
 use super::event_loop::{EventLoop, Seat};
 use super::lease::{Committing, Lease, PoolRole};
-use super::turns::{claims_of, commit_past_fences, lend, queue_for};
+use super::turns::{claims_of, lend, queue_for, timed_commit};
 use super::{Attachment, now};
 use crate::conversation::{Arrival, Breakdown, Conversation, Need, Trip, deal};
 use crate::hot::{Conductor, Cue, Cues, PLACE_PATIENCE};
@@ -220,18 +220,17 @@ impl Convoy {
         hot.with(|heat| heat.learn(&cues, &claims, now()));
         if let Some(HandedOff { write_set, writes, _locks, rows }) = handed_off {
             let _committing = Committing::begin(&self.home, self.role.id);
-            let cause =
-                match commit_past_fences(&self.attachment, write_set, writes, turn, rows).await {
-                    Ok(Verdict::Commit) => None,
-                    Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => Some(Cause::Fenced),
-                    Ok(Verdict::Yielded { key, .. }) => {
-                        hot.with(|heat| heat.lost_to_holder(key, now()));
-                        Some(Cause::Yielded)
-                    }
-                    Ok(_) => Some(Cause::Conflict),
-                    Err(CommitError::Unknown) => return dismiss(riders, || Arrival::Unknown),
-                    Err(_) => return dismiss(riders, || Arrival::Alone),
-                };
+            let cause = match timed_commit(&self.attachment, write_set, writes, turn, rows).await {
+                Ok(Verdict::Commit) => None,
+                Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => Some(Cause::Fenced),
+                Ok(Verdict::Yielded { key, .. }) => {
+                    hot.with(|heat| heat.lost_to_holder(key, now()));
+                    Some(Cause::Yielded)
+                }
+                Ok(_) => Some(Cause::Conflict),
+                Err(CommitError::Unknown) => return dismiss(riders, || Arrival::Unknown),
+                Err(_) => return dismiss(riders, || Arrival::Alone),
+            };
             let mut stats = self.home.stats();
             if let Some(cause) = cause {
                 riders

@@ -15,7 +15,7 @@ use crate::conversation::Need;
 
 /// A client may send its `COMMIT` and a goodbye together, and that commits if nothing is in its way.
 /// After this long its job is canceled, since nobody is left who could do that.
-const GRACE_AFTER_GOODBYE: Duration = Duration::from_secs(5);
+pub(super) const GRACE_AFTER_GOODBYE: Duration = Duration::from_secs(5);
 
 impl Client<'_> {
     /// Returns nothing if the client no longer needs the verdict, which aborts the job.
@@ -31,6 +31,8 @@ impl Client<'_> {
             if let Poll::Ready(outcome) = commit.as_mut().poll(cx) {
                 return Poll::Ready(Some(outcome));
             }
+            // From its first poll on, the replicator knows which table locks must wait for it.
+            self.rows = None;
             let other_need = self.poll_until_not(Need::Verdict, cx);
             let is_abandoned = self.has_left() && {
                 let grace = grace.get_or_insert_with(|| Box::pin(sleep(GRACE_AFTER_GOODBYE)));

@@ -8,7 +8,7 @@ use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_replicator::{CommitError, Fence, Place, Turn, Undecided, Writes};
+use interlock_replicator::{ClosedTables, CommitError, Fence, Place, Turn, Undecided, Writes};
 use interlock_writeset::{Claim, FenceId, Key, Mode, Verdict, WriteSet, codec};
 use parking_lot::Mutex;
 use tokio::time::{Sleep, sleep, timeout};
@@ -96,6 +96,7 @@ pub struct Contender {
 struct Advantage {
     turn: Option<Turn>,
     fence: Option<Fence>,
+    tables: Option<ClosedTables>,
     expiry: Pin<Box<Sleep>>,
 }
 
@@ -111,6 +112,9 @@ impl Contender {
 
     pub fn lend_place(&self, lease: &Lease) {
         self.place.iter().for_each(|(place, _)| lend(place, lease));
+        if let Some(tables) = self.advantage.as_ref().and_then(|it| it.tables.as_ref()) {
+            lease.socket.process.pid.get().into_iter().for_each(|pid| tables.lend(pid));
+        }
     }
 
     /// The connection's run of losses is over.
@@ -120,7 +124,7 @@ impl Contender {
 
     fn hold(&mut self, turn: Option<Turn>, fence: Option<Fence>, time_max: Duration) {
         let expiry = Box::pin(sleep(time_max));
-        self.advantage = Some(Box::new(Advantage { turn, fence, expiry }));
+        self.advantage = Some(Box::new(Advantage { turn, fence, tables: None, expiry }));
     }
 
     pub fn waited(&mut self, hot: &HotRows, row: Key) {
@@ -180,47 +184,20 @@ pub fn lend(place: &Place, lease: &Lease) {
     lease.socket.process.pid.get().into_iter().for_each(|pid| place.lend(pid));
 }
 
-/// Commits a write set, and submits it again while a fence turns it away, for about as long as a
-/// batch's fence stands. That is safe, since a write set that loses leaves no trace. It then loses
-/// only if it really conflicts with whatever the fence was for, or if another has used its locks.
-pub async fn commit_past_fences(
+/// Commits a write set, and notes how long that took.
+pub async fn timed_commit(
     Attachment { replicator, hot, .. }: &Attachment,
     write_set: Bytes,
     writes: Writes,
-    mut turn: Option<Turn>,
-    mut rows: Option<Undecided>,
+    turn: Option<Turn>,
+    rows: Option<Undecided>,
 ) -> Result<Verdict, CommitError> {
-    let mut first_refused_at = None;
-    let tenure = decode(&write_set).locks.map(|held| replicator.tenure(held));
-    loop {
-        let began = now();
-        // The replicator holds this verdict back until the fence has fallen, or for a second.
-        let outcome =
-            replicator.commit_in_turn(write_set.clone(), writes, turn.take(), rows.take()).await;
-        if matches!(outcome, Ok(Verdict::Commit)) {
-            note_time(&hot.pace, now() - began);
-        }
-        // A schema change must start again, and so must one whose own fence or advisory locks have fallen.
-        let must_restart = |set: WriteSet| {
-            set.fence.is_some()
-                || set.job.is_some()
-                || set.locks.is_some_and(|it| it.has_advisory_locks)
-        };
-        if !matches!(outcome, Ok(Verdict::Fenced { .. })) || must_restart(decode(&write_set)) {
-            return outcome;
-        }
-        let left =
-            (*first_refused_at.get_or_insert_with(now) + FENCE_TIME_MAX).saturating_sub(now());
-        let has_locks = async {
-            match &tenure {
-                Some(Some(tenure)) => timeout(left, tenure.resume()).await == Ok(true),
-                lost => lost.is_none(),
-            }
-        };
-        if left.is_zero() || !has_locks.await {
-            return outcome;
-        }
+    let began = now();
+    let outcome = replicator.commit_in_turn(write_set, writes, turn, rows).await;
+    if matches!(outcome, Ok(Verdict::Commit)) {
+        note_time(&hot.pace, now() - began);
     }
+    outcome
 }
 
 pub fn decode(write_set: &[u8]) -> WriteSet<'_> {
@@ -282,6 +259,11 @@ impl Client<'_> {
     // told in the usual way.
 
     async fn raise_fence(&mut self, enclosure: Enclosure) -> bool {
+        // A fence would stop those who take locks only at their commits, with the batch's rows in hand.
+        let has_lockers = pin!(self.attachment.replicator.has_row_lockers());
+        let Some(has_lockers) = self.during(Need::Backend, has_lockers).await else { return false };
+        let enclosure = if has_lockers { self.contender.siege.tables() } else { Some(enclosure) };
+        let Some(enclosure) = enclosure else { return true };
         let keys = match enclosure {
             Enclosure::Rows(keys) => keys,
             Enclosure::Tables(tables) => {
@@ -291,6 +273,14 @@ impl Client<'_> {
             }
         };
         if keys.is_empty() {
+            return true;
+        }
+        if has_lockers {
+            let closed = pin!(self.attachment.replicator.close_tables(&keys));
+            let Some(tables) = self.during(Need::Backend, closed).await else { return false };
+            let expiry = Box::pin(sleep(FENCE_TIME_MAX));
+            self.contender.advantage =
+                Some(Box::new(Advantage { turn: None, fence: None, tables, expiry }));
             return true;
         }
         let fence = self.attachment.replicator.fence(FenceId(rand::random()));
@@ -360,8 +350,12 @@ impl Client<'_> {
         if let Some(began) = turn_began {
             note_time(&hot.holders_pace, now() - began);
         }
-        let (turn, mut fence) =
-            self.contender.advantage.take().map(|it| (it.turn, it.fence)).unwrap_or_default();
+        let (turn, mut fence, _tables) = self
+            .contender
+            .advantage
+            .take()
+            .map(|it| (it.turn, it.fence, it.tables))
+            .unwrap_or_default();
         if let Some(id) = fence.as_ref().map(Fence::id)
             && let Ok(set) = codec::decode::<WriteSet>(&write_set)
         {
@@ -377,7 +371,7 @@ impl Client<'_> {
             Box::pin(self.commit_job(&write_set)).await?
         } else {
             let (writes, rows) = (self.conversation.writes(), self.rows.take());
-            let commit = commit_past_fences(attachment, write_set.clone(), writes, turn, rows);
+            let commit = timed_commit(attachment, write_set.clone(), writes, turn, rows);
             self.during(Need::Verdict, pin!(commit)).await?
         };
         match outcome {

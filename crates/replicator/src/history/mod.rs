@@ -21,6 +21,9 @@ use crate::{CommitError, Standing};
 /// Checks of one write set. Each starts where the last ended, and so takes much less time.
 const PASSES_MAX: usize = 4;
 
+/// How often in a row a write set may be told that its snapshot is too old, and be checked here instead.
+pub const REVALIDATIONS_MAX: u32 = 3;
+
 /// The oldest position that a write set is checked from.
 pub fn oldest_position(set: &WriteSet) -> Position {
     set.late_claims.iter().map(|&(since, _)| since).fold(set.snapshot, Position::min)

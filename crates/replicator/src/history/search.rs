@@ -18,7 +18,7 @@ static SEARCHES: Semaphore = Semaphore::const_new(2);
 const READ_BYTES: usize = 1 << 20;
 
 /// Whether to read the claims of a job that reserved whole tables. They lie in the log, by the
-/// million, which is worth reading only for another job.
+/// million, which is worth reading only for another job, or a transaction that takes locks.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Listings {
     Read,

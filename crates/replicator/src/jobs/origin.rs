@@ -12,14 +12,12 @@ use super::upload::Upload;
 use super::vacuum::reclaim;
 use super::{Job, JobCommand, JobError, Prepare, Sender};
 use crate::command::{Command, Reply};
-use crate::history::{self, Listings};
+use crate::history::{self, Listings, REVALIDATIONS_MAX};
 use crate::locks::WorkerEdge;
+use crate::resubmission::{FENCE_WAIT_MAX, fall_of};
 use crate::screening::Backoff;
 use crate::state::{Shared, next_ticket};
 use crate::{CommitError, Fence, Writes};
-
-/// How often in a row a job may be told that its snapshot is too old, and be checked here instead.
-const REVALIDATIONS_MAX: u32 = 3;
 
 const VOTERS_POLL: Duration = Duration::from_millis(50);
 
@@ -91,6 +89,14 @@ pub async fn run(
         match job.end(trial_timeout, cancel.as_mut()).await? {
             Verdict::SnapshotTooOld if revalidations < REVALIDATIONS_MAX => revalidations += 1,
             Verdict::Unscreened => backoff.wait().await,
+            verdict @ Verdict::Fenced { fence, .. } if set.fence.is_none() => {
+                let has_fallen = async {
+                    Ok(tokio::time::timeout(FENCE_WAIT_MAX, fall_of(shared, fence)).await.is_ok())
+                };
+                if !unless_canceled(cancel.as_mut(), has_fallen).await? {
+                    return Ok(verdict);
+                }
+            }
             Verdict::Reserved { job: other, claim } => {
                 revalidations = 0;
                 let _edge = edge_to(shared, &set, other);
@@ -209,7 +215,7 @@ struct Open<'a> {
 impl<'a> Open<'a> {
     /// Proposes the job. Nothing is proposed unless this returns it.
     async fn prepare(
-        shared: &'a Shared,
+        shared: &'a Arc<Shared>,
         set: &WriteSet<'_>,
         writes: Writes,
         began_at: Position,
@@ -246,7 +252,8 @@ impl<'a> Open<'a> {
         trial_timeout: Option<Duration>,
         cancel: Pin<&mut impl Future<Output = JobError>>,
     ) -> Result<Verdict, CommitError> {
-        let upload = self.upload.take();
+        let mut upload = self.upload.take();
+        let _locks = upload.as_mut().and_then(|it| it.locks.take());
         let failure = async {
             if let Some(upload) = upload {
                 upload.send().await?;

@@ -3,6 +3,7 @@
 //! and it pauses between them while those commits are delayed.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Instant;
 
 use interlock_certifier::Bulk;
@@ -12,6 +13,7 @@ use tokio::sync::oneshot;
 
 use super::spool::{SpoolReader, escalated_tables};
 use super::{Boundary, JobCommand, JobError, Sender};
+use crate::ClosedTables;
 use crate::command::Reply;
 use crate::history::{Evidence, Listings};
 use crate::state::{Shared, next_ticket};
@@ -29,6 +31,8 @@ pub struct Upload<'a> {
     spool: &'a SpoolReader,
     snapshot: Position,
     escalated: Vec<Key>,
+    /// The locks on those, which must outlast the job.
+    pub locks: Option<ClosedTables>,
     /// The claims in all other tables.
     exact: Vec<Claim>,
     under_way: VecDeque<oneshot::Receiver<Reply>>,
@@ -36,7 +40,7 @@ pub struct Upload<'a> {
 
 impl<'a> Upload<'a> {
     pub(super) async fn plan(
-        shared: &'a Shared,
+        shared: &'a Arc<Shared>,
         job: Sender,
         spool: &'a SpoolReader,
         snapshot: Position,
@@ -47,7 +51,8 @@ impl<'a> Upload<'a> {
             it.claims(it.contents.claims.iter().filter(|run| !whole.contains(&run.table)))
         });
         let (exact, under_way) = (exact.await?, VecDeque::new());
-        Ok(Self { shared, job, spool, snapshot, escalated, exact, under_way })
+        let locks = ClosedTables::close(shared, &escalated).await;
+        Ok(Self { shared, job, spool, snapshot, escalated, locks, exact, under_way })
     }
 
     pub fn bulk(&self) -> Bulk {

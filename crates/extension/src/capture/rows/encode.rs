@@ -117,15 +117,18 @@ impl Encoder {
         let adopted_at = || crate::schema::claims::snapshots::adopted_at(events[0].table);
         let is_passed = |it: &Oid| catalog::holds_lock(*it, pg_sys::RowExclusiveLock);
         let passed = table.partitions_above.iter().copied().filter(is_passed);
-        for key in passed.filter_map(LockKeys::of).map(|it| it.writers).chain([key]) {
+        let passed = passed.filter_map(LockKeys::of).map(|it| it.writers);
+        for key in passed.chain([key]).chain(table.unchecked_key()) {
             let claim = Claim::shared(key);
             match transaction::read_committed::first_used_at(&table).or_else(adopted_at) {
                 Some(position) => transaction::claim_from(position, claim, &table.name),
                 None => transaction::claim_on(&table, claim),
             }
         }
-        let whole = table.catalog_key().into_iter().chain(table.unchecked_key());
-        whole.for_each(|key| transaction::claim_on(&table, Claim::shared(key)));
+        table
+            .catalog_key()
+            .into_iter()
+            .for_each(|key| transaction::claim_on(&table, Claim::shared(key)));
         if let Some(position) = transaction::snapshot::before_schema_change() {
             let keys = [keys::values(table.key), keys::SCHEMA_EPOCH].into_iter();
             for key in keys.chain(table.catalog_key()) {

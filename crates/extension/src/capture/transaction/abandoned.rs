@@ -54,6 +54,14 @@ pub fn forget() {
     OVERTAKEN.with(Vec::clear);
 }
 
+/// A write set with so many claims is about to be handed off, and may yet lose.
+pub fn before_hand_off(claims: usize) {
+    if claims >= BATCH_ROWS_MIN && !crate::capture::convoy::is_running() {
+        at_abort();
+    }
+    forget();
+}
+
 pub fn at_abort() {
     let mut tables = OVERTAKEN.with(std::mem::take);
     if !WRITING.get() && tables.is_empty() {

@@ -135,7 +135,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
         tables.extend(it.late_claims.iter().map(|(_, _, table)| (1, table.clone())));
         (bytes, tables, late_from + draws_from as u32..late_from + draws_to as u32)
     });
-    super::abandoned::forget();
+    super::abandoned::before_hand_off(with(|it| it.claims.len() + it.late_claims.len()));
     let last = LAST.get();
     let (tag, chain) = (last.tag(), last.chain.map(|chain| chain.begin()));
     codec::encode(&Report::HandOff(HandOff {
@@ -145,8 +145,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
         fence: with(|it| it.fence),
         locks,
         writes: crate::locks::unlocked::writes(),
-        // A job may wait for the locks of the very transactions that would wait for it.
-        xid: if is_job { None } else { crate::capture::undecided::mark() },
+        xid: crate::capture::undecided::mark(is_job),
         tables: tables.iter().map(|(length, table)| (*length, &**table)).collect(),
         draws,
         resume: Resume { tag: &tag, rest_at: last.rest_at, chain: chain.as_deref() },

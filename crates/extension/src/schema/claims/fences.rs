@@ -1,7 +1,7 @@
 //! The fence that lets a transaction with a strong table lock win against other members' writers.
 //!
-//! The lock itself is [held on every member](crate::locks::tables), unless the group loses it or its statement
-//! concerns one member alone. A fence needs the rights that the lock needs, and falls when the lock does: with
+//! No table is fenced before [every member holds it](crate::locks::tables), so a fence turns away only those
+//! whose member has lost that lock. A fence needs the rights that the lock needs, and falls when the lock does: with
 //! the transaction, with a savepoint, or as soon as it turns out that the statement did not take it.
 
 use std::time::{Duration, Instant};
@@ -15,6 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::rekeying;
 use crate::capture::transaction;
 use crate::locks::tables::{self, Guesses, Purpose, TableLock};
+use crate::locks::{missed_tables, while_awaiting_table};
 use crate::pg::backend::{Local, random};
 use crate::pg::catalog::{self, Class};
 use crate::pg::tree::Tree;
@@ -68,18 +69,26 @@ pub fn around_keys(keys: Vec<(Key, Oid)>) {
     enclose(keys.into_iter().map(|(key, table)| (key, Some(table))));
 }
 
-/// Queues behind those on any member who have locked these tables against writers. Then it turns
-/// away other writers, and waits for those already certified. Without that, an applier would need
-/// the lock and take it from us. Returns whether it had to queue.
+/// Has every member hold these tables against writers. Then it turns away any writer who has got past
+/// that, and waits for those already certified. Without that, an applier would need the lock and take it
+/// from us. Returns whether it had to wait.
 fn raise(tables: &[Class], may_wait: bool) -> bool {
-    let has_waited = queue(tables, may_wait);
+    let mut missing = locks_on(tables, pg_sys::ShareLock);
+    missing.retain(|&it| !tables::has(it));
+    let has_waited = tables::lock(&missing, Purpose::Change, may_wait) | queue(tables, may_wait);
     // A materialized view has no writers.
     let written = tables.iter().filter(|table| !table.is(pg_sys::RELKIND_MATVIEW));
     enclose(written.map(|table| (table.name().key(), Some(table.0.oid))));
     has_waited
 }
 
-/// Takes these tables' locks in the group. Returns whether it had to wait.
+/// The locks on those of `tables` that other transactions can know.
+fn locks_on(tables: &[Class], mode: u32) -> Vec<TableLock> {
+    let known = tables.iter().filter(|it| !super::table_locks::has_created(it.0.oid));
+    known.map(|it| TableLock::on(it, mode)).collect()
+}
+
+/// Queues behind these tables' other strong lockers. Returns whether it had to wait.
 fn queue(tables: &[Class], may_wait: bool) -> bool {
     let locks = tables.iter().map(|table| TableLock::on(table, pg_sys::ShareLock));
     tables::queue(&locks.filter(|it| !encloses(it.key)).collect::<Vec<_>>(), may_wait)
@@ -220,24 +229,33 @@ pub fn confirm_locks(former: &[(Oid, Name)]) {
     };
     let mut locks: Vec<_> = tables.into_iter().filter_map(strongest).collect();
     locks.sort_unstable_by_key(|it| it.key);
-    tables::lock(&locks, Purpose::Change, true);
+    missed_tables::while_taking(&locks, || tables::lock(&locks, Purpose::Change, true));
 }
 
-/// For a statement that rebuilds tables or indexes on this member alone. Has every member hold them in its
-/// mode, and then fences them.
-pub fn clear_the_way_to_rebuild(targets: &[Oid], mode: u32) -> Foothold {
+/// Has every member hold those of `targets` that the user may lock, in this mode, and then fences them.
+pub fn clear_the_way_to(targets: &[Oid], mode: u32) -> Foothold {
     let _guesses = Guesses::begin();
     let tables = lockable(targets.iter().copied().filter(|_| !is_read_only()), LOCK_RIGHTS);
-    let tables = tables.iter().filter(|it| !super::table_locks::has_created(it.0.oid));
-    let locks: Vec<_> = tables.map(|it| TableLock::on(it, mode)).collect();
-    let has_waited = tables::lock(&locks, Purpose::Guess, true);
-    ahead_of_lock(targets.iter().copied());
+    let has_waited = tables::lock(&locks_on(&tables, mode), Purpose::Guess, true);
+    raise(&tables, true);
     Foothold { _guesses, has_waited }
+}
+
+/// Has every member hold tables until the transaction ends, and fences them. It waits for their present
+/// users, and returns false if others have come meanwhile who stay for more than a moment.
+pub fn try_to_clear_the_way_to(targets: &[Oid], mode: u32) -> bool {
+    let tables = catalog::lockable(targets.iter().copied());
+    let is_clear = tables::try_guess(&locks_on(&tables, mode));
+    if is_clear {
+        raise(&tables, true);
+    }
+    is_clear
 }
 
 /// Has every member hold the locks that a statement will probably take, and then fences those tables.
 pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
     let _guesses = Guesses::begin();
+    tables::lock(&missed_tables::of(tree), Purpose::Guess, true);
     guess_sequences(tree, targets);
     fence_sequences_to_drop(tree, targets);
     let expected = targets.expected_locks(tree);
@@ -317,7 +335,7 @@ fn fence_sequences_to_drop(tree: Tree, targets: &Targets) {
 pub fn await_holders(table: Oid, mode: u32) {
     let holders = lasting_holders(table, mode);
     if !holders.is_empty() {
-        holders.into_iter().for_each(compat::LockHolder::await_end);
+        while_awaiting_table(|| holders.into_iter().for_each(compat::LockHolder::await_end));
         // The last one's write set has only just been handed off, and should get ahead of the fence.
         std::thread::sleep(BRIEF_HOLD);
     }
@@ -325,7 +343,7 @@ pub fn await_holders(table: Oid, mode: u32) {
 
 /// Those who are in the way of a lock now, and still are a moment later. That leaves out whoever
 /// releases it before the end of their transaction, as a look at a table's size does.
-pub fn lasting_holders(table: Oid, mode: u32) -> Vec<compat::LockHolder> {
+fn lasting_holders(table: Oid, mode: u32) -> Vec<compat::LockHolder> {
     let (start, mut holders) = (Instant::now(), compat::lock_holders(table, mode));
     while !holders.is_empty() && start.elapsed() < BRIEF_HOLD {
         pause();

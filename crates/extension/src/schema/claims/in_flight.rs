@@ -56,10 +56,7 @@ pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects) {
         let rename = schema_rename.filter(|it| word(it.newname) == name.schema)?;
         Some(Name { schema: word(rename.subname).into(), ..name.clone() })
     };
-    let is_of_values = matches!(tree.tag(), T_AlterEnumStmt | T_AlterTableStmt);
-    if schema_rename.is_some() || drops_field || is_of_values {
-        rekeying::before_new_values(&dependents, former);
-    }
+    rekeying::before_new_values(&dependents, former);
     let tables = dependents.iter().filter(|it| it.is_replicated());
     discards::check(tables.clone().filter_map(|it| Some((it.0.oid, former(&it.name())?))));
     for table in tables {

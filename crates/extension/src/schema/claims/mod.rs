@@ -73,6 +73,13 @@ pub fn settled_position() -> Position {
 /// them as they stand now, and nothing can have been applied to them since it took the lock.
 /// If the transaction goes on to use rows, [`table_locks`] claims more.
 pub fn claim_locked(created: &[Oid]) {
+    claim_locked_as(created, &[]);
+}
+
+/// Like [`claim_locked`], where the other members know some tables by their `former` names.
+pub fn claim_locked_as(created: &[Oid], former: &[(Oid, Name)]) {
+    table_locks::note_created(created);
+    fences::confirm_locks(former);
     let locked = catalog::locked_against_writers();
     let locked = catalog::lockable(locked);
     let is_new = |table: &&Class| {
@@ -80,7 +87,7 @@ pub fn claim_locked(created: &[Oid]) {
         !created.contains(&table.0.oid) && !held(|held| held.claimed.contains(&key))
     };
     fences::behind_lock(locked.iter().filter(is_new).map(|table| table.0.oid));
-    table_locks::note_locked(&locked, created);
+    table_locks::note_locked(&locked);
     for table in locked {
         let name = table.name();
         if held(|held| held.claimed.insert(name.key())) {
@@ -105,7 +112,7 @@ pub fn claim_index_names(renamed: &[Oid]) {
     let sql = c"SELECT indrelid FROM pg_index
                 WHERE indexrelid = ANY ($1) AND (indexprs IS NOT NULL OR indpred IS NOT NULL)";
     let tables = catalog::query_oids(sql, renamed);
-    catalog::replicated(tables).iter().for_each(|table| stop_writers_of(table.0.oid, table.name()));
+    lock_and_stop_writers_of(&catalog::replicated(tables));
 }
 
 /// Takes the record of what earlier statements have claimed. [`claim_footprint`] puts it back.
@@ -165,6 +172,11 @@ pub fn claim_role_name(name: &str) {
     transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::role(name)), SCHEMA);
 }
 
+fn lock_and_stop_writers_of(tables: &[Class]) {
+    rekeying::before_new_values(tables, |_| None);
+    tables.iter().for_each(|table| stop_writers_of(table.0.oid, table.name()));
+}
+
 /// Turns away those who know a table or sequence by this name, from when the job is prepared. What
 /// they have committed by then survives the change.
 pub fn stop_writers_of(table: Oid, name: Name) {
@@ -218,9 +230,8 @@ fn stop_writers_behind_locks() {
         row_types.filter(|&it| it != Oid::INVALID).map(|it| (pg_sys::TypeRelationId, it));
     let mut tables = targets::tables_depending_on(row_types);
     tables.extend(locked.iter().map(|&it| catalog::table_of(it)));
-    for table in catalog::replicated(tables).iter().filter(|it| !locked.contains(&it.0.oid)) {
-        stop_writers_of(table.0.oid, table.name());
-    }
+    tables.retain(|it| !locked.contains(it));
+    lock_and_stop_writers_of(&catalog::replicated(tables));
 }
 
 /// Aborts every write set in flight.

@@ -95,47 +95,51 @@ pub fn note(table: Oid, mode: u32, news_before: u64) {
     let key = (table.to_u32(), mode);
     if NAMED.with(|all| !all.contains_key(&key)) {
         NAMED.with(|all| all.insert(key, known));
-        if is_late && was_locked_after(table, mode, known.when_planned) {
+        if would_lose(table, mode, known) {
             claims::lose_to_schema_change();
         }
     }
 }
 
-/// Asks now what the commit would tell, since a statement that finds no row has nothing to commit.
-fn was_locked_after(table: Oid, mode: u32, position: Position) -> bool {
-    let is_in_doubt = last_change::of_schema() > position && !table_locks::holds_any();
-    is_in_doubt
-        && LockKeys::of(table).is_some_and(|keys| {
-            transaction::has_rival_after(position, vec![Claim::shared(keys.shared_by(mode))])
-        })
+/// Asks now what the commit would tell. A statement that finds no row has nothing to commit, and some
+/// clients overlook a failed `COMMIT`.
+fn would_lose(table: Oid, mode: u32, known: Known) -> bool {
+    let claims = claims_on(table, mode, known);
+    claims.chunk_by(|one, other| one.0 == other.0).any(|run| {
+        !table_locks::holds_any()
+            && transaction::has_rival_after(run[0].0, run.iter().map(|it| it.1).collect())
+    })
 }
 
 /// The transaction is about to be handed off.
 pub fn claim() {
     for ((table, mode), known) in NAMED.with(std::mem::take) {
-        let table = Oid::from(table);
-        if last_change::of_schema() > known.when_parsed
-            && catalog::holds_lock(table, mode)
-            && let Some(class) = Class::of(table).filter(Class::is_lockable)
-        {
-            claim_table(&class, mode, known);
+        for (since, claim, name) in claims_on(table.into(), mode, known) {
+            transaction::claim_from(since, claim, &name);
         }
     }
 }
 
-fn claim_table(table: &Class, mode: u32, Known { when_parsed, when_planned }: Known) {
-    let keys = LockKeys::named(&table.name());
-    let since = if is_hidden(table, when_parsed) { when_parsed } else { when_planned };
+/// The claims for a table that was named, each with the position to check it from, and a name for errors.
+fn claims_on(table: Oid, mode: u32, known: Known) -> Vec<(Position, Claim, String)> {
+    let Known { when_parsed, when_planned } = known;
+    let is_in_doubt = last_change::of_schema() > when_parsed && catalog::holds_lock(table, mode);
+    let Some(class) = is_in_doubt.then(|| Class::of(table)).flatten().filter(Class::is_lockable)
+    else {
+        return Vec::new();
+    };
+    let (name, mut claims) = (class.name(), Vec::new());
+    let since = if is_hidden(&class, when_parsed) { when_parsed } else { when_planned };
     if last_change::of_schema() > since {
-        transaction::claim_from(since, Claim::shared(keys.shared_by(mode)), &keys.name);
+        claims.push((since, Claim::shared(LockKeys::named(&name).shared_by(mode)), name.relation));
     }
     // Its defaults are built in before it is planned.
-    if last_change::of_meaning(table.0.oid) > when_parsed {
-        for name in catalog::replicated(catalog::family(table.0.oid)).iter().map(Class::name) {
-            let values = Claim::shared(keys::values(name.key()));
-            transaction::claim_from(when_parsed, values, &name.relation);
+    if last_change::of_meaning(table) > when_parsed {
+        for name in catalog::replicated(catalog::family(table)).iter().map(Class::name) {
+            claims.push((when_parsed, Claim::shared(keys::values(name.key())), name.relation));
         }
     }
+    claims
 }
 
 /// Whether its name has come to lead to another table after `position`.

@@ -15,7 +15,7 @@ use crate::pg::tree::Tree;
 /// The mode that keeps out whoever locks rows.
 pub const ROWS_LOCK: u32 = pg_sys::ExclusiveLock;
 
-/// The values of these tables will be written otherwise, or they have left a schema's `former` name.
+/// The values of these tables will be written, checked or indexed otherwise, or they have left a schema's `former` name.
 pub fn before_new_values(tables: &[Class], former: impl Fn(&Name) -> Option<Name>) {
     let is_shared =
         |it: &&Class| !it.is(pg_sys::RELKIND_SEQUENCE) && !table_locks::has_created(it.0.oid);

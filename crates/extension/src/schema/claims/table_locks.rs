@@ -62,9 +62,12 @@ fn locks<R>(use_it: impl FnOnce(&mut Locks) -> R) -> R {
     LOCKS.with(|locks| use_it(locks.get_or_insert_default()))
 }
 
+pub fn note_created(relations: &[Oid]) {
+    locks(|it| it.created.extend(relations));
+}
+
 /// Notes the tables that the transaction has locked against writers, which must be fenced by now.
-pub fn note_locked(locked: &[Class], created: &[Oid]) {
-    locks(|it| it.created.extend(created));
+pub fn note_locked(locked: &[Class]) {
     for table in locked {
         if table.is(pg_sys::RELKIND_SEQUENCE) {
             let keys = LockKeys::named(&table.name());
@@ -82,7 +85,7 @@ pub fn note_locked(locked: &[Class], created: &[Oid]) {
 /// if the transaction has to be handed off anyway.
 pub fn note_locked_for_maintenance(locked: &[Class]) {
     let before = locks(|it| it.make_it_a_write);
-    note_locked(locked, &[]);
+    note_locked(locked);
     locks(|it| it.make_it_a_write = before);
 }
 

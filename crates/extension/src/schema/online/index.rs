@@ -97,17 +97,13 @@ pub fn create_concurrently(utility: &Utility) {
         record::refuse_temporary(tree, Some(name));
     }
     // Every wait that may be long comes before the fence, and in a mode that lets writers pass.
-    let lock_table = || lock_table_of(tree, pg_sys::ShareUpdateExclusiveLock);
-    Class::of(lock_table()).inspect(|it| online::steps::await_writers_everywhere(it.name()));
     footprint::wait_for_related(&text, tree);
-    let table = lock_table();
+    let table = lock_table_of(tree, pg_sys::ShareUpdateExclusiveLock);
     if crate::schema::claims::rekeying::adds_unique_columns(tree) {
         crate::schema::claims::rekeying::before_new_unique_columns([table]);
     }
-    // Whoever has begun to write since then would lose to the job anyway.
-    if !online::steps::lock_by_force(table, CREATION_LOCK) {
-        claims::lose_to_schema_change();
-    }
+    let foothold = fences::clear_the_way_to(&[table], CREATION_LOCK);
+    drop(catalog::open(table, CREATION_LOCK));
     let seen = claims::settled_position();
 
     // A rehearsal finds the errors and the name.
@@ -134,7 +130,7 @@ pub fn create_concurrently(utility: &Utility) {
     let set = WriteSet { snapshot, late_claims, fence, job, ..WriteSet::default() };
     // Our locks must be gone before the workers start. An earlier replay may also wait for all
     // snapshots here, and this wait cannot be cut short.
-    fences::across_commits(start_afresh);
+    online::steps::leave_locks_to_job();
     // A pre-emption must not get in between the commit and the report, or the gateway would run
     // the statement again.
     // SAFETY: a plain global, which an error resets.
@@ -148,7 +144,8 @@ pub fn create_concurrently(utility: &Utility) {
     session::tell_gateway(&Report::IndexLogged);
     // SAFETY: raised above.
     unsafe { pg_sys::QueryCancelHoldoffCount -= 1 };
-    // Other schema changes need not wait for the build.
+    // Nobody need wait for the build.
+    drop(foothold);
     start_afresh();
     claims::settled_position();
     let Some(index) = catalog::find(&index) else { return };

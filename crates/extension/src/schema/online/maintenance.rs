@@ -12,7 +12,7 @@ use crate::capture::transaction;
 use crate::hooks::Utility;
 use crate::pg::catalog::{self, Class, resolve};
 use crate::pg::settings::MEMBER_ID;
-use crate::pg::tree::{Tree, all, c_text, option_is_on};
+use crate::pg::tree::{self, Tree, all, c_text, option_is_on};
 use crate::schema::claims::{self, fences};
 use crate::schema::record;
 use crate::schema::replay::at_commit;
@@ -33,16 +33,12 @@ pub fn vacuum(utility: &Utility) {
         named.filter_map(|it| resolve(Tree::of(it.relation))).collect()
     };
     let tables = names_of_own(&relations);
-    let is_full = option_is_on(request.options, "full");
-    let rebuilt: Vec<_> =
-        relations.iter().filter(|_| is_full).flat_map(|&it| catalog::family(it)).collect();
-    // PostgreSQL locks several tables one at a time, so their readers must not wait for them all.
-    let _foothold = (rebuilt.len() == 1)
-        .then(|| fences::clear_the_way_to_rebuild(&rebuilt, pg_sys::AccessExclusiveLock));
-    fences::ahead_of_lock(rebuilt);
     let utility = &utility.with_own_tree();
     Tree(utility.node()).edit(keep_file_size);
-    fences::across_commits(|| transaction::excused(|| utility.run()));
+    match option_is_on(request.options, "full") {
+        true => rewrite_one_by_one(utility),
+        false => fences::across_commits(|| transaction::excused(|| utility.run())),
+    }
     if tables.is_empty() {
         return;
     }
@@ -55,6 +51,44 @@ pub fn vacuum(utility: &Utility) {
     }
     let done_by = is_alone.then(this_member);
     advise(Schema::Maintain { tables, vacuum, analyze, done_by });
+}
+
+/// Runs `VACUUM FULL` for one table at a time, while every member holds that table.
+fn rewrite_one_by_one(utility: &Utility) {
+    // SAFETY: it only raises an error or returns.
+    unsafe { pg_sys::PreventInTransactionBlock(utility.is_top_level(), c"VACUUM".as_ptr()) };
+    let tree = Tree(utility.node());
+    for (table, columns) in tables_to_rewrite(tree.get().expect("chosen by its tag")) {
+        let foothold = fences::clear_the_way_to(&[table], pg_sys::AccessExclusiveLock);
+        // SAFETY: the statement must be in memory that outlasts its commits, as its portal's does.
+        unsafe { pg_sys::MemoryContextSwitchTo(pg_sys::PortalContext) };
+        let only =
+            tree::make::<pg_sys::VacuumRelation>(|it| (it.oid, it.va_cols) = (table, columns));
+        tree.edit(|it: &mut pg_sys::VacuumStmt| it.rels = tree::append(catalog::null(), only));
+        fences::across_commits(|| transaction::excused(|| utility.run()));
+        drop(foothold);
+        super::index::start_afresh();
+    }
+}
+
+/// The tables that a `VACUUM` goes through, each with the columns to analyze.
+fn tables_to_rewrite(request: &pg_sys::VacuumStmt) -> Vec<(Oid, *mut pg_sys::List)> {
+    if request.rels.is_null() {
+        let sql = c"SELECT oid FROM pg_class WHERE relkind IN ('r', 'm', 'p')";
+        return catalog::query_oids(sql, &[]).into_iter().map(|it| (it, catalog::null())).collect();
+    }
+    let with_partitions = |named: &pg_sys::VacuumRelation| {
+        // SAFETY: it is the statement's own name. Nothing is locked, and a missing table is an error.
+        let table = unsafe {
+            pg_sys::RangeVarGetRelidExtended(named.relation, 0, 0, None, catalog::null())
+        };
+        let is_partitioned =
+            Class::of(table).is_some_and(|it| it.is(pg_sys::RELKIND_PARTITIONED_TABLE));
+        let (tables, columns) =
+            (if is_partitioned { catalog::family(table) } else { vec![table] }, named.va_cols);
+        tables.into_iter().map(move |it| (it, columns))
+    };
+    all(request.rels).flat_map(with_partitions).collect()
 }
 
 /// Sends advice to the other members, with the transaction if that has changes.

@@ -177,18 +177,13 @@ fn try_exchange(table: Oid, index: Oid, spare: Oid, is_forced: bool) -> bool {
     index::start_afresh();
     let mode = pg_sys::AccessExclusiveLock;
     tables.iter().for_each(|&it| fences::await_holders(it, mode));
-    let lock = |&table: &Oid| {
-        if is_forced {
-            return steps::lock_by_force(table, mode);
-        }
-        // An applier would take the lock away. The fence holds its writers up, and aborts none.
-        let is_free = fences::lasting_holders(table, mode).is_empty();
-        is_free && {
-            fences::behind_lock([table]);
-            steps::lock_briefly(table, mode)
+    let is_locked = match is_forced {
+        true => tables.iter().all(|&it| steps::lock_by_force(it, mode)),
+        false => {
+            fences::try_to_clear_the_way_to(&tables, mode)
+                && tables.iter().all(|&it| steps::lock_briefly(it, mode))
         }
     };
-    let is_locked = tables.iter().all(lock);
     if is_locked {
         exchange_files(index, spare);
         steps::delete(spare);

@@ -43,7 +43,7 @@ pub fn run(utility: &Utility) {
             never_concurrently(utility);
         }
         let tables = Targets::of(tree).families();
-        let _foothold = fences::clear_the_way_to_rebuild(&tables, pg_sys::ShareLock);
+        let _foothold = fences::clear_the_way_to(&tables, pg_sys::ShareLock);
         let run = || match tables_one_by_one(request) {
             Some(tables) => transaction::excused(|| run_one_by_one(utility, tables)),
             None => fences::across_commits(|| transaction::excused(|| utility.run())),
@@ -124,7 +124,7 @@ fn run_one_by_one(utility: &Utility, tables: Vec<Oid>) {
         // SAFETY: the next commit pops the snapshot. A table that is gone is passed over.
         unsafe {
             pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
-            let _foothold = fences::clear_the_way_to_rebuild(&[table], pg_sys::ShareLock);
+            let _foothold = fences::clear_the_way_to(&[table], pg_sys::ShareLock);
             if compat::reindex(table, flags, &mut params) && is_verbose {
                 let name = Class::of(table).expect("it is locked").name();
                 pgrx::info!("table \"{name}\" was reindexed");

@@ -1,7 +1,6 @@
 //! One logged step in the life of an index: how it is submitted, and what every member does for it.
 
 use std::panic::AssertUnwindSafe;
-use std::time::Duration;
 
 use interlock_changes::footprint::{Footprint, Subject};
 use interlock_changes::schema::{IndexStep, Name, Schema};
@@ -33,8 +32,6 @@ const QUEUE_TIME_MAX: &str = "50ms";
 
 const FORCED_TRIES_MAX: usize = 5;
 
-const HAND_OFF_GRACE: Duration = Duration::from_millis(250);
-
 /// Commits one step, as a job of its own. The running transaction is ended, and another begun.
 /// `check` sees the index as the step will find it, and may raise an error.
 pub fn submit(index: Oid, step: IndexStep, check: impl Fn()) {
@@ -44,7 +41,7 @@ pub fn submit(index: Oid, step: IndexStep, check: impl Fn()) {
         if matches!(step, IndexStep::Restart | IndexStep::Disable) && is_unique() {
             rekeying::before_new_unique_columns([table]);
         }
-        if step == IndexStep::Restart {
+        if matches!(step, IndexStep::Restart | IndexStep::Enforce) {
             fences::ahead_of_lock([table]);
         }
         let seen = claims::settled_position();
@@ -65,11 +62,18 @@ pub fn submit(index: Oid, step: IndexStep, check: impl Fn()) {
 /// Ends the running transaction, submits a job, and says whether that committed. The backend holds
 /// no lock or snapshot meanwhile, and has begun another transaction afterwards.
 pub fn commit(change: Schema, set: WriteSet) -> bool {
-    fences::across_commits(index::start_afresh);
+    leave_locks_to_job();
     let verdict = claims::commit_apart(&Change::Schema(change), set);
     index::start_afresh();
     claims::settled_position();
     verdict == Verdict::Commit
+}
+
+/// Ends the running transaction, and begins another. The group keeps its table locks for a job's workers
+/// to borrow, until that one ends too.
+pub fn leave_locks_to_job() {
+    fences::across_commits(index::start_afresh);
+    crate::pg::deputy::give_back_all();
 }
 
 /// Raises the error for an index that somebody else changed between two steps.
@@ -145,8 +149,6 @@ pub fn apply(name: &Name, step: IndexStep, nonce: u64, attempt: Attempt) {
     match step {
         IndexStep::Restart => restart(table, index),
         IndexStep::Fill => fill(index, attempt),
-        // Only a courtesy. Those whom it does not wait for lose by their claim.
-        IndexStep::Enforce if attempt == Attempt::Trial => await_writers(table),
         IndexStep::Enforce => {}
         IndexStep::Validate => validate(index, Stage::of(index) == Stage::Filled),
         IndexStep::ValidateEmptied => validate(index, true),
@@ -161,19 +163,6 @@ pub fn apply(name: &Name, step: IndexStep, nonce: u64, attempt: Attempt) {
             delete(index);
         }
     }
-}
-
-/// Waits for a table's present writers on every member, with nobody queued behind. The running
-/// transaction is ended, and another begun.
-pub fn await_writers_everywhere(table: Name) {
-    let job = Some(transaction::job_spec("CREATE INDEX"));
-    let set = WriteSet { snapshot: transaction::visible_position(), job, ..WriteSet::default() };
-    // It claims nothing, so it loses only if the group has no room for another job.
-    let _ = commit(Schema::AwaitWriters(table), set);
-}
-
-pub fn apply_await_writers(table: &Name, attempt: Attempt) {
-    catalog::find(table).filter(|_| attempt == Attempt::Trial).into_iter().for_each(await_writers);
 }
 
 /// Fences a table and locks it, for a statement that must not keep others queued. Whoever holds it
@@ -203,18 +192,6 @@ pub fn lock_briefly(table: Oid, mode: u32) -> bool {
     }))
     .catch_when(PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE, |_| false)
     .execute()
-}
-
-/// Waits for a table's present writers. Each lets go of its lock as it hands off, and so is given
-/// time to reach the log ahead of this member's vote.
-fn await_writers(table: Oid) {
-    let mut count = 0;
-    // SAFETY: the list that is returned is freed with the current context.
-    unsafe { pg_sys::GetLockConflicts(&relation_tag(table), pg_sys::ShareLock as _, &mut count) };
-    if count > 0 {
-        await_lockers(table, pg_sys::ShareLock);
-        std::thread::sleep(HAND_OFF_GRACE);
-    }
 }
 
 /// Waits for the transactions whose present locks on a table conflict with `mode`. It joins no

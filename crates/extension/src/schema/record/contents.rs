@@ -79,7 +79,7 @@ pub fn lock(utility: &Utility) {
     let by_name: Vec<_> = locked_by(tree, mode).iter().map(|it| TableLock::on(it, mode)).collect();
     tables::lock(&by_name, Purpose::Guard, may_wait);
     fences::behind_lock(locked.iter().copied());
-    table_locks::note_locked(&catalog::lockable(locked), &[]);
+    table_locks::note_locked(&catalog::lockable(locked));
 }
 
 /// `pg_dump` locks tables only to keep their definitions, for which its own member's lock is enough.
@@ -183,7 +183,6 @@ pub fn truncate(utility: &Utility) {
     tables.iter().for_each(|table| rows::capture_all(table.0.oid));
     sequences::private::note_changed(&locked);
     claims::claim_locked(&[]);
-    fences::confirm_locks(&[]);
     discards::check_in_place(&tables);
 }
 
@@ -271,11 +270,13 @@ pub fn refresh(utility: &Utility) {
     let tree = Tree(utility.node());
     // SAFETY: a plain global. The concurrent form's scratch tables are gone when it ends.
     let flags = unsafe { pg_sys::MyXactFlags };
-    fences::ahead_of_lock(Targets::of(tree).relations);
+    let refresh = tree.get::<pg_sys::RefreshMatViewStmt>().expect("chosen by its tag");
+    let mode = if refresh.concurrent { pg_sys::ExclusiveLock } else { pg_sys::AccessExclusiveLock };
+    let _foothold = fences::clear_the_way_to(&Targets::of(tree).relations, mode);
     // The rows of an older snapshot could replace those of a refresh that has committed since.
     let _ = transaction::snapshot::advance();
     let utility = &utility.with_own_tree();
-    let view = lock_view_of(Tree(utility.node()));
+    let view = lock_view_of(Tree(utility.node()), mode);
     FILLING.during(true, || run_watched(utility));
     // SAFETY: as above.
     unsafe { pg_sys::MyXactFlags &= flags | !(pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32) };
@@ -293,9 +294,8 @@ pub fn refresh(utility: &Utility) {
 
 /// Locks the view of a `REFRESH`, which the user must own, and has the statement name it in full.
 /// Its name may lead elsewhere by the time that its query has run.
-fn lock_view_of(tree: Tree) -> Oid {
+fn lock_view_of(tree: Tree, mode: u32) -> Oid {
     let refresh = tree.get::<pg_sys::RefreshMatViewStmt>().expect("chosen by its tag");
-    let mode = if refresh.concurrent { pg_sys::ExclusiveLock } else { pg_sys::AccessExclusiveLock };
     let owns = Some(crate::pg::sys::unguarded::RangeVarCallbackOwnsTable as _);
     // SAFETY: it is the statement's own name for the view, which is then locked.
     unsafe {

@@ -201,8 +201,7 @@ fn push_with_rows(statement: Statement, reloaded: &[Class], effects: &Effects) {
 
 /// Claims what keeps out the rows that would no longer fit.
 fn claim_against_writers(tree: Tree, targets: &Targets, effects: &Effects, trace: &Trace) {
-    claims::claim_locked(&effects.created);
-    fences::confirm_locks(&effects.former);
+    claims::claim_locked_as(&effects.created, &effects.former);
     if trace.changes_meanings && (effects.dropped_any || !keeps_names(tree)) {
         claims::claim_names();
     }

@@ -1,0 +1,87 @@
+//! Submits a write set again that was turned away without having met a rival.
+//!
+//! That is safe, since a write set that loses leaves no trace. It keeps its locks meanwhile, so that
+//! nobody who comes later can fail it.
+
+use std::time::Duration;
+
+use interlock_writeset::{FenceId, JobId, Verdict, codec};
+use tokio::time::{Instant, timeout_at};
+
+use crate::history::{self, Listings};
+use crate::state::Shared;
+use crate::{CommitError, KeptLocks, Replicator, Writes, decode};
+
+/// How long a write set waits for a fence to fall. A batch's stands for two seconds.
+pub const FENCE_WAIT_MAX: Duration = Duration::from_secs(3);
+
+/// Whether a write set may be submitted again after this verdict.
+pub fn may_follow(verdict: Verdict) -> bool {
+    matches!(verdict, Verdict::Fenced { .. } | Verdict::Reserved { .. } | Verdict::SnapshotTooOld)
+}
+
+pub async fn fall_of(shared: &Shared, fence: FenceId) {
+    let mut fences = shared.fences.subscribe();
+    let _ = fences.wait_for(|active| active.iter().all(|it| it.0 != fence)).await;
+}
+
+impl Replicator {
+    /// Waits out a fence. A transaction that takes locks also waits out a job that reserves whole tables,
+    /// and is then checked against that job's list of claims. Returns the last verdict.
+    pub(crate) async fn resubmit(
+        &self,
+        write_set: &[u8],
+        writes: Writes,
+        locks: Option<&KeptLocks>,
+        mut verdict: Verdict,
+    ) -> Result<Verdict, CommitError> {
+        let (shared, mut set) = (&self.shared, decode(write_set)?);
+        let takes_locks = matches!(writes, Writes::Locked | Writes::PartlyLocked);
+        let _user = takes_locks.then(|| shared.locks.slow_commits.enter(&set));
+        let began_at = history::oldest_position(&set);
+        let _pin = shared.archive.pin(began_at);
+        let (first_refused_at, mut revalidations) = (Instant::now(), 0);
+        loop {
+            match verdict {
+                Verdict::Fenced { fence, .. } => {
+                    let since = if takes_locks { Instant::now() } else { first_refused_at };
+                    if timeout_at(since + FENCE_WAIT_MAX, fall_of(shared, fence)).await.is_err() {
+                        return Ok(verdict);
+                    }
+                }
+                _ if !takes_locks => return Ok(verdict),
+                Verdict::Reserved { job, .. } if await_escalated(shared, job).await? => {}
+                Verdict::SnapshotTooOld if revalidations < history::REVALIDATIONS_MAX => {
+                    revalidations += 1;
+                    if let Some(loss) =
+                        history::revalidate(shared, &mut set, Listings::Read).await?
+                    {
+                        return Ok(loss);
+                    }
+                }
+                _ => return Ok(verdict),
+            }
+            let Ok(locks) = locks.map(KeptLocks::try_clone).transpose() else {
+                return Ok(Verdict::LocksLost);
+            };
+            verdict =
+                self.propose(codec::encode(&set).into(), writes, began_at, None, locks).await?;
+        }
+    }
+}
+
+/// Waits for the end of a job that has turned a write set away, if it reserves whole tables. Returns whether
+/// it has ended. It gives up if the job waits for a reader, who may be waiting for that write set's locks.
+async fn await_escalated(shared: &Shared, job: JobId) -> Result<bool, CommitError> {
+    let is_escalated = shared.with_ledger(move |it| it.certifier.is_escalated(job)).await;
+    if is_escalated.flatten() == Some(false) {
+        return Ok(false);
+    }
+    let mut jobs = shared.jobs.subscribe();
+    let is_over =
+        jobs.wait_for(|open| open.iter().all(|it| it.id() != job || it.waits_for_reader()));
+    tokio::select! {
+        open = is_over => Ok(open.is_ok_and(|open| open.iter().all(|it| it.id() != job))),
+        standing = shared.out_of_service() => Err(CommitError::Refused(standing)),
+    }
+}

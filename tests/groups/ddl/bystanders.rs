@@ -1,0 +1,213 @@
+//! Work on a whole table fails no other transaction's `COMMIT`. One of the two waits for the other.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+
+use interlock_tests::{Group, wait_until};
+
+use crate::transactions::row_locks::blocked;
+
+fn start() -> Group {
+    let group = Group::start(2);
+    group.run(
+        "CREATE DOMAIN price AS int;
+         CREATE TABLE train (id int PRIMARY KEY) PARTITION BY LIST (id);
+         CREATE TABLE early PARTITION OF train FOR VALUES IN (1);
+         CREATE TABLE late PARTITION OF train FOR VALUES IN (2); INSERT INTO train VALUES (1);
+         CREATE TABLE booking (id serial PRIMARY KEY, train int REFERENCES train, paid price);
+         CREATE INDEX doubled ON booking ((id * 2));
+         CREATE TABLE fare AS SELECT 10 AS cost; CREATE MATERIALIZED VIEW offer AS TABLE fare;
+         CREATE UNIQUE INDEX ON offer (cost)",
+    );
+    group
+}
+
+const SALE: &str = "BEGIN; INSERT INTO booking (train, paid) SELECT 1, cost FROM offer";
+
+const MAINTENANCE: &[&str] = &[
+    "REFRESH MATERIALIZED VIEW offer",
+    "VACUUM (FULL, ANALYZE) fare (cost), train, booking",
+    "VACUUM FULL",
+    "CREATE INDEX CONCURRENTLY by_train ON booking (train)",
+    "CREATE UNIQUE INDEX CONCURRENTLY once ON booking (id, train)",
+    "REINDEX INDEX CONCURRENTLY once",
+    "DROP INDEX CONCURRENTLY once",
+    "ALTER TABLE train DETACH PARTITION late CONCURRENTLY",
+    "ALTER DOMAIN price ADD CHECK (VALUE > 0) NOT VALID",
+    "ALTER INDEX doubled RENAME TO twice",
+];
+
+#[test]
+fn maintenance_waits_for_a_sale_on_another_member() {
+    let group = start();
+    let [owner, seller] = [1, 2].map(|id| group.session(id));
+    let is_waiting = "SELECT EXISTS (SELECT FROM interlock.locks WHERE NOT granted)
+        OR EXISTS (SELECT FROM pg_locks WHERE NOT granted)";
+    for sql in MAINTENANCE {
+        seller.run(SALE);
+        let work = owner.send(sql);
+        wait_until(sql, || work.is_answered() || group.session(2).value(is_waiting) == "t");
+        assert!(!work.is_answered(), "{sql} did not wait: {:?}", work.wait());
+        seller.try_run("COMMIT").expect(sql);
+        work.wait().expect(sql);
+    }
+    assert_eq!(owner.number("SELECT count(*) FROM booking"), MAINTENANCE.len() as i64);
+    group.assert_identical();
+}
+
+/// Runs `work` while a client on each member commits one `sale` after another. No `COMMIT` may fail.
+fn beside_sales(group: &Group, sale: &str, work: impl FnOnce() + Send) {
+    let is_done = &AtomicBool::new(false);
+    thread::scope(|scope| {
+        for seller in [1, 2].map(|id| group.session(id)) {
+            scope.spawn(move || {
+                while !is_done.load(Relaxed) {
+                    let sold = seller.try_run(sale).inspect_err(|it| assert_eq!(it.code, "40001"));
+                    seller.run(if sold.is_ok() { "COMMIT" } else { "ROLLBACK" });
+                }
+            });
+        }
+        let outcome = scope.spawn(work).join();
+        is_done.store(true, Relaxed);
+        outcome.unwrap();
+    });
+    group.assert_identical();
+}
+
+#[test]
+fn maintenance_beside_steady_sales_fails_no_commit() {
+    let group = start();
+    let owner = group.session(1);
+    beside_sales(&group, SALE, || MAINTENANCE.iter().for_each(|sql| drop(owner.run(sql))));
+}
+
+#[test]
+fn a_change_that_locks_a_busy_table_unexpectedly_gets_through_and_fails_no_commit() {
+    let group = Group::start(2);
+    group.run("CREATE TYPE entry AS (id uuid); CREATE TABLE sale OF entry (PRIMARY KEY (id))");
+    let owner = group.session(1);
+    beside_sales(&group, "BEGIN; INSERT INTO sale VALUES (gen_random_uuid())", || {
+        for number in 0..5 {
+            let change = format!("ALTER TYPE entry ADD ATTRIBUTE a{number} int CASCADE");
+            wait_until(&change, || {
+                owner.try_run(&change).inspect_err(|it| assert_eq!(it.code, "40001")).is_ok()
+            });
+        }
+    });
+}
+
+#[test]
+fn vacuum_full_holds_one_table_at_a_time() {
+    let group = start();
+    let [owner, reader, writer] = [1, 2, 2].map(|id| group.session(id));
+    let files =
+        "SELECT pg_relation_filenode(it) FROM unnest('{fare,early,booking}'::regclass[]) it";
+    let before = owner.run(files);
+    reader.run("BEGIN; TABLE booking");
+    let vacuum = blocked(&group, &owner, "VACUUM FULL fare, booking, train");
+    writer.run("UPDATE fare SET cost = 11; INSERT INTO train VALUES (2)");
+    reader.run("COMMIT");
+    vacuum.wait().unwrap();
+    assert!(owner.run(files).iter().all(|file| !before.contains(file)));
+    owner.fails("VACUUM FULL fare, missing", "42P01");
+    owner.fails("BEGIN; VACUUM FULL fare", "25001");
+}
+
+#[test]
+fn a_schema_change_waits_for_the_verdict_on_a_large_transaction() {
+    let group = Group::start(2);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY, note text)");
+    let [owner, loader] = [1, 2].map(|id| group.session(id));
+    for (first, last) in [(1, 3000), (3001, 60_000)] {
+        loader.run(&format!("BEGIN; INSERT INTO seat SELECT generate_series({first}, {last})"));
+        let change = blocked(&group, &owner, &format!("ALTER TABLE seat ADD c{first} int"));
+        loader.run("COMMIT");
+        change.wait().unwrap();
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_load_that_reserves_its_whole_table_fails_no_commit() {
+    let group = Group::start(1);
+    // Each row has a claim for each column. Together they are too many to be reserved one by one.
+    let columns: Vec<_> = (0..64).map(|it| format!("c{it} int UNIQUE")).collect();
+    group.run(&format!(
+        "CREATE TABLE seat (id int PRIMARY KEY, {});
+         CREATE TABLE till (id int PRIMARY KEY, sales int); INSERT INTO till VALUES (1, 0)",
+        columns.join(", ")
+    ));
+    let [loader, during, after, newcomer, rival, observer] = [1; 6].map(|id| group.session(id));
+    during.run("BEGIN; INSERT INTO seat VALUES (-1); UPDATE till SET sales = sales + 1");
+    after.run("BEGIN; INSERT INTO seat VALUES (-2)");
+    loader.run("BEGIN");
+    for first in (0..66_000).step_by(11_000) {
+        let (values, last) = (["n"; 65].join(", "), first + 10_999);
+        loader.run(&format!(
+            "INSERT INTO seat SELECT {values} FROM generate_series({first}, {last}) n"
+        ));
+    }
+    let load = loader.send("COMMIT");
+    let has_job = || observer.number("SELECT count(*) FROM interlock.jobs") > 0;
+    wait_until("the load is prepared", || load.is_answered() || has_job());
+
+    let commit = during.send("COMMIT");
+    let update = rival.send("BEGIN; TABLE till FOR UPDATE; UPDATE till SET sales = sales + 1; END");
+    newcomer.fails("BEGIN; INSERT INTO seat VALUES (65999)", "23505");
+    for pending in [load, commit, update] {
+        pending.wait().unwrap();
+    }
+    after.run("COMMIT");
+    assert_eq!(observer.number("SELECT count(*) FROM seat"), 66_002);
+    assert_eq!(observer.number("SELECT sales FROM till"), 2);
+}
+
+const SEATS: &str =
+    "CREATE TABLE seat (id int PRIMARY KEY, n int); CREATE TABLE sale (id int PRIMARY KEY);
+    INSERT INTO seat SELECT generate_series(0, 300), 0";
+
+#[test]
+fn a_batch_that_keeps_losing_gets_through_and_fails_no_commit() {
+    let group = Group::start(2);
+    group.run(SEATS);
+    let sale = "BEGIN; UPDATE seat SET n = n + 1 WHERE id = (SELECT 100 + (random() * 200)::int)";
+    // It counts as a batch only once it has written many rows.
+    let update = "UPDATE seat SET n = 0 WHERE id < 100; UPDATE seat SET n = 0";
+    beside_sales(&group, sale, || {
+        for batch in [group.session(1), group.optimistic(1)] {
+            for last in ["SELECT", "LOCK seat; TABLE seat"] {
+                wait_until("the batch has got through", || {
+                    batch.run("BEGIN; SELECT pg_sleep(0.2)");
+                    let done = batch.try_run(&format!("{update}; {last}"));
+                    done.inspect_err(|_| drop(batch.run("ROLLBACK"))).is_ok()
+                        && batch.try_run("COMMIT").is_ok()
+                });
+            }
+        }
+    });
+}
+
+#[test]
+fn a_commit_that_waits_at_the_fence_of_a_batch_keeps_its_rows_and_tables() {
+    let group = Group::start(2);
+    let (batch, rival) = (group.optimistic(1), group.optimistic(2));
+    let [seller, owner] = [2, 1].map(|id| group.session(id));
+    rival.run(SEATS);
+    for _ in 0..2 {
+        batch.run("BEGIN; SELECT 1");
+        rival.run("UPDATE seat SET n = n + 1 WHERE id = 300");
+        owner.run("SELECT");
+        batch.fails("UPDATE seat SET n = n + 1", "40001");
+        batch.run("ROLLBACK");
+    }
+    batch.run("BEGIN; UPDATE seat SET n = n + 1");
+    seller.run("BEGIN; UPDATE seat SET n = 100 WHERE id = 7; INSERT INTO sale VALUES (1)");
+    let commit = seller.send("COMMIT");
+    let is_fenced = || group.status(2).replication.is_some_and(|it| it.tally.fenced > 0);
+    wait_until("it has met the fence", || commit.is_answered() || is_fenced());
+    let change = owner.send("ALTER TABLE sale ADD note text");
+    batch.fails("SELECT pg_sleep(0.2); COMMIT", "40001");
+    commit.wait().unwrap();
+    change.wait().unwrap();
+}
