@@ -38,4 +38,20 @@ that may have given up commits, unless the verdict is on record. It took more th
 
 **Cost.** Clients whose commits were cut off by the outage before a `vouch` get `unknown`, where `aborted` was mostly true. No format changes: old logs have their gaps where they had them.
 
-**What stays.** The duty to check the gap is kept in memory. A member loses it if it is restarted between the `vouch` and the election. That matters only if its disk is also from before an earlier gap.
+## A disk from before an earlier gap
+
+Such a member's own skip lands about where the others already are. Two ways to go on without a new gap were left, and the simulation showed both:
+
+- **It restarts before the election.** The trust that the order gave was on disk, and the duty to check the gap was only in memory.
+- **No election comes.** A leader that was paused, and whose term is higher than the skipped one, goes on with this member as its majority. We found this one while mending the first.
+
+| Option | |
+|---|---|
+| Store the duty beside the trust | A new record in the log's format, for a state that lasts a second. |
+| Infer it at the start, from a term that is a gap past the log's | A member that has merely heard of the last gap would leave a needless one. One that has since got a few entries would forget. |
+| **Store neither** | Chosen. The disk is marked trusted only when the member has caught up, as for any suspect. An operator's word that nobody has joined already ended with a restart. |
+
+It costs a second `vouch` if a member restarts before it has caught up, and the group cannot do without it. For the second way, a member that hears a leader before any election skips past that leader's term.
+It does so once for each order, since a learner is asked for no vote and would otherwise end every term.
+
+**Test.** In the simulation's `losses`: `a_vouch_for_an_old_disk_does_not_outlast_a_restart_before_the_election` and `a_vouch_for_an_old_disk_lets_no_earlier_leader_go_on`.

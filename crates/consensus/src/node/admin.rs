@@ -7,6 +7,7 @@ use interlock_writeset::MemberId;
 use raft::StateRole;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 
+use super::forks::Vouched;
 use super::{Node, Waiting};
 use crate::store::Store;
 use crate::transfer::View;
@@ -101,7 +102,7 @@ impl Node {
 
     fn trust_on_order(&mut self) {
         self.count_on_order();
-        self.become_trusted();
+        (self.trusted, self.vouched) = (true, Vouched::BeforeElection);
     }
 
     /// Takes the word of an operator on another member, unless this one knows better.

@@ -7,6 +7,7 @@ use interlock_logstore::{Ballot, Entry, Outline, Write};
 use interlock_writeset::MemberId;
 
 use super::Node;
+use super::forks::Vouched;
 use crate::store::from_raft;
 use crate::{Body, Index, Message};
 
@@ -106,7 +107,8 @@ impl Node {
     /// Ends the suspicion once this member holds a commit of the present term that lies after its
     /// own first proposal. README.md, "Clearing a suspect", says why that is enough.
     pub(super) fn clear_suspicion(&mut self) {
-        if !self.trusted && self.proposer.has_committed() && self.is_of_this_term(self.commit()) {
+        let is_unproven = !self.trusted || self.vouched != Vouched::No;
+        if is_unproven && self.proposer.has_committed() && self.is_of_this_term(self.commit()) {
             let commit = self.commit();
             let needed = *self.following.clears_at.get_or_insert(commit);
             if needed <= self.readable() && self.holds_state {
@@ -115,8 +117,8 @@ impl Node {
         }
     }
 
-    pub(super) fn become_trusted(&mut self) {
-        self.trusted = true;
+    fn become_trusted(&mut self) {
+        (self.trusted, self.vouched) = (true, Vouched::No);
         // The write that follows carries no ballot, so any change of it is written first.
         self.write(Vec::new());
         self.start_write(Write::Trusted, 0);

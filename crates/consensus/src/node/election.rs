@@ -169,10 +169,13 @@ impl Node {
     }
 
     pub(super) fn hear_election(&mut self, from: MemberId, trust: Trust, body: Body) {
-        if let Body::Canvass { term, last, .. } = body
+        if let Body::Canvass { term, last, trial, .. } = body
             && self.counts_on_order
         {
             self.skip_terms_unless_past(term, last.1);
+            if !trial && term >= self.term() {
+                self.note_election();
+            }
         }
         let term_before = self.term();
         // A commit of an earlier term than the last one here is further on only in a lost history.
@@ -246,6 +249,9 @@ impl Node {
         let last_term = self.outline().term(self.last_index()).unwrap_or(0);
         if may_lack_commits && self.skip_terms_unless_past(term, last_term) {
             return;
+        }
+        if !trial {
+            self.note_election();
         }
         for voter in mem::take(&mut self.election.grants).into_keys() {
             self.deliver(voter, Body::Grant { term, trial, candidate: self.incarnation });

@@ -49,6 +49,7 @@ impl Node {
             Body::Heartbeat(heartbeat) => (heartbeat.term, heartbeat.commit, Some(heartbeat)),
             _ => return,
         };
+        self.skip_past_earlier_leader(term);
         self.deliver(from, body);
         if term != self.term() || self.leader() != Some(from) {
             return;

@@ -11,6 +11,16 @@ pub const TERMS_SKIPPED_AFTER_LOSS: Term = 1 << 32;
 /// the absent members have used.
 const SKIPPED_TERMS_MAX: Term = 1 << 24;
 
+/// Whether a member is trusted only on an operator's word. Its disk says nothing of that, so after a
+/// restart it is a suspect again, and cannot count without its duty to leave a gap.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Vouched {
+    No,
+    /// Any leader that it hears may date from before the order.
+    BeforeElection,
+    CatchingUp,
+}
+
 impl Node {
     /// Call before an operator's order lets this member count where it otherwise would not.
     pub(super) fn count_on_order(&mut self) {
@@ -27,6 +37,21 @@ impl Node {
             self.skip_terms(term.max(last_term));
         }
         is_needed
+    }
+
+    /// Ends the term of a leader that may go on, without a gap, thanks to a `vouch` for this member.
+    pub(super) fn skip_past_earlier_leader(&mut self, term: Term) {
+        if self.vouched == Vouched::BeforeElection && term >= self.term() {
+            self.note_election();
+            self.skip_terms(term);
+        }
+    }
+
+    /// No leader from before an operator's order is left to follow.
+    pub(super) fn note_election(&mut self) {
+        if self.vouched == Vouched::BeforeElection {
+            self.vouched = Vouched::CatchingUp;
+        }
     }
 
     fn skip_terms(&mut self, from: Term) {

@@ -84,6 +84,7 @@ pub struct Node {
     is_told_of_no_growth: bool,
     /// This member counts on an operator's word, and may lack commits.
     counts_on_order: bool,
+    vouched: forks::Vouched,
     /// The last term whose leader showed an entry that differs from one committed here.
     contradicted_in: Term,
     /// The group has gone on without some of what is committed here. This member says no more.
@@ -150,6 +151,7 @@ impl Node {
             is_witnessed: false,
             is_told_of_no_growth: false,
             counts_on_order: false,
+            vouched: forks::Vouched::No,
             contradicted_in: 0,
             has_forked: false,
             membership: Membership::default(),

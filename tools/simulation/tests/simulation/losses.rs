@@ -1,9 +1,11 @@
 //! Wherever commits may have been given up, the log shows a gap in its terms.
 
-use interlock_consensus::{TERMS_SKIPPED_AFTER_LOSS, Term};
-use interlock_simulation::World;
+use std::collections::BTreeMap;
 
-use crate::{SECOND, TELLINGS, commit, group, settle};
+use interlock_consensus::{TERMS_SKIPPED_AFTER_LOSS, Term};
+use interlock_simulation::{Backup, World};
+
+use crate::{SECOND, TELLINGS, assert_stalled, commit, group, settle};
 
 /// Checks that the group goes on, and says whether it does so past a gap after the term `before`.
 fn goes_on_past_a_gap(world: &mut World, members: &[u64], before: Term) -> bool {
@@ -76,5 +78,66 @@ fn a_power_cut_leaves_a_gap_only_if_a_majority_has_lost_data() {
         all.iter().for_each(|&member| world.start(member));
         settle(&mut world, &all);
         assert_eq!(goes_on_past_a_gap(&mut world, &all, before), copies >= 3, "{copies}");
+    }
+}
+
+/// A group of three that has gone on past a gap. Returns its members with the leader first, and the
+/// second one's disk from before the gap.
+fn past_a_gap(seed: u64) -> (World, Vec<u64>, Backup) {
+    let (mut world, mut all) = group(seed, 3, None);
+    let mut backups: BTreeMap<_, _> = all.iter().map(|&it| (it, world.back_up(it))).collect();
+    all.iter().for_each(|&member| world.cut_power(member));
+    all[1..].iter().for_each(|&member| world.start(member));
+    world.run_for(3 * SECOND);
+    world.vouch(&all[1..]);
+    commit(&mut world, &all[1..]);
+    world.start(all[0]);
+    commit(&mut world, &all);
+    world.run_for(SECOND);
+    all.sort_by_key(|&member| world.leader() != Some(member));
+    let backup = backups.remove(&all[1]).unwrap();
+    (world, all, backup)
+}
+
+#[test]
+fn a_vouch_for_an_old_disk_does_not_outlast_a_restart_before_the_election() {
+    for seed in 0..TELLINGS {
+        let (mut world, all, backup) = past_a_gap(seed);
+        let (present, before) = (&all[1..], world.status(all[0]).term);
+        all[..2].iter().for_each(|&member| world.cut_power(member));
+        world.restore(all[1], &backup);
+        world.partition(&all[1..2], &all[2..]);
+        world.start(all[1]);
+        world.order(all[1], |node| drop(node.vouch()));
+        world.run_for(3 * SECOND);
+        world.kill(all[1]);
+        world.start(all[1]);
+        world.heal();
+        assert_stalled(&mut world, present);
+        world.vouch(present);
+        assert!(goes_on_past_a_gap(&mut world, present, before));
+
+        // It has caught up, and needs nobody's word any more.
+        world.run_for(SECOND);
+        let before = world.status(all[1]).term;
+        world.kill(all[1]);
+        world.start(all[1]);
+        assert!(!goes_on_past_a_gap(&mut world, present, before));
+    }
+}
+
+/// The others might have elected another meanwhile, and committed.
+#[test]
+fn a_vouch_for_an_old_disk_lets_no_earlier_leader_go_on() {
+    for seed in 0..TELLINGS {
+        let (mut world, all, backup) = past_a_gap(seed);
+        let before = world.status(all[0]).term;
+        world.pause(all[0], SECOND);
+        all[1..].iter().for_each(|&member| world.cut_power(member));
+        world.restore(all[1], &backup);
+        world.start(all[1]);
+        world.order(all[1], |node| drop(node.vouch()));
+        world.run_for(2 * SECOND);
+        assert!(goes_on_past_a_gap(&mut world, &all[..2], before));
     }
 }
