@@ -16,6 +16,7 @@ use crate::capture::transaction::snapshot;
 use crate::data::{last_change, position};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
+use crate::pg::isolation;
 use crate::schema::claims;
 
 /// The caches knew of every rename up to here before the running transaction looked up any name.
@@ -87,8 +88,15 @@ fn has_heard_of(schema: Oid) -> bool {
     HEARD.with(|heard| heard.contains(&hash) || heard.contains(&ALL))
 }
 
+/// Makes the [`check`] at a statement that has its tables, so that the `COMMIT` is not the first to tell.
+pub fn check_statement() {
+    if isolation::is_locking() && HEARD.with(|heard| !heard.is_empty()) {
+        check();
+    }
+}
+
 /// Raises `40001` if the schema of a table that was written or locked has been altered since the
-/// transaction began. The transaction is about to be handed off.
+/// transaction began.
 pub fn check() {
     let announced = hear();
     if last_change::of_schema() <= announced && HEARD.with(|heard| heard.is_empty()) {

@@ -122,6 +122,7 @@ unsafe fn check<I: Iterator<Item = Oid>>(relations: impl Fn() -> I, reads_with: 
     snapshot::note_used(relations());
     // SAFETY: as the caller promises.
     unsafe { snapshot::keep_up(reads_with) };
+    super::renames::check_statement();
 }
 
 /// Under READ COMMITTED a statement's snapshot is newer than its local locks. It has only to wait
@@ -135,6 +136,7 @@ fn check_own_snapshot<I: Iterator<Item = Oid>>(relations: impl Fn() -> I) {
     }
     snapshot::note_used(relations());
     relations().for_each(table_locks::note_first_use);
+    super::renames::check_statement();
 }
 
 /// Moves the snapshot if the statement must see later commits, and fails if it would miss one.
