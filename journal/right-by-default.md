@@ -54,7 +54,7 @@ Three were found after the first version, and each now shows at a statement or n
 
 An attack on promise 2 found three holes. In a table with a unique column and no primary key, a writer of a row did not lose to whoever had inserted it or changed that column, and so overwrote an update: only
 the key that it is locked by was claimed from the start, and now that of all its values is too. `xmin` misses an update that changed nothing, since no applier repeats it, so rows without a key are now claimed from the start too. And claims miss
-a writer from before a table was renamed, so `xmin` is now compared after any schema change. A primary key that another deletes before such a rename can still be inserted again.
+a writer from before a table was renamed, so `xmin` is now compared after any schema change. A primary key that another deletes before such a rename could still be inserted again, [until later](bugs/schema-change-hides-a-deleted-key.md).
 
 These remained, and [were taken up later](no-rival-fails-a-commit.md): a deferred trigger that writes a row which has changed, a bulk statement past its locks, and a drawn key that another inserts by hand. At REPEATABLE READ, so does a commit that only locked the parent of a deferred foreign key.
 

@@ -623,6 +623,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
         }
         XactEvent::XACT_EVENT_ABORT => {
             position::at_abort();
+            crate::data::last_change::at_abort();
             transaction::abandoned::at_abort();
             transaction::statement::at_abort();
             transaction::end();

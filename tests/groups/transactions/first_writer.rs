@@ -384,6 +384,103 @@ fn a_rename_does_not_hide_the_first_writer() {
     bob.fails("UPDATE place SET n = 2 WHERE id = 1", "40001");
 }
 
+/// Schema changes that give the rows of `hall.place` other keys, each with the table's name and its
+/// rows' label afterwards.
+const REKEYINGS: [(&str, &str, &str); 6] = [
+    ("ALTER TABLE hall.place RENAME TO spot", "hall.spot", "box"),
+    ("ALTER TABLE hall.place SET SCHEMA public", "public.place", "box"),
+    ("ALTER SCHEMA hall RENAME TO arena", "arena.place", "box"),
+    ("ALTER TABLE hall.place ALTER id TYPE numeric", "hall.place", "box"),
+    (
+        "ALTER TABLE hall.place DROP CONSTRAINT place_pkey, ADD PRIMARY KEY (id)",
+        "hall.place",
+        "box",
+    ),
+    ("ALTER TYPE hall.tier RENAME VALUE 'box' TO 'loge'", "hall.place", "loge"),
+];
+
+fn create_hall(session: &Session) {
+    session.run("DROP TABLE IF EXISTS place; DROP SCHEMA IF EXISTS hall, arena CASCADE");
+    session.run(
+        "CREATE SCHEMA hall; CREATE TYPE hall.tier AS ENUM ('box');
+         CREATE TABLE hall.place (id int, tier hall.tier, n int, PRIMARY KEY (id, tier))",
+    );
+    session.run("INSERT INTO hall.place SELECT generate_series(1, 3), 'box'");
+}
+
+#[test]
+fn no_schema_change_hides_that_another_has_removed_a_primary_key() {
+    const OPTIMISTIC: &str = "REPEATABLE READ; SET LOCAL interlock.optimistic = on";
+    let (group, ann, bob) = start();
+    let mut unnoticed = Vec::new();
+    for (change, table, label) in REKEYINGS {
+        for (level, removal, end) in [
+            ("READ COMMITTED", "DELETE FROM hall.place", "; COMMIT; BEGIN"),
+            ("READ COMMITTED", "DELETE FROM hall.place", ""),
+            ("READ COMMITTED", "UPDATE hall.place SET id = 9", "; COMMIT; BEGIN"),
+            ("REPEATABLE READ", "DELETE FROM hall.place", "; COMMIT; BEGIN"),
+            (OPTIMISTIC, "DELETE FROM hall.place", "; COMMIT; BEGIN"),
+        ] {
+            create_hall(&ann);
+            bob.run(&format!("BEGIN ISOLATION LEVEL {level}; TABLE quiet"));
+            ann.run(&format!("BEGIN; {removal} WHERE id = 1{end}"));
+            ann.run(&format!("{change}; COMMIT"));
+            // One snapshot has no second barrier, and the new name must have arrived.
+            group.session(2).run("TABLE quiet");
+            let commit = if level == OPTIMISTIC { "; COMMIT" } else { "" };
+            match bob.try_run(&format!("INSERT INTO {table} VALUES (1, '{label}'){commit}")) {
+                Ok(_) => unnoticed.push(format!("{level}: {removal}{end}; {change}")),
+                Err(error) => assert_eq!(error.code, "40001", "{change}: {error:?}"),
+            }
+            bob.run("ROLLBACK");
+        }
+    }
+    assert!(unnoticed.is_empty(), "{unnoticed:#?}");
+}
+
+#[test]
+fn an_insert_passes_a_schema_change_that_hides_no_removal() {
+    let (_group, ann, bob) = start();
+    // The next test is about a schema's rename.
+    for (change, table, label) in REKEYINGS.iter().filter(|it| !it.0.starts_with("ALTER SCHEMA")) {
+        create_hall(&ann);
+        ann.run("DELETE FROM hall.place WHERE id = 1");
+        bob.run("BEGIN; TABLE quiet");
+        ann.run("UPDATE hall.place SET n = 1; INSERT INTO hall.place VALUES (4, 'box')");
+        ann.run(change);
+        ann.run(&format!("DELETE FROM {table} WHERE id = 2"));
+        bob.run(&format!("INSERT INTO {table} VALUES (1, '{label}'); COMMIT"));
+    }
+
+    create_hall(&ann);
+    bob.run("BEGIN; TABLE quiet");
+    ann.run("DELETE FROM hall.place WHERE id = 1");
+    ann.run("ALTER TABLE hall.place ADD price int, ALTER n TYPE bigint");
+    bob.run("INSERT INTO hall.place VALUES (4, 'box'); COMMIT");
+}
+
+#[test]
+fn a_writer_that_is_older_than_its_schemas_name_hears_so_at_its_statement() {
+    let (group, ann, bob) = start();
+    for level in ["READ COMMITTED", "REPEATABLE READ"] {
+        create_hall(&ann);
+        bob.run(&format!("BEGIN ISOLATION LEVEL {level}; TABLE quiet"));
+        ann.run("ALTER SCHEMA hall RENAME TO arena");
+        group.session(2).run("TABLE quiet");
+        bob.fails("INSERT INTO arena.place VALUES (4, 'box')", "40001");
+        bob.run("ROLLBACK; BEGIN; INSERT INTO arena.place VALUES (4, 'box')");
+        bob.run("COMMIT");
+    }
+}
+
+#[test]
+fn a_duplicate_is_reported_as_one_after_a_removal_and_a_rename() {
+    let (_group, ann, bob) = start();
+    bob.run("BEGIN; TABLE quiet");
+    ann.run("DELETE FROM seat WHERE id = 1; ALTER TABLE seat RENAME TO place");
+    bob.fails("INSERT INTO place VALUES (2)", "23505");
+}
+
 #[test]
 fn a_row_without_a_primary_key_is_not_overwritten_after_it_got_another_unique_value() {
     let (_group, ann, bob) = start();

@@ -14,6 +14,7 @@ use super::inserts::{InsertRun, insert_all};
 use super::prefetch::{self, Walk};
 use super::{Attempt, patience};
 use crate::data::blockers::{open_relation, report_holders};
+use crate::data::last_change;
 use crate::data::table::{Entry, OpenIndexes, Table, Tuple, Version, tid_of};
 use crate::data::values::{fields, mismatch, well_formed};
 use crate::pg::backend::{Local, Scratch};
@@ -38,6 +39,8 @@ pub struct Target {
     is_wary: bool,
     /// The indexes that could not, each with its first error.
     incomplete: Vec<(Oid, String)>,
+    /// It has deleted a row, or changed a primary key.
+    has_removed: bool,
     inserts_in_runs: bool,
     /// Room for the rows of one such run.
     run_tuples: Vec<Tuple>,
@@ -69,6 +72,7 @@ impl Target {
                 changed: Vec::new(),
                 is_wary,
                 incomplete: Vec::new(),
+                has_removed: false,
                 inserts_in_runs: false,
                 run_tuples: Vec::new(),
             }
@@ -254,7 +258,21 @@ impl Target {
             }
             if let Some((_, version)) = old {
                 version.release();
+                self.note_removal(row);
             }
+        }
+    }
+
+    /// Notes the first update or delete that has taken a primary key out of the table.
+    fn note_removal(&mut self, row: Row) {
+        let table = &self.table;
+        let changes_key = |at: usize| table.indexes[at].reads_any(&self.changed);
+        if !self.has_removed
+            && (matches!(row, Row::Delete { .. }) || table.row_index().is_some_and(changes_key))
+            && let Some(keying) = table.keying()
+        {
+            self.has_removed = true;
+            last_change::note_removal(table.oid, keying);
         }
     }
 

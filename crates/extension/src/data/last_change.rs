@@ -7,9 +7,10 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use interlock_writeset::Position;
+use interlock_writeset::{Key, Position};
 use pgrx::pg_sys::{self, Oid};
 
+use super::removals::Removals;
 use crate::pg::backend::Local;
 use crate::pg::compat;
 
@@ -25,9 +26,13 @@ struct Shared {
     meanings: [AtomicU64; SLOTS],
     locks: [AtomicU64; SLOTS],
     rows: [AtomicU64; SLOTS],
+    removals: [Removals; SLOTS],
 }
 
 static SHARED: Local<*const Shared> = Local::new(std::ptr::null());
+
+/// The tables from which this applier's transaction has removed primary keys, with their keyings then.
+static REMOVED: Local<Vec<(Oid, Key)>> = Local::new(Vec::new());
 
 fn shared() -> &'static Shared {
     // SAFETY: `attach_memory` ran in the postmaster, and shared memory outlives every backend.
@@ -61,6 +66,11 @@ pub fn of_rows(table: Oid) -> Position {
     Position(shared().rows[slot(table)].load(SeqCst))
 }
 
+/// The last commit that removed a primary key from this table, under another keying than this.
+pub fn of_removal_not_under(table: Oid, keying: Key) -> Position {
+    shared().removals[slot(table)].last_not_under(keying)
+}
+
 /// The last schema change that held this relation in `ACCESS EXCLUSIVE` mode, as its creation does.
 pub fn of_definition(relation: Oid) -> Position {
     Position(shared().definitions[slot(relation)].load(SeqCst))
@@ -91,9 +101,21 @@ pub fn record_function_change(position: Position) {
     shared().functions.store(position.0, SeqCst);
 }
 
+/// This applier has deleted a row of `table`, or changed its primary key.
+pub fn note_removal(table: Oid, keying: Key) {
+    REMOVED.with(|all| all.push((table, keying)));
+}
+
+pub fn at_abort() {
+    REMOVED.with(Vec::clear);
+}
+
 /// Records the tables whose rows this applier's transaction has written.
 pub fn record_rows(position: Position) {
     compat::written_tables(|table, _| shared().rows[slot(table)].store(position.0, SeqCst));
+    for (table, keying) in REMOVED.with(std::mem::take) {
+        shared().removals[slot(table)].record(keying, position);
+    }
 }
 
 /// Records a schema change, and the relations that this applier's transaction has locked or

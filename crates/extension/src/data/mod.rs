@@ -6,6 +6,7 @@ pub mod digest;
 pub mod keys;
 pub mod last_change;
 pub mod position;
+mod removals;
 pub mod rewrites;
 pub mod sandbox;
 pub mod table;

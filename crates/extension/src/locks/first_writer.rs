@@ -12,6 +12,7 @@ use pgrx::pg_sys::{self, SubTransactionId, TransactionId};
 
 use super::{Unused, held};
 use crate::capture::transaction::{self, start};
+use crate::data::last_change;
 use crate::data::table::Table;
 use crate::pg::backend::Local;
 use crate::pg::error::raise;
@@ -25,6 +26,8 @@ struct Batch {
     subtransaction: SubTransactionId,
     since: Position,
     claims: Vec<Claim>,
+    /// One is on a new primary key, which a rival may have removed under a key that it no longer has.
+    is_in_doubt: bool,
 }
 
 static UNCHECKED: Local<Option<Batch>> = Local::new(None);
@@ -62,14 +65,39 @@ fn check_later_from(since: Position, table: &Rc<Table>, claims: impl Iterator<It
     if UNCHECKED.with(|it| it.as_ref().is_some_and(is_closed)) {
         check();
     }
-    let new = || Batch { table: table.clone(), subtransaction, since, claims: Vec::new() };
+    let new = || Batch {
+        table: table.clone(),
+        subtransaction,
+        since,
+        claims: Vec::new(),
+        is_in_doubt: false,
+    };
     let claims: Vec<_> = claims.collect();
     UNCHECKED.with(|it| it.get_or_insert_with(new).claims.extend(claims));
 }
 
+/// The statement has brought in a primary key. Has it fail if claims cannot show that no rival has removed that.
+pub fn note_new_key(table: &Rc<Table>) {
+    let start = start::position();
+    let is_hidden = |keying| last_change::of_removal_not_under(table.oid, keying) > start;
+    if last_change::of_schema() > start && table.keying().is_some_and(is_hidden) {
+        check_later(table, std::iter::empty());
+        UNCHECKED.with(|it| it.iter_mut().for_each(|batch| batch.is_in_doubt = true));
+    }
+}
+
 /// Raises `40001` if any claim that is still to be checked would lose.
 pub fn check() {
-    let Some(Batch { table, since, claims, .. }) = UNCHECKED.with(Option::take) else { return };
+    let Some(Batch { table, since, claims, is_in_doubt, .. }) = UNCHECKED.with(Option::take) else {
+        return;
+    };
+    if is_in_doubt {
+        lose_because(format!(
+            "Since this transaction began, rows of table \"{}\" were deleted, and then its name or \
+             its primary key was changed.",
+            table.name
+        ));
+    }
     if !claims.is_empty()
         && let Some(key) = transaction::known_rival(since, table.key, claims)
     {
@@ -79,12 +107,15 @@ pub fn check() {
 }
 
 fn lose(table: &Table) -> ! {
-    super::note_unheard(Unused::Last);
-    let message = "could not serialize access due to concurrent update";
-    let detail = format!(
+    lose_because(format!(
         "Another transaction has committed the same row of table \"{}\" since this one began.",
         table.name
-    );
+    ))
+}
+
+fn lose_because(detail: String) -> ! {
+    super::note_unheard(Unused::Last);
+    let message = "could not serialize access due to concurrent update";
     let report = ErrorReport::new(ERRCODE_T_R_SERIALIZATION_FAILURE, message, "interlock");
     raise(report.set_detail(detail).set_hint("Retry the transaction."))
 }

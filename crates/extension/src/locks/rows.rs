@@ -576,6 +576,10 @@ impl Needs {
                 self.check_later(table, &[Claim::exclusive(unchanged)]);
             }
         }
+        let has_new_key = self.written.len() > usize::from(attempt.replaces);
+        if has_new_key && (isolation::first_writer_wins() || !isolation::is_read_committed()) {
+            first_writer::note_new_key(table);
+        }
         match attempt.is_recent {
             true => read_committed::claim_recent(table, attempt.since, &self.claims),
             false => read_committed::claim(table, attempt.since, &self.claims),

@@ -18,6 +18,8 @@ pub const BTREE_COMPARISON: u16 = 1;
 /// A unique or exclusion constraint: two entries that could violate it have the same key.
 pub struct Constraint {
     scope: Key,
+    /// A hash of all that goes into its keys, but for the values. It differs between members.
+    pub keying: Key,
     columns: Vec<Equality>,
     nulls_conflict: bool,
     /// It is known what each of its columns compares, so none is left out of the key.
@@ -69,8 +71,13 @@ impl Constraint {
         // An index can be renamed or rebuilt while others write, but its columns stay.
         let numbers: Vec<_> = numbers.iter().flat_map(|number| number.to_le_bytes()).collect();
         let columns: Vec<_> = (0..types.len()).map(column).collect();
+        let scope = within(table, &numbers);
+        let compared_by = (0..types.len())
+            .flat_map(|key| [types[key].base, functions[key], collations[key]])
+            .flat_map(|oid| oid.to_u32().to_le_bytes());
         Some(Self {
-            scope: within(table, &numbers),
+            scope,
+            keying: within(scope, &compared_by.collect::<Vec<_>>()),
             is_exact: columns.iter().all(Equality::is_known),
             columns,
             nulls_conflict: row.indnullsnotdistinct,

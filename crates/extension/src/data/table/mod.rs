@@ -18,6 +18,7 @@ pub mod two_roles;
 use std::rc::Rc;
 
 use crate::data::keys::Strength;
+use crate::data::last_change;
 use crate::data::values::{Purpose, Type, fields, forget_types, mismatch};
 use crate::pg::backend::{Local, cells, text};
 use crate::pg::compat;
@@ -36,6 +37,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 pub use tuple::{Tuple, Version, place_of, tid_of};
 
 pub struct Table {
+    pub oid: Oid,
     pub schema: String,
     pub name: Rc<str>,
     pub key: Key,
@@ -174,6 +176,7 @@ impl Table {
                 indexes.iter().map(|it| it.oid).chain(compat::ancestors_of((*relation).rd_id));
             let key_names = keyed.filter_map(KeyNames::of).collect();
             Self {
+                oid: (*relation).rd_id,
                 schema: schema.to_owned(),
                 name,
                 key,
@@ -245,6 +248,16 @@ impl Table {
     /// The primary key, unless rows that differ in it could get the same key from it.
     pub fn row_index(&self) -> Option<usize> {
         self.indexes.iter().position(|index| index.is_primary && index.has_exact_keys())
+    }
+
+    /// A hash that changes whenever equal primary keys may come to have other row keys.
+    pub fn keying(&self) -> Option<Key> {
+        let index = &self.indexes[self.row_index()?];
+        // A user's type can change in place, as an enum does when a label is renamed.
+        let may_change =
+            index.types.iter().any(|it| it.base.to_u32() >= pg_sys::FirstNormalObjectId);
+        let version = if may_change { last_change::of_meaning(self.oid).0 } else { 0 };
+        Some(keys::within(index.constraint.as_ref()?.keying, &version.to_le_bytes()))
     }
 
     /// Whether other rows may equal this one. No foreign key can then refer to it.
