@@ -9,6 +9,7 @@ mod membership;
 mod old_disks;
 mod recovery;
 mod restarts;
+mod screening;
 mod slow_members;
 pub mod state_transfer;
 mod supervision;
