@@ -2,6 +2,7 @@
 
 use interlock_tests::{Group, wait_until};
 
+use super::plain_locks::UNSEEN;
 use super::row_locks::blocked;
 use super::snapshots::set_locking;
 
@@ -56,6 +57,75 @@ fn a_unique_index_beside_a_primary_key_passes_the_holder_of_a_row() {
     ann.run("BEGIN; TABLE seat FOR UPDATE");
     bob.run("CREATE UNIQUE INDEX ON seat (code)");
     bob.fails("TABLE seat FOR UPDATE NOWAIT", "55P03");
+}
+
+#[test]
+fn a_change_that_passes_the_holder_of_a_row_does_not_fail_its_commit() {
+    let group = Group::start(2);
+    group.run("CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.sold = 7; RETURN NEW; END'");
+    let [ann, admin] = [1, 2].map(|id| group.synchronized(id));
+    for seat in [
+        "(id int PRIMARY KEY, sold int)",
+        "(id int UNIQUE, sold int)",
+        "(id int, sold int)",
+        "(id int PRIMARY KEY, sold int) PARTITION BY LIST (id);
+         CREATE TABLE front PARTITION OF seat FOR VALUES IN (1); CREATE TABLE back PARTITION OF seat DEFAULT",
+    ] {
+        for (change, sold) in [
+            ("CREATE TRIGGER stamp BEFORE UPDATE ON seat FOR EACH ROW EXECUTE FUNCTION stamp()", "7"),
+            ("ALTER TABLE seat ADD FOREIGN KEY (id) REFERENCES place", "1"),
+            ("CREATE INDEX ON seat (sold)", "1"),
+            ("CREATE UNIQUE INDEX ON seat (id) WHERE sold > 0", "1"),
+            ("BEGIN; LOCK seat IN SHARE MODE; TABLE seat; COMMIT", "1"),
+        ] {
+            // It writes the row that it holds, another, or none.
+            for (write, sold) in [
+                ("UPDATE seat SET sold = 1 WHERE id = 1", sold),
+                ("UPDATE seat SET sold = 1 WHERE id = 2", sold),
+                ("INSERT INTO place VALUES (3)", "0"),
+            ] {
+                // The write itself may meet the open bug `writer-loses-to-an-earlier-lock`. The commit may never fail.
+                wait_until("the write gets through", || {
+                    admin.run(&format!(
+                        "DROP TABLE IF EXISTS seat, place; CREATE TABLE place (id int PRIMARY KEY); CREATE TABLE seat {seat};
+                         INSERT INTO place VALUES (1), (2); INSERT INTO seat VALUES (1, 0), (2, 0)"
+                    ));
+                    ann.run("BEGIN; SELECT FROM seat WHERE id = 1 FOR UPDATE");
+                    admin.run(change);
+                    let Err(error) = ann.try_run(write) else { return true };
+                    assert!(error.message.ends_with("concurrent schema change"), "{error:?}");
+                    ann.run("ROLLBACK");
+                    false
+                });
+                ann.try_run("COMMIT").unwrap_or_else(|error| panic!("{seat}; {change}; {write}: {error:?}"));
+                assert_eq!(admin.value("SELECT sum(sold) FROM seat"), sold, "{seat}; {change}; {write}");
+            }
+        }
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_holder_whose_row_got_another_key_while_the_table_lock_was_lost_cannot_commit() {
+    let group = Group::start(2);
+    group.allow_lost_table_locks();
+    group.run(
+        "CREATE TABLE seat (id int UNIQUE, code int, car int); INSERT INTO seat VALUES (1, 1, 1);
+         CREATE TABLE ticket (seat int REFERENCES seat (id))",
+    );
+    let [ann, admin] = [1, 2].map(|id| group.synchronized(id));
+    let observer = group.synchronized(1);
+    for (how, column) in [("", "code"), ("CONCURRENTLY", "car")] {
+        ann.run(&format!("BEGIN; {UNSEEN}"));
+        ann.run("INSERT INTO ticket VALUES (1)");
+        let changing =
+            admin.send(&format!("CREATE UNIQUE INDEX {how} {column} ON seat ({column})"));
+        let index = format!("SELECT FROM pg_class WHERE relname = '{column}'");
+        wait_until("the index is there", || !observer.run(&index).is_empty());
+        ann.fails("COMMIT", "40001");
+        changing.wait().unwrap();
+    }
+    group.assert_identical();
 }
 
 #[test]

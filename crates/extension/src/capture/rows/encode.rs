@@ -110,17 +110,25 @@ impl Encoder {
             let turn = Claim::exclusive(keys::computed_entries(table.key));
             transaction::claim_from(Position::FUTURE_RESERVED, turn, &table.name);
         }
-        // Without a primary key, a new unique index changes the keys that row locks claim.
-        let only_locks = events.iter().all(|event| matches!(event.action, Action::Locked(..)))
-            && table.row_index().is_some();
-        let key = if only_locks { table.row_lockers } else { table.key };
+        let is_for_writing = |it: &Oid| catalog::holds_lock(*it, pg_sys::RowExclusiveLock);
+        let has_written = events.iter().any(|event| matches!(event.action, Action::Wrote(_)));
+        let may_be_routed = has_written || is_for_writing(&events[0].table);
+        let passed =
+            table.partitions_above.iter().copied().filter(|it| may_be_routed && is_for_writing(it));
+        let writers = passed
+            .filter_map(LockKeys::of)
+            .map(|it| it.writers)
+            .chain(has_written.then_some(table.key));
+        let [locked_at, written_at] = [false, true]
+            .map(|as_writer| transaction::read_committed::first_used_at(&table, as_writer));
+        // Whatever keeps out lockers keeps out writers, so a claim as a writer that is no later covers both.
+        let as_locker =
+            (!has_written || locked_at < written_at).then_some((table.row_lockers, locked_at));
         let adopted_at = || crate::schema::claims::snapshots::adopted_at(events[0].table);
-        let is_passed = |it: &Oid| catalog::holds_lock(*it, pg_sys::RowExclusiveLock);
-        let passed = table.partitions_above.iter().copied().filter(is_passed);
-        let passed = passed.filter_map(LockKeys::of).map(|it| it.writers);
-        for key in passed.chain([key]).chain(table.unchecked_key()) {
+        let unchecked = table.unchecked_key().map(|key| (key, locked_at));
+        for (key, since) in writers.map(|key| (key, written_at)).chain(as_locker).chain(unchecked) {
             let claim = Claim::shared(key);
-            match transaction::read_committed::first_used_at(&table).or_else(adopted_at) {
+            match since.or_else(adopted_at) {
                 Some(position) => transaction::claim_from(position, claim, &table.name),
                 None => transaction::claim_on(&table, claim),
             }

@@ -3,14 +3,18 @@
 //! The group knows a lock by a hash of its table's name and its row's key. PostgreSQL lets some changes
 //! to those pass the holders, and afterwards nobody would find their locks.
 
+use std::rc::Rc;
+
 use interlock_changes::schema::Name;
+use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::{self, Oid};
 
 use super::table_locks;
-use crate::data::table::Table;
+use crate::data::table::{LockKeys, Table};
 use crate::locks::tables::{self, Purpose, TableLock};
 use crate::pg::catalog::{self, Class};
 use crate::pg::tree::Tree;
+use crate::schema::online::index;
 
 /// The mode that keeps out whoever locks rows.
 pub const ROWS_LOCK: u32 = pg_sys::ExclusiveLock;
@@ -32,14 +36,39 @@ pub fn before_new_values(tables: &[Class], former: impl Fn(&Name) -> Option<Name
 /// These tables gain or lose a unique index. Without a primary key, the columns of all of those make a row's key.
 pub fn before_new_unique_columns(tables: impl IntoIterator<Item = Oid>) {
     let mut tables = catalog::replicated(tables);
-    tables.retain(|table| {
-        table.is(pg_sys::RELKIND_RELATION) && !table_locks::has_created(table.0.oid) && {
-            let relation = catalog::open(table.0.oid, pg_sys::AccessShareLock);
-            // SAFETY: the table is open and locked.
-            unsafe { Table::of(relation.as_ptr()) }.row_index().is_none()
-        }
-    });
+    tables.retain(is_keyed_by_unique_columns);
     before_new_values(&tables, |_| None);
+}
+
+/// Whether others may have locked this table's rows by such keys.
+fn is_keyed_by_unique_columns(table: &Class) -> bool {
+    table.is(pg_sys::RELKIND_RELATION)
+        && !table_locks::has_created(table.0.oid)
+        && describe(table).row_index().is_none()
+}
+
+fn describe(table: &Class) -> Rc<Table> {
+    let relation = catalog::open(table.0.oid, pg_sys::AccessShareLock);
+    // SAFETY: the table is open and locked.
+    unsafe { Table::of(relation.as_ptr()) }
+}
+
+/// Claims [`ROWS_LOCK`] on the tables whose rows get other keys from an index among these new relations.
+/// So whoever has locked one by its old key loses, even if the group did not wait for them.
+pub fn claim_new_unique_columns(created: &[Oid]) {
+    let unique = created.iter().filter(|&&it| index::flags(it).is_some_and(|it| it.indisunique));
+    let tables = catalog::replicated(unique.map(|&it| catalog::table_of(it)));
+    for table in tables.iter().filter(|it| is_keyed_by_unique_columns(it)) {
+        if describe(table).indexes.iter().any(|it| it.is_referable() && created.contains(&it.oid)) {
+            table_locks::note(table.0.oid, &LockKeys::named(&table.name()), ROWS_LOCK);
+        }
+    }
+}
+
+/// The same claim, for a `CONCURRENTLY` step by which this table gains or loses a unique index.
+pub fn claim_of_step(table: &Name) -> Option<(Position, Claim)> {
+    catalog::find(table).and_then(Class::of).filter(is_keyed_by_unique_columns)?;
+    Some((Position::FUTURE, Claim::exclusive(LockKeys::named(table).row_lockers)))
 }
 
 /// Whether the statement is a `CREATE INDEX` that may do so.

@@ -123,6 +123,9 @@ pub fn create_concurrently(utility: &Utility) {
 
     let mut late_claims = trace.claims();
     late_claims.push((seen, Claim::exclusive(table.key())));
+    if claims::rekeying::adds_unique_columns(tree) {
+        late_claims.extend(claims::rekeying::claim_of_step(&table));
+    }
     let statement = Statement { outline: Some(trace.outline), locales, ..describe(text, tree) };
     let change = Change::Schema(Schema::Statement(Box::new(statement)));
     let (snapshot, fence) = (seen, transaction::fence());

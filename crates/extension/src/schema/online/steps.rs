@@ -37,8 +37,7 @@ const FORCED_TRIES_MAX: usize = 5;
 pub fn submit(index: Oid, step: IndexStep, check: impl Fn()) {
     for _ in 0..TRIES_MAX {
         let table = catalog::table_of(index);
-        let is_unique = || index::flags(index).is_some_and(|it| it.indisunique);
-        if matches!(step, IndexStep::Restart | IndexStep::Disable) && is_unique() {
+        if changes_unique_columns(index, step) {
             rekeying::before_new_unique_columns([table]);
         }
         if matches!(step, IndexStep::Restart | IndexStep::Enforce) {
@@ -126,7 +125,15 @@ fn claims_of(
         _ => None,
     };
     claims.extend(aborted.map(|key| (Position::FUTURE, Claim::exclusive(key))));
+    if changes_unique_columns(index.0.oid, step) {
+        claims.extend(rekeying::claim_of_step(&table.name()));
+    }
     claims
+}
+
+fn changes_unique_columns(index: Oid, step: IndexStep) -> bool {
+    matches!(step, IndexStep::Restart | IndexStep::Disable)
+        && index::flags(index).is_some_and(|it| it.indisunique)
 }
 
 /// Without a primary key, a row's reference key is made of the columns of all unique indexes.

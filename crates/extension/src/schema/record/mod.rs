@@ -210,6 +210,7 @@ fn claim_against_writers(tree: Tree, targets: &Targets, effects: &Effects, trace
             effects.created.iter().map(|&it| crate::pg::catalog::table_of(it)),
         );
     }
+    claims::rekeying::claim_new_unique_columns(&effects.created);
     claims::claim_former_names(effects);
     discards::check_statement(tree, targets, effects);
     if tree.tag() == NodeTag::T_RenameStmt {
