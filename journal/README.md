@@ -101,6 +101,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [review](review.md): trying to break it as an ordinary role.
 - [nested-statements](nested-statements.md): a double sale, and other wrong answers, from statements that run within statements.
 - [independent-check](independent-check.md): a second checker, faults on separate machines, and tests that were changed after failing.
+- [applications-by-default](applications-by-default.md): real applications, drivers, interleavings and PostgreSQL's own tests, run against the new default.
 - [earlier-findings](earlier-findings.md): the reproductions of mended bugs, run against the new default, and the fate of each that did not pass.
 - [lock-queues](lock-queues.md): an applier behind a queue of clients, and members that took turns at lagging.
 - [holding-up-appliers](holding-up-appliers.md): what one role can make an applier wait for, how we tried to prevent that, and why we stopped.

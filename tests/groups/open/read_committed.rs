@@ -47,3 +47,19 @@ fn a_new_value_under_an_unknown_comparison_waits_for_any_other() {
     let shows = waits(table, "INSERT INTO phrase VALUES ('a')", "INSERT INTO phrase VALUES ('b')");
     expect_open("unique-values-wait-needlessly", shows);
 }
+
+/// On PostgreSQL both commit.
+#[test]
+fn a_writer_loses_its_commit_to_an_index_that_was_built_before_its_write() {
+    let (_group, ann, admin) = start("CREATE TABLE booking (id int PRIMARY KEY, seat int)");
+    for begin in [
+        "BEGIN; SAVEPOINT s; INSERT INTO booking VALUES (1); ROLLBACK TO s",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1",
+    ] {
+        ann.run(begin);
+        admin.run("CREATE INDEX ON booking (seat)");
+        ann.run("INSERT INTO booking VALUES (2)");
+        let commit = ann.try_run("COMMIT").inspect_err(|error| assert_eq!(error.code, "40001"));
+        expect_open("writer-loses-to-an-earlier-lock", commit.is_err());
+    }
+}
