@@ -81,6 +81,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [imports](imports.md): what `init --from` carries over, and settings that were accepted and did nothing.
 - [certificates](certificates.md): who holds the authority's key, expiry without a time bomb, and channel binding.
 - [crash-recovery](crash-recovery.md): where the time goes after a crash, and spacing checkpoints by records.
+- [checkpoints](checkpoints.md): why they now come by the clock, and what that does to the bytes written.
 - [resumable-transfer](resumable-transfer.md): a copy that resumes and sends only what differs, and how little members share.
 - [transfer-decisions](transfer-decisions.md): who gives a database and when a copy is kept, as a pure core under simulation.
 - [state-transfer](state-transfer.md): copying a database to a member, and adopting an existing one.

@@ -23,7 +23,7 @@ machines. With `max_wal_size` at 2 GB there are always 1 to 2 GB to replay under
 | `recovery_prefetch = off` | 6.3 and 4.7 s of processor time against 5.6 and 4.8. Nothing. |
 | `checkpoint_timeout = 30s`, its least | By arithmetic 40% less at 30,000 sales a second, and nearly nothing at the peak. |
 | A small fixed `max_wal_size` | With data beyond memory the WAL is mostly images of pages. Those replay fast, and each checkpoint causes more of them. Rejected on paper. |
-| **Move `max_wal_size` so that it holds 8 million records** | Chosen: 640 MB for small records, and 2 GB as before from about 260 bytes a record. |
+| **Move `max_wal_size` so that it holds 8 million records** | Chosen, and later [replaced](checkpoints.md): 640 MB for small records, and 2 GB as before from about 260 bytes a record. |
 
 ## What it gains and costs
 

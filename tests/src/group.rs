@@ -116,7 +116,9 @@ impl Group {
             "postgres.settings.interlock.consistency=auto",
         ];
         let optimistic = optimistic.iter().filter(|_| mode == Mode::Optimistic);
-        let settings = patient.into_iter().chain(optimistic).chain(settings);
+        // Tests that damage the WAL make their own checkpoints. One by the clock would mend the damage.
+        let untimed = ["postgres.settings.checkpoint_timeout=5min"];
+        let settings = untimed.iter().chain(patient).chain(optimistic).chain(settings);
         let plan = Plan {
             executable: Some(executable),
             is_temporary: !is_kept_on_failure(),

@@ -18,7 +18,7 @@ use crate::data_dir::PG;
 use crate::error::{Error, Result, failed, is_out_of_space, may_pass};
 use crate::files::in_background;
 use crate::member::Member;
-use crate::postgres::{Cause, Hangs, Server, space_checkpoints, wal, watch_for_hang};
+use crate::postgres::{Cause, Hangs, Server, wal, watch_for_hang};
 use crate::relapses::{Relapses, STEADY_AFTER};
 use crate::{State, peer_rpc, stop_hazard, transfer, wiring};
 
@@ -284,7 +284,6 @@ impl Supervisor {
             cause = server.ended() => postgres_trouble("PostgreSQL crashed", cause),
             hang = watch_for_hang(&member.postgres, silent) => Trouble::Passing(hang),
             hang = self.hangs.watch(&member) => Trouble::Hang(hang),
-            never = space_checkpoints(&member.postgres, &member.config) => match never {},
             never = wal::note_flushes(&member.postgres) => match never {},
             path = put_back => {
                 // If this fails, the last inventory still shows it.

@@ -2,6 +2,7 @@
 
 mod alerts;
 mod certificates;
+mod checkpoints;
 mod haproxy;
 pub mod import;
 mod import_settings;

@@ -74,7 +74,7 @@ impl Share {
             loops,
             // The machine is somebody's workstation, and has more to do than this.
             memory_bytes: each(machine.memory_bytes / 2).clamp(128 * MIB, 16 * GIB),
-            log_bytes: each(machine.free_disk_bytes / 6).clamp(48 * MIB, 2 * GIB),
+            log_bytes: each(machine.free_disk_bytes / 6).clamp(48 * MIB, 4 * GIB),
         }
     }
 
@@ -83,10 +83,10 @@ impl Share {
         config.machine.memory = Some(Size(self.memory_bytes));
         config.clients.loops = Some(self.loops);
         config.clients.pin_to_cores = self.pinned;
-        config.replication.log_retention = Size(self.log_bytes);
+        config.replication.log_retention = Size(self.log_bytes.min(2 * GIB));
         let wal = [("max_wal_size", self.log_bytes), ("min_wal_size", 32 * MIB)];
         // With room for the most that a member would choose, it is left to choose.
-        let wal = wal.into_iter().skip(usize::from(self.log_bytes >= 2 * GIB));
+        let wal = wal.into_iter().skip(usize::from(self.log_bytes >= 4 * GIB));
         let wal = wal.map(|(name, bytes)| (name.to_owned(), Size(bytes).to_string().into()));
         config.postgres.settings.extend(wal);
     }

@@ -1,7 +1,6 @@
 //! The stock PostgreSQL that a member runs: finding it, configuring it, starting its programs.
 
 mod account;
-mod checkpoints;
 mod hangs;
 mod offline;
 mod output;
@@ -19,7 +18,6 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 pub use account::Account;
-pub use checkpoints::space_checkpoints;
 pub use hangs::Hangs;
 use interlock_link::SYSTEM_ROLE;
 use interlock_replicator::Lives;

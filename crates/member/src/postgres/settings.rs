@@ -6,7 +6,6 @@ use interlock_link::SYSTEM_ROLE;
 use toml::Value;
 
 use super::PORT;
-use super::checkpoints::Spacing;
 use crate::config::{Config, Size, Sizing};
 use crate::data_dir::{DataDir, ETC, LIB, RUN};
 
@@ -100,6 +99,10 @@ const DEFAULTS: &[(&str, &str)] = &[
 /// The member's own connections beside the pools and the appliers, with a worker for each job.
 const SPARE_CONNECTIONS: usize = 64;
 
+/// Crash recovery replays the WAL of at most this long: the time between two checkpoints, and the
+/// time that the second takes.
+const REPLAYED_SECONDS_MAX: f64 = 50.0;
+
 /// Why an override cannot be accepted, if it cannot.
 pub fn objection(name: &str, value: &Value) -> Option<String> {
     let plain = |letter: char| letter.is_ascii_alphanumeric() || "._".contains(letter);
@@ -126,6 +129,8 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
         Size::megabytes(((memory.0 >> 20) / divisor).clamp(least_mb, most_mb)).to_string()
     };
     let path = |name: &str| dir.shared_path(name).display().to_string();
+    let stagger = config.id.0 % 5;
+    let (checkpoint_seconds, completion) = checkpoint_schedule(stagger);
     let derived = [
         ("cluster_name", format!("interlock-{}", config.id)),
         ("port", PORT.to_string()),
@@ -143,11 +148,13 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
         ("wal_buffers", share(128, 1, 64)),
         // Members write the same WAL, so with equal settings they would all checkpoint at once,
         // and vacuum at once. One at a time, the others make up for it.
-        ("autovacuum_naptime", format!("{}s", 60 + 7 * (config.id.0 % 5))),
-        ("checkpoint_completion_target", format!("0.{}", 90 - 10 * (config.id.0 % 5))),
-        // Crash recovery replays up to this much before the member can even start catching up.
-        // It is adjusted as PostgreSQL runs.
-        ("max_wal_size", Spacing::of(config).initial_size().to_string()),
+        ("autovacuum_naptime", format!("{}s", 60 + 7 * stagger)),
+        ("checkpoint_timeout", format!("{checkpoint_seconds}s")),
+        ("checkpoint_completion_target", format!("{completion:.2}")),
+        // Large enough that the clock paces a checkpoint. Paced by the WAL, it would write fastest
+        // in its first seconds, just when every commit is slowed by logging whole pages. It is not
+        // adjusted later, since each reload of the settings makes autovacuum begin its nap again.
+        ("max_wal_size", share(4, 256, 4096)),
     ];
     let listed = FIXED.iter().chain(DEFAULTS).map(|&(name, value)| (name, value.to_owned()));
     let mut settings: BTreeMap<String, String> =
@@ -159,6 +166,12 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
     let mut text = "# Rewritten at each start. Use [postgres.settings] instead.\n".to_owned();
     text.extend(settings.iter().map(|(name, value)| line(name, value)));
     text
+}
+
+/// The seconds between two checkpoints, and the share of those over which each spreads its writes.
+fn checkpoint_schedule(stagger: u64) -> (u64, f64) {
+    let seconds = 30 + 2 * stagger;
+    (seconds, REPLAYED_SECONDS_MAX / seconds as f64 - 1.0)
 }
 
 /// The operator's own settings, by their names in lower case.
