@@ -68,3 +68,12 @@ The machine was so busy that the old build's own runs differ twofold, so **this 
 |---|--:|--:|
 | 500 transactions of one insert with a serial key | 5.9 / 2.8 / 4.7 | 3.5 / 3.0 / 3.3 |
 | `COPY` of 100,000 keys | 5.4 / 2.3 / 6.5 | 3.0 / 2.8 / 3.4 |
+
+## A delete that a grant did not show
+
+`no_rival_fails_a_commit` failed once in some 25 runs, on the table with a unique column and no primary key. Two statements on one of three such rows made six runs of six fail within 35 s.
+Each time a delete had been certified, and not yet applied, when an insert of that value got its lock. The grant names the last commit that claimed the value, and a delete claimed only its row. So an update of the new row
+trusted the grant and asked nothing, and its claim on the row lost at `COMMIT`. We first guessed at a lock that was missing, since we believed that a unique value's grant names the manager's newest position.
+
+Making it do so would have every insert wait for all that is certified. Instead such a row now shares each unique value that it gives up, and the same six runs passed. A table with a primary key pays nothing.
+Deferrable constraints, and values whose equality we do not know, are left out and were not tried.

@@ -3,7 +3,7 @@
 
 use std::thread;
 
-use interlock_tests::{Group, Mode, Session};
+use interlock_tests::{Group, Mode, Session, Stopped, wait_until};
 use rand::prelude::*;
 
 use super::row_locks::blocked;
@@ -493,5 +493,26 @@ fn a_row_without_a_primary_key_is_not_overwritten_after_it_got_another_unique_va
             bob.fails("UPDATE account SET n = 1 WHERE code = 3", "40001");
             bob.run("ROLLBACK");
         }
+    }
+}
+
+/// Otherwise the delete could arrive between the grant and the heap, and only the `COMMIT` would tell.
+#[test]
+fn the_lock_on_a_unique_value_shows_who_took_it_from_a_row_without_a_primary_key() {
+    let (group, ann, bob) = start();
+    bob.run("SET interlock.consistency = local");
+    for removal in ["DELETE FROM coded", "UPDATE coded SET id = 9"] {
+        ann.run(ROWS);
+        group.assert_identical();
+        let appliers = Stopped::appliers(&group, &[2]);
+        ann.run(&format!("{removal} WHERE id = 1"));
+        let insert = bob.send("BEGIN; INSERT INTO coded VALUES (1)");
+        wait_until("it has asked for its lock", || {
+            insert.is_answered() || !ann.run("SELECT 1 FROM interlock.locks").is_empty()
+        });
+        drop(appliers);
+        insert.wait().unwrap();
+        bob.fails("UPDATE coded SET n = 1 WHERE id = 1", "40001");
+        bob.run("ROLLBACK");
     }
 }

@@ -888,6 +888,7 @@ impl Needs {
         match operation {
             Operation::Update(..) if is_current => {
                 claimant.appear(new, Some(changed), row.is_numbered);
+                claimant.vacate(old, Some(changed));
                 if table.row_index().is_some_and(|at| table.indexes[at].reads_any(changed)) {
                     written.push(claimant.row_key(new));
                 }
@@ -909,6 +910,7 @@ impl Needs {
                 }
             }
             Operation::Delete(_) if is_current => {
+                claimant.vacate(old, None);
                 (0..table.indexes.len())
                     .for_each(|at| lock_old_value(&mut claimant, at, old, values));
             }

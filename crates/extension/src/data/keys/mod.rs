@@ -64,6 +64,7 @@ impl Claimant<'_> {
     pub fn update(&mut self, old: &Tuple, place: Place, new: &Tuple, changed: &[usize]) {
         let row = self.lock(old, place, self.table.strength_of_update(old, changed));
         self.appear(new, Some(changed), row.is_numbered);
+        self.vacate(old, Some(changed));
         if changed.is_empty() {
             let unchanged = interlock_changes::keys::unchanged(self.row_key(old));
             self.claims.push(Claim::shared(unchanged));
@@ -72,6 +73,21 @@ impl Claimant<'_> {
 
     pub fn delete(&mut self, old: &Tuple, place: Place) {
         self.lock(old, place, Strength::Update);
+        self.vacate(old, None);
+    }
+
+    /// Claims the unique values that a row without a primary key gives up. Whoever takes one next may
+    /// come to claim this row's keys, and has only that value's lock to show it this commit.
+    pub fn vacate(&mut self, old: &Tuple, changed: Option<&[usize]>) {
+        if self.table.row_index().is_some() {
+            return;
+        }
+        for (at, index) in self.table.indexes.iter().enumerate() {
+            let is_given_up = changed.is_none_or(|changed| index.reads_any(changed));
+            if is_given_up && index.is_immediate && index.is_referable() && index.has_exact_keys() {
+                self.claim_value(at, old, Origin::Kept);
+            }
+        }
     }
 
     /// Claims the values that a version brought into the table, although the transaction has since
