@@ -34,6 +34,19 @@ A write set that met a fence gave up its locks, and took them again afterwards. 
 
 Only the chosen options were built, and we measured no throughput. The code that took locks again is gone. So is the job by which `CREATE INDEX CONCURRENTLY` waited for writers, with its sleep of 250 ms.
 
+## What a strict `interlock verify` found
+
+It excused any failed commit beside a schema change or a `LOCK TABLE`. Without that, five runs at once on four cores showed 35 among 32,766 commits, with no fault. Five more showed 34.
+
+| Who | Why | Now |
+|---|---|---|
+| A write after `ROLLBACK TO` | The rollback released the table's lock, and kept the position of its claim. | The position goes with the lock. |
+| A write at REPEATABLE READ | It claimed its table from its snapshot. | It claims it from where it got the lock. As at READ COMMITTED, the heap's checks come after that. |
+| A `LOCK TABLE` at REPEATABLE READ, after a holder that wrote elsewhere | Only the certifier knew. | Its next stale read asks the log. |
+| A schema change, beside another | Their claims on the schema met, and no lock stands for those. | Still so, and it stays excused. |
+
+Five such runs then showed none among 27,943. We first blamed the half second for which a deputy waits for verdicts. It now logs when that runs out, and in those runs it never did.
+
 ## What we got wrong
 
 - **We took the `Enforce` step for harmless,** since it spares snapshots from after `Fill`. At READ COMMITTED every writer claimed its key, from its first statement. So each that was in flight lost its commit.

@@ -1,6 +1,8 @@
-# A writer loses its `COMMIT` to a schema change that had ended before its write
+# A writer loses to a schema change that had ended before its write
 
 **State:** open
+
+Only the third case below is left.
 
 **Scripts:** none. We found it by trying the neighbours of [a mended bug](holder-loses-to-a-lock-that-passed-it.md).
 
@@ -14,10 +16,11 @@ PostgreSQL commits both. Nothing wrong is stored, but [knex and Lucid confirm su
 **Cause,** by reading. The table is claimed from before its lock was taken. With one snapshot that is the snapshot's position. At READ COMMITTED it is that of the first use, which
 `read_committed.rs`, `table_locks.rs` and `outdated_plans.rs` each keep, and none forgets when a rollback releases the lock.
 
-**A way to mend it.** Keep one position for each lock that is held, at either level, and drop it with its savepoint.
+**Fix of those two.** There is [one position for each lock](../locks-before-fences.md) that is held, at either level, and it goes with that lock.
+Its test is `ddl::bystanders::a_lock_that_came_and_went_before_a_write_does_not_fail_its_commit`.
 
 **A third case fails the write itself,** with "concurrent schema change". It takes any news of the catalog while that write is being planned, even of another session's temporary table. `outdated_plans.rs` then
 checks the table from the transaction's start, where the statement's start would do. It came once in 1,800 tries under load. At `0e0450ca` we forced it with an immutable function that sleeps in the planner.
 The test of the mended bug repeats a case that meets this one. Take that loop out with the mend.
 
-**Test.** `open::read_committed::a_writer_loses_its_commit_to_an_index_that_was_built_before_its_write`.
+**Test.** `open::read_committed::news_of_the_catalog_while_it_is_planned_fails_a_write_after_an_index_build`.

@@ -660,6 +660,9 @@ unsafe extern "C-unwind" fn resources_released(
         }
     }
     if phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS {
+        if !is_top_level && !has_committed {
+            schema::after_locks_released();
+        }
         locks::confirm_releases();
     }
 }

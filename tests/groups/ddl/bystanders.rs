@@ -211,3 +211,51 @@ fn a_commit_that_waits_at_the_fence_of_a_batch_keeps_its_rows_and_tables() {
     commit.wait().unwrap();
     change.wait().unwrap();
 }
+
+#[test]
+fn a_lock_that_came_and_went_before_a_write_does_not_fail_its_commit() {
+    let group = start();
+    group.run("ALTER TABLE train ADD n int");
+    let [owner, seller] = [1, 2].map(|id| group.session(id));
+    for level in ["READ COMMITTED", "REPEATABLE READ"] {
+        for write in ["UPDATE train SET n = 1", "INSERT INTO train VALUES (2)"] {
+            for first in ["SELECT", "TABLE train", &format!("SAVEPOINT p; {write}; ROLLBACK TO p")]
+            {
+                for lock in ["CREATE INDEX ON train (n)", "BEGIN; LOCK train IN SHARE MODE; COMMIT"]
+                {
+                    owner.run("DELETE FROM late");
+                    seller.run(&format!("BEGIN ISOLATION LEVEL {level}; {first}"));
+                    owner.run(lock);
+                    let done = seller.try_run(write).inspect_err(|it| assert_eq!(it.code, "40001"));
+                    let ending = if done.is_ok() { "COMMIT" } else { "ROLLBACK" };
+                    assert_eq!(
+                        seller.try_run(ending).err().map(|it| it.code),
+                        None,
+                        "{level}; {first}; {lock}; {write}"
+                    );
+                }
+            }
+        }
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_unique_index_that_is_newer_than_the_snapshot_lets_no_duplicate_in() {
+    let group = start();
+    let (owner, seller) = (group.session(1), group.repeatable_read(2));
+    seller.run("BEGIN; SELECT");
+    owner.run("INSERT INTO fare VALUES (11)");
+    owner.run("CREATE UNIQUE INDEX CONCURRENTLY ON fare (cost)");
+    seller.try_run("INSERT INTO fare VALUES (11); COMMIT").unwrap_err();
+    assert_eq!(owner.run("TABLE fare ORDER BY 1"), ["10", "11"]);
+}
+
+#[test]
+fn a_lock_that_comes_too_late_for_the_snapshot_fails_at_a_statement() {
+    let group = start();
+    let (first, second) = (group.session(1), group.repeatable_read(2));
+    second.run("BEGIN; SELECT");
+    first.run("BEGIN; LOCK booking; UPDATE fare SET cost = 11; COMMIT");
+    second.fails("LOCK booking; TABLE fare", "40001");
+}

@@ -321,7 +321,8 @@ unsafe fn begin_if(
     (attempt.since, attempt.is_recent) = (position::visible(), is_recent());
     // SAFETY: as the caller promises.
     let oid = unsafe { (*relation).rd_id };
-    read_committed::before_operation(&table, oid, attempt.since, operation.may_lock_old_version());
+    crate::schema::claims::table_locks::note_first_use(oid);
+    read_committed::before_operation(&table, attempt.since, operation.may_lock_old_version());
     attempt.is_recent |= needs.is_deferred
         && !read_committed::takes_claims(&table)
         && read_committed::has_room_for_recent();

@@ -125,6 +125,12 @@ pub fn on_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
     sequences::private::on_savepoint_rollback();
 }
 
+/// A rollback to a savepoint has released its locks.
+pub fn after_locks_released() {
+    table_locks::forget_released();
+    outdated_plans::forget_released();
+}
+
 pub fn on_transaction_end() {
     type_oids::on_transaction_end();
     at_commit::on_transaction_end();

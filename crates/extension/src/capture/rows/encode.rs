@@ -119,8 +119,11 @@ impl Encoder {
             .filter_map(LockKeys::of)
             .map(|it| it.writers)
             .chain(has_written.then_some(table.key));
-        let [locked_at, written_at] = [false, true]
-            .map(|as_writer| transaction::read_committed::first_used_at(&table, as_writer));
+        let [locked_at, written_at] =
+            [pg_sys::RowShareLock, pg_sys::RowExclusiveLock].map(|mode| {
+                crate::schema::claims::table_locks::first_use(events[0].table, mode)
+                    .or_else(|| transaction::read_committed::first_used_at(&table))
+            });
         // Whatever keeps out lockers keeps out writers, so a claim as a writer that is no later covers both.
         let as_locker =
             (!has_written || locked_at < written_at).then_some((table.row_lockers, locked_at));

@@ -12,7 +12,7 @@ use super::start;
 use crate::data::position;
 use crate::data::table::Table;
 use crate::pg::backend::Local;
-use crate::pg::{catalog, isolation};
+use crate::pg::isolation;
 
 /// Claims with positions of their own, of a transaction and of one of its tables. The further
 /// claims on a table share one position, but for as many again on rows that have changed since.
@@ -42,8 +42,6 @@ struct Positions {
 struct Use {
     /// That of the first statement that wrote or locked a row in it.
     first: Position,
-    /// That of the first which had the table in `ROW EXCLUSIVE` mode. A `SHARE` lock may pass until then.
-    first_as_writer: Option<Position>,
     claims: usize,
     /// From here on, its operations have made no claims of their own.
     full_at: Option<Position>,
@@ -87,12 +85,7 @@ pub fn takes_claims(table: &Table) -> bool {
 }
 
 /// A row is about to be written or locked, and every commit up to `visible` is in the heap.
-pub fn before_operation(
-    table: &Table,
-    relation: pg_sys::Oid,
-    visible: Position,
-    may_lock_old_version: bool,
-) {
+pub fn before_operation(table: &Table, visible: Position, may_lock_old_version: bool) {
     if !isolation::is_read_committed() {
         return;
     }
@@ -100,18 +93,11 @@ pub fn before_operation(
     if with(|it| !it.tables.contains_key(&table.key)) {
         let used = Use {
             first: position::of_statement(),
-            first_as_writer: None,
             claims: 0,
             full_at: None,
             full_xmin: pg_sys::InvalidTransactionId,
         };
         with(|it| it.tables.insert(table.key, used));
-    }
-    if with(|it| it.tables[&table.key].first_as_writer.is_none())
-        && catalog::holds_lock(relation, pg_sys::RowExclusiveLock)
-    {
-        let first = position::of_statement();
-        with(|it| it.tables[&table.key].first_as_writer = Some(first));
     }
     with(|it| {
         let used = &mut it.tables[&table.key];
@@ -231,13 +217,9 @@ pub fn shared_position(table: &Table, claim: Claim, is_on_row: bool) -> Option<P
     })
 }
 
-/// The position from which the transaction claims this table, as a writer or as a locker of rows, unless
-/// that is the transaction's.
-pub fn first_used_at(table: &Table, as_writer: bool) -> Option<Position> {
-    POSITIONS.with(|it| {
-        let used = it.as_ref()?.tables.get(&table.key)?;
-        Some(used.first_as_writer.filter(|_| as_writer).unwrap_or(used.first))
-    })
+/// The position of the first statement that wrote or locked a row in this table.
+pub fn first_used_at(table: &Table) -> Option<Position> {
+    POSITIONS.with(|it| Some(it.as_ref()?.tables.get(&table.key)?.first))
 }
 
 /// The position of the first statement that wrote or locked a row in any table.

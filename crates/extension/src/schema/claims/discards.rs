@@ -53,9 +53,8 @@ fn read_at(table: Oid) -> Option<Position> {
     }
     match isolation::is_read_committed() {
         // Each statement has passed a barrier, unless the client has asked for fewer.
-        true => {
-            table_locks::first_use(table).filter(|_| !session::is_each_statement_synchronized())
-        }
+        true => table_locks::first_use(table, pg_sys::NoLock)
+            .filter(|_| !session::is_each_statement_synchronized()),
         false => Some(snapshot::position()),
     }
 }

@@ -150,6 +150,11 @@ fn is_hidden(table: &Class, position: Position) -> bool {
         && last_change::of_definition(found).max(last_change::of_meaning(found)) > position
 }
 
+/// A savepoint's locks have been released, and its statements undone.
+pub fn forget_released() {
+    NAMED.with(|all| all.retain(|&(table, mode), _| catalog::holds_lock(table.into(), mode)));
+}
+
 pub fn on_transaction_end() {
     NEWS.set((0, None));
     PLANNED_AMID_NEWS.set(None);

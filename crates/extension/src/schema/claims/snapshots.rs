@@ -120,6 +120,7 @@ unsafe fn check<I: Iterator<Item = Oid>>(relations: impl Fn() -> I, reads_with: 
         crate::capture::transaction::before_use_of_table();
     }
     snapshot::note_used(relations());
+    relations().for_each(table_locks::note_first_use);
     // SAFETY: as the caller promises.
     unsafe { snapshot::keep_up(reads_with) };
     super::renames::check_statement();

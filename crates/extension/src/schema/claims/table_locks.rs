@@ -8,9 +8,10 @@ use pgrx::pg_sys::{self, Oid, SubTransactionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{fences, snapshots};
+use crate::capture::convoy;
 use crate::capture::transaction::{self, snapshot};
-use crate::data::last_change;
 use crate::data::table::LockKeys;
+use crate::data::{last_change, position};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::isolation;
@@ -48,7 +49,8 @@ struct Locks {
 
 static LOCKS: Local<Option<Locks>> = Local::new(None);
 
-/// Under READ COMMITTED, the position at which each relation was first used in each mode.
+/// The position at which each relation was first used in each mode, unless the transaction is optimistic.
+/// The mode `NoLock` stands for the locks that a rollback to a savepoint has released.
 static FIRST_USES: Local<FxHashMap<(Oid, u32), Position>> =
     Local::new(FxHashMap::with_hasher(rustc_hash::FxBuildHasher));
 
@@ -182,6 +184,9 @@ pub fn note_caught_up() {
 pub fn note_stale_read() {
     STATEMENT_READ_STALE.set(effects::is_watching());
     let mut lost = None;
+    let lagging: Vec<Key> = locks(|it| {
+        it.strong.iter().filter(|it| it.1.stage == Stage::Lagging).map(|it| *it.0).collect()
+    });
     for_each(Stage::Lagging, |lock| {
         (lock.since, lock.stage) = (lock.since.min(snapshot_for(lock.table)), Stage::Settled);
         if last_change::of_rows(lock.table) > lock.since {
@@ -189,7 +194,13 @@ pub fn note_stale_read() {
         }
     });
     ANY_UNSETTLED.set(false);
-    if let Some(table) = lost {
+    // Only the log knows of a holder that wrote other tables.
+    let has_rival = |key| {
+        let (since, name) = locks(|it| (it.strong[&key].since, it.strong[&key].name.clone()));
+        transaction::has_rival_after(since, vec![Claim::exclusive(key)]).then_some(name)
+    };
+    let in_log = || lagging.into_iter().filter(|_| isolation::is_locking()).find_map(has_rival);
+    if let Some(table) = lost.or_else(in_log) {
         transaction::abandoned::note_overtaken(&[]);
         snapshots::lose_to_change_of(&table);
     }
@@ -216,26 +227,43 @@ pub fn mode_of_use(relation: Oid) -> Option<u32> {
     modes.into_iter().find(|&mode| catalog::holds_lock(relation, mode))
 }
 
-/// A READ COMMITTED statement uses this relation. Each of its locks is claimed from the first
-/// statement that held it, so a reader that goes on to write does not lose to an index build before.
+/// A statement uses this relation. Each of its locks is claimed from the first statement that held it,
+/// so a reader that goes on to write does not lose to an index build before.
 pub fn note_first_use(relation: Oid) {
     let is_new = |&mode: &u32| FIRST_USES.with(|all| !all.contains_key(&(relation, mode)));
-    if let Some(mode) = mode_of_use(relation).filter(is_new) {
-        let position = snapshot::position();
+    let has_own_snapshot = isolation::is_read_committed();
+    if (has_own_snapshot || isolation::is_locking() && !convoy::is_running())
+        && is_new(&pg_sys::RowExclusiveLock)
+        && let Some(mode) = mode_of_use(relation).filter(is_new)
+    {
+        // Whatever the snapshot, its lock has made it hear of every earlier holder's changes.
+        let position = if has_own_snapshot { snapshot::position() } else { position::announced() };
         FIRST_USES.with(|all| all.insert((relation, mode), position));
     }
 }
 
-/// The position of the first READ COMMITTED statement that used this relation in any mode.
-pub fn first_use(relation: Oid) -> Option<Position> {
+/// The position at which this relation was first used in this mode, or a stronger one.
+pub fn first_use(relation: Oid, mode: u32) -> Option<Position> {
     let in_mode = |mode| FIRST_USES.with(|all| all.get(&(relation, mode)).copied());
-    (pg_sys::AccessShareLock..=pg_sys::RowExclusiveLock).filter_map(in_mode).min()
+    (mode..=pg_sys::RowExclusiveLock).filter_map(in_mode).min()
+}
+
+/// A savepoint's locks have been released. Others may now pass, and a later use starts anew.
+pub fn forget_released() {
+    FIRST_USES.with(|all| {
+        let is_released = |&(relation, mode): &(Oid, u32), _: &mut Position| {
+            mode != pg_sys::NoLock && !catalog::holds_lock(relation, mode)
+        };
+        for ((relation, _), at) in all.extract_if(is_released).collect::<Vec<_>>() {
+            all.entry((relation, pg_sys::NoLock)).and_modify(|it| *it = at.min(*it)).or_insert(at);
+        }
+    });
 }
 
 /// `LOCK TABLE` has these in a weak mode. Under READ COMMITTED later statements see all that came before.
 pub fn note_weakly_locked(tables: &[Class], mode: u32) {
     if isolation::is_read_committed() {
-        let now = crate::data::position::announced();
+        let now = position::announced();
         FIRST_USES.with(|all| {
             tables.iter().for_each(|it| _ = all.entry((it.0.oid, mode)).or_insert(now))
         });
