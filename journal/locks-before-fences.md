@@ -43,7 +43,7 @@ It excused any failed commit beside a schema change or a `LOCK TABLE`. Without t
 | A write after `ROLLBACK TO` | The rollback released the table's lock, and kept the position of its claim. | The position goes with the lock. |
 | A write at REPEATABLE READ | It claimed its table from its snapshot. | It claims it from where it got the lock. As at READ COMMITTED, the heap's checks come after that. |
 | A `LOCK TABLE` at REPEATABLE READ, after a holder that wrote elsewhere | Only the certifier knew. | Its next stale read asks the log. |
-| A schema change, beside another | Their claims on the schema met, and no lock stands for those. | Still so, and it stays excused. |
+| A schema change, beside another | Their claims on the schema met, and no lock stands for those. | Still so, and such a transaction is not judged. We tried to excuse it only beside another. One at REPEATABLE READ then lost with none overlapping it, and we did not find out why. |
 
 Five such runs then showed none among 27,943. We first blamed the half second for which a deputy waits for verdicts. It now logs when that runs out, and in those runs it never did.
 

@@ -168,10 +168,10 @@ fn the_promises_hold_under_faults_in_a_mixture_of_modes() {
     holds_in(&ALL_MODES, BRIEF_FAULTS);
 }
 
-/// Without faults and schema changes, nothing excuses a COMMIT that fails.
+/// Without faults, nothing excuses a sale's COMMIT that fails.
 #[test]
 fn no_rival_fails_a_commit_in_a_mixture_of_modes() {
-    holds_in(&ALL_MODES, "--seconds=8 --no-faults --workloads=bookings,locks,mutexes");
+    holds_in(&ALL_MODES, "--seconds=8 --no-faults --workloads=bookings,locks,mutexes,schema");
 }
 
 /// Clients that ask for nothing get neither locks nor synchronized snapshots from this group.

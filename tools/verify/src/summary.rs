@@ -88,7 +88,7 @@ impl fmt::Display for Summary<'_> {
         }
         let undisturbed = undisturbed_commits(self.0).filter(|it| it.changes_anything()).count();
         if undisturbed > 0 {
-            writeln!(f, "{undisturbed} commits with locks met no fault and no schema change")?;
+            writeln!(f, "{undisturbed} commits with locks had no excuse to fail")?;
         }
         if let Some(restore) = &self.0.restore {
             let answers = tally(restore.answers.iter().map(|(_, answer)| answer.clone()));

@@ -1,32 +1,22 @@
 //! No rival fails the COMMIT of a transaction that takes locks. A conflict shows at a statement.
 //!
-//! A fault may fail it, and so may a schema change or a lock of a table that it uses. Both are
-//! taken from the history, and not from the words of the error.
+//! A fault or a stall may fail it. Both are taken from the history, and not from the words of the error.
+//! A transaction that itself changes the schema is not judged, since another such change may fail it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::{Anomaly, Findings};
-use crate::history::{Ending, History, Member, Micros, Mode, Statement, Transaction};
-use crate::workloads::locks::GATES;
-use crate::workloads::mutexes::Mutex;
+use crate::history::{Ending, History, Member, Micros, Mode, Transaction};
 
 /// A member that acknowledges no write for this long has stalled, as on a machine that is too
-/// busy, and may lose its locks. Work whose client has gone is taken to last this much longer too.
+/// busy, and may lose its locks.
 const STALL_MICROS: Micros = 1_000_000;
-
-/// The tables that clients change or lock as a whole.
-#[derive(Clone, Copy, PartialEq)]
-enum Table {
-    Cells,
-    Turnstile,
-}
 
 /// Whom a [`Disturbance`] may fail.
 enum Victims {
     All,
     On(Member),
-    UsersOf(Table),
 }
 
 struct Disturbance {
@@ -55,6 +45,7 @@ pub fn undisturbed_commits(history: &History) -> impl Iterator<Item = &Transacti
     history.transactions.iter().filter(move |it| {
         it.mode != Mode::Optimistic
             && matches!(it.ending, Ending::Acknowledged | Ending::Failed { commit_sent: true, .. })
+            && it.schema_changes().next().is_none()
             && !questioned.contains(&it.serial)
             && it.steps.iter().all(|step| step.seen.is_some())
             && !disturbances.iter().any(|disturbance| disturbance.may_fail(it))
@@ -68,9 +59,6 @@ impl Disturbance {
             && match self.victims {
                 Victims::All => true,
                 Victims::On(member) => transaction.member == member,
-                Victims::UsersOf(table) => {
-                    transaction.statements().any(|it| uses(it) == Some(table))
-                }
             }
     }
 }
@@ -78,13 +66,7 @@ impl Disturbance {
 fn disturbances(history: &History) -> Vec<Disturbance> {
     let faults = (history.episodes.iter())
         .map(|it| Disturbance { time: it.began..it.recovered, victims: Victims::All });
-    let changes = history.transactions.iter().filter_map(|transaction| {
-        let table = transaction.statements().find_map(takes_whole)?;
-        let is_abandoned = matches!(transaction.ending, Ending::Failed { error: None, .. });
-        let end = transaction.ended + if is_abandoned { STALL_MICROS } else { 0 };
-        Some(Disturbance { time: transaction.began..end, victims: Victims::UsersOf(table) })
-    });
-    faults.chain(changes).chain(stalls(history)).collect()
+    faults.chain(stalls(history)).collect()
 }
 
 fn stalls(history: &History) -> Vec<Disturbance> {
@@ -101,17 +83,4 @@ fn stalls(history: &History) -> Vec<Disturbance> {
         );
     }
     stalls
-}
-
-fn takes_whole(statement: Statement) -> Option<Table> {
-    match statement {
-        Statement::Schema(_) | Statement::LockCells => Some(Table::Cells),
-        Statement::Enter(Mutex::Table) => Some(Table::Turnstile),
-        _ => None,
-    }
-}
-
-fn uses(statement: Statement) -> Option<Table> {
-    let has_cell = statement.cells().iter().any(|cell| !GATES.contains(cell));
-    if has_cell { Some(Table::Cells) } else { takes_whole(statement) }
 }

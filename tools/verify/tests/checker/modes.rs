@@ -128,7 +128,7 @@ fn no_rival_fails_the_commit_of_a_transaction_with_locks() {
 }
 
 #[test]
-fn a_fault_or_a_lock_of_its_table_excuses_a_failed_commit_only_while_it_lasts() {
+fn a_fault_excuses_a_failed_commit_while_it_lasts_and_a_lock_of_its_table_never() {
     for (began, anomalies) in [(12, &[][..]), (16, &[RivalFailedCommit])] {
         let mut story = failed_commit(Mode::Default);
         let (fault, cut_off) = (String::new(), Vec::new());
@@ -138,6 +138,20 @@ fn a_fault_or_a_lock_of_its_table_excuses_a_failed_commit_only_while_it_lasts() 
 
         let mut story = failed_commit(Mode::Default);
         story.commit([run(Statement::LockCells)]).began = began;
+        story.shows(&[RivalFailedCommit]);
+    }
+}
+
+#[test]
+fn a_schema_change_excuses_only_its_own_failed_commit() {
+    use interlock_verify::workloads::schema::{Change, Object, ObjectKind};
+    let change = |number| {
+        run(Statement::Schema(Change::Create(Object { kind: ObjectKind::Column, number })))
+    };
+    for (loser, anomalies) in [(change(1), &[][..]), (write(X, 0, NOBODY), &[RivalFailedCommit])] {
+        let mut story = Story::default();
+        story.vanish([loser], error("40001")).mode = Mode::Default;
+        story.vanish([change(2)], Ending::RolledBack).began = 12;
         story.shows(anomalies);
     }
 }
