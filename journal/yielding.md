@@ -86,10 +86,28 @@ Switches of format 6 get no date. One member replays such a switch and another h
 
 A manager also counted its ticks without the lead while no row was locked, and stopped asking after 1.5 s. It could so give up without ever having asked. It now counts only while screening is wanted, and goes on asking.
 
-**What is left** is the limit of any bulk statement: the rows that it writes past its locks guard nothing that another does through a second connection. That goes for the new rows of a load of over 4 million claims, too.
-
 **A second run still skips serial numbers,** even with no rival. Giving it the first run's numbers looked cheap. But it may wait for a lock in between, and would then store a lower id than
 the holder before it, which [one counter for each sequence](../crates/extension/src/sequences/README.md) is there to prevent. PostgreSQL allows a gap, and not that.
+
+## A load that passes a holder
+
+We first left this as a limit. Told to PostgreSQL and to a group, three stories sold the number 1 twice in the group alone (`transactions::gone_holders`). A load inserts a value as its mutex, and then reads the next number.
+The value's holder comes before the 133,001st row, or after it. **The third we had not guessed:** 8,301 rows are enough within a function, which reads while the lock is still [owed](no-rival-fails-a-commit.md).
+
+Each needs a read with a new snapshot after the write. Without one, the outcome is that of a PostgreSQL on which the holder came first. The options were argued, not measured:
+
+| Option | |
+|---|---|
+| Wait until each batch is free, and keep no lock | Misses the holder that comes after the write. |
+| Screen every such load from its start | The screen forgets after 65,536 releases, and at each new manager. A long load would never commit beside sales that roll back. |
+| Take owed locks before each nested query | A round trip for each row of a loop, or of a table with a trigger. |
+| **Check the dates of releases only from a later read of a table that has since changed** | Chosen. Memory is one entry for each table. `COPY` and plain inserts are as before, and no stored format changes. |
+
+A job that reserves whole tables now has its listed claims screened too, if it is whole or has read in that way. That costs the leader the same hashing as for reserved ones. The same story with 4.2 million claims, run once by hand, was run again unseen and sold 1 and 2.
+
+**What is left.** A row past the limit keeps nobody out, so it guards nothing that the load's own client does through a second connection before it rolls back. Only `LOCK TABLE` can, in bounded memory.
+And, by reading, no grant waits for a listed claim, so a holder can come between a job's list and its verdict, if it had the table before the job closed that. A request for a new value names no table, so the manager cannot tell that it is reserved.
+The grant could say that some table is, and the statement then ask its member which.
 
 ## Starvation
 

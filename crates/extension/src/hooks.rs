@@ -246,6 +246,7 @@ unsafe extern "C-unwind" fn process_utility(
         let utility = if read_only_tree { utility.with_own_tree() } else { utility };
         transaction::statement::around_utility(&utility, || {
             sandbox::before_utility();
+            locks::unguarded::note_copy(crate::pg::tree::Tree(utility.node()));
             session::around_utility(&utility, || schema::run(&utility));
             locks::first_writer::check();
             session::libraries::redirect_if_loaded();
@@ -465,6 +466,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             }
             if is_client() {
                 schema::claims::snapshots::check_query(&*query);
+                locks::unguarded::note_query(&*query);
                 schema::claims::fresh_plans::check_since(&*query, outset);
                 system_columns::before_run(&*(*query).plannedstmt);
                 crate::capture::rows::routing::omit_detaching(&*query);

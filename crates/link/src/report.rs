@@ -1,6 +1,6 @@
 //! What a backend tells the holder of its connection.
 
-use interlock_writeset::{FenceId, HeldLocks, Key, codec};
+use interlock_writeset::{FenceId, HeldLocks, Key, Position, codec};
 use serde::{Deserialize, Serialize};
 
 /// The protocol message type whose body is one [`Report`]. PostgreSQL does not use it.
@@ -13,6 +13,7 @@ pub const HAND_OFF_SQLSTATE: &str = "IL000";
 pub const UNKNOWN_STATEMENT_SQLSTATE: &str = "26000";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "none is stored, and a box would cost every commit")]
 pub enum Report<'a> {
     /// The transaction reached its commit, and is rolled back in this backend.
     #[serde(borrow)]
@@ -123,7 +124,10 @@ pub struct HandOff<'a> {
 pub enum Writes {
     Locked,
     /// A statement had too many rows to lock them all.
-    PartlyLocked,
+    PartlyLocked {
+        /// Set if it has read tables since. It may have missed the work of holders who ended after this.
+        read_at: Option<Position>,
+    },
     Unlocked,
     /// It has arrived whole, and must come out as if it had held its locks.
     Skipped {

@@ -56,7 +56,8 @@ pub enum Command<'a> {
     /// Like `UnlockedWrite`. Only logs of format 6 hold this.
     UndatedWholeWrite(#[serde(serialize_with = "codec::as_bytes")] &'a [u8]),
     /// Like `UnlockedWrite`. It also yields to a holder that has ended without a commit since this
-    /// position, where it began. Its snapshot will not do, since a revalidation moves that.
+    /// position, where it began. Its snapshot will not do, since a revalidation moves that. A transaction
+    /// that took locks up to a limit gives the position of its later reads.
     WholeWrite(Position, #[serde(serialize_with = "codec::as_bytes")] &'a [u8]),
     /// The same for `UnlockedJob`.
     WholeJob(Position, JobId, Option<LockOwner>, #[serde(borrow)] JobCommand<'a>),

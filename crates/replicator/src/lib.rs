@@ -203,6 +203,7 @@ impl Replicator {
         }
         let command = match writes {
             Writes::Skipped { .. } => Command::WholeWrite(began_at, &write_set),
+            Writes::PartlyLocked { read_at: Some(at) } => Command::WholeWrite(at, &write_set),
             _ => Command::UnlockedWrite(&write_set),
         };
         let mut backoff = Backoff::FIRST;

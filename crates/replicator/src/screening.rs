@@ -76,7 +76,7 @@ fn unlocked(command: u32, bytes: &[u8]) -> Option<Unlocked> {
         | Command::WholeJob(.., JobCommand::Prepare(prepare)) => (prepare.write_set, false),
         Command::PartlyLockedJob(_, _, JobCommand::Prepare(prepare)) => (prepare.write_set, true),
         Command::UnlockedJob(_, owner, JobCommand::Reserve(claims))
-        | Command::WholeJob(.., owner, JobCommand::Reserve(claims))
+        | Command::WholeJob(.., owner, JobCommand::Reserve(claims) | JobCommand::List(claims))
         | Command::PartlyLockedJob(_, owner, JobCommand::Reserve(claims)) => {
             return Some(Unlocked { command, owner, claims, passes_tables: false, began_at });
         }

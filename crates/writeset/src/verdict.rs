@@ -39,8 +39,8 @@ pub enum Verdict {
     /// It took no locks, and the leader could not tell who holds any. It keeps its fence and the locks
     /// that it has, and its member submits it again.
     Unscreened,
-    /// It has arrived whole, and nobody could tell whether it has passed a holder. It must be run again
-    /// with its locks.
+    /// It has read without the locks of its writes, and nobody could tell whether it has passed a holder.
+    /// It must be run again.
     NeedsLocks,
 }
 

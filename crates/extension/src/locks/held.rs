@@ -7,7 +7,7 @@ use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, SubTransactionId};
 use rustc_hash::FxBuildHasher;
 
-use super::{twins, unlocked};
+use super::{owed, twins, unguarded, unlocked};
 use crate::capture::convoy;
 use crate::data::position;
 use crate::pg::backend::Local;
@@ -105,6 +105,7 @@ pub fn acquire(locks: &mut Vec<Lock>, may_wait: bool) -> Outcome {
         let policy = if may_wait && !convoy::is_following() { WaitPolicy::Block } else { skip };
         let Ok(grant) = super::acquire(locks, policy) else {
             unlocked::note_limit();
+            unguarded::note_refusal();
             break;
         };
         add(locks, &grant);
@@ -162,6 +163,7 @@ pub fn add(locks: &[Lock], grant: &Grant) {
             held.entry(locks[at as usize]).or_insert(subtransaction);
         }
     });
+    owed::check_reads(locks, grant.released);
 }
 
 pub fn mark() -> Mark {

@@ -19,6 +19,7 @@ pub mod running;
 pub mod tables;
 mod twin_search;
 pub mod twins;
+pub mod unguarded;
 pub mod unlocked;
 mod upsert;
 pub mod values;

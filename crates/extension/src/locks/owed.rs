@@ -9,7 +9,9 @@ use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock};
 use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::{self, SubTransactionId};
 
-use super::{first_writer, held};
+use super::unguarded::{Reads, WHILE_OWING};
+use super::{Unused, first_writer, held};
+use crate::capture::transaction;
 use crate::data::table::Table;
 use crate::pg::backend::Local;
 
@@ -34,6 +36,7 @@ pub fn add(table: &Rc<Table>, locks: &[Lock], claims: Vec<(Position, Claim)>) {
         settle();
     }
     COUNT.set(COUNT.get() + locks.len());
+    WHILE_OWING.with(Reads::note_write);
     let subtransaction = running_subtransaction();
     DEBTS.with(|debts| {
         let is_ours = |it: &Debt| (it.table.key, it.subtransaction) == (table.key, subtransaction);
@@ -52,12 +55,27 @@ pub fn settle() {
     if DEBTS.with(|debts| debts.is_empty()) {
         return;
     }
-    let debts = take_from(running_subtransaction());
-    held::acquire(&mut debts.iter().flat_map(|it| &it.locks).copied().collect(), true);
-    for Debt { table, claims, .. } in debts {
+    let subtransaction = running_subtransaction();
+    let mut locks = DEBTS.with(|debts| {
+        let due = debts.iter().filter(|it| it.subtransaction >= subtransaction);
+        due.flat_map(|it| &it.locks).copied().collect()
+    });
+    held::acquire(&mut locks, true);
+    for Debt { table, claims, .. } in take_from(subtransaction) {
         first_writer::check_granted(&table, claims);
     }
     first_writer::check();
+}
+
+/// Raises `40001` if one of these locks, just granted, was owed during a read that may have missed its last holder.
+pub fn check_reads(locks: &[Lock], released: Position) {
+    let is_granted = |owed: &Lock| locks.iter().any(|it| it.key == owed.key);
+    if WHILE_OWING.with(|it| it.first_outdated()).is_some_and(|at| at < released)
+        && DEBTS.with(|debts| debts.iter().flat_map(|it| &it.locks).any(is_granted))
+    {
+        super::note_unheard(Unused::Last);
+        transaction::raise_missed_holder();
+    }
 }
 
 /// Forgets the debts that end with this subtransaction, or with the transaction if it is 0.
@@ -70,6 +88,9 @@ fn take_from(subtransaction: SubTransactionId) -> Vec<Debt> {
         debts.split_off(debts.partition_point(|it| it.subtransaction < subtransaction))
     });
     COUNT.set(COUNT.get() - taken.iter().map(|it| it.locks.len()).sum::<usize>());
+    if COUNT.get() == 0 {
+        WHILE_OWING.set(Reads::NONE);
+    }
     taken
 }
 

@@ -15,6 +15,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub use super::held::Outcome;
 use super::held::{self, Mark, lock_for};
+use super::unguarded::{PAST_LIMIT, Reads};
 use super::{first_writer, owed, twins, unlocked, values};
 use crate::capture::convoy;
 use crate::capture::transaction::{self, read_committed, start, statement};
@@ -294,6 +295,9 @@ unsafe fn begin_if(
         && attempt.outcome != Outcome::Refused
     {
         unlocked::note_limit();
+        if !has_every_row(&table) {
+            PAST_LIMIT.with(Reads::note_write);
+        }
     }
     let may_go_on = is_locked || needs.is_own || attempt.outcome == Outcome::Refused;
     if is_wanted && !may_go_on && operation.needs_own_lock(&table) {

@@ -5,6 +5,7 @@ use interlock_link::{Report, WriteLocks, Writes};
 use pgrx::PgSqlErrorCode::ERRCODE_QUERY_CANCELED;
 use pgrx::pg_sys::{self, SubTransactionId};
 
+use super::unguarded::{PAST_LIMIT, Reads};
 use crate::capture::convoy;
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
@@ -87,7 +88,7 @@ pub fn writes() -> Writes {
     } else if HAS_WRITTEN.get() && YIELD_TO_LOCKS.get() {
         Writes::Unlocked
     } else if HAS_MET_LIMIT.get() {
-        Writes::PartlyLocked
+        Writes::PartlyLocked { read_at: PAST_LIMIT.with(|it| it.current_at()) }
     } else {
         Writes::Locked
     }
@@ -120,4 +121,5 @@ pub fn end() {
     HAS_DROPPED_CLAIMS.set(false);
     HAS_SKIPPED_OLD_ROW.set(false);
     HAS_MET_LIMIT.set(false);
+    PAST_LIMIT.set(Reads::NONE);
 }

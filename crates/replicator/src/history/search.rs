@@ -123,7 +123,11 @@ impl Evidence {
 /// The claims that a command lists for this job.
 fn listed(command: &[u8], job: JobId) -> Result<Vec<Claim>, Incomplete> {
     match Command::decode(command).map_err(|_| Incomplete)? {
-        (_, Command::Job(id, JobCommand::List(claims))) if id == job => Ok(claims),
+        (
+            _,
+            Command::Job(id, JobCommand::List(claims))
+            | Command::WholeJob(_, id, _, JobCommand::List(claims)),
+        ) if id == job => Ok(claims),
         _ => Ok(Vec::new()),
     }
 }

@@ -77,12 +77,16 @@ struct Sender {
 impl Sender {
     fn address(self, command: JobCommand<'_>) -> Command<'_> {
         let makes_claims = matches!(command, JobCommand::Prepare(_) | JobCommand::Reserve(_));
+        let names_claims = makes_claims || matches!(command, JobCommand::List(_));
         match self.writes {
-            Writes::Skipped { .. } if makes_claims => {
+            Writes::PartlyLocked { read_at: Some(at) } if names_claims => {
+                Command::WholeJob(at, self.job, self.owner, command)
+            }
+            Writes::Skipped { .. } if names_claims => {
                 Command::WholeJob(self.began_at, self.job, self.owner, command)
             }
             Writes::Unlocked if makes_claims => Command::UnlockedJob(self.job, self.owner, command),
-            Writes::PartlyLocked if makes_claims => {
+            Writes::PartlyLocked { .. } if makes_claims => {
                 Command::PartlyLockedJob(self.job, self.owner, command)
             }
             _ => Command::Job(self.job, command),

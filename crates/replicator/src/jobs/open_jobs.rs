@@ -116,6 +116,11 @@ impl Board {
         command: JobCommand,
         objection: Option<Verdict>,
     ) -> Result<Vec<Ending>, codec::Malformed> {
+        // A fragment's claims are not among the write set's.
+        let to_fragment = objection.map(|verdict| match verdict {
+            Verdict::Yielded { key, .. } => Verdict::Yielded { claim: u32::MAX, key },
+            verdict => verdict,
+        });
         let commits = match (command, self.open.iter_mut().find(|it| it.id() == job)) {
             (JobCommand::Prepare(prepare), None) => {
                 return self.prepare(certifier, from, job, prepare, objection).map(Vec::from_iter);
@@ -130,17 +135,15 @@ impl Board {
                 return Ok(Vec::from_iter(self.abort(certifier, job, Err(error))));
             }
             (JobCommand::Reserve(claims), Some(_)) => {
-                let refusal = certifier.reserve(job, &claims).err().or(match objection {
-                    // These claims are not among the write set's.
-                    Some(Verdict::Yielded { key, .. }) => {
-                        Some(Verdict::Yielded { claim: u32::MAX, key })
-                    }
-                    objection => objection,
-                });
+                let refusal = certifier.reserve(job, &claims).err().or(to_fragment);
                 let ending = refusal.and_then(|verdict| self.abort(certifier, job, Ok(verdict)));
                 return Ok(Vec::from_iter(ending));
             }
             (JobCommand::List(_), Some(open)) => {
+                if let Some(verdict) = to_fragment {
+                    certifier.advance();
+                    return Ok(Vec::from_iter(self.abort(certifier, job, Ok(verdict))));
+                }
                 open.listed_in = *open.listed_in.start()..=from.index;
                 false
             }
@@ -289,6 +292,18 @@ pub(super) mod tests {
         assert_eq!(log.vote(1, Vote::Ready), None);
         assert_eq!(log.append(1, JobCommand::Commit), None);
         assert_eq!(log.vote(3, Vote::Ready), Some(Ok(Verdict::Commit)));
+    }
+
+    #[test]
+    fn a_job_yields_for_a_claim_that_it_only_lists() {
+        let (mut log, key) = (Log::prepared(&[1], 1), interlock_writeset::Key::from_hash(2));
+        let from = Proposer { member: MemberId(1), incarnation: 1, index: 1 };
+        let (list, mark) = (JobCommand::List(Vec::new()), Some(Verdict::Yielded { claim: 0, key }));
+        let before = log.certifier.position();
+        let endings = log.board.decide(&mut log.certifier, from, JOB, list, mark).unwrap();
+        assert_eq!(endings[0].outcome, Ok(Verdict::Yielded { claim: u32::MAX, key }));
+        assert_eq!(log.certifier.position(), before.next());
+        assert_eq!(log.vote(1, Vote::Ready), None);
     }
 
     #[test]

@@ -46,7 +46,7 @@ pub async fn run(
     let spool = set.job.as_mut().and_then(|spec| spec.spool.take());
     let spool = spool.map(|contents| SpoolReader::open(&shared.config.spool_dir, contents));
     let spool = spool.transpose().map_err(|error| JobError::unreadable(&error))?;
-    // The screen sees no row of a table that is reserved as a whole.
+    // No grant waits for a row of a table that is reserved as a whole. A second run locks all its rows.
     if matches!(writes, Writes::Skipped { of_old_rows: true })
         && spool.as_ref().is_some_and(|it| !escalated_tables(&it.contents.claims).is_empty())
     {
