@@ -24,7 +24,6 @@ test:
 	@scripts/install-packages build test
 	@scripts/install-node-packages
 	@scripts/install-nextest
-	$(CARGO) fetch --locked
 	@$(MAKE) --no-print-directory --jobs=3 --keep-going lints test-release test-debug
 
 ## Format, lints, the unit tests and a few stories of real groups: under a minute once it is built.
