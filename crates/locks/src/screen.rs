@@ -6,7 +6,7 @@ use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
 use interlock_certifier::{Mark, Stamp};
-use interlock_writeset::{Claim, Key, LockOwner, MemberId, Position};
+use interlock_writeset::{Claim, Key, LockOwner, MemberId, Mode, Position};
 use rustc_hash::FxHashMap;
 
 use crate::table::Party;
@@ -50,6 +50,8 @@ pub struct Screen {
     held_by: FxHashMap<(Party, Claim), u32>,
     /// How many of those locks are on all rows of the table with this key.
     tables: FxHashMap<Key, u32>,
+    /// Who holds each unique value.
+    values: FxHashMap<Key, Party>,
     /// For each claim, the date of its lock's last release other than by a commit. Any lock may have
     /// been released at `released_floor`. A date that is not known yet is [`Position::FUTURE`].
     released: FxHashMap<Claim, Position>,
@@ -100,10 +102,16 @@ impl Screen {
     }
 
     /// A claim for which `party` has a lock is left to the lock table, whose modes are finer.
+    /// Only a writer's lock conflicts with a unique value's there, and `party` may write without one.
     fn is_locked_against(&self, party: Option<Party>, claim: Claim) -> bool {
         let own = |claim| party.and_then(|it| self.held_by.get(&(it, claim)));
+        let has_lock = || own(claim).or(own(Claim::exclusive(claim.key()))).is_some();
+        let takes_value = || {
+            claim.mode() == Mode::Exclusive
+                && self.values.get(&claim.key()).is_some_and(|&holder| Some(holder) != party)
+        };
         claim.rivals().any(|rival| self.held.get(&rival) > own(rival))
-            && own(claim).or(own(Claim::exclusive(claim.key()))).is_none()
+            && (!has_lock() || takes_value())
     }
 
     fn last_release(&self, claim: Claim) -> Position {
@@ -168,6 +176,15 @@ impl Screen {
     /// That lock is on all rows of the table with this key.
     pub(crate) fn set_table_held(&mut self, table: Key, is_held: bool) {
         count(&mut self.tables, table, is_held);
+    }
+
+    /// That lock is on the unique value with this key.
+    pub(crate) fn set_value_held(&mut self, party: Party, value: Key, is_held: bool) {
+        if is_held {
+            self.values.insert(value, party);
+        } else if self.values.get(&value) == Some(&party) {
+            self.values.remove(&value);
+        }
     }
 }
 

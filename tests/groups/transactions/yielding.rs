@@ -68,6 +68,19 @@ fn a_writer_passes_its_own_locks_and_those_that_were_given_up() {
     assert_eq!(bob.run("SELECT sold FROM seat ORDER BY id"), ["1", "1", "2"]);
 }
 
+#[test]
+fn a_lock_on_its_own_new_row_takes_no_writer_past_the_holder_of_that_key() {
+    let group = start(3);
+    let holder = group.synchronized(1);
+    holder.run("SET interlock.optimistic = off");
+    for (mode, id) in ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"].into_iter().zip(10..) {
+        let (writer, insert) = (group.synchronized(2), format!("INSERT INTO seat VALUES ({id})"));
+        holder.run(&format!("BEGIN; {insert}"));
+        assert!(yields(&writer, &format!("{insert}; SELECT FROM seat WHERE id = {id} FOR {mode}")));
+        holder.run("COMMIT");
+    }
+}
+
 /// The first is a job with one command, and the second sends its claims in fragments.
 #[test]
 fn a_large_write_set_yields_too() {
