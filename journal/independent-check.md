@@ -783,3 +783,61 @@ All changes to `tests/groups/faults` and `open` since `de37ec2` were read. No li
 
 **At `3ffc079d`,** eleven of the twelve reproductions pass, and one more run of the counters, with four faults, had no violation. Whole transactions against holders failed no `COMMIT`.
 Two of those runs had 53 differences from PostgreSQL. In the eight that were read, the control was stuck in a failed block, or the group had run a waiting statement again and so seen the holder's commit.
+
+## Every mode, at `0e0450ca`
+
+By someone who wrote none of it, on four cores, mostly with two groups at once. **No record lost a commit, sold a seat twice, drew an id out of order or shared a table lock. Four ways were found in which a rival fails a `COMMIT` with no fault.**
+
+The recorder now has clients in the default mode, which ask for nothing, and its optimistic ones say so. It has four new checks: the first writer wins at READ COMMITTED, no rival fails a `COMMIT` while all members are well,
+ids rise in the order of the calls, and table locks exclude in all eight modes. All 143 doctored histories are caught, six of them new.
+
+| Build | Run, on five members | Result |
+|---|---|---|
+| Release | `interlock verify`, 75 s in each of the four modes and mixed, seeds 3801 to 3805: 199,317 transactions | Every promise was kept. The run at REPEATABLE READ drew only four faults. |
+| Release | The recorder under faults: seeds 21 (default), 22 and 25 (mixed), and 26 (default, three members, with voids) | No violation |
+| Release | Seed 27, mixed, under faults | **Failed:** an outcome was `unknown` after an `accept-copy`. D18 allows that by now. |
+| Release | Seed 23, default, no fault | **Failed** by the recorder's own exception. Its index builder shared a connection with its next turn, after an insert of 20,000 rows had taken 32 s. That is mended. |
+| Release | Seed 24, mixed, no fault | **Failed:** three `COMMIT`s lost to `CREATE INDEX CONCURRENTLY` |
+| Debug, `cf80649a` | Seed 28, mixed, with 35 faults; seed 23 | No violation in 28. Seed 23 **failed** as 24 had. |
+| Debug, a draft of `82e5b668` | Seed 29, mixed, with 16 faults; seed 24 | No violation in 29. Seed 24 **failed** by the last bug below. |
+
+| A `COMMIT` failed because | State |
+|---|---|
+| It waited without its locks for an optimistic batch, and a table lock or an insert in another table passed it. A trial run showed that, and our first guess, the deputy's patience of 500 ms, did not fit the reproduction. | Mended by `82e5b668` |
+| Such a batch committed over its row. | The same |
+| An index was built `CONCURRENTLY`. Eight builds failed 51 of 954 commits, and none on PostgreSQL. | The same: none of 346 |
+| An optimistic insert locked its own row. | [Mended](bugs/own-row-lock-passes-a-holder.md) |
+
+**The `COMMIT` that was never explained** cannot be settled without its record. The last three of those bugs give the same words with no fault at all, so a manager that does not lead need not be the cause.
+
+**Under faults, failed `COMMIT`s are only counted.** On the release build 16 failed for something other than lost locks. The eight that were read were all inserts into the tables that get their index `CONCURRENTLY`. The records of the other eight were not kept.
+In seed 29 one waited 0.9 s, after a restart of all, and lost over a sequence that "another alters or sets". That one was not followed up.
+
+### Where the recorder now asks for less
+
+- An optimistic transaction may catch PostgreSQL's own `40001`. No transaction may catch the group's, which is stricter than before.
+- A place may be taken twice if an optimistic taker began before a row holder's second connection had committed it, as at PostgreSQL's REPEATABLE READ.
+- With `auto`, only a connection's first snapshot must be current. A later statement of its first transaction missed a commit that was 0.2 ms old. The guide could be read to promise more, and was corrected.
+- After an `accept-copy`, an older name whose transaction is not stored may be `unknown`.
+
+### Stories, beside PostgreSQL
+
+| Against | Stories | Result |
+|---|--:|---|
+| Caught conflicts, `29f744a0` | 24 | None committed after a `40001` that PostgreSQL lacks. |
+| Whole transactions and holders, `4f5ba187` | 18 | Seven sold a number twice before it, and none with it. |
+| References, bulk statements and deferred triggers, `cf80649a` | 60 | No orphan or duplicate, and no second writer committed. |
+| `ctid`s, `ac9a8cc6` | 22 | All 16 direct uses of a foreign address were refused, and five usual idioms work. An address that a PL/pgSQL function has just returned can still be compared with a constant. |
+| A deleted key behind a schema change | 7 | Each second writer lost at its statement. |
+
+### Arguments and changed tests
+
+| | Verdict |
+|---|---|
+| A transaction id that a client stores as a number cannot be refused. | Confirmed. |
+| A deferred trigger's write must fail the `COMMIT`. | Confirmed if the rival wrote the row, as at PostgreSQL's REPEATABLE READ. **Refuted** if it only locked it, which `cf80649a` then mended. |
+| A transaction past 131,072 locks, or a holder while screening is suspended, may lose at `COMMIT`. | Accepted as choices, by reading. That the second takes two faults was not shown. |
+| A test in `ddl::jobs` takes its `40001` at either step; `supervision` knows a process by its start time; two tests of bulk statements have more rows. | As strict. |
+| A new test in `lock_keys` repeats a case whose write fails. | Strict about the `COMMIT`. It would pass if nearly every write failed, so the loop should go with [that bug](bugs/writer-loses-to-an-earlier-lock.md). |
+
+**Not run:** the recorder's 17 standard runs, and so none that is only optimistic or has locking on; real disks; and any build with all those mends together.
