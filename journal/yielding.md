@@ -106,8 +106,10 @@ Each needs a read with a new snapshot after the write. Without one, the outcome 
 A job that reserves whole tables now has its listed claims screened too, if it is whole or has read in that way. That costs the leader the same hashing as for reserved ones. The same story with 4.2 million claims, run once by hand, was run again unseen and sold 1 and 2.
 
 **What is left.** A row past the limit keeps nobody out, so it guards nothing that the load's own client does through a second connection before it rolls back. Only `LOCK TABLE` can, in bounded memory.
-And, by reading, no grant waits for a listed claim, so a holder can come between a job's list and its verdict, if it had the table before the job closed that. A request for a new value names no table, so the manager cannot tell that it is reserved.
-The grant could say that some table is, and the statement then ask its member which.
+
+**Past 4 million claims,** by reading, no grant waits for a listed claim, so a holder could come between a job's list and its verdict, if it had the table before the job closed that. A request for a new value names no table, so the manager cannot tell that it is reserved.
+The grant could say that some table is, and the statement then ask its member which. We chose less: a job whose reads depend on its rows is proposed only once it has closed those tables and their users have gone.
+If one stays for 5 s, or the tables cannot be closed, a whole transaction runs again with locks, and any other gets `40001`. The race itself was never shown; the test holds the rule.
 
 ## Starvation
 

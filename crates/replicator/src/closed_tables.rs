@@ -11,10 +11,14 @@ use interlock_writeset::Key;
 use parking_lot::Mutex;
 
 use crate::own_locks::OwnLocks;
+use crate::slow_commits::SlowCommit;
 use crate::state::Shared;
 
 /// How long it waits for all members to hold the lock, and as long again for the tables' present users.
 const PATIENCE: Duration = Duration::from_millis(500);
+
+/// How long a job that cannot commit beside those users waits for them. New writers wait meanwhile.
+const VACANCY_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// It lets only readers pass.
 const MODE: TableMode = TableMode::Exclusive;
@@ -24,22 +28,39 @@ pub struct ClosedTables(OwnLocks);
 
 impl ClosedTables {
     /// Gives nothing if another has a strong lock on one of them. Users who stay for long are left in, since
-    /// they may be waiting for that very transaction's rows, or for its client.
-    pub(crate) async fn close(shared: &Arc<Shared>, tables: &[Key]) -> Option<Self> {
+    /// they may be waiting for that very transaction's rows, or for its client. `job` is that transaction, if it
+    /// has been handed off.
+    pub(crate) async fn close(
+        shared: &Arc<Shared>,
+        tables: &[Key],
+        job: Option<&SlowCommit>,
+    ) -> Option<Self> {
         let lock = |&key| Lock { key, mode: LockMode::Table(MODE) };
         let locks = tables.iter().take(LOCKS_PER_REQUEST_MAX).map(lock).collect();
         let own = OwnLocks::new(shared);
+        job.inspect(|it| it.let_pass(ticket(own.owner, 0)));
         if tables.is_empty() || !own.take(0, locks, Some(PATIENCE)).await {
             return None;
         }
-        let users = Lock { key: ticket(own.owner, 0), mode: LockMode::TableHolders(MODE) };
+        let closed = Self(own);
         let are_visible = async {
-            own.take(1, vec![users], None).await;
+            closed.await_users(1, None).await;
             shared.barrier().await;
         };
         let _ = tokio::time::timeout(PATIENCE, are_visible).await;
-        shared.locks.with(|proxy| proxy.release(LockRelease { requests: 1..=1, ..own.release() }));
-        Some(Self(own))
+        let release = LockRelease { requests: 1..=1, ..closed.0.release() };
+        shared.locks.with(|proxy| proxy.release(release));
+        Some(closed)
+    }
+
+    /// Waits longer for the users who were left in, and says whether all have gone.
+    pub(crate) async fn become_vacant(&self) -> bool {
+        self.await_users(2, Some(VACANCY_WAIT_MAX)).await
+    }
+
+    async fn await_users(&self, request: u64, timeout: Option<Duration>) -> bool {
+        let users = Lock { key: ticket(self.0.owner, 0), mode: LockMode::TableHolders(MODE) };
+        self.0.take(request, vec![users], timeout).await
     }
 
     /// Lets this backend use the tables.

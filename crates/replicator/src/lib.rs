@@ -260,7 +260,7 @@ impl Replicator {
         let held = set.locks;
         let _locks = held.map(|held| self.shared.locks.keep(held)).transpose()?;
         let user = self.shared.locks.slow_commits.enter(&set);
-        let verdict = jobs::run(&self.shared, set, writes, trial_timeout, cancel).await;
+        let verdict = jobs::run(&self.shared, set, &user, writes, trial_timeout, cancel).await;
         drop(user);
         if verdict != Err(CommitError::Unknown) {
             self.shared.locks.release_decided(held, verdict == Ok(Verdict::Commit)).await;
@@ -302,7 +302,7 @@ impl Replicator {
 
     /// Keeps all others from writing these tables or locking their rows, for a batch that has yet to begin.
     pub async fn close_tables(&self, tables: &[Key]) -> Option<ClosedTables> {
-        ClosedTables::close(&self.shared, tables).await
+        ClosedTables::close(&self.shared, tables, None).await
     }
 
     /// Whether any transaction in the group has locked a row in the last few seconds.

@@ -19,6 +19,15 @@ pub struct SlowCommit {
     shared_keys: FxHashSet<Key>,
     /// It changes only rows, and may take longer than a table should be closed for.
     is_surveyed: bool,
+    /// The ticket of the request by which it closes its own tables.
+    own_request: Mutex<Option<Key>>,
+}
+
+impl SlowCommit {
+    /// Keeps it out of the way of the request with this ticket.
+    pub fn let_pass(&self, ticket: Key) {
+        *self.own_request.lock() = Some(ticket);
+    }
 }
 
 impl SlowCommits {
@@ -29,6 +38,7 @@ impl SlowCommits {
         let commit = Arc::new(SlowCommit {
             shared_keys: shared.map(|it| it.1.key()).collect(),
             is_surveyed: is_large && set.fence.is_none(),
+            own_request: Mutex::default(),
         });
         let mut all = self.0.lock();
         all.retain(|it| it.strong_count() > 0);
@@ -41,6 +51,7 @@ impl SlowCommits {
         let is_user = |it: Arc<SlowCommit>| {
             let mut excluded = request.tables.iter().copied().flat_map(excluded_by);
             (it.is_surveyed || !request.is_survey)
+                && *it.own_request.lock() != Some(request.ticket)
                 && excluded.any(|key| it.shared_keys.contains(&key))
         };
         Users(

@@ -164,6 +164,12 @@ impl JobError {
         Self::new("53100", "transaction was rolled back to keep a disk from filling", Some(&detail))
     }
 
+    fn table_in_use() -> Self {
+        let detail = "It read after writing more rows than it could lock, and another transaction \
+                      is still writing their table.";
+        Self::new("40001", "could not serialize access due to concurrent update", Some(detail))
+    }
+
     fn too_few_ready() -> Self {
         let detail = "Too few members finished trying it, long after the first had.";
         Self::new("40001", "transaction was rolled back by the group", Some(detail))

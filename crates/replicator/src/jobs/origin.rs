@@ -16,6 +16,7 @@ use crate::history::{self, Listings, REVALIDATIONS_MAX};
 use crate::locks::WorkerEdge;
 use crate::resubmission::{FENCE_WAIT_MAX, fall_of};
 use crate::screening::Backoff;
+use crate::slow_commits::SlowCommit;
 use crate::state::{Shared, next_ticket};
 use crate::{CommitError, Fence, Writes};
 
@@ -38,6 +39,7 @@ const TRIAL_OVERHEAD: Duration = Duration::from_secs(5);
 pub async fn run(
     shared: &Arc<Shared>,
     mut set: WriteSet<'_>,
+    user: &SlowCommit,
     writes: Writes,
     trial_timeout: Option<Duration>,
     cancel: impl Future<Output = ()>,
@@ -80,7 +82,7 @@ pub async fn run(
                     return Ok(Err(verdict));
                 }
             }
-            Open::prepare(shared, &set, writes, began_at, spool.as_ref(), snapshot).await.map(Ok)
+            Open::prepare(shared, &set, user, writes, began_at, spool.as_ref(), snapshot).await
         };
         let job = match unless_canceled(cancel.as_mut(), prepared).await? {
             Ok(job) => job,
@@ -217,18 +219,31 @@ impl<'a> Open<'a> {
     async fn prepare(
         shared: &'a Arc<Shared>,
         set: &WriteSet<'_>,
+        user: &SlowCommit,
         writes: Writes,
         began_at: Position,
         spool: Option<&'a SpoolReader>,
         snapshot: Position,
-    ) -> Result<Self, CommitError> {
+    ) -> Result<Result<Self, Verdict>, CommitError> {
         // Small enough for an operator to type, and for JSON to carry exactly.
         let id = JobId(rand::random::<u64>() >> 16);
         let sender = Sender { job: id, writes, began_at, owner: set.locks.map(|held| held.owner) };
         let upload = match spool {
-            Some(spool) => Some(Upload::plan(shared, sender, spool, snapshot).await?),
+            Some(spool) => Some(Upload::plan(shared, sender, user, spool, snapshot).await?),
             None => None,
         };
+        // No grant waits for a listed row, so what the job has read under one is safe only if no other writer is left.
+        if let Some(upload) = &upload {
+            match writes {
+                Writes::Skipped { .. } if !upload.keeps_all_out().await => {
+                    return Ok(Err(Verdict::NeedsLocks));
+                }
+                Writes::PartlyLocked { read_at: Some(_) } if !upload.keeps_all_out().await => {
+                    return Err(JobError::table_in_use().into());
+                }
+                _ => {}
+            }
+        }
         let (waiter, quorum) = (next_ticket(), quorum(shared));
         let prepare = Prepare {
             write_set: &codec::encode(set),
@@ -243,7 +258,7 @@ impl<'a> Open<'a> {
         let (command, _) = shared.enroll(next_ticket(), command, None).await?;
         let ending = shared.expect_answer(waiter, locks);
         shared.peer.propose(command);
-        Ok(Self { shared, id, ending, upload, needs_abort: true })
+        Ok(Ok(Self { shared, id, ending, upload, needs_abort: true }))
     }
 
     /// Sends what follows the write set, and waits for the log's decision.
