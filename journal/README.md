@@ -31,6 +31,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [witness](witness.md): how a member that restarts shows that its disk is current, and a full disk at the start.
 - [group-size](group-size.md): a group that is short of its size does not resume by itself, and what a model said of the first rule.
 - [barrier](barrier.md): a read index in one round trip, whom to ask for it, and no rest between barriers.
+- [log-retention](log-retention.md): a default that follows the room on the disk.
 - [log-store](log-store.md): cheap flushes, and telling a torn write from corruption.
 - [certifier-history](certifier-history.md): a bounded history, in generations of hash tables.
 - [jobs](jobs.md): every member tries a schema change beside the sales, and votes, before it commits.

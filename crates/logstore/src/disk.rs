@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 
+use crate::Volume;
+
 /// One flat directory. A power cut may undo any change to it made since [`Disk::sync`].
 pub trait Disk: Send + Sync {
     /// Every file's name and size in bytes.
@@ -53,6 +55,15 @@ impl Directory {
                 format!("directory \"{}\" is in use by another process", path.display()),
             )),
         }
+    }
+
+    /// `None` if its file system does not say how large it is.
+    pub fn volume(&self) -> Option<Volume> {
+        let found = nix::sys::statvfs::fstatvfs(&self.handle).ok().filter(|it| it.blocks() > 0)?;
+        Some(Volume {
+            size_bytes: found.blocks() * found.fragment_size(),
+            free_bytes: found.blocks_available() * found.fragment_size(),
+        })
     }
 
     /// Lets go of the lock without waiting for every holder of this value to drop it.

@@ -15,6 +15,7 @@ mod frame;
 mod log;
 mod metadata;
 mod receipt;
+mod retention;
 mod segment;
 mod segment_set;
 mod witness;
@@ -25,6 +26,7 @@ use bytes::Bytes;
 pub use disk::{Directory, Disk, File};
 pub use log::{Log, Opened, Repair, Write};
 pub use metadata::{Ballot, Outline};
+pub use retention::Volume;
 pub use segment_set::{Limits, Shelf};
 pub use witness::{Continuity, Evidence};
 

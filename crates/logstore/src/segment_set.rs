@@ -173,7 +173,12 @@ impl Shelf {
     /// Does one step of upkeep, and says whether there was any to do. Only entries up to
     /// `released` may be trimmed. It can take a while, so it is not for the writing thread.
     pub fn tend(&self, released: Index) -> Result<bool, LogError> {
-        let over = self.size_bytes() > self.limits.retention_bytes;
+        self.tend_retaining(released, self.limits.retention_bytes)
+    }
+
+    /// Like [`Shelf::tend`], with another retention than the one that the log was opened with.
+    pub fn tend_retaining(&self, released: Index, retention_bytes: u64) -> Result<bool, LogError> {
+        let over = self.size_bytes() > retention_bytes;
         Ok((over && self.trim_oldest(released)?) || self.grow_spare()?)
     }
 

@@ -10,16 +10,15 @@ use interlock_replicator::{Hooks, ReplicatorConfig};
 use interlock_writeset::Spool;
 use nix::sys::resource::{Resource, getrlimit};
 
-use crate::config::{Config, Sizing};
+use crate::config::{Config, Size, Sizing};
 use crate::data_dir::{CERTIFIER, GENERATIONS, LOG, PG, RECEIPT};
 use crate::error::Result;
 use crate::member::Member;
 use crate::postgres::{PORT, Postgres};
 use crate::{extensions, secret};
 
-/// A restart certifies at most this much log again. Each checkpoint writes the whole history, so
-/// it should not come much more often.
-const CHECKPOINT_BYTES_MAX: u64 = 256 << 20;
+/// What a log keeps by default on a volume that is nine tenths full.
+const NOMINAL_RETENTION: Size = Size::gigabytes(4);
 
 /// File descriptors for the log, the other members, HTTP, and connections on their way to a loop.
 const OWN_DESCRIPTORS: usize = 2048;
@@ -53,17 +52,22 @@ pub fn peer(member: &Member, files: Files) -> Result<PeerConfig> {
         listen: peers.listen,
         seeds: peers.seeds.clone(),
         tls: tls.map(|((authority, certificate), key)| Tls { authority, certificate, key }),
-        retention_bytes: dir.log_retention_bytes(config.replication.log_retention.0),
+        retention_bytes: log_retention_bytes(member),
+        retention_follows_room: config.replication.log_retention.is_none(),
         timing: Timing::default(),
         real_time_cores: Sizing::of(config).real_time_cores,
         blocked: member.blocked(),
     })
 }
 
+fn log_retention_bytes(member: &Member) -> u64 {
+    let wanted = member.config.replication.log_retention.unwrap_or(NOMINAL_RETENTION);
+    member.dir.log_retention_bytes(wanted.0)
+}
+
 pub fn replicator(member: &Member) -> ReplicatorConfig {
     let Config { replication, .. } = &member.config;
     let sizing = Sizing::of(&member.config);
-    let log_retention_bytes = member.dir.log_retention_bytes(replication.log_retention.0);
     ReplicatorConfig {
         member: member.config.id,
         group: group_id(&member.config).0,
@@ -74,9 +78,8 @@ pub fn replicator(member: &Member) -> ReplicatorConfig {
         database: member.config.database.clone(),
         appliers: sizing.appliers,
         real_time_cores: sizing.real_time_cores,
-        checkpoint_bytes: (log_retention_bytes / 4).clamp(1, CHECKPOINT_BYTES_MAX),
         spool_dir: member.dir.path(PG).join(Spool::DIRECTORY),
-        log_retention_bytes,
+        log_retention_bytes: log_retention_bytes(member),
         staleness_max: Duration::from_millis(replication.staleness_max_ms),
         fence_age_max: match replication.fence_max_ms {
             0 => Duration::MAX,

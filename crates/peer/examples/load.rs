@@ -49,6 +49,7 @@ fn found(dir: &std::path::Path) -> Outcome<Vec<PeerConfig>> {
             seeds: Vec::new(),
             tls: (setting("tls", 0) == 1).then_some(tls),
             retention_bytes: 1 << 30,
+            retention_follows_room: false,
             timing: Timing::default(),
             real_time_cores: Vec::new(),
             blocked: Vec::new(),

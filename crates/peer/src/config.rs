@@ -64,6 +64,8 @@ pub struct PeerConfig {
     pub tls: Option<Tls>,
     /// Released entries are kept, for members that are behind, while the log is no larger.
     pub retention_bytes: u64,
+    /// Whether to keep more than that on a volume with plenty of room, and less on one with little.
+    pub retention_follows_room: bool,
     pub timing: Timing,
     /// Where the consensus thread and the log's writer run with real-time priority. Empty means not at all.
     pub real_time_cores: Vec<usize>,

@@ -202,6 +202,7 @@ impl Peer {
             last: last_index.load(Relaxed),
             readable: progress.borrow().readable,
             size_bytes: storage.shelf.size_bytes(),
+            retention_bytes: storage.retention_bytes.load(Relaxed),
             flushes: storage.flushes.load(Relaxed),
             flush_micros: storage.flush_micros.load(Relaxed),
             sent_bytes: network.sent_bytes.load(Relaxed),

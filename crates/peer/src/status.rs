@@ -48,6 +48,9 @@ pub struct LogFigures {
     /// Committed, and flushed here.
     pub readable: Index,
     pub size_bytes: u64,
+    /// The size to which it is trimmed at present, as far as its entries are released.
+    #[serde(default)]
+    pub retention_bytes: u64,
     /// Since this peer started.
     pub flushes: u64,
     pub flush_micros: u64,

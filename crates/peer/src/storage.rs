@@ -73,6 +73,9 @@ pub struct Storage {
     damaged: Mutex<Option<Index>>,
     is_abandoned: AtomicBool,
     never_rolled_back: bool,
+    /// The nominal retention, if the real one follows the room on the volume.
+    nominal_bytes: Option<u64>,
+    pub retention_bytes: AtomicU64,
     pub flushes: AtomicU64,
     pub flush_micros: AtomicU64,
 }
@@ -132,10 +135,23 @@ impl Storage {
             damaged: Mutex::new(None),
             is_abandoned: AtomicBool::new(false),
             never_rolled_back: config.disk_trust.never_rolled_back,
+            nominal_bytes: config.retention_follows_room.then_some(config.retention_bytes),
+            retention_bytes: AtomicU64::new(config.retention_bytes),
             flushes: AtomicU64::new(0),
             flush_micros: AtomicU64::new(0),
         };
+        storage.update_retention();
         Ok((storage, log))
+    }
+
+    /// Fits the retention to the room that the volume has now, unless it is fixed.
+    fn update_retention(&self) {
+        if let Some(nominal_bytes) = self.nominal_bytes
+            && let Some(volume) = self.directory.volume()
+        {
+            let bytes = volume.retention_bytes(self.shelf.size_bytes(), nominal_bytes);
+            self.retention_bytes.store(bytes, Relaxed);
+        }
     }
 
     pub fn write(&self, writes: Vec<Write>) {
@@ -248,7 +264,9 @@ pub fn tend_log(shared: &Shared) {
     let storage = &shared.storage;
     let tend = || -> Result<(), LogError> {
         let base = storage.shelf.base();
-        if storage.shelf.tend(storage.released.load(Relaxed))? {
+        storage.update_retention();
+        let retention_bytes = storage.retention_bytes.load(Relaxed);
+        if storage.shelf.tend_retaining(storage.released.load(Relaxed), retention_bytes)? {
             storage.wake_upkeep();
         }
         note_trimming(shared, base);
@@ -266,6 +284,8 @@ pub fn tend_log(shared: &Shared) {
 pub async fn scrub_log(shared: Arc<Shared>) {
     let mut next = Index::MAX;
     loop {
+        // Others may fill the volume while nothing is written here.
+        shared.storage.wake_upkeep();
         if next > shared.storage.released.load(Relaxed) {
             tokio::time::sleep(SCRUB_REST).await;
             next = 0;

@@ -30,6 +30,10 @@ const FORMAT_5: u32 = 3;
 /// How often to look whether enough log has been read for another checkpoint.
 const POLL: Duration = Duration::from_millis(500);
 
+/// A restart certifies at most this much log again. Each checkpoint writes the whole history, so
+/// it should not come much more often.
+const SPACING_BYTES_MAX: u64 = 256 << 20;
+
 /// The file is flushed in pieces of this size, so that no flush of the log queues behind it all.
 const FLUSH_BYTES: usize = 2 << 20;
 
@@ -43,13 +47,11 @@ pub async fn keep(
     shared: Arc<Shared>,
     mut requests: mpsc::Receiver<Request>,
 ) -> Result<(), Failure> {
-    // Every member reads the same log, and should not stop to save it at the same moment.
-    let every_bytes = shared.config.checkpoint_bytes / 16 * (16 - shared.config.member.0 % 5);
     let mut read_at_last = 0;
     loop {
         let request = tokio::time::timeout(POLL, requests.recv()).await.ok().flatten();
         let read = shared.tally.lock().log_bytes;
-        if request.is_none() && read - read_at_last < every_bytes {
+        if request.is_none() && read - read_at_last < spacing_bytes(&shared) {
             continue;
         }
         read_at_last = read;
@@ -59,6 +61,14 @@ pub async fn keep(
             let _ = request.send(taken);
         }
     }
+}
+
+/// How much log is read between two checkpoints. The log cannot be trimmed past the last, so this is
+/// well under its retention.
+fn spacing_bytes(shared: &Shared) -> u64 {
+    let bytes = (shared.peer.log_figures().retention_bytes / 4).clamp(1, SPACING_BYTES_MAX);
+    // Every member reads the same log, and should not stop to save it at the same moment.
+    bytes / 16 * (16 - shared.config.member.0 % 5)
 }
 
 async fn take(shared: &Arc<Shared>) -> Result<(Index, Vec<u8>), Failure> {

@@ -28,12 +28,9 @@ pub struct ReplicatorConfig {
     pub appliers: usize,
     /// Where the thread that certifies runs with real-time priority. Empty means not at all.
     pub real_time_cores: Vec<usize>,
-    /// Log read between checkpoints. The log cannot be trimmed past the last checkpoint, so this
-    /// should be well under its retention.
-    pub checkpoint_bytes: u64,
     /// Where backends leave the files of large transactions.
     pub spool_dir: PathBuf,
-    /// How much of the log is kept for members that are away. The history that old transactions
+    /// The log's nominal retention, whatever room its volume has. The history that old transactions
     /// need may take as much again.
     pub log_retention_bytes: u64,
     /// How stale a read may be, unless its client asked for local reads. A member that is

@@ -158,6 +158,17 @@ impl Shared {
         Standing::ALL[usize::from(self.standing.load(SeqCst))]
     }
 
+    /// How long the log may be in ordinary running. A volume that others have filled does not lower
+    /// this, so that it costs no job its commit, and no member its database.
+    pub fn log_allowance_bytes(&self) -> u64 {
+        self.peer.log_figures().retention_bytes.max(self.config.log_retention_bytes)
+    }
+
+    /// By how much the log is longer than that.
+    pub fn log_excess_bytes(&self) -> u64 {
+        self.peer.log_figures().size_bytes.saturating_sub(self.log_allowance_bytes())
+    }
+
     /// Stopping is final.
     pub fn set_standing(&self, standing: Standing) {
         self.standings.send_if_modified(|current| {

@@ -204,6 +204,37 @@ fn a_log_is_trimmed_to_fit_a_volume_that_is_smaller_than_its_retention() {
 }
 
 #[test]
+fn by_default_a_log_keeps_a_share_of_its_volume_and_gives_way_when_that_fills() {
+    let volume = interlock_tests::scratch_dir();
+    let Some(_disk) = SmallDisk::mount_with("size=150g", volume.path()) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    let group = Group::start_with(1, &[&format!("log_dir={}", volume.path().display())]);
+    group.stop(1);
+    let mut config = group.dev().config(MemberId(1)).unwrap();
+    config.replication.log_retention = None;
+    config.save(&group.dev().config_path(MemberId(1))).unwrap();
+    group.restart(1);
+    group.wait_online(&[1]);
+    let before = group.status(1).log;
+    assert!(before.retention_bytes > 40 << 30, "{before:?}");
+    group.run("CREATE TABLE bulk (filler text)");
+    let writer = group.session(1);
+    while group.status(1).log.size_bytes < 100 << 20 {
+        writer.run(
+            "INSERT INTO bulk SELECT string_agg(gen_random_uuid()::text, '')
+             FROM generate_series(1, 20000) n GROUP BY n / 40",
+        );
+    }
+    assert_eq!(group.status(1).log.base, before.base);
+
+    // As if others had taken the rest, while this group is idle.
+    run(Command::new("mount").args(["-o", "remount,size=260m"]).arg(volume.path())).succeeds();
+    wait_until("it has made room", || group.status(1).log.size_bytes < 90 << 20);
+    writer.run("INSERT INTO bulk VALUES ('one more')");
+}
+
+#[test]
 fn a_member_that_starts_on_a_full_disk_says_so_and_goes_on_once_there_is_room() {
     let group = Group::start(3);
     let id = group.follower();

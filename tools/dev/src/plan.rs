@@ -101,7 +101,7 @@ mod tests {
         assert_eq!(set("clients.loops=4").unwrap().clients.loops, Some(4));
         assert_eq!(set("clients.pin_to_cores=[1, 2]").unwrap().clients.pin_to_cores, [1, 2]);
         assert_eq!(
-            set("replication.log_retention=1MB").unwrap().replication.log_retention.0,
+            set("replication.log_retention=1MB").unwrap().replication.log_retention.unwrap().0,
             1 << 20
         );
         let settings = set("postgres.settings.interlock.retries=0").unwrap().postgres.settings;

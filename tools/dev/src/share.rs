@@ -83,7 +83,7 @@ impl Share {
         config.machine.memory = Some(Size(self.memory_bytes));
         config.clients.loops = Some(self.loops);
         config.clients.pin_to_cores = self.pinned;
-        config.replication.log_retention = Size(self.log_bytes.min(2 * GIB));
+        config.replication.log_retention = Some(Size(self.log_bytes.min(2 * GIB)));
         let wal = [("max_wal_size", self.log_bytes), ("min_wal_size", 32 * MIB)];
         // With room for the most that a member would choose, it is left to choose.
         let wal = wal.into_iter().skip(usize::from(self.log_bytes >= 4 * GIB));

@@ -165,8 +165,9 @@ impl Default for Http {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Replication {
-    /// How much applied log to keep for members that are away.
-    pub log_retention: Size,
+    /// How much applied log to keep for members that are away. Unless it is set, that follows the
+    /// room on the log's volume.
+    pub log_retention: Option<Size>,
     pub appliers: Option<usize>,
     pub write_set_max: Size,
     /// What a state transfer may send each second.
@@ -202,7 +203,7 @@ fn is_usual_hang_max(ms: &u64) -> bool {
 impl Default for Replication {
     fn default() -> Self {
         Self {
-            log_retention: Size::gigabytes(4),
+            log_retention: None,
             appliers: None,
             write_set_max: Size::megabytes(64 << 10),
             transfer_rate: Size::megabytes(200),

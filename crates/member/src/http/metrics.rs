@@ -43,6 +43,11 @@ fn member(page: &mut Page, status: &Status) {
     page.one("failures_total", "Local failures that stopped it serving.", status.failures);
     page.one("disk_free_bytes", "Room left under its data directory.", status.disk_free_bytes);
     page.one("log_bytes", "The size of its log on disk.", status.log.size_bytes);
+    page.one(
+        "log_retention_bytes",
+        "The size to which that is trimmed.",
+        status.log.retention_bytes,
+    );
     page.one("log_flushes_total", "Flushes of its log.", status.log.flushes);
     page.one("log_flush_seconds_total", "Their duration.", status.log.flush_micros as f64 / 1e6);
     page.one("peer_sent_bytes_total", "Sent to other members.", status.log.sent_bytes);

@@ -185,7 +185,7 @@ impl Control {
     fn new(shared: Arc<Shared>) -> Self {
         let fences = FenceWatch::new(shared.config.fence_age_max);
         Self {
-            backlog: Backlog::new(shared.config.log_retention_bytes),
+            backlog: Backlog::new(),
             shared,
             pace: Pace::default(),
             fences,
@@ -237,10 +237,12 @@ impl Control {
 
     /// Gives up a database that follows the log so slowly that the log would fill the disk.
     fn watch_log(&mut self, voters: &[MemberId]) -> Result<(), Failure> {
-        let own_bytes = self.shared.peer.log_figures().size_bytes;
+        let own_bytes = self.shared.log_excess_bytes();
+        let retention_bytes = self.shared.log_allowance_bytes();
         let monitor = self.shared.monitor.lock();
-        let Some(usual_bytes) = monitor.log_bytes_of_majority(voters) else { return Ok(()) };
-        if self.backlog.has_outgrown(own_bytes, usual_bytes) && monitor.is_behind() {
+        let Some(usual_bytes) = monitor.log_excess_of_majority(voters) else { return Ok(()) };
+        if self.backlog.has_outgrown(own_bytes, usual_bytes, retention_bytes) && monitor.is_behind()
+        {
             return Err(Failure::Outrun);
         }
         Ok(())
@@ -269,7 +271,7 @@ impl Control {
         shared.keep_fresh_until(monitor.fresh_until());
         let mut gossip = monitor.gossip();
         gossip.for_jobs = shared.pacing.tick(&shared, monitor.feedback_for_jobs());
-        gossip.log_bytes = shared.peer.log_figures().size_bytes;
+        gossip.log_excess_bytes = shared.log_excess_bytes();
         shared.peer.tell(None, GOSSIP_CHANNEL, codec::encode(&gossip).into());
 
         let limit = self.pace.limit(now, monitor.majority());

@@ -142,7 +142,8 @@ pub struct Gossip {
     is_stalled: bool,
     is_held_up: bool,
     pub for_jobs: Feedback,
-    pub log_bytes: u64,
+    /// By how much its log is longer than its retention.
+    pub log_excess_bytes: u64,
     /// On its sender's clock.
     sent_at: Duration,
     /// What its sender has lately heard from each other member. So one bad link makes nobody look absent.
@@ -550,12 +551,12 @@ impl Monitor {
         members[if free > 0 { free } else { members.len() } / 2].1
     }
 
-    /// The size of the longest log among the other voters that serve, if they are a majority.
-    pub fn log_bytes_of_majority(&self, voters: &[MemberId]) -> Option<u64> {
+    /// The most by which a log is too long among the other voters that serve, if they are a majority.
+    pub fn log_excess_of_majority(&self, voters: &[MemberId]) -> Option<u64> {
         let serving = self
             .present()
             .filter(|(id, it)| it.standing == Standing::Online && voters.contains(id));
-        let sizes: Vec<_> = serving.map(|(_, it)| it.log_bytes).collect();
+        let sizes: Vec<_> = serving.map(|(_, it)| it.log_excess_bytes).collect();
         sizes.iter().copied().max().filter(|_| 2 * sizes.len() > voters.len())
     }
 
@@ -615,7 +616,7 @@ impl Monitor {
             is_stalled: self.is_stalled(),
             is_held_up: self.seen.is_held_up,
             for_jobs: Feedback::None,
-            log_bytes: 0,
+            log_excess_bytes: 0,
             sent_at: self.now,
             heard: heard.filter(|it| it.age < SILENCE).collect(),
         }

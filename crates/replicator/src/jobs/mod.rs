@@ -275,8 +275,7 @@ pub fn coordinate(shared: &Shared) {
 
 /// Whether the log has outgrown its retention by more than the disk has left.
 fn is_disk_short(shared: &Shared) -> bool {
-    let excess =
-        shared.peer.log_figures().size_bytes.saturating_sub(shared.config.log_retention_bytes);
+    let excess = shared.log_excess_bytes();
     let free = || {
         nix::sys::statvfs::statvfs(&shared.config.log_dir)
             .map(|it| it.blocks_available() * it.fragment_size())
