@@ -2,7 +2,7 @@
 //! reports each kind of damage that is done to a database from outside.
 
 use interlock_dev::Modes;
-use interlock_fuzz::{Kind, Log, Round, Summary, Target, Verdict, inspect, replay};
+use interlock_fuzz::{Comparison, Kind, Log, Round, Summary, Target, Verdict, inspect, replay};
 use interlock_tests::{Group, Plain, Session, interlock, scratch_dir};
 
 /// Gives `plain` the role and the database that a group has, and returns a superuser's URL.
@@ -44,6 +44,39 @@ fn a_group_survives_random_statements_in_a_mixture_of_modes() {
 fn a_group_survives_random_statements_in_each_mode_that_takes_locks() {
     for mode in ["default", "repeatable-read", "locking"] {
         survives(&format!("--mode={mode} --seed=1 --statements=1000"));
+    }
+}
+
+#[test]
+fn two_groups_with_different_settings_answer_as_plain_postgresql_does() {
+    // One member has no elections, which may leave gaps in a sequence.
+    survives("--compare --seed=1 --statements=2000 --members=1 --versus=clients.loops=2");
+}
+
+#[test]
+fn a_comparison_finds_a_wrong_answer_and_shrinks_its_case() {
+    let (group, dir) = (Group::in_mode(interlock_tests::Mode::Default, 1), scratch_dir());
+    let (_server, plain) = Target::start_plain(dir.path()).unwrap();
+    let groups = vec![Target::group(group.dev()).unwrap()];
+    let mut comparison = Comparison::new(plain, groups, Modes::Mixed).unwrap();
+    let case = |last: &str| {
+        let create = "CREATE TABLE shop.t (day date)";
+        let transactions = [create, "SELECT 1", "INSERT INTO shop.t VALUES ('1/2/2030')", last]
+            .map(|sql| serde_json::json!([{"session": 1, "statements": [sql]}]));
+        let modes = ["default"; 4];
+        serde_json::from_value(serde_json::json!({"modes": modes, "transactions": transactions}))
+            .unwrap()
+    };
+    assert!(comparison.replay(case("TABLE shop.t")).unwrap().is_none());
+
+    group.run("ALTER ROLE clerk SET DateStyle = 'ISO, DMY'");
+    for (last, needed, place) in [("TABLE shop.t", 3, "TABLE shop.t"), ("SELECT 2", 2, "all_rows")]
+    {
+        let mismatch = comparison.replay(case(last)).unwrap().expect("the dates differ");
+        let least = comparison.shrink(mismatch);
+        let said = least.difference.to_string();
+        assert!([place, "2030-01-02", "2030-02-01"].iter().all(|it| said.contains(it)), "{least}");
+        assert_eq!(least.case.statement_count(), needed, "{least}");
     }
 }
 

@@ -11,6 +11,9 @@ use serde::Deserialize;
 use crate::connection::Connection;
 use crate::target::Member;
 
+/// Returns each [`Object`] as a row of JSON.
+pub const QUERY: &str = include_str!("catalog.sql");
+
 /// Anything that a statement can name: a table, a column, a role, an enum's label.
 #[derive(Debug, Deserialize)]
 pub struct Object {
@@ -74,7 +77,7 @@ impl Catalog {
             Some(connection) => connection,
             None => self.member.inspector().await?,
         };
-        let rows = connection.rows(include_str!("catalog.sql")).await?;
+        let rows = connection.rows(QUERY).await?;
         let objects = rows.iter().map(|row| serde_json::from_str(&row[0]));
         *self.objects.lock() = Arc::new(objects.collect::<Result<_, _>>()?);
         *reader = Reader { connection: Some(connection), requests_served: served };

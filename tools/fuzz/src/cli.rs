@@ -3,11 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, value_parser};
 use interlock_dev::{DevGroup, Modes, Plan, Setting};
 
-use crate::{Log, Outcome, Round, Summary, Target, replay};
+use crate::compare::CASE_STATEMENTS;
+use crate::{Comparison, Log, Outcome, Round, Summary, Target, replay};
 
 #[derive(Args)]
 pub struct Fuzz {
@@ -52,11 +53,20 @@ pub struct Fuzz {
     /// Leave those of the rounds that pass, too
     #[arg(long)]
     keep: bool,
+    /// Send the same transactions to a group and to plain PostgreSQL, and compare every reply
+    #[arg(long, conflicts_with_all = ["rounds", "sessions", "plain", "serial", "keep"])]
+    compare: bool,
+    /// Compare a second group too, which has this setting besides those of --set
+    #[arg(long, value_name = "NAME=VALUE", requires = "compare", conflicts_with = "dir")]
+    versus: Vec<Setting>,
 }
 
 impl Fuzz {
     pub fn run(self) -> Result<()> {
         let first = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        if self.compare {
+            return self.start_and_compare(first);
+        }
         let (mut summary, mut failed) = (Summary::default(), 0);
         for seed in first..first + self.rounds {
             let outcome = match (&self.plain, &self.dir) {
@@ -64,7 +74,7 @@ impl Fuzz {
                 (_, Some(dir)) => {
                     self.run_round(seed, &Target::group(&DevGroup::open(dir, 1)?)?)?
                 }
-                _ => self.run_on_new_group(seed)?,
+                _ => self.with_new_group(&[], |target| self.run_round(seed, &target))?,
             };
             summary.add(&outcome);
             failed += u64::from(!outcome.verdict.findings.is_empty());
@@ -74,14 +84,53 @@ impl Fuzz {
         Ok(())
     }
 
-    fn run_on_new_group(&self, seed: u64) -> Result<Outcome> {
-        let dir = std::env::temp_dir().join(format!("interlock-fuzz-{}", std::process::id()));
+    /// Lends `work` a new group, which has the settings of `--set` and then `more`.
+    fn with_new_group<T>(
+        &self,
+        more: &[Setting],
+        work: impl FnOnce(Target) -> Result<T>,
+    ) -> Result<T> {
+        let name = format!("interlock-fuzz-{}-{}", std::process::id(), more.len());
         let group = DevGroup::up(&Plan {
-            settings: self.settings.clone(),
-            ..Plan::small(dir, self.members)
+            settings: [&self.settings, more].concat(),
+            ..Plan::small(std::env::temp_dir().join(name), self.members)
         })?;
-        let outcome = Target::group(&group).and_then(|target| self.run_round(seed, &target));
+        let outcome = Target::group(&group).and_then(work);
         group.down().and(outcome)
+    }
+
+    fn start_and_compare(&self, seed: u64) -> Result<()> {
+        if let Some(dir) = &self.dir {
+            return self.compare(seed, vec![Target::group(&DevGroup::open(dir, 1)?)?]);
+        }
+        self.with_new_group(&[], |first| match &self.versus[..] {
+            [] => self.compare(seed, vec![first]),
+            more => self.with_new_group(more, |second| self.compare(seed, vec![first, second])),
+        })
+    }
+
+    /// Runs cases from the seed `first` on, and stops at one that fails.
+    fn compare(&self, first: u64, groups: Vec<Target>) -> Result<()> {
+        let dir = tempfile::tempdir()?;
+        let (_server, plain) = Target::start_plain(dir.path())?;
+        let mut comparison = Comparison::new(plain, groups.clone(), self.mode)?;
+        let cases = self.statements.div_ceil(CASE_STATEMENTS as u64);
+        for seed in first..first + if self.replay.is_some() { 1 } else { cases } {
+            let mismatch = match &self.replay {
+                Some(path) => comparison.replay(serde_json::from_slice(&fs::read(path)?)?)?,
+                None => comparison.run(seed)?,
+            };
+            let Some(mismatch) = mismatch else { continue };
+            println!("seed {seed} FAILED {}\nShrinking the case.\n", mismatch.difference);
+            let out = self.out.join(format!("fuzz-{seed}"));
+            save_logs(&out, &groups[mismatch.group])?;
+            let (least, path) = (comparison.shrink(mismatch), out.join("case.json"));
+            fs::write(&path, serde_json::to_string_pretty(&least.case)?)?;
+            println!("{least}\nTo run it again, add: --replay {}", path.display());
+            bail!("a group and plain PostgreSQL differ");
+        }
+        println!("No difference.\n{}", comparison.tally);
+        Ok(())
     }
 
     fn run_round(&self, seed: u64, target: &Target) -> Result<Outcome> {
@@ -106,13 +155,18 @@ impl Fuzz {
     }
 }
 
-fn save(dir: &Path, target: &Target, outcome: &Outcome) -> Result<()> {
+fn save_logs(dir: &Path, target: &Target) -> Result<()> {
     fs::create_dir_all(dir)?;
     if let Some(group) = &target.group {
         for id in group.members() {
             fs::copy(group.log_path(id), dir.join(format!("member-{id}.log")))?;
         }
     }
+    Ok(())
+}
+
+fn save(dir: &Path, target: &Target, outcome: &Outcome) -> Result<()> {
+    save_logs(dir, target)?;
     let path = dir.join("statements.jsonl");
     outcome.log.save(&path)?;
     println!("  to run it again: interlock fuzz --replay {}", path.display());

@@ -38,6 +38,11 @@ impl Grammar {
         Self::parse(&FILES.join("\n")).expect("the built-in grammar is sound")
     }
 
+    /// Returns the grammar whose statements have one right answer each.
+    pub fn compared() -> Self {
+        Self::parse(include_str!("../grammar/compared.txt")).expect("the built-in grammar is sound")
+    }
+
     /// Reads rules. Their names start a line and end in a colon. Each alternative is indented by
     /// two spaces, may begin with a weight such as `3*`, and goes on in lines indented further.
     pub fn parse(text: &str) -> Result<Self> {

@@ -2,10 +2,12 @@
 //!
 //! `template`, `grammar`, `generator` and `parameters` are pure: they turn a seed and a picture of
 //! the catalog into statements. `workload` and `replay` send them, and `oracle` judges the group.
+//! `compare` instead holds a group's every reply against plain PostgreSQL's.
 
 mod absence;
 mod catalog;
 pub mod cli;
+mod compare;
 mod connection;
 mod generator;
 mod grammar;
@@ -19,6 +21,7 @@ mod target;
 mod template;
 mod workload;
 
+pub use compare::{Case, Comparison, Mismatch};
 pub use log::Log;
 pub use oracle::{Finding, Kind, Verdict};
 pub use round::{Outcome, Round, inspect, replay};

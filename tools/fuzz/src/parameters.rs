@@ -83,8 +83,17 @@ impl Parameter {
         if self.is_integer { Type::INT4 } else { Type::UNKNOWN }
     }
 
+    /// Returns the value as it is sent for a parameter of the type `resolved`.
+    pub fn encode(&self, resolved: &Type) -> (Format, Vec<u8>) {
+        match self.binary(resolved) {
+            Some(bytes) => (Format::Binary, bytes),
+            None => (Format::Text, self.text.clone().into()),
+        }
+    }
+
     fn binary(&self, resolved: &Type) -> Option<Vec<u8>> {
         let bytes = match *resolved {
+            Type::INT2 => self.text.parse::<i16>().ok()?.to_be_bytes().into(),
             Type::INT4 => self.text.parse::<i32>().ok()?.to_be_bytes().into(),
             Type::INT8 => self.text.parse::<i64>().ok()?.to_be_bytes().into(),
             Type::FLOAT8 => self.text.parse::<f64>().ok()?.to_be_bytes().into(),
@@ -102,12 +111,12 @@ impl ToSql for Parameter {
         resolved: &Type,
         out: &mut BytesMut,
     ) -> Result<IsNull, Box<dyn Error + Sync + Send>> {
-        out.extend_from_slice(self.binary(resolved).as_deref().unwrap_or(self.text.as_bytes()));
+        out.extend(self.encode(resolved).1);
         Ok(IsNull::No)
     }
 
     fn encode_format(&self, resolved: &Type) -> Format {
-        if self.binary(resolved).is_some() { Format::Binary } else { Format::Text }
+        self.encode(resolved).0
     }
 
     fn accepts(_: &Type) -> bool {

@@ -1,11 +1,12 @@
 //! The servers under test, and how to log in to them.
 
-use std::path::PathBuf;
-use std::process::Command;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use interlock_dev::{DevGroup, Mode};
+use anyhow::{Context, Result, bail, ensure};
+use interlock_dev::{DevGroup, Mode, PlainPostgres, installed_bin_dir};
+use interlock_verify::Endpoint;
 use tokio_postgres::Config;
+use tokio_postgres::config::Host;
 
 use crate::connection::{Connection, PATIENCE};
 
@@ -68,6 +69,17 @@ impl Target {
         Ok(Self { members: vec![member], group: None })
     }
 
+    /// Starts a plain PostgreSQL in `dir`, with the owner, the database and the defaults of a group.
+    pub fn start_plain(dir: &Path) -> Result<(PlainPostgres, Self)> {
+        let server = PlainPostgres::start(dir, &["--timezone=UTC", "--jit=off"])?;
+        let mut superuser = Self::plain(&server.url("postgres"))?.members[0].dial("plain", "")?;
+        superuser.query("CREATE ROLE app LOGIN CREATEROLE")?;
+        superuser
+            .query("CREATE DATABASE interlock OWNER app LC_CTYPE 'C.UTF-8' TEMPLATE template0")?;
+        let target = Self::plain(&server.url("interlock"))?;
+        Ok((server, target))
+    }
+
     /// Whether a majority is left when one member is away.
     pub(crate) fn can_spare_a_member(&self) -> bool {
         self.members.len() >= 3
@@ -89,6 +101,20 @@ impl Member {
         let lags = if mode == Mode::Optimistic { "-c interlock.consistency=auto" } else { "" };
         let options = format!("{SESSION_OPTIONS} {} {lags} {options}", mode.options());
         Connection::open(config.user(role).options(options)).await
+    }
+
+    /// Connects as an ordinary role, for a caller that speaks the protocol itself.
+    pub fn dial(&self, role: &str, options: &str) -> Result<interlock_verify::Connection> {
+        let config: Config = self.owner_url.parse()?;
+        let ([Host::Tcp(host)], [port]) = (config.get_hosts(), config.get_ports()) else {
+            bail!("the URL must name one host and its port");
+        };
+        let owners = str::from_utf8(config.get_password().unwrap_or_default())?;
+        let password = if role == OWNER { owners } else { PASSWORD };
+        let database = config.get_dbname().context("the URL names no database")?;
+        let url = format!("postgresql://{role}:{password}@{host}:{port}/{database}");
+        let endpoint = Endpoint::new(self.number, &url)?;
+        interlock_verify::Connection::open(&endpoint, options, PATIENCE)
     }
 
     /// Connects as a superuser who sees every commit that has been acknowledged.
@@ -113,9 +139,4 @@ impl Member {
         ensure!(has_run, "{name} failed: {}", String::from_utf8_lossy(&output.stderr));
         Ok(String::from_utf8_lossy(&output.stdout).into_owned())
     }
-}
-
-fn installed_bin_dir() -> Result<PathBuf> {
-    let output = Command::new("pg_config").arg("--bindir").output();
-    Ok(String::from_utf8(output.context("could not run pg_config")?.stdout)?.trim().into())
 }

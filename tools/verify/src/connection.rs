@@ -148,6 +148,11 @@ impl Connection {
         frontend::sync(&mut self.output);
     }
 
+    /// What the next flush sends, for a caller that writes messages itself.
+    pub fn output(&mut self) -> &mut BytesMut {
+        &mut self.output
+    }
+
     pub fn flush(&mut self) -> io::Result<()> {
         self.stream.write_all(&self.output.split())
     }
@@ -200,7 +205,8 @@ impl Connection {
         }
     }
 
-    fn next_message(&mut self) -> io::Result<Message> {
+    /// Waits for one message, for a caller that reads the replies itself.
+    pub fn next_message(&mut self) -> io::Result<Message> {
         loop {
             if let Some(message) = Message::parse(&mut self.input)? {
                 return Ok(message);

@@ -19,7 +19,7 @@ mod summary;
 mod trial;
 pub mod workloads;
 
-pub use connection::Endpoint;
+pub use connection::{Connection, Endpoint};
 pub use fault::Fault;
 pub use summary::Summary;
 pub use trial::{Trial, endpoints, prepare};
