@@ -117,6 +117,8 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [online-changes](online-changes.md): unique indexes, drops, detaches and reindexing beside the sales on the same table.
 - [session-state](session-state.md): what a rerun and a change of backend must restore, and bind parameters in the fuzzer.
 - [row-locks](row-locks.md): locking rows across members, and READ COMMITTED for programs that never retry.
+- [comparing-replies](comparing-replies.md): holding every reply on random schemas against plain PostgreSQL's.
+- [long-haul-benchmark](long-haul-benchmark.md): how the long haul deletes and audits old bookings, and the sale as an ORM sends it.
 - [random-schedules](random-schedules.md): comparing random concurrent transactions with plain PostgreSQL.
 - [equal-rows](equal-rows.md): counting the equal rows of a table without a key, so that `SKIP LOCKED` hands them out one by one.
 - [spreading-clients](spreading-clients.md): evening out the load after a fault, without harming clients that know one host.

@@ -59,6 +59,40 @@ fn the_demo_sells_through_every_member_and_survives_its_leader() {
 }
 
 #[test]
+fn a_long_haul_over_tls_passes_its_audit_after_a_member_has_returned() {
+    let dir = scratch_dir();
+    let arguments = "bench long-haul --tls --members=3 --services=2 --seconds=8 --down-seconds=2 \
+        --rate=400 --clients=6 --any-speed --set=clients.loops=1";
+    let mut command = Command::new(executable());
+    command.args(arguments.split(' ')).env("TMPDIR", dir.path()).current_dir(dir.path());
+    let report = run(&mut command).succeeds();
+    for words in ["is killed", "all online again", "ok      no deleted payment came back"] {
+        assert!(report.contains(words), "{report}");
+    }
+}
+
+#[test]
+fn a_long_haul_on_given_servers_runs_their_commands_and_can_fail() {
+    let (plain, dir) = (Plain::start(), scratch_dir());
+    let haul = |more: &[&str]| {
+        let mut command = Command::new(executable());
+        command.args("bench long-haul --megabytes=2 --seconds=3 --rate=200 --clients=4".split(' '));
+        run(command.args(["--urls", &plain.url]).args(more).current_dir(dir.path()))
+    };
+    haul(&[]).fails_with("--stop-command");
+    let output = haul(&[
+        "--stop-command=echo stop >> said",
+        "--start-command=echo start >> said",
+        "--p99-ms=0",
+        "--damage=DELETE FROM payment WHERE id = 8000",
+    ]);
+    assert_eq!(std::fs::read_to_string(dir.path().join("said")).unwrap(), "stop\nstart\n");
+    for words in ["FAILED  p99 kept", "FAILED  every old payment", "ok      every acknowledged"] {
+        assert!(output.stdout.contains(words), "{}", output.stdout);
+    }
+}
+
+#[test]
 fn every_kind_of_transaction_passes_the_audit() {
     let group = Group::start(3);
     for scenario in ["hot", "hot-sale", "hot-interactive", "reprice", "enquiries"] {
@@ -138,8 +172,8 @@ fn a_run_whose_sales_stop_does_not_pass() {
     output.fails_with("did not pass");
 }
 
-const WORKLOADS: [&str; 7] =
-    ["seat", "two-round-trips", "first-free", "legs", "accounts", "quota", "advisory"];
+const WORKLOADS: [&str; 8] =
+    ["seat", "two-round-trips", "orm", "first-free", "legs", "accounts", "quota", "advisory"];
 
 #[test]
 fn every_workload_passes_its_audit_on_a_group() {
@@ -156,7 +190,7 @@ fn every_workload_passes_its_audit_on_a_group() {
 #[test]
 fn sales_pass_their_audit_in_the_default_mode() {
     let group = Group::in_mode(Mode::Default, 3);
-    for workload in ["seat", "first-free", "advisory"] {
+    for workload in ["seat", "orm", "first-free", "advisory"] {
         let arguments = format!("sale --workload={workload} --seconds=3 --rate=100 --default-mode");
         bench(&group, &arguments).succeeds();
     }
@@ -184,6 +218,7 @@ fn every_workload_passes_its_audit_at_read_committed_unless_its_tables_are_damag
             &*format!("ALTER TABLE ticket DROP CONSTRAINT ticket_service_seat_legs_excl; {twin}"),
             "no leg",
         ),
+        ("orm", "UPDATE ticket SET seat = -seat", "tickets and bookings"),
         ("advisory", "UPDATE ticket SET pence = 1", "every ticket"),
         ("accounts", "UPDATE account SET balance = balance + 1 WHERE id = 1", "every account"),
         ("quota", "UPDATE quota SET peak = places + 1 WHERE service = 1", "no quota"),

@@ -13,7 +13,7 @@ use tokio_postgres::Client;
 use crate::railway::{Ledger, Railway, SEATS_PER_SERVICE};
 
 /// A member may have a long backlog to apply before it answers.
-const CATCH_UP_SECONDS_MAX: u32 = 600;
+const CATCH_UP_SECONDS_MAX: u64 = 600;
 
 const TABLES: [&str; 5] = ["fare", "seat", "booking", "payment", "seat_map"];
 
@@ -45,7 +45,7 @@ pub fn audit_logs(groups: &[DevGroup]) -> Option<Finding> {
 }
 
 async fn audit_group(railway: &Railway) -> Result<Vec<Finding>> {
-    let members = (0..railway.members.len()).map(|member| reach(railway, member));
+    let members = (0..railway.members.len()).map(|member| reach(railway, member, 0));
     let clients = try_join_all(members).await?;
     let digests = try_join_all(clients.iter().map(|client| digest(client, railway))).await?;
     let unequal = digests.iter().filter(|&digest| *digest != digests[0]).count();
@@ -57,12 +57,19 @@ async fn audit_group(railway: &Railway) -> Result<Vec<Finding>> {
     let checks = railway.options.workload.checks().into_iter().zip(1..);
     let checks =
         checks.map(async |((claim, sql), member)| Ok((claim, count(member, sql).await? as u64)));
-    let (payments, of_workload, seats, sold) = tokio::try_join!(
+    let (mut payments, of_workload, seats, sold) = tokio::try_join!(
         payment_ids(&clients[0]),
         try_join_all(checks),
         count(4, "SELECT count(*) FROM seat"),
         count(4, "SELECT sold FROM seat_map"),
     )?;
+    let of_history = railway.history.as_ref().map(|history| {
+        let (missing, survivors) = history.undo_deletions(&mut payments);
+        [
+            ("every old payment is present or was deleted", missing),
+            ("no deleted payment came back", survivors),
+        ]
+    });
     let mut ledger = railway.ledger.lock();
     let (lost, phantom) = compare_payments(&mut ledger, payments);
     let least = ledger.acknowledged.hot_increments;
@@ -75,12 +82,16 @@ async fn audit_group(railway: &Railway) -> Result<Vec<Finding>> {
         ("the hot row counted every commit", miscount),
         ("all members hold identical data", unequal as u64),
     ];
-    let findings = of_ledger.into_iter().chain(of_workload).chain(of_tables);
+    let findings = of_ledger
+        .into_iter()
+        .chain(of_history.into_iter().flatten())
+        .chain(of_workload)
+        .chain(of_tables);
     Ok(findings.map(|(claim, violations)| Finding { claim, violations }).collect())
 }
 
-/// A connection to `member`, once that has caught up.
-async fn reach(railway: &Railway, member: usize) -> Result<Client> {
+/// A connection to `member`, once that has caught up. It may take `more_seconds` than usual.
+pub async fn reach(railway: &Railway, member: usize, more_seconds: u64) -> Result<Client> {
     let mut waited_seconds = 0;
     loop {
         let attempt = async {
@@ -88,7 +99,7 @@ async fn reach(railway: &Railway, member: usize) -> Result<Client> {
             client.batch_execute("SELECT FROM seat_map").await.map(|()| client)
         };
         match attempt.await {
-            Err(_) if waited_seconds < CATCH_UP_SECONDS_MAX => waited_seconds += 1,
+            Err(_) if waited_seconds < CATCH_UP_SECONDS_MAX + more_seconds => waited_seconds += 1,
             last => return last.with_context(|| format!("could not audit member {}", member + 1)),
         }
         tokio::time::sleep(Duration::from_secs(1)).await;

@@ -7,12 +7,14 @@ use plotters::coord::Shift;
 use plotters::prelude::*;
 
 use crate::observer::MemberFigures;
-use crate::report::{Figures, Report, grouped};
+use crate::report::{Figures, Report, WINDOW_SECONDS, grouped};
 
 const WIDTH: u32 = 960;
 const PANEL_HEIGHT: u32 = 170;
 const TITLE_HEIGHT: u32 = 40;
 const LEGEND_WIDTH: u32 = 130;
+/// A run with fewer gets no panel of them.
+const WINDOWS_MIN: usize = 6;
 const FONT: &str = "sans-serif";
 const INK: RGBColor = RGBColor(0x33, 0x3b, 0x47);
 const GRID: RGBColor = RGBColor(0xe6, 0xe9, 0xee);
@@ -44,6 +46,9 @@ pub fn write(report: &Report, path: &Path) -> Result<()> {
         by_stream(report, "Commits a second", |figures| Some(figures.commits_per_s)),
         by_stream(report, "Latency, 99th percentile with retries (ms)", |figures| figures.p99_ms),
     ];
+    if report.streams.iter().any(|stream| stream.p99_ms_by_ten_seconds.len() >= WINDOWS_MIN) {
+        panels.push(by_window(report));
+    }
     if !report.observations.is_empty() {
         panels.extend([
             by_member(report, "Lag (transactions)", |member| member.lag.map(|lag| lag as f64)),
@@ -66,6 +71,19 @@ fn by_stream(report: &Report, title: &'static str, value: fn(&Figures) -> Option
         (stream.name.to_owned(), stream.timeline.iter().enumerate().map(point).collect())
     });
     Panel { title, lines: lines.collect() }
+}
+
+fn by_window(report: &Report) -> Panel {
+    let point = |(at, p99): (usize, &Option<f64>)| {
+        Some(((at as f64 + 0.5) * WINDOW_SECONDS as f64, (*p99)?))
+    };
+    let lines = report.streams.iter().map(|stream| {
+        (
+            stream.name.to_owned(),
+            stream.p99_ms_by_ten_seconds.iter().enumerate().map(point).collect(),
+        )
+    });
+    Panel { title: "Latency, 99th percentile of every ten seconds (ms)", lines: lines.collect() }
 }
 
 fn by_member(

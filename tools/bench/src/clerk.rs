@@ -110,7 +110,7 @@ impl<'a> Clerk<'a> {
     }
 
     async fn serve(&mut self, arrival: Instant, start: Instant) {
-        let wish = Wish::draw(&mut self.random, self.railway.services);
+        let wish = Wish::draw(&mut self.random, self.railway);
         let taken_up = Instant::now();
         let mut tries = 1;
         let counted_from = loop {

@@ -11,12 +11,15 @@ use interlock_dev::{DevGroup, Plan, Setting, Site};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use crate::audit::{Finding, audit, audit_logs};
+use crate::history::History;
+use crate::long_haul::LongHaul;
 use crate::password::set_stretching;
 use crate::railway::{Options, Railway, SEATS_PER_SERVICE};
 use crate::report::{Figures, Report, grouped};
 use crate::scenario::{Pace, Scenario, Shape};
+use crate::selling::Selling;
 use crate::service::audit_service;
-use crate::{chart, long_work, run};
+use crate::{chart, long_work, run, tls};
 
 /// The closed loop that finds the peak. Its first second is left out, while pools and caches fill.
 const PEAK_SECONDS: u64 = 4;
@@ -56,7 +59,7 @@ pub struct BenchArgs {
     /// Arrivals a second at each group, in an open loop [default: depends on the scenario]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     rate: Option<u32>,
-    /// Connections to each group for the main load [default: 200, or 60 a member for a hot row]
+    /// Connections to each group for the main load [default: 200, 600 for long-haul, or 60 a member for a hot row]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     clients: Option<u32>,
     /// Train services of 500 seats each [default: 4000]
@@ -79,14 +82,32 @@ pub struct BenchArgs {
     /// Print the report as JSON, with the figures of every second
     #[arg(long)]
     json: bool,
+    /// Use TLS, with a certificate that is made for the group of this run
+    #[arg(long, conflicts_with_all = ["urls", "dir", "tls_root"])]
+    tls: bool,
+    /// Use TLS, and trust the certificates in this file
+    #[arg(long, value_name = "FILE")]
+    tls_root: Option<PathBuf>,
+    #[command(flatten)]
+    long_haul: LongHaul,
 }
 
-pub fn run(args: BenchArgs) -> Result<()> {
+pub fn run(mut args: BenchArgs) -> Result<()> {
     let scenario = args.scenario;
     ensure!(
-        args.urls.is_empty() || !scenario.has_faults(),
+        args.urls.is_empty() || !scenario.has_faults() || scenario == Scenario::LongHaul,
         "cannot inflict faults on a group that is given by --urls; use --dir, or neither"
     );
+    let is_seat = matches!(args.options.workload, Selling::Seat | Selling::TwoRoundTrips);
+    ensure!(
+        is_seat || scenario != Scenario::LongHaul,
+        "long-haul needs the workload seat or two-round-trips"
+    );
+    let identity = args.tls.then(tls::Identity::new).transpose()?;
+    if let Some(identity) = &identity {
+        args.settings.extend(identity.settings()?);
+        args.tls_root = Some(identity.certificate.path().into());
+    }
     let report = match &args.dir {
         Some(dir) => measure(&args, &Site::open(dir)?.groups())?,
         None if args.urls.is_empty() => {
@@ -129,8 +150,14 @@ fn start_groups(args: &BenchArgs) -> Result<Site> {
 
 fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
     let scenario = args.scenario;
-    let services = args.services.unwrap_or(scenario.services());
-    let railway = |urls: &[String]| Railway::new(urls, services, args.options);
+    let long_haul = (scenario == Scenario::LongHaul).then_some(&args.long_haul);
+    let services =
+        args.services.unwrap_or(long_haul.map_or(scenario.services(), LongHaul::services));
+    let tls = args.tls_root.as_deref().map(tls::connector).transpose()?;
+    let railway = |urls: &[String]| {
+        let history = long_haul.map(|_| History::new(services));
+        Railway::new(urls, services, args.options, history, tls.clone())
+    };
     let railways = match groups {
         [] => vec![railway(&args.urls)?],
         _ => groups.iter().map(|g| railway(&g.urls()?)).collect::<Result<_>>()?,
@@ -143,6 +170,7 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
         rate: args.rate.map(f64::from),
         connections_max: allow_most_files()?.saturating_sub(SPARE_FILES) as usize,
     };
+    long_haul.map(|it| it.check(shape.seconds, groups)).transpose()?;
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let since = Instant::now();
@@ -178,6 +206,9 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
     stretch(false)?;
     let mut failed_steps = None;
     let recording = run::run(&railways, groups, streams, |stage| {
+        if let Some(long_haul) = long_haul {
+            return long_haul.act(stage, groups, &railways[0]);
+        }
         if scenario == Scenario::OldSnapshot {
             return long_work::hold_snapshots(stage, &railways[0]);
         }
@@ -197,6 +228,7 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
     findings.extend(audit_logs(groups));
     if !args.any_speed {
         findings.extend(audit_service(scenario, &recording));
+        findings.extend(long_haul.into_iter().flat_map(|it| it.audit_speed(&recording, &railways)));
     }
     findings.extend(
         failed_steps

@@ -60,10 +60,7 @@ impl Scene<'_> {
     fn await_return(&self, members: &[MemberId]) -> Result<()> {
         let since = Instant::now();
         self.group().wait_online(members, RETURN_TIME_MAX)?;
-        let is_late = self.stage.now() > self.stage.seconds as f64;
-        let when = if is_late { ", once the load had ended" } else { "" };
-        let took = since.elapsed().as_secs_f64();
-        self.stage.begin_phase(format!("all online again after {took:.1} s{when}"));
+        self.stage.note_return(since);
         Ok(())
     }
 

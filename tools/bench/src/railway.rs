@@ -11,9 +11,12 @@ use interlock_dev::{Mode, set_locking};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinSet;
+use tokio_postgres::config::SslMode;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, NoTls};
+use tokio_postgres_rustls::MakeRustlsConnect;
 
+use crate::history::{self, History};
 use crate::schema;
 use crate::selling::Selling;
 
@@ -71,6 +74,9 @@ pub struct Railway {
     pub members: Vec<Config>,
     pub services: i32,
     pub ledger: Mutex<Ledger>,
+    /// The old bookings, in a scenario that has any.
+    pub history: Option<History>,
+    tls: Option<MakeRustlsConnect>,
     last_id: AtomicI64,
 }
 
@@ -103,14 +109,21 @@ impl Entries {
 }
 
 impl Railway {
-    pub fn new(urls: &[String], services: i32, options: Options) -> Result<Self> {
+    pub fn new(
+        urls: &[String],
+        services: i32,
+        options: Options,
+        history: Option<History>,
+        tls: Option<MakeRustlsConnect>,
+    ) -> Result<Self> {
         ensure!(!urls.is_empty(), "there is no URL to connect to");
         // An error names the URL by its place, because the URL holds a password.
         let parse = |(index, url): (usize, &String)| {
             url.parse().with_context(|| format!("URL {} is not valid", index + 1))
         };
         let members = urls.iter().enumerate().map(parse).collect::<Result<_>>()?;
-        let (ledger, last_id, second_writer_commits, is_optimistic, schema) = Default::default();
+        let last_id = history.as_ref().map_or(0, |it| it.last_id).into();
+        let (ledger, second_writer_commits, is_optimistic, schema) = Default::default();
         Ok(Self {
             options,
             second_writer_commits,
@@ -119,6 +132,8 @@ impl Railway {
             members,
             services,
             ledger,
+            history,
+            tls,
             last_id,
         })
     }
@@ -130,6 +145,10 @@ impl Railway {
     /// Every try takes a new id, so that the audit notices if an aborted one left a row.
     pub fn new_id(&self) -> i64 {
         self.last_id.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    pub fn newest_id(&self) -> i64 {
+        self.last_id.load(Ordering::Relaxed)
     }
 
     pub async fn connect(
@@ -152,6 +171,12 @@ impl Railway {
         config.options(format!(
             "{given} -c search_path={schema} {quiet} {mode} {consistency} {level}"
         ));
+        if let Some(tls) = self.tls.clone() {
+            config.ssl_mode(SslMode::Require);
+            let (client, connection) = aside(async move { config.connect(tls).await }).await?;
+            tokio::spawn(connection);
+            return Ok(client);
+        }
         let (client, connection) = aside(async move { config.connect(NoTls).await }).await?;
         tokio::spawn(connection);
         Ok(client)
@@ -167,6 +192,11 @@ impl Railway {
         let client = self.connect(0, true).await?;
         schema::replace(&client, name).await?;
         execute(&client, &self.options.workload.schema()).await?;
+        let mut filled = "fare, seat, seat_map".to_owned();
+        if self.history.is_some() {
+            execute(&client, history::SCHEMA).await?;
+            filled += ", booking, payment";
+        }
         if self.options.locking {
             execute(&client, &set_locking(true)).await?;
         }
@@ -178,7 +208,7 @@ impl Railway {
             let client = self.connect(member, true).await?;
             let second_writer_commits = client.query_one(SECOND_WRITER_COMMITS, &[]).await?.get(0);
             self.second_writer_commits.store(second_writer_commits, Ordering::Relaxed);
-            execute(&client, "VACUUM ANALYZE fare, seat, seat_map").await
+            execute(&client, &format!("VACUUM ANALYZE {filled}")).await
         }))
         .await?;
         Ok(())
@@ -193,12 +223,17 @@ impl Railway {
         let client = self.connect(0, true).await?;
         for first in firsts {
             let last = self.services.min(first + SERVICES_PER_CHUNK as i32 - 1);
+            let (booking, bookings) = match &self.history {
+                Some(history) => (history.first_booking(), History::bookings(*first..=last)),
+                None => ("NULL".into(), String::new()),
+            };
             let sql = format!(
                 "INSERT INTO fare SELECT service, class, (9000 + random() * 6000) / class
                      FROM generate_series({first}, {last}) service, generate_series(1, 2) class;
-                 INSERT INTO seat SELECT service, seat, CASE WHEN seat <= 100 THEN 1 ELSE 2 END, 0
+                 INSERT INTO seat SELECT service, seat, CASE WHEN seat <= 100 THEN 1 ELSE 2 END, 0, {booking}
                      FROM generate_series({first}, {last}) service,
-                          generate_series(1, {SEATS_PER_SERVICE}) seat ORDER BY 1, 2"
+                          generate_series(1, {SEATS_PER_SERVICE}) seat ORDER BY 1, 2;
+                 {bookings}"
             );
             execute(&client, &sql).await?;
         }

@@ -12,6 +12,9 @@ use crate::run::{Recording, StreamRecording};
 use crate::stage::Event;
 use crate::tally::Tally;
 
+/// The stretch over which a steady latency is judged.
+pub const WINDOW_SECONDS: u64 = 10;
+
 #[derive(Serialize)]
 pub struct Report {
     pub scenario: String,
@@ -37,6 +40,7 @@ pub struct StreamReport {
     pub clients: usize,
     pub offered_per_s: Option<f64>,
     pub total: Figures,
+    pub p99_ms_by_ten_seconds: Vec<Option<f64>>,
     /// For each tenth of a second of the run.
     pub commits_by_tenth: Vec<u64>,
     pub commits_by_member: Vec<u64>,
@@ -65,6 +69,12 @@ pub struct Figures {
 }
 
 impl Figures {
+    /// Returns the 99th percentile of each window of the run. One in which nothing ended has none.
+    pub fn p99_ms_by_window(recording: &StreamRecording) -> Vec<Option<f64>> {
+        let windows = recording.tallies.chunks(WINDOW_SECONDS as usize);
+        windows.map(|tallies| Tally::sum(tallies).latency_ms(0.99)).collect()
+    }
+
     /// None if the stream did not run during `seconds`.
     pub fn of(recording: &StreamRecording, seconds: &Range<u64>) -> Option<Self> {
         let own = &recording.stream.seconds;
@@ -137,6 +147,7 @@ impl StreamReport {
             clients: stream.clients,
             offered_per_s: stream.rate,
             total: Figures::of(recording, &(0..seconds))?,
+            p99_ms_by_ten_seconds: Figures::p99_ms_by_window(recording),
             commits_by_tenth: readings.commits_by_tenth.clone(),
             commits_by_member: (0..members).map(by_member).collect(),
             commits_by_client: by_client.clone().min().zip(by_client.max()),
@@ -169,6 +180,11 @@ impl fmt::Display for Report {
         for stream in &self.streams {
             let by_member: Vec<_> = stream.commits_by_member.iter().map(|&n| grouped(n)).collect();
             write!(f, "{}: by member {}", stream.name, by_member.join(" | "))?;
+            if let Some(worst) =
+                stream.p99_ms_by_ten_seconds.iter().flatten().copied().reduce(f64::max)
+            {
+                write!(f, "; p99 {worst:.1} ms in the worst ten seconds")?;
+            }
             match stream.commits_by_client {
                 Some((least, most)) => {
                     writeln!(f, "; by client {} to {}", grouped(least), grouped(most))?

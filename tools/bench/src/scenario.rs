@@ -5,6 +5,7 @@ use clap::ValueEnum;
 use interlock_dev::{DevGroup, Rig};
 
 use crate::faults;
+use crate::history::IDS_PER_BATCH;
 use crate::stage::Stage;
 use crate::stream::Stream;
 use crate::workload::Workload;
@@ -67,6 +68,8 @@ pub enum Scenario {
     Enquiries,
     /// How fast a member applies a backlog
     Backlog,
+    /// Sales on large data while old bookings are deleted, with a member down for an hour and then returning
+    LongHaul,
     /// Dozens of groups take sales, with random faults in several at once
     ManyGroups,
 }
@@ -99,6 +102,7 @@ impl Scenario {
         match self {
             Self::Demo => 15,
             Self::Rejoin => 180,
+            Self::LongHaul => 4800,
             // These end with their work.
             Self::LongWork | Self::HotBesideLongWork => 86_400,
             Self::Wipe | Self::SlowMember | Self::SlowLeader | Self::SlowMajority => 90,
@@ -134,6 +138,7 @@ impl Scenario {
                 HOT_CLIENTS_PER_MEMBER * members
             }
             Self::ManyGroups => 2 * members,
+            Self::LongHaul => 600,
             _ => 200,
         }
     }
@@ -147,6 +152,7 @@ impl Scenario {
             Self::Hot | Self::HotSale => Pace::Fixed(HOT_RATE_PER_MEMBER * members as f64),
             Self::HotInteractive => Pace::Fixed(HOT_INTERACTIVE_RATE),
             Self::ManyGroups => Pace::Fixed(200.0),
+            Self::LongHaul => Pace::Fixed(30_000.0),
             Self::Enquiries => Pace::OfPeak(0.2),
             _ => Pace::OfPeak(0.5),
         }
@@ -210,6 +216,11 @@ impl Scenario {
                 whole("pulses", Workload::Pulse, 1, Some(100.0)),
                 Stream::new("staleness", Workload::Staleness, members, Some(100.0), 1..seconds),
             ],
+            Self::LongHaul => {
+                // Half as many again as sales call for, since their retries use up ids too.
+                let rate = times(1.5 / IDS_PER_BATCH as f64);
+                vec![sales, whole("deletions", Workload::Deletion, clients.div_ceil(30), rate)]
+            }
             _ => vec![sales],
         }
     }
@@ -228,9 +239,9 @@ impl Scenario {
         self.pauses_its_load() || matches!(self, Self::Overload | Self::SlowMajority)
     }
 
-    /// Whether it does things to members, which takes a group of `interlock dev`.
+    /// Whether it does things to members. Except in a long haul, that takes a group of `interlock dev`.
     pub fn has_faults(self) -> bool {
-        self.fault().is_some()
+        self == Self::LongHaul || self.fault().is_some()
     }
 
     /// Plays the scenario's part while the load runs.

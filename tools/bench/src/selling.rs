@@ -1,11 +1,12 @@
 //! The ways to sell, each with its tables, its transaction and its audit.
 //!
-//! All but the first two are contended, and are written as for PostgreSQL at READ COMMITTED. Each
+//! All but the first three are contended, and are written as for PostgreSQL at READ COMMITTED. Each
 //! also takes tickets back, so that it can run for ever.
 
 use clap::ValueEnum;
 use tokio_postgres::Error;
 
+use crate::orm;
 use crate::railway::Effect;
 use crate::workload::{ADD_BOOKING, POPULAR_SERVICES, SET_SEAT, Till, Wish};
 
@@ -21,6 +22,8 @@ pub enum Selling {
     Seat,
     /// The same sale, in two round trips
     TwoRoundTrips,
+    /// The same sale as an ORM sends it, with generated keys, foreign keys and unnamed statements
+    Orm,
     /// The first free seat of one of ten services, found with SKIP LOCKED
     FirstFree,
     /// Some legs of one of a thousand seats, under an exclusion constraint
@@ -62,6 +65,12 @@ const TICKETS_PAID: Check = (
          ON p.booking = t.id
      WHERE paid IS DISTINCT FROM coalesce(t.pence, 0)",
 );
+const TICKETS_AGREE: Check = (
+    "tickets and bookings agree",
+    "SELECT count(*) FROM ticket t FULL JOIN (SELECT * FROM booking WHERE NOT refunded) b
+         ON (b.id, b.service, b.seat) = (t.booking, t.service, t.seat)
+     WHERE b.id IS NULL OR t.booking IS NULL",
+);
 const LEGS_SOLD_ONCE: Check = (
     "no leg of a seat is sold twice",
     "SELECT count(*) FROM (
@@ -98,6 +107,7 @@ impl Selling {
     pub fn schema(self) -> String {
         match self {
             Self::Seat | Self::TwoRoundTrips | Self::FirstFree => String::new(),
+            Self::Orm => orm::SCHEMA.into(),
             Self::Legs => format!(
                 "{TICKETS} CREATE EXTENSION IF NOT EXISTS btree_gist;
                  ALTER TABLE ticket ADD EXCLUDE USING gist (service WITH =, seat WITH =, legs WITH &&)"
@@ -120,7 +130,7 @@ impl Selling {
     pub fn tables(self) -> &'static [&'static str] {
         match self {
             Self::Seat | Self::TwoRoundTrips | Self::FirstFree => &[],
-            Self::Legs | Self::Advisory => &["ticket"],
+            Self::Orm | Self::Legs | Self::Advisory => &["ticket"],
             Self::Accounts => &["account", "posting"],
             Self::Quota => &["ticket", "quota"],
         }
@@ -130,6 +140,7 @@ impl Selling {
         let of_seats = vec![SEATS_SOLD_ONCE, SEATS_AGREE, BOOKINGS_PAID];
         match self {
             Self::Seat | Self::TwoRoundTrips | Self::FirstFree => of_seats,
+            Self::Orm => [of_seats, vec![TICKETS_AGREE]].concat(),
             Self::Accounts => [of_seats, vec![ACCOUNTS_BALANCE, PAYMENTS_POSTED]].concat(),
             Self::Legs | Self::Advisory => vec![LEGS_SOLD_ONCE, TICKETS_PAID],
             Self::Quota => vec![QUOTAS_HOLD, QUOTAS_COUNT, TICKETS_PAID],
@@ -171,6 +182,7 @@ impl Till {
         self.begin().await?;
         match how {
             Selling::Seat | Selling::TwoRoundTrips => drop(self.sell_seat(wish, id).await?),
+            Selling::Orm => orm::sell(&self.client, wish, id).await?,
             Selling::FirstFree => self.sell_first_free(wish, id).await?,
             Selling::Legs => self.sell_legs(&wish.among(POPULAR_SERVICES), id).await?,
             Selling::Accounts => {

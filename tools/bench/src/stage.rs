@@ -40,6 +40,14 @@ impl Stage {
         self.record(text.into(), true);
     }
 
+    /// Begins the phase in which the members that were started at `since` are back.
+    pub fn note_return(&self, since: Instant) {
+        let is_late = self.now() > self.seconds as f64;
+        let when = if is_late { ", once the load had ended" } else { "" };
+        let took = since.elapsed().as_secs_f64();
+        self.begin_phase(format!("all online again after {took:.1} s{when}"));
+    }
+
     /// Changes the name of the phase that began last.
     pub fn rename_phase(&self, rename: impl FnOnce(&str) -> String) {
         if let Some(phase) = self.events.lock().iter_mut().rfind(|event| event.begins_phase) {

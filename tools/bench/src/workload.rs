@@ -15,6 +15,10 @@ const POPULAR_SHARE: f64 = 0.1;
 pub const POPULAR_SERVICES: i32 = 2;
 const CUSTOMERS: i64 = 10_000_000;
 
+/// In a long haul, half of the other buyers want the first eighth of the services, and a fifth of
+/// them the last half.
+const UNEVENNESS: i32 = 3;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Workload {
     /// Sells or refunds, in the way that was chosen for the run.
@@ -27,6 +31,8 @@ pub enum Workload {
     HotSale,
     /// Changes the supplement of all the popular seats.
     Reprice,
+    /// Deletes a batch of old bookings.
+    Deletion,
     /// Asks whether a seat is free, and its price.
     Enquiry,
     SynchronizedEnquiry,
@@ -65,10 +71,13 @@ pub struct Wish {
 }
 
 impl Wish {
-    pub fn draw(random: &mut SmallRng, services: i32) -> Self {
+    pub fn draw(random: &mut SmallRng, railway: &Railway) -> Self {
+        let services = railway.services;
         let among = if random.random_bool(POPULAR_SHARE) { POPULAR_SERVICES } else { services };
+        let place =
+            random.random::<f64>().powi(if railway.history.is_some() { UNEVENNESS } else { 1 });
         Self {
-            service: random.random_range(1..=among.min(services)),
+            service: 1 + (place * f64::from(among.min(services))) as i32,
             seat: random.random_range(1..=SEATS_PER_SERVICE),
             customer: random.random_range(1..=CUSTOMERS),
         }
@@ -86,7 +95,7 @@ impl Wish {
 
 /// A connection with its prepared statements.
 pub struct Till {
-    client: Client,
+    pub client: Client,
     prepared: Vec<(&'static str, Statement)>,
     find_seat: &'static str,
     /// Set once the current try has sent its commit.
@@ -145,6 +154,10 @@ impl Till {
             Workload::Staleness => {
                 let micros: i64 = self.row(READ_PULSE, &[]).await?.get(0);
                 return Ok(Some(start + Duration::from_micros(micros as u64)));
+            }
+            Workload::Deletion => {
+                let history = railway.history.as_ref().expect("its scenario loads one");
+                history.delete_oldest(self, railway.newest_id()).await?;
             }
             Workload::Idle => {}
         }
@@ -268,6 +281,16 @@ impl Till {
         self.client.query_opt(&statement, parameters).await
     }
 
+    /// Returns the first column of each row.
+    pub async fn ids(
+        &mut self,
+        sql: &'static str,
+        parameters: Parameters<'_>,
+    ) -> Result<Vec<i64>, Error> {
+        let statement = self.prepare(sql).await?;
+        Ok(self.client.query(&statement, parameters).await?.iter().map(|row| row.get(0)).collect())
+    }
+
     async fn prepare(&mut self, sql: &'static str) -> Result<Statement, Error> {
         if let Some((_, statement)) = self.prepared.iter().find(|(known, _)| *known == sql) {
             return Ok(statement.clone());
@@ -282,6 +305,6 @@ impl Till {
     }
 }
 
-fn reference(payment: i64) -> String {
+pub fn reference(payment: i64) -> String {
     format!("PAY-{payment:016x}-{:08x}", rand::random::<u32>())
 }
