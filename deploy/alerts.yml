@@ -76,6 +76,16 @@ groups:
           summary: The disk of {{ $labels.instance }} will be full within four hours
           description: All members store the same data, so the others may be close behind.
 
+      - alert: InterlockHasNoCapacityToSpare
+        expr: avg_over_time(max by (job) (interlock_utilization_without_one)[2m:15s]) > 1
+        for: 3m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.job }} could not lose a member and hold its load"
+          description: >-
+            The others would need {{ $value | humanizePercentage }} of their capacity. Restart none of
+            them; add cores or members, or bring back one that is away.
+
       - alert: InterlockMemberDown
         expr: up{job=~"interlock.*"} == 0
         for: 5m

@@ -8,6 +8,7 @@
 
 pub mod admin;
 mod can_stop;
+mod capacity;
 mod certificates;
 mod check;
 pub mod config;
@@ -41,6 +42,7 @@ mod tripwires;
 mod wiring;
 
 pub use can_stop::stop_hazard;
+pub use capacity::Capacity;
 pub use certificates::Expiries;
 pub use check::{CheckReport, Difference};
 pub use config::Config;

@@ -17,7 +17,7 @@ use crate::error::{Error, Result, failed};
 use crate::peer_rpc::{self, Request};
 use crate::postgres::Postgres;
 use crate::transfer::Donations;
-use crate::{Config, Expiries, Listing, Stall, StallCause, State, Status, Transfer};
+use crate::{Capacity, Config, Expiries, Listing, Stall, StallCause, State, Status, Transfer};
 
 /// Within the time that a client gives its own member.
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -53,6 +53,7 @@ struct Parts {
     failures: u64,
     stall: Option<Stall>,
     stalls: u64,
+    capacity: Capacity,
     /// Rehearsed faults, which outlast the part that they were given to.
     apply_rate: u64,
     blocked: Vec<MemberId>,
@@ -175,6 +176,10 @@ impl Member {
         parts.stall = stall;
     }
 
+    pub fn show_capacity(&self, capacity: Capacity) {
+        self.parts.lock().capacity = capacity;
+    }
+
     pub fn show_transfer(&self, transfer: Transfer) {
         self.parts.lock().transfer = Some(transfer);
     }
@@ -203,6 +208,7 @@ impl Member {
             .into_iter()
             .chain(cuts)
             .chain(group.shortage())
+            .chain(parts.capacity.warning())
             .collect();
         Status {
             id: self.config.id,
@@ -229,6 +235,7 @@ impl Member {
             donating_to: self.donations.recipient(),
             failures: parts.failures,
             disk_free_bytes: self.dir.free_bytes(),
+            capacity: parts.capacity,
             certificates_expire: expiries,
             log: parts.peer.as_ref().map(Peer::log_figures).unwrap_or_default(),
             replication,

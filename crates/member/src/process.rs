@@ -88,6 +88,7 @@ async fn run_until_signalled(config: Config, restart: &Restart) -> Result<Ended>
     let member = Arc::new(Member::new(config, dir, postgres, gateway, expiries));
     tokio::spawn(http::serve(member.clone(), listener, token));
     tokio::spawn(crate::stall::watch(member.clone()));
+    tokio::spawn(crate::capacity::watch(member.clone()));
     tokio::spawn(certificates::keep_warning(member.clone()));
     tokio::spawn(reload_on(hang_up, member.clone()));
 

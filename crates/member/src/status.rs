@@ -43,6 +43,8 @@ pub struct Status {
     /// How often something local has stopped it serving since its process started.
     pub failures: u64,
     pub disk_free_bytes: u64,
+    #[serde(default)]
+    pub capacity: crate::Capacity,
     pub certificates_expire: crate::Expiries,
     pub log: interlock_peer::LogFigures,
     /// Absent while PostgreSQL is down.

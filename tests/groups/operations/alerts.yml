@@ -172,6 +172,19 @@ tests:
         exp_samples:
           - { labels: '{alertname="InterlockDiskFilling"}', value: 1 }
 
+  - name: A burst passes, and then the load outgrows the group while its leader changes
+    interval: 1m
+    input_series:
+      - { series: 'interlock_utilization_without_one{job="interlock",instance="a"}', values: '0.6x2 1.4 0.6x5 1.2x2 0x9' }
+      - { series: 'interlock_utilization_without_one{job="interlock",instance="b"}', values: '0x12 1.2x9' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 7m
+      - expr: *firing
+        eval_time: 16m
+        exp_samples:
+          - { labels: '{alertname="InterlockHasNoCapacityToSpare"}', value: 1 }
+
   - name: A member does not answer
     interval: 1m
     input_series:

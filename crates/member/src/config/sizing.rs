@@ -24,6 +24,7 @@ const MEMORY_MIN: Size = Size::megabytes(420);
 #[derive(Clone, Debug)]
 pub(crate) struct Sizing {
     pub memory: Size,
+    pub cores: usize,
     pub loops: usize,
     /// A core for each loop and its backends, or none.
     pub loop_cores: Vec<usize>,
@@ -68,6 +69,7 @@ impl Sizing {
         });
         Self {
             memory: machine.memory.unwrap_or_else(machine_memory),
+            cores,
             loops,
             loop_cores,
             real_time_cores: own,

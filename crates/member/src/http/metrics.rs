@@ -42,6 +42,14 @@ fn member(page: &mut Page, status: &Status) {
     page.one("voters", "Members that vote.", status.voters.len());
     page.one("failures_total", "Local failures that stopped it serving.", status.failures);
     page.one("disk_free_bytes", "Room left under its data directory.", status.disk_free_bytes);
+    page.one("utilization", "The share of its capacity that it uses.", status.capacity.utilization);
+    let help =
+        "What the others would use if the group lost a member. It is 0 except on the leader.";
+    page.one(
+        "utilization_without_one",
+        help,
+        status.capacity.utilization_without_one.unwrap_or(0.0),
+    );
     page.one("log_bytes", "The size of its log on disk.", status.log.size_bytes);
     page.one(
         "log_retention_bytes",

@@ -1,0 +1,66 @@
+//! Measures how much processor time a member and its PostgreSQL use, and how much is left idle.
+
+use std::time::Instant;
+
+use nix::sched::sched_getaffinity;
+use nix::unistd::getpid;
+use procfs::process::{Process, all_processes};
+use procfs::{CurrentSI, KernelStats, ProcResult};
+
+use crate::config::Sizing;
+
+/// The kernel's counts at one moment.
+pub struct Times {
+    at: Instant,
+    own_ticks: u64,
+    /// For each core of the machine.
+    idle_ticks: Vec<u64>,
+}
+
+/// Averages between two moments.
+#[derive(Clone, Copy)]
+pub struct Usage {
+    pub own_cores: f64,
+    /// Among those that the member may run on.
+    pub idle_cores: f64,
+    /// How busy the cores are to which loops are pinned, from 0 to 1.
+    pub of_loop_cores: f64,
+}
+
+impl Times {
+    /// It reads a file for each process of the machine, so call it in the background.
+    pub fn read(postmaster: Option<u32>) -> ProcResult<Self> {
+        let is_postmaster = |pid: i32| Some(pid.cast_unsigned()) == postmaster;
+        let processes = all_processes()?.filter_map(|it| it.ok()?.stat().ok());
+        // The time of a backend that has exited is counted for its parent.
+        let postgres_ticks: u64 = processes
+            .filter(|it| is_postmaster(it.pid) || is_postmaster(it.ppid))
+            .map(|it| it.utime + it.stime + (it.cutime + it.cstime).cast_unsigned())
+            .sum();
+        let member = Process::myself()?.stat()?;
+        let cores = KernelStats::current()?.cpu_time;
+        Ok(Self {
+            at: Instant::now(),
+            own_ticks: member.utime + member.stime + postgres_ticks,
+            idle_ticks: cores.iter().map(|it| it.idle + it.iowait.unwrap_or(0)).collect(),
+        })
+    }
+
+    pub fn since(&self, before: &Self, sizing: &Sizing) -> Usage {
+        let ticks = (self.at - before.at).as_secs_f64() * procfs::ticks_per_second() as f64;
+        let cores = |now: u64, before: u64| now.saturating_sub(before) as f64 / ticks;
+        let idle_among = |is_counted: &dyn Fn(usize) -> bool| -> f64 {
+            let all = self.idle_ticks.iter().zip(&before.idle_ticks).enumerate();
+            all.filter(|it| is_counted(it.0)).map(|(_, (&now, &before))| cores(now, before)).sum()
+        };
+        let allowed = sched_getaffinity(getpid()).unwrap_or_default();
+        let own_cores = cores(self.own_ticks, before.own_ticks);
+        let loop_cores = sizing.loop_cores.len() as f64;
+        let busy_loop_cores = loop_cores - idle_among(&|core| sizing.loop_cores.contains(&core));
+        Usage {
+            own_cores,
+            idle_cores: idle_among(&|core| allowed.is_set(core) == Ok(true)),
+            of_loop_cores: busy_loop_cores.min(own_cores) / loop_cores.max(1.0),
+        }
+    }
+}
