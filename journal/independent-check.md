@@ -841,3 +841,39 @@ In seed 29 one waited 0.9 s, after a restart of all, and lost over a sequence th
 | A new test in `lock_keys` repeats a case whose write fails. | Strict about the `COMMIT`. It would pass if nearly every write failed, so the loop should go with [that bug](bugs/writer-loses-to-an-earlier-lock.md). |
 
 **Not run:** the recorder's 17 standard runs, and so none that is only optimistic or has locking on; real disks; and any build with all those mends together.
+
+## A second check, at `eb2996e4`
+
+By another who wrote none of it, nor the recorder's changes. The runs had four cores of a very busy machine, with two groups at once.
+
+### Is the recorder as strict as it was?
+
+**Not for optimistic transactions.** The record of standard seed 1 passes, and has 63 violations once the four relaxations above are undone.
+
+| Relaxation | Violations without it | Verdict |
+|---|--:|---|
+| An optimistic transaction may catch PostgreSQL's own `40001`. | 40 | **Weaker.** It follows from the decision that such a transaction is REPEATABLE READ. The recorder takes the product's word for whose error it is. It is stricter for one that asks for that level. |
+| A place may be taken twice. | 23 | **Weaker,** by the same decision. It excuses every optimistic taker that overlaps the second connection's work. One whose first query waits for the row repeats a number; on `de37ec2` and in the default mode it does not. The changelog warned only of a wait after the first query, and was corrected. |
+| With `auto`, only the first snapshot must be current. | 0 | As strict, by reading. It applies only in the default mode, which is new. |
+| An outcome may be `unknown` after an `accept-copy`. | 0, but the run had none | **Weaker,** as the amended D18 is. It cannot excuse a stored commit or a wrong answer. |
+
+A fifth was not listed: D34 does not judge a transaction of the default mode that reads or raises a meter step by step without locking it first. Promise 2 calls for that `40001`. No doctored history tests the edge of any of the four.
+
+### Changed tests
+
+These were read, and not run again.
+
+| Test | Verdict |
+|---|---|
+| `a_concurrent_index_waits_for_open_writers_and_stops_nobody` | **Weaker.** It saw both members wait, and now sees one waiter. Its late writer on the builder's own member has gone. By hand, that writer commits and the build fails, which is right. |
+| `renaming_an_index_aborts_writers_only_if_they_name_it`, `entries_in_flight_never_reach_another_index_of_the_same_name`, `a_row_in_flight_on_which_a_replaced_function_fails_does_not_commit`, `an_open_job_turns_away_writers_of_a_type_that_it_has_locked` | As strict. They lose their table locks to reach the same assertions. `ddl::bystanders` has no replaced function; by hand, that change waits for the writer. |
+| `a_holder_whose_locks_nobody_has_used_waits_out_a_fence` | As strict about the commit. It no longer demands that the holder lets go, since it now keeps its locks. |
+| `a_table_is_written_on_every_member_while_its_unique_index_is_built` | As strict. It is still optimistic only. |
+| `jobs::open_job` | As strict. It turns the gateway's retries off, so its callers do not test those. |
+| `a_fault_excuses_a_failed_commit_while_it_lasts_and_a_lock_of_its_table_never` | Stricter. As before, `interlock verify` does not judge a schema change's own `COMMIT`. |
+| `a_lock_that_came_and_went_before_a_write_does_not_fail_its_commit` | **Weaker** than the open test that it follows, whose write had to succeed. It would pass if every write got `40001`. |
+
+### The limit of `16174067`
+
+**Refuted: it could sell a seat twice.** Two overlapping sales both ran `UPDATE trip SET n = n`. If the table got another name or primary key between those updates, both committed, against promise 2.
+That was so only in the default mode; `de37ec2` gave `40001`. PostgreSQL allows it at READ COMMITTED, but not at REPEATABLE READ, as the argument had said.
