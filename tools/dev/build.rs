@@ -1,14 +1,16 @@
-//! Compiles the library that is preloaded into members whose disks are rigged.
+//! Compiles the libraries that are preloaded into members whose disks or clocks are rigged.
 
 use std::env;
 use std::path::Path;
 
-const SOURCE: &str = "src/rig/disk.c";
-
 fn main() {
-    println!("cargo::rerun-if-changed={SOURCE}");
-    let library = Path::new(&env::var_os("OUT_DIR").expect("cargo sets OUT_DIR")).join("disk.so");
-    let mut compiler = cc::Build::new().debug(false).get_compiler().to_command();
-    let status = compiler.args(["-shared", SOURCE, "-ldl", "-o"]).arg(library).status();
-    assert!(status.is_ok_and(|status| status.success()), "could not compile {SOURCE}");
+    let out_dir = env::var_os("OUT_DIR").expect("cargo sets OUT_DIR");
+    for name in ["clock", "disk"] {
+        let source = format!("src/rig/{name}.c");
+        println!("cargo::rerun-if-changed={source}");
+        let library = Path::new(&out_dir).join(format!("{name}.so"));
+        let mut compiler = cc::Build::new().debug(false).get_compiler().to_command();
+        let status = compiler.args(["-shared", &source, "-ldl", "-o"]).arg(library).status();
+        assert!(status.is_ok_and(|status| status.success()), "could not compile {source}");
+    }
 }

@@ -33,6 +33,7 @@ pub extern "C-unwind" fn _PG_init() {
     }
     settings::define();
     pg::deputy::define();
+    pg::pulse::start();
     apply::fault_injection::define();
     session::define();
     settings::protect_builtins();

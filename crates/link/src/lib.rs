@@ -55,6 +55,9 @@ pub const SYSTEM_ROLE: &str = "interlock_system";
 /// applier writes its position at the start of that file, as eight bytes with the lowest first.
 pub const COMMITTING_VARIABLE: &str = "INTERLOCK_COMMITTING";
 
+/// In PostgreSQL's environment: the descriptor of an empty file, whose time the postmaster keeps current.
+pub const PULSE_VARIABLE: &str = "INTERLOCK_PULSE";
+
 /// In a backend's startup packet: the OID, as an `i32`, of the role that its user name must mean.
 pub const LOGIN_ROLE_SETTING: &str = "interlock.login_role";
 

@@ -7,7 +7,8 @@
 //! log/          the group's log, or a link to it if `log_dir` is set
 //! receipt       how far the log has been written
 //! generations   the highest that is known of each member
-//! heartbeat inventory   when PostgreSQL last ran, and on which files; see `inventory.rs`
+//! heartbeat pulse         when PostgreSQL last ran; see `inventory.rs`
+//! inventory times-ahead   on which files
 //! extents       how far each file reached at PostgreSQL's last checkpoint
 //! certifier/    the replicator's checkpoint
 //! lib/ etc/     the extension and PostgreSQL's settings, written at each start

@@ -3,6 +3,9 @@
 //!
 //! A tool leaves a file one of two times. One is the present, which is after the last *heartbeat*.
 //! The other is that of its source, which is before the time in the last *inventory*.
+//!
+//! The member's process writes both. PostgreSQL may go on while that stands still, so the postmaster
+//! shows by a *pulse* of its own how long it has run.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
@@ -25,6 +28,7 @@ use crate::emptied::Emptied;
 use crate::error::{Context, Result};
 use crate::floors::Auditor;
 use crate::landmarks::{Landmarks, number_of};
+use crate::postgres::temporary_files::is_temporary;
 use crate::postgres::wal::{self, CONTROL_FILE, Control};
 use crate::provenance::{birth, is_touched, mtime};
 use crate::tripwires::Tripwires;
@@ -32,6 +36,10 @@ use crate::{extents, files};
 
 const HEARTBEAT: &str = "heartbeat";
 const INVENTORY: &str = "inventory";
+const PULSE: &str = "pulse";
+
+/// An inventory of the files whose times lay ahead of the clock when that was last set back.
+const TIMES_AHEAD: &str = "times-ahead";
 
 /// What PostgreSQL takes on trust. Its WAL and its control file have checksums of their own.
 const WATCHED: [&str; 4] = ["base", "global", "pg_xact", "pg_multixact"];
@@ -39,7 +47,7 @@ const WATCHED: [&str; 4] = ["base", "global", "pg_xact", "pg_multixact"];
 const BEAT_EVERY: Duration = Duration::from_millis(100);
 const INVENTORY_EVERY_MIN: Duration = Duration::from_secs(1);
 
-/// How long PostgreSQL may have gone on after the last heartbeat. Within that, a file's pages decide.
+/// How long PostgreSQL may have gone on after the last heartbeat or pulse. Within that, a file's pages decide.
 const SLACK_NANOS: i64 = 2_000_000_000;
 
 /// A power cut may keep a file's time, and lose the heartbeats of this long.
@@ -87,8 +95,8 @@ impl Inventory {
         fs::rename(draft, root.join(INVENTORY))
     }
 
-    fn load(root: &Path) -> Option<Self> {
-        codec::decode(&fs::read(root.join(INVENTORY)).ok()?).ok()
+    fn load(root: &Path, name: &str) -> Option<Self> {
+        codec::decode(&fs::read(root.join(name)).ok()?).ok()
     }
 }
 
@@ -99,7 +107,7 @@ pub fn take(root: &Path) {
 
 /// A file that a tool has put back since the last inventory.
 pub fn put_back(root: &Path) -> Option<PathBuf> {
-    Inventory::take(root).ok()?.put_back_since(&Inventory::load(root)?, root)
+    Inventory::take(root).ok()?.put_back_since(&Inventory::load(root, INVENTORY)?, root)
 }
 
 /// Names this boot of the machine, and this mounting of the file system that holds `path`.
@@ -148,7 +156,7 @@ impl Shared {
     /// A heartbeat would excuse a file that was written before it. It waits only briefly for an inventory.
     fn beat(&self) -> io::Result<()> {
         let tripped = self.tripwires.try_lock_for(BEAT_EVERY).and_then(|mut it| it.check().ok()?);
-        if self.report(tripped) { Ok(()) } else { beat(&self.root) }
+        if self.report(tripped) { Ok(()) } else { beat(&self.root).map(drop) }
     }
 }
 
@@ -284,19 +292,47 @@ fn repeat(
 
 /// Says that whatever has been written to the database so far is this member's own.
 pub fn beat_durably(root: &Path) -> Result<()> {
-    beat(root).on("write the heartbeat in", root)?;
+    let noted = beat(root).and_then(|now| note_times_ahead(root, now));
+    noted.on("write the heartbeat in", root)?;
     files::sync(&root.join(HEARTBEAT))
 }
 
-/// Truncating takes its time from the clock that stamps the database's files, which may be a server's.
-fn beat(root: &Path) -> io::Result<()> {
-    File::create(root.join(HEARTBEAT)).map(drop)
+/// Writes a heartbeat, and returns its time. It follows a clock that was set back only once the files
+/// that the last one answered for are noted.
+fn beat(root: &Path) -> io::Result<i64> {
+    let path = root.join(HEARTBEAT);
+    let last = fs::metadata(&path).ok();
+    // Truncating takes its time from the clock that stamps the database's files, which may be a server's.
+    let heartbeat = File::create(&path)?;
+    let now = mtime(&heartbeat.metadata()?);
+    if let Some(last) = last.filter(|last| now < mtime(last)) {
+        heartbeat.set_modified(last.modified()?)?;
+        note_times_ahead(root, now)?;
+        File::create(&path)?;
+    }
+    Ok(now)
+}
+
+/// Notes the files whose times lie after `now`, if there are any, and flushes that.
+fn note_times_ahead(root: &Path, now: i64) -> io::Result<()> {
+    let times = watched(&root.join(PG))?.into_iter().map(|(path, file)| (path, mtime(&file)));
+    let ahead = Inventory { mtimes: times.filter(|it| it.1 > now).collect(), ..<_>::default() };
+    if ahead.mtimes.is_empty() {
+        return Ok(());
+    }
+    files::replace(&root.join(TIMES_AHEAD), &codec::encode(&ahead)).map_err(io::Error::other)
+}
+
+/// Opens the file whose time the postmaster is to keep current.
+pub fn open_pulse(root: &Path) -> Result<File> {
+    let path = root.join(PULSE);
+    File::create(&path).on("create", &path)
 }
 
 /// Whether every file is as new as it was after PostgreSQL's last checkpoint. If so, a tool that has
 /// touched the files, as `chown` and `chmod` do, has put back none that the WAL would not mend.
 pub fn is_none_older(root: &Path) -> Result<bool> {
-    let Some(then) = Inventory::load(root) else { return Ok(false) };
+    let Some(then) = Inventory::load(root, INVENTORY) else { return Ok(false) };
     let Ok(now) = Inventory::take(root) else { return Ok(false) };
     let path = root.join(INVENTORY);
     // A file that is gone was deleted since, which made its directory newer.
@@ -314,18 +350,21 @@ pub fn is_none_older(root: &Path) -> Result<bool> {
 /// A file that something has written since PostgreSQL ended. If it `was_shut_down`, the last
 /// heartbeat came after that.
 pub fn written_since(root: &Path, was_shut_down: bool) -> Result<Option<PathBuf>> {
-    let Ok(alive) = fs::metadata(root.join(HEARTBEAT)).map(|it| mtime(&it)) else {
+    let Some((alive, seen)) = time_of(root, HEARTBEAT).zip(last_seen(root)) else {
         return Ok(None);
     };
-    let ended = (alive + SLACK_NANOS).max(boot_time().min(alive + UNFLUSHED_NANOS));
-    let (database, inventory) = (root.join(PG), Inventory::load(root).unwrap_or_default());
+    let known = [INVENTORY, TIMES_AHEAD].map(|it| Inventory::load(root, it).unwrap_or_default());
+    let (mount_then, mount) = (&known[0].mount, mount(root).on("look at", root)?);
+    let has_rebooted = !mount_then.0.is_empty() && mount_then.0 != mount.0;
+    let ended = latest_end(seen, boot_time(), has_rebooted);
+    let database = root.join(PG);
     // A power cut can keep a file's time and lose its pages, which then show nothing.
-    let has_kept_pages = inventory.mount == mount(root).on("look at", root)?;
+    let has_kept_pages = *mount_then == mount;
     let control = Control::read(&database).filter(|_| has_kept_pages);
     for (path, file) in watched(&database).on("read", &database)? {
-        // The inventory knows a time that lies ahead only because the clock was set back.
+        // An inventory knows a time that lies ahead only because the clock was set back.
         let time = mtime(&file);
-        if time <= alive || inventory.mtimes.get(&path) == Some(&time) {
+        if time <= alive || known.iter().any(|it| it.mtimes.get(&path) == Some(&time)) {
             continue;
         }
         let is_own = !was_shut_down
@@ -342,6 +381,27 @@ pub fn written_since(root: &Path, was_shut_down: bool) -> Result<Option<PathBuf>
         }
     }
     Ok(None)
+}
+
+/// Whether `time` lies after PostgreSQL's end, as one may from before the clock was set back.
+pub fn is_ahead(root: &Path, time: i64) -> bool {
+    last_seen(root).is_some_and(|seen| time > seen + SLACK_NANOS)
+}
+
+/// When PostgreSQL was last known to run.
+fn last_seen(root: &Path) -> Option<i64> {
+    time_of(root, HEARTBEAT).max(time_of(root, PULSE))
+}
+
+fn time_of(root: &Path, name: &str) -> Option<i64> {
+    fs::metadata(root.join(name)).ok().map(|it| mtime(&it))
+}
+
+/// The latest that a PostgreSQL may have written, which was last `seen` running.
+fn latest_end(seen: i64, booted: i64, has_rebooted: bool) -> i64 {
+    // A clock that has lost time with its power says nothing of when the machine came back.
+    let booted = if has_rebooted && booted < seen { i64::MAX } else { booted };
+    booted.clamp(seen + SLACK_NANOS, seen + UNFLUSHED_NANOS)
 }
 
 /// Whether PostgreSQL could have written to this file after its last checkpoint. That writes only
@@ -381,7 +441,7 @@ pub fn watched(database: &Path) -> io::Result<BTreeMap<PathBuf, Metadata>> {
             found.insert(name.clone(), metadata);
             Ok(())
         };
-        if name != Path::new(CONTROL_FILE) && !name.ends_with("pgsql_tmp") {
+        if name != Path::new(CONTROL_FILE) && !is_temporary(&name) {
             note().or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) })?;
         }
     }
@@ -393,6 +453,19 @@ fn boot_time() -> i64 {
     let text = fs::read_to_string("/proc/uptime").unwrap_or_default();
     let seconds = text.split(' ').next().and_then(|it| it.parse::<f64>().ok());
     seconds.map_or(0, |seconds| ((now.as_secs_f64() - seconds) * 1e9) as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_power_cut_may_have_lost_heartbeats_whatever_the_clock_says_afterwards() {
+        const SECOND: i64 = 1_000_000_000;
+        let end = |booted, has_rebooted| latest_end(100 * SECOND, booted * SECOND, has_rebooted);
+        let ends = [end(5, false), end(130, true), end(900, true), end(5, true)];
+        assert_eq!(ends.map(|it| it / SECOND), [102, 130, 160, 160]);
+    }
 }
 
 #[cfg(test)]

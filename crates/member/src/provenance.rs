@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Context, Result};
 use crate::files;
+use crate::postgres::wal;
 
 /// A write sets `mtime` and `ctime` together, though perhaps not from one reading of the clock.
 const SLACK_NANOS: i64 = 100_000_000;
@@ -28,7 +29,7 @@ pub struct Provenance {
     version_file: (i64, i64),
     /// The latest `ctime` that lies after its file's `mtime`. A tool that keeps times leaves such files.
     last_touch: i64,
-    /// The latest time of birth that lies after its file's `mtime`.
+    /// When a tool last made a file, and gave it an earlier `mtime`.
     last_replacement: i64,
 }
 
@@ -37,15 +38,15 @@ impl Provenance {
     pub fn of(database: &Path) -> Result<Self> {
         let mut found = Self::default();
         for (path, file) in list(database)? {
-            let (mtime, ctime, birth) = (mtime(&file), ctime(&file), birth(&file));
-            let is_late = |time: &i64| *time > mtime.saturating_add(SLACK_NANOS);
+            let (mtime, ctime) = (mtime(&file), ctime(&file));
             if path == Path::new("PG_VERSION") {
                 found.version_file = (mtime, ctime);
             } else if file.is_file() {
                 let touch = is_touched(&path, &file).then_some(ctime);
                 found.last_touch = found.last_touch.max(touch.unwrap_or(0));
-                found.last_replacement =
-                    found.last_replacement.max(birth.filter(is_late).unwrap_or(0));
+                let replacement =
+                    replaced_at(&file).filter(|_| !wal::is_spare_segment(database, &path));
+                found.last_replacement = found.last_replacement.max(replacement.unwrap_or(0));
             }
         }
         Ok(found)
@@ -85,6 +86,12 @@ fn list(database: &Path) -> Result<BTreeMap<PathBuf, Metadata>> {
     // The slash follows a `pg` that is a link itself.
     files::walk(&database.join(""), &mut note).on("read", database)?;
     Ok(found)
+}
+
+/// When this file was born, if it was then given an earlier `mtime`. A write after the clock was set
+/// back leaves an earlier one too, but takes the `ctime` back with it.
+fn replaced_at(file: &Metadata) -> Option<i64> {
+    birth(file).filter(|&birth| birth.min(ctime(file)) > mtime(file).saturating_add(SLACK_NANOS))
 }
 
 /// Whether a tool has done something to this file of the database since it was last written.

@@ -18,7 +18,7 @@ use crate::data_dir::PG;
 use crate::error::{Error, Result, failed, is_out_of_space, may_pass};
 use crate::files::in_background;
 use crate::member::Member;
-use crate::postgres::{Cause, Hangs, Server, wal, watch_for_hang};
+use crate::postgres::{Cause, Hangs, Server, temporary_files, wal, watch_for_hang};
 use crate::relapses::{Relapses, STEADY_AFTER};
 use crate::{State, peer_rpc, stop_hazard, transfer, wiring};
 
@@ -123,6 +123,11 @@ impl Supervisor {
             self.member.enter(State::Stopped, &reason);
             if reopen_log {
                 self.close_log().await;
+            }
+            if self.member.dir.has_database()
+                && let Err(error) = temporary_files::empty(&self.member.dir).await
+            {
+                tracing::warn!("PostgreSQL's temporary files may stay: {error}");
             }
             sleep(pause).await;
             pause = (pause * 2).min(PAUSE_MAX);

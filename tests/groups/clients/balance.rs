@@ -208,3 +208,18 @@ fn a_member_that_is_cut_off_takes_local_readers_beside_asyncpg() {
     let address = url.split(['@', '/']).nth(3).unwrap();
     assert!(TcpListener::bind(address).is_err(), "another process could take the port");
 }
+
+#[test]
+fn the_urls_in_the_guides_get_past_a_first_host_that_is_frozen() {
+    let group = Group::start(3);
+    group.pause(1);
+    let guides = [
+        include_str!("../../../docs/operations.md"),
+        include_str!("../../../docs/applications.md"),
+    ];
+    for guide in guides {
+        let url = guide.lines().find(|it| it.starts_with("    postgresql://") && it.contains(','));
+        let parameters = url.and_then(|it| it.split_once('?')).expect("a URL of several hosts").1;
+        assert_ne!(member_given(&url_of_all(&group, parameters)), "1");
+    }
+}

@@ -11,7 +11,7 @@ use interlock_tests::{
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-const TORN: &str = "a copy that was taken without a shutdown";
+pub const TORN: &str = "a copy that was taken without a shutdown";
 
 fn railway(settings: &[&str]) -> Group {
     let group = Group::start_with(3, settings);
@@ -804,7 +804,7 @@ fn a_wal_that_ends_before_a_visibility_map_is_noticed() {
 }
 
 /// As if PostgreSQL had written it in its last moment, and the disk had lost the WAL of that.
-fn move_first_page_past_the_wal(group: &Group, file: &std::path::Path) {
+pub fn move_first_page_past_the_wal(group: &Group, file: &std::path::Path) {
     let file = fs::File::options().write(true).open(file).unwrap();
     file.write_all_at(&1_u32.to_ne_bytes(), 0).unwrap();
     fs::File::create(group.data_dir(1).join("heartbeat")).unwrap();

@@ -1,5 +1,6 @@
 //! The promises hold while members die, forget, come and go.
 
+mod clocks;
 mod damaged_databases;
 mod failing_disks;
 mod failover;

@@ -184,6 +184,52 @@ fn a_member_with_a_full_disk_stops_serving_and_returns_once_there_is_room() {
     load.finish(&group);
 }
 
+/// `spill` makes temporary files of over 100 MB on member 1. The rest of its disk is filled before `crash`.
+fn temporary_files_have_filled_the_disk(spill: &str, crash: fn(&Group)) {
+    let group = Group::start(3);
+    group.run("CREATE TABLE booking AS SELECT 1 seat");
+    group.wipe(1);
+    let Some(_disk) = SmallDisk::mount(&group.data_dir(1)) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    group.restart(1);
+    let _report = eventually(|| {
+        let report = group.try_session(1)?;
+        report.try_run(&format!("BEGIN; {spill}")).map(|_| report)
+    });
+    group.pause(1);
+    let transfers = || group.log(1).matches("receiving the database").count();
+    let before = transfers();
+    let mut filler = fs::File::create(group.data_dir(1).join("filler")).unwrap();
+    while filler.write_all(&[1; 1 << 16]).is_ok() {}
+    crash(&group);
+    assert_eq!(eventually(|| group.try_session(1)?.try_run("TABLE booking")), ["1"]);
+    assert_eq!(transfers(), before);
+}
+
+#[test]
+fn a_member_that_restarts_frees_a_disk_that_a_querys_temporary_files_have_filled() {
+    temporary_files_have_filled_the_disk(
+        "DECLARE report SCROLL CURSOR FOR SELECT repeat(md5(generate_series(1, 70000)::text), 50);
+         MOVE ALL IN report",
+        |group| {
+            group.kill(1);
+            group.restart(1);
+        },
+    );
+}
+
+#[test]
+fn a_member_whose_postgres_crashes_frees_a_disk_that_a_temporary_table_has_filled() {
+    temporary_files_have_filled_the_disk(
+        "CREATE TEMP TABLE report AS SELECT repeat(md5(generate_series(1, 70000)::text), 50)",
+        |group| {
+            group.kill_postgres(1);
+            group.resume(1);
+        },
+    );
+}
+
 #[test]
 fn a_log_is_trimmed_to_fit_a_volume_that_is_smaller_than_its_retention() {
     let volume = interlock_tests::scratch_dir();

@@ -212,6 +212,27 @@ fn an_order_also_voids_what_saw_the_commit_and_the_member_that_applied_it_is_rep
     group.assert_identical();
 }
 
+#[test]
+fn an_order_can_be_given_while_the_only_member_that_applied_the_commit_is_heard_but_cannot_hear() {
+    let group = start(3, &[FAILS]);
+    restart_with(&group, 3, IS_CURED);
+    let (client, stopped) = (group.session(3), Stopped::appliers(&group, &[1, 2]));
+    client.run(POISONED);
+    group.dev().cut_one_way(&[1, 2].map(|from| (MemberId(from), MemberId(3)))).unwrap();
+    group.wait_for_state(3, State::Minority);
+    wait_for_silence(&group, &[3], 1);
+    wait_for_silence(&group, &[3], 2);
+    drop(stopped);
+
+    let position = wait_stuck(&group, &[1, 2]);
+    command(&group, 1, &["void", &position, "--accept-loss"]).succeeds();
+    eventually(|| group.try_session(1)?.try_run("UPDATE seat SET buyer = buyer"));
+    group.heal();
+    wait_until("it has given up its database", || group.log(3).contains(TRANSFER));
+    assert_voided(&group, &[&format!("{SUMMARY}|t")]);
+    group.assert_identical();
+}
+
 /// The second failing commit has not seen the first, so it takes an order of its own.
 #[test]
 fn a_commit_that_saw_two_which_are_voided_by_order_is_voided_once() {

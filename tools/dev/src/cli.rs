@@ -84,6 +84,14 @@ enum Verb {
         #[command(flatten)]
         link: Link,
     },
+    /// Set a member's clock; without options, right again
+    Clock {
+        #[command(flatten)]
+        member: Member,
+        /// How far it is ahead of this machine's; negative for behind
+        #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
+        offset_s: i32,
+    },
     /// Carry the bytes between members; "up --rig links" starts this
     #[command(hide = true)]
     Relay,
@@ -121,7 +129,7 @@ struct Up {
     /// Override a setting, such as clients.loops=4 or postgres.settings.work_mem=8MB
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<Setting>,
-    /// Prepare the members for "dev disk" or "dev link"
+    /// Prepare the members for "dev disk", "dev link" or "dev clock"
     #[arg(long = "rig", value_delimiter = ',', value_name = "WHAT")]
     rigs: Vec<Rig>,
 }
@@ -165,6 +173,7 @@ pub fn run(DevArgs { dir, group: number, verb }: DevArgs) -> Result<()> {
         Verb::Slow { member, apply_rate } => group()?.slow(member.id, apply_rate),
         Verb::Disk { member, disk } => group()?.set_disk(member.id, disk),
         Verb::Link { member, link } => group()?.set_link(member.id, link),
+        Verb::Clock { member, offset_s } => group()?.set_clock(member.id, offset_s.into()),
         Verb::Relay => group()?.run_relay(),
         Verb::Partition { ids } => group()?.partition(&ids),
         Verb::Heal => groups()?.iter().try_for_each(DevGroup::heal),

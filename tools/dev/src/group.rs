@@ -213,7 +213,7 @@ impl DevGroup {
         if self.process(id).is_none() {
             let mut command = Command::new(&self.site.manifest.executable);
             command.args(["run", "--config"]).arg(self.config_path(id)).current_dir("/");
-            command.envs(self.disk_library(id).map(|library| ("LD_PRELOAD", library)));
+            command.envs(self.preloaded(id).map(|libraries| ("LD_PRELOAD", libraries)));
             Process::start(&mut command, &self.log_path(id), &self.member_dir(id).join("pid"))?;
         }
         Ok(())
@@ -275,6 +275,9 @@ impl DevGroup {
         create_passable_dir(&self.member_dir(config.id))?;
         if self.site.manifest.rigs.contains(&Rig::Disks) {
             self.rig_disk(config.id)?;
+        }
+        if self.has_rig(Rig::Clocks) {
+            self.rig_clock(config.id)?;
         }
         let token_file = self.member_dir(config.id).join("admin.token");
         secret::write(&token_file, &secret::draw())?;

@@ -10,6 +10,7 @@ pub mod error;
 pub mod isolation;
 pub mod link;
 pub mod lock_queue;
+pub mod pulse;
 pub mod result_rows;
 pub mod rethrow;
 pub mod settings;

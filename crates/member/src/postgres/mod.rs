@@ -7,6 +7,7 @@ mod output;
 pub mod records;
 mod server;
 pub(crate) mod settings;
+pub mod temporary_files;
 pub mod wal;
 mod watchdog;
 

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlock_link::COMMITTING_VARIABLE;
+use interlock_link::{COMMITTING_VARIABLE, PULSE_VARIABLE};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::process::Child;
@@ -18,7 +18,7 @@ use super::{Postgres, bequeath};
 use crate::data_dir::{DataDir, PG, RUN};
 use crate::error::{Context, Result};
 use crate::files;
-use crate::inventory::Keeper;
+use crate::inventory::{Keeper, open_pulse};
 
 const POLL: Duration = Duration::from_millis(10);
 
@@ -60,6 +60,9 @@ impl Server {
         bequeath(&mut command, presence.as_raw_fd());
         bequeath(&mut command, postgres.lives.descriptor());
         command.env(COMMITTING_VARIABLE, postgres.lives.descriptor().to_string());
+        let pulse = open_pulse(&dir.path(""))?;
+        bequeath(&mut command, pulse.as_raw_fd());
+        command.env(PULSE_VARIABLE, pulse.as_raw_fd().to_string());
         command.stdout(Stdio::null()).stderr(Stdio::piped());
         let mut child = tokio::process::Command::from(command).spawn().doing("start PostgreSQL")?;
         let output = Arc::new(Output::default());

@@ -153,12 +153,15 @@ fn judge(root: &Path, control: &Control, doubted: &mut Vec<PathBuf>) -> io::Resu
     let is_flush_missing = flushed > if flushed.is_multiple_of(PAGE_BYTES) { wal.at } else { end };
     // What depends on WAL after the note was written after the note, give or take a delay.
     let noted_at = fs::metadata(database.join(FLUSHED_FILE)).ok().filter(|_| noted.is_some());
-    let since = noted_at.map_or(0, |it| mtime(&it) - inventory::UNFLUSHED_NANOS);
+    let since = noted_at.map(|it| mtime(&it) - inventory::UNFLUSHED_NANOS);
+    // It also follows the checkpoint, whose time says nothing if the clock has been set back since.
+    let checkpoint = Some(control.mtime).filter(|&it| !inventory::is_ahead(root, it));
+    let since = since.max(checkpoint).unwrap_or(0);
     // A power cut can keep a later page of a write and lose an earlier, so that alone is no damage.
     let is_early = end <= control.checkpoint
         || is_flush_missing
         || is_any_committed(database, &transactions.unfinished())?
-        || is_any_page_past(database, since.max(control.mtime), end, doubted)?
+        || is_any_page_past(database, since, end, doubted)?
         || wal.goes_on()? && has_written_status(database, control)?;
     Ok(is_early.then_some(end))
 }
@@ -352,6 +355,23 @@ fn has_written_status(database: &Path, control: &Control) -> io::Result<bool> {
     Ok(files.any(|(path, file)| is_status(&path) && file.is_file() && mtime(&file) > control.mtime))
 }
 
+/// Whether this is a segment that PostgreSQL has renamed to use again, and that still holds its old WAL.
+pub fn is_spare_segment(database: &Path, path: &Path) -> bool {
+    let is_spare = || {
+        let name = path.strip_prefix("pg_wal").ok()?.to_str().filter(|it| it.len() == 24)?;
+        let header = files::read_up_to(&File::open(database.join(path)).ok()?, 0, 36).ok()?;
+        let segment_bytes =
+            (header.len() == 36).then(|| u32_at(&header, 32)).filter(|&it| it > 0)?;
+        Some(name.get(8..)? > &segment_number(u64_at(&header, 8), segment_bytes.into())[..])
+    };
+    is_spare() == Some(true)
+}
+
+/// How the name of the segment that holds `lsn` ends, after its timeline.
+fn segment_number(lsn: u64, segment_bytes: u64) -> String {
+    format!("{:08X}{:08X}", lsn >> 32, (lsn & 0xffff_ffff) / segment_bytes)
+}
+
 /// Whether this is the main fork of a relation that is not temporary, such as `base/5/16384.2`.
 pub fn holds_logged_pages(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
@@ -494,8 +514,7 @@ impl Wal {
     fn load(&mut self, lsn: u64) -> io::Result<bool> {
         let offset = lsn % self.segment_bytes;
         if offset == 0 || self.file.as_ref().is_none_or(|it| it.1 != lsn) {
-            let (high, low) = (lsn >> 32, (lsn & 0xffff_ffff) / self.segment_bytes);
-            let name = format!("{:08X}{high:08X}{low:08X}", self.timeline);
+            let name = format!("{:08X}{}", self.timeline, segment_number(lsn, self.segment_bytes));
             let mut file = match File::open(self.dir.join(name)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
                 file => file?,

@@ -193,8 +193,7 @@ impl Follower {
         scout: &mut Scout,
         position: Position,
     ) -> Result<bool, Failure> {
-        let others = self.shared.monitor.lock().others(self.shared.now());
-        if !others.iter().any(|it| it.applied >= position && it.silent_for < GOSSIP_AGE_MAX) {
+        if !self.has_donor_past(position) {
             return Ok(false);
         }
         let Ok(present) =
@@ -207,6 +206,17 @@ impl Follower {
             self.read_ahead(scout, &entries)?;
         }
         Ok(self.voids.of(position).is_none())
+    }
+
+    /// Whether a member is past `position` that could be asked for its database. One that is heard
+    /// but cannot hear is of no more use than one that is dead.
+    fn has_donor_past(&self, position: Position) -> bool {
+        let monitor = self.shared.monitor.lock();
+        monitor.others(self.shared.now()).iter().any(|it| {
+            it.applied >= position
+                && it.silent_for < GOSSIP_AGE_MAX
+                && monitor.is_heard_by(it.member)
+        })
     }
 
     /// Logs a report, once a restart would know to look for what became of it.

@@ -653,6 +653,12 @@ impl Monitor {
         now.saturating_sub(heard_at.max(self.out_of_touch_at)) > ABSENCE
     }
 
+    /// Whether that member has lately heard this one. If not, it cannot be asked for anything.
+    pub fn is_heard_by(&self, member: MemberId) -> bool {
+        let is_echo = |it: &Heard| it.member == self.me && it.age < SILENCE;
+        self.others.get(&member).is_some_and(|(_, gossip)| gossip.heard.iter().any(is_echo))
+    }
+
     pub fn others(&self, now: Duration) -> Vec<MemberProgress> {
         let progress = |(&member, &(heard_at, Gossip { standing, applied, .. }))| MemberProgress {
             member,

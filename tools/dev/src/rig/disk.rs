@@ -1,14 +1,12 @@
 //! Steers `disk.c`.
 
-use std::fs::{self, File, Permissions};
+use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 
-use crate::{DevGroup, MemberId};
+use crate::{DevGroup, MemberId, Rig};
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/disk.so"));
 
@@ -42,7 +40,7 @@ impl DevGroup {
     /// Holds until the next call, also across restarts.
     pub fn set_disk(&self, id: MemberId, disk: Disk) -> Result<()> {
         self.config(id)?;
-        ensure!(self.disk_library(id).is_some(), "this needs a group started with \"--rig disks\"");
+        ensure!(self.has_rig(Rig::Disks), "this needs a group started with \"--rig disks\"");
         let words = [disk.flush_delay_ms, disk.failure.map_or(0, |failure| failure as u32)];
         // In place, because running processes have it mapped.
         let mut file = File::options().write(true).open(self.member_dir(id).join("disk"))?;
@@ -50,16 +48,6 @@ impl DevGroup {
     }
 
     pub(crate) fn rig_disk(&self, id: MemberId) -> Result<()> {
-        for (name, content) in [("disk.so", LIBRARY), ("disk", &[0; 8])] {
-            let path = self.member_dir(id).join(name);
-            fs::write(&path, content)?;
-            // For PostgreSQL's user.
-            fs::set_permissions(path, Permissions::from_mode(0o644))?;
-        }
-        Ok(())
-    }
-
-    pub(crate) fn disk_library(&self, id: MemberId) -> Option<PathBuf> {
-        Some(self.member_dir(id).join("disk.so")).filter(|path| path.exists())
+        self.install_library(id, "disk", LIBRARY, 8)
     }
 }
