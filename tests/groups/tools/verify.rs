@@ -55,6 +55,18 @@ fn the_promises_hold_while_a_member_is_half_alive() {
     }
 }
 
+#[test]
+fn members_come_back_with_their_databases_after_shortages_and_a_clock_that_is_set_back() {
+    let dir = scratch_dir();
+    for fault in ["full-disk", "out-of-memory", "stall", "clock"] {
+        let options = "--members=3 --seconds=2 --rate=100 --seed=1 --pause-max=60 --workloads=cells --mode=default";
+        let mut arguments =
+            vec!["verify", "--faults", fault, "--out", dir.path().to_str().unwrap()];
+        arguments.extend(options.split(' '));
+        interlock(&arguments).succeeds();
+    }
+}
+
 /// Each of these faults begins with a burst of schema changes, so some are caught in their vote.
 #[test]
 fn constraints_locks_schema_changes_and_a_restore_hold_under_faults() {

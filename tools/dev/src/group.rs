@@ -209,11 +209,19 @@ impl DevGroup {
 
     /// Returns once the process runs. A member that already runs is left alone.
     pub fn start(&self, id: MemberId) -> Result<()> {
+        self.start_capped(id, None)
+    }
+
+    /// Like [`Self::start`]. No process of the member can allocate more than `bytes`, as after `ulimit -d`.
+    pub fn start_capped(&self, id: MemberId, bytes: Option<u64>) -> Result<()> {
         self.config(id)?;
         if self.process(id).is_none() {
             let mut command = Command::new(&self.site.manifest.executable);
             command.args(["run", "--config"]).arg(self.config_path(id)).current_dir("/");
             command.envs(self.preloaded(id).map(|libraries| ("LD_PRELOAD", libraries)));
+            if let Some(bytes) = bytes {
+                crate::processes::cap_memory(&mut command, bytes);
+            }
             Process::start(&mut command, &self.log_path(id), &self.member_dir(id).join("pid"))?;
         }
         Ok(())
@@ -299,7 +307,7 @@ impl DevGroup {
         Ok(())
     }
 
-    pub(crate) fn process(&self, id: MemberId) -> Option<Process> {
+    pub fn process(&self, id: MemberId) -> Option<Process> {
         Process::recorded_in(&self.member_dir(id).join("pid"))
     }
 

@@ -13,6 +13,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use nix::sys::resource::{Resource, setrlimit};
 use nix::sys::signal::{self, Signal};
 use nix::unistd::{self, Pid};
 
@@ -117,6 +118,11 @@ impl Process {
         let kib = status.lines().find_map(|line| line.strip_prefix("RssAnon:"));
         kib.and_then(|kib| kib.trim_end_matches("kB").trim().parse().ok()).unwrap_or(0u64) << 10
     }
+}
+
+pub fn cap_memory(command: &mut Command, bytes: u64) {
+    // SAFETY: the closure makes one system call, so it is sound between fork and exec.
+    unsafe { command.pre_exec(move || Ok(setrlimit(Resource::RLIMIT_DATA, bytes, bytes)?)) };
 }
 
 fn with_descendants(mut found: BTreeSet<Process>, all: &[Stat]) -> BTreeSet<Process> {

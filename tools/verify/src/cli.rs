@@ -87,7 +87,7 @@ impl Verify {
                     std::env::temp_dir().join(format!("interlock-verify-{}", std::process::id()));
                 let settings = self.settings.clone();
                 let is_needed = |rig: &Rig| self.kinds().iter().any(|it| it.rigs().contains(rig));
-                let rigs = [Rig::Disks, Rig::Links].into_iter().filter(is_needed).collect();
+                let rigs = Rig::value_variants().iter().copied().filter(is_needed).collect();
                 let group =
                     DevGroup::up(&Plan { settings, rigs, ..Plan::small(dir, self.members) })?;
                 let history = self.record(&group, seed, &out);

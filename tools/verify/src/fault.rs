@@ -12,9 +12,9 @@ use nix::unistd::Pid;
 use rand::Rng;
 
 use crate::connection::{Connection, Endpoint};
-use crate::disk;
 use crate::history::{Member, ServerError};
 use crate::trial::PATIENCE;
+use crate::{disk, shortages};
 
 /// Longer than an election timeout, so that a flapping member has time to want one.
 const FLAP_DOWN_TIME: Duration = Duration::from_millis(800);
@@ -69,6 +69,15 @@ pub enum Fault {
     HangDisk(Member),
     /// This member's link carries only small packets.
     LoseLargePackets(Member),
+    /// A query's temporary files fill this member's disk, and its PostgreSQL dies.
+    FillDisk(Member),
+    /// This member has little memory, and is sent a query and a value that do not fit.
+    ExhaustMemory(Member),
+    /// This member's process stands still while its PostgreSQL writes, and both are then killed.
+    Stall(Member),
+    /// The members' clocks are set back by so many seconds. They write a checkpoint, and lose power.
+    /// The clocks are set right once they are back.
+    SetClocksBack(Vec<Member>, u32),
     Wipe(Member),
     /// Pauses the members and copies their disks, as a snapshot of a virtual machine does.
     CopyDisk(Vec<Member>),
@@ -138,6 +147,14 @@ impl Fault {
             Self::Slow(member) => group.slow(MemberId(*member), SLOW_APPLY_RATE),
             Self::HangDisk(member) => group.set_disk(MemberId(*member), Disk::HUNG),
             Self::LoseLargePackets(member) => group.set_link(MemberId(*member), Link::WRONG_MTU),
+            Self::FillDisk(member) => shortages::fill_disk(group, MemberId(*member)),
+            Self::ExhaustMemory(member) => shortages::exhaust_memory(group, MemberId(*member)),
+            Self::Stall(member) => shortages::stall_and_kill(group, MemberId(*member)),
+            Self::SetClocksBack(members, seconds) => {
+                each(members, |id| group.set_clock(id, -i64::from(*seconds)))?;
+                each(members, |id| shortages::insist(group, id, "CHECKPOINT").map(drop))?;
+                each(members, |id| group.cut_power(id))
+            }
             Self::Wipe(member) => group.wipe(MemberId(*member)),
             Self::CopyDisk(members) => {
                 each(members, |id| group.pause(id))?;
@@ -179,7 +196,16 @@ impl Fault {
             | Self::OldDisk(members)
             | Self::RollBack(members)
             | Self::RollBackWithoutReboot(members) => each(members, |id| group.start(id)),
-            Self::Wipe(member) => group.start(MemberId(*member)),
+            Self::Wipe(member) | Self::Stall(member) => group.start(MemberId(*member)),
+            Self::FillDisk(member) => shortages::await_room(group, MemberId(*member)),
+            Self::ExhaustMemory(member) => {
+                group.stop(MemberId(*member)).and_then(|()| group.start(MemberId(*member)))
+            }
+            Self::SetClocksBack(members, _) => {
+                each(members, |id| group.start(id))?;
+                group.wait_online(&group.members(), PATIENCE)?;
+                each(members, |id| group.set_clock(id, 0))
+            }
             Self::Pause(members)
             | Self::CopyDisk(members)
             | Self::Amnesia { keepers: members, .. } => each(members, |id| group.resume(id)),
@@ -210,6 +236,11 @@ impl Fault {
             | Self::Storm(_) => Ok(()),
             Self::Both(first, second) => second.lift(group).and_then(|()| first.lift(group)),
         }
+    }
+
+    /// Whether it tempts a member to distrust a database that is sound.
+    pub fn must_keep_databases(&self) -> bool {
+        matches!(self, Self::FillDisk(_) | Self::Stall(_) | Self::SetClocksBack(..))
     }
 
     /// The members that have no path to a majority and back, and so must not commit.
@@ -257,8 +288,9 @@ impl Fault {
             | Self::CopyDisk(members)
             | Self::OldDisk(members)
             | Self::RollBack(members)
+            | Self::SetClocksBack(members, _)
             | Self::RollBackWithoutReboot(members) => members.clone(),
-            Self::Wipe(member) | Self::Oust(member) => vec![*member],
+            Self::Wipe(member) | Self::Stall(member) | Self::Oust(member) => vec![*member],
             // Until it has caught up, the forgetful one must count for nothing.
             Self::Amnesia { keepers, forgetful } => [&keepers[..], &[*forgetful]].concat(),
             Self::Both(first, second) => [first.down(), second.down()].concat(),
@@ -273,6 +305,7 @@ impl Fault {
             | Self::KillBackend(member)
             | Self::FreezePostgres(member)
             | Self::HangDisk(member)
+            | Self::FillDisk(member)
             | Self::LoseLargePackets(member)
             | Self::Slow(member) => vec![*member],
             Self::Both(first, second) => [first.ailing(), second.ailing()].concat(),
@@ -324,6 +357,12 @@ impl fmt::Display for Fault {
             Self::Slow(member) => write!(f, "slow apply on {member}"),
             Self::HangDisk(member) => write!(f, "hang disk of {member}"),
             Self::LoseLargePackets(member) => write!(f, "lose large packets of {member}"),
+            Self::FillDisk(member) => write!(f, "fill disk of {member} with temporary files"),
+            Self::ExhaustMemory(member) => write!(f, "exhaust memory of {member}"),
+            Self::Stall(member) => write!(f, "stall and kill {member}"),
+            Self::SetClocksBack(members, seconds) => {
+                write!(f, "set clock of {} back by {seconds} s, and kill", list(members))
+            }
             Self::Wipe(member) => write!(f, "wipe {member}"),
             Self::CopyDisk(members) => write!(f, "pause and copy disk of {}", list(members)),
             Self::OldDisk(members) => write!(f, "put back old disk of {}", list(members)),

@@ -14,6 +14,7 @@ pub mod history;
 mod nemesis;
 mod pauses;
 mod plan;
+mod shortages;
 mod sql;
 mod summary;
 mod trial;

@@ -58,13 +58,22 @@ pub enum Kind {
     CutFollowers,
     /// One of those three, slow apply or a frozen PostgreSQL, for a minute
     Lasting,
+    /// A query's temporary files fill a disk, and outlast their PostgreSQL
+    FullDisk,
+    /// A member with little memory is sent more than fits
+    OutOfMemory,
+    /// A member's process stands still while its PostgreSQL writes, and is then killed
+    Stall,
+    /// Clocks are set back before a power cut
+    Clock,
 }
 
 impl Kind {
     pub fn rigs(self) -> &'static [Rig] {
         match self {
             Self::LargePackets => &[Rig::Links],
-            Self::HungDisk => &[Rig::Disks],
+            Self::HungDisk | Self::FullDisk => &[Rig::Disks],
+            Self::Clock => &[Rig::Clocks],
             Self::Lasting => &[Rig::Disks, Rig::Links],
             _ => &[],
         }
@@ -143,6 +152,11 @@ impl Nemesis {
             (Kind::PostgresCrash, _) => Fault::KillBackend(first),
             (Kind::PostgresHang, _) => Fault::FreezePostgres(first),
             (Kind::Slow, _) => Fault::Slow(first),
+            (Kind::FullDisk, _) => Fault::FillDisk(first),
+            (Kind::OutOfMemory, _) => Fault::ExhaustMemory(first),
+            (Kind::Stall, _) => Fault::Stall(first),
+            (Kind::Clock, 0..2) => Fault::SetClocksBack(minority, 60),
+            (Kind::Clock, _) => Fault::SetClocksBack(victims, 3600),
             (Kind::Wipe, _) => Fault::Wipe(first),
             (Kind::OldDisk, 0..2) => Fault::OldDisk(minority),
             (Kind::OldDisk, _) => Fault::RollBack(minority),

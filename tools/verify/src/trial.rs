@@ -35,6 +35,8 @@ const ALARMS: [&str; 5] = [
     "Segmentation fault",
     "Aborted",
 ];
+/// A member that distrusts its database fetches another, which no client can tell either.
+const DISTRUST: &str = "a copy that was taken without a shutdown";
 const SYNCHRONIZED: &str = "-c interlock.consistency=synchronized";
 
 pub struct Trial {
@@ -184,6 +186,13 @@ impl Trial {
         if !matches!(fault, Fault::Migrate(_)) {
             self.stage.struck.store(began, SeqCst);
         }
+        let distrusts = || {
+            let in_log = |id| group.log_tail(id, usize::MAX).matches(DISTRUST).count();
+            fault
+                .must_keep_databases()
+                .then(|| group.members().into_iter().map(in_log).sum::<usize>())
+        };
+        let distrusts_before = distrusts();
         let struck = fault.strike(group);
         let (in_force, until) = (self.stage.now(), Instant::now() + length);
         let endured = struck.and_then(|()| self.writes_by(&fault.spared(&all), in_force));
@@ -192,6 +201,10 @@ impl Trial {
         let lifted = self.stage.now();
         let recovered = fault.lift(group).and_then(|()| self.writes_by(&all, self.stage.now()));
         let recovered = recovered.and_then(|()| group.wait_online(&group.members(), PATIENCE));
+        let recovered = recovered.and_then(|()| {
+            ensure!(distrusts() == distrusts_before, "a member gave up a sound database");
+            Ok(())
+        });
         let name = format!("{fault} (leader {leader})");
         let result = (endured.with_context(|| format!("during {name}")))
             .and(recovered.with_context(|| format!("after {name}")));
@@ -361,7 +374,7 @@ fn alarms(group: &DevGroup) -> Vec<String> {
 }
 
 /// Waits until there is nothing to complain of.
-fn wait(complaint: impl Fn() -> Option<String>) -> Result<()> {
+pub(crate) fn wait(mut complaint: impl FnMut() -> Option<String>) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
     while let Some(complaint) = complaint() {
         if Instant::now() > deadline {

@@ -2,6 +2,7 @@
 // the group's log. It is steered by the file "disk" beside it, which disk.rs writes.
 
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -12,16 +13,19 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
-enum { FLUSHES_FAIL = 1, WRITES_FAIL = 2 };
-enum { STEP_MS = 100 };
+enum { FLUSHES_FAIL = 1, WRITES_FAIL = 2, SPILLS_FILL = 3 };
+enum { STEP_MS = 100, SPILL_BYTES_MAX = 1 << 20 };
 
 static const volatile struct { uint32_t flush_delay_ms, failure; } *disk;
 // It is a link if the member has a `log_dir`.
 static char log_dir[PATH_MAX];
+static char spill_dir[PATH_MAX];
 
 // As in Linux, a write that never reached the device is reported by the next flush, and only once.
 static _Thread_local bool has_lost_a_write;
@@ -32,6 +36,7 @@ __attribute__((constructor)) static void attach(void) {
     if (!dladdr(log_dir, &self)) abort();
     int dir_length = strrchr(self.dli_fname, '/') - self.dli_fname;
     snprintf(log_dir, sizeof log_dir, "%.*s/data/log", dir_length, self.dli_fname);
+    snprintf(spill_dir, sizeof spill_dir, "%.*s/data/pg/base/pgsql_tmp", dir_length, self.dli_fname);
     snprintf(path, sizeof path, "%.*s/disk", dir_length, self.dli_fname);
     int file = open(path, O_RDONLY);
     disk = mmap(NULL, sizeof *disk, PROT_READ, MAP_SHARED, file, 0);
@@ -46,6 +51,24 @@ static bool suffers(uint32_t failure, int file) {
     if (readlink(link, path, sizeof path - 1) <= 0 || !realpath(log_dir, real_dir)) return false;
     size_t length = strlen(real_dir);
     return !strncmp(path, real_dir, length) && path[length] == '/';
+}
+
+static bool has_spilled(void) {
+    DIR *dir = opendir(spill_dir);
+    if (!dir) return false;
+    off_t bytes = 0;
+    struct stat file;
+    for (struct dirent *entry; (entry = readdir(dir));)
+        if (!fstatat(dirfd(dir), entry->d_name, &file, 0)) bytes += file.st_size;
+    closedir(dir);
+    return bytes > SPILL_BYTES_MAX;
+}
+
+int statvfs(const char *path, struct statvfs *found) {
+    int (*real)(const char *, struct statvfs *) = dlsym(RTLD_NEXT, "statvfs");
+    int result = real(path, found);
+    if (!result && disk->failure == SPILLS_FILL && has_spilled()) found->f_bavail = 0;
+    return result;
 }
 
 static int fail(void) {
@@ -71,6 +94,10 @@ int fsync(int file) { return flush(SYS_fsync, file); }
 int fdatasync(int file) { return flush(SYS_fdatasync, file); }
 
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+    if (suffers(SPILLS_FILL, file) && has_spilled()) {
+        errno = ENOSPC;
+        return -1;
+    }
     if (suffers(WRITES_FAIL, file)) {
         syscall(SYS_pwrite64, file, bytes, count / 2, offset);
         return fail();

@@ -17,7 +17,7 @@ pub struct Disk {
     /// Added to every flush by the member or its PostgreSQL
     #[arg(long, default_value_t = 0)]
     pub flush_delay_ms: u32,
-    /// What ends in an I/O error, on the group's log
+    /// What ends in an error, on the group's log
     #[arg(long = "fail")]
     pub failure: Option<DiskFailure>,
 }
@@ -34,6 +34,8 @@ pub enum DiskFailure {
     Flushes = 1,
     /// A write stops halfway
     Writes = 2,
+    /// The disk is full while the temporary files of queries take over a megabyte
+    Spills = 3,
 }
 
 impl DevGroup {
