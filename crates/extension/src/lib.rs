@@ -34,6 +34,7 @@ pub extern "C-unwind" fn _PG_init() {
     settings::define();
     pg::deputy::define();
     pg::pulse::start();
+    pg::allocation::set_reserve_aside();
     apply::fault_injection::define();
     session::define();
     settings::protect_builtins();

@@ -19,7 +19,12 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Appends `value` to `out`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
-    postcard::to_io(value, out).expect("our types have known lengths and a Vec takes any write");
+    encode_to(value, out);
+}
+
+/// Writes `value` to a buffer, whose writes must not fail.
+pub fn encode_to<T: Serialize + ?Sized>(value: &T, out: impl std::io::Write) {
+    postcard::to_io(value, out).expect("our types have known lengths and a buffer takes any write");
 }
 
 /// Reads a value that fills `bytes`, borrowing from them where the type allows.

@@ -1,35 +1,61 @@
 //! Small tools for living inside a PostgreSQL backend.
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::ffi::{CStr, c_char};
+use std::mem::ManuallyDrop;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use pgrx::pg_sys;
 
 /// State that belongs to one backend. Do not call into PostgreSQL from within [`Local::with`]
 /// if that can run SQL or raise an error: a hook might want the same state.
-pub struct Local<T>(RefCell<T>);
+pub struct Local<T> {
+    state: RefCell<T>,
+    /// The first value, for the callbacks of a backend that exits while the state is in use.
+    stand_in: ManuallyDrop<RefCell<T>>,
+}
+
+static IS_ABANDONED: AtomicBool = AtomicBool::new(false);
+
+/// Says that the backend is about to exit from wherever it is, so that no borrow will be given back.
+pub fn abandon_borrows() {
+    IS_ABANDONED.store(true, Relaxed);
+}
 
 // SAFETY: a backend has one thread, and this library starts none.
 unsafe impl<T> Sync for Local<T> {}
 
 impl<T> Local<T> {
+    /// Only for the value of a `static`.
     pub const fn new(value: T) -> Self {
-        Self(RefCell::new(value))
+        // SAFETY: a value that is computed at compile time owns nothing, so its copy is as good.
+        let copy = unsafe { std::ptr::read(&raw const value) };
+        Self { state: RefCell::new(value), stand_in: ManuallyDrop::new(RefCell::new(copy)) }
+    }
+
+    /// Whoever has borrowed the state of an exiting backend never goes on, and may have left it half changed.
+    #[cold]
+    fn while_borrowed(&self) -> &RefCell<T> {
+        if IS_ABANDONED.load(Relaxed) { &self.stand_in } else { &self.state }
+    }
+
+    fn borrow_mut(&self) -> RefMut<'_, T> {
+        self.state.try_borrow_mut().unwrap_or_else(|_| self.while_borrowed().borrow_mut())
     }
 
     pub fn with<R>(&self, use_it: impl FnOnce(&mut T) -> R) -> R {
-        use_it(&mut self.0.borrow_mut())
+        use_it(&mut self.borrow_mut())
     }
 
     pub fn set(&self, value: T) {
-        self.0.replace(value);
+        self.with(|it| std::mem::replace(it, value));
     }
 }
 
 impl<T: Copy> Local<T> {
     pub fn get(&self) -> T {
-        *self.0.borrow()
+        *self.state.try_borrow().unwrap_or_else(|_| self.while_borrowed().borrow())
     }
 
     /// Holds `value` while `run` runs, and goes back to the old one even if it raises an error.
@@ -40,7 +66,7 @@ impl<T: Copy> Local<T> {
                 self.0.set(self.1);
             }
         }
-        let _restore = Restore(self, self.0.replace(value));
+        let _restore = Restore(self, self.with(|it| std::mem::replace(it, value)));
         run()
     }
 }

@@ -1,5 +1,6 @@
 //! Access to PostgreSQL itself: catalogs, errors, settings, and what differs by version.
 
+pub mod allocation;
 pub mod backend;
 pub mod catalog;
 pub mod compat;

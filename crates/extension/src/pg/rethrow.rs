@@ -19,11 +19,32 @@ static LAST: Local<*mut ErrorData> = Local::new(null_mut());
 /// No hook has thrown it again yet.
 static IS_PASSING: Local<bool> = Local::new(false);
 
+/// Puts PostgreSQL's error handlers back as they were, when it is dropped.
+///
+/// pgrx does that only after it has copied an error. If it has no memory for the copy, it unwinds with
+/// its own handler still in place, and the next error would jump into a frame that is gone.
+struct Handlers(*mut pg_sys::sigjmp_buf, *mut pg_sys::ErrorContextCallback);
+
+impl Handlers {
+    fn save() -> Self {
+        // SAFETY: plain globals.
+        unsafe { Self(pg_sys::PG_exception_stack, pg_sys::error_context_stack) }
+    }
+}
+
+impl Drop for Handlers {
+    fn drop(&mut self) {
+        // SAFETY: they belong to frames outside the one that saved them.
+        unsafe { (pg_sys::PG_exception_stack, pg_sys::error_context_stack) = (self.0, self.1) };
+    }
+}
+
 /// Calls into PostgreSQL from within [`hook`]. An error unwinds our frames as usual.
 ///
 /// # Safety
 /// `function` only calls a C function, not one of pgrx's wrappers, and owns nothing to drop.
 pub unsafe fn call<R>(function: impl FnOnce() -> R) -> R {
+    let _handlers = Handlers::save();
     // SAFETY: this is `PG_TRY` with a handler that throws again. No frame that a jump skips owns
     // anything, and the boundary around them restores PostgreSQL's stacks.
     unsafe {
@@ -54,6 +75,10 @@ pub unsafe fn call<R>(function: impl FnOnce() -> R) -> R {
 /// # Safety
 /// This is the outermost Rust frame, and its caller owns nothing to drop.
 pub unsafe fn hook<R>(body: impl FnOnce() -> R) -> R {
+    let body = || {
+        let _handlers = Handlers::save();
+        body()
+    };
     // SAFETY: as the caller promises; all that `body` owned has been dropped before the throw.
     unsafe {
         let result = pgrx_extern_c_guard(|| match catch_unwind(AssertUnwindSafe(body)) {

@@ -1,8 +1,8 @@
 //! Turns what was noted about a table into changes and claims.
 
 use interlock_changes::net::{self, Place, Run, Write};
-use interlock_changes::{Row, Rows, keys, stream};
 use interlock_link::Writes;
+use interlock_changes::{Row, Rows, keys};
 use interlock_writeset::{Claim, Position, consolidate};
 use pgrx::pg_sys::{self, Oid, Relation};
 
@@ -17,6 +17,7 @@ use crate::data::table::{
 };
 use crate::data::values::Purpose;
 use crate::locks::{twins, unlocked};
+use crate::pg::allocation::append;
 use crate::pg::backend::Scratch;
 use crate::pg::error::{fail, refuse};
 use crate::pg::{catalog, isolation};
@@ -305,7 +306,7 @@ impl RowWriter {
         self.entries(table, indexes, is_update);
         self.fields.clear();
         table.write(&self.new, self.new.filled(), Purpose::Store, &mut self.fields);
-        stream::write(&Row::Insert(&self.fields), &mut self.stream);
+        append(&Row::Insert(&self.fields), &mut self.stream);
     }
 
     /// An update that changed nothing still claims its row, but is not sent, unless it is to
@@ -316,19 +317,19 @@ impl RowWriter {
             let is_update = true;
             self.entries(table, indexes, is_update);
             if was_held {
-                stream::write(&Row::Held, &mut self.stream);
+                append(&Row::Held, &mut self.stream);
             }
             self.identify(table);
             self.fields.clear();
             table.write(&self.new, self.changed.iter().copied(), Purpose::Store, &mut self.fields);
             let row = Row::Update { identity: &self.identity, changed: &self.fields };
-            stream::write(&row, &mut self.stream);
+            append(&row, &mut self.stream);
         }
     }
 
     fn delete(&mut self, table: &Table, has_moved: bool) {
         self.identify(table);
-        stream::write(&Row::Delete { identity: &self.identity, has_moved }, &mut self.stream);
+        append(&Row::Delete { identity: &self.identity, has_moved }, &mut self.stream);
     }
 
     /// Makes sure that an applier can index the new version, even if that was not needed here.
@@ -357,7 +358,7 @@ impl RowWriter {
                 self.fields.clear();
                 entry.iter().for_each(|entry| entry.write(index, &mut self.fields));
                 let row = Row::Entry { index: indexes.name(table, at), values: &self.fields };
-                stream::write(&row, &mut self.stream);
+                append(&row, &mut self.stream);
             }
         }
         let is_called_everywhere = |(at, index): (usize, &Index)| {

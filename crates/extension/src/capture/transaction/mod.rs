@@ -25,6 +25,7 @@ use self::spool::SpoolFile;
 use crate::capture::rows::{self, Action, Encoder, Event};
 pub use crate::data::position::visible as visible_position;
 use crate::data::table::Table;
+use crate::pg::allocation::append;
 use crate::pg::backend::Local;
 use crate::pg::error::{fail, raise};
 use crate::pg::link;
@@ -128,7 +129,7 @@ impl Transaction {
     }
 
     fn add_change(&mut self, change: &Change) {
-        change.write(&mut self.changes);
+        append(change, &mut self.changes);
         self.peak_bytes = self.peak_bytes.max(self.changes.len());
         if self.changes.len() > PIECE_BYTES_MAX {
             fail(PgSqlErrorCode::ERRCODE_PROGRAM_LIMIT_EXCEEDED, "row is too large to replicate");

@@ -13,6 +13,7 @@ use pgrx::varlena_to_byte_slice;
 
 use super::comparison::{Characters, Sameness};
 use crate::data::values::{Container, Purpose, Type};
+use crate::pg::allocation;
 use crate::pg::sys::unguarded::str_tolower;
 
 /// How one column of an index, or one part of a value, is compared.
@@ -76,7 +77,7 @@ impl Equality {
                     let (mut output, mut is_varlena) = (Oid::INVALID, false);
                     pg_sys::getTypeOutputInfo(self.of_type.base, &mut output, &mut is_varlena);
                     let printed = CStr::from_ptr(pg_sys::OidOutputFunctionCall(output, value));
-                    out.extend_from_slice(printed.to_bytes_with_nul());
+                    allocation::extend(out, printed.to_bytes_with_nul());
                 }
                 Sameness::OrderedParts | Sameness::EqualParts => self.feed_parts(value, out),
                 Sameness::Unknown => {}
@@ -86,7 +87,7 @@ impl Equality {
 
     fn feed_text(&self, text: &[u8], out: &mut Vec<u8>) {
         if !self.is_nondeterministic {
-            out.extend_from_slice(text);
+            allocation::extend(out, text);
             return out.push(0);
         }
         // SAFETY: the function takes a `text`, and hashes its sort key under the collation.

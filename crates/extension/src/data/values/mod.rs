@@ -14,6 +14,7 @@ pub mod tombstones;
 
 use std::rc::Rc;
 
+use crate::pg::allocation::append;
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
 use crate::pg::sys::unguarded::datumIsEqual;
@@ -202,11 +203,11 @@ impl Type {
         purpose: Purpose,
         out: &mut Vec<u8>,
     ) {
-        let Some(value) = value else { return stream::write(&Field::Null { column }, out) };
+        let Some(value) = value else { return append(&Field::Null { column }, out) };
         if self.is_unknown {
             portable::refuse_value(self.base);
         }
-        let mut field = |bytes: &[u8]| stream::write(&Field::Value { column, bytes }, out);
+        let mut field = |bytes: &[u8]| append(&Field::Value { column, bytes }, out);
         // SAFETY: the form says what kind of datum this type has.
         unsafe {
             match self.form {
