@@ -15,6 +15,16 @@
 **Why the rest stays.** The row's version names the holder's transaction, so no other can update it until that one ends, and no later commit may be shown before this one. Ending a backend from
 a signal handler leaves shared memory in any state, and restarting PostgreSQL at once costs every client of that member more than a short wait does.
 
+**The argument, in full.** To serve, the member must show the commit that needs the row (promise 4), and so must write a new version of it. There are four ways, short of changing PostgreSQL.
+
+1. *The holder rolls back.* Only its own code can do that, and by assumption that does not run.
+2. *It is killed.* The postmaster then restarts all, and the member is out for its crash recovery. That is what happens in the end.
+3. *Its transaction is marked as aborted from outside,* in `pg_xact` or by hint bits. But it goes on running. If it stands between a row and its index entry, as in a slow index expression, pruning frees the row, and the entry that it then
+   adds points at whatever takes that place. That database would answer wrongly, and still count towards promise 1's majority. Nor does this free a table lock or a buffer pin.
+4. *Only its claim on the old version is cleared.* Its new version then stays in the unique indexes, where the applier waits for it again.
+
+A standby of PostgreSQL's waits for such a backend too, and without end. Sales go on through every other member, even if those are a minority.
+
 **Test.** `open::hangs::a_member_serves_although_a_statement_that_ignores_interrupts_holds_a_row`, which is expected to fail.
 
 **Independent attack.** By reading, only a backend in the way of a commit is counted, and not a reader that a job's trial waits for. The count starts again if the applier has not looked for half a second, so a starved member may take longer.

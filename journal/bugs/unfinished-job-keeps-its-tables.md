@@ -26,6 +26,10 @@ The test checks the default's value and runs the same code with a smaller one. A
 
 So the entry stays open, with that test and its limit. A default of 10 s would abort honest changes on a member that is only slow.
 
+**Why no fix covers every case.** Take two runs. In one a trial never ends. In the other it ends a moment after the limit, on a member that is only slow. Up to the limit they look the same, processor time included, so any limit either keeps
+the table that long in the first, or aborts a sound change in the second. Nor can the table be given up while the job stays open: a sale that commits meanwhile is in no trial, so a rewrite that then commits would drop an acknowledged row, against promise 1.
+On PostgreSQL, a schema change that never ends keeps its table for good. Here only that table waits, and for a bounded time that the client can shorten.
+
 ## What to avoid
 
 Run migrations with a `statement_timeout`, or lower `interlock.trial_patience`.

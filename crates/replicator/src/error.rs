@@ -35,6 +35,8 @@ pub enum Failure {
     Missing(String),
     #[error("{0}")]
     Disk(String),
+    #[error("this member has too little memory for a row of {0} bytes or more")]
+    OutOfMemory(usize),
     /// Another member's state takes less room than the log that this copy would need.
     #[error("this member applies so slowly that its log has outgrown `log_retention`")]
     Outrun,

@@ -27,6 +27,7 @@ mod hand_offs;
 mod history;
 mod jobs;
 mod locks;
+pub mod memory;
 mod own_locks;
 mod places;
 mod postgres;

@@ -81,6 +81,8 @@ pub(crate) struct SlowAppliers {
     seen: Vec<(Duration, SlowApplier)>,
     /// When one last waited for a backend that should have exited.
     pub held_up_at: Option<Duration>,
+    /// When they last waited for a job that has committed, and that this member has yet to do.
+    pub job_overdue_at: Option<Duration>,
 }
 
 impl SlowAppliers {
@@ -94,6 +96,10 @@ impl SlowAppliers {
 
     pub fn is_held_up(&self, now: Duration) -> bool {
         self.held_up_at.is_some_and(|at| now < at + Self::MEMORY)
+    }
+
+    pub fn has_overdue_job(&self, now: Duration) -> bool {
+        self.job_overdue_at.is_some_and(|at| now < at + Self::MEMORY)
     }
 
     fn current(&self, now: Duration) -> Vec<SlowApplier> {

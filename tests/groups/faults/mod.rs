@@ -7,6 +7,7 @@ mod failover;
 mod forks;
 mod forming;
 mod membership;
+mod memory;
 mod old_disks;
 mod recovery;
 mod restarts;

@@ -2,10 +2,13 @@
 //!
 //! Each fault here lasts until the test has seen that, so none of them asserts a speed.
 
+use interlock_dev::Process;
 use interlock_dev::{Disk, Link, Rig};
+use interlock_replicator::Vote;
 use interlock_tests::{
     Group, MemberId, Session, SqlError, State, Stopped, eventually, optimistic_groups, wait_until,
 };
+use nix::sys::signal::Signal;
 
 const TABLES: &str = "
     CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0), (2, 0), (3, 0);
@@ -241,6 +244,59 @@ fn sales_go_on_while_stubborn_backends_hold_up_a_majority() {
     [2, 3].into_iter().for_each(|member| group.wait_for_state(member, State::Lagging));
     drop(holders);
     group.assert_identical();
+}
+
+/// A rewrite lasts for as long as its member has the file `gate`, as a large one takes hours.
+#[test]
+fn sales_go_on_while_a_majority_does_a_job_again_whose_trials_it_has_lost() {
+    let (group, _) = start(&[]);
+    group.lose_table_locks();
+    group.superuser(1).run(
+        "CREATE FUNCTION read(text, int8, int8, bool) RETURNS text IMMUTABLE LANGUAGE internal AS 'pg_read_file_v2';
+         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'",
+    );
+    group.run(
+        "CREATE TABLE fare AS SELECT 1 id;
+         CREATE FUNCTION slow(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+             WHILE public.read('gate', 0, id, true) IS NOT NULL LOOP PERFORM public.nap(id * 0.1); END LOOP;
+             RETURN id;
+         END $$",
+    );
+    group.wait_until_acquainted();
+    let [seller, reader] = [1, 1].map(|id| group.session(id));
+    reader.run("BEGIN; TABLE fare");
+    let changer = group.session(2);
+    let _change = changer.send("ALTER TABLE fare ALTER id TYPE bigint USING slow(id)");
+    let jobs = || group.status(1).replication.map(|it| it.jobs).unwrap_or_default();
+    wait_until("the job waits for the reader alone", || {
+        let votes = [Vote::WaitingForLock, Vote::Ready, Vote::Ready];
+        jobs().iter().any(|job| job.votes.values().eq(&votes))
+    });
+    let holder = "SELECT DISTINCT pid FROM pg_locks JOIN pg_stat_activity USING (pid)
+                  WHERE relation = 'fare'::regclass AND query LIKE '%replay%'";
+    let workers =
+        [2, 3].map(|id| Process::with_id(group.operator(id).number(holder) as i32).unwrap());
+    let gates = [2, 3].map(|id| group.data_dir(id).join("pg/gate"));
+    gates.iter().for_each(|gate| std::fs::write(gate, "").unwrap());
+
+    // The job's turn does not come there until that sale is applied.
+    let stopped = Stopped::appliers(&group, &[2, 3]);
+    insist(&group, 1, "INSERT INTO ticket VALUES ('')");
+    reader.run("COMMIT");
+    wait_until("the job has committed", || jobs().is_empty());
+    for worker in workers {
+        [Signal::SIGTERM, Signal::SIGCONT].into_iter().for_each(|signal| worker.signal(signal));
+        worker.wait_for_exit().unwrap();
+    }
+    drop(stopped);
+    // More than may be answered ahead of the majority.
+    for _ in 0..1200 {
+        eventually(|| seller.try_run("INSERT INTO ticket VALUES ('')"));
+    }
+    assert!([2, 3].iter().all(|&id| group.status(id).applied < group.status(1).applied));
+    gates.iter().for_each(|gate| std::fs::remove_file(gate).unwrap());
+    group.assert_identical();
+    assert_eq!(group.run("SELECT pg_typeof(id) FROM fare"), ["bigint"]);
 }
 
 #[test]

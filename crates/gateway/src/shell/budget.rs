@@ -1,5 +1,6 @@
 //! Bounds the memory that all clients together can make the gateway hold, and divides it among roles.
 
+use interlock_replicator::memory::has_room_for;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -8,6 +9,9 @@ use crate::pool::{RoleId, Usage};
 /// What a client may hold without being counted. A full pipeline takes less, so ordinary clients
 /// touch nothing shared and cannot be crowded out.
 const FREE_BYTES: usize = 1 << 20;
+
+/// The kernel is asked for the memory that is left whenever a share has grown by this much.
+const STEP_BYTES: usize = 1 << 20;
 
 pub struct Budget {
     limit: usize,
@@ -32,7 +36,7 @@ impl Budget {
 }
 
 impl Share<'_> {
-    /// Returns false if the share has grown past what its role may have.
+    /// Returns false if the share has grown past what its role may have, or the member can hold.
     pub fn resize(&mut self, held_bytes: usize) -> bool {
         let bytes = held_bytes.saturating_sub(FREE_BYTES);
         let before = std::mem::replace(&mut self.bytes, bytes);
@@ -51,7 +55,11 @@ impl Share<'_> {
         // long message. That must not leave the other roles with nothing.
         let is_alone = usage.total == bytes;
         let is_owed = usage.is_small() && usage.total - largest_other <= usage.limit;
-        bytes < before || is_alone || usage.may_grow() || is_owed
+        drop(roles);
+        // Each client's buffer may yet double, and its message be copied for a backend. This one's may also be kept as a statement.
+        let has_room =
+            || bytes / STEP_BYTES == before / STEP_BYTES || has_room_for(2 * (usage.total + bytes));
+        bytes < before || (is_alone || usage.may_grow() || is_owed) && has_room()
     }
 }
 

@@ -1,6 +1,5 @@
 //! Sizes that suit the machine, for whatever the settings leave open.
 
-use std::fs;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
@@ -92,16 +91,8 @@ fn check_memory_of(memory: Size) -> Result<()> {
     Err(Error::Refused(format!("a member needs 512MB of memory, but this process may use {has}")))
 }
 
-/// The machine's memory, or the tightest limit on this process's control groups.
 fn machine_memory() -> Size {
-    let installed = nix::sys::sysinfo::sysinfo().map_or(1 << 30, |info| info.ram_total());
-    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let own = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or("");
-    let own = std::path::Path::new("/sys/fs/cgroup").join(own);
-    let limit = |dir: &std::path::Path| {
-        fs::read_to_string(dir.join("memory.max")).ok()?.trim().parse::<u64>().ok()
-    };
-    Size(own.ancestors().filter_map(limit).fold(installed, u64::min))
+    Size(interlock_replicator::memory::total_bytes())
 }
 
 #[cfg(test)]

@@ -215,7 +215,7 @@ impl Follower {
         monitor.others(self.shared.now()).iter().any(|it| {
             it.applied >= position
                 && it.silent_for < GOSSIP_AGE_MAX
-                && monitor.is_heard_by(it.member)
+                && monitor.is_heard_by(it.member, GOSSIP_AGE_MAX)
         })
     }
 

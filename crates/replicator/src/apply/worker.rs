@@ -36,6 +36,9 @@ const RETRY_STEP: Duration = Duration::from_millis(20);
 const WAITERS_PERIOD: Duration = Duration::from_millis(100);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 
+/// How often a member says that it is still at a job whose turn has come. One with a finished trial is done sooner.
+const OVERDUE_PERIOD: Duration = Duration::from_millis(300);
+
 /// What all workers of a member share.
 pub struct Workshop {
     pub shared: Arc<Shared>,
@@ -95,7 +98,15 @@ impl Workers {
         let mut worker = started
             .unwrap_or_else(|| Worker::start(self.workshop.clone(), source, JobSpec::default()));
         worker.turn.send_replace(Some(batch));
-        async move { worker.end().await }
+        let shared = self.workshop.shared.clone();
+        async move {
+            loop {
+                match tokio::time::timeout(OVERDUE_PERIOD, worker.end()).await {
+                    Ok(ended) => return ended,
+                    Err(_) => shared.slow_appliers.lock().job_overdue_at = Some(shared.now()),
+                }
+            }
+        }
     }
 }
 
@@ -314,6 +325,11 @@ impl Run {
                 let message = "could not serialize access due to commits that need its locks";
                 JobError::new("40001", message, Some(&place))
             }
+            Interruption::Failure(failure @ Failure::OutOfMemory(_)) => JobError::new(
+                "53200",
+                "out of memory",
+                Some(&format!("Member {member} reports: {failure}.")),
+            ),
             // The job may have caused it, and would then do the same to every member at every start.
             Interruption::NoBackend(failure) | Interruption::Failure(failure) => {
                 member_failed(&failure)

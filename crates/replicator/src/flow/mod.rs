@@ -64,7 +64,9 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
         let position = applied.borrow().position;
         let peer = status.borrow_and_update().clone();
         shared.has_leader.store(has_leader(&peer), Relaxed);
+        let has_overdue_job = shared.slow_appliers.lock().has_overdue_job(shared.now());
         let seen = Observation {
+            has_overdue_job,
             has_waited_for_lock: shared.locks.has_waited.swap(false, Relaxed),
             is_wanted: shared.locks.take_wanted() | control.has_fenced_others(),
             is_held_up: shared.slow_appliers.lock().is_held_up(shared.now()),

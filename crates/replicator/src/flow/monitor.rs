@@ -183,6 +183,8 @@ pub struct Observation {
     pub queued_entries: u64,
     /// A commit waits for a backend that was told to exit, and does not.
     pub is_held_up: bool,
+    /// It is doing a job that has committed, since it had lost its trial or not finished it.
+    pub has_overdue_job: bool,
     /// Its link to the leader loses what is large.
     pub is_obstructed: bool,
     /// Its PostgreSQL does not answer, though some backends may still work.
@@ -539,16 +541,20 @@ impl Monitor {
         self.present().any(|(id, it)| id == member && it.at_ease)
     }
 
-    /// What at least half of the members present have applied. Those that a client's backend holds
-    /// up are left out, unless all are: waiting would not help them.
+    /// What at least half of the members present have applied. Those that a client's backend or a job
+    /// holds up are left out, unless all are: waiting would not help them.
     pub fn majority(&self) -> Position {
-        let own = (self.seen.is_held_up, self.seen.applied);
+        let own = (self.is_held_up(), self.seen.applied);
         let mut members: Vec<_> =
             self.present().map(|(_, it)| (it.is_held_up, it.applied)).collect();
         members.push(own);
         members.sort_unstable();
         let free = members.partition_point(|&(is_held_up, _)| !is_held_up);
         members[if free > 0 { free } else { members.len() } / 2].1
+    }
+
+    fn is_held_up(&self) -> bool {
+        self.seen.is_held_up || self.seen.has_overdue_job
     }
 
     /// The most by which a log is too long among the other voters that serve, if they are a majority.
@@ -614,7 +620,7 @@ impl Monitor {
             troubled,
             mean_queue: self.mean_queue,
             is_stalled: self.is_stalled(),
-            is_held_up: self.seen.is_held_up,
+            is_held_up: self.is_held_up(),
             for_jobs: Feedback::None,
             log_excess_bytes: 0,
             sent_at: self.now,
@@ -653,9 +659,9 @@ impl Monitor {
         now.saturating_sub(heard_at.max(self.out_of_touch_at)) > ABSENCE
     }
 
-    /// Whether that member has lately heard this one. If not, it cannot be asked for anything.
-    pub fn is_heard_by(&self, member: MemberId) -> bool {
-        let is_echo = |it: &Heard| it.member == self.me && it.age < SILENCE;
+    /// Whether that member had heard this one `within` that time when it last spoke. If not, it cannot be asked for anything.
+    pub fn is_heard_by(&self, member: MemberId, within: Duration) -> bool {
+        let is_echo = |it: &Heard| it.member == self.me && it.age < within;
         self.others.get(&member).is_some_and(|(_, gossip)| gossip.heard.iter().any(is_echo))
     }
 

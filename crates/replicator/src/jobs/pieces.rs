@@ -8,10 +8,16 @@ use interlock_peer::{Peer, Reader};
 use interlock_writeset::{JobId, WriteSet, codec};
 
 use super::{Boundary, JobCommand, Source};
-use crate::Failure;
 use crate::command::Command;
+use crate::{Failure, memory};
 
 const READ_BYTES: usize = 256 << 10;
+
+/// Only a wide row makes a piece larger than this.
+const ORDINARY_BYTES_MAX: usize = 2 << 20;
+
+/// A piece's buffer may double, and it is copied twice on its way to PostgreSQL.
+const FURTHER_COPIES: usize = 3;
 
 pub struct Pieces {
     /// Until its changes have been yielded.
@@ -92,6 +98,10 @@ impl FragmentReader {
                 && job == self.job
                 && number == self.next_number
             {
+                let length = self.partial.len() + bytes.len();
+                if length > ORDINARY_BYTES_MAX && !memory::has_room_for(FURTHER_COPIES * length) {
+                    return Err(Failure::OutOfMemory(length));
+                }
                 self.partial.extend_from_slice(bytes);
                 self.bytes_read += bytes.len() as u64;
                 self.next_number += 1;

@@ -128,7 +128,9 @@ pub async fn force(shared: &Shared, position: Position) -> Result<usize, VoidErr
     let Impasse { commit, order, .. } = impasse.ok_or(VoidError::NotStuck(position))?;
     let others = shared.monitor.lock().others(shared.now());
     let mut running = others.iter().filter(|it| it.silent_for < HEARD_LATELY).map(|it| it.member);
-    if let Some(member) = running.find(|member| !commit.reported.contains(member)) {
+    // One that cannot hear can neither report nor give its database, however long it is waited for.
+    let can_hear = |member| shared.monitor.lock().is_heard_by(member, HEARD_LATELY);
+    if let Some(member) = running.find(|&it| !commit.reported.contains(&it) && can_hear(it)) {
         return Err(VoidError::StillTrying(member));
     }
     if commit.reported.len() < order.quorum {

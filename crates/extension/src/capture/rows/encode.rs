@@ -1,8 +1,8 @@
 //! Turns what was noted about a table into changes and claims.
 
 use interlock_changes::net::{self, Place, Run, Write};
-use interlock_link::Writes;
 use interlock_changes::{Row, Rows, keys};
+use interlock_link::Writes;
 use interlock_writeset::{Claim, Position, consolidate};
 use pgrx::pg_sys::{self, Oid, Relation};
 
