@@ -14,7 +14,7 @@
 | The same, for a recycled segment of the WAL | The rename makes its `ctime` late as well | A segment whose first page lies before its name holds nothing, and is left out. Lost WAL has its own check. |
 | A file written after the last heartbeat | So are all from just before the step. Only the inventory excused them, which lags by a second and is not flushed. | The heartbeat goes back only once those files' times are flushed, in `times-ahead`. |
 | A power cut may have lost heartbeats, up to the next boot | A clock that lost time with its power put that boot first | After a reboot, such a time allows the whole minute. |
-| Only a file written after the last checkpoint can be ahead of the WAL | Files written after the step were not read, so **lost WAL could go unnoticed** | A checkpoint's time counts only if it is not ahead of PostgreSQL's end. |
+| Only a file written after the last checkpoint can be ahead of the WAL | Files written after the step were not read, so **lost WAL could go unnoticed** | The time of a checkpoint, or of the note of a flush, counts only if it is not ahead of PostgreSQL's end. We first forgot the note, which the test showed in 3 runs of 30. |
 
 **Rejected.** *A heartbeat that never goes back* is simpler, but would excuse whatever a tool writes until the clock has caught up.
 

@@ -153,10 +153,10 @@ fn judge(root: &Path, control: &Control, doubted: &mut Vec<PathBuf>) -> io::Resu
     let is_flush_missing = flushed > if flushed.is_multiple_of(PAGE_BYTES) { wal.at } else { end };
     // What depends on WAL after the note was written after the note, give or take a delay.
     let noted_at = fs::metadata(database.join(FLUSHED_FILE)).ok().filter(|_| noted.is_some());
-    let since = noted_at.map(|it| mtime(&it) - inventory::UNFLUSHED_NANOS);
-    // It also follows the checkpoint, whose time says nothing if the clock has been set back since.
-    let checkpoint = Some(control.mtime).filter(|&it| !inventory::is_ahead(root, it));
-    let since = since.max(checkpoint).unwrap_or(0);
+    // It also follows the checkpoint. Neither time says anything if the clock has been set back since.
+    let past = |time| Some(time).filter(|&it| !inventory::is_ahead(root, it));
+    let since = noted_at.and_then(|it| Some(past(mtime(&it))? - inventory::UNFLUSHED_NANOS));
+    let since = since.max(past(control.mtime)).unwrap_or(0);
     // A power cut can keep a later page of a write and lose an earlier, so that alone is no damage.
     let is_early = end <= control.checkpoint
         || is_flush_missing
