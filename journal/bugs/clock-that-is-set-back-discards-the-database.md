@@ -19,6 +19,7 @@
 **Rejected.** *A heartbeat that never goes back* is simpler, but would excuse whatever a tool writes until the clock has caught up.
 
 **What stays.** These still cost a transfer, and lose nothing: a `chown -R` after a crash, if some file was born before a step back and last written after it; and a crash within half a second of a step *forward*.
+By reading, one check is still weaker after a step back. Once the clock has passed the last checkpoint's time again, that time counts, and files last written in between are not searched for pages ahead of the WAL. That matters only if the disk also loses WAL that it had flushed.
 
 **Cost.** One `stat` for each heartbeat. `times-ahead` has the inventory's encoding, and a directory without it opens as before.
 
