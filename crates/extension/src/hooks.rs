@@ -366,6 +366,7 @@ unsafe extern "C-unwind" fn log(report: *mut pg_sys::ErrorData) {
             transaction::caught_conflicts::on_uncaught_error();
             session::on_uncaught_error((*report).sqlerrcode);
             schema::record::interrupted::on_uncaught_error((*report).sqlerrcode);
+            locks::missed_tables::on_uncaught_error((*report).sqlerrcode);
         }
         if let Some(next) = PREVIOUS.get().log {
             pg_guard_ffi_boundary(|| next(report));

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
-use interlock_tests::{Group, wait_until};
+use interlock_tests::{Group, eventually, wait_until};
 
 use crate::transactions::row_locks::blocked;
 
@@ -90,10 +90,21 @@ fn a_change_that_locks_a_busy_table_unexpectedly_gets_through_and_fails_no_commi
     beside_sales(&group, "BEGIN; INSERT INTO sale VALUES (gen_random_uuid())", || {
         for number in 0..5 {
             let change = format!("ALTER TYPE entry ADD ATTRIBUTE a{number} int CASCADE");
-            wait_until(&change, || {
-                owner.try_run(&change).inspect_err(|it| assert_eq!(it.code, "40001")).is_ok()
-            });
+            eventually(|| owner.try_run(&change).inspect_err(|it| assert_eq!(it.code, "40001")));
         }
+    });
+}
+
+/// It is still changing the other tables when a sale rolls it back, and has not yet asked the group for any.
+#[test]
+fn a_slow_change_that_locks_a_busy_table_unexpectedly_gets_through() {
+    let group = Group::start(2);
+    group.run("CREATE TYPE entry AS (id uuid); CREATE TABLE sale OF entry (PRIMARY KEY (id))");
+    let others = (0..400).map(|it| format!("CREATE TABLE other{it} OF entry;"));
+    group.run(&others.collect::<String>());
+    let owner = group.session(1);
+    beside_sales(&group, "BEGIN; INSERT INTO sale VALUES (gen_random_uuid())", || {
+        eventually(|| owner.try_run("ALTER TYPE entry ADD ATTRIBUTE note text CASCADE"));
     });
 }
 

@@ -138,7 +138,7 @@ fn hold(locks: &[TableLock], purpose: Purpose, patience: Duration, mark: held::M
     true
 }
 
-fn held_tables() -> rustc_hash::FxHashSet<Oid> {
+pub(super) fn held_tables() -> rustc_hash::FxHashSet<Oid> {
     EVERYWHERE.with(|all| all.iter().map(|it| it.lock.table).collect())
 }
 

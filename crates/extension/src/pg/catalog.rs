@@ -234,6 +234,12 @@ pub fn locked_at_least(mode: u32) -> Vec<Oid> {
     }
 }
 
+/// The strongest mode in which this backend has locked a relation.
+pub fn strongest_lock(relation: Oid) -> Option<u32> {
+    (pg_sys::AccessShareLock..=pg_sys::AccessExclusiveLock)
+        .rfind(|&mode| holds_lock(relation, mode))
+}
+
 /// Runs `run` with these settings, and undoes them and whatever else it set.
 pub fn with_settings<R>(settings: &[(&str, &str)], run: impl FnOnce() -> R) -> R {
     // SAFETY: after an error, the abort closes the level.

@@ -218,15 +218,13 @@ pub fn after_statement() {
 /// Takes in the group those of the transaction's locks that are stronger than a writer's. A table that is
 /// in `former` goes by that name.
 pub fn confirm_locks(former: &[(Oid, Name)]) {
-    let modes = pg_sys::ShareUpdateExclusiveLock..=pg_sys::AccessExclusiveLock;
-    let locked = catalog::lockable(catalog::locked_at_least(*modes.start())).into_iter();
+    let locked =
+        catalog::lockable(catalog::locked_at_least(pg_sys::ShareUpdateExclusiveLock)).into_iter();
     let mut tables: FxHashMap<_, _> = locked.map(|it| (it.0.oid, it.name().key())).collect();
     tables.extend(former.iter().rev().map(|(table, name)| (*table, name.key())));
     tables.retain(|&table, _| !super::table_locks::has_created(table));
-    let strongest = |(table, key)| {
-        let mode = modes.clone().rev().find(|&mode| catalog::holds_lock(table, mode))?;
-        Some(TableLock { table, key, mode })
-    };
+    let strongest =
+        |(table, key)| Some(TableLock { table, key, mode: catalog::strongest_lock(table)? });
     let mut locks: Vec<_> = tables.into_iter().filter_map(strongest).collect();
     locks.sort_unstable_by_key(|it| it.key);
     missed_tables::while_taking(&locks, || tables::lock(&locks, Purpose::Change, true));
