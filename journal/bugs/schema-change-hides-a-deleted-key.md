@@ -21,7 +21,10 @@ We had guessed that REPEATABLE READ was safe. Its insert passed too after the tw
 **Cost.** For an applier, one hash in each batch for each table that loses a key. For an insert, one read of shared memory. Neither was measured. 1.5 MB of shared memory.
 An insert of *any* key now gets `40001` if both a removal and such a change fall within its transaction.
 
-**What stays.** A commit that only locked a row, or updated it to what it was, leaves nothing that an applier sees. If such a schema change follows, an older transaction may write that row. It overwrites nothing, and PostgreSQL allows it at either level.
+**What we wrongly left as a limit.** A commit that updated a row to what it was leaves nothing that an applier sees. After such a schema change an older transaction could write that row. We argued that it overwrites nothing.
+An independent tester then sold a seat twice that way, since such an update is how the guide tells programs to prevent write skew. The test that we wrote for it showed the same if the older transaction makes the change itself.
+Now an update or a delete loses if its table may have got other keys since the start (`data/table/change.rs`). That goes by who wrote the catalog rows of the table's row type, schema and key, so an `ADD COLUMN` fails nobody where there is a primary key.
+The price is a needless `40001` for untouched rows, and `a_rename_does_not_hide_the_first_writer` lost the line that expected one of those to pass. Keeping each table's last keying in shared memory was rejected, because none is known after a restart.
 
 **Found on the way.** A transaction that began before its table's schema was renamed got its `40001` only at `COMMIT`. It now gets it at the statement. That error is needless if the statement itself came after the rename, but the backend
 hears of a rename while it parses, and cannot tell whether that was before it looked the name up.

@@ -380,7 +380,6 @@ fn a_rename_does_not_hide_the_first_writer() {
     bob.run("BEGIN; TABLE quiet");
     ann.run("UPDATE seat SET n = 1 WHERE id = 1");
     ann.run("ALTER TABLE seat RENAME TO place");
-    bob.run("UPDATE place SET n = 2 WHERE id = 2");
     bob.fails("UPDATE place SET n = 2 WHERE id = 1", "40001");
 }
 
@@ -436,6 +435,37 @@ fn no_schema_change_hides_that_another_has_removed_a_primary_key() {
         }
     }
     assert!(unnoticed.is_empty(), "{unnoticed:#?}");
+}
+
+#[test]
+fn no_schema_change_hides_an_update_that_changed_nothing() {
+    let (_group, ann, bob) = start();
+    let loses_its_key = ("ALTER TABLE hall.place DROP CONSTRAINT place_pkey", "hall.place", "");
+    let mut unnoticed = Vec::new();
+    for (change, table, _) in REKEYINGS.into_iter().chain([loses_its_key]) {
+        for (name, changer) in [("ann", &ann), ("bob", &bob)] {
+            create_hall(&ann);
+            bob.run("BEGIN; TABLE seat");
+            ann.run(
+                "UPDATE hall.place SET n = n WHERE id = 1; UPDATE seat SET n = coalesce(n, 0) + 1",
+            );
+            changer.run(change);
+            match bob.try_run(&format!("UPDATE {table} SET n = n WHERE id = 1; COMMIT")) {
+                Ok(_) => unnoticed.push(format!("{name}: {change}")),
+                Err(error) => assert_eq!(error.code, "40001", "{change}: {error:?}"),
+            }
+            bob.run("ROLLBACK");
+        }
+    }
+    assert!(unnoticed.is_empty(), "{unnoticed:#?}");
+
+    create_hall(&ann);
+    bob.run("BEGIN; TABLE quiet");
+    ann.run("ALTER TABLE hall.place ADD price int; CREATE INDEX ON hall.place (price)");
+    bob.run("UPDATE hall.place SET n = 1 WHERE id = 1; COMMIT");
+    bob.run("BEGIN; TABLE quiet; ALTER TABLE hall.place RENAME TO spot");
+    ann.run("UPDATE seat SET n = n + 1");
+    bob.run("UPDATE hall.spot SET n = 2; COMMIT");
 }
 
 #[test]

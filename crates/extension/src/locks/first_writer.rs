@@ -8,14 +8,15 @@ use std::rc::Rc;
 use interlock_writeset::{Claim, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::panic::ErrorReport;
-use pgrx::pg_sys::{self, SubTransactionId, TransactionId};
+use pgrx::pg_sys::{self, Oid, SubTransactionId, TransactionId};
 
 use super::{Unused, held};
 use crate::capture::transaction::{self, start};
 use crate::data::last_change;
-use crate::data::table::Table;
+use crate::data::table::{Change, Table};
 use crate::pg::backend::Local;
 use crate::pg::error::raise;
+use crate::pg::{catalog, compat};
 
 /// Claims that are checked by one question to the member.
 const BATCH_CLAIMS_MAX: usize = 4096;
@@ -37,6 +38,38 @@ pub fn check_writer(table: &Table, writer: TransactionId) {
     if start::is_before(writer) {
         lose(table);
     }
+}
+
+/// Raises `40001` if the table's rows may have got other keys since the start. An update that changed
+/// nothing has left no version, and only its claim under the former key could tell of it.
+pub fn check_keying(table: &Table) {
+    if is_rekeyed_by_another(table) || start::is_left_behind() && is_rekeyed_by_itself(table) {
+        lose_because(format!(
+            "Since this transaction began, the name or the key of table \"{}\" may have changed.",
+            table.name
+        ));
+    }
+}
+
+fn is_rekeyed_by_another(table: &Table) -> bool {
+    let is_recent = |change: fn(Oid) -> Position| change(table.oid) > start::position();
+    let change = || Change {
+        is_author: start::is_before,
+        is_exclusive: is_recent(last_change::of_definition),
+        may_redefine_types: is_recent(last_change::of_meaning),
+    };
+    is_recent(last_change::of_lock) && change().may_rekey(table)
+}
+
+fn is_rekeyed_by_itself(table: &Table) -> bool {
+    let change = Change {
+        // SAFETY: it only compares ids.
+        is_author: |it| unsafe { pg_sys::TransactionIdIsCurrentTransactionId(it) },
+        is_exclusive: catalog::holds_lock(table.oid, pg_sys::AccessExclusiveLock),
+        may_redefine_types: super::tables::has_every_row(table.key),
+    };
+    change.may_rekey(table)
+        && !compat::is_created_by_this_transaction(&catalog::open(table.oid, pg_sys::NoLock))
 }
 
 /// Has these claims checked from the start, by the end of the statement at the latest.

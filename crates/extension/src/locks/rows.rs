@@ -276,6 +276,7 @@ unsafe fn begin_if(
             if needs.is_twin || needs.is_deferred || last_change::of_schema() > start::position() {
                 first_writer::check_writer(&table, writer(tid));
             }
+            first_writer::check_keying(&table);
             needs.check_later(
                 &table,
                 needs.written.first().copied().map(Claim::exclusive).as_slice(),

@@ -17,6 +17,8 @@ struct Start {
     xmax: TransactionId,
     running: Vec<TransactionId>,
     has_moved: bool,
+    /// The transaction has since locked tables or changed the schema, and this could not move there.
+    is_left_behind: bool,
 }
 
 static START: Local<Option<Start>> = Local::new(None);
@@ -32,7 +34,7 @@ impl Start {
             let running = list(it.xip, it.xcnt as usize).chain(list(it.subxip, it.subxcnt as _));
             let xmax = if it.suboverflowed { it.xmin } else { it.xmax };
             let position = position::of_snapshot(snapshot);
-            Self { position, xmax, running: running.collect(), has_moved }
+            Self { position, xmax, running: running.collect(), has_moved, is_left_behind: false }
         }
     }
 }
@@ -77,10 +79,16 @@ pub fn move_to_present() {
             && pg_sys::IsTransactionState()
             && START.with(|it| it.is_some())
             && !pg_sys::IsInParallelMode()
+            && !move_to(pg_sys::GetLatestSnapshot(), usize::MAX)
         {
-            move_to(pg_sys::GetLatestSnapshot(), usize::MAX);
+            START.with(|it| it.iter_mut().for_each(|start| start.is_left_behind = true));
         }
     }
+}
+
+/// Whether the start lies before commits that came before one of the transaction's own schema changes.
+pub fn is_left_behind() -> bool {
+    START.with(|it| it.as_ref().is_some_and(|it| it.is_left_behind))
 }
 
 /// A query reads with this snapshot. If that is older than the start, as a stable function's may be,

@@ -103,6 +103,11 @@ impl Coverage {
 }
 
 impl Index {
+    /// Whether a user has defined one of its types. Those can change in place, as when a label is renamed.
+    pub fn has_users_types(&self) -> bool {
+        self.types.iter().any(|it| it.base.to_u32() >= pg_sys::FirstNormalObjectId)
+    }
+
     /// Whether a foreign key could refer to its columns.
     pub fn is_referable(&self) -> bool {
         self.is_unique && !self.is_computed

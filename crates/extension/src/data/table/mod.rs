@@ -1,6 +1,7 @@
 //! What capture and apply need to know about a table, worked out once and kept until it changes.
 
 mod bounds;
+mod change;
 mod entries;
 mod gist;
 mod index;
@@ -23,6 +24,7 @@ use crate::data::values::{Purpose, Type, fields, forget_types, mismatch};
 use crate::pg::backend::{Local, cells, text};
 use crate::pg::compat;
 use crate::pg::error::fail;
+pub use change::Change;
 pub use entries::{Entry, OpenIndexes};
 pub use index::{Coverage, Index, has_index_on_user_code};
 use interlock_changes::keys;
@@ -253,10 +255,7 @@ impl Table {
     /// A hash that changes whenever equal primary keys may come to have other row keys.
     pub fn keying(&self) -> Option<Key> {
         let index = &self.indexes[self.row_index()?];
-        // A user's type can change in place, as an enum does when a label is renamed.
-        let may_change =
-            index.types.iter().any(|it| it.base.to_u32() >= pg_sys::FirstNormalObjectId);
-        let version = if may_change { last_change::of_meaning(self.oid).0 } else { 0 };
+        let version = if index.has_users_types() { last_change::of_meaning(self.oid).0 } else { 0 };
         Some(keys::within(index.constraint.as_ref()?.keying, &version.to_le_bytes()))
     }
 

@@ -165,12 +165,8 @@ impl Version {
 
     /// Like [`Self::xmin`], even if a vacuum has frozen it, unless that id is so old that it would pass for a future one.
     pub fn writer(&self) -> pg_sys::TransactionId {
-        // SAFETY: the page is pinned, and freezing leaves that field as it was.
-        unsafe {
-            let raw = (*self.header).t_choice.t_heap.t_xmin;
-            let next = (pg_sys::ReadNextFullTransactionId().value as u32).into();
-            if pg_sys::TransactionIdPrecedes(raw, next) { raw } else { self.xmin() }
-        }
+        // SAFETY: the page is pinned.
+        unsafe { writer_of(&*self.header) }.unwrap_or_else(|| self.xmin())
     }
 
     /// The command that wrote it, which must be one of the running transaction.
@@ -285,5 +281,15 @@ impl Version {
     pub fn release(self) {
         // SAFETY: `read` pinned it.
         unsafe { pg_sys::ReleaseBuffer(self.buffer) };
+    }
+}
+
+/// The transaction that wrote a version, frozen or not, unless its id would pass for a future one.
+pub fn writer_of(header: &pg_sys::HeapTupleHeaderData) -> Option<pg_sys::TransactionId> {
+    // SAFETY: any bits are an id, and freezing leaves that field as it was.
+    unsafe {
+        let raw = header.t_choice.t_heap.t_xmin;
+        let next = (pg_sys::ReadNextFullTransactionId().value as u32).into();
+        pg_sys::TransactionIdPrecedes(raw, next).then_some(raw)
     }
 }
