@@ -846,6 +846,20 @@ In seed 29 one waited 0.9 s, after a restart of all, and lost over a sequence th
 
 By another who wrote none of it, nor the recorder's changes. The runs had four cores of a very busy machine, with two groups at once.
 
+**Eleven runs had no violation,** in 231 faults, 307,082 transactions and 159,434 acknowledged commits, on a release build without link-time optimization.
+
+| Mode | Seeds |
+|---|---|
+| Default | 21, 23, 26 |
+| Mixed | 22, 24, 25 |
+| Optimistic | 1 |
+| Locking | 2, 4, 13, 17 |
+
+Three `COMMIT`s failed for something other than lost locks, which the recorder only counts unless all members are well. In seed 4 a `LOCK TABLE` overlapped a writer whose member was stuttering.
+In seed 25 one failed while two members were stopped or paused. **The other is not explained:** it lost over a sequence, with no fault in force, and its record was not kept.
+
+**Not run:** the other twelve standard runs, and so real disks, long faults and sales beside the record. No later build was recorded, which leaves out the mends of memory, clocks and temporary files, and `01d88c4b`.
+
 ### Is the recorder as strict as it was?
 
 **Not for optimistic transactions.** The record of standard seed 1 passes, and has 63 violations once the four relaxations above are undone.
@@ -877,3 +891,15 @@ These were read, and not run again.
 
 **Refuted: it could sell a seat twice.** Two overlapping sales both ran `UPDATE trip SET n = n`. If the table got another name or primary key between those updates, both committed, against promise 2.
 That was so only in the default mode; `de37ec2` gave `40001`. PostgreSQL allows it at READ COMMITTED, but not at REPEATABLE READ, as the argument had said.
+`01d88c4b` mends it.
+
+### Outages
+
+| | Verdict |
+|---|---|
+| Replies of 30 to 80 MB on a member with 256 MB, on a draft of the mends | In 28 tries PostgreSQL did not crash, and each answer was true: `53200` stored nothing, and a commit before the failure got `08007`. |
+| Such a member was away when a row of 70 MB committed. | **It restarts in a loop,** and had not fetched the database after 25 s. The others stay online. |
+| A clock that was set back has caught up before the crash. | By reading, files last written meanwhile are not searched for pages past a lost WAL. |
+| A statement that ignores interrupts must take its member out. | Agreed, by reading. |
+| An unfinished job must keep its tables for a while. | Agreed, by reading. For how long is a choice. |
+| A mark in memory replaces the reading of tables after a crash. | As safe against lost WAL, by reading a draft. Pages that another program wrote are left to the checks of files' times. |
