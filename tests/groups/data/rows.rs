@@ -431,9 +431,44 @@ fn a_backlog_is_applied_to_data_that_is_not_in_memory() {
              UPDATE loose SET id = 0 WHERE v = repeat(md5('{id}'), 8)"
         ));
     }
+    evict_tables(&group, 3);
+    group.restart(3);
+    group.assert_identical();
+}
+
+/// A job prefetches between the rows that it writes, with the scans that also find those rows.
+#[test]
+fn large_transactions_are_applied_to_data_that_is_not_in_memory() {
+    let group = Group::start(3);
+    let session = group.session(1);
+    let changes = [
+        "DELETE FROM $ WHERE id % 2 = 0",
+        "UPDATE $ SET id = -id, v = md5(v) WHERE id % 2 = 0",
+        "INSERT INTO $ SELECT -id, md5(v) FROM $; UPDATE $ SET v = NULL; DELETE FROM $ WHERE id % 3 = 0",
+    ];
+    let keys = ["PRIMARY KEY", ""];
+    let cases = || keys.iter().flat_map(|key| changes.map(|change| (key, change))).enumerate();
+    for (at, (key, _)) in cases() {
+        session.run(&format!(
+            "CREATE TABLE t{at} (id int {key}, v text); CREATE INDEX ON t{at} (v);
+             INSERT INTO t{at} SELECT g, repeat(md5(g::text), 4) FROM generate_series(1, 5000) g"
+        ));
+    }
+    group.session(3).run("SELECT");
+    group.stop(3);
+    for (at, (_, change)) in cases() {
+        session.run(&change.replace('$', &format!("t{at}")));
+    }
+    evict_tables(&group, 3);
+    group.restart(3);
+    group.assert_identical();
+}
+
+/// Drops a stopped member's tables and indexes from the kernel's cache.
+fn evict_tables(group: &Group, member: u64) {
     let evict =
         ["-type", "f", "-exec", "dd", "if={}", "iflag=nocache", "count=0", "status=none", ";"];
-    let tables = group.data_dir(3).join("pg/base");
+    let tables = group.data_dir(member).join("pg/base");
     assert!(
         Command::new("find")
             .arg(tables)
@@ -443,8 +478,6 @@ fn a_backlog_is_applied_to_data_that_is_not_in_memory() {
             .unwrap()
             .success()
     );
-    group.restart(3);
-    group.assert_identical();
 }
 
 #[test]

@@ -50,8 +50,7 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
         let is_retry = IS_UNDER_WAY.with(|it| std::mem::replace(it, true));
         let mut applier = Applier::new(if is_retry { Attempt::Retry } else { Attempt::Decided });
         if prefetch::is_worthwhile() {
-            applier.prefetch(&batch, Walk::Leaves);
-            applier.prefetch(&batch, Walk::Rows);
+            Walk::ALL.into_iter().for_each(|walk| applier.prefetch(&batch, walk));
         }
         applier.apply_all(&batch.early);
         position::wait_for(batch.after);
@@ -133,7 +132,7 @@ impl<'a> Applier<'a> {
         let is_job = self.is_job;
         let (target, snapshot, memory) = self.target(rows);
         if is_job {
-            target.insert_in_runs();
+            target.expect_many_rows();
         }
         // SAFETY: the snapshot is a copy, and is kept until the finders are closed.
         unsafe { target.apply(rows, snapshot, memory) };

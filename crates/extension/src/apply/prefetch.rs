@@ -4,6 +4,8 @@
 //! each, that is a few thousand rows a second however much the disk could do side by side. So the
 //! batch is walked twice beforehand. The first walk asks for the leaves, and the second, which
 //! finds those arriving, asks for the rows. Both are only hints, and cannot change what is applied.
+//!
+//! A job may be of any size, so it is walked a window of rows at a time, as it is applied.
 
 use std::ffi::c_int;
 
@@ -18,6 +20,10 @@ use crate::pg::{compat, sys};
 /// transaction that large mostly writes neighbouring rows.
 pub const ROWS_MAX: usize = 4096;
 
+/// Rows of a job that are prefetched together: enough to keep a disk busy, and few enough that a job
+/// soon notices when it has reached cold pages.
+pub const WINDOW_ROWS: usize = 128;
+
 /// Batches that go on prefetching after the last one that read from the disk. In memory the extra
 /// walks only cost time, but a quiet batch or two says little.
 const PATIENCE_BATCHES: u32 = 4;
@@ -26,6 +32,11 @@ const PATIENCE_BATCHES: u32 = 4;
 pub enum Walk {
     Leaves,
     Rows,
+}
+
+impl Walk {
+    /// In order: each reads the pages that the one before asked for.
+    pub const ALL: [Self; 2] = [Self::Leaves, Self::Rows];
 }
 
 #[derive(Clone, Copy)]
@@ -38,7 +49,7 @@ struct History {
 static HISTORY: Local<History> =
     Local::new(History { buffer_misses: 0, disk_reads: 0, batches_left: 0 });
 
-/// Whether this applier has lately had to go to the disk. Call it once for each batch.
+/// Whether this applier has lately had to go to the disk. Call it once for each batch or window.
 pub fn is_worthwhile() -> bool {
     HISTORY.with(|history| {
         history.batches_left = history.batches_left.saturating_sub(1);

@@ -41,6 +41,8 @@ pub struct Target {
     incomplete: Vec<(Oid, String)>,
     /// It has deleted a row, or changed a primary key.
     has_removed: bool,
+    /// Whether it prefetches as it goes. A batch has done so beforehand, for all its tables.
+    prefetches: bool,
     inserts_in_runs: bool,
     /// Room for the rows of one such run.
     run_tuples: Vec<Tuple>,
@@ -73,15 +75,17 @@ impl Target {
                 is_wary,
                 incomplete: Vec::new(),
                 has_removed: false,
+                prefetches: false,
                 inserts_in_runs: false,
                 run_tuples: Vec::new(),
             }
         }
     }
 
-    /// Has new rows written many at a time. Not if an index is computed, since what its functions
-    /// allocate must be freed after each row.
-    pub fn insert_in_runs(&mut self) {
+    /// Prepares for a job: pages are prefetched, and new rows are written many at a time.
+    pub fn expect_many_rows(&mut self) {
+        self.prefetches = true;
+        // What the functions of a computed index allocate must be freed after each row.
         self.inserts_in_runs = !self.table.indexes.iter().any(|index| index.is_computed);
     }
 
@@ -119,7 +123,14 @@ impl Target {
         let mut found_ahead = None;
         let (mut entries, mut was_held) = (Vec::new(), false);
         let mut run = InsertRun::default();
-        for row in rows() {
+        let (mut ahead, mut window) = (rows(), Vec::new());
+        for (at, row) in rows().enumerate() {
+            if self.prefetches && at % prefetch::WINDOW_ROWS == 0 && found_ahead.is_none() {
+                window.clear();
+                window.extend(ahead.by_ref().take(prefetch::WINDOW_ROWS));
+                // SAFETY: the snapshot is the one that `apply` was given.
+                unsafe { self.prefetch_window(&window, snapshot, memory) };
+            }
             if let Row::Insert(values) = row
                 && self.inserts_in_runs
                 && entries.is_empty()
@@ -358,6 +369,20 @@ impl Target {
         self.indexes.open(&self.table, at);
         let entry = patience::attempt(|| self.indexes.entry(&self.table, at, &self.tuple));
         entry.map_err(|error| self.incomplete.push((index, error))).ok().flatten()
+    }
+
+    /// Asks for the pages of a job's next rows, if the last ones had to be read from the disk.
+    ///
+    /// # Safety
+    /// As for [`Self::apply`].
+    unsafe fn prefetch_window(&mut self, rows: &[Row], snapshot: Snapshot, memory: &Scratch) {
+        // A single row has no reads to overlap with.
+        if rows.len() > 1 && prefetch::is_worthwhile() {
+            for walk in Walk::ALL {
+                // SAFETY: as the caller promises.
+                rows.iter().for_each(|&row| unsafe { self.prefetch(row, walk, snapshot, memory) });
+            }
+        }
     }
 
     /// Asks for the pages that applying `row` will read. Indexes that must be computed are left
