@@ -180,6 +180,16 @@ impl Finder {
         }
     }
 
+    /// Whether the page of the row that was just found has room for another version of it.
+    pub fn has_room_on_page(&self) -> bool {
+        // SAFETY: the slot pins the page of its row. The free space is read unlocked, as a hint.
+        unsafe {
+            let buffer = (*self.slot.cast::<pg_sys::BufferHeapTupleTableSlot>()).buffer;
+            buffer != pg_sys::InvalidBuffer as pg_sys::Buffer
+                && pg_sys::PageGetHeapFreeSpace(pg_sys::BufferGetPage(buffer)) >= self.row_bytes
+        }
+    }
+
     /// Starts over with the rows that may have this identity. Allocates in the current context.
     fn restart(&mut self, table: &Table, identity: &[u8]) {
         self.entries = 0;

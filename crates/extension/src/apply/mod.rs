@@ -49,7 +49,8 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
     if position::visible() < batch.upto {
         let is_retry = IS_UNDER_WAY.with(|it| std::mem::replace(it, true));
         let mut applier = Applier::new(if is_retry { Attempt::Retry } else { Attempt::Decided });
-        if prefetch::is_worthwhile() {
+        // A retry goes without, so that a failure in prefetching cannot hold a batch up for good.
+        if !is_retry && prefetch::is_worthwhile() {
             Walk::ALL.into_iter().for_each(|walk| applier.prefetch(&batch, walk));
         }
         applier.apply_all(&batch.early);

@@ -2,8 +2,8 @@
 //!
 //! Applying reads one page at a time: an index leaf, then the row it points to. With a disk behind
 //! each, that is a few thousand rows a second however much the disk could do side by side. So the
-//! batch is walked twice beforehand. The first walk asks for the leaves, and the second, which
-//! finds those arriving, asks for the rows. Both are only hints, and cannot change what is applied.
+//! batch is [walked](Walk) three times beforehand. What the walks ask for is only a hint, and cannot
+//! change what is applied.
 //!
 //! A job may be of any size, so it is walked a window of rows at a time, as it is applied.
 
@@ -28,15 +28,20 @@ pub const WINDOW_ROWS: usize = 128;
 /// walks only cost time, but a quiet batch or two says little.
 const PATIENCE_BATCHES: u32 = 4;
 
+/// What one walk asks the disk for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Walk {
+    /// The leaves that lead to existing rows, and those where inserted rows get their entries.
     Leaves,
+    /// The pages of existing rows.
     Rows,
+    /// The leaves where updated rows get new entries, which depend on what those rows hold.
+    Entries,
 }
 
 impl Walk {
     /// In order: each reads the pages that the one before asked for.
-    pub const ALL: [Self; 2] = [Self::Leaves, Self::Rows];
+    pub const ALL: [Self; 3] = [Self::Leaves, Self::Rows, Self::Entries];
 }
 
 #[derive(Clone, Copy)]

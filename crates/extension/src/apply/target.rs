@@ -385,42 +385,69 @@ impl Target {
         }
     }
 
-    /// Asks for the pages that applying `row` will read. Indexes that must be computed are left
-    /// out, and so are the new entries of an update, which mostly needs none.
+    /// Asks for the pages that applying `row` will read. Indexes that must be computed are left out.
     ///
     /// # Safety
     /// As for [`Self::apply`].
     pub unsafe fn prefetch(&mut self, row: Row, walk: Walk, snapshot: Snapshot, memory: &Scratch) {
-        let table = &*self.table;
-        let (known, only) = match (row, table.finders().next()) {
-            (Row::Insert(values), _) => (values, None),
-            (Row::Update { identity, .. } | Row::Delete { identity, .. }, Some(at)) => {
-                (identity, Some(at))
-            }
-            _ => return,
-        };
-        // SAFETY: the relation and its indexes are open, and the finder is closed before them.
-        unsafe {
-            match walk {
-                Walk::Leaves => memory.run(|| {
+        let table = self.table.clone();
+        let by = table.finders().next();
+        // SAFETY: the finder is closed before anything that it was opened with.
+        let open = || unsafe { Finder::open(self.relation, &table, &mut self.indexes, snapshot) };
+        match (walk, row, row.identity().filter(|_| by.is_some())) {
+            (Walk::Leaves, Row::Insert(known), _) | (Walk::Leaves, _, Some(known)) => {
+                memory.run(|| {
                     self.tuple.clear(table.columns.len());
                     table.read(known, &mut self.tuple);
-                    for (at, index) in table.indexes.iter().enumerate() {
-                        if index.can_find
-                            && only.is_none_or(|only| only == at)
-                            && let Some(mut entry) = self.indexes.entry(table, at, &self.tuple)
-                        {
-                            prefetch::leaf(self.indexes.open(table, at).0, &mut entry);
-                        }
-                    }
-                }),
-                Walk::Rows if only.is_some() => {
-                    let finder = self.finder.get_or_insert_with(|| {
-                        Finder::open(self.relation, table, &mut self.indexes, snapshot)
-                    });
-                    memory.run(|| finder.prefetch(table, known));
+                    self.prefetch_leaves(row.identity().and(by));
+                });
+            }
+            (Walk::Rows, _, Some(identity)) => {
+                let finder = self.finder.get_or_insert_with(open);
+                memory.run(|| finder.prefetch(&table, identity));
+            }
+            (Walk::Entries, Row::Update { changed, .. }, Some(identity))
+                if table.identity.is_some() && table.indexes.len() > 1 =>
+            {
+                let finder = self.finder.get_or_insert_with(open);
+                if let Some(place) = memory.run(|| finder.find(&table, identity)) {
+                    let has_room = finder.has_room_on_page();
+                    // SAFETY: the snapshot sees the version at `place`.
+                    memory.run(|| unsafe { self.prefetch_entries(place, changed, has_room) });
                 }
-                Walk::Rows => {}
+            }
+            _ => {}
+        }
+    }
+
+    /// Asks for the leaves that an update will write, unless it is likely to need no entries. If an
+    /// earlier change to the row is not applied yet, they may be the wrong ones.
+    ///
+    /// # Safety
+    /// A live snapshot sees the version at `place`.
+    unsafe fn prefetch_entries(&mut self, place: Place, changed: &[u8], has_room: bool) {
+        let table = self.table.clone();
+        let is_indexed = |at| table.indexes.iter().any(|it| it.can_find && it.reads_any(&[at]));
+        let mut indexed = fields(changed).filter(|&(column, _)| is_indexed(column)).peekable();
+        if has_room && indexed.peek().is_none() {
+            return;
+        }
+        // SAFETY: as the caller promises.
+        let version = unsafe { Version::read(self.relation, place, &mut self.tuple) };
+        indexed.for_each(|(column, bytes)| self.tuple.set(column, table.read_value(column, bytes)));
+        self.prefetch_leaves(None);
+        version.release();
+    }
+
+    /// Asks for the leaves where `self.tuple` belongs, in all plain B-trees or in `only` one.
+    fn prefetch_leaves(&mut self, only: Option<usize>) {
+        for (at, index) in self.table.indexes.iter().enumerate() {
+            if index.can_find
+                && only.is_none_or(|only| only == at)
+                && let Some(mut entry) = self.indexes.entry(&self.table, at, &self.tuple)
+            {
+                // SAFETY: the index is an open B-tree, and the entry was made for it.
+                unsafe { prefetch::leaf(self.indexes.open(&self.table, at).0, &mut entry) };
             }
         }
     }
