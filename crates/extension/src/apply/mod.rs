@@ -81,6 +81,7 @@ unsafe fn replay(call: pg_sys::FunctionCallInfo) -> Datum {
     crate::pg::deputy::borrow_the_rest();
     let mut applier = Applier::new(fragment.attempt);
     applier.is_job = true;
+    applier.windows_after = Some(0);
     applier.apply_all(&[fragment.changes]);
     applier.close();
     Datum::null()
@@ -96,13 +97,23 @@ struct Applier<'a> {
     attempt: Attempt,
     /// A job may be rolled back for good, and stays uncommitted while others commit.
     is_job: bool,
+    /// After so many more changes to rows, the rest prefetch their own pages, a window at a time.
+    windows_after: Option<usize>,
 }
 
 impl<'a> Applier<'a> {
     fn new(attempt: Attempt) -> Self {
         patience::begin_batch();
         let (targets, memory) = (FxHashMap::default(), Scratch::new());
-        Self { targets, recent: VecDeque::new(), snapshot: None, memory, attempt, is_job: false }
+        Self {
+            targets,
+            recent: VecDeque::new(),
+            snapshot: None,
+            memory,
+            attempt,
+            is_job: false,
+            windows_after: None,
+        }
     }
 
     fn close(mut self) {
@@ -130,10 +141,12 @@ impl<'a> Applier<'a> {
     }
 
     fn apply_rows(&mut self, rows: Rows<'a>) {
-        let is_job = self.is_job;
+        let (is_job, prefetches) = (self.is_job, self.windows_after == Some(0));
+        self.windows_after = self.windows_after.map(|changes| changes.saturating_sub(1));
         let (target, snapshot, memory) = self.target(rows);
+        target.prefetches = prefetches;
         if is_job {
-            target.expect_many_rows();
+            target.insert_in_runs();
         }
         // SAFETY: the snapshot is a copy, and is kept until the finders are closed.
         unsafe { target.apply(rows, snapshot, memory) };
@@ -146,13 +159,15 @@ impl<'a> Applier<'a> {
             Ok(Change::Rows(rows)) => Some(rows),
             _ => None,
         });
-        let rows =
-            tables.flat_map(|table| stream::read::<Row>(table.rows).map(move |row| (table, row)));
-        for (table, row) in rows.take(prefetch::ROWS_MAX) {
+        let mut rows = tables.enumerate().flat_map(|(at, table)| {
+            stream::read::<Row>(table.rows).map(move |row| (at, table, row))
+        });
+        for (_, table, row) in rows.by_ref().take(prefetch::ROWS_MAX) {
             let (target, snapshot, memory) = self.target(table);
             // SAFETY: as in `apply_rows`.
             unsafe { target.prefetch(well_formed(row), walk, snapshot, memory) };
         }
+        self.windows_after = rows.next().map(|(at, ..)| at);
     }
 
     fn target(

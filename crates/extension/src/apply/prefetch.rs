@@ -16,8 +16,8 @@ use crate::pg::backend::Local;
 use crate::pg::compat::BtreePage;
 use crate::pg::{compat, sys};
 
-/// Rows of one batch that are prefetched. More would push the first pages out again, and a
-/// transaction that large mostly writes neighbouring rows.
+/// Rows of one batch that are prefetched beforehand. More would push the first pages out again, so
+/// the rest go by windows, like a job's.
 pub const ROWS_MAX: usize = 4096;
 
 /// Rows of a job that are prefetched together: enough to keep a disk busy, and few enough that a job

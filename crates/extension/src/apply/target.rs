@@ -41,8 +41,8 @@ pub struct Target {
     incomplete: Vec<(Oid, String)>,
     /// It has deleted a row, or changed a primary key.
     has_removed: bool,
-    /// Whether it prefetches as it goes. A batch has done so beforehand, for all its tables.
-    prefetches: bool,
+    /// Whether it prefetches as it goes, because nobody has done so beforehand.
+    pub prefetches: bool,
     inserts_in_runs: bool,
     /// Room for the rows of one such run.
     run_tuples: Vec<Tuple>,
@@ -82,10 +82,9 @@ impl Target {
         }
     }
 
-    /// Prepares for a job: pages are prefetched, and new rows are written many at a time.
-    pub fn expect_many_rows(&mut self) {
-        self.prefetches = true;
-        // What the functions of a computed index allocate must be freed after each row.
+    /// Has new rows written many at a time. Not if an index is computed, since what its functions
+    /// allocate must be freed after each row.
+    pub fn insert_in_runs(&mut self) {
         self.inserts_in_runs = !self.table.indexes.iter().any(|index| index.is_computed);
     }
 
@@ -371,7 +370,7 @@ impl Target {
         entry.map_err(|error| self.incomplete.push((index, error))).ok().flatten()
     }
 
-    /// Asks for the pages of a job's next rows, if the last ones had to be read from the disk.
+    /// Asks for the pages of the next rows, if the last ones had to be read from the disk.
     ///
     /// # Safety
     /// As for [`Self::apply`].
