@@ -50,6 +50,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [claims](claims.md): a seat sold twice, locks and equalities that claims missed, and conflicts by overlap.
 - [read-committed-rule](read-committed-rule.md): why one snapshot broke programs for READ COMMITTED, and the claims and errors that mend them.
 - [apply](apply.md): writing straight to the heap, and what that costs.
+- [backlogs](backlogs.md): prefetching for large transactions and updates, so that a member catches up on cold data.
 - [busy-rows](busy-rows.md): finding a row past the versions that an old snapshot keeps, and what did not help with data larger than memory.
 - [schema](schema.md): replicating schema changes without stopping a member.
 - [user-code](user-code.md): a sandbox and a digest instead of guessing what a user's function will do.
