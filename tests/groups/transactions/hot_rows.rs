@@ -210,33 +210,135 @@ fn a_follower_sees_a_prefix_of_the_log_however_it_reads() {
         ("first_gap(0)", "INSERT INTO notice SELECT count(*) FROM notice"),
     ];
     for (read, change) in cases {
-        let client = |number, member, goes_on: &dyn Fn() -> bool| {
-            let sql = match number {
-                0..3 => format!("SELECT sold || ' ' || {read} FROM train"),
-                _ => format!(
-                    "UPDATE train SET sold = sold + 1 WHERE id = 1 RETURNING sold - 1 || ' ' || {read}"
-                ),
-            };
-            let (session, mut seen) = (group.session(member), Vec::new());
-            while goes_on() {
-                for row in unless_lost(session.try_run(&sql)).unwrap_or_default() {
-                    let (sold, changes) = row.split_once(' ').unwrap();
-                    seen.push((sold.parse::<i64>().unwrap(), changes.parse::<i64>().unwrap()));
-                }
-            }
-            seen
-        };
-        let mut seen = crowd(client, || {
-            let session = group.session(1);
-            for _ in 0..8 {
-                wait_for_followers(&group, 10);
-                (0..4).for_each(|_| drop(session.run(change)));
-            }
-        });
-        seen.sort_unstable();
-        let fork = seen.windows(2).find(|pair| pair[0].1 > pair[1].1);
-        assert_eq!(fork, None, "a long fork while reading {read}");
+        assert_followers_see_prefixes(&group, read, change);
     }
+}
+
+/// Has a crowd evaluate `read` with each sale, while `change` makes its result go up.
+fn assert_followers_see_prefixes(group: &Group, read: &str, change: &str) {
+    let client = |number, member, goes_on: &dyn Fn() -> bool| {
+        let sql = match number {
+            0..3 => format!("SELECT sold || ' ' || {read} FROM train"),
+            _ => format!(
+                "UPDATE train SET sold = sold + 1 WHERE id = 1 RETURNING sold - 1 || ' ' || {read}"
+            ),
+        };
+        let (session, mut seen) = (group.session(member), Vec::new());
+        while goes_on() {
+            for row in unless_lost(session.try_run(&sql)).unwrap_or_default() {
+                let (sold, changes) = row.split_once(' ').unwrap();
+                seen.push((sold.parse::<i64>().unwrap(), changes.parse::<i64>().unwrap()));
+            }
+        }
+        seen
+    };
+    let mut seen = crowd(client, || {
+        let session = group.session(1);
+        for _ in 0..8 {
+            wait_for_followers(group, 10);
+            (0..4).for_each(|_| drop(session.run(change)));
+        }
+    });
+    seen.sort_unstable();
+    let fork = seen.windows(2).find(|pair| pair[0].1 > pair[1].1);
+    assert_eq!(fork, None, "a long fork while reading {read}");
+}
+
+/// A group with a table of fares that has these keys. `first_code` gives the first number for which a
+/// condition finds a fare, or finds none, and looks each number up by itself.
+fn start_with_fares(keys: &str) -> Group {
+    optimistic_groups();
+    start(&format!(
+        "CREATE TABLE fare (id int, code int, name text, pence int);
+         INSERT INTO fare SELECT n, n, 'Fare ' || n, 0 FROM generate_series(0, 999) n;
+         {keys};
+         CREATE FUNCTION first_code(condition text, is_found bool) RETURNS int LANGUAGE plpgsql AS $$
+         DECLARE
+             has_row bool;
+         BEGIN
+             FOR code IN 0..999 LOOP
+                 EXECUTE format('SELECT EXISTS (SELECT FROM fare WHERE %s)', condition) INTO has_row USING code;
+                 IF has_row = is_found THEN RETURN code; END IF;
+             END LOOP;
+         END $$;
+         ALTER DATABASE interlock SET enable_bitmapscan = off;
+         ANALYZE fare"
+    ))
+}
+
+const FARE_KEYS: &str = "ALTER TABLE fare ADD PRIMARY KEY (id), ADD UNIQUE (code)";
+
+/// Reads by a unique value, each with a change to the row that it finds.
+const CHANGES_OF_THE_ROW: [(&str, &str); 3] = [
+    (
+        "(SELECT pence FROM fare WHERE code = 700)",
+        "UPDATE fare SET pence = pence + 1 WHERE id = 700",
+    ),
+    // The scan's filter rejects the row.
+    (
+        "first_code('code = $1 AND pence > 0', false)",
+        "UPDATE fare SET pence = 1 WHERE id = (SELECT min(id) FROM fare WHERE pence = 0)",
+    ),
+    // The scan reads only the index.
+    ("first_code('code = $1', true)", "DELETE FROM fare WHERE id = (SELECT min(id) FROM fare)"),
+];
+
+/// Reads by a unique value, which is given up, comes where there was no row, and moves to another row.
+const CHANGES_OF_THE_VALUE: [(&str, &str); 3] = [
+    (
+        "first_code('code = $1', true)",
+        "UPDATE fare SET code = NULL WHERE code = (SELECT min(code) FROM fare)",
+    ),
+    (
+        "first_code('code = 1000 + $1', false)",
+        "INSERT INTO fare SELECT max(id) + 1, max(id) + 1 FROM fare",
+    ),
+    (
+        "(SELECT id FROM fare WHERE code = 500)",
+        "UPDATE fare SET code = NULL WHERE code = 500;
+         UPDATE fare SET code = 500 WHERE code = (SELECT min(code) FROM fare WHERE code > 500)",
+    ),
+];
+
+fn assert_followers_notice(keys: &str, cases: &[(&str, &str)]) {
+    let group = start_with_fares(keys);
+    for (read, change) in cases {
+        assert_followers_see_prefixes(&group, read, change);
+    }
+}
+
+#[test]
+fn a_convoy_loses_if_the_row_of_a_unique_value_changes() {
+    assert_followers_notice(FARE_KEYS, &CHANGES_OF_THE_ROW);
+}
+
+#[test]
+fn a_convoy_loses_if_a_unique_value_goes_comes_or_moves() {
+    assert_followers_notice(FARE_KEYS, &CHANGES_OF_THE_VALUE);
+}
+
+#[test]
+fn a_convoy_loses_if_the_row_of_a_unique_value_changes_without_a_primary_key() {
+    assert_followers_notice("ALTER TABLE fare ADD UNIQUE (code)", &CHANGES_OF_THE_ROW);
+}
+
+#[test]
+fn a_convoy_loses_if_a_unique_value_goes_comes_or_moves_without_a_primary_key() {
+    assert_followers_notice("ALTER TABLE fare ADD UNIQUE (code)", &CHANGES_OF_THE_VALUE);
+}
+
+#[test]
+fn a_convoy_loses_if_a_row_enters_or_leaves_a_partial_index_on_an_expression() {
+    let keys = "ALTER TABLE fare ADD PRIMARY KEY (id);
+                CREATE UNIQUE INDEX ON fare (lower(name)) WHERE pence > 0";
+    let first =
+        |is_found| format!("first_code('lower(name) = ''fare '' || $1 AND pence > 0', {is_found})");
+    let group = start_with_fares(keys);
+    let enter = "UPDATE fare SET pence = 1 WHERE id = (SELECT min(id) FROM fare WHERE pence = 0)";
+    group.run("UPDATE fare SET pence = 1 WHERE id >= 100; ANALYZE fare");
+    assert_followers_see_prefixes(&group, &first(false), enter);
+    let leave = "UPDATE fare SET pence = 0 WHERE id = (SELECT min(id) FROM fare WHERE pence = 1)";
+    assert_followers_see_prefixes(&group, &first(true), leave);
 }
 
 /// Three of these sales weigh as much as a job.

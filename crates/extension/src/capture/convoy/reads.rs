@@ -2,19 +2,23 @@
 //! still to come, so all else that they saw must still be true at that place.
 
 use std::ffi::c_void;
+use std::ptr::null_mut;
 
 use interlock_changes::keys;
 use interlock_writeset::{Claim, Key};
 use pgrx::pg_guard;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
-use pgrx::pg_sys::{self, NodeTag, PlanState, Relation, ScanKeyData, TupleTableSlot};
+use pgrx::pg_sys::{
+    self, NodeTag, PlanState, Relation, ScanDirection, ScanKeyData, TupleTableSlot,
+};
 
 use super::mark_unfit;
-use crate::data::table::{Entry, Table};
+use crate::data::table::{Coverage, Entry, Index, Table, Tuple};
 use crate::data::values::is_founding;
 use crate::pg::backend::{Local, pointers, walk};
+use crate::pg::compat::begin_index_scan;
 
-/// Rows that one convoy may look up. Past it, a look-up counts as reading the whole table.
+/// Rows and values that one convoy may look up. Past it, a look-up counts as reading the whole table.
 const CHECKS_MAX: usize = 4096;
 
 /// Their datums are equal whenever their values are.
@@ -24,6 +28,9 @@ static CHECKS: Local<Vec<Claim>> = Local::new(Vec::new());
 
 /// `ExecIndexScan` and `ExecIndexOnlyScan`, which PostgreSQL does not export.
 static INDEX_SCANS: Local<[pg_sys::ExecProcNodeMtd; 2]> = Local::new([None; 2]);
+
+/// The scan and the value whose rows were checked last. A scan is called again to learn that it has ended.
+static LAST_PROBE: Local<Option<(*mut PlanState, Key)>> = Local::new(None);
 
 pub fn take_checks() -> Vec<Claim> {
     let mut checks = CHECKS.with(std::mem::take);
@@ -45,6 +52,8 @@ fn check(claim: Claim) {
 /// # Safety
 /// The executor has just started `query`.
 pub unsafe fn watch(query: *mut pg_sys::QueryDesc) {
+    // Its nodes may have the addresses of an earlier query's.
+    LAST_PROBE.set(None);
     // SAFETY: a started query has its plan and its state.
     unsafe {
         if (*(*query).plannedstmt).parallelModeNeeded {
@@ -112,13 +121,13 @@ unsafe extern "C-unwind" fn index_scan(node: *mut PlanState) -> *mut TupleTableS
         };
         let keys = if count > 0 { std::slice::from_raw_parts(keys, count as usize) } else { &[] };
         let relation = (*node.cast::<pg_sys::ScanState>()).ss_currentRelation;
-        read(relation, |table| row_sought(table, index, keys));
+        read(relation, |table| Scan { node, relation, index, keys }.checks(table));
         slot
     }
 }
 
-/// Notes a read of one row, whether or not it exists, or else of the whole table.
-unsafe fn read(relation: Relation, row: impl FnOnce(&Table) -> Option<Key>) {
+/// Notes a read of a table. `look_up` may give the checks for what was read, or else all of it counts.
+unsafe fn read(relation: Relation, look_up: impl FnOnce(&Table) -> Option<Vec<Claim>>) {
     // SAFETY: the executor has the relation open.
     let table = unsafe {
         let kind = (*(*relation).rd_rel).relkind as u8;
@@ -129,25 +138,61 @@ unsafe fn read(relation: Relation, row: impl FnOnce(&Table) -> Option<Key>) {
         }
         Table::of(relation)
     };
-    match row(&table).filter(|_| CHECKS.with(|checks| checks.len() < CHECKS_MAX)) {
-        Some(row) => [row, table.key].map(Claim::shared).into_iter().for_each(check),
+    let has_room = CHECKS.with(|checks| checks.len() < CHECKS_MAX);
+    match has_room.then(|| look_up(&table)).flatten() {
+        Some(checks) => checks.into_iter().chain([Claim::shared(table.key)]).for_each(check),
         // Every writer of a table shares its key.
         None => check(Claim::exclusive(table.key)),
     }
 }
 
-/// The key of the one row that a scan can find, if it gives a value for the whole primary key.
-unsafe fn row_sought(table: &Table, index: Relation, keys: &[ScanKeyData]) -> Option<Key> {
-    // SAFETY: the index is open, and has a type for each of its keys.
-    unsafe {
-        let primary =
-            Some(&table.indexes[table.row_index()?]).filter(|it| it.oid == (*index).rd_id)?;
-        if keys.len() != primary.key_columns().count() {
+/// An index scan that has run, so that its keys have their values.
+struct Scan<'a> {
+    node: *mut PlanState,
+    relation: Relation,
+    index: Relation,
+    keys: &'a [ScanKeyData],
+}
+
+impl Scan<'_> {
+    /// Checks that fail if its result changes, if it seeks one whole value of a unique index.
+    unsafe fn checks(&self, table: &Table) -> Option<Vec<Claim>> {
+        // SAFETY: the executor has the index open.
+        let (index, value) = unsafe {
+            let index = table.indexes.iter().find(|it| it.oid == (*self.index).rd_id)?;
+            (index, self.value_sought(index)?)
+        };
+        let primary = table.row_index().map(|at| &table.indexes[at]);
+        if primary.is_some_and(|it| it.oid == index.oid) {
+            return Some(vec![Claim::shared(value)]);
+        }
+        // Writers on other members may not claim its values.
+        if index.coverage != Coverage::Complete || index.is_spare {
+            return None;
+        }
+        let Some(primary) = primary else {
+            // Without a primary key, a row shares such a value both when it keeps it and when it gives it up.
+            let is_vacated = index.is_immediate && index.is_referable();
+            return is_vacated.then(|| vec![Claim::exclusive(value)]);
+        };
+        let mut checks = vec![Claim::shared(value)];
+        if LAST_PROBE.get() != Some((self.node, value)) {
+            // SAFETY: that index is of the scan's table.
+            checks.extend(unsafe { self.rows_found(primary) }?.into_iter().map(Claim::shared));
+            LAST_PROBE.set(Some((self.node, value)));
+        }
+        Some(checks)
+    }
+
+    /// The key of the value that it seeks, if `index` is unique and it gives all of that index's columns.
+    unsafe fn value_sought(&self, index: &Index) -> Option<Key> {
+        if !index.is_btree || !index.has_exact_keys() || self.keys.len() != index.keys {
             return None;
         }
         let mut entry = Entry::NULLS;
-        for (at, key) in keys.iter().enumerate() {
-            let (stored, given) = (*(*index).rd_opcintype.add(at), key.sk_subtype);
+        for (at, key) in self.keys.iter().enumerate() {
+            // SAFETY: the index is open, and has a type for each of its keys.
+            let (stored, given) = (unsafe { *(*self.index).rd_opcintype.add(at) }, key.sk_subtype);
             let is_alike =
                 given == stored || INTEGERS.contains(&given) && INTEGERS.contains(&stored);
             let is_equality = u32::from(key.sk_strategy) == pg_sys::BTEqualStrategyNumber;
@@ -156,6 +201,31 @@ unsafe fn row_sought(table: &Table, index: Relation, keys: &[ScanKeyData]) -> Op
             }
             (entry.datums[at], entry.nulls[at]) = (key.sk_argument, false);
         }
-        primary.constraint.as_ref()?.key(&entry, &mut Vec::new())
+        index.constraint.as_ref()?.key(&entry, &mut Vec::new())
+    }
+
+    /// The keys of the rows that have that value in its snapshot. The index is searched again, since the
+    /// scan shows neither a row that its filter rejects, nor the primary key if it reads only the index.
+    unsafe fn rows_found(&self, primary: &Index) -> Option<Vec<Key>> {
+        let (constraint, mut row) = (primary.constraint.as_ref()?, Tuple::default());
+        let (count, mut found) = (self.keys.len() as i32, Vec::new());
+        // SAFETY: both relations are open, the keys are only copied, and each row is used before the next.
+        unsafe {
+            let snapshot = (*(*self.node).state).es_snapshot;
+            let slot = pg_sys::table_slot_create(self.relation, null_mut());
+            let probe = begin_index_scan(self.relation, self.index, snapshot, self.keys.len());
+            pg_sys::index_rescan(probe, self.keys.as_ptr().cast_mut(), count, null_mut(), 0);
+            while pg_sys::index_getnext_slot(probe, ScanDirection::ForwardScanDirection, slot) {
+                row.load(slot);
+                let mut entry = Entry::NULLS;
+                for (at, value) in primary.key_columns().filter_map(|it| row.get(it)).enumerate() {
+                    (entry.datums[at], entry.nulls[at]) = (value, false);
+                }
+                found.push(constraint.key(&entry, &mut Vec::new()));
+            }
+            pg_sys::index_endscan(probe);
+            pg_sys::ExecDropSingleTupleTableSlot(slot);
+        }
+        found.into_iter().collect()
     }
 }
