@@ -119,6 +119,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [online-changes](online-changes.md): unique indexes, drops, detaches and reindexing beside the sales on the same table.
 - [session-state](session-state.md): what a rerun and a change of backend must restore, and bind parameters in the fuzzer.
 - [convoys-by-unique-keys](convoys-by-unique-keys.md): what a convoy must check when it finds a row by a unique value.
+- [turns-at-bind](turns-at-bind.md): why preparing a statement must not wait for a turn.
 - [row-locks](row-locks.md): locking rows across members, and READ COMMITTED for programs that never retry.
 - [comparing-replies](comparing-replies.md): holding every reply on random schemas against plain PostgreSQL's.
 - [long-haul-benchmark](long-haul-benchmark.md): how the long haul deletes and audits old bookings, and the sale as an ORM sends it.

@@ -341,6 +341,50 @@ fn a_convoy_loses_if_a_row_enters_or_leaves_a_partial_index_on_an_expression() {
     assert_followers_see_prefixes(&group, &first(true), leave);
 }
 
+/// Only the one client uses its member, so that member's count of turns is its own.
+#[test]
+fn a_lone_parse_after_begin_leaves_the_turn_to_its_bind() {
+    const SELL: &str = "UPDATE train SET sold = sold + 1 RETURNING sold";
+    optimistic_groups();
+    let group = start("SELECT");
+    let client = |number: u64, _, goes_on: &dyn Fn() -> bool| {
+        let session = group.session(2 + number % 2);
+        std::iter::from_fn(|| goes_on().then(|| sell_in_steps(&session))).flatten().collect()
+    };
+    let turns = || {
+        let waits = group.status(1).gateway.latency.into_iter();
+        waits.filter(|(stage, _)| stage.name() == "turn").map(|(_, it)| it.counts).next()
+    };
+    let mut own = Vec::new();
+    let mut counts = crowd(client, || {
+        let mut raw = Raw::connect(&group.url(1));
+        let mut sell = |before_parse: &mut dyn FnMut(), before_bind: &mut dyn FnMut()| {
+            raw.query("BEGIN");
+            before_parse();
+            assert_eq!(raw.exchange(&[parse("", SELL), requests::Sync]), "1, Z:T");
+            before_bind();
+            let sold = raw.exchange(&[bind(""), EXECUTE, requests::Sync]);
+            if raw.exchange(&[requests::query("COMMIT")]) == "C:COMMIT, Z:I" {
+                let count =
+                    sold.strip_prefix("2, D:").and_then(|it| it.strip_suffix(", C:UPDATE 1, Z:T"));
+                own.push(count.unwrap_or_else(|| panic!("{sold}")).parse::<i64>().unwrap());
+            }
+        };
+        for _ in 0..3 {
+            wait_until("a Bind has taken a turn", || {
+                // These lose, which makes the row hot on this member.
+                (0..10).for_each(|_| sell(&mut || {}, &mut || {}));
+                let (mut at_parse, mut at_bind) = (None, None);
+                sell(&mut || at_parse = turns(), &mut || at_bind = turns());
+                assert_eq!(at_parse, at_bind, "the Parse took a turn");
+                turns() != at_bind
+            });
+        }
+    });
+    counts.extend(own);
+    assert_counted_once(&group, counts);
+}
+
 /// Three of these sales weigh as much as a job.
 #[test]
 fn riders_that_add_up_to_a_job_see_a_prefix_of_the_log() {

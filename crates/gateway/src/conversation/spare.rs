@@ -1,4 +1,5 @@
-//! A backend that is lent only to prepare statements, while the client's role has none for transactions.
+//! A backend that is lent only to prepare statements, while the client's role has none for transactions,
+//! or before the transaction has queued for its turn at a hot row.
 //!
 //! Nothing is executed on it, so waiters for a row cannot fill the spare backends too. A Parse that no
 //! Sync follows, or that follows a BEGIN, starts a transaction there. That has shown its client nothing

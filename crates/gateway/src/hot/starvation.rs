@@ -54,6 +54,11 @@ impl Starvation {
         if is_same || is_rerun { &self.rows } else { &[] }
     }
 
+    /// Whether the next transaction may have to take a place.
+    pub fn has_begun(&self) -> bool {
+        !self.rows.is_empty()
+    }
+
     pub fn patience(&self) -> Duration {
         PLACE_PATIENCE_MAX.min(PLACE_PATIENCE * (1 << self.losses.saturating_sub(1).min(7)))
     }

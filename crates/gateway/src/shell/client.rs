@@ -215,7 +215,7 @@ impl<'a> Client<'a> {
                     match self.during(Need::Backend, pin!(Lease::take(seat, role, purpose))).await {
                         Some(Ok(leased)) => {
                             self.lease(leased);
-                            if purpose == Purpose::Prepare {
+                            if purpose == Purpose::Prepare || self.contender.has_put_off_turns {
                                 self.conversation.mark_as_spare();
                             }
                         }

@@ -85,6 +85,8 @@ pub struct Contender {
     awaited: Option<Key>,
     /// When the running transaction got its turns, even if it has given them up since.
     turn_began: Option<Duration>,
+    /// It only prepares statements for now, and will queue for its turns and its place when it goes on.
+    pub has_put_off_turns: bool,
     pub siege: Siege,
     pub starvation: Starvation,
     advantage: Option<Box<Advantage>>,
@@ -217,6 +219,7 @@ impl Client<'_> {
         let hot = &self.attachment.hot;
         (self.contender.advantage, self.contender.awaited) = (None, None);
         (self.contender.turn_began, self.contender.place) = (None, None);
+        self.contender.has_put_off_turns = false;
         if !hot.any.load(Relaxed) && !self.contender.siege.has_begun() {
             return true;
         }
@@ -239,12 +242,19 @@ impl Client<'_> {
             Box::pin(self.ride(trip, cues, keys, role)).await;
             return false;
         }
+        // With locking it queues for the row itself, and need not keep others waiting before that.
+        let queues = self.conversation.session().locking && !self.conversation.will_skip_locks();
+        let takes_turns = !keys.is_empty() && !queues;
+        // A client's thread may block on a Parse, while its other connections let their turns expire.
+        let may_wait = takes_turns || self.contender.starvation.has_begun();
+        if may_wait && self.conversation.can_use_spare() {
+            (self.contender.retry, self.contender.has_put_off_turns) = (retry, true);
+            return true;
+        }
         let is_rerun = self.conversation.is_retrying();
         let mut rows = self.contender.starvation.rows_for(cues.iter().next(), is_rerun).to_vec();
         self.contender.cues = cues;
-        // With locking it queues for the row itself, and need not keep others waiting before that.
-        let queues = self.conversation.session().locking && !self.conversation.will_skip_locks();
-        if !keys.is_empty() && !queues {
+        if takes_turns {
             if !Box::pin(self.wait_for_turns(&keys)).await {
                 return false;
             }
