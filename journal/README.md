@@ -84,6 +84,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [certificates](certificates.md): who holds the authority's key, expiry without a time bomb, and channel binding.
 - [crash-recovery](crash-recovery.md): where the time goes after a crash, and spacing checkpoints by records.
 - [room-to-lose-a-member](room-to-lose-a-member.md): estimating whether the others could carry the load.
+- [crash-start](crash-start.md): noticing lost WAL without reading the tables, and why a power cut still reads them.
 - [checkpoints](checkpoints.md): why they now come by the clock, and what that does to the bytes written.
 - [resumable-transfer](resumable-transfer.md): a copy that resumes and sends only what differs, and how little members share.
 - [transfer-decisions](transfer-decisions.md): who gives a database and when a copy is kept, as a pure core under simulation.

@@ -40,6 +40,7 @@ pub extern "C-unwind" fn _PG_init() {
     settings::protect_builtins();
     isolation::enforce();
     rewrites::install();
+    data::high_water::install(session::libraries::redirect_in_server);
     rows::duplicates::install();
     rows::locks::install();
     rows::speculation::install();

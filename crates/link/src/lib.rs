@@ -58,6 +58,10 @@ pub const COMMITTING_VARIABLE: &str = "INTERLOCK_COMMITTING";
 /// In PostgreSQL's environment: the descriptor of an empty file, whose time the postmaster keeps current.
 pub const PULSE_VARIABLE: &str = "INTERLOCK_PULSE";
 
+/// In PostgreSQL's environment: the descriptor of a file in memory that outlives it. Before a page is
+/// written, the first word of that file is raised to the page's LSN. It stays 0 if that cannot be done.
+pub const HIGH_WATER_VARIABLE: &str = "INTERLOCK_HIGH_WATER";
+
 /// In a backend's startup packet: the OID, as an `i32`, of the role that its user name must mean.
 pub const LOGIN_ROLE_SETTING: &str = "interlock.login_role";
 

@@ -1,6 +1,7 @@
 //! The promises hold while members die, forget, come and go.
 
 mod clocks;
+mod crash_starts;
 mod damaged_databases;
 mod failing_disks;
 mod failover;

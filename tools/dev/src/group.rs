@@ -298,6 +298,7 @@ impl DevGroup {
         self.members_ever().into_iter().try_for_each(|id| self.family(id).kill())?;
         for config in self.members().into_iter().flat_map(|id| self.config(id)) {
             let _ = fs::remove_file(config.witness_file());
+            let _ = fs::remove_file(config.high_water_file());
         }
         self.stop_relay()?;
         if self.dir.exists() {

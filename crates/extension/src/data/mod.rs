@@ -3,6 +3,7 @@
 pub mod blockers;
 pub mod checkpoints;
 pub mod digest;
+pub mod high_water;
 pub mod keys;
 pub mod last_change;
 pub mod position;

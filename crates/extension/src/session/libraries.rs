@@ -26,14 +26,25 @@ static SEARCHED_AT: Local<Option<u64>> = Local::new(None);
 /// A library may act as it starts, and PostgreSQL has no hook between loading it and that. But it looks up
 /// `_PG_init` in between, so its own link to `dlsym` is pointed at [`find_symbol`].
 pub fn install() {
-    let server = bypass::originals()[0];
-    let links = links_from(server, (libc::dlsym as *const ()).addr());
-    for link in links.into_iter().filter(|it| base_of(it.addr()) == base_of(server)) {
-        // SAFETY: it holds the address of a function for which ours can stand in.
-        if let Err(error) = unsafe { constant::replace(link, (find_symbol as *const ()).addr()) } {
-            pgrx::error!("could not intercept the loading of libraries: {error}");
-        }
+    // SAFETY: ours can stand in for it.
+    if let Err(error) = unsafe { redirect_in_server(libc::dlsym as _, find_symbol as _) } {
+        pgrx::error!("could not intercept the loading of libraries: {error}");
     }
+}
+
+/// Points PostgreSQL's own links to a function of the C library at `ours`, and counts them.
+///
+/// # Safety
+/// `ours` can stand in for `original`.
+pub unsafe fn redirect_in_server(original: *const (), ours: *const ()) -> std::io::Result<usize> {
+    let server = bypass::originals()[0];
+    let mut links = links_from(server, original.addr());
+    links.retain(|it| base_of(it.addr()) == base_of(server));
+    for &link in &links {
+        // SAFETY: it holds the address of `original`.
+        unsafe { constant::replace(link, ours.addr()) }?;
+    }
+    Ok(links.len())
 }
 
 /// The start of the program or library that holds this address.

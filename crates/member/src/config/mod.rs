@@ -261,6 +261,11 @@ impl Config {
         self.runtime_dir.join(format!("interlock-{}-{}.witness", self.group, self.id))
     }
 
+    /// The file that records the newest page that PostgreSQL has written, for as long.
+    pub fn high_water_file(&self) -> PathBuf {
+        self.witness_file().with_extension("high-water")
+    }
+
     /// An identity for a new group.
     pub fn draw_group() -> String {
         format!("{:032x}", rand::random::<u128>())

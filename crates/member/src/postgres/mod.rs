@@ -2,6 +2,7 @@
 
 mod account;
 mod hangs;
+mod high_water;
 mod offline;
 mod output;
 pub mod records;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 
 pub use account::Account;
 pub use hangs::Hangs;
+pub use high_water::HighWater;
 use interlock_link::SYSTEM_ROLE;
 use interlock_replicator::Lives;
 use nix::sys::signal::Signal;
@@ -41,6 +43,7 @@ const EXTENSION_FILE: &str = "libinterlock_extension.so";
 pub struct Postgres {
     bin_dir: PathBuf,
     database: String,
+    high_water_file: PathBuf,
     pub dir: Arc<DataDir>,
     pub lives: Arc<Lives>,
 }
@@ -50,7 +53,13 @@ impl Postgres {
         let bin_dir = config.postgres.bin_dir.clone().or_else(default_bin_dir);
         let lives = Arc::new(Lives::new().doing("create a file in memory")?);
         match bin_dir.filter(|dir| dir.join("postgres").is_file()) {
-            Some(bin_dir) => Ok(Self { bin_dir, database: config.database.clone(), dir, lives }),
+            Some(bin_dir) => Ok(Self {
+                bin_dir,
+                database: config.database.clone(),
+                high_water_file: config.high_water_file(),
+                dir,
+                lives,
+            }),
             None => Err(Error::Refused(
                 "cannot find PostgreSQL: install its server package, or name the directory that \
                  holds \"postgres\" in postgres.bin_dir"

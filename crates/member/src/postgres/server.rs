@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlock_link::{COMMITTING_VARIABLE, PULSE_VARIABLE};
+use interlock_link::{COMMITTING_VARIABLE, HIGH_WATER_VARIABLE, PULSE_VARIABLE};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::process::Child;
@@ -14,7 +14,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::output::{Cause, Output};
-use super::{Postgres, bequeath};
+use super::{HighWater, Postgres, bequeath};
 use crate::data_dir::{DataDir, PG, RUN};
 use crate::error::{Context, Result};
 use crate::files;
@@ -41,6 +41,8 @@ pub struct Server {
     dir: Arc<DataDir>,
     output: Arc<Output>,
     following: JoinHandle<()>,
+    /// Until PostgreSQL has recovered.
+    high_water: Option<HighWater>,
     pub keeper: Keeper,
 }
 
@@ -55,6 +57,7 @@ impl Server {
         // It would override the settings that the promises rest on.
         files::remove(&dir.path(PG).join("postgresql.auto.conf"))?;
 
+        let high_water = HighWater::begin(&postgres.high_water_file, &dir.path(PG))?;
         let keeper = Keeper::start(&dir.path(""))?;
         let mut command = postgres.server_program(&[], PG);
         bequeath(&mut command, presence.as_raw_fd());
@@ -63,13 +66,17 @@ impl Server {
         let pulse = open_pulse(&dir.path(""))?;
         bequeath(&mut command, pulse.as_raw_fd());
         command.env(PULSE_VARIABLE, pulse.as_raw_fd().to_string());
+        if let Some(mark) = &high_water {
+            bequeath(&mut command, mark.descriptor());
+            command.env(HIGH_WATER_VARIABLE, mark.descriptor().to_string());
+        }
         command.stdout(Stdio::null()).stderr(Stdio::piped());
         let mut child = tokio::process::Command::from(command).spawn().doing("start PostgreSQL")?;
         let output = Arc::new(Output::default());
         let pipe = child.stderr.take().expect("its errors are piped");
         let following = tokio::spawn(output.clone().follow(pipe));
         let pid = child.id().expect("it has not been waited for");
-        Ok(Self { child, pid, dir, output, following, keeper })
+        Ok(Self { child, pid, dir, output, following, high_water, keeper })
     }
 
     /// Kills whatever is left of an earlier PostgreSQL in this directory. All its processes
@@ -105,6 +112,9 @@ impl Server {
                 if status.trim() == "ready" {
                     self.output.set_serving(true);
                     self.keeper.follow_pages();
+                    if let Some(mark) = self.high_water.take() {
+                        mark.validate(&self.dir.path(PG));
+                    }
                     return Ok(());
                 }
             }

@@ -110,24 +110,25 @@ pub async fn note_flushes(postgres: &Postgres) -> Infallible {
 }
 
 /// It follows no link: the directory belongs to PostgreSQL's user, and this process may be root's.
-fn write_note(path: &Path, lsn: u64) -> io::Result<()> {
+pub(super) fn write_note(path: &Path, value: u64) -> io::Result<()> {
     let mut options = File::options();
     options.write(true).create(true).truncate(false).custom_flags(libc::O_NOFOLLOW);
     let file = options.open(path)?;
-    file.write_all_at(&[lsn, !lsn].map(u64::to_ne_bytes).concat(), 0)?;
+    file.write_all_at(&[value, !value].map(u64::to_ne_bytes).concat(), 0)?;
     file.sync_data()
 }
 
 /// Where recovery would end, if the database has got further than that. PostgreSQL must be down.
 /// Files that show this only if they are still in use are marked for [`doubted_relation`].
-pub fn early_end(root: &Path) -> Result<Option<PgLsn>> {
+/// No table is read if the WAL reaches `high_water`: see [`super::HighWater`].
+pub fn early_end(root: &Path, high_water: Option<u64>) -> Result<Option<PgLsn>> {
     let database = &root.join(PG);
     // The recovery of a base backup knows how far it must get.
     let is_backup = ["backup_label", "recovery.signal"].iter().any(|it| database.join(it).exists());
     let control = Control::read(database).filter(|it| it.has_crashed && !is_backup);
     let Some(control) = control else { return Ok(None) };
     let mut doubted = Vec::new();
-    let end = judge(root, &control, &mut doubted).on("read the WAL of", database)?;
+    let end = judge(root, &control, high_water, &mut doubted).on("read the WAL of", database)?;
     if end.is_none() && !doubted.is_empty() {
         doubted.iter().try_for_each(|path| mark_as_doubted(database, path))?;
         files::sync(database)?;
@@ -135,7 +136,12 @@ pub fn early_end(root: &Path) -> Result<Option<PgLsn>> {
     Ok(end.map(PgLsn::from))
 }
 
-fn judge(root: &Path, control: &Control, doubted: &mut Vec<PathBuf>) -> io::Result<Option<u64>> {
+fn judge(
+    root: &Path,
+    control: &Control,
+    high_water: Option<u64>,
+    doubted: &mut Vec<PathBuf>,
+) -> io::Result<Option<u64>> {
     let database = &root.join(PG);
     let Some(mut wal) = Wal::open(database, control)? else { return Ok(None) };
     let (mut transactions, mut truncated) =
@@ -161,7 +167,8 @@ fn judge(root: &Path, control: &Control, doubted: &mut Vec<PathBuf>) -> io::Resu
     let is_early = end <= control.checkpoint
         || is_flush_missing
         || is_any_committed(database, &transactions.unfinished())?
-        || is_any_page_past(database, since, end, doubted)?
+        || high_water.is_none_or(|lsn| lsn > end)
+            && is_any_page_past(database, since, end, doubted)?
         || wal.goes_on()? && has_written_status(database, control)?;
     Ok(is_early.then_some(end))
 }
@@ -248,7 +255,11 @@ pub fn truncated_since(database: &Path, redo: u64) -> io::Result<Option<BTreeMap
 }
 
 pub fn noted_flush(database: &Path) -> Option<u64> {
-    let note = fs::read(database.join(FLUSHED_FILE)).ok()?;
+    read_note(&database.join(FLUSHED_FILE))
+}
+
+pub(super) fn read_note(path: &Path) -> Option<u64> {
+    let note = fs::read(path).ok()?;
     (note.len() == 16 && u64_at(&note, 0) == !u64_at(&note, 8)).then(|| u64_at(&note, 0))
 }
 

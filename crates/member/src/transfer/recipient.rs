@@ -21,7 +21,7 @@ use crate::error::{Error, Result, failed};
 use crate::files::in_background;
 use crate::member::Member;
 use crate::peer_rpc::{self, GREETING_WAIT_MAX, Request, receive, within};
-use crate::postgres::wal;
+use crate::postgres::{HighWater, wal};
 use crate::{State, Transfer};
 
 /// A search that has lasted this long says in the status and the log what the others answer.
@@ -32,7 +32,7 @@ const SHOW_EVERY: Duration = Duration::from_millis(100);
 /// Looks at the data directory. It reads the whole checkpoint, so call it in the background.
 pub fn examine(member: &Member) -> Result<Files> {
     let dir = &member.dir;
-    let early_end = wal::early_end(&dir.path(""))?;
+    let early_end = wal::early_end(&dir.path(""), HighWater::read(&member.config, &dir.path(PG)))?;
     if let Some(end) = early_end {
         tracing::warn!("PostgreSQL's WAL cannot be read past {end}, but its data has got further");
     }
