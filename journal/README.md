@@ -32,6 +32,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [group-size](group-size.md): a group that is short of its size does not resume by itself, and what a model said of the first rule.
 - [barrier](barrier.md): a read index in one round trip, whom to ask for it, and no rest between barriers.
 - [log-retention](log-retention.md): a default that follows the room on the disk.
+- [compressing-the-log](compressing-the-log.md): what LZ4 would gain, and why it is left out.
 - [log-store](log-store.md): cheap flushes, and telling a torn write from corruption.
 - [certifier-history](certifier-history.md): a bounded history, in generations of hash tables.
 - [jobs](jobs.md): every member tries a schema change beside the sales, and votes, before it commits.
