@@ -858,7 +858,9 @@ By another who wrote none of it, nor the recorder's changes. The runs had four c
 Three `COMMIT`s failed for something other than lost locks, which the recorder only counts unless all members are well. In seed 4 a `LOCK TABLE` overlapped a writer whose member was stuttering.
 In seed 25 one failed while two members were stopped or paused. **The other is not explained:** it lost over a sequence, with no fault in force, and its record was not kept.
 
-**Not run:** the other twelve standard runs, and so real disks, long faults and sales beside the record. No later build was recorded, which leaves out the mends of memory, clocks and temporary files, and `01d88c4b`.
+On a debug build of `f8f0675b`, which has the mends of memory, clocks and temporary files, standard seed 16 and a minute of mixed modes (seed 31) had no violation either. They drew only five faults.
+
+**Not run:** the other eleven standard runs, and so real disks, long faults and sales beside the record; and any later build.
 
 ### Is the recorder as strict as it was?
 
@@ -890,8 +892,8 @@ These were read, and not run again.
 ### The limit of `16174067`
 
 **Refuted: it could sell a seat twice.** Two overlapping sales both ran `UPDATE trip SET n = n`. If the table got another name or primary key between those updates, both committed, against promise 2.
-That was so only in the default mode; `de37ec2` gave `40001`. PostgreSQL allows it at READ COMMITTED, but not at REPEATABLE READ, as the argument had said.
-`01d88c4b` mends it.
+That was so only in the default mode; `de37ec2` gave `40001`. PostgreSQL allows it at READ COMMITTED, but not at both levels, which the argument had claimed.
+`01d88c4b` mends it. On a draft of that, none of 34 stories sold twice, with and without keys and partitions.
 
 ### Outages
 
