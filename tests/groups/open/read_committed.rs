@@ -68,3 +68,20 @@ fn news_of_the_catalog_while_it_is_planned_fails_a_write_after_an_index_build() 
     let update = update.wait().inspect_err(|error| assert_eq!(error.code, "40001"));
     expect_open("writer-loses-to-an-earlier-lock", update.is_err());
 }
+
+/// On PostgreSQL the two have nothing to do with each other.
+#[test]
+fn a_writer_loses_its_commit_to_a_change_of_another_table_if_its_index_calls_a_users_function() {
+    let group = Group::start(2);
+    group.run(
+        "CREATE FUNCTION coach(seat int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN seat / 80; END';
+         CREATE TABLE seat (id int PRIMARY KEY); CREATE INDEX ON seat (coach(id));
+         CREATE TABLE fare (id int)",
+    );
+    let [seller, owner] = [1, 2].map(|id| group.session(id));
+    seller.run("BEGIN; INSERT INTO seat VALUES (1)");
+    owner.run("DROP TABLE fare");
+    let has_lost = seller.try_run("COMMIT").is_err_and(|it| it.code == "40001");
+    expect_open("commit-loses-to-an-unrelated-change", has_lost);
+}

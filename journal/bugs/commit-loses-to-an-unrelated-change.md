@@ -1,0 +1,18 @@
+# A schema change fails the COMMIT of a writer whose table it does not lock
+
+**State:** open
+
+**Found by** reading who claims the catalog, while [locks were put before fences](../locks-before-fences.md).
+
+**How it shows.** A table has an index that calls a user's function, or a `reg*` column. A transaction writes it, another table is dropped or changed, and the writer gets `40001` at its `COMMIT`.
+An update of an extension, an operator family or a base type does that to all writers. Nothing wrong is stored, but [knex and Lucid](knex-confirms-a-lost-commit.md) take a failed `COMMIT` for a success.
+
+**Cause.** PostgreSQL does not record what such a function looks up, so its writers claim the whole catalog. No lock stands for that claim.
+
+**Considered.** Locking every such table for each change would let any role stop any other's writes.
+
+**Test.** `open::read_committed::a_writer_loses_its_commit_to_a_change_of_another_table_if_its_index_calls_a_users_function`.
+
+## What to avoid
+
+Retry after a `40001` from `COMMIT`. With knex or Lucid, pause the writers of such tables during a migration.
