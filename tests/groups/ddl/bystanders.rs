@@ -230,6 +230,7 @@ fn a_lock_that_came_and_went_before_a_write_does_not_fail_its_commit() {
     let [owner, seller] = [1, 2].map(|id| group.session(id));
     for level in ["READ COMMITTED", "REPEATABLE READ"] {
         for write in ["UPDATE train SET n = 1", "INSERT INTO train VALUES (2)"] {
+            let mut commits = 0;
             for first in ["SELECT", "TABLE train", &format!("SAVEPOINT p; {write}; ROLLBACK TO p")]
             {
                 for lock in ["CREATE INDEX ON train (n)", "BEGIN; LOCK train IN SHARE MODE; COMMIT"]
@@ -244,8 +245,10 @@ fn a_lock_that_came_and_went_before_a_write_does_not_fail_its_commit() {
                         None,
                         "{level}; {first}; {lock}; {write}"
                     );
+                    commits += u32::from(done.is_ok());
                 }
             }
+            assert!(commits > 0, "{level}: {write} always failed");
         }
     }
     group.assert_identical();

@@ -170,6 +170,20 @@ fn a_concurrent_index_waits_for_open_writers_and_stops_nobody() {
 }
 
 #[test]
+fn a_concurrent_index_waits_for_a_lone_writer_on_either_member() {
+    let group = start();
+    let builder = client(&group, 1);
+    for member in [1, 2] {
+        let writer = begin(&group, member, &format!("INSERT INTO train VALUES (1{member})"));
+        let build = blocked(&group, &builder, "CREATE INDEX CONCURRENTLY ON train ((1 / id))");
+        writer.run("COMMIT");
+        build.wait().unwrap();
+        group.wait_for_indexes();
+    }
+    group.assert_identical();
+}
+
+#[test]
 fn a_concurrent_reindex_ends_beside_readers_that_overlap() {
     let group = start();
     let (operator, watcher) = (client(&group, 1), group.superuser(1));
