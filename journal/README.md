@@ -95,6 +95,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 
 - [test-tooling](test-tooling.md): real groups on one machine, and where the tests' time goes.
 - [unsteady-tests](unsteady-tests.md): each test that failed now and then, its cause and its mend.
+- [first-lane](first-lane.md): where the first shared lane is kept, what it gained, and why it is not in the tree.
 - [simulation](simulation.md): the seeded simulation, the fuzzers and the model, and what they found.
 - [verify](verify.md): how `interlock verify` knows what happened.
 - [checking-locks](checking-locks.md): interleavings, PostgreSQL's isolation specs and verify, for locks and READ COMMITTED.

@@ -905,3 +905,8 @@ That was so only in the default mode; `de37ec2` gave `40001`. PostgreSQL allows 
 | A statement that ignores interrupts must take its member out. | Agreed, by reading. |
 | An unfinished job must keep its tables for a while. | Agreed, by reading. For how long is a choice. |
 | A mark in memory replaces the reading of tables after a crash. | As safe against lost WAL, by reading a draft. Pages that another program wrote are left to the checks of files' times. |
+
+## At 4a285c3d
+
+The same six runs, in the default mode and with modes mixed, were repeated on the release build that has all of these mends, by one of their authors: 124 faults, 141,921 acknowledged commits, and no violation.
+They include no power cut on all members. A data directory of `de37ec2` opened whole.
