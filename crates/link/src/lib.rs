@@ -21,6 +21,7 @@ mod clients;
 mod clock;
 mod deputy;
 mod draw;
+pub mod lane;
 mod locales;
 mod lock;
 mod report;

@@ -193,6 +193,8 @@ pub struct Adoption<'a> {
     pub write_locks: WriteLocks,
     /// The [`Session::state`] to go on with, if that changes. An empty one is a new backend's.
     pub state: Option<&'a [u8]>,
+    #[serde(borrow)]
+    pub lane: Option<crate::lane::Duty<'a>>,
 }
 
 /// What must follow a client from one pooled backend to the next.

@@ -132,7 +132,7 @@ fn adopt(argument: &[u8]) {
     let malformed = |error: codec::Malformed| -> ! {
         fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
     };
-    let Adoption { write_locks, state } =
+    let Adoption { write_locks, state, .. } =
         codec::decode(argument).unwrap_or_else(|it| malformed(it));
     isolation::WRITE_LOCKS.set(write_locks);
     let Some(bytes) = state else { return };

@@ -158,7 +158,7 @@ impl Conversation {
         let state = (!backend.session.as_ref().is_some_and(same)).then_some(&*self.session.state);
         if state.is_some() || backend.write_locks != write_locks {
             let mut out = std::mem::take(&mut backend.outgoing.bytes);
-            backend.put_adoption(&mut out, Adoption { write_locks, state });
+            backend.put_adoption(&mut out, Adoption { lane: None, write_locks, state });
             backend.outgoing.bytes = out;
             backend.session = Some(self.session.clone());
             self.expected.push_back(Expected { at: self.cursor.at, reply: Reply::Adopt });
