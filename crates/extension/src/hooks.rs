@@ -248,6 +248,7 @@ unsafe extern "C-unwind" fn process_utility(
             sandbox::before_utility();
             locks::unguarded::note_copy(crate::pg::tree::Tree(utility.node()));
             session::around_utility(&utility, || schema::run(&utility));
+            crate::lane::import_if_asked();
             locks::first_writer::check();
             session::libraries::redirect_if_loaded();
         });

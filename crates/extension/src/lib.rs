@@ -8,6 +8,7 @@ mod apply;
 mod capture;
 mod data;
 mod hooks;
+mod lane;
 mod locks;
 mod pg;
 mod schema;

@@ -34,7 +34,7 @@ pub use batch::{Attempt, Batch, Changes, Fragment};
 pub use clients::{
     ClientList, ClientListing, ClientPid, ClientScope, ClientSignal, ClientState, Holder, LoginRole,
 };
-pub use clock::{may_have_literal, may_read_the_clock};
+pub use clock::{has_clock_word, may_have_literal, may_read_the_clock};
 pub use deputy::{
     DeputyOrders, DeputyReport, LocalTransaction, RequestReport, TableRequest, ticket,
 };

@@ -8,6 +8,7 @@ use super::{files, read, repository};
 /// From the top down. Modules of one layer may import each other.
 const LAYERS: [&[&str]; 9] = [
     &["lib", "hooks"],
+    &["lane"],
     &["apply"],
     &["session"],
     &["locks"],

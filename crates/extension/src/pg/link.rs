@@ -25,11 +25,16 @@ pub fn report(report: &Report) {
 
 /// Like [`report`], for one that is encoded already.
 pub fn send_report(body: &[u8]) {
+    send_message(REPORT_MESSAGE_TYPE, body);
+}
+
+/// Queues a protocol message of any type.
+pub fn send_message(kind: u8, body: &[u8]) {
     // SAFETY: `body` outlives the call. A lost connection is noticed at the next read.
     unsafe {
         pg_guard_ffi_boundary(|| {
             (*PqCommMethods).putmessage.expect("every connection has one")(
-                REPORT_MESSAGE_TYPE as _,
+                kind as _,
                 body.as_ptr().cast(),
                 body.len(),
             )

@@ -31,6 +31,7 @@ mod timeout;
 
 use std::ffi::CStr;
 
+use interlock_link::lane::Duty;
 use interlock_link::{Adoption, Report, Session};
 use interlock_writeset::codec;
 use pgrx::{PgSqlErrorCode, pg_sys};
@@ -42,6 +43,7 @@ pub use self::consistency::{
     before_next_transaction, before_query, has_message_passed_barrier,
     is_each_statement_synchronized,
 };
+pub use self::functions::adopt as adopt_by_call;
 pub use self::placeholders::are_new as has_new_custom_settings;
 pub use self::placeholders::before_use as before_settings_are_used;
 pub use self::plans::{
@@ -128,14 +130,14 @@ fn settle(settings: Settings) {
 }
 
 /// Continues a client's session on this backend.
-fn adopt(argument: &[u8]) {
+fn adopt(argument: &[u8]) -> Option<Duty<'_>> {
     let malformed = |error: codec::Malformed| -> ! {
         fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
     };
-    let Adoption { write_locks, state, .. } =
+    let Adoption { write_locks, state, lane } =
         codec::decode(argument).unwrap_or_else(|it| malformed(it));
     isolation::WRITE_LOCKS.set(write_locks);
-    let Some(bytes) = state else { return };
+    let Some(bytes) = state else { return lane };
     let state = match bytes {
         [] => State { settings: Settings::NONE, sequences: Memory::default() },
         _ => codec::decode(bytes).unwrap_or_else(|it| malformed(it)),
@@ -151,6 +153,7 @@ fn adopt(argument: &[u8]) {
     if has_role_by_name {
         report_if_changed();
     }
+    lane
 }
 
 fn forget() -> Option<Settings> {

@@ -1,7 +1,7 @@
 //! Turns what was noted about a table into changes and claims.
 
 use interlock_changes::net::{self, Place, Run, Write};
-use interlock_changes::{Row, Rows, keys};
+use interlock_changes::{Change, Row, Rows, keys};
 use interlock_link::Writes;
 use interlock_writeset::{Claim, Position, consolidate};
 use pgrx::pg_sys::{self, Oid, Relation};
@@ -66,6 +66,59 @@ struct RowWriter {
 }
 
 impl Encoder {
+    /// The old and the new version for [`Self::encode_unwritten`].
+    pub fn versions(&mut self) -> (&mut Tuple, &mut Tuple) {
+        (&mut self.rows.old, &mut self.rows.new)
+    }
+
+    /// Appends the change of one row that the heap has not seen, and returns its claims.
+    ///
+    /// # Safety
+    /// The relation is open, and [`Self::versions`] hold rows of it.
+    pub unsafe fn encode_unwritten(
+        &mut self,
+        relation: Relation,
+        table: &Table,
+        old: Option<Place>,
+        has_new: bool,
+        changes: &mut Vec<u8>,
+    ) -> Vec<Claim> {
+        let (Self { scratch, rows, .. }, mut claims) = (self, Vec::new());
+        rows.restart();
+        // SAFETY: as the caller promises.
+        let mut indexes = unsafe { OpenIndexes::new(relation, pg_sys::AccessShareLock) };
+        let mut claimant = Claimant {
+            table,
+            precision: Precision::ByOverlap,
+            is_at_cut: false,
+            indexes: &mut indexes,
+            claims: &mut claims,
+            scratch,
+        };
+        match old {
+            None => {
+                rows.insert(table, claimant.indexes);
+                claimant.insert(&rows.new);
+            }
+            Some(place) if has_new => {
+                rows.update(table, claimant.indexes, false);
+                claimant.update(&rows.old, place, &rows.new, &rows.changed);
+            }
+            Some(place) => {
+                rows.delete(table, false);
+                claimant.delete(&rows.old, place);
+            }
+        }
+        indexes.close();
+        if !rows.stream.is_empty() {
+            let (schema, table) = (&table.schema, &table.name);
+            Change::Rows(Rows { schema, table, continues: false, rows: &rows.stream })
+                .write(changes);
+        }
+        consolidate(&mut claims);
+        claims
+    }
+
     /// Adds to the transaction's write set. `events` are all that one table had since the last cut.
     pub fn encode(&mut self, events: &[Event]) {
         self.rows.calls_everywhere = false;

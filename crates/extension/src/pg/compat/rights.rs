@@ -62,3 +62,20 @@ pub unsafe fn require_rights_of(plan: &pg_sys::PlannedStmt) {
         crate::pg::sys::unguarded::ExecCheckPermissions(plan.rtable, plan.permInfos, true);
     }
 }
+
+/// Whether a statement names a system column or a whole row.
+///
+/// # Safety
+/// The plan is PostgreSQL's.
+pub unsafe fn reads_system_columns(plan: &pg_sys::PlannedStmt) -> bool {
+    use crate::pg::backend::pointers;
+    let system = 0..=-pg_sys::FirstLowInvalidHeapAttributeNumber;
+    // SAFETY: as the caller promises.
+    unsafe {
+        #[cfg(pg_before = "16")]
+        let mut uses = pointers::<pg_sys::RangeTblEntry>(plan.rtable);
+        #[cfg(not(pg_before = "16"))]
+        let mut uses = pointers::<pg_sys::RTEPermissionInfo>(plan.permInfos);
+        uses.any(|it| system.contains(&pg_sys::bms_next_member((*it).selectedCols, -1)))
+    }
+}

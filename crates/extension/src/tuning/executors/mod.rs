@@ -19,6 +19,7 @@ use std::iter::successors;
 use pgrx::pg_sys::{self, CmdType, MemoryContext, Oid, QueryDesc, SysCacheIdentifier};
 
 use self::nodes::Holdings;
+pub use self::nodes::are_simple;
 use crate::pg::backend::{Local, pointers};
 use crate::pg::compat;
 use crate::pg::sys::unguarded::{
