@@ -124,3 +124,4 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [equal-rows](equal-rows.md): counting the equal rows of a table without a key, so that `SKIP LOCKED` hands them out one by one.
 - [spreading-clients](spreading-clients.md): evening out the load after a fault, without harming clients that know one host.
 - [pinning](pinning.md): pinned loops and real-time priority by default, and the workload that pinning hurt.
+- [lane](lane.md): one backend that runs many clients' simple statements, and buffers their writes.

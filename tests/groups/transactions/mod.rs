@@ -13,6 +13,7 @@ mod first_writer;
 mod gone_holders;
 mod hermitage;
 mod hot_rows;
+mod lane_backend;
 mod libraries;
 mod lock_holders;
 mod lock_keys;
