@@ -6,7 +6,7 @@ use std::path::Path;
 use super::{files, read, repository};
 
 /// From the top down. Modules of one layer may import each other.
-const LAYERS: [&[&str]; 9] = [
+const LAYERS: [&[&str]; 10] = [
     &["lib", "hooks"],
     &["lane"],
     &["apply"],
