@@ -21,6 +21,8 @@ pub struct GatewayConfig {
     pub cores: Vec<usize>,
     /// Whether to close sessions so that clients go to other members.
     pub load_balance: bool,
+    /// Whether optimistic transactions begin in a lane. The member's `shared_lane` sets it, and says when.
+    pub shared_lane: bool,
     pub limits: Limits,
     pub tls: Option<Tls>,
 }

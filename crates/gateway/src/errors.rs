@@ -283,3 +283,8 @@ pub fn too_many_pinned() -> Diagnostic {
     Diagnostic::new("53300", "terminating connection because too many sessions keep a backend")
         .detail("Temporary tables, held cursors, PREPARE and LISTEN each keep one.")
 }
+
+pub fn lane_lost() -> Diagnostic {
+    Diagnostic::new("40001", "could not keep the transaction's snapshot")
+        .hint("Retry the transaction.")
+}

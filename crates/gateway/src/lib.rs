@@ -13,6 +13,7 @@ mod config;
 mod conversation;
 mod errors;
 mod hot;
+mod lane;
 mod pool;
 mod shell;
 mod sql;

@@ -23,6 +23,9 @@ pub struct Stats {
     /// Convoys that committed, and how many of the commits rode in them.
     pub convoys: u64,
     pub convoyed: u64,
+    /// Statements that ran in a lane, and transactions that left one for an ordinary backend, by reason.
+    pub lane_statements: u64,
+    pub lane_fallbacks: BTreeMap<String, u64>,
     /// Every attempt that failed, whether or not its client was told.
     pub aborts: BTreeMap<Cause, u64>,
     pub conflicts_by_table: BTreeMap<String, u64>,
@@ -178,7 +181,21 @@ pub(crate) struct Loss {
     pub retried: bool,
 }
 
+/// What came of a statement that was meant for a lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LaneOutcome {
+    Ran,
+    FellBack(&'static str),
+}
+
 impl Stats {
+    pub(crate) fn record_lane(&mut self, outcome: LaneOutcome) {
+        match outcome {
+            LaneOutcome::Ran => self.lane_statements += 1,
+            LaneOutcome::FellBack(why) => *self.lane_fallbacks.entry(why.into()).or_default() += 1,
+        }
+    }
+
     pub(crate) fn record_loss(&mut self, loss: Loss) {
         *self.aborts.entry(loss.cause).or_default() += 1;
         self.retries += u64::from(loss.retried);
@@ -198,6 +215,10 @@ impl Stats {
         self.commits += other.commits;
         self.convoys += other.convoys;
         self.convoyed += other.convoyed;
+        self.lane_statements += other.lane_statements;
+        for (reason, count) in &other.lane_fallbacks {
+            *self.lane_fallbacks.entry(reason.clone()).or_default() += count;
+        }
         self.retries += other.retries;
         for (&cause, count) in &other.aborts {
             *self.aborts.entry(cause).or_default() += count;

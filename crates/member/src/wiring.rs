@@ -124,6 +124,7 @@ pub fn gateway(config: &Config, postgres: &Postgres) -> Result<GatewayConfig> {
     Ok(GatewayConfig {
         member: config.id,
         load_balance: clients.load_balance,
+        shared_lane: clients.shared_lane,
         listen: clients.listen,
         socket_dir: postgres.socket_dir(),
         port: PORT,

@@ -14,6 +14,7 @@ mod gone_holders;
 mod hermitage;
 mod hot_rows;
 mod lane_backend;
+mod lane;
 mod libraries;
 mod lock_holders;
 mod lock_keys;

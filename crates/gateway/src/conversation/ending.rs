@@ -149,7 +149,7 @@ impl Conversation {
         self.is_canceled |= !self.expected.is_empty();
         match (&mut self.phase, self.need) {
             (Phase::Riding(ride), _) => ride.is_canceled = true,
-            (Phase::Serving, Need::Barrier | Need::Backend) => {
+            (Phase::Serving, Need::Barrier | Need::Backend | Need::Lane) => {
                 self.refuse(None, |_| errors::canceled())
             }
             (Phase::Serving, _) if !self.expected.is_empty() => {
@@ -176,6 +176,7 @@ impl Conversation {
     ) {
         // What follows a BEGIN must not be run as if it stood alone.
         let in_block = matches!(self.transaction, Transaction::Deferred) || kind.begins_block();
+        self.lane = None;
         if self.is_running() {
             self.abort(Some(self.cursor.at), cause, error, in_block);
         } else if !self.retry(cause, &error) {

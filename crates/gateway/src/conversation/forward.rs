@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use interlock_link::lane::Duty;
 use interlock_link::{Adoption, WriteLocks, resumed};
 use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target};
 use interlock_wire::{Diagnostic, put_message};
@@ -136,6 +137,7 @@ impl Conversation {
         if deferred && !self.has_begin_portal {
             self.send(Request::Close(Target::Portal(b"")), Reply::BeginClosed);
         }
+        self.replay_lane();
     }
 
     /// Runs the statement with this name, which is first prepared from `text` if that is given.
@@ -156,9 +158,10 @@ impl Conversation {
         let backend = self.backend.as_mut().expect("a session is adopted by a backend");
         let same = |it: &Rc<_>| Rc::ptr_eq(it, &self.session) || it.state == self.session.state;
         let state = (!backend.session.as_ref().is_some_and(same)).then_some(&*self.session.state);
-        if state.is_some() || backend.write_locks != write_locks {
+        let lane = self.lane.as_ref().and_then(|it| it.exported_snapshot()).map(Duty::Continue);
+        if state.is_some() || lane.is_some() || backend.write_locks != write_locks {
             let mut out = std::mem::take(&mut backend.outgoing.bytes);
-            backend.put_adoption(&mut out, Adoption { lane: None, write_locks, state });
+            backend.put_adoption(&mut out, Adoption { lane, write_locks, state });
             backend.outgoing.bytes = out;
             backend.session = Some(self.session.clone());
             self.expected.push_back(Expected { at: self.cursor.at, reply: Reply::Adopt });

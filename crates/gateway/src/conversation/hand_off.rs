@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use interlock_link::lane::Buffer;
 use interlock_link::{HandOff, Report, Resume};
 use interlock_replicator::{CommitError, Writes};
 use interlock_wire::backend::{EMPTY_QUERY_RESPONSE, put_command_complete};
@@ -54,7 +55,7 @@ impl HandedOff {
 /// PostgreSQL commits before it sends the tag of a Query or an Execute, but after the replies
 /// that come before a Sync and the result of a FunctionCall.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum CutShort {
+pub enum CutShort {
     Query,
     EmptyQuery,
     Execute,
@@ -113,6 +114,34 @@ impl Conversation {
             self.wake(waiter, "40001");
         }
         Ok(())
+    }
+
+    /// Hands off what a transaction has written in a lane, during the message at `at`.
+    pub(super) fn hand_off_buffer(
+        &mut self,
+        buffer: &Buffer,
+        at: u64,
+        cut_short: CutShort,
+        chain: bool,
+    ) {
+        let mut write_set = Vec::new();
+        let mut hand_off = buffer.hand_off("COMMIT", &mut write_set);
+        hand_off.resume.chain = chain.then_some("BEGIN");
+        let writes = hand_off.writes;
+        self.phase = Phase::Certifying(HandedOff {
+            report: codec::encode(&Report::HandOff(hand_off)).into(),
+            write_set: write_set.into(),
+            at,
+            cut_short,
+            shift: 0,
+            pins: false,
+            parameters: self.parameters.clone(),
+            index_logged: false,
+            is_job: false,
+            writes,
+            is_canceled: false,
+            earlier: Committed::default(),
+        });
     }
 
     /// The fence of a transaction that has handed off. The caller must lift it, because the write

@@ -7,6 +7,7 @@ use interlock_wire::backend::{self, put_command_complete};
 use interlock_wire::frontend::{NO_TYPES, Request, Target};
 use interlock_wire::{Diagnostic, Fields, Violation, put_message};
 
+use super::hand_off::CutShort;
 use super::requests::{Message, Step};
 use super::statements::{Description, Statement};
 use super::{Begin, BoundEnding, Conversation, Need, Transaction};
@@ -152,7 +153,7 @@ impl Conversation {
         let statement =
             self.parameterless(statement).filter(|_| is_empty_bind(values) == Ok(true))?;
         let (mut length, mut described) = (0, false);
-        loop {
+        let execute_length = loop {
             let next = Request::first(&message.following[length..], 0).ok()?;
             let Some((request, its_length)) = next else { return Some(Step::Wait(Need::Nothing)) };
             length += its_length;
@@ -160,15 +161,16 @@ impl Conversation {
                 Request::Describe(Target::Portal(it)) if it == portal && !described => {
                     described = true;
                 }
-                Request::Execute { portal: it, .. } if it == portal => break,
+                Request::Execute { portal: it, .. } if it == portal => break its_length,
                 _ => return None,
             }
-        }
+        };
         self.reply(backend::BIND_COMPLETE);
         if described {
             self.reply(backend::NO_DATA);
         }
-        let done = self.execute(control, &statement.text, message);
+        let at = message.at + (message.length + length - execute_length) as u64;
+        let done = self.execute(control, &statement.text, Message { at, ..message });
         Some(if done { Step::Consumed(message.length + length) } else { Step::Again })
     }
 
@@ -176,7 +178,7 @@ impl Conversation {
         self.statements.get(name).filter(|statement| *statement.declared == *NO_TYPES).cloned()
     }
 
-    /// Returns false if it failed.
+    /// Returns false if it failed, or needs a verdict.
     fn execute(&mut self, control: Control, text: &[u8], message: Message) -> bool {
         let (tag, in_block) = match (control, &self.transaction) {
             (Control::Begin { tag, plain }, _) => {
@@ -195,6 +197,17 @@ impl Conversation {
                 let error = Diagnostic::clone(error);
                 self.forget_block();
                 self.fail(message.at, error, in_block);
+                return false;
+            }
+            (Control::Commit { chain }, Transaction::Deferred)
+                if let Some(lane) = self.lane.take_if(|it| it.buffer.has_written()) =>
+            {
+                let mut cut_short = CutShort::Execute;
+                if let Request::Query { .. } = message.request {
+                    self.statements.set(message.at, b"", None);
+                    cut_short = CutShort::Query;
+                }
+                self.hand_off_buffer(&lane.buffer, message.at, cut_short, chain);
                 return false;
             }
             (Control::Commit { chain }, Transaction::Deferred) => ("COMMIT", chain),

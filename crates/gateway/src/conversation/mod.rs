@@ -8,6 +8,7 @@
 //! - `ending` rolls a transaction back under its client, and runs a unit again. `postponing` and
 //!   `housekeeping` choose when its client is told, and `closing` ends the conversation.
 //! - `whole` chooses whether a transaction takes locks for its writes.
+//! - `lane` runs a transaction without a backend of its own, for as long as that works.
 //! - `preview`, `trip` and `convoy` are for transactions that want a hot row.
 
 mod backend;
@@ -21,6 +22,7 @@ mod fuzz;
 mod hand_off;
 mod housekeeping;
 mod in_place;
+mod lane;
 mod local;
 mod postponing;
 mod preparing;
@@ -55,6 +57,7 @@ use self::ending::Ending;
 use self::hand_off::HandedOff;
 use self::housekeeping::{BoundHousekeeping, Closures};
 use self::in_place::Wakeup;
+use self::lane::LaneTransaction;
 use self::quantum::Quantum;
 use self::replies::{Expected, Reply};
 use self::statements::Statements;
@@ -79,6 +82,8 @@ pub enum Need {
     /// [`Conversation::lease`] or [`Conversation::refuse`]. No snapshot has been taken yet, so
     /// this is where a transaction can be made to wait at no cost.
     Backend,
+    /// The answer to [`Conversation::lane_question`].
+    Lane,
     /// [`Conversation::release`].
     Release,
     /// The verdict on [`Conversation::write_set`], and then [`Conversation::decided`].
@@ -146,6 +151,7 @@ pub struct Conversation {
     output: Outbox,
     phase: Phase,
     transaction: Transaction,
+    lane: Option<Box<LaneTransaction>>,
     /// The BEGIN to send for a deferred transaction, unless it is a plain one.
     begin: Option<Begin>,
     /// The client ran that BEGIN in the unnamed portal, and has not closed it.
@@ -241,6 +247,7 @@ impl Conversation {
             output: Outbox::default(),
             phase: Phase::Serving,
             transaction: Transaction::None,
+            lane: None,
             begin: None,
             has_begin_portal: false,
             bound_ending: None,
@@ -529,7 +536,7 @@ impl Conversation {
     fn forget_block(&mut self) {
         (self.bound_ending, self.bound_housekeeping, self.has_savepoint) = (None, None, false);
         (self.has_locked, self.is_error_due, self.has_begin_portal) = (false, false, false);
-        self.has_own_parsing = false;
+        (self.has_own_parsing, self.lane) = (false, None);
     }
 
     /// Lets the client see what has been held back, which ends the unit.

@@ -32,7 +32,7 @@ pub struct Message<'a> {
     /// How its statement starts, if it has or names one.
     pub head: Head,
     /// The size of the prepared statement that it names.
-    statement_bytes: usize,
+    pub statement_bytes: usize,
 }
 
 impl Message<'_> {
@@ -152,7 +152,7 @@ impl Conversation {
             return step;
         }
         if self.backend.is_none() {
-            return Step::Wait(Need::Backend);
+            return self.wait_for_lane_or_backend(message.unread);
         }
         self.forward(message, conditions.now)
     }
@@ -321,7 +321,7 @@ impl Conversation {
     fn begin_unit(&mut self, message: Message) {
         let deferred = match &self.transaction {
             Transaction::None => false,
-            Transaction::Deferred => true,
+            Transaction::Deferred if !self.has_run_in_lane() => true,
             Transaction::Running(running) if !running.executed => running.deferred,
             _ => return,
         };
@@ -347,6 +347,7 @@ impl Conversation {
         let takes_none = matches!(message.request, Close(_) | Flush | Sync)
             || matches!(message.request, Execute { .. }) && !is_write_bound
             || matches!(message.request, Describe(Target::Portal(_)))
+            || self.has_run_in_lane() && !matches!(message.request, Query { .. })
             || kind.ends_block();
         let has_one = matches!(&self.transaction, Transaction::Running(it)
             if it.has_snapshot && !it.closing && !it.has_other_ending);
@@ -409,7 +410,8 @@ impl Conversation {
     pub fn shed(&mut self) -> bool {
         let message = self.message(&self.input).ok().flatten();
         // An earlier statement of this query string or batch may have committed.
-        let is_under_way = self.cursor.skip > 0 || self.may_have_committed;
+        let is_under_way =
+            self.cursor.skip > 0 || self.may_have_committed || self.has_run_in_lane();
         if is_under_way || message.is_some_and(|it| self.only_resets(it)) {
             return false;
         }

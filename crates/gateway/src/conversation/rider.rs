@@ -70,12 +70,12 @@ pub(super) fn name_of(form: &Form) -> Vec<u8> {
 }
 
 /// The messages that run one statement.
-struct Leg<'a> {
-    statement: Rc<Statement>,
-    parse: Option<Request<'a>>,
-    values: &'a [u8],
-    is_described: bool,
-    execute: Request<'a>,
+pub(super) struct Leg<'a> {
+    pub statement: Rc<Statement>,
+    pub parse: Option<Request<'a>>,
+    pub values: &'a [u8],
+    pub is_described: bool,
+    pub execute: Request<'a>,
 }
 
 impl Conversation {
@@ -156,7 +156,7 @@ impl Conversation {
     }
 
     /// Only this order of messages is sure to use no statement or portal of another rider.
-    fn leg<'a>(&self, rest: &mut &[Request<'a>]) -> Option<Leg<'a>> {
+    pub(super) fn leg<'a>(&self, rest: &mut &[Request<'a>]) -> Option<Leg<'a>> {
         let mut take = |wanted: fn(&Request) -> bool| {
             rest.first().copied().filter(wanted).inspect(|_| *rest = &rest[1..])
         };

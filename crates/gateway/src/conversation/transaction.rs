@@ -9,6 +9,7 @@ use interlock_wire::Diagnostic;
 use super::buffers::Place;
 use super::in_place::Committed;
 use crate::Cause;
+use crate::lane::Snapshot;
 use crate::sql::Control;
 
 /// The client's transaction.
@@ -129,6 +130,8 @@ pub struct Running {
     /// The backend's status would not do: a pipeline can roll back and go on without another.
     pub is_in_failed_block: bool,
     pub committed: Committed,
+    /// The snapshot that it takes over from a lane, which must keep it meanwhile.
+    pub lane_snapshot: Option<Snapshot>,
 }
 
 /// Work of which the client has seen nothing, so that it can be run again from its start. While

@@ -22,6 +22,7 @@ use super::balance::Placement;
 use super::budget::Share;
 use super::directory::{Listed, LocksOutlastLease};
 use super::event_loop::{EventLoop, Seat};
+use super::lanes::Lane;
 use super::lease::{Committing, Lease, PoolRole, Refusal};
 use super::lock_waits::TableLock;
 use super::login::{self, Admitted, Doubt, Stream};
@@ -110,6 +111,8 @@ pub(super) struct Client<'a> {
     pub conversation: Conversation,
     pub contender: Contender,
     lease: Option<Lease>,
+    /// The lane that its transaction is in.
+    pub lane: Option<Rc<Lane>>,
     /// The fence of the write set that it has handed off. Dropping this lifts it.
     fence: Option<Fence>,
     /// Likewise its locks in the group, and its rows on this member.
@@ -160,6 +163,7 @@ impl<'a> Client<'a> {
             conversation,
             contender,
             lease,
+            lane: None,
             fence: None,
             locks: None,
             rows: None,
@@ -208,7 +212,10 @@ impl<'a> Client<'a> {
                     }
                     self.count_losses();
                     // A convoy would commit for it.
-                    if !self.outwait_lock().await || doubt.is_none() && !self.contend(role).await {
+                    let is_new = doubt.is_none() && !self.conversation.is_in_lane();
+                    if !self.outwait_lock().await
+                        || is_new && (!self.contend(role).await || self.enter_lane(role))
+                    {
                         continue;
                     }
                     let purpose = self.purpose();
@@ -240,6 +247,7 @@ impl<'a> Client<'a> {
                         self.conversation.decided(outcome, now());
                     }
                 }
+                Need::Lane => self.ask_lane().await,
                 Need::Close => return,
                 Need::Nothing | Need::Release | Need::Convoy => {
                     unreachable!("these are dealt with where they arise")
@@ -307,6 +315,7 @@ impl<'a> Client<'a> {
             rounds += 1;
             let need = self.conversation.advance(&conditions);
             self.guard_hand_off();
+            self.leave_lane();
             self.listed.iter_mut().for_each(|it| it.follow(&self.conversation, conditions.now));
             if !self.wake_backend() {
                 continue;
@@ -358,6 +367,14 @@ impl<'a> Client<'a> {
             }
         }
         ROUNDS_MAX
+    }
+
+    /// Lets go of the lane once the transaction has left it, and of its turns if it has ended there.
+    fn leave_lane(&mut self) {
+        let has_left = self.lane.take_if(|_| !self.conversation.is_in_lane()).is_some();
+        if has_left && self.lease.is_none() && !self.conversation.has_handed_off() {
+            self.contender.ended(&self.attachment.hot);
+        }
     }
 
     /// Keeps a fence and locks from the hand-off until the write set is decided or given up.
@@ -416,6 +433,7 @@ impl<'a> Client<'a> {
         if self.contender.keeps_others_waiting() {
             Purpose::Turn
         } else if self.seat.home.pool.borrow().is_short(self.role)
+            && !self.conversation.is_in_lane()
             && self.conversation.can_use_spare()
         {
             Purpose::Prepare

@@ -19,6 +19,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::affinity::{Affinity, PinningPolicy};
 use super::backlog::{Backlog, Backlogged};
+use super::lanes::Lane;
 use super::lease::Pooled;
 use super::lock_waits::{self, LockWaits, TableLock};
 use super::login::Openings;
@@ -105,6 +106,7 @@ pub struct EventLoop {
     pub affinity: Option<Affinity>,
     pub pinning: RefCell<PinningPolicy>,
     pub pool: RefCell<Pool<Pooled, Rc<Mailbox>>>,
+    pub lanes: RefCell<Vec<Rc<Lane>>>,
     pub openings: RefCell<Openings>,
     pub pending_logins: PendingLogins,
     pub lock_waits: LockWaits,
@@ -157,6 +159,7 @@ impl EventLoop {
             affinity: core.and_then(|&core| Affinity::settle_on(core)),
             pinning: RefCell::default(),
             pool: RefCell::new(pool),
+            lanes: RefCell::default(),
             openings: RefCell::default(),
             pending_logins: PendingLogins::default(),
             lock_waits: LockWaits::default(),

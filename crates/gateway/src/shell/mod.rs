@@ -15,6 +15,7 @@ mod directory;
 mod event_loop;
 mod identity;
 mod job;
+mod lanes;
 mod lease;
 mod listener;
 mod lock_waits;

@@ -82,6 +82,10 @@ pub struct Clients {
     pub queue_wait_max_ms: Option<u64>,
     /// Send clients on to other members when a fault has left too many here.
     pub load_balance: bool,
+    /// Run optimistic transactions' simple statements in one backend for each loop, which in a prototype
+    /// halved a sale's processor time. It is off because it is unfinished, so turn it on only to test
+    /// it. See `journal/lane-in-the-gateway.md`.
+    pub shared_lane: bool,
 }
 
 impl Clients {
@@ -104,6 +108,7 @@ impl Default for Clients {
             running_max: None,
             queue_wait_max_ms: None,
             load_balance: true,
+            shared_lane: false,
         }
     }
 }

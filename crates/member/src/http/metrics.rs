@@ -114,6 +114,9 @@ fn gateway(page: &mut Page, stats: &GatewayStats) {
     page.one("retries_total", "Aborts that were run again unseen.", stats.retries);
     page.one("convoys_total", "Convoys that committed.", stats.convoys);
     page.one("convoyed_total", "Transactions that committed in them.", stats.convoyed);
+    page.one("lane_statements_total", "Statements that ran in a lane.", stats.lane_statements);
+    let help = "Transactions that left a lane for an ordinary backend.";
+    page.each("lane_fallbacks_total", help, "reason", &stats.lane_fallbacks);
     page.one("pool_backends", "Backends in the pools.", pool.backends);
     page.one("pool_idle_backends", "Backends that no session is using.", pool.idle);
     page.one("pool_pinned_backends", "Backends kept between transactions.", pool.pinned);
