@@ -125,3 +125,4 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [spreading-clients](spreading-clients.md): evening out the load after a fault, without harming clients that know one host.
 - [pinning](pinning.md): pinned loops and real-time priority by default, and the workload that pinning hurt.
 - [lane](lane.md): one backend that runs many clients' simple statements, and buffers their writes.
+- [lane-in-the-gateway](lane-in-the-gateway.md): how a conversation uses a shared lane, and falls back from it.

@@ -1,6 +1,6 @@
 //! Transactions that begin in a shared lane, and those that leave it halfway.
 
-use interlock_tests::requests::pipeline;
+use interlock_tests::requests::{self, pipeline};
 use interlock_tests::{Group, Mode, Raw, wait_until};
 
 const READ: &str = "SELECT buyer FROM seat WHERE id = 2";
@@ -33,7 +33,7 @@ fn begin_in_lane(group: &Group, client: &mut Raw, sql: &str) {
 }
 
 fn run(client: &mut Raw, sql: &str) -> String {
-    client.exchange(&pipeline(&[sql]))
+    client.exchange(&[pipeline(&[sql]), vec![requests::Sync]].concat())
 }
 
 fn buyer(group: &Group) -> String {
