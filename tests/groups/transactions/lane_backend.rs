@@ -5,7 +5,7 @@ use std::os::unix::net::UnixStream;
 
 use interlock_link::lane::{Buffer, Duty, MESSAGE_TYPE, Reason, Reply, Request, Run, SnapshotId};
 use interlock_link::{Adoption, LOGIN_ROLE_SETTING, REPORT_MESSAGE_TYPE, Report};
-use interlock_tests::{Group, PATIENCE};
+use interlock_tests::{Group, PATIENCE, wait_until};
 use interlock_wire::frontend::put_function_call;
 use interlock_wire::put_message;
 use interlock_wire::startup::Startup;
@@ -180,4 +180,14 @@ fn a_lane_blocks_no_schema_change_and_follows_it() {
     assert_eq!(lane.run(READ), Err(Reason::SchemaChange));
     lane.end_transaction();
     assert_eq!(lane.run(READ), Err(Reason::Error));
+}
+
+#[test]
+fn a_first_statement_that_falls_back_leaves_no_snapshot() {
+    let group = start();
+    let mut lane = Backend::open(&group, Some(Duty::Serve));
+    assert_eq!(lane.run("SELECT random() + $1"), Err(Reason::NotAdmitted));
+    let observer = group.backdoor(1);
+    let lanes = "SELECT backend_xmin IS NULL FROM pg_stat_activity WHERE state LIKE 'fastpath%'";
+    wait_until("the lane holds back no vacuum", || observer.run(lanes) == ["t"]);
 }

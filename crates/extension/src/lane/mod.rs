@@ -17,8 +17,8 @@ use interlock_writeset::codec;
 use pgrx::{PgSqlErrorCode, PgTryBuilder, pg_sys};
 use rustc_hash::FxHashMap;
 
-use self::snapshots::Snapshots;
 pub use self::snapshots::import_if_asked;
+use self::snapshots::{Snapshot, Snapshots};
 use self::statement::{Output, Statement};
 use crate::data::{last_change, position};
 use crate::pg::backend::Scratch;
@@ -94,6 +94,12 @@ impl Lane {
 
     fn run(&mut self, run: Run) -> Result<Done<'_>, Reason> {
         let snapshot = self.snapshots.get(run.snapshot);
+        let outcome = self.run_with(run, snapshot);
+        self.snapshots.after_use(snapshot.id, outcome.is_ok());
+        outcome.map(|()| self.output.done(snapshot.id, snapshot.position))
+    }
+
+    fn run_with(&mut self, run: Run, snapshot: Snapshot) -> Result<(), Reason> {
         let statement = self.statements.get_mut(&run.statement).ok_or(Reason::Error)?;
         let output = &mut self.output;
         output.restart(run.written);
@@ -101,8 +107,7 @@ impl Lane {
         require(!is_outdated() && position::announcing_after().is_none(), Reason::SchemaChange)?;
         // SAFETY: the snapshot is registered, and the rollback cleans up after a statement that gives up.
         attempt(|| unsafe { statement.run(run, snapshot.data, output) })?;
-        require(!is_outdated(), Reason::SchemaChange)?;
-        Ok(output.done(snapshot.id, snapshot.position))
+        require(!is_outdated(), Reason::SchemaChange)
     }
 }
 

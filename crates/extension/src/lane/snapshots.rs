@@ -19,12 +19,17 @@ pub struct Snapshot {
 }
 
 #[derive(Default)]
-pub struct Snapshots(BTreeMap<SnapshotId, Snapshot>, u64);
+pub struct Snapshots {
+    kept: BTreeMap<SnapshotId, Snapshot>,
+    count: u64,
+    /// The newest that a reply has named.
+    announced: u64,
+}
 
 impl Snapshots {
     /// The snapshot with this id, or one that sees all that anybody may have seen.
     pub fn get(&mut self, id: Option<SnapshotId>) -> Snapshot {
-        let Self(kept, count) = self;
+        let Self { kept, count, .. } = self;
         let current = || kept.values().next_back().filter(|it| it.position >= position::newest());
         if let Some(&found) = id.map(|id| &kept[&id]).or_else(current) {
             return found;
@@ -42,15 +47,27 @@ impl Snapshots {
         new
     }
 
+    /// Ends a statement's use of a snapshot. One that no reply names goes at once, since nobody would release it.
+    pub fn after_use(&mut self, id: SnapshotId, is_named: bool) {
+        if is_named {
+            self.announced = self.announced.max(id.0);
+        } else if id.0 > self.announced
+            && let Some(unknown) = self.kept.remove(&id)
+        {
+            // SAFETY: `get` registered it, with the same owner.
+            unsafe { pg_sys::UnregisterSnapshot(unknown.data) };
+        }
+    }
+
     pub fn release_before(&mut self, id: SnapshotId) {
-        while let Some(oldest) = self.0.first_entry().filter(|it| *it.key() < id) {
+        while let Some(oldest) = self.kept.first_entry().filter(|it| *it.key() < id) {
             // SAFETY: `get` registered it, with the same owner.
             unsafe { pg_sys::UnregisterSnapshot(oldest.remove().data) };
         }
     }
 
     pub fn export(&self, id: SnapshotId) -> Vec<u8> {
-        let data = self.0[&id].data;
+        let data = self.kept[&id].data;
         // SAFETY: it is registered, and gets the room that it needs.
         unsafe {
             let mut bytes = vec![0u8; pg_sys::EstimateSnapshotSpace(data)];
