@@ -18,6 +18,11 @@ These were weighed by reading. Only the chosen ones were built.
 | Who releases snapshots? | Reference counts, looked over every 20 ms | A message for each transaction | No ending can forget to |
 | How are statements batched? | The lane's task runs after the clients that woke it | A timer | It adds no wait |
 
+## What failed
+
+The first run of the sale passed its audit with no statement in a lane. Each lane was given only the settings of a session, which is not a whole state, and died at once.
+Only the counters showed it.
+
 ## What is missing
 
 That is why `clients.shared_lane` is off.
@@ -29,7 +34,6 @@ That is why `clients.shared_lane` is off.
 - The replies of statements that are run again are not compared with the first ones. A conflict that the ordinary path reports at `COMMIT` can come at the statement that falls back.
 - An unnamed statement that ran in a lane has no description, so a later Bind of it is not held to its first result type.
 - After falling back, the unnamed portal exists even if the client had closed it.
-- The buffer and the history do not count against the role's memory.
 - A refusal is not remembered, so a statement that never fits asks the lane each time.
 - Simple queries, named portals, a Parse by itself, and the default mode never enter.
 - The conversation's fuzzer does not model a lane, and the manual does not mention it.

@@ -344,7 +344,8 @@ impl Conversation {
         let arriving = self.backend.as_ref().map_or(0, |backend| backend.partial.len());
         let begin = self.begin.as_ref().map_or(0, |begin| begin.text.len());
         let bound = self.bound_housekeeping.as_ref().map_or(0, |it| it.statement.bytes());
-        let kept = self.session.state.len() + begin + bound + self.closures.bytes.len();
+        let lane = self.lane.as_ref().map_or(0, |it| it.bytes);
+        let kept = self.session.state.len() + lane + begin + bound + self.closures.bytes.len();
         self.input.len() + self.statements.bytes() + arriving + self.output.bytes.len() + kept
     }
 

@@ -9,7 +9,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use interlock_link::lane::Duty;
-use interlock_link::{Adoption, WriteLocks};
+use interlock_link::{Adoption, Session, WriteLocks};
 use tokio::sync::oneshot;
 
 use super::backend_socket::BackendSocket;
@@ -35,7 +35,8 @@ const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Lane {
     role: RoleKey,
-    settings: Vec<u8>,
+    /// That of its first client. Others need only its settings, since no statement here reads `currval`.
+    session: Session,
     /// There is one while the backend serves.
     multiplexer: RefCell<Option<Multiplexer<oneshot::Sender<Answer>>>>,
     task: Cell<Option<Waker>>,
@@ -43,17 +44,20 @@ pub struct Lane {
 }
 
 impl Lane {
-    /// The lane for this role and these settings, if it is open. Starts one if there is room.
-    fn find(home: &Rc<EventLoop>, role: &PoolRole, settings: &[u8]) -> Option<Rc<Self>> {
+    /// The lane for this role and this session's settings, if it is open. Starts one if there is room.
+    fn find(home: &Rc<EventLoop>, role: &PoolRole, session: &Session) -> Option<Rc<Self>> {
         let mut lanes = home.lanes.borrow_mut();
-        if let Some(lane) = lanes.iter().find(|it| it.role == role.key && it.settings == settings) {
+        if let Some(lane) = lanes
+            .iter()
+            .find(|it| it.role == role.key && it.session.settings() == session.settings())
+        {
             lane.entered_at.set(now());
             return lane.multiplexer.borrow().is_some().then(|| lane.clone());
         }
         if lanes.len() < LANES_MAX {
             let lane = Rc::new(Self {
                 role: role.key,
-                settings: settings.to_vec(),
+                session: session.clone(),
                 multiplexer: RefCell::default(),
                 task: Cell::default(),
                 entered_at: Cell::new(now()),
@@ -68,7 +72,7 @@ impl Lane {
         if let Ok(mut socket) = BackendSocket::connect(&home).await {
             if let Ok(mut backend) = socket.log_in(&home, &role.name, role.oid).await {
                 let mut multiplexer = Multiplexer::new();
-                let (state, lane) = (Some(&*self.settings), Some(Duty::Serve));
+                let (state, lane) = (Some(&*self.session.state), Some(Duty::Serve));
                 let adoption = Adoption { write_locks: WriteLocks::ByMode, state, lane };
                 backend.put_adoption(&mut multiplexer.outgoing, adoption);
                 self.multiplexer.replace(Some(multiplexer));
@@ -126,7 +130,7 @@ impl Client<'_> {
         if !home.shared.config.shared_lane || !self.conversation.fits_lane() {
             return false;
         }
-        self.lane = Lane::find(home, role, self.conversation.session().settings());
+        self.lane = Lane::find(home, role, self.conversation.session());
         self.lane.iter().for_each(|_| self.conversation.enter_lane());
         self.lane.is_some()
     }
