@@ -23,6 +23,12 @@ These were weighed by reading. Only the chosen ones were built.
 The first run of the sale passed its audit with no statement in a lane. Each lane was given only the settings of a session, which is not a whole state, and died at once.
 Only the counters showed it.
 
+With that mended, one of three members ran 2,566 statements in its lane for 1,305 commits, and 1,288 transactions fell back. A sale's third statement
+uses `now()` or `RETURNING`, and the lane admitted neither. Six such runs were made. Five passed the audit, and **in one the audit had not ended when the run was stopped at 40 s.**
+The machine was overloaded, and the cause was not found.
+
+The differential fuzzer found no difference in 5,000 statements, but that member's lane ran only 14 of them.
+
 ## What is missing
 
 That is why `clients.shared_lane` is off.
