@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use interlock_link::lane::{MESSAGE_TYPE, Reply, Request, Run, SnapshotId};
+use interlock_link::lane::{MESSAGE_TYPE, Reply, Request, Run, SnapshotId, Timestamp};
 use interlock_wire::backend::{ERROR_RESPONSE, READY_FOR_QUERY};
 use interlock_wire::{Frame, Violation, put_message};
 use interlock_writeset::codec;
@@ -25,7 +25,7 @@ pub enum Question<'a> {
         types: &'a [u8],
         run: Run<'a>,
     },
-    Export(SnapshotId),
+    Export(SnapshotId, Timestamp),
 }
 
 pub struct Answer {
@@ -56,7 +56,7 @@ impl<W> Multiplexer<W> {
             Question::Run { digest, text, types, run } => {
                 Request::Run(Run { statement: self.define(digest, text, types), ..run })
             }
-            Question::Export(snapshot) => Request::Export(snapshot),
+            Question::Export(snapshot, began) => Request::Export(snapshot, began),
         };
         self.send(&request);
         self.waiting.push_back(waiter);

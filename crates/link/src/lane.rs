@@ -25,6 +25,9 @@ pub enum Duty<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SnapshotId(pub u64);
 
+/// What `now()` returns in a transaction, as PostgreSQL stores it.
+pub type Timestamp = i64;
+
 /// `Run` and `Export` get one reply each, in order. The others get none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request<'a> {
@@ -39,8 +42,8 @@ pub enum Request<'a> {
     },
     #[serde(borrow)]
     Run(Run<'a>),
-    /// Asks for a snapshot in the form that [`Duty::Continue`] takes.
-    Export(SnapshotId),
+    /// Asks for a transaction's snapshot and time in the form that [`Duty::Continue`] takes.
+    Export(SnapshotId, Timestamp),
     /// No transaction uses a snapshot before this one any longer.
     ReleaseBefore(SnapshotId),
 }
@@ -50,6 +53,8 @@ pub struct Run<'a> {
     pub statement: u32,
     /// Without one, the statement sees all that is visible now.
     pub snapshot: Option<SnapshotId>,
+    /// Without one, the transaction begins now.
+    pub began: Option<Timestamp>,
     /// The body of the client's Bind, after its two names.
     #[serde(serialize_with = "codec::as_bytes")]
     pub bind: &'a [u8],
@@ -74,6 +79,7 @@ pub struct Done<'a> {
     pub snapshot: SnapshotId,
     /// The position that the snapshot sees.
     pub position: Position,
+    pub began: Timestamp,
     /// For the client: from BindComplete to CommandComplete.
     #[serde(serialize_with = "codec::as_bytes")]
     pub messages: &'a [u8],
@@ -107,6 +113,8 @@ pub enum Reason {
 /// What a transaction has done in a lane.
 #[derive(Clone, Debug, Default)]
 pub struct Buffer {
+    /// For [`Run::began`].
+    pub began: Option<Timestamp>,
     position: Position,
     changes: Vec<u8>,
     claims: Vec<Claim>,
@@ -117,7 +125,7 @@ pub struct Buffer {
 
 impl Buffer {
     pub fn add(&mut self, done: &Done) {
-        self.position = done.position;
+        (self.position, self.began) = (done.position, Some(done.began));
         self.changes.extend_from_slice(done.changes);
         for (table, claims) in &done.claims {
             self.claims.extend_from_slice(claims);

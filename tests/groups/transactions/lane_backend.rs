@@ -80,7 +80,14 @@ impl Backend {
         self.send(MESSAGE_TYPE, &codec::encode(&define));
         loop {
             let (bind, written) = (b"\0\0\0\x01\0\0\0\x011\0\0", self.buffer.written());
-            let run = Run { statement: 0, snapshot: self.snapshot, bind, describes: true, written };
+            let run = Run {
+                statement: 0,
+                snapshot: self.snapshot,
+                began: self.buffer.began,
+                bind,
+                describes: true,
+                written,
+            };
             self.send(MESSAGE_TYPE, &codec::encode(&Request::Run(run)));
             match codec::decode(&self.receive(MESSAGE_TYPE)).unwrap() {
                 Reply::Done(done) => {
@@ -101,7 +108,7 @@ impl Backend {
     }
 }
 
-const READ: &str = "SELECT sold FROM seat WHERE id = $1";
+const READ: &str = "SELECT sold, now() FROM seat WHERE id = $1";
 
 #[test]
 fn a_lanes_write_set_is_an_ordinary_backends() {
@@ -147,7 +154,8 @@ fn what_a_lane_cannot_answer_falls_back_on_the_same_snapshot() {
         ("INSERT INTO seat VALUES ($1 + 2, 'a', 0)", Reason::Error),
         ("INSERT INTO seat VALUES ($1 + 2, 'c', NULL)", Reason::Error),
         ("SELECT random() + $1", Reason::NotAdmitted),
-        ("INSERT INTO checked VALUES ($1)", Reason::NotAdmitted),
+        ("INSERT INTO checked VALUES ($1 - 1)", Reason::Error),
+        ("SELECT * FROM (SELECT id FROM seat WHERE id = $1 FOR UPDATE) s", Reason::NotAdmitted),
         ("SELECT id FROM seat WHERE id = $1 FOR UPDATE", Reason::NotAdmitted),
         ("UPDATE seat SET sold = 1 WHERE id = $1", Reason::Rival),
     ] {
@@ -157,16 +165,42 @@ fn what_a_lane_cannot_answer_falls_back_on_the_same_snapshot() {
     lane.run("DELETE FROM seat WHERE id = $1 + 1").unwrap();
     assert_eq!(lane.run(READ), Err(Reason::OwnWrites));
 
-    lane.send(MESSAGE_TYPE, &codec::encode(&Request::Export(lane.snapshot.unwrap())));
+    lane.send(
+        MESSAGE_TYPE,
+        &codec::encode(&Request::Export(lane.snapshot.unwrap(), lane.buffer.began.unwrap())),
+    );
     let reply = lane.receive(MESSAGE_TYPE);
     let Ok(Reply::Exported(snapshot)) = codec::decode(&reply) else { panic!("no snapshot") };
     let mut ordinary = Backend::open(&group, Some(Duty::Continue(snapshot)));
-    ordinary.send(b'Q', b"BEGIN; SELECT sold FROM seat WHERE id = 1\0");
+    ordinary.send(b'Q', b"BEGIN; SELECT sold, now() FROM seat WHERE id = 1\0");
     let mut expected = b"2\0\0\0\x04".to_vec();
     for kind in *b"TDC" {
         put_message(&mut expected, kind, &[&ordinary.receive(kind)]);
     }
     assert_eq!(first, expected);
+}
+
+#[test]
+fn a_lane_returns_the_row_that_it_would_write() {
+    let group = start();
+    let mut lane = Backend::open(&group, Some(Duty::Serve));
+    for (sql, end) in [
+        (
+            "INSERT INTO seat VALUES ($1 + 2, 'c', 0) RETURNING code || '!'",
+            "c!C\0\0\0\x0fINSERT 0 1\0",
+        ),
+        (
+            "UPDATE seat s SET sold = 40 FROM seat o WHERE s.id = $1 AND o.id = 2 RETURNING s.sold + o.id",
+            "42C\0\0\0\x0dUPDATE 1\0",
+        ),
+        ("DELETE FROM seat WHERE id = $1 RETURNING code", "aC\0\0\0\x0dDELETE 1\0"),
+    ] {
+        for _ in 0..10 {
+            let messages = lane.run(sql).unwrap();
+            assert!(messages.ends_with(end.as_bytes()), "{}", messages.escape_ascii());
+            lane.end_transaction();
+        }
+    }
 }
 
 #[test]

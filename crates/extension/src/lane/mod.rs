@@ -87,16 +87,20 @@ impl Lane {
             }
             Request::Forget { statement } => drop(self.statements.remove(&statement)),
             Request::Run(run) => send(&self.run(run).map_or_else(Reply::FallBack, Reply::Done)),
-            Request::Export(id) => send(&Reply::Exported(&self.snapshots.export(id))),
+            Request::Export(id, began) => send(&Reply::Exported(&self.snapshots.export(id, began))),
             Request::ReleaseBefore(id) => self.snapshots.release_before(id),
         }
     }
 
     fn run(&mut self, run: Run) -> Result<Done<'_>, Reason> {
         let snapshot = self.snapshots.get(run.snapshot);
+        // SAFETY: it only reads the clock.
+        let now = unsafe { pg_sys::GetCurrentTimestamp() };
+        let began = run.began.unwrap_or(now);
+        compat::set_start_times(began, now);
         let outcome = self.run_with(run, snapshot);
         self.snapshots.after_use(snapshot.id, outcome.is_ok());
-        outcome.map(|()| self.output.done(snapshot.id, snapshot.position))
+        outcome.map(|()| self.output.done(snapshot.id, snapshot.position, began))
     }
 
     fn run_with(&mut self, run: Run, snapshot: Snapshot) -> Result<(), Reason> {

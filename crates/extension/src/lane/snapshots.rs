@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use interlock_link::lane::SnapshotId;
+use interlock_link::lane::{SnapshotId, Timestamp};
 use interlock_writeset::{Position, codec};
 use pgrx::{PgSqlErrorCode, pg_sys};
 
@@ -66,19 +66,19 @@ impl Snapshots {
         }
     }
 
-    pub fn export(&self, id: SnapshotId) -> Vec<u8> {
+    pub fn export(&self, id: SnapshotId, began: Timestamp) -> Vec<u8> {
         let data = self.kept[&id].data;
         // SAFETY: it is registered, and gets the room that it needs.
         unsafe {
             let mut bytes = vec![0u8; pg_sys::EstimateSnapshotSpace(data)];
             pg_sys::SerializeSnapshot(data, bytes.as_mut_ptr().cast());
-            codec::encode(&(pg_sys::MyProcPid, bytes))
+            codec::encode(&(pg_sys::MyProcPid, began, bytes))
         }
     }
 }
 
-/// A lane's process id, and one of its snapshots.
-static TO_IMPORT: Local<Option<(i32, Vec<u8>)>> = Local::new(None);
+/// A lane's process id, and the time and the snapshot of one of its transactions.
+static TO_IMPORT: Local<Option<(i32, Timestamp, Vec<u8>)>> = Local::new(None);
 
 pub fn ask_to_import(exported: &[u8]) {
     TO_IMPORT.set(Some(codec::decode(exported).expect("a lane has exported it")));
@@ -86,7 +86,7 @@ pub fn ask_to_import(exported: &[u8]) {
 
 /// Gives a block that has just begun the snapshot that its transaction had in a lane.
 pub fn import_if_asked() {
-    let Some((pid, mut bytes)) = TO_IMPORT.with(Option::take) else { return };
+    let Some((pid, began, mut bytes)) = TO_IMPORT.with(Option::take) else { return };
     // SAFETY: the bytes are a snapshot, which the lane keeps registered until this has been done.
     unsafe {
         let lane = pg_sys::BackendPidGetProc(pid);
@@ -96,6 +96,7 @@ pub fn import_if_asked() {
         }
         let snapshot = pg_sys::RestoreSnapshot(bytes.as_mut_ptr().cast());
         pg_sys::RestoreTransactionSnapshot(snapshot, lane.cast());
+        crate::pg::compat::set_start_times(began, pg_sys::GetCurrentStatementStartTimestamp());
     }
     transaction::snapshot::note_imported();
 }

@@ -4,7 +4,7 @@ use std::ffi::CString;
 use std::ptr::null_mut;
 use std::rc::Rc;
 
-use interlock_link::lane::{Done, Reason, Run, SnapshotId};
+use interlock_link::lane::{Done, Reason, Run, SnapshotId, Timestamp};
 use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, CmdType, Oid};
@@ -23,7 +23,7 @@ const REPLY_BYTES_MAX: usize = 32 << 10;
 /// What a statement has produced.
 #[derive(Default)]
 pub struct Output {
-    messages: Vec<u8>,
+    pub messages: Vec<u8>,
     pub changes: Vec<u8>,
     pub claims: Vec<(Rc<str>, Vec<Claim>)>,
     /// The OIDs of the tables that its transaction has written.
@@ -39,10 +39,18 @@ impl Output {
         written.as_chunks().0.clone_into(&mut self.written);
     }
 
-    pub fn done(&mut self, snapshot: SnapshotId, position: Position) -> Done<'_> {
+    pub fn done(&mut self, snapshot: SnapshotId, position: Position, began: Timestamp) -> Done<'_> {
         let Self { messages, changes, claims, written, .. } = self;
         let claims = claims.iter_mut().map(|it| (&*it.0, std::mem::take(&mut it.1))).collect();
-        Done { snapshot, position, messages, changes, claims, written: written.as_flattened() }
+        Done {
+            snapshot,
+            position,
+            began,
+            messages,
+            changes,
+            claims,
+            written: written.as_flattened(),
+        }
     }
 }
 
@@ -50,6 +58,8 @@ pub struct Statement {
     text: CString,
     types: Vec<Oid>,
     source: Option<*mut pg_sys::CachedPlanSource>,
+    /// The generation of the plan that was last admitted. Any change to its tables brings another.
+    admitted: Option<i32>,
 }
 
 impl Drop for Statement {
@@ -62,7 +72,7 @@ impl Drop for Statement {
 impl Statement {
     pub fn new(text: &[u8], types: Vec<u32>) -> Self {
         let types = types.into_iter().map(Oid::from).collect();
-        Self { text: CString::new(text).unwrap_or_default(), types, source: None }
+        Self { text: CString::new(text).unwrap_or_default(), types, source: None, admitted: None }
     }
 
     fn prepare(&mut self) -> Result<*mut pg_sys::CachedPlanSource, Reason> {
@@ -120,19 +130,15 @@ impl Statement {
             pg_sys::PushActiveSnapshot(snapshot);
             let source = self.source.map_or_else(|| self.prepare(), Ok)?;
             // Planning may call a user's function, so what is known not to fit is not planned.
-            require(
-                !(*source).is_valid || admission::is_repeatable(&*source),
-                Reason::NotAdmitted,
-            )?;
+            let is_admitted = || self.admitted == Some((*source).generation);
+            let may_fit =
+                is_admitted() || !(*source).is_valid || admission::is_repeatable(&*source);
+            require(may_fit, Reason::NotAdmitted)?;
             let parameters =
                 wire::take_parameters(&mut run.bind, &self.types).ok_or(Reason::Error)?;
-            let generation = (*source).generation;
             let plan =
                 pg_sys::GetCachedPlan(source, parameters, pg_sys::CurrentResourceOwner, null_mut());
-            require(
-                generation == (*source).generation || admission::is_repeatable(&*source),
-                Reason::NotAdmitted,
-            )?;
+            require(is_admitted() || admission::is_repeatable(&*source), Reason::NotAdmitted)?;
             let planned = pointers((*plan).stmt_list).next().ok_or(Reason::NotAdmitted)?;
             let query = &mut *pg_sys::CreateQueryDesc(
                 planned,
@@ -147,7 +153,8 @@ impl Statement {
             pg_guard_ffi_boundary(|| {
                 executors::start(query, 0, |it| standard_ExecutorStart(it, 0))
             });
-            require(admission::is_simple(query), Reason::NotAdmitted)?;
+            require(is_admitted() || admission::is_simple(query), Reason::NotAdmitted)?;
+            self.admitted = Some((*source).generation);
             claim_tables(&*planned, output)?;
             (*query.estate).es_direction = pg_sys::ScanDirection::ForwardScanDirection;
             answer(query, source, run, output)?;
@@ -183,7 +190,8 @@ unsafe fn answer(
     // SAFETY: the caller passes a simple query of that source.
     unsafe {
         let is_read = query.operation == CmdType::CMD_SELECT;
-        let columns = if is_read { compat::attributes(query.tupDesc) } else { &[] };
+        let has_rows = is_read || (*query.plannedstmt).hasReturning;
+        let columns = if has_rows { compat::attributes(query.tupDesc) } else { &[] };
         require(
             columns.iter().all(|it| admission::is_plain_type(it.atttypid)),
             Reason::NotAdmitted,
@@ -192,7 +200,7 @@ unsafe fn answer(
         require(run.bind.is_empty(), Reason::Error)?;
         let out = &mut output.messages;
         wire::put_message(out, b'2', |_| {});
-        if run.describes && is_read {
+        if run.describes && has_rows {
             wire::put_description(
                 out,
                 query,
@@ -211,7 +219,7 @@ unsafe fn answer(
             count += 1;
         }
         if !is_read {
-            count = write::buffer(&*query.planstate.cast(), output)?;
+            count = write::buffer(&*query.planstate.cast(), &formats, output)?;
         }
         let tag = match query.operation {
             CmdType::CMD_SELECT => "SELECT",

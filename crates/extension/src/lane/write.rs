@@ -3,20 +3,24 @@
 use interlock_link::lane::Reason;
 use pgrx::pg_sys::{self, CmdType, Relation};
 
-use super::require;
 use super::statement::{Output, next_row};
+use super::{require, wire};
 use crate::data::table::{Coverage, Index, Table, Tuple, Version, place_of};
 use crate::pg::backend::{cells, pointers, triggers};
-use crate::pg::compat;
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 
 /// A row of this size fits a page and any B-tree as it is.
 const ROW_BYTES_MAX: usize = 2000;
 
-/// Runs the plan under a write, and returns how many rows that changes: one at most.
+/// Runs the plan under a write, and returns how many rows that changes: one at most. `formats` are for `RETURNING`.
 ///
 /// # Safety
 /// The write is the root of a simple query that has started.
-pub unsafe fn buffer(write: &pg_sys::ModifyTableState, output: &mut Output) -> Result<u64, Reason> {
+pub unsafe fn buffer(
+    write: &pg_sys::ModifyTableState,
+    formats: &[bool],
+    output: &mut Output,
+) -> Result<u64, Reason> {
     // SAFETY: the plan yields the new values, and for an old row its place.
     unsafe {
         let target = &*write.resultRelInfo;
@@ -54,8 +58,15 @@ pub unsafe fn buffer(write: &pg_sys::ModifyTableState, output: &mut Output) -> R
             }
         }
         let has_new = write.operation != CmdType::CMD_DELETE;
-        let mut columns = compat::attributes(layout).iter().enumerate();
-        require(columns.all(|(at, it)| !it.attnotnull || new.get(at).is_some()), Reason::Error)?;
+        let slot = pg_sys::MakeSingleTupleTableSlot(layout, &raw const pg_sys::TTSOpsVirtual);
+        new.store(slot);
+        if has_new && !(*layout).constr.is_null() {
+            pg_sys::ExecConstraints(write.resultRelInfo, slot, write.ps.state);
+        }
+        if let Some(returning) = target.ri_projectReturning.as_mut() {
+            wire::put_row(&mut output.messages, project(returning, slot, row), formats);
+        }
+        pg_sys::ExecDropSingleTupleTableSlot(slot);
         require(new.bytes(layout) <= ROW_BYTES_MAX, Reason::Slow)?;
         let place = version.as_ref().map(|it| place_of(it.tid));
         let claims =
@@ -69,7 +80,24 @@ pub unsafe fn buffer(write: &pg_sys::ModifyTableState, output: &mut Output) -> R
     }
 }
 
-/// Whether a write must obey nothing but `NOT NULL` and plain unique keys, and fires only our trigger.
+/// Computes `RETURNING` from the written row and the plan's row, which has the columns of joined tables.
+unsafe fn project(
+    returning: &mut pg_sys::ProjectionInfo,
+    written: *mut pg_sys::TupleTableSlot,
+    planned: *mut pg_sys::TupleTableSlot,
+) -> *mut pg_sys::TupleTableSlot {
+    let (context, state) = (returning.pi_exprContext, &raw mut returning.pi_state);
+    // SAFETY: the caller passes full slots. The expression fills its own virtual slot.
+    unsafe {
+        ((*context).ecxt_scantuple, (*context).ecxt_outertuple) = (written, planned);
+        let result = pg_sys::ExecClearTuple((*state).resultslot);
+        let evaluate = (*state).evalfunc.expect("the executor has compiled it");
+        pg_guard_ffi_boundary(|| evaluate(state, context, &mut false));
+        pg_sys::ExecStoreVirtualTuple(result)
+    }
+}
+
+/// Whether a write must obey nothing but checks and plain unique keys, and fires only our trigger.
 unsafe fn has_only_keys(relation: Relation, table: &Table) -> bool {
     let is_plain = |it: &Index| {
         let is_exact_key = || it.is_unique && it.is_immediate && it.has_exact_keys();
@@ -83,7 +111,7 @@ unsafe fn has_only_keys(relation: Relation, table: &Table) -> bool {
     let (triggers, rules) =
         unsafe { (triggers((*relation).trigdesc), (*(*relation).rd_att).constr.as_ref()) };
     triggers.len() == 1
-        && rules.is_none_or(|it| it.num_check == 0 && !it.has_generated_stored)
+        && rules.is_none_or(|it| !it.has_generated_stored)
         && table.identity.is_some()
         && table.indexes.iter().all(is_plain)
 }

@@ -171,10 +171,10 @@ impl Conversation {
     /// What [`Need::Lane`] is for, and the ticket for [`Self::lane_answered`].
     pub fn lane_question(&self) -> (u64, Question<'_>) {
         let lane = self.lane.as_ref().expect("only a transaction in a lane needs it");
-        let question = match (&lane.state, lane.snapshot.as_deref().copied()) {
-            (State::Running(it), snapshot) => {
+        let question = match (&lane.state, lane.snapshot.as_deref().copied(), lane.buffer.began) {
+            (State::Running(it), snapshot, began) => {
                 let (bind, written) = (&it.values, lane.buffer.written());
-                let run = Run { statement: 0, snapshot, bind, describes: true, written };
+                let run = Run { statement: 0, snapshot, began, bind, describes: true, written };
                 Question::Run {
                     digest: it.digest,
                     text: &it.statement.text,
@@ -182,7 +182,7 @@ impl Conversation {
                     run,
                 }
             }
-            (State::Exporting(_), Some(snapshot)) => Question::Export(snapshot),
+            (State::Exporting(_), Some(snapshot), Some(began)) => Question::Export(snapshot, began),
             _ => unreachable!("nothing else needs the lane"),
         };
         (lane.ticket, question)
