@@ -47,7 +47,8 @@ fn a_buffered_write_takes_effect_only_at_its_commit() {
         begin_in_lane(&group, &mut client, SELL);
         let fallbacks = group.status(1).gateway.lane_fallbacks;
         assert_eq!(buyer(&group), "");
-        assert!(run(&mut client, ending).contains(ending));
+        let replies = run(&mut client, ending);
+        assert!(replies.contains(ending) && replies.ends_with("Z:I"), "{replies}");
         assert_eq!(buyer(&group), expected);
         assert_eq!(group.status(1).gateway.lane_fallbacks, fallbacks);
     }

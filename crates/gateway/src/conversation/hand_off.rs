@@ -128,6 +128,7 @@ impl Conversation {
         let mut hand_off = buffer.hand_off("COMMIT", &mut write_set);
         hand_off.resume.chain = chain.then_some("BEGIN");
         let writes = hand_off.writes;
+        self.transaction = Transaction::None;
         self.phase = Phase::Certifying(HandedOff {
             report: codec::encode(&Report::HandOff(hand_off)).into(),
             write_set: write_set.into(),
