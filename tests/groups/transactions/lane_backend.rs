@@ -154,6 +154,7 @@ fn what_a_lane_cannot_answer_falls_back_on_the_same_snapshot() {
         ("INSERT INTO seat VALUES ($1 + 2, 'a', 0)", Reason::Error),
         ("INSERT INTO seat VALUES ($1 + 2, 'c', NULL)", Reason::Error),
         ("SELECT random() + $1", Reason::NotAdmitted),
+        ("INSERT INTO checked SELECT id FROM seat LIMIT $1", Reason::NotAdmitted),
         ("INSERT INTO checked VALUES ($1 - 1)", Reason::Error),
         ("SELECT * FROM (SELECT id FROM seat WHERE id = $1 FOR UPDATE) s", Reason::NotAdmitted),
         ("SELECT id FROM seat WHERE id = $1 FOR UPDATE", Reason::NotAdmitted),

@@ -24,6 +24,7 @@ pub fn is_time(oid: Oid) -> bool {
 }
 
 /// Whether an expression may depend on more than its rows, the settings and the transaction's time.
+/// `context` is the query around it, if there is one.
 #[pg_guard]
 unsafe extern "C-unwind" fn may_vary(node: *mut Node, context: *mut c_void) -> bool {
     use pg_sys::SQLValueFunctionOp::SVFOP_LOCALTIMESTAMP_N;
@@ -32,8 +33,13 @@ unsafe extern "C-unwind" fn may_vary(node: *mut Node, context: *mut c_void) -> b
         match node.as_ref().map(|it| it.type_) {
             None => false,
             Some(NodeTag::T_Query) => {
-                !(*node.cast::<pg_sys::Query>()).rowMarks.is_null()
-                    || pg_sys::query_tree_walker(node.cast(), Some(may_vary), context, 0)
+                let query = &*node.cast::<pg_sys::Query>();
+                // Another plan could pass other rows through a subquery's limit, and so write others.
+                let is_limited = !query.limitCount.is_null() || !query.limitOffset.is_null();
+                let is_nested = !context.is_null();
+                !query.rowMarks.is_null()
+                    || is_limited && is_nested
+                    || pg_sys::query_tree_walker(node.cast(), Some(may_vary), node.cast(), 0)
             }
             Some(
                 NodeTag::T_NextValueExpr | NodeTag::T_CoerceToDomain | NodeTag::T_CurrentOfExpr,

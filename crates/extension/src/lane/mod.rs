@@ -49,6 +49,8 @@ fn serve() -> ! {
         pg_sys::CommitTransactionCommand();
         pg_sys::StartTransactionCommand();
         pg_sys::LockTimeout = 1;
+        // The planner likes these for a table without statistics, and their executors cannot be kept.
+        pg_sys::enable_bitmapscan = false;
         let descriptor = *pg_sys::MyProcPort.cast::<i32>();
         (descriptor, std::mem::ManuallyDrop::new(std::fs::File::from_raw_fd(descriptor)))
     };
