@@ -8,8 +8,8 @@ to 192 µs. Buffered writes alone gained 15%. That prototype had no errors, righ
 
 ## What is built
 
-[The half inside PostgreSQL](../crates/extension/src/lane/README.md), for optimistic transactions, and its messages.
-**Its gain has not been measured.** The choices below were made by argument, and the figures above are the prototype's.
+[The half inside PostgreSQL](../crates/extension/src/lane/README.md), for optimistic transactions, and [the gateway's](lane-in-the-gateway.md), behind `clients.shared_lane`, which is off.
+It takes reads, writes of one row, `RETURNING`, constant defaults, `now()`, checks and secondary unique keys. The choices below were made by argument; the others were not built.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
@@ -21,11 +21,26 @@ to 192 µs. Buffered writes alone gained 15%. That prototype had no errors, righ
 | Duplicates | A search under the snapshot, and one of the newest versions | The second alone can miss a row that an applier is replacing |
 | A schema change | Any, after the snapshot, makes the transaction fall back | Table by table would copy the ordinary path's rules |
 
+## What it gains
+
+FIGURES
+
+## What failed
+
+The first nine tests passed with all three of these. The counters of a real run showed each.
+
+- **Every second sale missed the lane.** After a buffer's `COMMIT` the session stayed in a block, so a lone statement after it would not have committed. A test now looks at ReadyForQuery.
+- **One lane in about ten answered only with errors.** Requests that came with the opening call lay in PostgreSQL's input buffer, and the lane read only its socket.
+  Replies are matched by their order, so a lost request could have given one client another's rows. It may also be the audit that once hung. Replies should carry their request's number.
+- **Members without statistics admitted nothing,** since they planned a bitmap scan. A lane now plans none.
+
 ## What is left
 
-- Measuring it, fuzzing it against the ordinary path, and running it under faults.
+- Measuring it on a quiet machine, and what it costs work that always falls back. Running it under faults, and with the drivers and the regression suite.
+- Fuzzing it in earnest. Two runs of 8,000 statements differed from plain PostgreSQL in nothing, but the lane answered only 53 and turned away 819.
+- A lane's subtransactions run out after 2³² statements, and nothing replaces it before. `pg_stat_statements`, and a `statement_timeout` under 20 ms, miss its statements.
 - Admission is decided anew for each run, and the functions of types are looked up anew. Both could be kept with the plan.
 - Falling back on a buffer miss. Today only the limit of 20 ms bounds a statement, even one that scans a table.
 - Only the lane's plan is examined for a user's functions, and not what planning evaluates on its way, such as an index's expression.
-- `RETURNING`, checks, foreign keys, identity keys, defaults such as `now()`, `FOR UPDATE`, several rows, and own writes by key.
+- Foreign keys, identity keys, `FOR UPDATE`, several rows, and own writes by key.
 - The default mode: a snapshot for each statement, and a reply that names the keys to lock.

@@ -127,6 +127,7 @@ const UNGUARDED: &str = "
     pq_buffer_has_data
     pq_buffer_remaining_data
     pq_endmsgread
+    pq_getbyte
     pq_is_reading_msg
     pq_peekbyte
     pq_startmsgread

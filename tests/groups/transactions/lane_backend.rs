@@ -46,9 +46,21 @@ impl Backend {
         );
         let adoption = Adoption { write_locks: <_>::default(), state: None, lane };
         put_function_call(&mut out, 16002, &codec::encode(&adoption));
+        if lane == Some(Duty::Serve) {
+            // PostgreSQL reads this along with the call, and the lane must answer it all the same.
+            let run = Run {
+                statement: 0,
+                snapshot: None,
+                began: None,
+                bind: b"",
+                describes: false,
+                written: b"",
+            };
+            put_message(&mut out, MESSAGE_TYPE, &[&codec::encode(&Request::Run(run))]);
+        }
         backend.socket.write_all(&out).unwrap();
-        for _ in 0..if lane == Some(Duty::Serve) { 2 } else { 3 } {
-            backend.receive(b'Z');
+        for kind in [b'Z', b'Z', if lane == Some(Duty::Serve) { MESSAGE_TYPE } else { b'Z' }] {
+            backend.receive(kind);
         }
         backend
     }

@@ -54,8 +54,14 @@ fn serve() -> ! {
         let descriptor = *pg_sys::MyProcPort.cast::<i32>();
         (descriptor, std::mem::ManuallyDrop::new(std::fs::File::from_raw_fd(descriptor)))
     };
-    let (mut lane, mut input, mut chunk) = (Lane::default(), Vec::new(), vec![0; 64 << 10]);
+    let (mut lane, mut input, mut chunk) =
+        (Lane::default(), compat::take_unread_input(), vec![0; 64 << 10]);
     loop {
+        let mut rest = &input[..];
+        while let Some(body) = wire::take_message(&mut rest) {
+            lane.answer(codec::decode(body).expect("the gateway sends a lane only requests"));
+        }
+        input.drain(..input.len() - rest.len());
         link::flush();
         // SAFETY: between statements nothing reads the catalog.
         unsafe { pg_sys::InvalidateCatalogSnapshot() };
@@ -66,11 +72,6 @@ fn serve() -> ! {
             // SAFETY: that is how a backend ends when its client has gone.
             _ => unsafe { pg_sys::proc_exit(0) },
         }
-        let mut rest = &input[..];
-        while let Some(body) = wire::take_message(&mut rest) {
-            lane.answer(codec::decode(body).expect("the gateway sends a lane only requests"));
-        }
-        input.drain(..input.len() - rest.len());
     }
 }
 

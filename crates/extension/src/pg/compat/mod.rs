@@ -146,6 +146,18 @@ pub fn next_message() -> Option<u8> {
     }
 }
 
+/// Takes what PostgreSQL has read from the connection beyond the message that it is serving.
+pub fn take_unread_input() -> Vec<u8> {
+    // SAFETY: there is a byte in the buffer, and no message is being read.
+    let take = |_| unsafe {
+        unguarded::pq_startmsgread();
+        let byte = unguarded::pq_getbyte() as u8;
+        unguarded::pq_endmsgread();
+        byte
+    };
+    std::iter::from_fn(|| next_message().map(take)).collect()
+}
+
 /// Sets what `now()` and `statement_timestamp()` return.
 pub fn set_start_times(transaction: pg_sys::TimestampTz, statement: pg_sys::TimestampTz) {
     // SAFETY: the setter only assigns two private globals, but asserts that it runs in a parallel
