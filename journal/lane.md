@@ -23,14 +23,23 @@ It takes reads, writes of one row, `RETURNING`, constant defaults, `now()`, chec
 
 ## What it gains
 
-FIGURES
+The yardstick's sale, optimistic, with 96 clients, for 6 s a run, on and off in turn. Three members of one loop each and the driver shared four cores of
+a busy machine, with data in memory and no link-time optimization. So compare only within a row. Every run passed the check, and at most ten sales fell back.
+
+| Off → on | Servers, µs a sale | Of that, backends | Sales a second |
+|---|--:|--:|--:|
+| Round 1 | 977 → 531 | 455 → 136 | 3,602 → 6,045 |
+| Round 2 | 1,221 → 577 | 591 → 148 | 2,808 → 5,553 |
+| Round 3 | 1,211 → 627 | 566 → 161 | 2,824 → 4,966 |
+
+That is 46 to 53% less, where the prototype saved 61%. Backends fell to 25 to 30% of their time, and the prototype's to 15%. The parts were not measured by themselves.
 
 ## What failed
 
 The first nine tests passed with all three of these. The counters of a real run showed each.
 
 - **Every second sale missed the lane.** After a buffer's `COMMIT` the session stayed in a block, so a lone statement after it would not have committed. A test now looks at ReadyForQuery.
-- **One lane in about ten answered only with errors.** Requests that came with the opening call lay in PostgreSQL's input buffer, and the lane read only its socket.
+- **One lane answered only with errors.** Requests that came with the opening call lay in PostgreSQL's input buffer, and the lane read only its socket.
   Replies are matched by their order, so a lost request could have given one client another's rows. It may also be the audit that once hung. Replies should carry their request's number.
 - **Members without statistics admitted nothing,** since they planned a bitmap scan. A lane now plans none.
 
