@@ -1,8 +1,6 @@
 # A writer loses to a schema change that had ended before its write
 
-**State:** open
-
-Only the third case below is left.
+**State:** mended
 
 **Scripts:** none. We found it by trying the neighbours of [a mended bug](holder-loses-to-a-lock-that-passed-it.md).
 
@@ -21,6 +19,11 @@ Its test is `ddl::bystanders::a_lock_that_came_and_went_before_a_write_does_not_
 
 **A third case fails the write itself,** with "concurrent schema change". It takes any news of the catalog while that write is being planned, even of another session's temporary table. `outdated_plans.rs` then
 checks the table from the transaction's start, where the statement's start would do. It came once in 1,800 tries under load. At `0e0450ca` we forced it with an immutable function that sleeps in the planner.
-The test of the mended bug repeats a case that meets this one. Take that loop out with the mend.
 
-**Test.** `open::read_committed::news_of_the_catalog_while_it_is_planned_fails_a_write_after_an_index_build`.
+**Fix of the third.** A plan is dated by what its backend had heard when the planner began. Later news then casts doubt only on later changes. That costs nothing unless the schema has changed during the transaction.
+
+**Wrong guess.** The statement's start would not do. A write that waits for a migration starts before it, and that is the common case.
+
+**Left, by reading.** A cached plan is not dated. It can still lose in this way, if a migration locked its table and left the plan valid, and other news comes between its `Bind` and its `Execute`. We have not seen that.
+
+**Test.** `ddl::bystanders::news_of_the_catalog_while_it_is_planned_fails_no_write_after_an_index_build`. Two tests that excused this error no longer do.

@@ -33,6 +33,8 @@ pub struct Load {
 #[derive(Default)]
 struct Shared {
     last_receipt: AtomicI64,
+    pause: Mutex<Option<Duration>>,
+    member_with_full_disk: Mutex<Option<u64>>,
     report: Mutex<LoadReport>,
 }
 
@@ -67,6 +69,18 @@ impl Load {
             RUNTIME.spawn(write(group.url(member), member, shared.clone(), stop.subscribe()))
         });
         Self { writers: writers.collect(), shared, stop }
+    }
+
+    /// Has each writer pause between its tries, so that the members have capacity to spare on any machine.
+    pub fn lighten(self) -> Self {
+        *self.shared.pause.lock() = Some(Duration::from_millis(50));
+        self
+    }
+
+    /// Lets this member's writers get PostgreSQL's error for a full disk. Such a transaction must not commit.
+    pub fn with_full_disk_on(self, member: u64) -> Self {
+        *self.shared.member_with_full_disk.lock() = Some(member);
+        self
     }
 
     pub fn commits(&self) -> usize {
@@ -147,7 +161,12 @@ async fn write(url: String, member: u64, shared: Arc<Shared>, stop: watch::Recei
     while !*stop.borrow() {
         if let Ok((client, connection)) = tokio_postgres::connect(&url, NoTls).await {
             tokio::spawn(connection);
-            while !*stop.borrow() && transfer(&client, member, &shared).await {}
+            while !*stop.borrow() && transfer(&client, member, &shared).await {
+                let pause = *shared.pause.lock();
+                if let Some(pause) = pause {
+                    tokio::time::sleep(pause).await;
+                }
+            }
         }
         tokio::time::sleep(RECONNECT_PAUSE).await;
     }
@@ -179,6 +198,7 @@ async fn transfer(client: &Client, member: u64, shared: &Shared) -> bool {
             return was_commit_sent || client.batch_execute("ROLLBACK").await.is_ok();
         }
         "25006" | "53000" => {}
+        "53100" if *shared.member_with_full_disk.lock() == Some(member) => {}
         code if code == SqlError::CLOSED || code.starts_with("08") || code.starts_with("57P") => {
             shared.report.lock().unknown.extend(was_commit_sent.then_some(receipt));
         }

@@ -3,6 +3,10 @@
 use interlock_writeset::{Position, codec};
 use serde::{Deserialize, Serialize};
 
+/// The prefix of the logical message that holds a batch's record. Archives keep these, so another
+/// encoding needs another prefix.
+pub const BATCH_RECORD_PREFIX: &str = "interlock.batch.1";
+
 /// Certified changes that become visible together, in one PostgreSQL transaction.
 ///
 /// Several appliers work side by side. Each applies `early`, waits until `after` is visible,
@@ -20,6 +24,11 @@ pub struct Batch<'a> {
     /// The others, in order.
     #[serde(borrow)]
     pub late: Vec<Changes<'a>>,
+    /// Unless it is empty, this goes into the WAL once `after` is visible, for a point-in-time recovery.
+    #[serde(serialize_with = "codec::as_bytes")]
+    pub record: &'a [u8],
+    /// The position of each of `early`, and then of each of `late`. Any that is left out is `upto`.
+    pub positions: Vec<Position>,
 }
 
 /// The `changes` of one write set.

@@ -15,6 +15,9 @@ pub struct Draw {
     pub seen: Position,
     /// Whether `seen` covers all that was acknowledged before the client sent its statement.
     /// Otherwise the manager makes sure of that by a read index.
+    ///
+    /// It would save a round trip, but no backend sets it, since none can be sure of its gateway's barrier.
+    /// Set it once the gateway reports that. See `journal/bugs/deposed-counter-gives-old-values.md`.
     pub is_behind_barrier: bool,
     /// The sequence's page and definition, read after `seen` was visible. A counter starts from them.
     pub page: Option<(State, Limits)>,

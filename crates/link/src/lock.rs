@@ -61,6 +61,10 @@ pub enum LockMode {
     /// A place at the head of a row's queue, which is taken before the snapshot. It is as strong as
     /// [`NoKeyUpdate`](Self::NoKeyUpdate), and gives way to the backend that it is lent to.
     Place,
+    /// On a part of the schema that a transaction relies on. It conflicts only with the next mode.
+    SchemaRead,
+    /// On a part of the schema that a transaction changes. It does not conflict with itself.
+    SchemaWrite,
 }
 
 /// PostgreSQL's modes for a table, weakest first.
@@ -142,6 +146,8 @@ impl LockMode {
             Self::AdvisoryExclusive => "advisory exclusive",
             Self::Turn => "turn",
             Self::Place => "place",
+            Self::SchemaRead => "schema in use",
+            Self::SchemaWrite => "schema change",
             Self::Running => "running",
             Self::Completion => "completion",
             Self::StrongTable => "table lock",
@@ -177,6 +183,10 @@ pub enum WaitPolicy {
     FirstFree { seen: Position },
     /// Take none, unless all are free.
     AllOrNone,
+    /// Wait for so many of the first, and take the others up to one that is not free.
+    WhileFree { waited_for: u32 },
+    /// Like `Skip`. A row also counts as taken if a commit after this position has held it.
+    SkipUnseen { granted_max: u32, seen: Position },
 }
 
 /// Asks for some locks, which are taken in order. An owner has one request open at a time.
@@ -188,6 +198,18 @@ pub struct LockRequest {
     pub scope: LockScope,
     pub policy: WaitPolicy,
     pub locks: Vec<Lock>,
+    /// The tables of the rows and values among them. The grant waits for a job that reserves one as a whole.
+    pub tables: Vec<Key>,
+    /// Its transaction is committing, and so is the last choice of a deadlock's victim.
+    pub is_at_commit: bool,
+}
+
+impl LockRequest {
+    /// Waits for locks that last as long as the transaction.
+    pub fn new(owner: LockOwner, number: u64, locks: Vec<Lock>) -> Self {
+        let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
+        Self { owner, number, scope, policy, locks, tables: Vec::new(), is_at_commit: false }
+    }
 }
 
 /// Ends what these requests got in this scope, and withdraws one that still waits.
@@ -199,6 +221,14 @@ pub struct LockRelease {
     /// The next holder of one of these must see all that was acknowledged before now. Not so if a
     /// commit has claimed them, or if their client can have done nothing under them.
     pub is_barrier: bool,
+}
+
+/// Gives back, unused, some of the locks that one request has got for a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockReturn {
+    pub owner: LockOwner,
+    pub request: u64,
+    pub locks: Vec<Lock>,
 }
 
 impl LockRelease {
@@ -245,6 +275,14 @@ pub enum LockAsk {
     },
     /// Answered with [`LockAnswer::Drawn`].
     Draw(crate::Draw),
+    /// Answered like `Release`.
+    Return(LockReturn),
+    /// Gives the locks of a transaction that leaves its lane to its backend, as if request `number` had got them.
+    Inherit {
+        from: HeldLocks,
+        to: LockOwner,
+        number: u64,
+    },
 }
 
 /// Each ask is framed with a number, which its answer repeats. A further ask ends the wait for
@@ -255,11 +293,12 @@ pub enum LockAnswer {
     /// The request must be released, since it may keep some locks or still be in a queue.
     Refused(LockRefusal),
     Released,
-    /// The member's registration, unless the owner must assume that it has lost a lock.
-    Registration(Option<Registration>),
+    /// The member's registration and the end of its lease, unless the owner must assume that it has lost a lock.
+    Registration(Option<(Registration, Duration)>),
     Listing(Vec<LockListing>),
     Decided(bool),
     Drawn(crate::Drawn),
+    Inherited(Vec<Lock>),
 }
 
 /// A lock that is held or wanted somewhere in the group.
@@ -289,6 +328,8 @@ pub struct Grant {
     pub has_waited: bool,
     /// If earlier grants named another, their locks are lost.
     pub registration: Registration,
+    /// None of the owner's locks goes to another before this time on `CLOCK_MONOTONIC`.
+    pub leased_until: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -296,7 +337,7 @@ pub enum LockRefusal {
     TimedOut,
     /// It would wait for ever. The text describes the cycle.
     Deadlock(String),
-    /// This member holds as many locks as it may.
+    /// This member holds as many locks as it may. A transaction in a lane also gets this if it is to wait in a backend.
     TableFull,
     /// The member lost its registration, and so all of its locks.
     Lost,

@@ -69,6 +69,8 @@ pub enum Report<'a> {
     OneSnapshot,
     /// Whether the running statement waits for a strong table lock.
     AwaitsTable(bool),
+    /// A batch is being rolled back that had locked these rows to write them, or was about to.
+    BatchRows(Vec<Key>),
 }
 
 /// The settings by which the bytes of a statement become its tokens.
@@ -193,6 +195,8 @@ pub struct Adoption<'a> {
     pub write_locks: WriteLocks,
     /// The [`Session::state`] to go on with, if that changes. An empty one is a new backend's.
     pub state: Option<&'a [u8]>,
+    #[serde(borrow)]
+    pub lane: Option<crate::lane::Duty<'a>>,
 }
 
 /// What must follow a client from one pooled backend to the next.

@@ -77,10 +77,11 @@ impl Graph {
         }
     }
 
-    /// If there is a deadlock, `start` is its victim.
+    /// If there is a deadlock, `start` is its victim. If that is committing, one that waits at a statement
+    /// is preferred, since some drivers take a failed `COMMIT` for success.
     pub fn break_cycles_through(&mut self, table: &mut Table, start: Party) {
         while table.wanted(start, self.waits).is_some()
-            && let Some(cycle) = self.cycle_through(table, start)
+            && let Some(mut cycle) = self.cycle_through(table, start)
         {
             let is_queued = |(waiter, next): &(_, _)| {
                 self.queued.get(waiter).is_some_and(|it| it.contains(next))
@@ -100,10 +101,16 @@ impl Graph {
             }
             let only_queues =
                 |&&party: &&Party| matches!(self.blockers(table, party), Some(Blockers::Queue(_)));
-            match cycle.iter().find(only_queues) {
-                Some(&party) => table.promote(party),
-                None => table.refuse(start, self.describe(table, &cycle)),
+            if let Some(&party) = cycle.iter().find(only_queues) {
+                table.promote(party);
+                continue;
             }
+            let is_at_statement = |&party: &Party| {
+                table.wanted(party, self.waits).is_some() && !table.is_committing(party)
+            };
+            let victim = cycle.iter().position(is_at_statement).unwrap_or(0);
+            cycle.rotate_left(victim);
+            table.refuse(cycle[0], self.describe(table, &cycle));
         }
     }
 

@@ -26,7 +26,7 @@ use std::time::Duration;
 pub use everywhere::{Duties, Findings};
 pub use lookout::Lookout;
 pub use manager::{Health, Manager};
-pub use modes::conflicts;
+pub use modes::{claims_of, conflicts};
 pub use protocol::{LocalWait, Note};
 pub use proxy::{Proxy, Surroundings};
 pub use screen::{EntryId, Screen, Unlocked};

@@ -23,7 +23,7 @@ mod status;
 mod storage;
 mod witness;
 
-pub use busy_poll::Vigil;
+pub use busy_poll::BusyPoll;
 pub use config::{DiskTrust, GroupId, PeerConfig};
 pub use credentials::{Authority, Credentials, Facts};
 pub use error::PeerError;
@@ -34,7 +34,7 @@ pub use interlock_consensus::{
 };
 pub use net::tls::Tls;
 pub use net::{Stream, caller_in};
-pub use offline::{Recovery, check_size, force_recover, found};
+pub use offline::{Recovery, check_size, force_recover, found, scan_log};
 pub use reader::Reader;
 pub use scheduling::{Priority, make_real_time};
 pub use status::{LogFigures, PeerStatus};

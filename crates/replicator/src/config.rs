@@ -26,6 +26,8 @@ pub struct ReplicatorConfig {
     pub database: String,
     /// Backends that apply batches side by side.
     pub appliers: usize,
+    /// Whether each batch leaves its [record](crate::BatchRecord) in the WAL.
+    pub records_batches: bool,
     /// Where the thread that certifies runs with real-time priority. Empty means not at all.
     pub real_time_cores: Vec<usize>,
     /// Where backends leave the files of large transactions.
@@ -38,6 +40,8 @@ pub struct ReplicatorConfig {
     pub staleness_max: Duration,
     /// How long a schema change may keep writers off its tables.
     pub fence_age_max: Duration,
+    /// A member that has been silent for this long has no say in voiding later commits.
+    pub silence_max: Duration,
 }
 
 pub type PreemptHook = Box<dyn Fn(i32, u64, Option<&str>) -> bool + Send + Sync>;

@@ -190,11 +190,12 @@ fn a_concurrent_index_whose_rows_cannot_be_sent_says_what_is_left() {
     let (all, watcher) = (sessions(&group), group.superuser(1));
     // The rows are sent by the only transaction that calls this under a share lock.
     all[0].run(
-        "SET app.shift = 1; CREATE SEQUENCE gate; CREATE TABLE t AS SELECT 1 n;
+        "SET app.shift = 1; CREATE SEQUENCE gate; CREATE TABLE rival ();
+         CREATE TABLE t AS SELECT n, 'rival'::regclass FROM generate_series(1, 2) n;
          CREATE FUNCTION shifted(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
          BEGIN
              n := n + current_setting('app.shift')::int;
-             WHILE NOT (SELECT is_called FROM public.gate) AND EXISTS (
+             WHILE n = 3 AND NOT (SELECT is_called FROM public.gate) AND EXISTS (
                  SELECT FROM pg_locks WHERE relation = 'public.t'::regclass AND mode = 'ShareLock'
                      AND pid = pg_backend_pid())
              LOOP PERFORM pg_sleep(0.01); END LOOP;
@@ -206,9 +207,10 @@ fn a_concurrent_index_whose_rows_cannot_be_sent_says_what_is_left() {
     wait_until("the rows are being sent", || {
         watcher.number("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") > 0
     });
-    // Rows for an index on a user's function lose to a change that could take a name from them.
-    all[1].run("CREATE TABLE rival ()");
-    all[1].run("ALTER TABLE rival RENAME TO renamed");
+    // The first row has been encoded, and loses to a change that takes its name without waiting.
+    let renamer = group.superuser(2);
+    renamer.run("SET interlock.rehearse_lost_table_locks = on");
+    renamer.run("ALTER TABLE rival RENAME TO renamed");
     all[1].run("SELECT setval('gate', 1)");
     let error = build.wait().unwrap_err();
     assert_eq!(error.code, "57014");
@@ -297,7 +299,7 @@ fn a_concurrent_build_that_crashes_postgresql_is_given_up_and_the_group_comes_ba
     let is_idle = "SELECT wait_event = 'Extension' FROM pg_stat_activity
                    WHERE backend_type = 'interlock maintenance'";
     for id in group.members() {
-        let crashes = || group.log(id).matches("PostgreSQL crashed: ").count();
+        let crashes = || group.log(id).matches("terminated by signal 11").count();
         wait_until("it has crashed three times", || crashes() >= 3);
         wait_until("its worker rests", || {
             let superuser = Session::connect(&group.superuser_url(id));
@@ -371,4 +373,33 @@ fn a_build_leaves_out_long_values_that_only_an_old_snapshot_can_see() {
     assert_eq!(group.synchronized(3).number(PAGES), 1);
     all[2].run("SET enable_seqscan = off");
     assert_eq!(all[2].number("SELECT count(*) FROM t WHERE v > ''"), 20);
+}
+
+#[test]
+fn an_index_that_keeps_only_a_summary_takes_values_of_any_length() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE EXTENSION ltree;
+         CREATE TABLE t (days int4multirange, paths ltree[], fares nummultirange,
+                         EXCLUDE USING gist (days WITH &&));
+         CREATE INDEX i ON t USING gist (paths); CREATE INDEX ON t USING gist (fares)",
+    );
+    let all = sessions(&group);
+    let insert = |first: i32| {
+        format!(
+            "INSERT INTO t SELECT range_agg(int4range(n, n + 1)), array_agg(('a.b' || n)::ltree)
+             FROM generate_series({first}, 4000, 4) n"
+        )
+    };
+    for (session, first) in all.iter().zip(1..) {
+        session.run(&insert(first));
+    }
+    all[0].fails(&insert(3), "23P01");
+    // The bounds of these can themselves be of any length.
+    let fares = "SELECT range_agg(numrange(n, n + 1)) FROM generate_series(1, 4000, 4) n";
+    all[0].fails(&format!("INSERT INTO t (fares) {fares}"), "54000");
+    for session in &all {
+        assert_eq!(session.value(VALIDITY), "t");
+    }
+    group.assert_identical();
 }

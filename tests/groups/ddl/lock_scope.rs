@@ -185,10 +185,52 @@ fn a_concurrent_index_waits_for_a_lone_writer_on_either_member() {
 
 #[test]
 fn a_concurrent_reindex_ends_beside_readers_that_overlap() {
+    reindex_beside_readers_that_overlap(&start());
+}
+
+#[test]
+fn a_concurrent_reindex_does_not_deadlock_with_those_who_read_and_then_write() {
     let group = start();
-    let (operator, watcher) = (client(&group, 1), group.superuser(1));
+    let sales = std::sync::Arc::new(());
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            let (seller, sales) = (client(&group, 1), std::sync::Arc::downgrade(&sales));
+            scope.spawn(move || {
+                while sales.strong_count() > 0 {
+                    let sale =
+                        "TABLE train; SELECT pg_sleep(0.002); DELETE FROM train WHERE id = 0";
+                    let _ = seller.try_run(sale).inspect_err(|it| assert_eq!(it.code, "40001"));
+                }
+            });
+        }
+        let _sales = sales;
+        reindex_beside_readers_that_overlap(&group);
+    });
+}
+
+/// Many cached plans and much news of the catalog make PostgreSQL slow to come to its own locks.
+#[test]
+fn a_rollback_lets_no_other_members_writer_in_before_its_own_lock_has_gone() {
+    let group = start();
+    let (owner, writer) = (client(&group, 1), client(&group, 2));
+    owner.run(
+        "DO $$ BEGIN FOR n IN 1..5000 LOOP EXECUTE format('PREPARE p%s AS TABLE ticket', n); END LOOP; END $$",
+    );
+    owner.run(
+        "BEGIN; SAVEPOINT before; LOCK train IN SHARE MODE;
+         DO $$ BEGIN FOR n IN 1..100 LOOP EXECUTE format('CREATE TEMPORARY VIEW v%s AS SELECT', n); END LOOP; END $$",
+    );
+    let write = blocked(&group, &writer, "INSERT INTO train VALUES (2)");
+    owner.run("ROLLBACK TO before");
+    write.wait().unwrap();
+    assert_eq!(owner.number("SELECT count(*) FROM train"), 2);
+    owner.run("COMMIT");
+}
+
+fn reindex_beside_readers_that_overlap(group: &Group) {
+    let (operator, watcher) = (client(group, 1), group.superuser(1));
     let read = || {
-        let reader = begin(&group, 1, "TABLE train");
+        let reader = begin(group, 1, "TABLE train");
         (reader.value("SELECT pg_backend_pid()"), reader)
     };
     let (mut pid, mut reader) = read();
@@ -202,7 +244,7 @@ fn a_concurrent_reindex_ends_beside_readers_that_overlap() {
             break;
         }
         assert!(round < 20, "it never ends");
-        client(&group, 2).run(&format!("INSERT INTO train VALUES ({round})"));
+        client(group, 2).run(&format!("INSERT INTO train VALUES ({round})"));
         let next = read();
         reader.run("COMMIT");
         (pid, reader) = next;

@@ -2,6 +2,7 @@
 
 pub mod announcements;
 mod bystanders;
+mod commits;
 mod discards;
 mod extensions;
 mod fences;
@@ -12,6 +13,7 @@ mod lock_scope;
 mod nesting;
 mod objects;
 mod online;
+mod pg_cron;
 mod roles;
 mod sabotage;
 mod schema;

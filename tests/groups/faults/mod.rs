@@ -3,10 +3,12 @@
 mod clocks;
 mod crash_starts;
 mod damaged_databases;
+mod donors;
 mod failing_disks;
 mod failover;
 mod forks;
 mod forming;
+mod limits;
 mod membership;
 mod memory;
 mod old_disks;

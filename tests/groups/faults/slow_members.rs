@@ -6,7 +6,8 @@ use interlock_dev::Process;
 use interlock_dev::{Disk, Link, Rig};
 use interlock_replicator::Vote;
 use interlock_tests::{
-    Group, MemberId, Session, SqlError, State, Stopped, eventually, optimistic_groups, wait_until,
+    Group, MemberId, Session, SqlError, State, Stopped, eventually, optimistic_groups,
+    read_file_symbol, wait_until,
 };
 use nix::sys::signal::Signal;
 
@@ -252,8 +253,8 @@ fn sales_go_on_while_a_majority_does_a_job_again_whose_trials_it_has_lost() {
     let (group, _) = start(&[]);
     group.lose_table_locks();
     group.superuser(1).run(
-        "CREATE FUNCTION read(text, int8, int8, bool) RETURNS text IMMUTABLE LANGUAGE internal AS 'pg_read_file_v2';
-         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'",
+        &format!("CREATE FUNCTION read(text, int8, int8, bool) RETURNS text IMMUTABLE LANGUAGE internal AS '{}';
+         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'", read_file_symbol()),
     );
     group.run(
         "CREATE TABLE fare AS SELECT 1 id;

@@ -163,7 +163,7 @@ fn a_member_with_a_full_disk_stops_serving_and_returns_once_there_is_room() {
         return eprintln!("skipped: this user may not mount a file system to fill");
     };
     group.restart(id);
-    let load = Load::start(&group);
+    let load = Load::start(&group).with_full_disk_on(id);
     group.run("CREATE TABLE bulk (filler text)");
     load.wait_for_commits_on(&[id], 20);
 

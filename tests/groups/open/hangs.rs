@@ -1,7 +1,7 @@
 //! Open bugs: hangs.
 
 use interlock_replicator::Vote;
-use interlock_tests::{Group, Stopped, eventually, expect_open, optimistic_groups, wait_until};
+use interlock_tests::{Group, Stopped, eventually, expect_open, wait_until};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -47,25 +47,6 @@ fn a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales() {
     let before = group.status(1).applied;
     eventually(|| changer.try_run("INSERT INTO booking VALUES (1)"));
     expect_open("lost-trial-holds-up-sales", group.status(2).applied <= before);
-}
-
-/// A backend that is stopped stands for one that computes, and does not look for interrupts.
-#[test]
-fn a_member_serves_although_a_statement_that_ignores_interrupts_holds_a_row() {
-    optimistic_groups();
-    let group = Group::start(3);
-    group.run("CREATE TABLE seat AS SELECT 0 buyer");
-    let sick = group.follower();
-    let holder = group.synchronized(sick);
-    let _busy = Stopped::new([
-        holder.process_id("BEGIN; UPDATE seat SET buyer = 1 RETURNING pg_backend_pid()")
-    ]);
-    let other = group.others(&[sick])[0];
-    eventually(|| group.try_session(other)?.try_run("UPDATE seat SET buyer = 2"));
-    let applied = group.status(other).applied;
-    let is_out = || group.log(sick).contains("now lagging");
-    wait_until("it steps aside, or goes on", || is_out() || group.status(sick).applied >= applied);
-    expect_open("stubborn-statement-takes-its-member-out", is_out());
 }
 
 /// The origin ran the statement in a moment.

@@ -1,10 +1,8 @@
 //! The bugs that are still open, a module for each family. Every test here is expected to fail: it
 //! ends in `expect_open`, which fails it once its bug no longer shows. The README lists them.
 
-mod disks;
 mod hangs;
 mod read_committed;
-mod recovery;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -173,3 +173,19 @@ fn a_wrong_password_is_refused() {
     assert_eq!(error.code, "28P01");
     assert_eq!(group.session(1).number("SELECT 1"), 1);
 }
+
+#[test]
+fn completions_and_manual_pages_are_generated_for_nested_commands() {
+    let dir = scratch_dir();
+    let script = dir.path().join("completions");
+    fs::write(&script, interlock(&["generate", "completions", "bash"]).succeeds()).unwrap();
+    let press_tab = r#"source "$0"; COMP_WORDS=(interlock member rep); COMP_CWORD=2
+        _interlock interlock rep member; echo "${COMPREPLY[@]}""#;
+    let offered = interlock_tests::run(Command::new("bash").args(["-c", press_tab]).arg(script));
+    assert_eq!(offered.succeeds(), "replace\n");
+
+    interlock(&["generate", "man", dir.path().to_str().unwrap()]).succeeds();
+    let page = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+    assert!(page("interlock.1").contains(r"interlock\-member(1)"));
+    assert!(page("interlock-member-replace.1").contains(r"\-\-invitation"));
+}

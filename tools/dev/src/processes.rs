@@ -42,7 +42,8 @@ impl Stat {
         let fields: Vec<&str> = text.rsplit_once(") ")?.1.split(' ').collect();
         let state = fields.first()?.chars().next()?;
         // A dead main thread is a zombie at once, while the others still hold sockets and locks.
-        let is_gone = matches!(state, 'Z' | 'X') && *fields.get(17)? == "1";
+        // One that is being reaped counts no thread at all.
+        let is_gone = matches!(state, 'Z' | 'X') && matches!(*fields.get(17)?, "0" | "1");
         let process = Process { pid, started_ticks: fields.get(19)?.parse().ok()? };
         (!is_gone).then_some(Self { process, state, parent: fields.get(1)?.parse().ok()? })
     }

@@ -1,6 +1,6 @@
 //! Turns a client's transaction into a write set, and hands it to the member.
 
 pub mod convoy;
+pub mod pg_cron;
 pub mod rows;
 pub mod transaction;
-pub mod undecided;

@@ -3,25 +3,24 @@
 //! Callers only [`acquire`]. A transaction's locks end by themselves: with the savepoint or the
 //! transaction that took them or, after a hand-off, with the verdict on its write set.
 
+pub mod advisory;
 mod deputy;
 pub mod first_writer;
-pub mod heap;
-mod held;
-pub mod local;
+pub mod held;
+pub mod last_holders;
+pub mod lasting;
 pub mod missed_tables;
 pub mod owed;
-mod pages;
 pub mod pings;
 mod queues;
-pub mod rerun;
-mod rows;
 pub mod running;
+pub mod spare;
+pub mod subjects;
 pub mod tables;
-mod twin_search;
 pub mod twins;
+pub mod undecided;
 pub mod unguarded;
 pub mod unlocked;
-mod upsert;
 pub mod values;
 
 use std::io::{self, ErrorKind, Read, Write};
@@ -32,14 +31,15 @@ use std::time::Duration;
 
 use interlock_link::{
     Grant, LOCK_SOCKET_NAME, Lock, LockAnswer, LockAsk, LockListing, LockMode, LockRefusal,
-    LockRelease, LockRequest, LockScope, Report, WaitPolicy,
+    LockRelease, LockRequest, LockReturn, LockScope, Report, WaitPolicy,
 };
 use interlock_writeset::{HeldLocks, Key, LockOwner, Registration, codec};
 use pgrx::PgSqlErrorCode::*;
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{ereport, pg_sys};
 
-use crate::pg::backend::{Local, now};
+use crate::capture::transaction::statement;
+use crate::pg::backend::{Local, message_start, now};
 use crate::pg::compat::wait_for_socket;
 use crate::pg::error::{fail, fail_with, raise};
 use crate::pg::link::{fail_to_reach_member, socket_path};
@@ -63,6 +63,8 @@ struct State {
     last_ask: u64,
     /// The registration under which the locks that it holds were granted.
     registration: Option<Registration>,
+    /// None of them goes to another before this time.
+    leased_until: Duration,
     /// For each subtransaction that has asked for locks, its first request. Both ascend.
     first_requests: Vec<(pg_sys::SubTransactionId, u64)>,
     has_advisory_locks: bool,
@@ -78,6 +80,8 @@ struct State {
     checked_in: pg_sys::TimestampTz,
     /// How many requests hold locks for the session.
     session_requests: usize,
+    /// The releases that wait until PostgreSQL has released its own locks.
+    due: Vec<LockRelease>,
     /// The last release, until it is known to be done.
     unconfirmed: Option<u64>,
 }
@@ -87,6 +91,7 @@ static STATE: Local<State> = Local::new(State {
     serial: None,
     last_ask: 0,
     registration: None,
+    leased_until: Duration::ZERO,
     first_requests: Vec::new(),
     has_advisory_locks: false,
     message: (0, 0),
@@ -95,27 +100,49 @@ static STATE: Local<State> = Local::new(State {
     unheard_from: None,
     checked_in: 0,
     session_requests: 0,
+    due: Vec::new(),
     unconfirmed: None,
 });
 
 /// Takes locks for the transaction, at the cost of a round trip even if it has them already. It
 /// serves interrupts, and raises PostgreSQL's errors for `lock_timeout` and for a deadlock.
 pub fn acquire(locks: &[Lock], policy: WaitPolicy) -> Result<Grant, TableFull> {
-    let (number, grant) = request(locks, LockScope::Transaction, policy)?;
+    acquire_in(&[], locks, policy)
+}
+
+/// Like [`acquire`], for rows and values of these tables.
+fn acquire_in(tables: &[Key], locks: &[Lock], policy: WaitPolicy) -> Result<Grant, TableFull> {
+    let (number, grant) = request(tables, locks, LockScope::Transaction, policy)?;
     note_grant(locks, number, &grant);
     Ok(grant)
 }
 
 /// Like [`acquire`], for a lock that the transaction can do without. It gives up after `patience`,
 /// and rather than deadlock.
-fn acquire_within(lock: Lock, patience: Duration) -> Option<Grant> {
-    match try_request(&[lock], LockScope::Transaction, WaitPolicy::Block, Some(patience)) {
+pub fn acquire_within(lock: Lock, patience: Duration) -> Option<Grant> {
+    match try_request(&[], &[lock], LockScope::Transaction, WaitPolicy::Block, Some(patience)) {
         Ok((number, grant)) => {
             note_grant(&[lock], number, &grant);
             Some(grant)
         }
         Err(LockRefusal::TimedOut | LockRefusal::Deadlock(_) | LockRefusal::TableFull) => None,
         Err(refusal) => raise_refusal(refusal),
+    }
+}
+
+/// Takes over the locks that the transaction got while it was in a lane. It has no others yet.
+pub fn inherit(from: HeldLocks) {
+    let (to, number) = STATE.with(|state| (state.owner(), state.last_ask + 1));
+    // SAFETY: a transaction is running.
+    let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    // The rollback after a cancel must release them.
+    STATE.with(|state| {
+        state.first_requests.push((subtransaction, number));
+        state.registration = Some(from.registration);
+    });
+    match ask(&LockAsk::Inherit { from, to, number }) {
+        LockAnswer::Inherited(locks) => held::add_inherited(&locks, number),
+        answer => unreachable!("asked for a lane's locks and got {answer:?}"),
     }
 }
 
@@ -154,15 +181,25 @@ fn release_request(number: u64) {
     STATE.with(|state| state.release(LockScope::Transaction, number..=number, false));
 }
 
+/// Gives back, unused, some of what one request has got.
+fn give_back(request: u64, locks: Vec<Lock>) {
+    STATE.with(|state| {
+        if state.connection.is_some() && !locks.is_empty() {
+            let unused = LockReturn { owner: state.owner(), request, locks };
+            state.unconfirmed = state.send(&LockAsk::Return(unused)).ok();
+        }
+    });
+}
+
 /// Tells the gateway of a wait for a row, so that its writers can queue before their snapshots.
 pub fn report_contention(row: impl FnOnce() -> Key) {
-    crate::session::tell_gateway(&Report::Contended(row()));
+    crate::pg::link::tell_gateway(&Report::Contended(row()));
 }
 
 /// Runs a wait for a strong table lock. The gateway ends that if the client has gone.
 pub fn while_awaiting_table<R>(wait: impl FnOnce() -> R) -> R {
     let tell = |is_waiting| {
-        crate::session::tell_gateway(&Report::AwaitsTable(is_waiting));
+        crate::pg::link::tell_gateway(&Report::AwaitsTable(is_waiting));
         crate::pg::link::flush();
     };
     tell(true);
@@ -180,7 +217,7 @@ fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
     }
     let is_on_row = |lock: &&Lock| lock.mode.without_write() <= LockMode::Update;
     if let Some(lock) = locks.iter().find(is_on_row).filter(|_| grant.has_waited) {
-        crate::session::tell_gateway(&Report::Queued(lock.key));
+        crate::pg::link::tell_gateway(&Report::Queued(lock.key));
     }
     // SAFETY: a transaction is running.
     let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
@@ -188,7 +225,7 @@ fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
     // SAFETY: it only reads the transaction's state.
     let is_first_in_block = is_first_lock && unsafe { pg_sys::IsTransactionBlock() };
     if is_first_in_block && !crate::capture::convoy::is_running() {
-        crate::session::tell_gateway(&Report::Locked);
+        crate::pg::link::tell_gateway(&Report::Locked);
     }
     STATE.with(|state| {
         let is_first = state.first_requests.last().is_none_or(|&(last, _)| last < subtransaction);
@@ -201,7 +238,7 @@ fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
 
 /// Like [`acquire`], for the session. Returns the number by which a granted lock is released.
 pub fn acquire_for_session(lock: Lock, policy: WaitPolicy) -> Option<(u64, Grant)> {
-    let (number, grant) = request(&[lock], LockScope::Session, policy).ok()?;
+    let (number, grant) = request(&[], &[lock], LockScope::Session, policy).ok()?;
     STATE.with(|state| state.session_requests += grant.granted.len());
     (!grant.granted.is_empty()).then_some((number, grant))
 }
@@ -216,17 +253,19 @@ pub fn release_for_session(number: u64) {
 }
 
 fn request(
+    tables: &[Key],
     locks: &[Lock],
     scope: LockScope,
     policy: WaitPolicy,
 ) -> Result<(u64, Grant), TableFull> {
-    try_request(locks, scope, policy, timeout()).map_err(|refusal| match refusal {
+    try_request(tables, locks, scope, policy, timeout()).map_err(|refusal| match refusal {
         LockRefusal::TableFull => TableFull,
         refusal => raise_refusal(refusal),
     })
 }
 
 fn try_request(
+    tables: &[Key],
     locks: &[Lock],
     scope: LockScope,
     policy: WaitPolicy,
@@ -240,9 +279,13 @@ fn try_request(
         }
     }
 
+    if policy == WaitPolicy::Block {
+        spare::give_back();
+    }
+    let (tables, is_at_commit) = (tables.to_vec(), statement::is_at_commit());
     let sent = STATE.with(|state| {
         let (owner, number, locks) = (state.owner(), state.last_ask + 1, locks.to_vec());
-        let request = LockRequest { owner, number, scope, policy, locks };
+        let request = LockRequest { owner, number, scope, policy, locks, tables, is_at_commit };
         if state.message.0 != message_start() {
             state.message = (message_start(), number);
         }
@@ -260,7 +303,9 @@ fn try_request(
         if !state.holds_any() {
             state.registration = Some(grant.registration);
         }
-        state.registration != Some(grant.registration)
+        let is_lost = state.registration != Some(grant.registration);
+        state.leased_until = if is_lost { Duration::ZERO } else { grant.leased_until };
+        is_lost
     });
     if is_lost {
         raise_lost();
@@ -313,25 +358,25 @@ pub fn raise_lost() -> ! {
 fn lose_connection(error: io::Error) -> ! {
     let holds_any = STATE.with(|state| {
         (state.connection, state.registration) = (None, None);
+        state.leased_until = Duration::ZERO;
         state.holds_any()
     });
     if holds_any { raise_lost() } else { fail_to_reach_member(error) }
 }
 
-fn message_start() -> pg_sys::TimestampTz {
-    // SAFETY: it only reads a global.
-    unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
-}
-
 /// Raises an error if the group may have taken any of this backend's locks away. A client may act
 /// on a lock without writing, and takes a statement's success to mean that it still has it.
 ///
-/// Unless the check `is_exact`, it goes by as much of the log as the member has read. That is
+/// Unless the check `is_exact`, it goes by the lease, or by as much of the log as the member has read. That is
 /// enough after a barrier, and before a verdict.
 pub fn check_not_lost(is_exact: bool) {
-    if is_any_lost(is_exact) {
+    if (is_exact || is_lease_over()) && is_any_lost(is_exact) {
         raise_lost();
     }
+}
+
+fn is_lease_over() -> bool {
+    STATE.with(|state| state.holds_any() && state.leased_until <= now())
 }
 
 fn is_any_lost(is_exact: bool) -> bool {
@@ -343,16 +388,23 @@ fn is_any_lost(is_exact: bool) -> bool {
     };
     let Some((sent, granted_under)) = STATE.with(ask) else { return false };
     let answer = wait_for_answer(sent.unwrap_or_else(|error| lose_connection(error)));
-    granted_under.is_none() || answer != LockAnswer::Registration(granted_under)
+    let lease = match answer {
+        LockAnswer::Registration(lease) => lease.filter(|it| Some(it.0) == granted_under),
+        _ => None,
+    };
+    STATE.with(|state| state.leased_until = lease.map_or(Duration::ZERO, |it| it.1));
+    lease.is_none()
 }
 
-/// Checks the locks that are older than the client's message, once for each message. A convoy's
-/// riders hear nothing before its verdict.
+/// Checks the locks that are older than the client's message, once for each message, unless they are leased.
+/// A convoy's riders hear nothing before its verdict.
 pub fn before_statement(has_passed_barrier: bool) {
     if STATE.with(|state| state.checked_in != message_start())
         && !crate::capture::convoy::is_running()
     {
-        check_not_lost(!has_passed_barrier);
+        if is_lease_over() {
+            check_not_lost(!has_passed_barrier);
+        }
         STATE.with(|state| state.checked_in = message_start());
     }
 }
@@ -387,6 +439,21 @@ pub fn ask(ask: &LockAsk) -> LockAnswer {
     }
 }
 
+/// Like [`ask`], but does not wait. Returns the ask's number, and the socket on which the answer will come.
+pub fn post(ask: &LockAsk) -> io::Result<(u64, i32)> {
+    STATE.with(|state| {
+        let number = state.send(ask).inspect_err(|_| state.connection = None)?;
+        Ok((number, state.connection.as_ref().expect("it has just been used").socket.as_raw_fd()))
+    })
+}
+
+/// The answer to what was [posted](post), if it has come.
+pub fn poll_answer(number: u64) -> io::Result<Option<LockAnswer>> {
+    STATE
+        .with(|state| state.receive(number).inspect_err(|_| state.connection = None))
+        .map(Result::ok)
+}
+
 /// The session's `lock_timeout`.
 pub fn timeout() -> Option<Duration> {
     // SAFETY: a plain global.
@@ -411,6 +478,11 @@ pub fn held() -> Option<HeldLocks> {
     held.map(|held| held.unwrap_or_else(|| raise_lost()))
 }
 
+/// Whether the transaction has locks, and has not left them to a write set.
+pub fn has_any() -> bool {
+    STATE.with(|state| !state.first_requests.is_empty())
+}
+
 /// Leaves the transaction's locks to its write set.
 pub fn handed_off() {
     STATE.with(|state| {
@@ -421,10 +493,8 @@ pub fn handed_off() {
     });
 }
 
-/// Releases the locks that were taken since this subtransaction began.
+/// Forgets the locks that were taken since this subtransaction began. [`send_releases`] must follow.
 pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
-    heap::forget_speculation();
-    pages::forget();
     first_writer::roll_back_to(subtransaction);
     owed::roll_back_to(subtransaction);
     held::roll_back_to(subtransaction);
@@ -434,17 +504,25 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
         let kept = state.first_requests.partition_point(|&(it, _)| it < subtransaction);
         if let Some(&(_, first)) = state.first_requests.get(kept) {
             state.first_requests.truncate(kept);
-            let last = state.last_ask;
-            if let Some(unheard) = state.unheard_from {
-                state.release(LockScope::Transaction, unheard.max(first)..=last, false);
-            }
-            state.release(
-                LockScope::Transaction,
-                first..=last,
-                !crate::capture::convoy::is_running(),
-            );
+            let (owner, scope, last) = (state.owner(), LockScope::Transaction, state.last_ask);
+            let from = |first, is_barrier| LockRelease {
+                owner,
+                scope,
+                requests: first..=last,
+                is_barrier,
+            };
+            state.due.extend(state.unheard_from.map(|unheard| from(unheard.max(first), false)));
+            state.due.push(from(first, !crate::capture::convoy::is_running()));
         }
         state.unheard_from = None;
+    });
+}
+
+/// Releases in the group what has ended with a transaction or a savepoint, now that PostgreSQL has released its
+/// own locks. Any sooner, the next writer's applier could find a table still locked, and have this backend rolled back.
+pub fn send_releases() {
+    STATE.with(|state| {
+        std::mem::take(&mut state.due).into_iter().for_each(|it| state.send_release(it));
     });
 }
 
@@ -452,12 +530,9 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
 pub fn end() {
     roll_back_to(0);
     missed_tables::end();
-    rows::end();
     twins::end();
     unlocked::end();
     values::end();
-    twin_search::end();
-    rerun::end_transaction();
     STATE.with(|state| {
         state.has_advisory_locks = false;
         state.serial.take_if(|_| state.session_requests == 0);
@@ -489,7 +564,6 @@ pub fn note_unheard(unused: Unused) {
 /// A query is about to call a function whose effects no rollback may undo, such as `dblink`'s.
 pub fn before_opaque_function() {
     STATE.with(|state| state.reached_out = message_start());
-    rerun::forgo();
 }
 
 /// Waits a while until the group knows of the releases so far, because our client may next tell
@@ -520,10 +594,14 @@ impl State {
         LockOwner { pid: std::process::id() as i32, serial }
     }
 
-    /// If it cannot be sent, the connection is gone, and so are the locks.
     fn release(&mut self, scope: LockScope, requests: RangeInclusive<u64>, is_barrier: bool) {
+        let owner = self.owner();
+        self.send_release(LockRelease { owner, scope, requests, is_barrier });
+    }
+
+    /// If it cannot be sent, the connection is gone, and so are the locks.
+    fn send_release(&mut self, release: LockRelease) {
         if self.connection.is_some() {
-            let release = LockRelease { owner: self.owner(), scope, requests, is_barrier };
             self.unconfirmed = self.send(&LockAsk::Release(release)).ok();
         }
     }
@@ -593,4 +671,12 @@ impl Connection {
         socket.set_nonblocking(true)?;
         Ok(Self { socket, received: Vec::new() })
     }
+}
+
+/// Lets the group's search for deadlocks see that this transaction will wait for a job's workers,
+/// and they for the readers in their way. Returns the key for [`JobSpec::running`].
+pub fn begin_wait_for_workers() -> Option<Key> {
+    let key = Key::from_hash(crate::pg::backend::random());
+    let lock = Lock { key, mode: LockMode::Running };
+    acquire(&[lock], WaitPolicy::Block).is_ok().then_some(key)
 }

@@ -4,14 +4,14 @@ use pgrx::pg_sys::{self, QueryDesc, SubTransactionId};
 
 use crate::pg::backend::Local;
 
-/// Innermost last, each with the subtransaction in which it runs, and whether all its rows are wanted.
-static QUERIES: Local<Vec<(*mut QueryDesc, SubTransactionId, bool)>> = Local::new(Vec::new());
+/// Innermost last, each with the subtransaction in which it runs.
+static QUERIES: Local<Vec<(*mut QueryDesc, SubTransactionId)>> = Local::new(Vec::new());
 
 /// Runs `query` by calling `execute`. An error may jump over this frame, which owns nothing.
-pub fn around(query: *mut QueryDesc, is_exhaustive: bool, execute: impl FnOnce()) {
+pub fn around(query: *mut QueryDesc, execute: impl FnOnce()) {
     // SAFETY: it only reads the state of the running transaction.
     let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
-    QUERIES.with(|queries| queries.push((query, subtransaction, is_exhaustive)));
+    QUERIES.with(|queries| queries.push((query, subtransaction)));
     execute();
     QUERIES.with(Vec::pop);
 }
@@ -19,11 +19,6 @@ pub fn around(query: *mut QueryDesc, is_exhaustive: bool, execute: impl FnOnce()
 /// The innermost query, or null.
 pub fn query() -> *mut QueryDesc {
     QUERIES.with(|queries| queries.last().map(|it| it.0).unwrap_or_default())
-}
-
-/// The innermost query, if it is run to its end.
-pub fn exhaustive_query() -> Option<*mut QueryDesc> {
-    QUERIES.with(|queries| queries.last().filter(|it| it.2).map(|it| it.0))
 }
 
 /// Forgets the queries that have failed with this subtransaction, or with the transaction if it is 0.

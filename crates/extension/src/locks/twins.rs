@@ -195,8 +195,9 @@ pub fn claim_sets() {
         sets.sort_unstable_by_key(|lock| lock.key);
         locks.append(&mut sets);
     }
+    let tables: Vec<_> = deferred.iter().map(|it| it.0.key).collect();
     // A convoy cannot wait, and leaves it to the claims.
-    held::acquire(&mut locks, !convoy::is_following());
+    held::acquire(&tables, &mut locks, !convoy::is_following());
     for (table, claims) in deferred {
         transaction::add_claims_from(Some(position::visible()), &table, &claims);
     }

@@ -24,7 +24,7 @@ pub struct Reads {
 
 /// Those after writes whose locks are [owed](super::owed), and after writes that never get theirs.
 pub(super) static WHILE_OWING: Local<Reads> = Local::new(Reads::NONE);
-pub(super) static PAST_LIMIT: Local<Reads> = Local::new(Reads::NONE);
+pub static PAST_LIMIT: Local<Reads> = Local::new(Reads::NONE);
 
 impl Reads {
     pub const NONE: Self = Self { written_at: None, tables: FxHashMap::with_hasher(FxBuildHasher) };

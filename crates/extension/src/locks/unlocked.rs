@@ -9,7 +9,7 @@ use super::unguarded::{PAST_LIMIT, Reads};
 use crate::capture::convoy;
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
-use crate::pg::settings::YIELD_TO_LOCKS;
+use crate::pg::settings::{YIELD_TO_LOCKS, is_client};
 use crate::pg::{isolation, link};
 
 /// A whole transaction takes its locks after all if its replies pass this size before its first write.
@@ -122,4 +122,14 @@ pub fn end() {
     HAS_SKIPPED_OLD_ROW.set(false);
     HAS_MET_LIMIT.set(false);
     PAST_LIMIT.set(Reads::NONE);
+}
+
+/// Like [`before_lasting_effect`], and also keeps the gateway from running the transaction again.
+pub fn before_outside_effect() {
+    if is_client() {
+        convoy::refuse_at_once();
+        crate::locks::unlocked::before_lasting_effect();
+        crate::pg::link::tell_gateway(&Report::Unrepeatable);
+        link::flush();
+    }
 }

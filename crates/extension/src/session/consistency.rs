@@ -13,9 +13,10 @@ use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_guard, pg_sys};
 
 use super::settings::Settings;
-use crate::capture::transaction::{in_place, snapshot, statement};
+use crate::capture::transaction::{snapshot, statement};
 use crate::locks;
-use crate::pg::backend::Local;
+use crate::pg::backend::{Local, message_start};
+use crate::pg::barriers::{LEVEL, LOCAL, SYNCHRONIZED, is_each_statement_synchronized};
 use crate::pg::error::{fail, raise};
 use crate::pg::settings::is_client;
 use crate::pg::{isolation, link};
@@ -29,10 +30,7 @@ const LEVELS: [(&CStr, Option<Consistency>); 3] = [
     (c"local", Some(Consistency::Local)),
     (c"synchronized", Some(Consistency::Synchronized)),
 ];
-const LOCAL: c_int = 1;
-const SYNCHRONIZED: c_int = 2;
 
-static mut LEVEL: c_int = SYNCHRONIZED;
 static RETRIES: GucSetting<i32> = GucSetting::<i32>::new(20);
 
 /// Whether this transaction asked for synchronized reads, and has not yet waited for the group.
@@ -134,15 +132,10 @@ fn pass_barrier() {
     BARRIER_DUE.set(false);
 }
 
-fn message_start() -> pg_sys::TimestampTz {
-    // SAFETY: it only reads a global.
-    unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
-}
-
 /// PostgreSQL reads the catalogs before any hook of the next statement, so the wait comes now.
 pub fn after_set() {
     if is_barrier_due() && (isolation::is_read_committed() || !snapshot::has_run()) {
-        super::tell_gateway(&Report::Synchronized);
+        crate::pg::link::tell_gateway(&Report::Synchronized);
         pass_barrier();
         SET_IN.set(Some(message_start()));
     }
@@ -170,27 +163,8 @@ fn tell_of_one_snapshot() {
     // SAFETY: these only read the transaction's state.
     let is_fixed = unsafe { pg_sys::FirstSnapshotSet && pg_sys::IsTransactionBlock() };
     if is_fixed && !isolation::is_read_committed() && !snapshot::has_run() {
-        super::tell_gateway(&Report::OneSnapshot);
+        crate::pg::link::tell_gateway(&Report::OneSnapshot);
     }
-}
-
-/// Whether all is visible that was acknowledged before the client sent its running message.
-pub fn has_message_passed_barrier() -> bool {
-    // SAFETY: these only read globals.
-    unsafe {
-        let is_first = !pg_sys::IsTransactionBlock()
-            || pg_sys::GetCurrentTransactionStartTimestamp() == message_start();
-        LEVEL == SYNCHRONIZED && is_first
-            || isolation::is_read_committed() && is_each_statement_synchronized()
-    }
-}
-
-/// Whether the gateway passes a barrier for each message of this transaction.
-pub fn is_each_statement_synchronized() -> bool {
-    // SAFETY: a plain global.
-    let level = unsafe { LEVEL };
-    level == SYNCHRONIZED && isolation::is_read_committed()
-        || level != LOCAL && isolation::is_locking_on()
 }
 
 /// Under READ COMMITTED, passes a barrier for the checks that run at a commit, or during a
@@ -259,7 +233,8 @@ pub fn expect_another(follows: bool) {
 pub fn before_next_transaction() {
     let goes_on = ANOTHER_FOLLOWS.with(std::mem::take) || statement::is_procedure_running();
     // A commit in place ends with one more transaction, after its verdict.
-    let settings = (goes_on && !in_place::is_under_way()).then(super::pooled_settings).flatten();
+    let settings =
+        (goes_on && !statement::is_committing_in_place()).then(super::pooled_settings).flatten();
     let ask = settings.and_then(|it| match of(&it) {
         Some(Consistency::Local) => None,
         Some(Consistency::Synchronized) => Some(Ask::Synchronize),

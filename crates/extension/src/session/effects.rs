@@ -1,12 +1,10 @@
 //! Keeps a transaction that may have acted outside the database from being run again.
 
-use interlock_link::Report;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
 use super::libraries::file_of;
-use crate::capture::convoy;
+use crate::locks::unlocked::before_outside_effect;
 use crate::pg::catalog::{self, C_LANGUAGE};
-use crate::pg::link;
 use crate::pg::settings::is_client;
 use crate::pg::sys;
 
@@ -21,17 +19,7 @@ const HARMLESS_LIBRARIES: &str = "_int amcheck autoinc bloom btree_gin btree_gis
 /// This function may be about to be called: by an expression, as a trigger, or to run a `DO` block.
 pub fn before_call(function: Oid) {
     if function.to_u32() >= pg_sys::FirstNormalObjectId && is_client() && acts_outside(function) {
-        before_acting();
-    }
-}
-
-/// Something is about to be done that no rollback undoes.
-pub fn before_acting() {
-    if is_client() {
-        convoy::refuse_at_once();
-        crate::locks::unlocked::before_lasting_effect();
-        super::tell_gateway(&Report::Unrepeatable);
-        link::flush();
+        before_outside_effect();
     }
 }
 

@@ -9,12 +9,12 @@ use std::ffi::{CStr, c_int};
 use pgrx::pg_sys::{self, Datum, Oid, SysCacheIdentifier};
 use pgrx::{PgSqlErrorCode, pg_guard};
 
-use super::compiled::Scope;
 use crate::data::sandbox::is_user_code;
 use crate::data::table::lookups::{self, FIXED_PATH, Lookups};
 use crate::data::values::is_founding;
 use crate::pg::backend::{Local, set_search_path};
 use crate::pg::catalog::{self, Class, Memo};
+use crate::pg::compiled::Scope;
 use crate::pg::sys::{self, unguarded};
 
 /// How a function that computes keys gets the path.

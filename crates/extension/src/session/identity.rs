@@ -7,10 +7,10 @@ use interlock_link::LOGIN_ROLE_SETTING;
 use pgrx::PgSqlErrorCode::{self, *};
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, GucSource, Oid};
-use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
+use pgrx::{GucContext, GucFlags, GucRegistry, pg_guard};
 
 use crate::pg::backend::{Local, text};
-use crate::pg::settings::{builtin, is_client};
+use crate::pg::settings::{LOGIN_ROLE, builtin, is_client};
 use crate::pg::tree::c_text;
 
 pub const AUTHORIZATION: &CStr = c"session_authorization";
@@ -18,7 +18,6 @@ pub const AUTHORIZATION: &CStr = c"session_authorization";
 /// Marks a travelling role that is given by name. Others are given by OID.
 const BY_NAME: char = '=';
 
-static LOGIN_ROLE: GucSetting<i32> = GucSetting::<i32>::new(0);
 static CHECK_AUTHORIZATION: Local<pg_sys::GucStringCheckHook> = Local::new(None);
 
 /// The roles that the running transaction has created. The applier will give them other OIDs.
@@ -42,10 +41,6 @@ pub fn define() {
         let hook = &mut (*builtin(AUTHORIZATION).cast::<pg_sys::config_string>()).check_hook;
         CHECK_AUTHORIZATION.set(hook.replace(check_authorization));
     }
-}
-
-pub fn has_login_role() -> bool {
-    LOGIN_ROLE.get() != 0
 }
 
 /// Refuses to start a backend if the name of its session's role now belongs to another role.

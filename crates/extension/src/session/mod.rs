@@ -4,8 +4,6 @@
 //! the backend. The invariant: whenever this backend is idle, the [`Session`] it last reported or
 //! adopted describes it. README.md has the argument.
 
-mod advisory;
-pub mod compiled;
 mod consistency;
 mod deallocate;
 pub mod effects;
@@ -31,35 +29,33 @@ mod timeout;
 
 use std::ffi::CStr;
 
+use interlock_link::lane::Duty;
 use interlock_link::{Adoption, Report, Session};
 use interlock_writeset::codec;
 use pgrx::{PgSqlErrorCode, pg_sys};
 use serde::{Deserialize, Serialize};
 
-pub use self::advisory::any_for_session as has_advisory_locks;
-pub use self::advisory::{after_statement, on_commit_begun};
-pub use self::consistency::{
-    before_next_transaction, before_query, has_message_passed_barrier,
-    is_each_statement_synchronized,
-};
+pub use self::consistency::{before_next_transaction, before_query};
+pub use self::functions::adopt as adopt_by_call;
 pub use self::placeholders::are_new as has_new_custom_settings;
 pub use self::placeholders::before_use as before_settings_are_used;
 pub use self::plans::{
-    IS_PLANNING, after_analysis, before_inlining, guarded_calls, note_settings as before_planning,
+    after_analysis, before_inlining, guarded_calls, note_settings as before_planning,
 };
 pub use self::saved::Kept;
 use self::settings::Settings;
-pub use self::settings::{has_set_parsing, present_reading};
 pub use self::temporary::note_created;
-pub use self::temporary::touch as after_temporary_definition;
 use crate::capture::transaction::{self, statement};
-use crate::hooks::Utility;
-use crate::locks;
-use crate::pg::backend::{Local, text};
+use crate::locks::{self, advisory, last_holders, unlocked};
+use crate::pg::backend::{self, Local, text};
 use crate::pg::catalog::{self, C_LANGUAGE};
 use crate::pg::error::{fail, sqlstate};
+use crate::pg::link::{self, is_pooled, tell_gateway};
+use crate::pg::parser_settings::OF_PARSING;
 use crate::pg::settings::is_client;
-use crate::pg::{isolation, link};
+use crate::pg::utility::Utility;
+use crate::pg::{compiled, isolation};
+use crate::row_locks::rerun;
 use crate::sequences::currval::{self, Memory};
 
 /// What travels.
@@ -70,8 +66,6 @@ struct State {
 }
 
 struct Backend {
-    /// Whether the gateway holds this connection. Nobody else expects reports.
-    pooled: bool,
     /// The settings between transactions; unknown after a change of client that failed.
     settings: Option<Settings>,
     /// The settings that the committing transaction leaves.
@@ -80,12 +74,8 @@ struct Backend {
     known: (Vec<u8>, bool),
 }
 
-static BACKEND: Local<Backend> = Local::new(Backend {
-    pooled: false,
-    settings: None,
-    pending: None,
-    known: (Vec::new(), false),
-});
+static BACKEND: Local<Backend> =
+    Local::new(Backend { settings: None, pending: None, known: (Vec::new(), false) });
 
 /// Whether the running transaction may have changed a setting for good. This and its like in the
 /// other modules keep everything here off the path of an ordinary transaction.
@@ -101,16 +91,6 @@ pub fn define() {
     settings::remember_configuration();
 }
 
-/// A number that stands for the login role on every member.
-pub fn login_role() -> u64 {
-    // SAFETY: a transaction is running. A role that has been dropped has no name.
-    let name = unsafe {
-        let name = pg_sys::GetUserNameFromId(pg_sys::GetAuthenticatedUserId(), true);
-        if name.is_null() { "" } else { crate::pg::backend::text(name) }
-    };
-    interlock_changes::keys::role(name).bits()
-}
-
 /// Begins a client's session on this backend.
 fn open(startup_packet: &[u8]) {
     forget();
@@ -123,19 +103,21 @@ fn open(startup_packet: &[u8]) {
 /// Notes the settings that this backend has between transactions from now on.
 fn settle(settings: Settings) {
     plans::keep_only_for(&settings);
-    compiled::keep_only_for(&settings);
+    if compiled::keep_only_for(settings.hash_of(OF_PARSING)) {
+        inlined::changed_reading();
+    }
     BACKEND.with(|backend| backend.settings = Some(settings));
 }
 
 /// Continues a client's session on this backend.
-fn adopt(argument: &[u8]) {
+fn adopt(argument: &[u8]) -> Option<Duty<'_>> {
     let malformed = |error: codec::Malformed| -> ! {
         fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
     };
-    let Adoption { write_locks, state } =
+    let Adoption { write_locks, state, lane } =
         codec::decode(argument).unwrap_or_else(|it| malformed(it));
     isolation::WRITE_LOCKS.set(write_locks);
-    let Some(bytes) = state else { return };
+    let Some(bytes) = state else { return lane };
     let state = match bytes {
         [] => State { settings: Settings::NONE, sequences: Memory::default() },
         _ => codec::decode(bytes).unwrap_or_else(|it| malformed(it)),
@@ -151,18 +133,19 @@ fn adopt(argument: &[u8]) {
     if has_role_by_name {
         report_if_changed();
     }
+    lane
 }
 
 fn forget() -> Option<Settings> {
     isolation::begin_session();
     timeout::disarm();
     placeholders::changed_client();
-    if !BACKEND.with(|backend| backend.pooled) {
+    if !is_pooled() {
         timeout::shield_adoptions();
         plans::watch_names();
     }
+    link::note_pooled();
     BACKEND.with(|backend| {
-        backend.pooled = true;
         backend.known.0.clear();
         backend.settings.take()
     })
@@ -237,7 +220,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                 before_query(true);
                 let copy = &*node.cast::<pg_sys::CopyStmt>();
                 if copy.is_program {
-                    effects::before_acting();
+                    unlocked::before_outside_effect();
                 }
                 consistency::around_copy(copy.is_from, run);
             }
@@ -292,23 +275,8 @@ fn discarded(target: pg_sys::DiscardMode::Type) {
     if matches!(target, pg_sys::DiscardMode::DISCARD_ALL | pg_sys::DiscardMode::DISCARD_SEQUENCES) {
         currval::discard();
     }
-    temporary::touch();
+    backend::note_temporary_access();
     consistency::after_set();
-}
-
-fn is_pooled() -> bool {
-    BACKEND.with(|backend| backend.pooled)
-}
-
-pub fn tell_gateway(report: &Report) {
-    if is_pooled() {
-        link::report(report);
-    }
-}
-
-/// Whether the gateway started this backend. If not, it serves `interlock inspect`.
-pub fn is_from_gateway() -> bool {
-    identity::has_login_role()
 }
 
 /// A role is being created, altered or dropped, tentatively or in an applier.
@@ -332,6 +300,7 @@ pub fn before_function(function: pg_sys::Oid) {
         oid if oid >= pg_sys::FirstNormalObjectId && is_volatile_c(function) => {
             SETTINGS_TOUCHED.set(true);
             locks::before_opaque_function();
+            rerun::forgo();
         }
         _ => {}
     }
@@ -355,7 +324,7 @@ pub fn on_uncaught_error(code: i32) {
 pub fn before_commit() {
     advisory::claim_held();
     // The certifier has the last word on the locks of a write set.
-    if transaction::has_changes() || transaction::has_held_advisory_lock() {
+    if transaction::has_changes() || last_holders::has_held_advisory_lock() {
         locks::check_not_lost(!transaction::has_changes());
     }
     notify::add_to_write_set();
@@ -382,7 +351,7 @@ pub fn before_hand_off() -> Option<Session> {
     report_if_stale();
     let settings = BACKEND.with(|backend| {
         let pending = backend.pending.take();
-        pending.filter(|pending| backend.pooled && Some(pending) != backend.settings.as_ref())
+        pending.filter(|pending| is_pooled() && Some(pending) != backend.settings.as_ref())
     });
     let settings = settings.inspect(Settings::announce);
     match currval::with_names() {
@@ -394,7 +363,7 @@ pub fn before_hand_off() -> Option<Session> {
 /// The transaction has committed here, or has been rolled back.
 pub fn after_transaction(committed: bool) {
     SETTINGS_TOUCHED.set(false);
-    if !transaction::in_place::is_under_way() {
+    if !transaction::statement::is_committing_in_place() {
         isolation::follow_chain(committed);
     }
     notify::clear();
@@ -442,7 +411,7 @@ fn report_if_stale() {
 }
 
 fn pooled_settings() -> Option<Settings> {
-    BACKEND.with(|backend| backend.settings.clone().filter(|_| backend.pooled))
+    BACKEND.with(|backend| backend.settings.clone().filter(|_| is_pooled()))
 }
 
 fn report_if_changed() {

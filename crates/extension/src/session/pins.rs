@@ -5,7 +5,8 @@ use std::ffi::{CStr, CString, c_char};
 
 use pgrx::pg_sys;
 
-use super::{advisory, temporary};
+use super::temporary;
+use crate::locks::advisory;
 use crate::pg::backend::Local;
 use crate::pg::sys;
 use crate::pg::tree::c_text;

@@ -3,7 +3,7 @@
 use interlock_wire::frontend::Request;
 
 use super::{Conversation, Phase, Transaction};
-use crate::hot::Cues;
+use crate::hot::Fingerprints;
 use crate::sql::Kind;
 
 /// Messages that are looked at. A longer pipeline is judged by its start.
@@ -27,14 +27,14 @@ impl Conversation {
         std::iter::from_fn(next)
     }
 
-    /// The cues of the waiting transaction, whose session logged in as `role`.
+    /// The fingerprints of the waiting transaction, whose session logged in as `role`.
     /// Empty if the client only prepares statements, outside any transaction block.
-    pub fn cues(&self, role: u32) -> Cues {
-        let (mut cues, mut parsed) = (Cues::default(), Vec::new());
+    pub fn fingerprints(&self, role: u32) -> Fingerprints {
+        let (mut fingerprints, mut parsed) = (Fingerprints::default(), Vec::new());
         for (request, _) in self.ahead() {
             match request {
                 Request::Query { text } => {
-                    cues.add(role, text.get(self.cursor.skip..).unwrap_or_default(), b"");
+                    fingerprints.add(role, text.get(self.cursor.skip..).unwrap_or_default(), b"");
                     break;
                 }
                 Request::Parse { name, text, .. } => parsed.push((name, text)),
@@ -43,7 +43,7 @@ impl Conversation {
                     let known = known.filter(|it| !matches!(it.kind, Kind::Control(_)));
                     let text = parsed.iter().rfind(|it| it.0 == name).map(|it| it.1);
                     if let Some(text) = text.or(known.map(|it| &*it.text)) {
-                        cues.add(role, text, values);
+                        fingerprints.add(role, text, values);
                     }
                 }
                 Request::Sync => break,
@@ -51,13 +51,13 @@ impl Conversation {
             }
         }
         // Within a block, Parse takes the snapshot.
-        if cues.is_empty()
+        if fingerprints.is_empty()
             && matches!(self.transaction, Transaction::Deferred)
             && self.postponed.is_none()
         {
-            parsed.iter().for_each(|(_, text)| cues.add(role, text, b""));
+            parsed.iter().for_each(|(_, text)| fingerprints.add(role, text, b""));
         }
-        cues
+        fingerprints
     }
 
     pub fn has_handed_off(&self) -> bool {

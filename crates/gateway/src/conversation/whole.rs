@@ -28,7 +28,9 @@ impl Conversation {
                     && unit.output_before <= HELD_BEFORE_BYTES_MAX
             })
         };
-        if self.has_yielded {
+        if let Some(write_locks) = self.write_locks_from_lane() {
+            write_locks
+        } else if self.has_yielded {
             WriteLocks::Taken
         } else if !is_optimistic && (self.is_convoy || is_first_try() && self.is_whole(unread)) {
             WriteLocks::Skipped
@@ -81,12 +83,10 @@ impl Conversation {
         false
     }
 
-    /// Whether this error may be one that the locks which were skipped would have prevented. That is
-    /// any but a conflict, a timeout or a lack of resources.
+    /// Whether this error may be one that the locks which were skipped would have prevented.
     pub(super) fn is_error_in_doubt(&self, sqlstate: &[u8]) -> bool {
-        let is_of_circumstance =
-            matches!(sqlstate, [b'4', b'0', ..] | [b'5', b'3' | b'4' | b'7', ..] | b"55P03");
-        self.unit.as_ref().is_some_and(|unit| unit.has_skipped_old_row) && !is_of_circumstance
+        self.unit.as_ref().is_some_and(|unit| unit.has_skipped_old_row)
+            && !errors::is_of_circumstance(sqlstate)
     }
 
     /// Replies are due that would end the unit. If its transaction has skipped locks, it is run again

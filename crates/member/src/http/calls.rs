@@ -2,11 +2,12 @@
 
 use serde_json::Value;
 
-use crate::admin::Call;
+use super::admin::Call;
 use crate::config::is_address;
 use crate::error::{Error, Result, failed};
+use crate::group::{certificates, upgrade};
 use crate::member::Member;
-use crate::{State, certificates, check, stop_hazard, transfer};
+use crate::{State, check, stop_hazard, transfer};
 
 pub async fn carry_out(member: &Member, call: Call) -> Result<Value> {
     tracing::info!("administrative call: {}", serde_json::json!(call));
@@ -65,6 +66,7 @@ async fn answer(member: &Member, call: Call) -> Result<Value> {
             member.replicator()?.synchronize().await.map_err(failed("catch up with the group"))?;
         }
         Call::ReloadCertificates => certificates::reload(member)?,
+        Call::FinalizeUpgrade => return Ok(serde_json::json!(upgrade::finalize(member).await?)),
         Call::Check => return Ok(serde_json::json!(check::check_group(member).await?)),
     }
     Ok(Value::Null)

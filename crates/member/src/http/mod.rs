@@ -1,8 +1,10 @@
 //! The member's HTTP address. Anyone who can reach it may look; only the machine itself, with the
 //! token, may give orders.
 
+pub mod admin;
 mod calls;
 mod connections;
+mod history;
 mod metrics;
 mod page;
 
@@ -24,6 +26,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Mutex;
 
 use self::connections::{Connection, Connections};
+use self::history::History;
 use crate::State;
 use crate::member::Member;
 
@@ -35,7 +38,7 @@ const REQUEST_WAIT_MAX: Duration = Duration::from_secs(5);
 const REQUEST_BYTES_MAX: usize = 16 << 10;
 
 /// `/group` visits every member, so callers without a credential must not set its pace.
-const GROUP_AGE_MAX: Duration = Duration::from_millis(200);
+const GROUP_INTERVAL_MIN: Duration = Duration::from_millis(200);
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const JSON: &str = "application/json";
@@ -46,6 +49,7 @@ struct Site {
     member: Arc<Member>,
     token: Option<String>,
     group: Mutex<Option<(Instant, Bytes)>>,
+    history: History,
 }
 
 pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
@@ -56,7 +60,10 @@ pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
 }
 
 pub async fn serve(member: Arc<Member>, listener: TcpListener, token: Option<String>) {
-    let site = Arc::new(Site { member, token, group: Mutex::default() });
+    let site =
+        Arc::new(Site { member, token, group: Mutex::default(), history: History::default() });
+    let keeper = site.clone();
+    tokio::spawn(async move { keeper.history.keep(&keeper.member).await });
     let mut connections = Connections::new();
     loop {
         let Ok((socket, from)) = listener.accept().await else {
@@ -64,11 +71,14 @@ pub async fn serve(member: Arc<Member>, listener: TcpListener, token: Option<Str
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
+        // Only this machine can connect from one of its own addresses.
+        let is_local = from.ip().to_canonical().is_loopback()
+            || socket.local_addr().is_ok_and(|own| own.ip() == from.ip());
         let site = site.clone();
         let (connection, evicted) = connections.add();
         tokio::spawn(async move {
             let answer = |request| async {
-                Ok::<_, Infallible>(site.answer(request, from, &connection).await)
+                Ok::<_, Infallible>(site.answer(request, is_local, &connection).await)
             };
             let served = http1::Builder::new()
                 .timer(TokioTimer::new())
@@ -91,7 +101,7 @@ impl Site {
     async fn answer(
         &self,
         request: Request<Incoming>,
-        from: SocketAddr,
+        is_local: bool,
         connection: &Connection,
     ) -> Response {
         let member = &self.member;
@@ -103,10 +113,11 @@ impl Site {
             }
             ("GET", "/status") => respond(StatusCode::OK, JSON, member.status_json()),
             ("GET", "/group") => respond(StatusCode::OK, JSON, self.group().await),
+            ("GET", "/history") => respond(StatusCode::OK, JSON, self.history.to_json()),
             ("GET", "/metrics") => {
                 respond(StatusCode::OK, metrics::CONTENT_TYPE, metrics::render(&member.status()))
             }
-            ("POST", "/admin") => self.admin(request, from, connection).await,
+            ("POST", "/admin") => self.admin(request, is_local, connection).await,
             ("GET", path) if let Some((content_type, body)) = page::file(path) => {
                 respond(StatusCode::OK, content_type, body)
             }
@@ -120,25 +131,29 @@ impl Site {
         respond(code, TEXT, format!("{state}\n"))
     }
 
+    /// Every member's status, from a visit that began after this call did. Callers who wait together share one.
     async fn group(&self) -> Bytes {
+        let asked = Instant::now();
         let mut last = self.group.lock().await;
-        if let Some((when, json)) = &*last
-            && when.elapsed() < GROUP_AGE_MAX
-        {
-            return json.clone();
+        if let Some((began, json)) = &*last {
+            if *began > asked {
+                return json.clone();
+            }
+            tokio::time::sleep(GROUP_INTERVAL_MIN.saturating_sub(began.elapsed())).await;
         }
+        let began = Instant::now();
         let json = serde_json::to_vec(&self.member.group().await).expect("a status is plain data");
-        last.insert((Instant::now(), json.into())).1.clone()
+        last.insert((began, json.into())).1.clone()
     }
 
     async fn admin(
         &self,
         request: Request<Incoming>,
-        from: SocketAddr,
+        is_local: bool,
         connection: &Connection,
     ) -> Response {
         // From anywhere else, the token would have crossed the network in the clear.
-        if !from.ip().to_canonical().is_loopback() {
+        if !is_local {
             let refusal = "administrative calls must come from the member's own machine\n";
             return respond(StatusCode::FORBIDDEN, TEXT, refusal);
         }

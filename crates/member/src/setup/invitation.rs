@@ -7,8 +7,10 @@ use interlock_writeset::MemberId;
 use serde::{Deserialize, Serialize};
 
 use super::keys::{self, AUTHORITY_CERTIFICATE, AUTHORITY_KEY, CERTIFICATE_DAYS, Keys, Signer};
+use crate::Config;
 use crate::error::{Error, Result, failed};
-use crate::{Config, admin, secret};
+use crate::http::admin;
+use crate::storage::secret;
 
 /// It lets its holder be this one member, and no other.
 #[derive(Serialize, Deserialize)]
@@ -28,7 +30,12 @@ impl Invitation {
     pub(super) fn to_found(database: &str, address: &str) -> Result<Self> {
         let group = GroupId(rand::random());
         let authority = Authority::new(group).map_err(failed("make an authority"))?;
-        let signer = Signer { authority, group: group.to_string(), days: CERTIFICATE_DAYS };
+        let signer = Signer {
+            authority,
+            group: group.to_string(),
+            days: CERTIFICATE_DAYS,
+            aliases: Vec::new(),
+        };
         Ok(Self {
             database: database.to_owned(),
             address: address.to_owned(),

@@ -9,7 +9,8 @@ use interlock_writeset::codec;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use super::blockers::{Blockers, Precedence, Standoff};
+use super::BatchRecord;
+use super::blockers::{Blockers, LockWait, Precedence};
 use super::schedule::Batch;
 use crate::Failure;
 use crate::postgres::{Connection, Event, SqlError};
@@ -90,20 +91,22 @@ impl Applier {
         }
         let (early, late) = (borrow(&batch.early), borrow(&batch.late));
         let Batch { after, upto, digest, .. } = *batch;
-        let message = interlock_link::Batch { after, upto, digest, early, late };
-        let size: usize = batch.early.iter().chain(&batch.late).map(|it| it.len() + 4).sum();
-        let mut encoded = Vec::with_capacity(size + 32);
+        let record = &BatchRecord::encode(batch.record.as_ref());
+        let positions = batch.positions.clone();
+        let message = interlock_link::Batch { after, upto, digest, early, late, record, positions };
+        let size: usize = batch.early.iter().chain(&batch.late).map(|it| it.len() + 12).sum();
+        let mut encoded = Vec::with_capacity(size + record.len() + 40);
         codec::encode_into(&message, &mut encoded);
         self.connection.execute(&encoded).await?;
         drop(encoded);
 
         let mut failed = None;
-        let mut standoff = Standoff::default();
+        let mut lock_wait = LockWait::default();
         let mut pause = BLOCKER_POLL;
         loop {
             let Ok(event) = tokio::time::timeout(pause, self.connection.next()).await else {
                 let pid = self.connection.pid();
-                self.blockers.clear_way(pid, Precedence::Commit, &mut standoff).await?;
+                self.blockers.clear_way(pid, Precedence::Commit, &mut lock_wait).await?;
                 if self.blockers.is_in_vain(batch) {
                     let _ = kill(Pid::from_raw(self.connection.pid()), Signal::SIGINT);
                 }

@@ -7,16 +7,16 @@ use std::time::Duration;
 use interlock_writeset::{Claim, FenceId, JobId, Position, Verdict, WriteSet, codec};
 use tokio::sync::oneshot;
 
-use super::spool::{SpoolReader, escalated_tables};
+use super::spool::SpoolReader;
 use super::upload::Upload;
 use super::vacuum::reclaim;
 use super::{Job, JobCommand, JobError, Prepare, Sender};
 use crate::command::{Command, Reply};
 use crate::history::{self, Listings, REVALIDATIONS_MAX};
 use crate::locks::WorkerEdge;
+use crate::locks::screening::Backoff;
+use crate::locks::slow_commits::SlowCommit;
 use crate::resubmission::{FENCE_WAIT_MAX, fall_of};
-use crate::screening::Backoff;
-use crate::slow_commits::SlowCommit;
 use crate::state::{Shared, next_ticket};
 use crate::{CommitError, Fence, Writes};
 
@@ -48,12 +48,6 @@ pub async fn run(
     let spool = set.job.as_mut().and_then(|spec| spec.spool.take());
     let spool = spool.map(|contents| SpoolReader::open(&shared.config.spool_dir, contents));
     let spool = spool.transpose().map_err(|error| JobError::unreadable(&error))?;
-    // No grant waits for a row of a table that is reserved as a whole. A second run locks all its rows.
-    if matches!(writes, Writes::Skipped { of_old_rows: true })
-        && spool.as_ref().is_some_and(|it| !escalated_tables(&it.contents.claims).is_empty())
-    {
-        return Ok(Verdict::NeedsLocks);
-    }
     let (snapshot, began_at) = (set.snapshot, history::oldest_position(&set));
     let _pin = shared.archive.pin(began_at);
     let running = set.job.as_ref().and_then(|spec| spec.running);
@@ -232,18 +226,6 @@ impl<'a> Open<'a> {
             Some(spool) => Some(Upload::plan(shared, sender, user, spool, snapshot).await?),
             None => None,
         };
-        // No grant waits for a listed row, so what the job has read under one is safe only if no other writer is left.
-        if let Some(upload) = &upload {
-            match writes {
-                Writes::Skipped { .. } if !upload.keeps_all_out().await => {
-                    return Ok(Err(Verdict::NeedsLocks));
-                }
-                Writes::PartlyLocked { read_at: Some(_) } if !upload.keeps_all_out().await => {
-                    return Err(JobError::table_in_use().into());
-                }
-                _ => {}
-            }
-        }
         let (waiter, quorum) = (next_ticket(), quorum(shared));
         let prepare = Prepare {
             write_set: &codec::encode(set),

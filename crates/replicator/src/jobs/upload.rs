@@ -16,7 +16,7 @@ use super::{Boundary, JobCommand, JobError, Sender};
 use crate::ClosedTables;
 use crate::command::Reply;
 use crate::history::{Evidence, Listings};
-use crate::slow_commits::SlowCommit;
+use crate::locks::slow_commits::SlowCommit;
 use crate::state::{Shared, next_ticket};
 
 const FRAGMENT_BYTES: u64 = 256 << 10;
@@ -55,14 +55,6 @@ impl<'a> Upload<'a> {
         let (exact, under_way) = (exact.await?, VecDeque::new());
         let locks = ClosedTables::close(shared, &escalated, Some(user)).await;
         Ok(Self { shared, job, spool, snapshot, escalated, locks, exact, under_way })
-    }
-
-    /// Waits until nobody is left who could lock a row that the job only lists. Returns false if somebody stays.
-    pub async fn keeps_all_out(&self) -> bool {
-        match &self.locks {
-            Some(tables) => tables.become_vacant().await,
-            None => self.escalated.is_empty(),
-        }
     }
 
     pub fn bulk(&self) -> Bulk {

@@ -193,7 +193,8 @@ impl Client {
                 self.last_request += 1;
                 let (owner, number, scope) =
                     (self.owner(), self.last_request, LockScope::Transaction);
-                let request = LockRequest { owner, number, scope, policy, locks: locks.clone() };
+                let request =
+                    LockRequest { scope, policy, ..LockRequest::new(owner, number, locks.clone()) };
                 at.proxy.acquire(request, Some((self.index, number)));
                 self.state = State::Asking(locks);
             }

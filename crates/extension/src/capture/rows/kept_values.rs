@@ -11,8 +11,8 @@ use super::duplicates::{Command, command};
 use crate::data::table::{Index, OpenIndexes, Table, Tuple, Version, place_of};
 use crate::pg::backend::{Local, Scratch};
 use crate::pg::compat;
+use crate::pg::constraint::Constraint;
 use crate::pg::sys::unguarded::datumIsEqual;
-use crate::schema::replay::validation::Constraint;
 
 /// The last update of a version that the transaction had written itself.
 struct Update {

@@ -21,8 +21,6 @@ const TABLE_CLAIMS_MAX: usize = 8 << 10;
 
 #[derive(Default)]
 struct Positions {
-    /// That of the first statement's snapshot.
-    first: Option<Position>,
     tables: IndexMap<Key, Use, FxBuildHasher>,
     /// Those that are among the write set's late claims, in the same order.
     claimed: IndexSet<Claim, FxBuildHasher>,
@@ -63,19 +61,11 @@ pub fn before_statement() {
     // SAFETY: they only look at the transaction's state and at the stack of snapshots.
     let has_snapshot = || unsafe { pg_sys::IsTransactionState() && pg_sys::ActiveSnapshotSet() };
     if isolation::is_read_committed() && has_snapshot() {
-        first_position();
+        position::of_first_statement();
         if isolation::first_writer_wins() {
             start::position();
         }
     }
-}
-
-/// The position of the first statement, for all claims that have no better one.
-pub fn first_position() -> Position {
-    with(|it| it.first).unwrap_or_else(|| {
-        let first = position::of_statement();
-        with(|it| *it.first.insert(first))
-    })
 }
 
 /// Whether an operation in this table is to work out its own claims.
@@ -89,7 +79,7 @@ pub fn before_operation(table: &Table, visible: Position, may_lock_old_version: 
     if !isolation::is_read_committed() {
         return;
     }
-    first_position();
+    position::of_first_statement();
     if with(|it| !it.tables.contains_key(&table.key)) {
         let used = Use {
             first: position::of_statement(),
@@ -108,14 +98,9 @@ pub fn before_operation(table: &Table, visible: Position, may_lock_old_version: 
         }
     });
     if may_lock_old_version && with(|it| it.snapshot.is_none()) {
-        // SAFETY: a query is running. A snapshot that is not marked as a copy is copied to be
-        // registered, and `release_snapshot` or an abort lets go of it.
-        let kept = unsafe {
-            // A cursor that has yet to lock its rows may have an older snapshot than this query.
-            let (xmin, newer) = ((*pg_sys::MyProc).xmin, *pg_sys::GetOldestSnapshot());
-            let mut oldest = pg_sys::SnapshotData { xmin, copied: false, ..newer };
-            pg_sys::RegisterSnapshotOnOwner(&mut oldest, pg_sys::TopTransactionResourceOwner)
-        };
+        // A cursor that has yet to lock its rows may have an older snapshot than this query.
+        // SAFETY: a query is running, and `release_snapshot` or an abort lets go of the result.
+        let kept = unsafe { crate::pg::compat::hold_horizon() };
         with(|it| it.snapshot = Some(kept));
     }
 }
@@ -168,6 +153,7 @@ pub fn has_room_for_recent() -> bool {
 }
 
 /// Like [`claim`], for a row that [`is_recent`], or that a deferred trigger has locked at any level.
+/// Also for a value whose check was put off.
 pub fn claim_recent(table: &Table, since: Position, claims: &[Claim]) {
     with(|it| {
         for &claim in claims {
@@ -179,7 +165,7 @@ pub fn claim_recent(table: &Table, since: Position, claims: &[Claim]) {
 }
 
 /// Drops the claims after the first `kept` that [`claim_recent`] has made. They are those of a
-/// lock on a row.
+/// lock on a row, or of a value whose check was put off.
 pub fn drop_recent(claims: &mut Vec<Claim>, kept: usize) {
     POSITIONS.with(|positions| {
         if let Some(it) = positions.as_ref().filter(|it| !it.recent.is_empty()) {
@@ -237,8 +223,7 @@ pub fn after_rider(was_first: bool) {
     }
     if was_first {
         super::make_claims_late(position::of_transaction());
-        let first = position::of_statement();
-        with(|it| it.first = Some(first));
+        position::OF_FIRST_STATEMENT.set(Some(position::of_statement()));
     }
     with(|it| (it.claimed.clear(), it.written.clear()));
     start::end();
@@ -271,4 +256,5 @@ pub fn release_snapshot() {
 
 pub fn end() {
     POSITIONS.set(None);
+    position::OF_FIRST_STATEMENT.set(None);
 }

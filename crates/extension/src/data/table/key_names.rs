@@ -19,7 +19,7 @@ use crate::pg::tree::{c_text, word};
 pub struct KeyNames {
     pub relation: Oid,
     /// The users' functions that compute them.
-    functions: Vec<Oid>,
+    pub functions: Vec<Oid>,
     /// If they enforce a constraint, the types in them that may hold names, now or with another field.
     types: Vec<Rc<Type>>,
 }

@@ -4,9 +4,10 @@
 //! one architecture. What holds an OID assigned after the group was founded cannot: it travels by
 //! name, and whatever contains it is taken apart.
 
+pub mod common_oids;
 mod containers;
 pub mod dropped;
-mod names;
+pub mod names;
 pub mod oid_watch;
 mod oids;
 mod portable;

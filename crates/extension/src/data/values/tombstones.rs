@@ -2,25 +2,22 @@
 //!
 //! Such a reference is a number that each member chose for itself, and has no name left to travel by.
 //! So each member notes, under its own number, an *epitaph*: a hash of the object's last name and
-//! signature, and of the nonce of the change that dropped it. Objects that share one, or have none, are `rows/lookalikes.rs`'s affair.
+//! signature, and of the nonce of the change that dropped it. Objects that share one, or have none, are `write_set/lookalikes.rs`'s affair.
 
 use interlock_changes::keys;
 use interlock_changes::schema::Name;
 use interlock_writeset::Key;
-use pgrx::pg_sys::{self, Datum, Oid};
+use pgrx::pg_sys::{self, Oid};
 
-use super::Type;
 use super::names::Kind;
 use crate::pg::catalog;
-use crate::pg::settings::is_applier;
 use crate::pg::tree::word;
-use crate::schema::replay::type_oids;
 
 /// An object that is about to be dropped.
 pub struct Dying {
-    catalog: Oid,
-    object: Oid,
-    name: Key,
+    pub catalog: Oid,
+    pub object: Oid,
+    pub name: Key,
 }
 
 impl Dying {
@@ -50,7 +47,7 @@ fn name_of(catalog: Oid, object: Oid) -> Option<Name> {
 }
 
 /// The types that tell a function or an operator, which exists, from others of its name.
-fn arguments_of(catalog: Oid, object: Oid) -> Vec<Oid> {
+pub fn arguments_of(catalog: Oid, object: Oid) -> Vec<Oid> {
     let (mut types, mut count, mut sides) = (catalog::null(), 0, [Oid::INVALID; 2]);
     // SAFETY: catalog look-ups. The first allocates `count` types.
     unsafe {
@@ -64,43 +61,6 @@ fn arguments_of(catalog: Oid, object: Oid) -> Vec<Oid> {
             Vec::new()
         }
     }
-}
-
-/// Notes the objects that a change has dropped, at its origin and in each replay.
-pub fn record(dropped: &[Dying], nonce: u64) {
-    let are_all_noted = !dropped.is_empty() && may_hold_references();
-    // A replay must not give such a number out again.
-    let is_retired = |it: &Dying| {
-        is_applier() && it.catalog == pg_sys::TypeRelationId && type_oids::is_common(it.object)
-    };
-    let dropped: Vec<_> = dropped.iter().filter(|it| are_all_noted || is_retired(it)).collect();
-    if dropped.is_empty() {
-        return;
-    }
-    let table = catalog::open_named(&named("dropped"), pg_sys::RowExclusiveLock);
-    for Dying { catalog, object, name } in dropped {
-        let epitaph = keys::within(*name, &nonce.to_le_bytes()).bits().cast_signed();
-        let mut values: [Datum; 3] = [(*catalog).into(), (*object).into(), epitaph.into()];
-        // SAFETY: these are the table's columns, and its index is a plain one.
-        unsafe {
-            let row =
-                pg_sys::heap_form_tuple(table.rd_att, values.as_mut_ptr(), [false; 3].as_mut_ptr());
-            pg_sys::CatalogTupleInsert(table.as_ptr(), row);
-        }
-        crate::capture::transaction::guard::note_own_insert(table.oid());
-    }
-}
-
-/// True on every member if any row refers to an object. Most databases can hold none, and so keep
-/// notes only of types. A user's type that can is made of a built-in one that can.
-fn may_hold_references() -> bool {
-    let sql = c"
-        SELECT part FROM (
-            SELECT atttypid FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
-            UNION SELECT typbasetype FROM pg_type WHERE oid >= 16384
-            UNION SELECT rngsubtype FROM pg_range) _(part)
-        JOIN pg_type ON oid = part WHERE part < 16384 AND typtype <> 'p'";
-    catalog::query_oids(sql, &[]).into_iter().any(|it| Type::of(it).names_objects())
 }
 
 /// The epitaph of a dropped object. The table is only added to, so the last of a number is its newest.
@@ -126,6 +86,7 @@ pub fn epitaph(catalog: Oid, object: Oid) -> Option<u64> {
     newest
 }
 
-fn named(relation: &str) -> Name {
+/// The name of a relation in our schema.
+pub fn named(relation: &str) -> Name {
     Name { schema: "interlock".into(), relation: relation.into() }
 }

@@ -26,7 +26,8 @@ use crate::schema::record::targets::Targets;
 const BRIEF_HOLD: Duration = Duration::from_millis(25);
 
 /// Any of these lets a role run `LOCK TABLE` in a mode that stops writers.
-const LOCK_RIGHTS: AclMode = pg_sys::ACL_UPDATE | pg_sys::ACL_DELETE | pg_sys::ACL_TRUNCATE;
+const LOCK_RIGHTS: AclMode =
+    (pg_sys::ACL_UPDATE | pg_sys::ACL_DELETE | pg_sys::ACL_TRUNCATE) as AclMode | compat::MAINTAIN;
 
 /// A key behind this transaction's fence.
 struct Fenced {
@@ -37,6 +38,9 @@ struct Fenced {
 
 static FENCED: Local<Option<FxHashMap<Key, Fenced>>> = Local::new(None);
 static OUTLASTS_COMMITS: Local<bool> = Local::new(false);
+
+/// The subtransaction that is being rolled back, or 0 if the transaction is ending.
+static ENDING: Local<Option<SubTransactionId>> = Local::new(None);
 
 fn fenced<R>(use_it: impl FnOnce(&mut FxHashMap<Key, Fenced>) -> R) -> R {
     FENCED.with(|fenced| use_it(fenced.get_or_insert_default()))
@@ -97,9 +101,12 @@ fn queue(tables: &[Class], may_wait: bool) -> bool {
 /// Queues for a `LOCK TABLE` in a mode that lets writers pass. `SHARE UPDATE EXCLUSIVE` keeps out its
 /// like and all stronger locks. Migration tools hold it while they work through another connection.
 pub fn queue_without_fence(targets: &[Oid], mode: u32, may_wait: bool) {
+    let of_writers = LOCK_RIGHTS | pg_sys::ACL_INSERT as AclMode;
+    let of_stronger_modes = if compat::LOCK_RIGHTS_COVER_WEAKER_MODES { of_writers } else { 0 };
     let rights = match mode {
-        pg_sys::AccessShareLock => pg_sys::ACL_SELECT,
-        pg_sys::RowExclusiveLock => LOCK_RIGHTS | pg_sys::ACL_INSERT,
+        pg_sys::AccessShareLock => pg_sys::ACL_SELECT as AclMode | of_stronger_modes,
+        pg_sys::RowShareLock => LOCK_RIGHTS | of_stronger_modes,
+        pg_sys::RowExclusiveLock => of_writers,
         _ => LOCK_RIGHTS,
     };
     let tables = lockable(targets.iter().copied(), rights);
@@ -156,6 +163,11 @@ fn lower(is_released: impl Fn(&Fenced) -> bool) {
     }
 }
 
+/// Whether the user may lock this table against writers.
+pub fn may_lock(table: Oid) -> bool {
+    !lockable([table], LOCK_RIGHTS).is_empty()
+}
+
 /// Those of `tables` whose locks count on every member, and that the user owns or has one of `rights` on. Locking
 /// a table also locks its children, so rights on one of `tables` count for its children too.
 fn lockable(tables: impl IntoIterator<Item = Oid>, rights: AclMode) -> Vec<Class> {
@@ -178,7 +190,7 @@ fn lockable(tables: impl IntoIterator<Item = Oid>, rights: AclMode) -> Vec<Class
 /// The rights by which this statement can come to lock a table that its user does not own.
 fn rights_for(tree: Tree, targets: &Targets) -> AclMode {
     if tree.tag() == pg_sys::NodeTag::T_CreateTrigStmt {
-        return LOCK_RIGHTS | pg_sys::ACL_TRIGGER;
+        return LOCK_RIGHTS | pg_sys::ACL_TRIGGER as AclMode;
     }
     // SAFETY: a `CreateStmt` always has a name. Any error is one that the statement would raise.
     let may_define = unsafe {
@@ -187,16 +199,14 @@ fn rights_for(tree: Tree, targets: &Targets) -> AclMode {
         match tree.get::<pg_sys::CreateStmt>() {
             Some(create) => {
                 let schema = pg_sys::RangeVarGetCreationNamespace(create.relation);
-                !pg_sys::isTempNamespace(schema)
-                    && pg_sys::pg_namespace_aclcheck(schema, user, pg_sys::ACL_CREATE)
-                        == pg_sys::AclResult::ACLCHECK_OK
+                !pg_sys::isTempNamespace(schema) && compat::may_create_in(schema)
             }
             None if targets.relations.is_empty() => false,
             None => targets.relations.iter().all(|&it| Class::of(it).is_some_and(is_own)),
         }
     };
     // A foreign key locks the table that it refers to.
-    if may_define { LOCK_RIGHTS | pg_sys::ACL_REFERENCES } else { LOCK_RIGHTS }
+    if may_define { LOCK_RIGHTS | pg_sys::ACL_REFERENCES as AclMode } else { LOCK_RIGHTS }
 }
 
 /// The locks that a statement is expected to take, which every member holds until this is dropped. What the
@@ -248,6 +258,13 @@ pub fn try_to_clear_the_way_to(targets: &[Oid], mode: u32) -> bool {
         raise(&tables, true);
     }
     is_clear
+}
+
+/// Like [`try_to_clear_the_way_to`], but tries until the writers have gone, and leaves readers who stay in.
+pub fn clear_the_way_of_writers(targets: &[Oid], mode: u32) {
+    let tables = catalog::lockable(targets.iter().copied());
+    tables::guess_past_readers(&locks_on(&tables, mode));
+    raise(&tables, true);
 }
 
 /// Has every member hold the locks that a statement will probably take, and then fences those tables.
@@ -356,10 +373,14 @@ fn pause() {
     pgrx::check_for_interrupts!();
 }
 
-/// Lowers the fence where the locks have just gone with a savepoint. Ids grow, so those from
-/// `savepoint` on belong to it or to savepoints within it.
 pub fn on_savepoint_rollback(savepoint: SubTransactionId) {
-    if FENCED.with(|fenced| fenced.is_some()) {
+    ENDING.set(fenced(|fenced| !fenced.is_empty()).then_some(savepoint));
+}
+
+/// Lowers the fence where PostgreSQL's locks have just gone with a savepoint or the transaction. Ids
+/// grow, so those from a savepoint's on belong to it or to savepoints within it.
+pub fn after_locks_released() {
+    if let Some(savepoint) = ENDING.with(Option::take) {
         lower(|fenced| fenced.savepoint >= savepoint);
     }
 }
@@ -380,7 +401,7 @@ pub fn across_commits(run: impl FnOnce()) {
 }
 
 pub fn on_transaction_end() {
-    if !OUTLASTS_COMMITS.get() && FENCED.with(Option::take).is_some_and(|it| !it.is_empty()) {
-        link::hang_up();
+    if !OUTLASTS_COMMITS.get() {
+        on_savepoint_rollback(0);
     }
 }

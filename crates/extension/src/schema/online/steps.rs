@@ -1,6 +1,7 @@
 //! One logged step in the life of an index: how it is submitted, and what every member does for it.
 
 use std::panic::AssertUnwindSafe;
+use std::time::Duration;
 
 use interlock_changes::footprint::{Footprint, Subject};
 use interlock_changes::schema::{IndexStep, Name, Schema};
@@ -10,25 +11,25 @@ use interlock_writeset::{Claim, Position, Verdict, WriteSet};
 use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
-use super::Stage;
-use crate::apply::relation_tag;
 use crate::capture::transaction;
 use crate::data::table::Table;
-use crate::data::values::tombstones::{self, Dying};
+use crate::data::table::stage::{self, Stage};
+use crate::data::values::tombstones::Dying;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
+use crate::pg::lock_queue::relation_tag;
 use crate::pg::subtransaction::Subtransaction;
 use crate::pg::{compat, link};
 use crate::schema::claims::{self, fences, rekeying};
+use crate::schema::dropped;
 use crate::schema::online::{index, worker};
 use crate::schema::replay::resend;
-use crate::session;
 
 /// A step loses only to other schema changes. It is submitted this often before the client is told.
 const TRIES_MAX: usize = 100;
 
 /// How long readers and writers may queue behind one try at a lock.
-const QUEUE_TIME_MAX: &str = "50ms";
+const QUEUE_TIME_MAX: Duration = Duration::from_millis(50);
 
 const FORCED_TRIES_MAX: usize = 5;
 
@@ -52,7 +53,7 @@ pub fn submit(index: Oid, step: IndexStep, check: impl Fn()) {
         let set = WriteSet { snapshot: seen, late_claims, fence, job, ..WriteSet::default() };
         if commit(Schema::Index { index: name, step, nonce: crate::pg::backend::random() }, set) {
             // From now on the gateway must not run the client's statement again.
-            return session::tell_gateway(&Report::IndexLogged);
+            return link::tell_gateway(&Report::IndexLogged);
         }
     }
     interfered()
@@ -120,7 +121,7 @@ fn claims_of(
         Enforce => Some(keys::unchecked(table_key)),
         Restart => Some(table_key),
         // A write set in flight may hold its name, as a `regclass` value.
-        Drop => Some(keys::CATALOG),
+        Drop => Some(Subject::from(index.name()).key_of_name()),
         Disable if shapes_reference_keys(index.0.oid, table.0.oid) => Some(table_key),
         _ => None,
     };
@@ -133,7 +134,7 @@ fn claims_of(
 
 fn changes_unique_columns(index: Oid, step: IndexStep) -> bool {
     matches!(step, IndexStep::Restart | IndexStep::Disable)
-        && index::flags(index).is_some_and(|it| it.indisunique)
+        && stage::flags(index).is_some_and(|it| it.indisunique)
 }
 
 /// Without a primary key, a row's reference key is made of the columns of all unique indexes.
@@ -166,16 +167,15 @@ pub fn apply(name: &Name, step: IndexStep, nonce: u64, attempt: Attempt) {
             index::edit(index, |it| (it.indisready, it.indislive) = (false, false));
         }
         IndexStep::Drop => {
-            tombstones::record(Dying::of(pg_sys::RelationRelationId, index).as_slice(), nonce);
+            dropped::record(Dying::of(pg_sys::RelationRelationId, index).as_slice(), nonce);
             delete(index);
         }
     }
 }
 
-/// Fences a table and locks it, for a statement that must not keep others queued. Whoever holds it
+/// Locks a table that the deputy holds, for a statement that must not keep others queued. Whoever holds it
 /// for longer than a moment is rolled back. Returns false if even that did not free it.
 pub fn lock_by_force(table: Oid, mode: u32) -> bool {
-    fences::behind_lock([table]);
     (0..FORCED_TRIES_MAX).any(|_| {
         let (before, seen_at) = (compat::lock_holders(table, mode), crate::pg::backend::now());
         if lock_briefly(table, mode) {
@@ -193,11 +193,16 @@ pub fn lock_briefly(table: Oid, mode: u32) -> bool {
     PgTryBuilder::new(AssertUnwindSafe(|| {
         let subtransaction = Subtransaction::begin();
         let lock = || drop(catalog::open(table, mode));
-        catalog::with_settings(&[("lock_timeout", QUEUE_TIME_MAX)], lock);
+        catalog::with_settings(&[("lock_timeout", &QUEUE_TIME_MAX.as_millis().to_string())], lock);
         subtransaction.keep();
         true
     }))
     .catch_when(PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE, |_| false)
+    // A holder waits for the deputy's lock, which PostgreSQL takes for ours. The deputy will let it pass.
+    .catch_when(PgSqlErrorCode::ERRCODE_T_R_DEADLOCK_DETECTED, |_| {
+        std::thread::sleep(QUEUE_TIME_MAX);
+        false
+    })
     .execute()
 }
 

@@ -1,9 +1,8 @@
 //! Statements that replace what a table holds. Their triggers and queries run once, here; the
 //! other members get the outcome.
 
+use interlock_changes::Change;
 use interlock_changes::schema::{Name, Schema, Statement};
-use interlock_changes::{Change, keys};
-use interlock_writeset::Claim;
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, Oid};
 
@@ -12,29 +11,26 @@ use super::targets::{self, Targets};
 use super::text::{describe, source_text};
 use super::{push, refusals, temporary};
 use crate::capture::{rows, transaction};
-use crate::data::table::LockKeys;
-use crate::hooks::Utility;
 use crate::locks::tables::{self, Purpose, TableLock};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::error::refuse;
 use crate::pg::tree::Tree;
+use crate::pg::utility::Utility;
 use crate::pg::{compat, isolation};
 use crate::schema::claims::footprint::{self, Mark, Trace};
-use crate::schema::claims::{self, discards, fences, table_locks};
+use crate::schema::claims::{self, discards, fences, table_locks, weak_locks};
 use crate::schema::online::index;
 use crate::schema::record;
 use crate::schema::replay::resend;
 use crate::sequences;
+use crate::write_set::{self, encoder};
 
 /// A statement is filling a relation, and will be logged only when it has.
 static FILLING: Local<bool> = Local::new(false);
 
 /// The tables that `LOCK TABLE` has closed to readers since the transaction's last schema change.
 static LOCKED: Local<Vec<Name>> = Local::new(Vec::new());
-
-/// The modes below `SHARE` that the transaction's `LOCK TABLE` and `ANALYZE` have used, a bit for each.
-static WEAK_MODES: Local<u32> = Local::new(0);
 
 pub fn is_filling() -> bool {
     FILLING.get()
@@ -46,9 +42,13 @@ pub fn lock(utility: &Utility) {
     let lock = tree.get::<pg_sys::LockStmt>().expect("it is a LOCK TABLE");
     let (mode, may_wait) = (lock.mode as u32, !lock.nowait);
     if mode < pg_sys::ShareLock {
-        note_weak_lock(mode);
         if is_dump(mode) {
-            return utility.run();
+            utility.run();
+            // It may have written before it became read-only.
+            if transaction::has_changes() {
+                weak_locks::note(&locked_by(tree, mode), mode);
+            }
+            return;
         }
         // It waits in PostgreSQL where it can, since tools such as `pg_repack` look for it in `pg_locks`.
         let waits_here = may_wait && mode < pg_sys::ShareUpdateExclusiveLock;
@@ -59,7 +59,7 @@ pub fn lock(utility: &Utility) {
         if !waits_here {
             utility.run();
         }
-        return table_locks::note_weakly_locked(&locked_by(tree, mode), mode);
+        return weak_locks::note(&locked_by(tree, mode), mode);
     }
     let _foothold = fences::clear_the_way(tree, &Targets::of(tree));
     utility.run();
@@ -97,38 +97,6 @@ fn locked_by(tree: Tree, mode: u32) -> Vec<Class> {
     tables
 }
 
-pub fn note_weak_lock(mode: u32) {
-    WEAK_MODES.with(|modes| *modes |= 1 << mode);
-}
-
-/// Claims the locks that let writers pass, unless the transaction only reads, as `pg_dump` does.
-pub fn before_commit() {
-    let modes = WEAK_MODES.get();
-    if modes != 0 && transaction::has_changes() {
-        (1..pg_sys::ShareLock).filter(|mode| modes & (1 << mode) != 0).for_each(claim_locks);
-    }
-}
-
-pub fn on_transaction_end() {
-    WEAK_MODES.set(0);
-    forget_locks();
-}
-
-/// Claims every relation that is locked in a weak `mode`, whether or not it holds rows. The claims are
-/// checked from the snapshot with which the holder goes on to read.
-fn claim_locks(mode: u32) {
-    let locked = catalog::locked_at_least(mode).into_iter();
-    for class in catalog::lockable(locked.filter(|&it| catalog::holds_lock(it, mode))) {
-        let name = class.name();
-        let claim = |it| table_locks::claim_weak(class.0.oid, mode, it, &name.relation);
-        claim(Claim::shared(LockKeys::named(&name).shared_by(mode)));
-        // The only weak mode that conflicts with itself.
-        if mode == pg_sys::ShareUpdateExclusiveLock {
-            claim(Claim::exclusive(keys::maintenance(name.key())));
-        }
-    }
-}
-
 /// Has the replay take the locks of `LOCK TABLE` before the schema change that is pushed next.
 /// Otherwise it could go from a weaker lock to a stronger one where its author did not, and
 /// deadlock with a reader that goes on to write. A transaction without a schema change sends none.
@@ -150,7 +118,7 @@ pub fn apply_lock(name: &Name) {
 
 fn run_watched(utility: &Utility) -> Effects {
     record::refuse_if_nested(Tree(utility.node()));
-    transaction::excused(|| watch(|| utility.run()))
+    write_set::excused(|| watch(|| utility.run()))
 }
 
 pub fn truncate(utility: &Utility) {
@@ -180,15 +148,25 @@ pub fn truncate(utility: &Utility) {
     }
     push_truncations(&tables);
     // Rows that a trigger put back can have been cut already, ahead of the truncation.
-    tables.iter().for_each(|table| rows::capture_all(table.0.oid));
+    tables.iter().for_each(|table| encoder::capture_all(table.0.oid));
     sequences::private::note_changed(&locked);
     claims::claim_locked(&[]);
     discards::check_in_place(&tables);
 }
 
+/// Has the appliers empty these tables, make the changes `between`, and put our rows back.
+pub fn push_reload(tables: &[Class], between: impl IntoIterator<Item = Schema>) {
+    let mark = |is_on| tables.first().inspect(|_| transaction::push(&Change::Reloading(is_on)));
+    mark(true);
+    push_truncations(tables);
+    between.into_iter().for_each(push);
+    tables.iter().for_each(|table| encoder::capture_all(table.0.oid));
+    mark(false);
+}
+
 /// Appliers check no rights. So these must be tables that PostgreSQL has let the user lock, and not
 /// merely what a name led to at some moment.
-pub fn push_truncations(tables: &[Class]) {
+fn push_truncations(tables: &[Class]) {
     let is_locked = |table: &Class| {
         (pg_sys::ShareLock..=pg_sys::AccessExclusiveLock)
             .any(|it| catalog::holds_lock(table.0.oid, it))
@@ -201,14 +179,16 @@ pub fn push_truncations(tables: &[Class]) {
 
 /// `CREATE TABLE AS`, `SELECT INTO` and `CREATE MATERIALIZED VIEW`.
 pub fn create_as(utility: &Utility) {
+    let utility = &utility.with_own_tree();
+    super::unlogged::make_logged(Tree(utility.node()));
     let tree = Tree(utility.node());
     if let Some(name) = targets::filled_by(tree).filter(|_| !targets::creates_temporary(tree)) {
-        footprint::wait_for_related(&name, tree);
+        footprint::wait_for_related(&name, tree, &[]);
     }
     let (seen, mark) = (claims::settled_position(), Mark::now());
     record::refuse_if_nested(tree);
     // No cut may follow the statement: the rows that its triggers wrote may name its table.
-    let created = transaction::excused(|| {
+    let created = write_set::excused(|| {
         let created = FILLING.during(true, || watch(|| utility.run())).created;
         created.iter().for_each(|&table| rows::attach(table));
         created
@@ -234,7 +214,7 @@ pub fn create_as(utility: &Utility) {
     if is_view {
         push(Schema::Refresh { view: class.name(), populated: class.0.relispopulated });
     }
-    rows::capture_all(table);
+    encoder::capture_all(table);
     claims::claim_footprint(&mut trace);
     claims::claim_locked(&created);
 }
@@ -288,19 +268,19 @@ pub fn refresh(utility: &Utility) {
         claims::lose_to_schema_change();
     }
     push(Schema::Refresh { view: view.name(), populated: view.0.relispopulated });
-    rows::capture_all(view.0.oid);
+    encoder::capture_all(view.0.oid);
     claims::claim_locked(&[]);
 }
 
-/// Locks the view of a `REFRESH`, which the user must own, and has the statement name it in full.
+/// Locks the view of a `REFRESH`, if the user may refresh it, and has the statement name it in full.
 /// Its name may lead elsewhere by the time that its query has run.
 fn lock_view_of(tree: Tree, mode: u32) -> Oid {
     let refresh = tree.get::<pg_sys::RefreshMatViewStmt>().expect("chosen by its tag");
-    let owns = Some(crate::pg::sys::unguarded::RangeVarCallbackOwnsTable as _);
+    let check = compat::REQUIRE_RIGHT_TO_REFRESH;
     // SAFETY: it is the statement's own name for the view, which is then locked.
     unsafe {
         pg_sys::PreventCommandIfReadOnly(c"REFRESH MATERIALIZED VIEW".as_ptr());
-        let view = pg_sys::RangeVarGetRelidExtended(refresh.relation, mode as _, 0, owns, null());
+        let view = pg_sys::RangeVarGetRelidExtended(refresh.relation, mode as _, 0, check, null());
         let schema = pg_sys::get_namespace_name(pg_sys::get_rel_namespace(view));
         (*refresh.relation).schemaname = schema;
         view

@@ -11,13 +11,12 @@ use crate::schema::claims;
 use crate::schema::online::worker::{self, Chore};
 
 /// How much the running transaction has replayed. Each includes the ones before it.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, PartialEq)]
 enum Changed {
     Nothing,
     /// Only on this member.
     IndexValidity,
     Schema,
-    ImmutableFunction,
 }
 
 static CHANGED: Local<Changed> = Local::new(Changed::Nothing);
@@ -35,13 +34,7 @@ pub fn note_index_set_aside() {
 }
 
 pub fn note_change() {
-    if CHANGED.get() < Changed::Schema {
-        CHANGED.set(Changed::Schema);
-    }
-}
-
-pub fn note_changed_function() {
-    CHANGED.set(Changed::ImmutableFunction);
+    CHANGED.set(Changed::Schema);
 }
 
 /// Keeps other backends from trusting their catalog caches until this transaction is wholly over.
@@ -51,7 +44,7 @@ pub fn before_commit(position: Position) {
         claims::lock_replay(pg_sys::ExclusiveLock);
         worker::wake();
     }
-    if CHANGED.get() >= Changed::Schema {
+    if CHANGED.get() == Changed::Schema {
         last_change::record_schema_change(position, &redefined::all());
         if redefined::has_changed_function() {
             last_change::record_function_change(position);
@@ -61,9 +54,6 @@ pub fn before_commit(position: Position) {
         // The worker waits for that lock. It also finds any index that is left to finish.
         CHORES.with(std::mem::take).into_iter().for_each(worker::request);
         worker::wake();
-    }
-    if CHANGED.get() == Changed::ImmutableFunction {
-        position::note_changed_function();
     }
 }
 

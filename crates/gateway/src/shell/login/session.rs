@@ -59,7 +59,10 @@ pub(super) async fn open_session(
         return Ok(opened);
     }
     let mut calls = Vec::new();
-    backend.put_adoption(&mut calls, Adoption { write_locks: <_>::default(), state: Some(&[]) });
+    backend.put_adoption(
+        &mut calls,
+        Adoption { lane: None, write_locks: <_>::default(), state: Some(&[]) },
+    );
     put_function_call(&mut calls, OPEN_SESSION_OID, startup.encoded_pairs());
     backend.session = None;
     lease.socket.exchange(&calls, 2, &mut backend).await.map_err(failed)?;

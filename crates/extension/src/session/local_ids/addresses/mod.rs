@@ -16,7 +16,7 @@ use pgrx::{PgMemoryContexts, pg_getarg, pg_guard};
 use self::given::{Address, Given, StatementId};
 use self::probes::{CARRIER, Probe};
 use super::{Builtin, system_columns};
-use crate::capture::transaction::in_place;
+use crate::capture::transaction::statement;
 use crate::data::table::{Version, place_of};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
@@ -38,7 +38,7 @@ pub(super) fn note_shared_snapshot() {
 pub(super) fn after_transaction(committed: bool) {
     SHARES_SNAPSHOT.set(false);
     // A procedure stays on its member, and may loop over addresses with a commit in each round.
-    if !((committed || in_place::is_under_way()) && in_place::is_in_procedure()) {
+    if !((committed || statement::is_committing_in_place()) && statement::is_in_procedure()) {
         GIVEN.with(Given::clear);
     }
 }
@@ -123,7 +123,7 @@ fn holds_row(table: Oid, address: Address) -> bool {
         }
         let version = Version::pin(relation, place_of(row.t_self));
         pg_sys::ReleaseBuffer(buffer);
-        let is_held = version.is_own() || crate::locks::local::own_lock(&version).is_some();
+        let is_held = version.is_own() || crate::row_locks::local::own_lock(&version).is_some();
         version.release();
         is_held
     }
