@@ -41,6 +41,13 @@ fn a_group_of_format_6_that_was_killed_opens_in_place_with_the_commits_in_its_lo
 }
 
 #[test]
+fn a_group_of_format_7_that_was_killed_opens_in_place_with_the_commits_in_its_log() {
+    let mut group = OldGroup::unpack("group-7");
+    group.start();
+    group.assert_whole_and_working();
+}
+
+#[test]
 fn a_migration_that_is_interrupted_at_each_step_runs_again() {
     let mut group = OldGroup::unpack("group-5");
     for machine in &mut group.machines {
