@@ -322,6 +322,7 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
     before_call(function);
     schema::record::event_triggers::is_of_interest(function)
         || sandbox::needs_hook(function)
+        || session::dblink::needs_hook(function)
         || session::fixed_path::of(function).is_some()
         || oid_watch::forbids_inlining(function)
         || system_columns::forbids_inlining(function)
@@ -346,6 +347,9 @@ unsafe extern "C-unwind" fn call_hook(
             path = session::fixed_path::of((*function).fn_oid);
         } else {
             session::fixed_path::leave(event == pg_sys::FmgrHookEventType::FHET_ABORT);
+        }
+        if event == pg_sys::FmgrHookEventType::FHET_END {
+            session::dblink::after_call((*function).fn_oid);
         }
         schema::record::event_triggers::on_call(event, (*function).fn_oid);
         sandbox::on_call(event, &mut *function, &mut *private);

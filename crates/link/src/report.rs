@@ -55,6 +55,8 @@ pub enum Report<'a> {
     IsPrepared { name: &'a str, socket: &'a str },
     /// The running transaction may act outside the database, which no rollback takes back.
     Unrepeatable,
+    /// The backend runs code that may keep anything in its memory, so it must serve no other client.
+    Private,
     /// The transaction block has got a lock in the group.
     Locked,
     /// The running transaction has begun to write without locks, as [`WriteLocks::Skipped`] lets it. It
@@ -191,6 +193,8 @@ pub enum WriteLocks {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Adoption<'a> {
     pub write_locks: WriteLocks,
+    /// The backend's last transaction was another client's.
+    pub is_another_client: bool,
     /// The [`Session::state`] to go on with, if that changes. An empty one is a new backend's.
     pub state: Option<&'a [u8]>,
 }

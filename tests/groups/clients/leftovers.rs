@@ -7,14 +7,14 @@ use interlock_tests::requests::*;
 use interlock_tests::{Group, Raw, Stopped, optimistic_groups, wait_until};
 use interlock_wire::frontend::{NO_VALUES, Target};
 
-fn one_loop(schema: &str) -> Group {
+pub fn one_loop(schema: &str) -> Group {
     let group = Group::start_with(1, &["clients.loops=1"]);
     group.run(schema);
     group
 }
 
 /// The first row that a statement gives, or else all its replies.
-fn row(replies: &str) -> String {
+pub fn row(replies: &str) -> String {
     replies.split(", ").find_map(|it| it.strip_prefix("D:")).unwrap_or(replies).to_owned()
 }
 

@@ -2,6 +2,7 @@
 
 mod applications;
 pub mod balance;
+mod caches;
 mod fairness;
 mod leftovers;
 mod limits;

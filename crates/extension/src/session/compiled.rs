@@ -1,10 +1,10 @@
-//! Keeps a PL/pgSQL function that was compiled under one search path from running under another.
+//! Keeps a PL/pgSQL function that was compiled for one client, or under one search path, from running
+//! for another.
 //!
-//! PL/pgSQL looks up the types of a function's variables once for each backend, and a backend serves
-//! many clients. So whenever the path or the role changes, each function that was compiled under
-//! another is made to look replaced, and each that was compiled under this one is made valid again.
-//! Only one that is called in between is compiled anew. An application that sets the same path in
-//! every transaction therefore pays nothing.
+//! PL/pgSQL looks up a function's types and names once for each backend, and a backend serves many
+//! clients. So whenever the client, the path or the role changes, each function that was compiled
+//! under another is made to look replaced, and each that was compiled under this one is made valid
+//! again. Only one that is called in between is compiled anew.
 
 use std::ffi::{CStr, c_char, c_void};
 use std::hash::{BuildHasher, Hash, RandomState};
@@ -15,12 +15,15 @@ use pgrx::pg_sys::{self, PLpgSQL_execstate, PLpgSQL_function, PLpgSQL_plugin, Tr
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::settings::{OF_PARSING, Settings};
+use crate::capture::transaction::caught_conflicts::plugin;
 use crate::pg::backend::Local;
 use crate::pg::settings::builtin;
 
-/// Hashes of the settings by which a function's source is read.
+/// For whom a function's source is read, and hashes of the settings by which it is.
 #[derive(Clone, Copy, PartialEq)]
 struct Context {
+    /// How often the backend has passed to another client.
+    client: u64,
     session: u64,
     search_path: u64,
     role: u64,
@@ -46,7 +49,14 @@ struct State {
 
 static STATE: Local<State> = Local::new(State {
     functions: FxHashMap::with_hasher(FxBuildHasher),
-    context: Context { session: 0, search_path: 0, role: 0, has_standard_strings: true, scope: 0 },
+    context: Context {
+        client: 0,
+        session: 0,
+        search_path: 0,
+        role: 0,
+        has_standard_strings: true,
+        scope: 0,
+    },
     transaction: 0,
     has_context_changed: false,
 });
@@ -98,6 +108,16 @@ pub fn keep_only_for(settings: &Settings) {
         super::inlined::changed_reading();
     }
     change(|it| it.session = session);
+}
+
+pub fn changed_client() {
+    change(|it| it.client += 1);
+}
+
+/// Whether we hear of the functions that are compiled.
+pub fn is_watching() -> bool {
+    // SAFETY: the variable lives as long as the process.
+    unsafe { *plugin() == (&raw mut PLUGIN).cast() }
 }
 
 /// Runs `run` with only the functions that were compiled for the same `purpose`. It is for running
@@ -166,11 +186,10 @@ impl State {
 
 /// PL/pgSQL has room for one plugin, and an operator's debugger or profiler keeps it.
 fn install_plugin() {
-    // SAFETY: the name is copied, and the variable and the plugin live as long as the process.
+    // SAFETY: the variable and the plugin live as long as the process.
     unsafe {
-        let plugin = pg_sys::find_rendezvous_variable(c"PLpgSQL_plugin".as_ptr());
-        if (*plugin).is_null() {
-            *plugin = (&raw mut PLUGIN).cast();
+        if (*plugin()).is_null() {
+            *plugin() = (&raw mut PLUGIN).cast();
         }
     }
 }

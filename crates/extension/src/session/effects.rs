@@ -1,10 +1,13 @@
-//! Keeps a transaction that may have acted outside the database from being run again.
+//! Deals with code whose effects we cannot see. A transaction that may have acted outside the database
+//! is not run again, and a backend that may have kept something in its memory serves no other client.
 
 use interlock_link::Report;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
+use super::compiled;
 use super::libraries::file_of;
 use crate::capture::convoy;
+use crate::pg::backend::Local;
 use crate::pg::catalog::{self, C_LANGUAGE};
 use crate::pg::link;
 use crate::pg::settings::is_client;
@@ -20,8 +23,26 @@ const HARMLESS_LIBRARIES: &str = "_int amcheck autoinc bloom btree_gin btree_gis
 
 /// This function may be about to be called: by an expression, as a trigger, or to run a `DO` block.
 pub fn before_call(function: Oid) {
-    if function.to_u32() >= pg_sys::FirstNormalObjectId && is_client() && acts_outside(function) {
+    if function.to_u32() < pg_sys::FirstNormalObjectId || !is_client() {
+        return;
+    }
+    let Some(about) = catalog::function(function) else { return };
+    let acts_outside = acts_outside(&about);
+    if acts_outside || has_opaque_interpreter(about.prolang) {
+        before_opaque_code();
+    }
+    if acts_outside {
         before_acting();
+    }
+}
+
+/// Code is about to run that may keep anything in the backend's memory.
+pub fn before_opaque_code() {
+    static IS_PRIVATE: Local<bool> = Local::new(false);
+    convoy::refuse_at_once();
+    if !IS_PRIVATE.get() {
+        super::tell_gateway(&Report::Private);
+        IS_PRIVATE.set(true);
     }
 }
 
@@ -35,17 +56,26 @@ pub fn before_acting() {
     }
 }
 
-fn acts_outside(function: Oid) -> bool {
-    let Some(about) = catalog::function(function) else { return false };
+fn acts_outside(about: &pg_sys::FormData_pg_proc) -> bool {
     if about.provolatile as u8 != pg_sys::PROVOLATILE_VOLATILE {
         return false;
     }
     if about.prolang == C_LANGUAGE {
         return !is_support_function(about.prorettype)
-            && !file_of(function).is_some_and(|it| is_harmless(&it));
+            && !file_of(about.oid).is_some_and(|it| is_harmless(&it));
     }
-    catalog::row::<sys::FormData_pg_language>(SysCacheIdentifier::LANGOID, about.prolang)
-        .is_some_and(|it| it.lanispl && !it.lanpltrusted)
+    language(about.prolang).is_some_and(|it| it.lanispl && !it.lanpltrusted)
+}
+
+/// Every interpreter has global variables, except PL/pgSQL's, whose caches [`compiled`] sees to.
+fn has_opaque_interpreter(oid: Oid) -> bool {
+    language(oid).filter(|it| it.lanispl).is_some_and(|it| {
+        pgrx::name_data_to_str(&it.lanname) != "plpgsql" || !compiled::is_watching()
+    })
+}
+
+fn language(oid: Oid) -> Option<sys::FormData_pg_language> {
+    catalog::row(SysCacheIdentifier::LANGOID, oid)
 }
 
 fn is_harmless(file: &str) -> bool {

@@ -14,6 +14,7 @@ use crate::pg::settings::{builtin, is_client};
 use crate::pg::tree::c_text;
 
 pub const AUTHORIZATION: &CStr = c"session_authorization";
+pub const ROLE: &CStr = c"role";
 
 /// Marks a travelling role that is given by name. Others are given by OID.
 const BY_NAME: char = '=';
@@ -99,7 +100,7 @@ fn reject(code: PgSqlErrorCode, message: &CStr) -> bool {
 
 /// Whether the value of this setting is a role whose rights the session takes on.
 pub fn holds_role(setting: &CStr) -> bool {
-    setting == c"role" || setting == AUTHORIZATION
+    setting == ROLE || setting == AUTHORIZATION
 }
 
 pub fn note_created(role: Oid) {

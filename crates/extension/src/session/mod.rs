@@ -7,6 +7,7 @@
 mod advisory;
 pub mod compiled;
 mod consistency;
+pub mod dblink;
 mod deallocate;
 pub mod effects;
 pub mod fixed_path;
@@ -132,9 +133,13 @@ fn adopt(argument: &[u8]) {
     let malformed = |error: codec::Malformed| -> ! {
         fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
     };
-    let Adoption { write_locks, state } =
+    let Adoption { write_locks, is_another_client, state } =
         codec::decode(argument).unwrap_or_else(|it| malformed(it));
     isolation::WRITE_LOCKS.set(write_locks);
+    if is_another_client {
+        compiled::changed_client();
+        inlined::changed_reading();
+    }
     let Some(bytes) = state else { return };
     let state = match bytes {
         [] => State { settings: Settings::NONE, sequences: Memory::default() },
@@ -240,6 +245,10 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                     effects::before_acting();
                 }
                 consistency::around_copy(copy.is_from, run);
+            }
+            T_LoadStmt => {
+                effects::before_opaque_code();
+                run();
             }
             T_DiscardStmt => {
                 run();

@@ -5,7 +5,7 @@ use std::ffi::{CStr, CString, c_char};
 
 use pgrx::pg_sys;
 
-use super::{advisory, temporary};
+use super::{advisory, dblink, temporary};
 use crate::pg::backend::Local;
 use crate::pg::sys;
 use crate::pg::tree::c_text;
@@ -47,7 +47,7 @@ pub fn any() -> bool {
         let empty = pins.statements.is_empty() && pins.cursors.is_empty();
         pins.seeded || !empty || !pins.channels.is_empty()
     });
-    pinned || temporary::any() || advisory::any_for_session()
+    pinned || temporary::any() || advisory::any_for_session() || dblink::has_connection()
 }
 
 pub fn is_prepared(name: &CStr) -> bool {

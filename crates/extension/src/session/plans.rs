@@ -6,7 +6,8 @@
 //! Where that may not hold, all are invalidated, which PostgreSQL is free to do at any time.
 //!
 //! So they are if one holds what another client must not get: the time of its analysis, or the
-//! result of a user's function. And so they are when a new name may hide what one refers to.
+//! result of a user's function. And so they are when a new name may hide what one refers to, or a
+//! change of roles may have taken away the right to a schema that it names.
 
 use std::ffi::{CStr, c_char, c_int};
 
@@ -31,21 +32,23 @@ static HAS_MIXED_DOMAIN: Local<bool> = Local::new(false);
 /// An error may leave it set until the transaction ends, which errs on the safe side.
 pub static IS_PLANNING: Local<bool> = Local::new(false);
 
-/// How often the planner has met a function that not everyone may execute.
+/// How often the planner has met a function that not everyone may execute, or has read its body.
 static GUARDED_CALLS: Local<u64> = Local::new(0);
 
 /// What the gateway was last told.
 static READING: Local<Option<Reading>> = Local::new(None);
 
 /// In PostgreSQL a new table or function hides an old one from every new connection, though not from
-/// the statements that older ones have cached. Here a new connection inherits those.
+/// the statements that older ones have cached. Here a new connection inherits those. The same goes
+/// for a role's memberships, among them that of the database's owner.
 pub fn watch_names() {
-    use pg_sys::SysCacheIdentifier::{OPERNAMENSP, PROCNAMEARGSNSP, RELNAMENSP, TYPENAMENSP};
+    use pg_sys::SysCacheIdentifier::*;
     #[pg_guard]
     unsafe extern "C-unwind" fn on_name(_argument: pg_sys::Datum, _cache: c_int, _hash: u32) {
         invalidate();
     }
-    for cache in [OPERNAMENSP, PROCNAMEARGSNSP, RELNAMENSP, TYPENAMENSP] {
+    let names = [OPERNAMENSP, PROCNAMEARGSNSP, RELNAMENSP, TYPENAMENSP];
+    for cache in names.into_iter().chain([AUTHMEMROLEMEM, AUTHOID, DATABASEOID]) {
         // SAFETY: the callback lives as long as the process.
         unsafe { pg_sys::CacheRegisterSyscacheCallback(cache as _, Some(on_name), 0.into()) };
     }
@@ -77,6 +80,8 @@ pub fn before_inlining(function: pg_sys::Oid) {
     {
         return;
     }
+    // The right to the schemas that the body names is checked only now.
+    GUARDED_CALLS.with(|count| *count += 1);
     let cache = pg_sys::SysCacheIdentifier::PROCOID;
     // SAFETY: the row is pinned, and every function has a source, which is copied.
     let read = |row| unsafe {

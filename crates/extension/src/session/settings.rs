@@ -13,13 +13,17 @@ use pgrx::pg_sys::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::identity::{self, AUTHORIZATION};
+use super::identity::{self, AUTHORIZATION, ROLE};
 use crate::pg::backend::Local;
 use crate::pg::compat;
 
 /// These belong to one transaction, and `seed` is a command in the guise of a setting.
 const NOT_OF_THE_SESSION: [&CStr; 4] =
     [c"seed", c"transaction_deferrable", c"transaction_isolation", c"transaction_read_only"];
+
+/// Setting it takes the right to a schema. A session that has passed that check keeps the value,
+/// whichever role it has become since.
+const CHECKED_ONCE: &CStr = c"default_text_search_config";
 
 /// PostgreSQL reads a statement's literals by these, each time it analyzes the statement, or computes
 /// its constants by them when it plans. It does neither again for a cached one when they change.
@@ -140,25 +144,22 @@ impl Settings {
         for name in present.sets.keys() {
             assign(name, None, GucSource::PGC_S_SESSION);
         }
-        for (name, value) in &present.defaults {
-            if self.defaults.get(name) != Some(value) {
-                withdraw_default(name);
-            }
+        let differs = |name: &CStr| self.defaults.get(name) != present.defaults.get(name);
+        // Assigning the authorization clears the role.
+        let is_outdated = |name: &CStr| differs(name) || name == ROLE && differs(AUTHORIZATION);
+        for (name, _) in roles_first(&present.defaults).filter(|it| is_outdated(it.0)) {
+            withdraw_default(name);
         }
-        for (name, value) in &self.defaults {
-            if present.defaults.get(name) != Some(value) {
-                // SAFETY: records live as long as the process.
-                compat::find_guc(name)
-                    .into_iter()
-                    .for_each(|variable| remember(unsafe { &*variable }));
-                assign(name, Some(value), value.source);
-            }
-        }
-        // Setting the authorization resets the role, so it goes first.
-        let first = self.sets.iter().filter(|(name, _)| name.as_c_str() == AUTHORIZATION);
-        let rest = self.sets.iter().filter(|(name, _)| name.as_c_str() != AUTHORIZATION);
-        for (name, value) in first.chain(rest) {
+        for (name, value) in roles_first(&self.defaults).filter(|it| is_outdated(it.0)) {
+            // SAFETY: records live as long as the process.
+            compat::find_guc(name).into_iter().for_each(|variable| remember(unsafe { &*variable }));
             assign(name, Some(value), value.source);
+        }
+        for (name, value) in roles_first(&self.sets) {
+            assign(name, Some(value), value.source);
+            if name == AUTHORIZATION {
+                assign(ROLE, None, GucSource::PGC_S_SESSION);
+            }
         }
     }
 
@@ -169,7 +170,7 @@ impl Settings {
             let name = name_of(variable);
             // `is_superuser` is reported too, and follows the role.
             let is_settable = variable.context == pg_sys::GucContext::PGC_USERSET;
-            (is_reported || name == c"role") && is_settable && !variable.stack.is_null()
+            (is_reported || name == ROLE) && is_settable && !variable.stack.is_null()
         };
         let mut names: Vec<_> = variables().filter(is_news).map(name_of).collect();
         names.sort_by_key(|&name| name != AUTHORIZATION);
@@ -214,6 +215,14 @@ impl Settings {
                 .to_owned(),
         }
     }
+}
+
+/// The authorization, the role, and then the rest. Each may need the rights that those before it give.
+fn roles_first(values: &BTreeMap<CString, Value>) -> impl Iterator<Item = (&CStr, &Value)> {
+    let roles =
+        [AUTHORIZATION, ROLE].into_iter().filter_map(|name| Some((name, values.get(name)?)));
+    let all = values.iter().map(|(name, value)| (name.as_c_str(), value));
+    roles.chain(all.filter(|it| !identity::holds_role(it.0)))
 }
 
 /// Whether the setting is fixed when a backend starts, which a pooled backend did long ago.
@@ -362,7 +371,7 @@ fn assign(name: &CStr, value: Option<&Value>, source: GucSource::Type) {
     let text = role.as_ref().or(value.map(|value| &value.text));
     let level = if decides_rights { pg_sys::FATAL } else { pg_sys::WARNING };
     // SAFETY: both strings outlive the call, which copies them.
-    unsafe {
+    let set = || unsafe {
         pg_sys::set_config_option_ext(
             name.as_ptr(),
             text.map_or(ptr::null(), |text| text.as_ptr()),
@@ -374,5 +383,20 @@ fn assign(name: &CStr, value: Option<&Value>, source: GucSource::Type) {
             level as i32,
             false,
         );
+    };
+    match name == CHECKED_ONCE {
+        true => without_check(set),
+        false => set(),
+    }
+}
+
+/// Sets [`CHECKED_ONCE`], which without its check raises no error.
+fn without_check(set: impl FnOnce()) {
+    let record = crate::pg::settings::builtin(CHECKED_ONCE).cast::<pg_sys::config_string>();
+    // SAFETY: it is a string, and its record lives as long as the process.
+    unsafe {
+        let check = (*record).check_hook.take();
+        set();
+        (*record).check_hook = check;
     }
 }

@@ -55,6 +55,10 @@ pub struct Backend {
     pub partial: Vec<u8>,
     /// The session it last adopted or reported, if that is known.
     pub session: Option<Rc<Session>>,
+    /// The client that it last served.
+    pub client: u64,
+    /// It has reported that it must serve no other.
+    pub is_private: bool,
     pub parameters: Parameters,
     /// What its last adoption said.
     pub write_locks: WriteLocks,
@@ -77,6 +81,8 @@ impl Backend {
             outgoing: Outbox::default(),
             partial: Vec::new(),
             session: None,
+            client: 0,
+            is_private: false,
             write_locks: WriteLocks::default(),
             parameters: Parameters::default(),
             status: Status::Idle,

@@ -156,9 +156,10 @@ impl Conversation {
         let backend = self.backend.as_mut().expect("a session is adopted by a backend");
         let same = |it: &Rc<_>| Rc::ptr_eq(it, &self.session) || it.state == self.session.state;
         let state = (!backend.session.as_ref().is_some_and(same)).then_some(&*self.session.state);
-        if state.is_some() || backend.write_locks != write_locks {
+        let is_another_client = std::mem::replace(&mut backend.client, self.client) != self.client;
+        if state.is_some() || is_another_client || backend.write_locks != write_locks {
             let mut out = std::mem::take(&mut backend.outgoing.bytes);
-            backend.put_adoption(&mut out, Adoption { write_locks, state });
+            backend.put_adoption(&mut out, Adoption { write_locks, is_another_client, state });
             backend.outgoing.bytes = out;
             backend.session = Some(self.session.clone());
             self.expected.push_back(Expected { at: self.cursor.at, reply: Reply::Adopt });

@@ -186,6 +186,8 @@ pub struct Conversation {
     parameters: Parameters,
     parameters_told: Parameters,
     statements: Statements,
+    /// Tells this client from every other, for the backends that they share.
+    client: u64,
     /// The source of numbers that no other client has.
     unique: u64,
     /// No transaction has read anything yet, so by default the next one is synchronized.
@@ -264,6 +266,7 @@ impl Conversation {
             parameters,
             parameters_told: Parameters::default(),
             statements: Statements::default(),
+            client: unique,
             unique,
             first: true,
             synchronized_before: 0,

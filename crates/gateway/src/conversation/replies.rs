@@ -228,6 +228,7 @@ impl Conversation {
                 }
             }
             Report::Unrepeatable => self.show(),
+            Report::Private => self.backend().is_private = true,
             Report::SkippedLocks { of_old_row } => self.unit.iter_mut().for_each(|unit| {
                 unit.has_skipped_locks = true;
                 unit.has_skipped_old_row |= of_old_row;

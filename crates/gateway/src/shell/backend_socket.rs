@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::net::UnixStream;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
@@ -19,13 +19,15 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::affinity::Affinity;
-use super::event_loop::EventLoop;
+use super::event_loop::{EventLoop, Mailbox};
 use super::process::Process;
 use super::{BackendHandle, Shared};
 use crate::conversation::Backend;
 
 pub struct BackendSocket {
     pub process: Rc<Process>,
+    /// Who gave it back to the pool.
+    pub last_user: Weak<Mailbox>,
     /// Its socket, watched for writing while it is full.
     writer: Option<AsyncFd<UnixStream>>,
     pid: i32,
@@ -52,7 +54,15 @@ impl BackendSocket {
         let socket = stream.and_then(|it| watch(it, Interest::READABLE)).map_err(unreachable)?;
         let process = Rc::new(Process { socket, pid: Cell::new(None), tenancy: Arc::default() });
         let shared = home.shared.clone();
-        Ok(Self { process, writer: None, pid: 0, affinity: home.affinity, roaming: true, shared })
+        Ok(Self {
+            process,
+            last_user: Weak::new(),
+            writer: None,
+            pid: 0,
+            affinity: home.affinity,
+            roaming: true,
+            shared,
+        })
     }
 
     /// Logs in as the role with this name and OID. The private socket asks for no password.

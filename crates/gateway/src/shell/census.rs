@@ -12,10 +12,12 @@ use rustc_hash::FxHashMap;
 use tokio::time::sleep;
 
 use super::questions::{self, Question, Reply};
+use super::roles::Roles;
 use super::{Attachment, Shared};
 
-/// How long a login waits for the other members. It then goes by the answers that it has.
-const PATIENCE: Duration = Duration::from_millis(500);
+/// How long a login waits for the other members, each of which looks the role up behind a barrier.
+/// It then goes by the answers that it has.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 /// A client that has just left one member may reach the next before the first has noticed. So a
 /// login that finds no place counts once more, after this long.
@@ -23,14 +25,16 @@ const RECOUNT_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Census {
-    /// This member's clients by their role's OID, with its name at the last login.
-    clients: Mutex<FxHashMap<u32, (String, usize)>>,
+    /// This member's clients by their role's OID.
+    clients: Mutex<FxHashMap<u32, usize>>,
 }
 
 impl Census {
-    /// How many clients the role of this name has here.
-    pub fn count(&self, role: &str) -> usize {
-        self.clients.lock().values().filter(|it| it.0 == role).map(|it| it.1).sum()
+    /// How many clients the role that now has this name has here.
+    pub async fn count(&self, roles: &Roles, name: &str) -> usize {
+        let account = roles.look_up(name).await;
+        let role = account.as_ref().and_then(|it| it.role.as_ref());
+        role.and_then(|it| self.clients.lock().get(&it.oid).copied()).unwrap_or(0)
     }
 }
 
@@ -48,12 +52,12 @@ impl<'a> RolePlace<'a> {
         (oid, name): (u32, &str),
         limit: Option<usize>,
     ) -> Option<Self> {
-        let Some(limit) = limit else { return Some(Self::add(&shared.census, oid, name).0) };
+        let Some(limit) = limit else { return Some(Self::add(&shared.census, oid).0) };
         for is_recount in [false, true] {
             if is_recount {
                 sleep(RECOUNT_AFTER).await;
             }
-            let (place, here) = Self::add(&shared.census, oid, name);
+            let (place, here) = Self::add(&shared.census, oid);
             let room = limit.checked_sub(here)?;
             if count_elsewhere(shared, attachment, name).await <= room {
                 return Some(place);
@@ -63,10 +67,9 @@ impl<'a> RolePlace<'a> {
     }
 
     /// Also returns how many clients the role now has on this member.
-    fn add(census: &'a Census, oid: u32, name: &str) -> (Self, usize) {
+    fn add(census: &'a Census, oid: u32) -> (Self, usize) {
         let mut clients = census.clients.lock();
-        let (last_name, count) = clients.entry(oid).or_default();
-        name.clone_into(last_name);
+        let count = clients.entry(oid).or_default();
         *count += 1;
         (Self { census, oid }, *count)
     }
@@ -76,7 +79,7 @@ impl Drop for RolePlace<'_> {
     fn drop(&mut self) {
         let mut clients = self.census.clients.lock();
         match clients.get_mut(&self.oid) {
-            Some((_, count @ 2..)) => *count -= 1,
+            Some(count @ 2..) => *count -= 1,
             _ => drop(clients.remove(&self.oid)),
         }
     }

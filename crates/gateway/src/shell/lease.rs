@@ -139,7 +139,11 @@ impl Lease {
         let (home, mailbox) = (home.clone(), seat.mailbox.clone());
         let place = Place { home, mailbox, id, role: role.id, since, given_back: None };
         seat.mailbox.backend.replace(backend.as_ref().map(|(socket, _)| socket.process.clone()));
-        let ((socket, backend), activity) = match backend.filter(|(socket, _)| socket.is_silent()) {
+        let is_usable = |(socket, backend): &Pooled| {
+            let is_own = socket.last_user.as_ptr() == Rc::as_ptr(&seat.mailbox);
+            (is_own || !backend.is_private) && socket.is_silent()
+        };
+        let ((socket, backend), activity) = match backend.filter(is_usable) {
             Some(pooled) => (pooled, Activity::Executing),
             None => (Box::pin(connect(&place, role)).await?, Activity::Connecting),
         };
@@ -154,6 +158,7 @@ impl Lease {
             false => socket.come_home(),
         }
         socket.process.tenancy.lock().holder = None;
+        socket.last_user = Rc::downgrade(&place.mailbox);
         place.given_back = Some((socket, backend));
     }
 

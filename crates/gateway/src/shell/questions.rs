@@ -117,7 +117,7 @@ pub async fn serve(shared: Arc<Shared>, attachment: Arc<Attachment>) {
 
 async fn answer(shared: &Shared, attachment: &Attachment, question: Question) -> Reply {
     match question {
-        Question::Count(role) => Reply::Count(shared.census.count(&role)),
+        Question::Count(role) => Reply::Count(shared.census.count(&attachment.roles, &role).await),
         Question::List(scope) => {
             Reply::List(directory::list_for_another(shared, attachment, scope).await)
         }

@@ -105,7 +105,7 @@ unsafe fn is_unexpected() -> bool {
 }
 
 /// Where PL/pgSQL looks for its plugin.
-fn plugin() -> *mut *mut c_void {
+pub fn plugin() -> *mut *mut c_void {
     // SAFETY: the name is copied, and the variable lives as long as the process.
     unsafe { pg_sys::find_rendezvous_variable(c"PLpgSQL_plugin".as_ptr()) }
 }

@@ -59,7 +59,8 @@ pub(super) async fn open_session(
         return Ok(opened);
     }
     let mut calls = Vec::new();
-    backend.put_adoption(&mut calls, Adoption { write_locks: <_>::default(), state: Some(&[]) });
+    let blank = Adoption { write_locks: <_>::default(), is_another_client: true, state: Some(&[]) };
+    backend.put_adoption(&mut calls, blank);
     put_function_call(&mut calls, OPEN_SESSION_OID, startup.encoded_pairs());
     backend.session = None;
     lease.socket.exchange(&calls, 2, &mut backend).await.map_err(failed)?;
