@@ -33,6 +33,7 @@ pub struct Load {
 #[derive(Default)]
 struct Shared {
     last_receipt: AtomicI64,
+    member_with_full_disk: Mutex<Option<u64>>,
     report: Mutex<LoadReport>,
 }
 
@@ -67,6 +68,12 @@ impl Load {
             RUNTIME.spawn(write(group.url(member), member, shared.clone(), stop.subscribe()))
         });
         Self { writers: writers.collect(), shared, stop }
+    }
+
+    /// Lets this member's writers get PostgreSQL's error for a full disk. Such a transaction must not commit.
+    pub fn with_full_disk_on(self, member: u64) -> Self {
+        *self.shared.member_with_full_disk.lock() = Some(member);
+        self
     }
 
     pub fn commits(&self) -> usize {
@@ -179,6 +186,7 @@ async fn transfer(client: &Client, member: u64, shared: &Shared) -> bool {
             return was_commit_sent || client.batch_execute("ROLLBACK").await.is_ok();
         }
         "25006" | "53000" => {}
+        "53100" if *shared.member_with_full_disk.lock() == Some(member) => {}
         code if code == SqlError::CLOSED || code.starts_with("08") || code.starts_with("57P") => {
             shared.report.lock().unknown.extend(was_commit_sent.then_some(receipt));
         }

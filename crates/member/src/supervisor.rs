@@ -285,8 +285,10 @@ impl Supervisor {
                 false => member.serve(),
             }
         };
+        let stopping = server.stopping();
         Err(tokio::select! {
             cause = server.ended() => postgres_trouble("PostgreSQL crashed", cause),
+            () = stopping => Trouble::Hang("another program told PostgreSQL to shut down".into()),
             hang = watch_for_hang(&member.postgres, silent) => Trouble::Passing(hang),
             hang = self.hangs.watch(&member) => Trouble::Hang(hang),
             never = wal::note_flushes(&member.postgres) => match never {},

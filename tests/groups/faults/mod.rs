@@ -14,6 +14,7 @@ mod recovery;
 mod restarts;
 mod screening;
 mod slow_members;
+mod small_disks;
 pub mod state_transfer;
 mod supervision;
 mod unnoticed;

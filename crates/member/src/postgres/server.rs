@@ -22,6 +22,9 @@ use crate::inventory::{Keeper, open_pulse};
 
 const POLL: Duration = Duration::from_millis(10);
 
+/// How often a running postmaster is asked whether it has begun to shut down.
+const STOPPING_POLL: Duration = Duration::from_millis(200);
+
 /// An orderly shutdown writes a checkpoint. Past this, crash recovery is the quicker way.
 const SHUTDOWN_WAIT_MAX: Duration = Duration::from_secs(60);
 
@@ -31,7 +34,9 @@ const QUIT_WAIT_MAX: Duration = Duration::from_secs(1);
 /// Only a disk that hangs makes the last look at the files take this long.
 const LAST_LOOK_WAIT_MAX: Duration = Duration::from_secs(10);
 
-// Lines of `postmaster.pid`, from 0; see PostgreSQL's `pidfile.h`.
+const PID_FILE: &str = "postmaster.pid";
+
+// Its lines, from 0; see PostgreSQL's `pidfile.h`.
 const SHARED_MEMORY_LINE: usize = 6;
 const STATUS_LINE: usize = 7;
 
@@ -52,7 +57,7 @@ impl Server {
         let dir = postgres.dir.clone();
         let presence = Self::clear_leftovers(&dir).await?;
         // Nothing runs here now, and the pids in these files may have gone to other processes.
-        files::remove(&dir.path(PG).join("postmaster.pid"))?;
+        files::remove(&dir.path(PG).join(PID_FILE))?;
         files::remove(&dir.path(RUN).join(format!(".s.PGSQL.{}.lock", super::PORT)))?;
         // It would override the settings that the promises rest on.
         files::remove(&dir.path(PG).join("postgresql.auto.conf"))?;
@@ -100,7 +105,7 @@ impl Server {
 
     /// Waits until it accepts connections, however long its crash recovery takes.
     pub async fn ready(&mut self) -> Result<(), Cause> {
-        let pid_file = self.dir.path(PG).join("postmaster.pid");
+        let pid_file = self.dir.path(PG).join(PID_FILE);
         let mut segment_removed = false;
         loop {
             let text = fs::read_to_string(&pid_file).unwrap_or_default();
@@ -120,6 +125,19 @@ impl Server {
             }
             if timeout(POLL, self.child.wait()).await.is_ok() {
                 return Err(self.ended().await);
+            }
+        }
+    }
+
+    /// Waits until it has begun to shut down. After a SIGTERM it would never finish, since it waits for
+    /// the member's own connections. It refuses new ones meanwhile.
+    pub fn stopping(&self) -> impl Future<Output = ()> + use<> {
+        let pid_file = self.dir.path(PG).join(PID_FILE);
+        let says_so =
+            |text: String| text.lines().nth(STATUS_LINE).is_some_and(|it| it.trim() == "stopping");
+        async move {
+            while !fs::read_to_string(&pid_file).is_ok_and(says_so) {
+                sleep(STOPPING_POLL).await;
             }
         }
     }
