@@ -34,6 +34,7 @@ mod postgres;
 mod resubmission;
 mod screening;
 mod sequences;
+mod signals;
 mod slow_commits;
 mod state;
 mod state_machine;
@@ -63,6 +64,7 @@ use interlock_writeset::{
 pub use jobs::{JobError, JobStatus, Vote};
 pub use locks::{KeptLocks, Turn};
 pub use places::Place;
+pub use signals::{end_backend, signal_backend};
 pub use stats::{MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
 pub use voiding::{Crashes, Lives, StuckCommit, VoidError, tell_absence};

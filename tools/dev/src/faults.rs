@@ -38,6 +38,13 @@ impl DevGroup {
         Family { head: None, ..self.family(id) }.kill()
     }
 
+    /// The member's postmaster, then its children from oldest to newest. Fails if there is none.
+    pub fn postgres_processes(&self, id: MemberId) -> Result<Vec<Process>> {
+        let processes = self.family(id).postgres();
+        ensure!(!processes.is_empty(), "the PostgreSQL of member {id} is not running");
+        Ok(processes)
+    }
+
     /// SIGTERM, as from an operator. Waits for the member to exit.
     pub fn stop(&self, id: MemberId) -> Result<()> {
         let process = self.running(id)?;

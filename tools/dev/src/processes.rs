@@ -42,7 +42,8 @@ impl Stat {
         let fields: Vec<&str> = text.rsplit_once(") ")?.1.split(' ').collect();
         let state = fields.first()?.chars().next()?;
         // A dead main thread is a zombie at once, while the others still hold sockets and locks.
-        let is_gone = matches!(state, 'Z' | 'X') && *fields.get(17)? == "1";
+        // One that is being reaped counts no thread at all.
+        let is_gone = matches!(state, 'Z' | 'X') && matches!(*fields.get(17)?, "0" | "1");
         let process = Process { pid, started_ticks: fields.get(19)?.parse().ok()? };
         (!is_gone).then_some(Self { process, state, parent: fields.get(1)?.parse().ok()? })
     }
@@ -161,6 +162,15 @@ impl Family {
         let mut found: BTreeSet<Process> = self.head.into_iter().collect();
         found.extend(all.iter().map(|stat| stat.process).filter(|&p| self.is_postgres(p)));
         with_descendants(found, &all)
+    }
+
+    /// The postmaster, then its children from oldest to newest.
+    pub fn postgres(&self) -> Vec<Process> {
+        let mut all = Stat::all();
+        all.retain(|stat| self.is_postgres(stat.process));
+        let pids: BTreeSet<_> = all.iter().map(|stat| stat.process.pid).collect();
+        all.sort_by_key(|stat| (pids.contains(&stat.parent), stat.process.started_ticks));
+        all.into_iter().map(|stat| stat.process).collect()
     }
 
     fn is_postgres(&self, Process { pid, .. }: Process) -> bool {

@@ -1,14 +1,12 @@
 //! The faults: how each is caused and lifted, and who must or must not commit meanwhile.
 
 use std::fmt;
-use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use interlock_dev::{DevGroup, Disk, Link, MemberId, map_in_parallel};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::sys::signal::Signal;
 use rand::Rng;
 
 use crate::connection::{Connection, Endpoint};
@@ -138,8 +136,9 @@ impl Fault {
             Self::KillPostgres(member) => group.kill_postgres(MemberId(*member)),
             Self::KillBackend(member) => {
                 // One that has just ended by itself is no loss; take the next.
-                let processes = postgres_processes(group, *member)?;
-                processes[1..].iter().rev().find(|&&pid| kill(pid, Signal::SIGKILL).is_ok());
+                let processes = group.postgres_processes(MemberId(*member))?;
+                let newest = processes[1..].iter().rfind(|it| it.is_alive());
+                newest.inspect(|it| it.signal(Signal::SIGKILL));
                 Ok(())
             }
             Self::FreezePostgres(member) => signal_postgres(group, *member, Signal::SIGSTOP),
@@ -396,31 +395,18 @@ fn each(members: &[Member], act: impl Fn(MemberId) -> Result<()> + Sync) -> Resu
     map_in_parallel(members, members.len(), |&member| act(MemberId(member))).into_iter().collect()
 }
 
-/// The postmaster, then its children from oldest to newest.
-fn postgres_processes(group: &DevGroup, member: Member) -> Result<Vec<Pid>> {
-    let lock = std::fs::read_to_string(group.data_dir(MemberId(member)).join("pg/postmaster.pid"))?;
-    let postmaster = lock.lines().next().context("postmaster.pid is empty")?;
-    let children = Command::new("pgrep").args(["-P", postmaster]).output()?.stdout;
-    let children = String::from_utf8(children)?;
-    [postmaster]
-        .into_iter()
-        .chain(children.lines())
-        .map(|pid| Ok(Pid::from_raw(pid.parse()?)))
-        .collect()
-}
-
 fn stutter(group: &DevGroup, member: Member) -> Result<()> {
     /// Listing the processes takes as long as several stops.
     const STOPS_PER_LISTING: usize = 50;
     let (mut rng, start) = (rand::rng(), Instant::now());
     while start.elapsed() < STUTTER_TIME {
-        let processes = postgres_processes(group, member)?;
+        let processes = group.postgres_processes(MemberId(member))?;
         for _ in 0..STOPS_PER_LISTING {
             let some: Vec<_> = processes[1..].iter().filter(|_| rng.random_bool(0.3)).collect();
             // A process that has ended by itself cannot be signalled, which is no loss.
-            some.iter().for_each(|&&pid| _ = kill(pid, Signal::SIGSTOP));
+            some.iter().for_each(|it| it.signal(Signal::SIGSTOP));
             sleep(Duration::from_micros(rng.random_range(0..STUTTER_STOP_MICROS_MAX)));
-            some.iter().for_each(|&&pid| _ = kill(pid, Signal::SIGCONT));
+            some.iter().for_each(|it| it.signal(Signal::SIGCONT));
         }
     }
     Ok(())
@@ -428,10 +414,8 @@ fn stutter(group: &DevGroup, member: Member) -> Result<()> {
 
 fn signal_postgres(group: &DevGroup, member: Member, signal: Signal) -> Result<()> {
     // The postmaster is signalled before its children are listed, so that it cannot add one.
-    kill(postgres_processes(group, member)?[0], signal)?;
-    for child in postgres_processes(group, member)? {
-        let _ = kill(child, signal);
-    }
+    group.postgres_processes(MemberId(member))?[0].signal(signal);
+    group.postgres_processes(MemberId(member))?.iter().for_each(|it| it.signal(signal));
     Ok(())
 }
 

@@ -1,7 +1,7 @@
 //! A backend's process, from the moment that it is connected to until it has exited.
 //!
 //! PostgreSQL leaves a backend's socket open until the process dies. So the end of the stream proves
-//! that it has exited, and until then its process id cannot be anyone else's.
+//! that it has exited.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use interlock_replicator::signal_backend;
+use nix::sys::signal::Signal;
 use parking_lot::Mutex;
 use tokio::io::unix::AsyncFd;
 
@@ -53,7 +53,7 @@ impl Process {
 
     pub fn signal(&self, signal: Signal) {
         if let Some(pid) = self.pid.get() {
-            let _ = kill(Pid::from_raw(pid), signal);
+            signal_backend(pid, signal);
         }
     }
 

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use interlock_replicator::end_backend;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_postgres::{Client, Error, SimpleQueryMessage};
@@ -121,6 +120,6 @@ async fn give_way(
     {}
     // While the connection is open, the process id is still that backend's.
     if !client.is_closed() {
-        let _ = kill(Pid::from_raw(pid), Signal::SIGTERM);
+        end_backend(pid);
     }
 }

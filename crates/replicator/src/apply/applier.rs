@@ -6,13 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use interlock_link::{Changes, Report};
 use interlock_writeset::codec;
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::sys::signal::Signal;
 
 use super::blockers::{Blockers, Precedence, Standoff};
 use super::schedule::Batch;
-use crate::Failure;
 use crate::postgres::{Connection, Event, SqlError};
+use crate::{Failure, signal_backend};
 
 /// How often a batch that is still under way is checked for a lock wait. An applier reports a
 /// wait for a row itself, so this finds the others, and gives short readers time to end.
@@ -105,7 +104,7 @@ impl Applier {
                 let pid = self.connection.pid();
                 self.blockers.clear_way(pid, Precedence::Commit, &mut standoff).await?;
                 if self.blockers.is_in_vain(batch) {
-                    let _ = kill(Pid::from_raw(self.connection.pid()), Signal::SIGINT);
+                    signal_backend(pid, Signal::SIGINT);
                 }
                 pause = BLOCKER_POLL.min(2 * pause);
                 continue;

@@ -11,9 +11,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use interlock_writeset::Position;
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::Signal;
 use nix::time::{ClockId, clock_gettime};
-use nix::unistd::Pid;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -21,7 +20,7 @@ use tokio::sync::Notify;
 use super::schedule::Batch;
 use crate::postgres::Connection;
 use crate::state::Shared;
-use crate::{Failure, SlowApplier};
+use crate::{Failure, SlowApplier, end_backend, signal_backend};
 
 /// A backend that is still in the way after this long is terminated.
 const PATIENCE: Duration = Duration::from_millis(400);
@@ -173,12 +172,12 @@ impl Blockers {
             let (pid, waited) = (*pid, now - *since);
             if self.appliers.contains(&pid) {
                 if waited >= APPLIER_PATIENCE {
-                    signal(pid, Signal::SIGINT);
+                    signal_backend(pid, Signal::SIGINT);
                 }
                 continue;
             }
             if !self.preempt(pid, precedence, seen_at_nanos, None) {
-                signal(pid, Signal::SIGINT);
+                signal_backend(pid, Signal::SIGINT);
             }
             if waited >= PATIENCE && !std::mem::replace(is_terminated, true) {
                 terminate(pid);
@@ -211,16 +210,6 @@ fn terminate(pid: i32) {
 pub fn monotonic_nanos() -> u64 {
     let clock = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("the monotonic clock exists");
     Duration::from(clock).as_nanos() as u64
-}
-
-fn signal(pid: i32, signal: Signal) {
-    // It may have ended by itself meanwhile.
-    let _ = kill(Pid::from_raw(pid), signal);
-}
-
-/// Has a backend exit at its next check for interrupts. SIGKILL would restart all of PostgreSQL.
-pub fn end_backend(pid: i32) {
-    signal(pid, Signal::SIGTERM);
 }
 
 /// Lists the backends that hold or want what `waiter` wants, other than to read a relation.

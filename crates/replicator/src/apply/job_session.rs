@@ -8,14 +8,14 @@ use interlock_writeset::{JobSpec, Position, codec};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::blockers::{Precedence, Registration, Standoff, end_backend};
+use super::blockers::{Precedence, Registration, Standoff};
 use super::schedule::Batch;
 use super::worker::Workshop;
-use crate::Failure;
 use crate::command::Command;
 use crate::jobs::{JobCommand, Source, Vote};
 use crate::locks::WorkerEdge;
 use crate::postgres::{Connection, Event, SqlError};
+use crate::{Failure, end_backend};
 
 /// A worker is first checked for a lock wait after the shorter time. The pause then doubles.
 const POLL_MIN: Duration = Duration::from_millis(5);

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-pub use blockers::{end_backend, monotonic_nanos};
+pub use blockers::monotonic_nanos;
 use interlock_certifier::Forgotten;
 use interlock_link::LOCK_SOCKET_NAME;
 use interlock_peer::{Committed, Index, Priority, make_real_time};

@@ -5,11 +5,11 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::sys::signal::Signal;
 use parking_lot::Mutex;
 
 use super::throttle::{Feedback, Throttle, Window};
+use crate::signal_backend;
 use crate::state::Shared;
 
 /// Longer work counts as only this long. It was probably a wait, and a pause must end soon once
@@ -87,8 +87,7 @@ impl Pacing {
         loop {
             let until = Instant::now() + self.pause_after(SLICE);
             while Instant::now() + SIGNAL_PERIOD < until {
-                // It may have ended by itself meanwhile.
-                let _ = kill(Pid::from_raw(pid), Signal::SIGUSR2);
+                signal_backend(pid, Signal::SIGUSR2);
                 self.has_worked.store(true, Relaxed);
                 tokio::time::sleep(SIGNAL_PERIOD).await;
             }

@@ -8,10 +8,9 @@ use std::time::Duration;
 use interlock_writeset::Spool;
 use tokio::sync::Semaphore;
 
-use crate::Failure;
-use crate::apply::end_backend;
 use crate::postgres::Connection;
 use crate::state::Shared;
+use crate::{Failure, end_backend};
 
 /// Vacuums that run at a time. Their backends come from those that workers need too.
 static PLACES: Semaphore = Semaphore::const_new(4);
