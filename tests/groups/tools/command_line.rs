@@ -150,6 +150,17 @@ fn a_member_whose_port_is_taken_says_so_and_leaves_no_postgres_running() {
 }
 
 #[test]
+fn status_shows_no_member_as_online_that_was_dead_when_it_was_asked() {
+    let group = Group::start(3);
+    let (admin, doomed) = (group.admin(1), group.dev().process(group.dev().members()[2]).unwrap());
+    let answers = || admin.group().unwrap().iter().filter(|it| it.status.is_some()).count();
+    wait_until("all answer", || answers() == 3);
+    doomed.signal(nix::sys::signal::SIGKILL);
+    doomed.wait_for_exit().unwrap();
+    assert!(answers() < 3);
+}
+
+#[test]
 fn no_other_group_gets_the_ports_of_members_that_are_down() {
     let scratch = scratch_dir();
     let dir = &scratch.path().join("site");

@@ -35,7 +35,7 @@ const REQUEST_WAIT_MAX: Duration = Duration::from_secs(5);
 const REQUEST_BYTES_MAX: usize = 16 << 10;
 
 /// `/group` visits every member, so callers without a credential must not set its pace.
-const GROUP_AGE_MAX: Duration = Duration::from_millis(200);
+const GROUP_INTERVAL_MIN: Duration = Duration::from_millis(200);
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const JSON: &str = "application/json";
@@ -120,15 +120,19 @@ impl Site {
         respond(code, TEXT, format!("{state}\n"))
     }
 
+    /// Every member's status, from a visit that began after this call did. Callers who wait together share one.
     async fn group(&self) -> Bytes {
+        let asked = Instant::now();
         let mut last = self.group.lock().await;
-        if let Some((when, json)) = &*last
-            && when.elapsed() < GROUP_AGE_MAX
-        {
-            return json.clone();
+        if let Some((began, json)) = &*last {
+            if *began > asked {
+                return json.clone();
+            }
+            tokio::time::sleep(GROUP_INTERVAL_MIN.saturating_sub(began.elapsed())).await;
         }
+        let began = Instant::now();
         let json = serde_json::to_vec(&self.member.group().await).expect("a status is plain data");
-        last.insert((Instant::now(), json.into())).1.clone()
+        last.insert((began, json.into())).1.clone()
     }
 
     async fn admin(
