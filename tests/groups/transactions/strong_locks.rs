@@ -193,6 +193,19 @@ fn a_member_that_is_cut_off_under_a_table_lock_answers_local_reads() {
     eventually(|| reader.try_run("TABLE booking"));
 }
 
+/// The job that the deputy holds the table for would deadlock with it.
+#[test]
+fn maintenance_that_has_a_table_does_not_wait_for_the_deputy() {
+    let group = start(Mode::Default);
+    client(&group, 2).run("TABLE booking");
+    let maintenance = group.backdoor(2);
+    maintenance.run("BEGIN; LOCK booking IN SHARE UPDATE EXCLUSIVE MODE");
+    let owner = begin(&group, 1, "LOCK booking");
+    maintenance.run("LOCK booking IN ROW EXCLUSIVE MODE");
+    owner.run("TRUNCATE booking; COMMIT");
+    group.assert_identical();
+}
+
 #[test]
 fn a_table_lock_is_taken_again_when_its_deputy_is_terminated() {
     let group = start(Mode::Default);

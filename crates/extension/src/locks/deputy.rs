@@ -191,6 +191,10 @@ fn attend(
         return deputy::let_pass(pid, |it| it == table);
     }
     if !is_clients(pid) {
+        // Maintenance gives way to the lock's owner. If it waited here with the table in hand, the owner would deadlock with it.
+        if waiter.holdMask != 0 && !orders.workers.contains(&pid) {
+            deputy::let_pass(pid, |it| it == table);
+        }
         return;
     }
     let stands = |request: &&TableRequest| !orders.released.contains(&request.ticket);
