@@ -1,6 +1,6 @@
 //! A statement that is canceled leaves its backend fit for the next.
 
-use interlock_tests::Group;
+use interlock_tests::{Group, wait_until};
 
 use super::lock_queues::compile;
 
@@ -23,6 +23,32 @@ fn a_rewrite_of_a_catalog_that_is_canceled_at_its_swap_damages_nothing() {
         let tables = "SELECT count(*) FROM pg_class WHERE relname ~ '^booking_.$'";
         assert_eq!(operator.number(tables), done as i64 + 1);
     }
+}
+
+/// Every applier writes `interlock.applied`, which the vacuum rewrites like the catalogs.
+#[test]
+fn a_sale_does_not_cancel_a_vacuum_that_is_rewriting_a_system_table() {
+    let group = Group::start(2);
+    let (operator, library) = (group.superuser(1), compile(&group, "cancels"));
+    operator.run(&format!(
+        "CREATE FUNCTION wait_at_the_swap(regclass) RETURNS void AS '{library}' LANGUAGE c"
+    ));
+    group.run("CREATE TABLE booking (id int)");
+    let (seller, gate) = (group.optimistic(2), group.data_dir(1).join("pg/gate"));
+    std::fs::write(&gate, "").unwrap();
+    operator.run("CREATE TEMPORARY TABLE pin ()");
+    operator.run("SELECT wait_at_the_swap('interlock.applied')");
+    let vacuum = operator.send("VACUUM FULL interlock.applied");
+    wait_until("it has the table", || group.log(1).contains("waiting at the swap"));
+
+    let sale = seller.send("INSERT INTO booking VALUES (1)");
+    wait_until("the member has looked who is in its applier's way", || {
+        group.status(1).replication.is_some_and(|it| !it.slow_appliers.is_empty())
+    });
+    std::fs::remove_file(gate).unwrap();
+    vacuum.wait().and(sale.wait()).unwrap();
+    assert_eq!(group.log(1).matches("waiting at the swap").count(), 1, "it was run again");
+    group.assert_identical();
 }
 
 #[test]

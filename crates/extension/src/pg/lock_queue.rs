@@ -18,6 +18,9 @@ const BRIEF_LOCKS: [LockTagType::Type; 4] = [
     LockTagType::LOCKTAG_SPECULATIVE_TOKEN,
 ];
 
+/// A rebuild of a catalog that has itself waited this long for a lock is a rival like any other.
+const REBUILDER_WAIT_MICROS_MAX: i64 = 1_000_000;
+
 /// The tag of the lock on a table or an index.
 pub fn relation_tag(relation: Oid) -> LOCKTAG {
     LOCKTAG {
@@ -82,7 +85,7 @@ pub fn ahead_of_request(tag: &LOCKTAG, mode: LOCKMODE) -> Vec<i32> {
 }
 
 /// Those in `queue` whom the backend `pid` must let go first, if it wants this mode. Where the deputy has
-/// the lock, that and all who wait are passed.
+/// the lock, that and all who wait are passed. It leaves out a rebuild of a catalog, which is waited for.
 fn ahead_in(
     queue: &[LockInstanceData],
     pid: i32,
@@ -94,10 +97,15 @@ fn ahead_in(
     let is_ahead = |it: &&LockInstanceData| {
         holds_against(it, mode) || !passes && is_earlier(it.pid) && awaits_against(it, mode)
     };
-    others.filter(is_ahead).map(leader).collect()
+    let mut ahead: Vec<_> = others.filter(is_ahead).map(leader).collect();
+    if !ahead.is_empty() && is_on_catalog(&queue[0].locktag) {
+        let rebuilders = holders(&rebuild_tag(), pg_sys::AccessExclusiveLock as _);
+        ahead.retain(|&it| !rebuilders.contains(&it) || has_waited_long(it));
+    }
+    ahead
 }
 
-/// `interlock.rivals(pid)` is like `pg_blocking_pids`, but leaves out the holders of brief locks.
+/// `interlock.rivals(pid)` is like `pg_blocking_pids`, but leaves out the holders of brief locks, and those who rebuild a catalog.
 /// It learns the kind of lock and its holders in one look, so it cannot mix up two waits.
 /// If only the deputy is in that backend's way, it gets its lock.
 unsafe fn rivals(call: pg_sys::FunctionCallInfo) -> Datum {
@@ -127,6 +135,31 @@ fn rivals_in(queue: &[LockInstanceData], blocked: i32, earlier: &[i32]) -> Vec<i
         |it: &&LockInstanceData| !BRIEF_LOCKS.contains(&it.locktag.locktag_type.into());
     let Some(request) = request.filter(is_lasting) else { return Vec::new() };
     ahead_in(queue, request.leaderPid, request.waitLockMode, |it| earlier.contains(&it))
+}
+
+/// Whether it is on one of PostgreSQL's own relations, or on one that the group was founded with.
+fn is_on_catalog(tag: &LOCKTAG) -> bool {
+    u32::from(tag.locktag_type) == LockTagType::LOCKTAG_RELATION
+        && tag.locktag_field2 < pg_sys::FirstNormalObjectId
+}
+
+/// A backend shares this lock while it runs a statement that rebuilds catalogs. It changes no data, and lets
+/// go of each when that is done. So an applier waits for it, as any backend of PostgreSQL would.
+pub fn rebuild_tag() -> LOCKTAG {
+    LOCKTAG {
+        locktag_type: LockTagType::LOCKTAG_OBJECT as _,
+        ..relation_tag(pg_sys::RelationRelationId)
+    }
+}
+
+fn has_waited_long(pid: i32) -> bool {
+    // SAFETY: any number may be looked up, and process records are in shared memory.
+    unsafe {
+        pg_sys::BackendPidGetProc(pid).as_ref().is_some_and(|it| {
+            let (since, now) = (it.waitStart.value as i64, pg_sys::GetCurrentTimestamp());
+            !it.waitLock.is_null() && since != 0 && now - since > REBUILDER_WAIT_MICROS_MAX
+        })
+    }
 }
 
 /// A parallel worker is rolled back through the backend that started it.

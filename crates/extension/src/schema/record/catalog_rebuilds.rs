@@ -6,6 +6,7 @@
 
 use pgrx::pg_sys::{self, ReindexObjectType};
 
+use crate::data::values::is_founding;
 use crate::pg::catalog::{self, resolve};
 use crate::pg::error::fail;
 use crate::pg::lock_queue;
@@ -28,6 +29,7 @@ pub fn limit_waits(tree: Tree, run: impl FnOnce()) {
         return run();
     }
     refuse_beside_replay();
+    let _rebuild = Rebuild::begin();
     // SAFETY: a plain global.
     let own = unsafe { pg_sys::LockTimeout };
     if (1..=PATIENCE_MS).contains(&own) {
@@ -37,6 +39,26 @@ pub fn limit_waits(tree: Tree, run: impl FnOnce()) {
     // SAFETY: a plain global.
     unsafe { pg_sys::LockTimeout = PATIENCE_MS };
     run();
+}
+
+/// Has the appliers wait for this backend's locks on catalogs, until it is dropped.
+struct Rebuild;
+
+impl Rebuild {
+    const MODE: pg_sys::LOCKMODE = pg_sys::AccessShareLock as _;
+
+    fn begin() -> Self {
+        // SAFETY: the tag is whole. The lock is the session's, since `VACUUM` commits on its way.
+        unsafe { pg_sys::LockAcquire(&lock_queue::rebuild_tag(), Self::MODE, true, false) };
+        Self
+    }
+}
+
+impl Drop for Rebuild {
+    fn drop(&mut self) {
+        // SAFETY: it holds the lock. An error unwinds through here before the abort that would release it.
+        unsafe { pg_sys::LockRelease(&lock_queue::rebuild_tag(), Self::MODE, true) };
+    }
 }
 
 /// A replay keeps the index of `pg_type` locked, as a migration on PostgreSQL does not. To queue for it would
@@ -53,10 +75,7 @@ fn refuse_beside_replay() {
 }
 
 fn rebuilds_a_catalog(tree: Tree) -> bool {
-    let is_catalog = |name: *mut pg_sys::RangeVar| {
-        // SAFETY: it only compares the OID.
-        resolve(Tree::of(name)).is_some_and(|it| unsafe { pg_sys::IsCatalogRelationOid(it) })
-    };
+    let is_catalog = |name: *mut pg_sys::RangeVar| resolve(Tree::of(name)).is_some_and(is_founding);
     if let Some(vacuum) = tree.get::<pg_sys::VacuumStmt>() {
         let mut named = all::<pg_sys::VacuumRelation>(vacuum.rels);
         return option_is_on(vacuum.options, "full")
