@@ -12,3 +12,32 @@ Retries were never an option: one of those four failures was a real bug.
 
 **We expected load to bring out more.** Six whole runs at load averages of about 90 to 165 showed no unsteady test. Two of them failed one unit test that a commit had plainly broken.
 The starved change above showed in a run of its module alone.
+
+## A restart that started nothing
+
+`a_transfer_outlives_two_donors_and_its_own_crash` failed once in a whole run. The member that it had killed and restarted was down, and its log had no new line. A restart leaves a running member alone,
+and a dead process counted as running unless `/proc` gave it exactly one thread. While it is being reaped it has none: a loop that watched 20,000 processes end read that 3,608 times.
+So a process could be gone, and then seem alive for a moment. That is mended. It is the likely cause, but the test's failure was not reproduced.
+
+## Making appliers late on purpose
+
+Load alone is a poor way to find a test's races: it slows the test as much as the member that it races. Most of them assume that a member has applied a commit which another has acknowledged.
+So the suite of the work that was set aside was run on a build whose appliers sleep for 20 to 50 ms in `position::store`, before some commits. These of its findings apply here:
+
+| Test | Cause | Mend |
+|---|---|---|
+| `a_member_with_a_full_disk_stops_serving_and_returns_once_there_is_room` | The test. A writer on the full member can be the first to need a page, and gets `53100` as on PostgreSQL. | That error is allowed on that member alone, and such a transaction must not have committed. |
+| `a_concurrent_build_that_crashes_postgresql_is_given_up_and_the_group_comes_back` | The test. A crash that comes before the member has connected is logged as a failed start, and was not counted. | It counts the signal. |
+| `all_members_count_as_one_and_no_reading_is_behind` | The test. Its optimistic group has `interlock.consistency = auto`, under which a read does not wait for its member. It failed 10 of 24. | That half reads synchronized. The default half asks for nothing, as before. |
+| `maintenance_beside_steady_sales_fails_no_commit` | [The system](bugs/sale-cancels-a-vacuum-of-the-catalogs.md). | The test is unchanged. |
+| `a_replayed_statement_cannot_become_the_superuser` | [The system](bugs/job-deadlocks-with-maintenance.md). | The test is unchanged. |
+
+`an_index_that_looks_names_up_is_finished_by_the_statement_that_relies_on_it` failed there in a step that it does not have here: a `REINDEX` on a second member, where a snapshot still kept a deleted row. PostgreSQL indexes such a row too.
+
+## The round of bug fixes
+
+| Test | Cause | Mend |
+|---|---|---|
+| `a_holder_outlasts_a_leader_that_dies` | [The system](bugs/member-stays-online-while-postgres-shuts-down.md), after [a signal from an unknown sender](bugs/signal-reaches-a-reused-process-id.md). | The test is unchanged. |
+| `a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales` | The test, by reading. Its job was slow only after a restart of PostgreSQL. A member that noticed its lost trial before it had read the commit tried the job again without one. | A file on that member makes the job slow, in either order. |
+| `a_check_meets_a_row_that_an_applier_has_half_written` | The test. In 1 of 30 runs its check waited for the deputy, which still held the table that had just been made anew. The deputy lets go after a barrier, and that waited for the applier which the test had stopped. | It stops the applier only once the deputy has let go. |

@@ -19,4 +19,4 @@ The inventory no longer lists any of those.
 
 **What stays.** The files of a table that an unfinished transaction had created stay after a crash, as on PostgreSQL. If they fill the disk, an operator must make room.
 
-**Tests.** `faults::supervision::a_member_that_restarts_frees_a_disk_that_a_querys_temporary_files_have_filled` and the one after it fill a real file system, where the user may mount one.
+**Tests.** `faults::small_disks::a_member_that_restarts_frees_a_disk_that_a_querys_temporary_files_have_filled` and the one after it fill a real file system, where the user may mount one.

@@ -18,6 +18,11 @@ fn all_members_count_as_one_and_no_reading_is_behind() {
         let group = Group::in_mode(mode, 3);
         group.run("CREATE SEQUENCE number");
         let sessions = [1, 2, 3].map(|id| group.session(id));
+        // The optimistic group's reads would not wait for their member to catch up.
+        let readers = [1, 2, 3].map(|id| match mode {
+            Mode::Optimistic => group.synchronized(id),
+            _ => group.session(id),
+        });
         let mut last = 0;
         for (turn, count) in [1, 1, 3, 1, 70, 1, 1, 5000].repeat(6).into_iter().enumerate() {
             let draws = format!("SELECT nextval('number') n FROM generate_series(1, {count})");
@@ -26,7 +31,7 @@ fn all_members_count_as_one_and_no_reading_is_behind() {
             assert_eq!(drawn, format!("{}|{}", last + 1, last + count));
             last += count;
             for read in ["SELECT last_value FROM number", "SELECT last_value FROM pg_sequences"] {
-                assert!(sessions[(turn + turn / 3) % 3].number(read) >= last);
+                assert!(readers[(turn + turn / 3) % 3].number(read) >= last, "{mode:?}: {read}");
             }
         }
     }

@@ -297,7 +297,7 @@ fn a_concurrent_build_that_crashes_postgresql_is_given_up_and_the_group_comes_ba
     let is_idle = "SELECT wait_event = 'Extension' FROM pg_stat_activity
                    WHERE backend_type = 'interlock maintenance'";
     for id in group.members() {
-        let crashes = || group.log(id).matches("PostgreSQL crashed: ").count();
+        let crashes = || group.log(id).matches("terminated by signal 11").count();
         wait_until("it has crashed three times", || crashes() >= 3);
         wait_until("its worker rests", || {
             let superuser = Session::connect(&group.superuser_url(id));

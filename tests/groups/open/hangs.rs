@@ -5,26 +5,25 @@ use interlock_tests::{Group, Stopped, eventually, expect_open, optimistic_groups
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-/// The rewrite takes for ever after a restart, as a large one takes hours.
+/// The rewrite takes for ever once its member has a file named `slow`, as a large one takes hours.
 #[test]
 fn a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales() {
     let group = Group::start(3);
     group.lose_table_locks();
     group.wait_until_acquainted();
     group.superuser(1).run(
-        "CREATE FUNCTION started() RETURNS timestamptz IMMUTABLE LANGUAGE internal
-             AS 'pg_postmaster_start_time'",
+        "CREATE FUNCTION read_file(text, int8, int8, bool) RETURNS text IMMUTABLE LANGUAGE internal
+             AS 'pg_read_file_v2'",
     );
-    let now = group.session(1).value("SELECT now()");
-    group.run(&format!(
+    group.run(
         "CREATE TABLE booking (id int); CREATE TABLE fare AS SELECT 1 id;
          CREATE FUNCTION slow(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
-             IF public.started() > '{now}' THEN
+             IF public.read_file('slow', 0, 0, true) IS NOT NULL THEN
                  RAISE LOG 'doing it again'; LOOP END LOOP;
              END IF;
              RETURN id;
-         END $$"
-    ));
+         END $$",
+    );
     let [changer, reader] = [1, 3].map(|id| group.synchronized(id));
     let watcher = group.operator(2);
     reader.run("BEGIN; TABLE fare");
@@ -38,6 +37,7 @@ fn a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales() {
                   WHERE relation = 'fare'::regclass AND query LIKE '%replay%'";
     let worker = watcher.number(holder);
     let stopped = Stopped::new([worker]);
+    std::fs::write(group.data_dir(2).join("pg/slow"), "").unwrap();
     kill(Pid::from_raw(worker as i32), Signal::SIGTERM).unwrap();
     reader.run("COMMIT");
     change.wait().unwrap();

@@ -70,6 +70,10 @@ impl Stage {
 
     /// Begins the buyer's transaction, then commits `write` and stops its applier at the gate.
     fn stop_applier(&self, write: &str) {
+        // It lets go only once all that has committed by then is applied, which might include `write`.
+        let holds = "application_name = 'interlock deputy'
+                     AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'relation')";
+        wait_until("the deputy has let go of the new table", || self.backends(holds) == 0);
         self.buyer.run("BEGIN; SELECT");
         self.close_gate();
         self.writer.run(write);
