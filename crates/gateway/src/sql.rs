@@ -141,17 +141,6 @@ pub fn may_end_block(text: &[u8]) -> bool {
     words.any(|word| endings.iter().any(|it| word.eq_ignore_ascii_case(it)))
 }
 
-/// The kind of each statement in a string. A semicolon within a literal or a comment adds one that is
-/// [`Kind::Other`] or [`Kind::Empty`], or seems to add a statement, and hides none.
-pub fn kinds(text: &[u8]) -> impl Iterator<Item = Kind> {
-    let pieces = text.split(|&byte| byte == b';').filter(|it| !it.trim_ascii().is_empty());
-    pieces.map(|piece| Head::of(piece).kind)
-}
-
-pub fn names_setval(text: &[u8]) -> bool {
-    text.windows(6).any(|it| it.eq_ignore_ascii_case(b"setval"))
-}
-
 pub fn is_one_statement(text: &[u8]) -> bool {
     Words(text).is_last()
 }

@@ -269,7 +269,22 @@ impl Table {
         }
     }
 
+    /// Ends the places that are in the way of a request. Nobody has asked for their rows, so whoever
+    /// does not wait must find those free.
+    fn end_places(&mut self, party: Party, request: &LockRequest) {
+        for lock in request.locks.iter().filter(|it| conflicts(it.mode, LockMode::Place)) {
+            let place = Lock { mode: LockMode::Place, ..*lock };
+            let holder = self.holders(place).find(|&it| it != party);
+            if let Some(holder) = holder {
+                self.drop_held(holder, false, |held| held.lock == place);
+            }
+        }
+    }
+
     fn start(&mut self, party: Party, request: LockRequest) {
+        if request.policy != WaitPolicy::Block {
+            self.end_places(party, &request);
+        }
         let granted_max = match request.policy {
             WaitPolicy::Block => return self.advance(party, request, 0, None),
             WaitPolicy::Skip { granted_max } => granted_max,

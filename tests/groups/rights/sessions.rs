@@ -16,7 +16,7 @@ fn a_client_cannot_set_its_own_currval() {
     let [low, middle, high] = [0, 7, 14].map(|shift| (sequence >> shift) as u8 & 127);
     let memory: &[u8] = &[1, low | 128, middle | 128, high, 14, 0, 0];
     for text in ["SELECT interlock.board($1)", "SELECT interlock.board($1) /* gateway */"] {
-        kiosk.run("BEGIN");
+        kiosk.run("BEGIN; SET LOCAL interlock.optimistic = on");
         block_on(kiosk.client().execute(text, &[&memory])).unwrap();
         kiosk.fails("SELECT currval('numbers')", "55000");
         kiosk.run("ROLLBACK");

@@ -1,6 +1,6 @@
 //! Statements that once got another answer than PostgreSQL's, or waited where it does not.
 
-use interlock_tests::{Group, Session, block_on, eventually, wait_until};
+use interlock_tests::{Group, Session, eventually, wait_until};
 
 use super::row_locks::blocked;
 
@@ -547,9 +547,8 @@ fn a_statement_that_has_acted_through_dblink_is_not_run_again() {
     assert_eq!(answer, Err("40001".to_owned()));
 
     // A rider would be run again by itself, so it is stopped before it acts.
-    bob.run("BEGIN");
-    let no_sequences = [0u8; 3].as_slice();
-    block_on(bob.client().execute("SELECT interlock.board($1)", &[&no_sequences])).unwrap();
+    bob.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL interlock.optimistic = on");
+    super::hot_rows::board(&bob).unwrap();
     assert!(bob.try_run(&format!("SELECT {pay}")).unwrap_err().message.contains("in a convoy"));
     assert_eq!(ann.number("SELECT count(*) FROM payment"), 1);
 }

@@ -20,6 +20,18 @@ fn start(schema: &str) -> Group {
     group
 }
 
+/// Only optimistic transactions ride in convoys.
+fn start_optimistic(schema: &str) -> Group {
+    start(&format!("{schema}; ALTER DATABASE interlock SET interlock.optimistic = on"))
+}
+
+/// Does what the gateway does before each rider, for one that has drawn from no sequence.
+pub fn board(conductor: &Session) -> Result<(), SqlError> {
+    let no_sequences = [0u8; 3].as_slice();
+    block_on(conductor.client().execute("SELECT interlock.board($1)", &[&no_sequences]))?;
+    Ok(())
+}
+
 /// Runs a client on each of many threads, spread over the members, for as long as `meanwhile`
 /// takes. Each is given its number, its member, and a way to ask whether to go on.
 fn crowd<T: Send>(
@@ -86,7 +98,7 @@ fn assert_counted_once(group: &Group, mut counts: Vec<i64>) {
 fn riders_get_the_replies_that_they_would_have_got_alone() {
     const SELL: &str = "UPDATE train SET sold = sold + 1 WHERE id = 1 RETURNING sold";
     const NOTE: &str = "INSERT INTO sale SELECT sold FROM train WHERE id = 1";
-    let group = start("CREATE TABLE sale (number int PRIMARY KEY)");
+    let group = start_optimistic("CREATE TABLE sale (number int PRIMARY KEY)");
     let sync = |mut requests: Vec<_>| {
         requests.push(requests::Sync);
         requests
@@ -121,7 +133,7 @@ fn riders_get_the_replies_that_they_would_have_got_alone() {
 
 #[test]
 fn each_rider_keeps_its_own_errors_checks_clock_settings_and_sequences() {
-    let group = start(
+    let group = start_optimistic(
         "CREATE TABLE buyer (id int PRIMARY KEY); INSERT INTO buyer VALUES (0);
          CREATE TABLE sale (
              id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, number int, sold_at timestamptz,
@@ -389,7 +401,7 @@ fn a_lone_parse_after_begin_leaves_the_turn_to_its_bind() {
 #[test]
 fn riders_that_add_up_to_a_job_see_a_prefix_of_the_log() {
     const FARE: &str = "(SELECT pence FROM fare WHERE id = 1)";
-    let group = start(
+    let group = start_optimistic(
         "CREATE TABLE fare (id int PRIMARY KEY, pence int); CREATE TABLE ticket (sale int, place int);
          INSERT INTO fare SELECT generate_series(1, 5000), 0; ANALYZE fare",
     );
@@ -463,9 +475,9 @@ fn a_crowd_takes_turns_when_the_row_that_it_wants_changes_with_every_commit() {
     assert_eq!(group.run("SELECT sum(sold) FROM train"), [sales.len().to_string()]);
 }
 
-/// Every sale locks a till and then the train. A convoy with both tills would lock them the other way.
+/// Every sale locks a till and then the train.
 #[test]
-fn with_locking_convoys_run_beside_interactive_clients_and_nobody_fails() {
+fn with_locking_whole_sales_run_beside_interactive_clients_and_nobody_fails() {
     let group = start(
         "CREATE TABLE till (id int PRIMARY KEY, n int); INSERT INTO till VALUES (0, 0), (1, 0);
          CREATE FUNCTION sell(int) RETURNS int LANGUAGE sql AS
@@ -487,7 +499,7 @@ fn with_locking_convoys_run_beside_interactive_clients_and_nobody_fails() {
             };
             std::iter::from_fn(|| goes_on().then(&mut sell)).collect()
         },
-        || wait_for_followers(&group, 100),
+        || wait_for_sales(&group, 1, 300),
     );
     assert_eq!(group.session(1).number("SELECT sum(n) FROM till"), counts.len() as i64);
     assert_counted_once(&group, counts);
@@ -520,7 +532,7 @@ fn interactive_clients_take_turns_and_one_that_sits_on_its_turn_stops_nobody() {
 
 #[test]
 fn the_queue_moves_on_when_a_member_dies_in_it() {
-    let group = start("SELECT");
+    let group = start_optimistic("SELECT");
     let client = |_, member, goes_on: &dyn Fn() -> bool| {
         let (session, mut counts) = (group.session(member), Vec::new());
         while goes_on() {
@@ -552,7 +564,7 @@ fn the_queue_moves_on_when_a_member_dies_in_it() {
 
 #[test]
 fn a_rider_that_is_told_of_its_cancel_has_not_committed() {
-    let group = start("SELECT");
+    let group = start_optimistic("SELECT");
     let canceled = AtomicU64::new(0);
     let client = |number, member, goes_on: &dyn Fn() -> bool| {
         let (mut raw, mut counts) = (Raw::connect(&group.url(member)), Vec::new());
@@ -811,10 +823,9 @@ fn a_batch_gets_through_a_thousand_busy_rows() {
 #[test]
 fn a_rider_leaves_no_session_lock_behind_in_its_convoy() {
     let group = Group::start(3);
-    // It runs a convoy as the gateway would, for a rider that has drawn from no sequence.
-    let (conductor, no_sequences) = (group.session(1), [0u8; 3].as_slice());
+    let conductor = group.optimistic(1);
     conductor.run("BEGIN");
-    block_on(conductor.client().execute("SELECT interlock.board($1)", &[&no_sequences])).unwrap();
+    board(&conductor).unwrap();
     let rider = conductor.try_run("SELECT pg_try_advisory_lock(1)");
     conductor.run("ROLLBACK");
     assert_eq!(group.session(1).value("SELECT pg_try_advisory_lock(1)"), "t");
@@ -825,7 +836,7 @@ fn a_rider_leaves_no_session_lock_behind_in_its_convoy() {
 /// rider, which runs again alone.
 #[test]
 fn a_rider_that_asks_for_a_session_lock_gets_it_and_nobody_else_does() {
-    let group = start(
+    let group = start_optimistic(
         "CREATE FUNCTION sell(lock_key bigint) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
             UPDATE train SET sold = sold + 1 WHERE id = 1;
             IF lock_key % 16 > 0 THEN RETURN true; END IF;
@@ -857,7 +868,7 @@ fn a_rider_that_asks_for_a_session_lock_gets_it_and_nobody_else_does() {
 
 #[test]
 fn a_rider_skips_a_row_that_is_locked_on_any_member() {
-    let group = start(
+    let group = start_optimistic(
         "CREATE TABLE job (id int PRIMARY KEY); INSERT INTO job VALUES (1), (2);
          CREATE FUNCTION take(OUT mine int) LANGUAGE plpgsql AS 'BEGIN
             UPDATE train SET sold = sold + 1 WHERE id = 1;
@@ -875,4 +886,57 @@ fn a_rider_skips_a_row_that_is_locked_on_any_member() {
     let taken = crowd(client, || wait_for_followers(&group, 100));
     assert!(!taken.contains(&"1".to_owned()));
     worker.run("COMMIT");
+}
+
+/// The second kind of session is optimistic only in name, since it has chosen its level.
+#[test]
+fn no_transaction_that_takes_locks_rides_in_a_convoy() {
+    let group = start("SELECT");
+    let client = |number: u64, member, goes_on: &dyn Fn() -> bool| {
+        let session = group.session(member);
+        if number.is_multiple_of(2) {
+            session.run("SET interlock.optimistic = on");
+            session.run("SET default_transaction_isolation = 'read committed'");
+        }
+        let sell =
+            || unless_lost(session.try_run("UPDATE train SET sold = sold + 1 RETURNING sold"));
+        let sales = std::iter::from_fn(|| goes_on().then(sell)).flatten();
+        sales.map(|rows| rows[0].parse().unwrap()).collect()
+    };
+    assert_counted_once(&group, crowd(client, || wait_for_sales(&group, 1, 300)));
+    assert_eq!([1, 2, 3].map(|id| group.status(id).gateway.convoys), [0; 3]);
+}
+
+#[test]
+fn a_rider_that_could_tell_that_it_shares_a_transaction_runs_alone() {
+    let group = start_optimistic("SELECT");
+    let conductor = group.session(1);
+    for (value, may_ride) in [
+        ("now(), random()", true),
+        ("age(xmin)", false),
+        ("current_query()", false),
+        ("statement_timestamp()", false),
+        ("pg_stat_get_xact_tuples_updated(tableoid)", false),
+    ] {
+        conductor.run("BEGIN");
+        board(&conductor).unwrap();
+        conductor.run(&format!("SELECT {value} FROM train"));
+        assert_eq!(board(&conductor).is_ok(), may_ride, "{value}");
+        conductor.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_follower_waits_for_no_writer_on_its_member() {
+    let group = start_optimistic("SELECT");
+    let [conductor, neighbor] = [1, 1].map(|id| group.session(id));
+    conductor.run("SET lock_timeout = '1h'");
+    for write in ["UPDATE train SET sold = 1", "INSERT INTO train VALUES (2, 0)"] {
+        neighbor.run(&format!("BEGIN; {write}"));
+        conductor.run("BEGIN");
+        (0..2).for_each(|_| board(&conductor).unwrap());
+        assert_eq!(conductor.value("SELECT current_setting('lock_timeout')"), "1h");
+        conductor.fails(write, "55P03");
+        [&conductor, &neighbor].iter().for_each(|it| drop(it.run("ROLLBACK")));
+    }
 }

@@ -6,6 +6,8 @@ use std::thread;
 
 use interlock_tests::{Death, Group, Mode, Session, SqlError, wait_until};
 
+use super::row_locks::blocked;
+
 const SELL: &str = "UPDATE train SET sold = sold + 1 WHERE id = 1 RETURNING sold";
 const HOLD: &str = "SELECT FROM train WHERE id = 1 FOR UPDATE";
 
@@ -205,7 +207,8 @@ fn a_writer_that_has_yielded_to_an_idle_holder_waits_for_it() {
             holder.run("ROLLBACK");
             assert!(matches!(sale.join().unwrap(), Sale::Sold(_)), "{style:?}");
         });
-        wait_until("it has yielded once", || yielded() == before + 1);
+        let yields = u64::from(style != Style::Whole);
+        wait_until("an optimistic one has yielded once", || yielded() == before + yields);
     }
 }
 
@@ -282,4 +285,27 @@ fn nobody_starves_behind_holders_on_a_slow_member() {
     let slow = group.follower();
     group.slow(slow, 20);
     STYLES.into_iter().for_each(|style| sells_among_holders(&group, slow, style, 1));
+}
+
+/// Ann loses twice, so her third try gets a place at the row. She never asks for it.
+#[test]
+fn a_place_hides_its_row_from_nobody() {
+    let group = start(Mode::Default, 3);
+    let [ann, bob] = [1, 2].map(|id| group.session(id));
+    let has_place = || !bob.run("SELECT FROM interlock.locks WHERE mode = 'place'").is_empty();
+    for policy in ["SKIP LOCKED", "NOWAIT"] {
+        wait_until("she has a place", || {
+            ann.run("BEGIN; SELECT FROM train");
+            has_place() || {
+                bob.run(&format!("BEGIN; {SELL}"));
+                let sale = blocked(&group, &ann, SELL);
+                bob.run("COMMIT");
+                assert_eq!(sale.wait().unwrap_err().code, "40001");
+                ann.run("ROLLBACK");
+                false
+            }
+        });
+        assert_eq!(bob.run(&format!("SELECT id FROM train FOR UPDATE {policy}")), ["1"]);
+        ann.run("ROLLBACK");
+    }
 }

@@ -1,7 +1,7 @@
 //! A snapshot is never older than its barrier or its locks, and never moves under what has used it.
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Mode, Plain, Raw, Session, block_on, wait_until};
+use interlock_tests::{Group, Mode, Plain, Raw, Session, wait_until};
 use interlock_wire::frontend::NO_VALUES;
 
 use super::plain_locks::UNSEEN;
@@ -514,21 +514,6 @@ fn an_update_that_was_planned_during_a_migration_finds_its_row() {
     let sql = "UPDATE booking SET seat = 2 WHERE seat = first_seat() RETURNING seat";
     let update = blocked(&group, &clerk, sql);
     migration.run(&format!("{SPLIT}; COMMIT"));
-    assert_eq!(update.wait().unwrap(), ["2"]);
-}
-
-#[test]
-fn a_rider_that_has_waited_for_a_table_sees_what_its_holder_wrote() {
-    let group = Group::start(3);
-    set_locking(&group, "on");
-    commit(&group, "CREATE TABLE booking (seat int)");
-    let (loader, rider) = (group.synchronized(1), group.synchronized(2));
-    loader.run("BEGIN; LOCK booking IN EXCLUSIVE MODE; INSERT INTO booking VALUES (1)");
-    rider.run("BEGIN");
-    let no_sequences = [0u8; 3].as_slice();
-    block_on(rider.client().execute("SELECT interlock.board($1)", &[&no_sequences])).unwrap();
-    let update = blocked(&group, &rider, "UPDATE booking SET seat = 2 RETURNING seat");
-    loader.run("COMMIT");
     assert_eq!(update.wait().unwrap(), ["2"]);
 }
 

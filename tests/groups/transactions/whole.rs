@@ -1,7 +1,9 @@
-//! A transaction that arrives whole takes no locks for its writes, and its client cannot tell.
+//! A transaction that arrives whole takes its locks like any other, and gets the same answers.
 
 use interlock_tests::requests::{self, pipeline};
 use interlock_tests::{Group, Mode, Raw, Session, wait_until};
+
+use super::row_locks::blocked;
 
 const SELL: &str = "UPDATE seat SET sold = sold + 1 WHERE id = 1";
 
@@ -31,7 +33,7 @@ fn synced<'a>(statements: &[&'a str]) -> Vec<interlock_wire::frontend::Request<'
 }
 
 #[test]
-fn only_a_transaction_that_can_be_run_again_does_without_locks() {
+fn a_transaction_takes_its_locks_however_it_arrives() {
     let group = start(Mode::Default);
     let gate = group.session(1);
     let script = format!("{SELL}; {PAUSE}");
@@ -41,28 +43,28 @@ fn only_a_transaction_that_can_be_run_again_does_without_locks() {
     let large = "SELECT repeat('x', 40000)";
     let flushed = [pipeline(&[SELL]), vec![requests::Flush], synced(&[PAUSE])].concat();
     let cases = [
-        ("", vec![requests::query(&script)], false),
-        ("", vec![requests::query(&block)], false),
-        ("", synced(&["INSERT INTO booking VALUES (1, 1)", PAUSE]), false),
-        ("", synced(&["BEGIN", SELL, PAUSE, "COMMIT"]), false),
-        ("", synced(&[by_name, SELL, PAUSE]), true),
-        ("", vec![requests::query(&open)], true),
-        ("", synced(&["BEGIN", SELL, PAUSE]), true),
-        ("", flushed, true),
-        ("", vec![requests::query(&procedure)], true),
-        ("", synced(&[large, SELL, PAUSE]), true),
-        ("", synced(&["SELECT say()", SELL, PAUSE]), true),
-        ("SET interlock.retries = 0", synced(&[SELL, PAUSE]), true),
-        ("CREATE TEMP TABLE own ()", synced(&[SELL, PAUSE]), true),
+        ("", vec![requests::query(&script)]),
+        ("", vec![requests::query(&block)]),
+        ("", synced(&["INSERT INTO booking VALUES (1, 1)", PAUSE])),
+        ("", synced(&["BEGIN", SELL, PAUSE, "COMMIT"])),
+        ("", synced(&[by_name, SELL, PAUSE])),
+        ("", vec![requests::query(&open)]),
+        ("", synced(&["BEGIN", SELL, PAUSE])),
+        ("", flushed),
+        ("", vec![requests::query(&procedure)]),
+        ("", synced(&[large, SELL, PAUSE])),
+        ("", synced(&["SELECT say()", SELL, PAUSE])),
+        ("SET interlock.retries = 0", synced(&[SELL, PAUSE])),
+        ("CREATE TEMP TABLE own ()", synced(&[SELL, PAUSE])),
     ];
-    for (number, (before, requests, takes_locks)) in cases.into_iter().enumerate() {
+    for (number, (before, requests)) in cases.into_iter().enumerate() {
         let mut client = Raw::connect(&group.url(2));
         client.query(before);
         gate.run("BEGIN; SELECT pg_advisory_xact_lock(1)");
         client.send(&requests);
         wait_for_waiter(&gate, "advisory shared");
         let rows = gate.run("SELECT FROM interlock.locks WHERE mode ~ 'FOR|update|unique'");
-        assert_eq!(!rows.is_empty(), takes_locks, "case {number}");
+        assert!(!rows.is_empty(), "case {number}");
         gate.run("COMMIT");
         let replies = client.replies_through("Z") + &client.query("COMMIT");
         assert!(!replies.contains("E:"), "case {number}: {replies}");
@@ -147,7 +149,7 @@ fn a_whole_transaction_sees_what_a_holder_did_through_another_connection() {
         gate.run("BEGIN; SELECT pg_advisory_xact_lock(1)");
         holder.run("BEGIN; SELECT FROM seat WHERE id = 1 FOR UPDATE");
         let sale = client.send("SELECT issue()");
-        wait_for_waiter(&gate, "advisory shared");
+        wait_for_waiter(&gate, "update");
         helper.run("INSERT INTO ticket VALUES (1)");
         holder.run("ROLLBACK");
         gate.run("COMMIT");
@@ -174,4 +176,72 @@ fn a_whole_update_of_a_row_without_a_key_waits_for_one_who_refers_to_it() {
     wait_for_waiter(&holder, "update");
     holder.run("COMMIT");
     update.wait().unwrap();
+}
+
+#[test]
+fn a_request_that_is_sent_twice_waits_at_its_key_and_refunds_nothing() {
+    let group = start(Mode::Default);
+    group.run(
+        "CREATE TABLE request (id int PRIMARY KEY);
+         CREATE FUNCTION book() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+             INSERT INTO request VALUES (1) ON CONFLICT DO NOTHING;
+             IF NOT FOUND THEN RETURN 'already booked'; END IF;
+             PERFORM FROM seat WHERE id = 1 AND sold = 0 FOR UPDATE;
+             IF NOT FOUND THEN RAISE 'sold out'; END IF;
+             PERFORM sell();
+             RETURN 'booked';
+         EXCEPTION WHEN raise_exception THEN RETURN 'refunded'; END $$",
+    );
+    let [first, second] = [1, 2].map(|id| group.session(id));
+    // The seat's lock is what stops a second copy that has passed the key.
+    assert_eq!(first.value("BEGIN; SELECT book()"), "booked");
+    let copy = blocked(&group, &second, "SELECT book()");
+    first.run("COMMIT");
+    assert_eq!(copy.wait().unwrap(), ["already booked"]);
+}
+
+/// Seat 1 stands for the train, which every sale updates first.
+#[test]
+fn a_function_that_waits_for_a_row_has_taken_nothing_that_lies_behind_it() {
+    let group = start(Mode::Default);
+    let take = "SELECT id FROM seat WHERE id = 2 FOR UPDATE SKIP LOCKED";
+    group.run(&format!(
+        "CREATE FUNCTION take() RETURNS void LANGUAGE sql AS '{SELL}; {take}; {PAUSE}'"
+    ));
+    let [holder, client] = [1, 2].map(|id| group.session(id));
+    holder.run(&format!("BEGIN; SELECT pg_advisory_xact_lock(1); {SELL}"));
+    let call = blocked(&group, &client, "SELECT take()");
+    assert_eq!(holder.run(take), ["2"]);
+    holder.run("COMMIT");
+    call.wait().unwrap();
+}
+
+#[test]
+fn a_lone_insert_waits_for_the_delete_of_its_value_under_every_kind_of_constraint() {
+    let group = Group::start(3);
+    let [clerk, buyer] = [1, 2].map(|id| group.session(id));
+    for constraint in [
+        "CREATE UNIQUE INDEX ON berth (name) WHERE id > 0",
+        "CREATE UNIQUE INDEX ON berth (upper(name))",
+        "ALTER TABLE berth ADD UNIQUE (name) DEFERRABLE",
+        "ALTER TABLE berth ADD EXCLUDE USING gist (legs WITH &&)",
+    ] {
+        clerk.run(&format!(
+            "DROP TABLE IF EXISTS berth;
+             CREATE TABLE berth (id int PRIMARY KEY, name text, legs int4range); {constraint};
+             INSERT INTO berth VALUES (1, '1a', '[1,5)')"
+        ));
+        clerk.run("BEGIN; DELETE FROM berth");
+        let sale = blocked(&group, &buyer, "INSERT INTO berth VALUES (2, '1a', '[1,5)')");
+        clerk.run("COMMIT");
+        sale.wait().unwrap();
+    }
+}
+
+#[test]
+fn an_insert_with_a_large_result_skips_no_numbers() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE ticket (id serial PRIMARY KEY)");
+    group.run("INSERT INTO ticket DEFAULT VALUES RETURNING repeat('x', 1000000)");
+    assert_eq!(group.run("TABLE ticket"), ["1"]);
 }

@@ -13,6 +13,9 @@ use crate::sql_function;
 sql_function!("interlock_waits", waits);
 sql_function!("interlock_let_pass", let_pass);
 
+/// A younger wait for a row is left out. It may be that of a convoy's follower, which ends by itself.
+const ROW_WAIT_MS_MIN: i32 = 100;
+
 /// `interlock.waits()` gives three numbers for each edge of the graph of waits: a waiter, one that it
 /// waits for, and 1 if only the order of a queue makes it wait, or 2 if that one holds a table for more than reading.
 ///
@@ -55,7 +58,7 @@ fn add_edges(
     let leaders = |is_chosen: &dyn Fn(&LockInstanceData) -> bool| -> Vec<i32> {
         queue.iter().filter(|it| is_chosen(it)).map(|it| it.leaderPid).collect()
     };
-    let waiters = leaders(&|it| it.waitLockMode == mode);
+    let waiters = leaders(&|it| it.waitLockMode == mode && !is_fleeting(it));
     if waiters.is_empty() {
         return;
     }
@@ -75,6 +78,19 @@ fn add_edges(
             edges.push([waiter, crowd, is_queued.into()]);
         }
     }
+}
+
+fn is_fleeting(wait: &LockInstanceData) -> bool {
+    use pg_sys::LockTagType::{LOCKTAG_SPECULATIVE_TOKEN, LOCKTAG_TRANSACTION, LOCKTAG_TUPLE};
+    // SAFETY: these only read the clock.
+    let has_lasted = || unsafe {
+        let now = pg_sys::GetCurrentTimestamp();
+        wait.waitStart != 0
+            && pg_sys::TimestampDifferenceExceeds(wait.waitStart, now, ROW_WAIT_MS_MIN)
+    };
+    [LOCKTAG_TRANSACTION, LOCKTAG_TUPLE, LOCKTAG_SPECULATIVE_TOKEN]
+        .contains(&wait.locktag.locktag_type.into())
+        && !has_lasted()
 }
 
 fn is_writer(lock: &LockInstanceData) -> bool {

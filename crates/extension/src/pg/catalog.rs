@@ -12,6 +12,7 @@ use crate::pg::backend::Local;
 use crate::pg::error::fail;
 use crate::pg::sys;
 
+pub const INTERNAL_LANGUAGE: Oid = Oid::from_u32(12);
 pub const C_LANGUAGE: Oid = Oid::from_u32(13);
 pub const SQL_LANGUAGE: Oid = Oid::from_u32(14);
 

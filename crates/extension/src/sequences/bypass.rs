@@ -13,8 +13,6 @@ use crate::pg::sys::unguarded::{
 use crate::pg::tree::word;
 use crate::pg::{catalog, compat};
 
-const INTERNAL_LANGUAGE: Oid = Oid::from_u32(12);
-
 const SYMBOLS: [&str; 4] = ["nextval", "nextval_oid", "setval_oid", "setval3_oid"];
 
 const HINT: &str = "Call nextval() from SQL, as in a column's default.";
@@ -60,7 +58,8 @@ pub unsafe extern "C-unwind" fn refuse_call(_call: pg_sys::FunctionCallInfo) -> 
 
 /// Refuses a function that is not built in, and is only another name for one of those.
 pub fn check_alias(function: Oid) {
-    let Some(form) = catalog::function(function).filter(|it| it.prolang == INTERNAL_LANGUAGE)
+    let Some(form) =
+        catalog::function(function).filter(|it| it.prolang == catalog::INTERNAL_LANGUAGE)
     else {
         return;
     };

@@ -78,7 +78,10 @@ fn put_board(out: &mut Vec<u8>, sequence_memory: &[u8]) {
 /// Deals out all that a convoy's conversation has said, as its riders are to get it if it commits.
 pub fn deal(output: &[u8], trips: &[&Trip]) -> Result<Vec<Arrival>, Breakdown> {
     let mut output = Output(output);
-    output.statement(|_| {}).map_err(|_| Breakdown::Whole)?;
+    output.statement(|_| {}).map_err(|arrival| match arrival {
+        Arrival::Unfit => Breakdown::Rider(0, arrival),
+        _ => Breakdown::Whole,
+    })?;
     let arrivals = trips
         .iter()
         .enumerate()

@@ -317,9 +317,7 @@ impl Conversation {
     }
 
     pub(super) fn can_retry(&self) -> bool {
-        let is_allowed = |unit: &Unit| {
-            unit.has_skipped_locks || unit.retries < self.session.retries && unit.work < WORK_MAX
-        };
+        let is_allowed = |unit: &Unit| unit.retries < self.session.retries && unit.work < WORK_MAX;
         self.unit.as_ref().is_some_and(is_allowed)
     }
 
@@ -330,7 +328,6 @@ impl Conversation {
         self.count_loss(cause, error.table.clone(), retried);
         if retried && let Some(unit) = &mut self.unit {
             unit.retries += 1;
-            (unit.has_skipped_locks, unit.has_skipped_old_row) = (false, false);
             self.output.retract(unit.output_before);
             let elapsed = std::mem::take(&mut unit.elapsed);
             if elapsed >= NOTICE_AFTER {

@@ -33,7 +33,7 @@ impl Conversation {
             return Step::Again;
         }
         if !self.is_running() {
-            self.start_running(self.write_locks(message.unread), now);
+            self.start_running(now);
         }
         match request {
             Request::Query { text } => self.query(text, message, now),
@@ -111,11 +111,11 @@ impl Conversation {
 
     /// Queues the session and the deferred BEGIN, so that they leave in one write with the first
     /// statement. BEGIN goes without a Sync, so its reply comes back with that statement's too.
-    pub(super) fn start_running(&mut self, write_locks: WriteLocks, now: Duration) {
+    pub(super) fn start_running(&mut self, now: Duration) {
         let deferred = matches!(self.transaction, Transaction::Deferred);
         self.transaction =
             Transaction::Running(Running { began: now, deferred, ..Running::default() });
-        self.adopt(write_locks);
+        self.adopt();
         self.send_closures();
         match self.begin.take() {
             _ if !deferred => {}
@@ -152,7 +152,8 @@ impl Conversation {
 
     /// Makes the backend this client's session, and tells it about the locks of its next
     /// transaction. It sends nothing if the backend knows both.
-    pub(super) fn adopt(&mut self, write_locks: WriteLocks) {
+    pub(super) fn adopt(&mut self) {
+        let write_locks = if self.has_yielded { WriteLocks::Taken } else { WriteLocks::ByMode };
         let backend = self.backend.as_mut().expect("a session is adopted by a backend");
         let same = |it: &Rc<_>| Rc::ptr_eq(it, &self.session) || it.state == self.session.state;
         let state = (!backend.session.as_ref().is_some_and(same)).then_some(&*self.session.state);

@@ -265,8 +265,7 @@ impl Conversation {
             self.transaction = Transaction::Deferred;
         } else if self.backend.is_some() && self.session.pinned {
             // A LISTEN must take effect now, and not when the client next speaks.
-            let write_locks = self.backend().write_locks;
-            self.adopt(write_locks);
+            self.adopt();
             if !self.expected.is_empty() {
                 let running = Running { began: now, stalled: true, ..Running::default() };
                 self.transaction = Transaction::Running(running);

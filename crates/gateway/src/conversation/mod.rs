@@ -7,7 +7,6 @@
 //! - `hand_off` takes a commit to its verdict. `in_place` is for a backend that waits for it.
 //! - `ending` rolls a transaction back under its client, and runs a unit again. `postponing` and
 //!   `housekeeping` choose when its client is told, and `closing` ends the conversation.
-//! - `whole` chooses whether a transaction takes locks for its writes.
 //! - `preview`, `trip` and `convoy` are for transactions that want a hot row.
 
 mod backend;
@@ -35,7 +34,6 @@ mod step_limit;
 #[cfg(test)]
 mod tests;
 mod transaction;
-mod whole;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -468,7 +466,7 @@ impl Conversation {
 
     /// Ends the unit of a long statement that has sent a notice.
     fn show_progress(&mut self) {
-        if self.unit.as_ref().is_some_and(|it| it.is_long && it.has_notice) && self.may_end_unit() {
+        if self.unit.as_ref().is_some_and(|it| it.is_long && it.has_notice) {
             self.unit = None;
         }
     }

@@ -12,19 +12,13 @@ const MESSAGES_MAX: usize = 128;
 impl Conversation {
     /// The messages from the cursor on that have arrived, each with its length.
     pub(super) fn ahead(&self) -> impl Iterator<Item = (Request<'_>, usize)> {
-        self.messages_in(self.input.from(self.cursor.at)).take(MESSAGES_MAX)
-    }
-
-    pub(super) fn messages_in<'a>(
-        &self,
-        mut unread: &'a [u8],
-    ) -> impl Iterator<Item = (Request<'a>, usize)> {
+        let mut unread = self.input.from(self.cursor.at);
         let next = move || {
             let (request, length) = Request::first(unread, self.message_bytes_max).ok()??;
             unread = &unread[length..];
             Some((request, length))
         };
-        std::iter::from_fn(next)
+        std::iter::from_fn(next).take(MESSAGES_MAX)
     }
 
     /// The cues of the waiting transaction, whose session logged in as `role`.

@@ -133,7 +133,7 @@ impl Conversation {
             (Ok(()), None) => {}
             (Err(_), _) => self.terminate(&errors::backend_lost()),
         }
-        if self.output.held_bytes() > HELD_BYTES_MAX && self.is_serving() && self.may_end_unit() {
+        if self.output.held_bytes() > HELD_BYTES_MAX && self.is_serving() {
             self.output.overtake(HELD_BYTES_MAX / 2);
             self.show();
         }
@@ -229,11 +229,7 @@ impl Conversation {
             }
             Report::Unrepeatable => self.show(),
             Report::Private => self.backend().is_private = true,
-            Report::SkippedLocks { of_old_row } => self.unit.iter_mut().for_each(|unit| {
-                unit.has_skipped_locks = true;
-                unit.has_skipped_old_row |= of_old_row;
-            }),
-            Report::NeedsLocks => self.roll_back(Cause::NeedsLocks, errors::needs_locks()),
+            Report::SkippedLocks { .. } | Report::NeedsLocks => return Err(Violation::Format),
             Report::Locked => self.has_locked |= self.is_serving(),
             Report::RolledBack { begin, has_own_parsing } => {
                 // A deferred BEGIN that was cut short has not set all its modes.
@@ -573,10 +569,6 @@ impl Conversation {
             return;
         }
         let conflict = field(b'C') == Some(b"40001") && field(b'R') != Some(b"exec_stmt_raise");
-        if self.is_error_in_doubt(field(b'C').unwrap_or_default()) {
-            let error = Diagnostic::decode(frame.body());
-            return self.abort(Some(at), Some(Cause::NeedsLocks), error, false);
-        }
         // PostgreSQL itself gives none of these for what drivers send, so they would not hear them.
         let is_unheard = field(b'C').is_some_and(errors::is_of_group)
             && (self.was_keeping_house(at)

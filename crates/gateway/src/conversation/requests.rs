@@ -26,8 +26,6 @@ pub struct Message<'a> {
     pub done: &'a [u8],
     pub at: u64,
     pub length: usize,
-    /// What has arrived from its start on, and after its end.
-    pub unread: &'a [u8],
     pub following: &'a [u8],
     /// How its statement starts, if it has or names one.
     pub head: Head,
@@ -224,7 +222,6 @@ impl Conversation {
             done,
             at,
             length,
-            unread,
             following: &unread[length..],
             head,
             statement_bytes,

@@ -88,10 +88,11 @@ impl Conversation {
     pub fn board(&mut self) -> Option<Trip> {
         let unit = self.unit.as_ref().filter(|it| it.start == self.cursor && !it.runs_alone)?;
         // So that a convoy's loss is never the one that its client is told of.
-        if unit.retries >= RIDES_MAX.min(self.session.retries)
-            || self.cursor.skip > 0
-            || self.has_yielded
-        {
+        if unit.retries >= RIDES_MAX.min(self.session.retries) || self.cursor.skip > 0 {
+            return None;
+        }
+        // A follower can wait for no lock and pass no barrier, so it must need neither.
+        if !self.session.optimistic || self.has_yielded {
             return None;
         }
         let (mut trip, ride) = match (&self.transaction, self.ahead().next()?.0) {

@@ -144,10 +144,6 @@ pub struct Unit {
     /// names of custom settings.
     pub session: Option<Rc<Session>>,
     pub retries: u32,
-    /// This attempt has written without locks, and so must be run again if it loses.
-    pub has_skipped_locks: bool,
-    /// It may have read what one of those locks would have guarded, so its errors are in doubt.
-    pub has_skipped_old_row: bool,
     /// It has been put off a convoy.
     pub runs_alone: bool,
     /// A long statement's notices report its progress, so they are not held back.

@@ -340,7 +340,7 @@ impl<'a> Client<'a> {
             lease.report(self.conversation.activity(), progressed, conditions.now);
         }
         self.count_losses();
-        self.contender.poll_expiry(cx);
+        self.contender.poll_expiry(cx, self.conversation.is_retrying());
         if need == current { Poll::Pending } else { Poll::Ready(need) }
     }
 

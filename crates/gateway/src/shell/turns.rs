@@ -11,7 +11,7 @@ use bytes::Bytes;
 use interlock_replicator::{ClosedTables, CommitError, Fence, Place, Turn, Undecided, Writes};
 use interlock_writeset::{Claim, FenceId, Key, Mode, Verdict, WriteSet, codec};
 use parking_lot::Mutex;
-use tokio::time::{Sleep, sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::client::Client;
 use super::convoy::{Rider, Route};
@@ -107,7 +107,12 @@ impl Contender {
         self.advantage.is_some() || self.place.is_some()
     }
 
-    pub fn poll_expiry(&mut self, cx: &mut Context) {
+    /// A place has more than [`FENCE_TIME_MAX`] only while the gateway runs again what has asked for its row.
+    pub fn poll_expiry(&mut self, cx: &mut Context, is_rerun: bool) {
+        if let Some((_, expiry)) = self.place.as_mut().filter(|_| !is_rerun) {
+            let deadline = expiry.deadline().min(Instant::now() + FENCE_TIME_MAX);
+            expiry.as_mut().reset(deadline);
+        }
         self.advantage.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
         self.place.take_if(|(_, expiry)| expiry.as_mut().poll(cx).is_ready());
     }
@@ -243,8 +248,7 @@ impl Client<'_> {
             return false;
         }
         // With locking it queues for the row itself, and need not keep others waiting before that.
-        let queues = self.conversation.session().locking && !self.conversation.will_skip_locks();
-        let takes_turns = !keys.is_empty() && !queues;
+        let takes_turns = !keys.is_empty() && !self.conversation.session().locking;
         // A client's thread may block on a Parse, while its other connections let their turns expire.
         let may_wait = takes_turns || self.contender.starvation.has_begun();
         if may_wait && self.conversation.can_use_spare() {

@@ -1,19 +1,20 @@
-//! Runs several clients' transactions one after the other within one of PostgreSQL's.
+//! Runs several clients' optimistic transactions one after the other within one of PostgreSQL's.
 //!
 //! The gateway calls `interlock.board` before each rider and after the last. That call does for a
 //! rider what a commit would have, and gives the next a fresh start. A rider that does anything
 //! which this cannot keep apart makes the call fail, and is then run alone.
 //! `crates/gateway/src/hot/README.md` has the argument.
 
+mod impatience;
 mod reads;
 
 use std::ffi::CStr;
 
 use crate::capture::transaction;
 use crate::pg::backend::Local;
-use crate::pg::catalog::{self, C_LANGUAGE};
+use crate::pg::catalog::{self, C_LANGUAGE, INTERNAL_LANGUAGE};
 use crate::pg::error::{fail, fail_with};
-use crate::pg::sys;
+use crate::pg::{isolation, sys};
 use crate::sequences::currval;
 use crate::sql_function;
 use interlock_link::{BOARD_SQL, CANNOT_RIDE_SQLSTATE, CLIENTS_BOARD_SQL};
@@ -27,18 +28,17 @@ sql_function!("interlock_board", board);
 /// `nextval`, `currval` and `lastval`, as `sql/20-sequences.sql` numbers them.
 const SEQUENCE_FUNCTIONS: [u32; 3] = [9901, 9902, 9905];
 
-/// Built-in functions that tell of the transaction, or leave something behind in it.
-const TRANSACTION_FUNCTIONS: [u32; 9] = [
-    pg_sys::F_SET_CONFIG,
-    pg_sys::F_SETSEED,
-    pg_sys::F_TXID_CURRENT,
-    pg_sys::F_TXID_CURRENT_IF_ASSIGNED,
+/// PostgreSQL keeps from parallel workers the built-in functions that depend on a backend's state or
+/// change it. These others do so too, or would tell a deferred trigger of the gateway's statement.
+const STATEFUL_FUNCTIONS: [u32; 4] = [
     pg_sys::F_TXID_CURRENT_SNAPSHOT,
-    pg_sys::F_PG_CURRENT_XACT_ID,
-    pg_sys::F_PG_CURRENT_XACT_ID_IF_ASSIGNED,
     pg_sys::F_PG_CURRENT_SNAPSHOT,
-    pg_sys::F_PG_EXPORT_SNAPSHOT,
+    pg_sys::F_MXID_AGE,
+    pg_sys::F_STATEMENT_TIMESTAMP,
 ];
+
+/// These are kept from workers for a state that is no rider's.
+const HARMLESS_FUNCTIONS: [u32; 2] = [pg_sys::F_RANDOM, pg_sys::F_PG_TRIGGER_DEPTH];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Place {
@@ -81,8 +81,13 @@ unsafe fn board(call: FunctionCallInfo) -> Datum {
         BOARDING.during(true, finish_rider);
         transaction::read_committed::after_rider(!is_following());
         PLACE.set(Place::Following);
+        impatience::begin();
     } else {
         PLACE.set(Place::Leading);
+        // The gateway does not know of a default isolation level that makes its session take locks.
+        if isolation::is_locking() {
+            refuse_at_once();
+        }
     }
     let mut left = Vec::new();
     if is_gateways_call() {
@@ -166,13 +171,15 @@ pub fn before_function(function: Oid) {
     if !is_running()
         || function == BOARD_FUNCTION.get()
         || SEQUENCE_FUNCTIONS.contains(&function.to_u32())
+        || HARMLESS_FUNCTIONS.contains(&function.to_u32())
     {
         return;
     }
     let is_opaque = catalog::function(function).is_none_or(|it| {
         it.prolang == C_LANGUAGE && it.provolatile as u8 != pg_sys::PROVOLATILE_IMMUTABLE
+            || it.prolang == INTERNAL_LANGUAGE && it.proparallel as u8 != pg_sys::PROPARALLEL_SAFE
     });
-    if is_opaque || TRANSACTION_FUNCTIONS.contains(&function.to_u32()) {
+    if is_opaque || STATEFUL_FUNCTIONS.contains(&function.to_u32()) {
         mark_unfit();
     }
 }
@@ -190,6 +197,7 @@ pub fn after_transaction() {
     if is_running() {
         PLACE.set(Place::Outside);
         UNFIT.set(false);
+        impatience::end();
         take_checks();
     }
 }

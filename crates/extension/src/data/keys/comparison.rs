@@ -10,8 +10,6 @@ use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 use crate::pg::backend::text;
 use crate::pg::catalog::{self, C_LANGUAGE};
 
-const INTERNAL_LANGUAGE: Oid = Oid::from_u32(12);
-
 /// What two values must have in common for a function to call them equal.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Sameness {
@@ -92,7 +90,7 @@ pub fn code_of(function: Oid) -> Option<String> {
     };
     let symbol = || column(pg_sys::Anum_pg_proc_prosrc);
     match language {
-        INTERNAL_LANGUAGE => symbol(),
+        catalog::INTERNAL_LANGUAGE => symbol(),
         C_LANGUAGE => Some(format!("{}:{}", column(pg_sys::Anum_pg_proc_probin)?, symbol()?)),
         _ => None,
     }
