@@ -232,7 +232,7 @@ fn a_table_that_is_newer_than_the_snapshot_can_be_used_if_it_was_still_empty() {
 fn a_long_statement_is_not_run_again_in_silence() {
     let group = Group::start(3);
     group.run("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)");
-    let (slow, watcher) = (group.session(1), group.superuser(1));
+    let (slow, watcher) = (group.optimistic(1), group.superuser(1));
     // The first attempt sleeps until it is rolled back, and the second finds the rival's change.
     let pending = slow.send("UPDATE t SET n = n + 1; SELECT pg_sleep(600) FROM t WHERE n = 1");
     wait_until("it has been running for long", || {

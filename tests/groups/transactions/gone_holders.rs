@@ -50,11 +50,6 @@ fn assert_sells_once(arguments: &str, meanwhile: fn(&Group)) {
     assert_eq!(aide.run("SELECT number FROM ticket ORDER BY 1"), ["1", "2"]);
 }
 
-fn await_end_of_screening(group: &Group) {
-    let tally = || group.status(group.leader()).replication.expect("it is running").tally;
-    wait_until("screening is off", || !tally().may_have_holders);
-}
-
 /// The first is a job with one command, and the second sends its claims in fragments.
 #[test]
 fn a_large_whole_transaction_yields_to_a_holder_that_has_rolled_back() {
@@ -63,15 +58,8 @@ fn a_large_whole_transaction_yields_to_a_holder_that_has_rolled_back() {
 }
 
 #[test]
-fn a_slow_whole_transaction_yields_after_screening_has_ended() {
-    assert_sells_once("0", await_end_of_screening);
-    assert_sells_once("3000", await_end_of_screening);
-}
-
-#[test]
 fn a_whole_transaction_yields_to_a_holder_that_only_a_former_manager_knew() {
     assert_sells_once("0", |group| {
-        await_end_of_screening(group);
         let former = group.leader();
         wait_until("another leads", || {
             let _ = group.admin(former).hand_over(None);
@@ -86,11 +74,11 @@ fn a_whole_transaction_yields_though_it_has_undone_its_write() {
 }
 
 #[test]
-fn a_large_and_slow_whole_transaction_runs_once_beside_the_holder_of_another_row() {
+fn a_large_whole_transaction_runs_once_beside_the_holder_of_another_row() {
     let group = Group::in_mode(Mode::Default, 3);
     let term = || group.status(group.leader()).term;
     let before = term();
-    let aide = sell_beside_holder(&group, 2, "3000", || await_end_of_screening(&group));
+    let aide = sell_beside_holder(&group, 2, "3000", || {});
     // A new manager cannot tell whose holder that was.
     assert!(aide.number("SELECT last_value FROM runs") == 1 || term() != before);
 }
