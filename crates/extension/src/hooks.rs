@@ -415,12 +415,12 @@ unsafe extern "C-unwind" fn planner(
             pg_sys::panic::pgrx_extern_c_guard(|| schema::claims::named_tables::entries_of(query));
         let system_columns = pg_sys::panic::pgrx_extern_c_guard(|| system_columns::examine(query));
         let writes = schema::record::inlined_writes::declared(&*query);
-        let was_planning = session::IS_PLANNING.with(|it| std::mem::replace(it, true));
         let news = schema::claims::outdated_plans::news_count();
         let guarded_calls = session::guarded_calls();
         let next = PREVIOUS.get().planner.unwrap_or(standard_planner);
-        let plan = system_columns.plan(query, |query| next(query, source, options, params));
-        session::IS_PLANNING.set(was_planning);
+        let plan = session::around_planner(|| {
+            system_columns.plan(query, |query| next(query, source, options, params))
+        });
         (*plan).dependsOnRole |= session::guarded_calls() != guarded_calls;
         schema::claims::outdated_plans::after_planning(news);
         pg_sys::panic::pgrx_extern_c_guard(|| {
@@ -446,6 +446,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             let mut outset = schema::claims::fresh_plans::outset(&*query);
             let news = schema::claims::outdated_plans::news_count();
             sandbox::before_plan(&*(*query).plannedstmt);
+            session::copies::before_start(&*query);
             session::before_settings_are_used();
             session::before_query(!(*(*query).plannedstmt).relationOids.is_null());
             transaction::read_committed::before_statement();

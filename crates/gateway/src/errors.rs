@@ -148,6 +148,12 @@ pub fn out_of_step() -> Diagnostic {
         .hint("Connect again, and run such a pipeline inside a transaction block.")
 }
 
+pub fn lost_chain() -> Diagnostic {
+    Diagnostic::new("08006", "terminating connection because COMMIT AND CHAIN has failed")
+        .detail("No transaction block has begun, so this statement would commit by itself.")
+        .hint("After that error, send BEGIN or ROLLBACK first.")
+}
+
 pub fn canceled() -> Diagnostic {
     Diagnostic::new("57014", "canceling statement due to user request")
 }

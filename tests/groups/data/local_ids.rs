@@ -339,3 +339,25 @@ fn one_client_may_ask_for_local_ids_without_its_plans_passing_that_on() {
         refused(&session, "SELECT version_of(1)");
     }
 }
+
+#[test]
+fn a_transaction_id_is_still_refused_after_an_error_in_the_planner() {
+    let (_group, session) = start(1);
+    session.fails("BEGIN; SAVEPOINT s; SELECT 1 / 0", "22012");
+    session.run("ROLLBACK TO s");
+    refused(&session, "INSERT INTO fare VALUES (10, txid_current())");
+}
+
+#[test]
+fn a_procedure_is_refused_the_address_of_a_row_that_it_wrote_before_its_commit() {
+    let (_group, session) = start(1);
+    let across_a_commit = |find: &str| {
+        format!(
+            "DO 'DECLARE place tid; BEGIN {find} INTO place; UPDATE fare SET price = 1 WHERE id = 9;
+                 COMMIT; UPDATE fare SET price = 7 WHERE ctid = place; END'"
+        )
+    };
+    refused(&session, &across_a_commit("UPDATE fare SET price = 1 WHERE id = 1 RETURNING ctid"));
+    session.run(&across_a_commit("SELECT ctid FROM fare WHERE id = 2"));
+    assert_eq!(session.run("SELECT id FROM fare WHERE price = 7"), ["2"]);
+}

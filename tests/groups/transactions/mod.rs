@@ -23,6 +23,7 @@ pub mod lock_queues;
 mod locking;
 mod mixed_modes;
 mod moving_rows;
+mod one_snapshot;
 mod outcomes;
 mod outside_effects;
 mod pages;

@@ -272,6 +272,23 @@ pub fn before_next_transaction() {
     STALE.set(matches!(failed, Some(Ask::BeFresh)).then(|| Stale::Since(message_start())));
 }
 
+/// Whether the statement that is starting has passed no barrier, and would see more after one.
+pub fn may_take_stale_snapshot() -> bool {
+    // SAFETY: a plain global.
+    let is_synchronized = unsafe { LEVEL == SYNCHRONIZED } || is_each_statement_synchronized();
+    !is_synchronized && (isolation::is_read_committed() || !snapshot::has_run())
+}
+
+/// Such a statement copies rows. A `local` one must work on a member that is cut off, unless it
+/// `needs_group` for its commit anyway.
+pub fn before_copy(needs_group: bool) {
+    if needs_group || !is_local() {
+        crate::capture::convoy::refuse_at_once();
+        pass_barrier();
+        let _ = snapshot::advance();
+    }
+}
+
 /// The gateway knows the setting of a session that it has just moved here.
 pub fn changed_client() {
     BARRIER_DUE.set(false);

@@ -7,6 +7,7 @@
 mod advisory;
 pub mod compiled;
 mod consistency;
+pub mod copies;
 pub mod dblink;
 mod deallocate;
 pub mod effects;
@@ -46,7 +47,8 @@ pub use self::consistency::{
 pub use self::placeholders::are_new as has_new_custom_settings;
 pub use self::placeholders::before_use as before_settings_are_used;
 pub use self::plans::{
-    IS_PLANNING, after_analysis, before_inlining, guarded_calls, note_settings as before_planning,
+    after_analysis, around_planner, before_inlining, guarded_calls, is_planning,
+    note_settings as before_planning,
 };
 pub use self::saved::Kept;
 use self::settings::Settings;
@@ -239,8 +241,11 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                 }
             }
             T_CopyStmt => {
-                before_query(true);
                 let copy = &*node.cast::<pg_sys::CopyStmt>();
+                if !copy.is_from && consistency::may_take_stale_snapshot() {
+                    consistency::before_copy(false);
+                }
+                before_query(true);
                 if copy.is_program {
                     effects::before_acting();
                 }
@@ -363,6 +368,7 @@ pub fn on_uncaught_error(code: i32) {
 /// The transaction has reached its commit, and it is not yet decided whether to hand it off.
 pub fn before_commit() {
     advisory::claim_held();
+    local_ids::addresses::before_commit();
     // The certifier has the last word on the locks of a write set.
     if transaction::has_changes() || transaction::has_held_advisory_lock() {
         locks::check_not_lost(!transaction::has_changes());
@@ -430,6 +436,7 @@ pub fn after_transaction(committed: bool) {
 pub fn after_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
     notify::roll_back_to(savepoint);
     pins::roll_back_to(savepoint);
+    plans::roll_back_to(savepoint);
     advisory::forget_since(savepoint);
 }
 

@@ -12,7 +12,8 @@
 use std::ffi::{CStr, c_char, c_int};
 
 use interlock_link::{Reading, Report, may_have_literal, may_read_the_clock};
-use pgrx::{pg_guard, pg_sys};
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, SubTransactionId};
 
 use super::settings::{OF_ANALYSIS, Settings};
 use crate::pg::backend::Local;
@@ -29,14 +30,32 @@ static IS_MIXED: Local<bool> = Local::new(false);
 /// Likewise for the constraints of a domain, which PostgreSQL plans once and keeps with the type.
 static HAS_MIXED_DOMAIN: Local<bool> = Local::new(false);
 
-/// An error may leave it set until the transaction ends, which errs on the safe side.
-pub static IS_PLANNING: Local<bool> = Local::new(false);
+/// The subtransaction in which the planner was entered, while it runs. An error jumps over its exit.
+static PLANNING_IN: Local<Option<SubTransactionId>> = Local::new(None);
 
 /// How often the planner has met a function that not everyone may execute, or has read its body.
 static GUARDED_CALLS: Local<u64> = Local::new(0);
 
 /// What the gateway was last told.
 static READING: Local<Option<Reading>> = Local::new(None);
+
+pub fn is_planning() -> bool {
+    PLANNING_IN.get().is_some()
+}
+
+/// An error may jump over this frame.
+pub fn around_planner<R>(plan: impl FnOnce() -> R) -> R {
+    let outer = PLANNING_IN.get();
+    // SAFETY: it only reads the transaction's state.
+    PLANNING_IN.set(outer.or(Some(unsafe { pg_sys::GetCurrentSubTransactionId() })));
+    let planned = plan();
+    PLANNING_IN.set(outer);
+    planned
+}
+
+pub fn roll_back_to(savepoint: SubTransactionId) {
+    PLANNING_IN.with(|it| it.take_if(|&mut entered| entered >= savepoint));
+}
 
 /// In PostgreSQL a new table or function hides an old one from every new connection, though not from
 /// the statements that older ones have cached. Here a new connection inherits those. The same goes
@@ -65,7 +84,7 @@ pub fn before_function(function: pg_sys::Oid) {
         return;
     }
     let is_for_domain = is_planning_domain();
-    if (IS_PLANNING.get() || is_for_domain) && catalog::function(function).is_some_and(is_folded) {
+    if (is_planning() || is_for_domain) && catalog::function(function).is_some_and(is_folded) {
         IS_MIXED.set(true);
         HAS_MIXED_DOMAIN.with(|it| *it |= is_for_domain);
     }
@@ -75,7 +94,7 @@ pub fn before_function(function: pg_sys::Oid) {
 pub fn before_inlining(function: pg_sys::Oid) {
     note_rights(function);
     let is_for_domain = is_planning_domain();
-    if !IS_PLANNING.get() && !is_for_domain
+    if !is_planning() && !is_for_domain
         || catalog::function(function).is_none_or(|it| it.prolang != SQL_LANGUAGE)
     {
         return;
@@ -100,7 +119,7 @@ pub fn before_inlining(function: pg_sys::Oid) {
 fn note_rights(function: pg_sys::Oid) {
     let is_public = || compat::is_public_function(function);
     // The member's own queries must not open a shared catalog, since they run when the lock table is full.
-    if IS_PLANNING.get() && is_client() && !is_public() {
+    if is_planning() && is_client() && !is_public() {
         GUARDED_CALLS.with(|count| *count += 1);
     }
 }
@@ -173,7 +192,7 @@ fn report_reading() {
 }
 
 pub fn after_transaction() {
-    IS_PLANNING.set(false);
+    PLANNING_IN.set(None);
     if HAS_MIXED_DOMAIN.with(std::mem::take) {
         // SAFETY: the callbacks only mark their caches, as for an invalidation message.
         unsafe { pg_sys::CallSyscacheCallbacks(pg_sys::SysCacheIdentifier::CONSTROID as _, 0) };

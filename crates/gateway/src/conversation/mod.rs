@@ -21,6 +21,7 @@ mod hand_off;
 mod housekeeping;
 mod in_place;
 mod local;
+mod lost_chain;
 mod postponing;
 mod preparing;
 mod preview;
@@ -164,6 +165,7 @@ pub struct Conversation {
     is_ready: bool,
     /// Since the last ReadyForQuery there has been a Flush, and after it at most Closes and a Sync.
     follows_flush: bool,
+    chain: lost_chain::Chain,
     closures: Closures,
     unit: Option<Unit>,
     /// Since the last ReadyForQuery, a transaction has committed or may have.
@@ -252,6 +254,7 @@ impl Conversation {
             is_error_due: false,
             is_ready: true,
             follows_flush: false,
+            chain: <_>::default(),
             closures: Closures::default(),
             unit: None,
             may_have_committed: false,
@@ -522,6 +525,7 @@ impl Conversation {
             self.forget_block();
             self.begin = None;
         }
+        self.chain.on_ready(status == Status::Idle);
         put_ready_for_query(&mut self.output.bytes, status);
         self.show();
     }

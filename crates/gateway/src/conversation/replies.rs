@@ -593,7 +593,10 @@ impl Conversation {
         }
         // PostgreSQL itself sends the tag before the error of a deferred constraint.
         match conflict || field(b'R') == Some(b"interlock") {
-            true => self.output.withdraw(),
+            true => {
+                self.output.withdraw();
+                self.chain.on_error_of_group();
+            }
             false => self.output.release(),
         }
         match refusal {

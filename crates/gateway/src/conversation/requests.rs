@@ -134,6 +134,9 @@ impl Conversation {
         if let Some(step) = self.pass_over(message).or_else(|| self.postpone(message)) {
             return step;
         }
+        if !self.chain.admits(message) {
+            return self.close_in_turn(Some(errors::lost_chain()));
+        }
         if let Some(step) = self.send_away(message, conditions) {
             return step;
         }

@@ -2,7 +2,8 @@
 //!
 //! A program written for READ COMMITTED never meets `40001`. If its savepoint or its
 //! `EXCEPTION WHEN others` swallows one, it would commit without the write that PostgreSQL would
-//! have made. One that has one snapshot knows what PostgreSQL's own error means, and may go on. But ours
+//! have made. That goes for an optimistic transaction too. Any other at REPEATABLE READ knows what
+//! PostgreSQL's own error means, and may go on. But ours
 //! also come where PostgreSQL has none, as after a rival that only locked the row.
 //!
 //! No program expects a member to refuse a lease, a lock or a barrier while it is cut off. So that
@@ -95,7 +96,8 @@ unsafe fn is_unexpected() -> bool {
         // A `RAISE` is the program's own doing, and would have happened in PostgreSQL too.
         ERRCODE_T_R_SERIALIZATION_FAILURE => {
             is_raised_by("interlock")
-                || isolation::is_read_committed() && !is_raised_by("exec_stmt_raise")
+                || (isolation::is_read_committed() || isolation::is_optimistic())
+                    && !is_raised_by("exec_stmt_raise")
         }
         ERRCODE_READ_ONLY_SQL_TRANSACTION | ERRCODE_CANNOT_CONNECT_NOW => {
             !sandbox::is_read_only() && is_raised_by("interlock")

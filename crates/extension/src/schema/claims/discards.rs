@@ -59,7 +59,8 @@ fn read_at(table: Oid) -> Option<Position> {
     }
 }
 
-/// Checks the tables that a statement has dropped, taken a column from, renamed, or parted from a parent.
+/// Checks the tables that a statement has dropped, renamed or parted from a parent, or in which it has
+/// dropped a column or a field, or changed a column's type.
 pub fn check_statement(tree: Tree, targets: &Targets, effects: &Effects) {
     let (mut discarded, mut moved) = (Vec::new(), parted(tree, targets));
     for (relation, name) in &effects.former {
@@ -71,8 +72,29 @@ pub fn check_statement(tree: Tree, targets: &Targets, effects: &Effects) {
             moved.extend(catalog::family(*relation).into_iter().filter(|it| it != relation));
         }
     }
+    if !alter_table::of_kind(tree, AlterTableType::AT_AlterColumnType).is_empty() {
+        moved.extend(targets.relations.first().into_iter().flat_map(|&it| catalog::family(it)));
+    }
+    moved.extend(effects.narrowed.iter().flat_map(|&it| holders_of_row_type(it)));
     check(discarded);
     check_in_place(&catalog::replicated(moved));
+}
+
+/// The relations that have a column of this one's row type, at any depth.
+fn holders_of_row_type(relation: Oid) -> Vec<Oid> {
+    let row_type = |relation| Class::of(relation).map(|it| it.0.reltype);
+    let (mut types, mut holders) = (Vec::from_iter(row_type(relation)), Vec::new());
+    while let Some(inner) = types.pop() {
+        for (kind, dependent) in catalog::dependents(pg_sys::TypeRelationId, inner) {
+            if kind == pg_sys::TypeRelationId {
+                types.push(dependent);
+            } else if kind == pg_sys::RelationRelationId && !holders.contains(&dependent) {
+                holders.push(dependent);
+                types.extend(row_type(dependent));
+            }
+        }
+    }
+    holders
 }
 
 /// The tables whose rows an `ALTER TABLE` has taken out of a parent.

@@ -214,7 +214,7 @@ fn take_recent(is_used: impl Fn(Oid) -> bool) -> BTreeMap<u32, Position> {
 /// A statement is about to use the rows of these relations.
 pub fn before_use<I: Iterator<Item = Oid>>(relations: impl Fn() -> I) {
     // What the planner calls runs before the statement has waited for its tables.
-    if session::IS_PLANNING.get() || !relations().any(is_users) {
+    if session::is_planning() || !relations().any(is_users) {
         return;
     }
     let is_used = |table| relations().any(|it| it == table);

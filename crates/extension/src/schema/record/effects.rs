@@ -30,6 +30,8 @@ pub struct Effects {
     pub truncated: Vec<Oid>,
     /// Tables and views that it dropped, or dropped a column of.
     pub discarded: FxHashSet<Oid>,
+    /// The tables and composite types that it took a column from.
+    pub narrowed: FxHashSet<Oid>,
     pub dropped_any: bool,
     /// The permanent objects that it dropped, if values can refer to such.
     pub dropped: Vec<Dying>,
@@ -147,6 +149,9 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
                 effects.changed.push((catalog, object));
                 effects.former.extend(former);
                 effects.discarded.extend(discarded);
+                effects
+                    .narrowed
+                    .extend(relation.filter(|_| access == ObjectAccessType::OAT_DROP && part > 0));
                 effects.dropped_any |= access == ObjectAccessType::OAT_DROP;
             });
         }

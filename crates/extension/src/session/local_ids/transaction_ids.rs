@@ -9,7 +9,7 @@ use super::Builtin;
 use crate::capture::convoy;
 use crate::capture::transaction::local_values;
 use crate::pg::tree::Tree;
-use crate::session::IS_PLANNING;
+use crate::session::is_planning;
 
 /// Stands in a call's `location` if its result is only compared with `xmin`. To PostgreSQL any
 /// negative location is unknown.
@@ -62,7 +62,7 @@ unsafe fn before_call(call: FunctionCallInfo, name: &'static str) {
     let expression = unsafe { (*call).flinfo.as_ref() }.map(|it| Tree(it.fn_expr));
     let location = expression.and_then(Tree::get::<pg_sys::FuncExpr>).map(|it| it.location);
     // The planner calls stable functions only for its estimates.
-    if !super::are_hidden() || location == Some(ONLY_COMPARED) || IS_PLANNING.get() {
+    if !super::are_hidden() || location == Some(ONLY_COMPARED) || is_planning() {
         return;
     }
     // What earlier riders have written is not this one's doing.

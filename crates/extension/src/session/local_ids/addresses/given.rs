@@ -1,6 +1,6 @@
 //! The set of addresses that a transaction has been given.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pgrx::pg_sys::Oid;
 
@@ -31,7 +31,7 @@ impl Address {
 pub struct StatementId(pub i32);
 
 /// 64 neighbouring addresses in a page.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Run {
     start: (u32, u16),
     table: u32,
@@ -48,11 +48,13 @@ impl Run {
 pub struct Given {
     newer: BTreeMap<Run, u64>,
     older: BTreeMap<Run, u64>,
+    /// The runs of either half that have grown since [`Self::retain_recent`].
+    recent: BTreeSet<Run>,
 }
 
 impl Given {
     pub const fn new() -> Self {
-        Self { newer: BTreeMap::new(), older: BTreeMap::new() }
+        Self { newer: BTreeMap::new(), older: BTreeMap::new(), recent: BTreeSet::new() }
     }
 
     pub fn clear(&mut self) {
@@ -62,8 +64,26 @@ impl Given {
     pub fn add(&mut self, table: Oid, address: Address, lender: Option<StatementId>) {
         if self.newer.len() == RUNS_MAX {
             self.older = std::mem::take(&mut self.newer);
+            self.recent.retain(|run| self.older.contains_key(run));
         }
-        *self.newer.entry(Run::of(address, table, lender)).or_default() |= address.bit();
+        let run = Run::of(address, table, lender);
+        *self.newer.entry(run).or_default() |= address.bit();
+        self.recent.insert(run);
+    }
+
+    /// Of the addresses that were added since the last call, keeps those for which `lasts` is true.
+    pub fn retain_recent(&mut self, mut lasts: impl FnMut(Oid, Address) -> bool) {
+        for run in std::mem::take(&mut self.recent) {
+            let (block, first) = (run.start.0, run.start.1 * 64);
+            let halves = [self.newer.get_mut(&run), self.older.get_mut(&run)];
+            for bits in halves.into_iter().flatten() {
+                for address in (first..=first + 63).map(|offset| Address { block, offset }) {
+                    if *bits & address.bit() != 0 && !lasts(run.table.into(), address) {
+                        *bits &= !address.bit();
+                    }
+                }
+            }
+        }
     }
 
     /// The tables for which `asker` may use this address.

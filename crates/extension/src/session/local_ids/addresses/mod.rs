@@ -12,6 +12,7 @@ use std::ffi::CStr;
 
 use pgrx::pg_sys::{self, Datum, DestReceiver, FunctionCallInfo, Oid, QueryDesc, TupleTableSlot};
 use pgrx::{PgMemoryContexts, pg_getarg, pg_guard};
+use rustc_hash::FxHashMap;
 
 use self::given::{Address, Given, StatementId};
 use self::probes::{CARRIER, Probe};
@@ -33,6 +34,20 @@ pub(super) const WRAPPERS: &[(u32, Builtin)] = &[(CARRIER, run_probe)];
 
 pub(super) fn note_shared_snapshot() {
     SHARES_SNAPSHOT.set(true);
+}
+
+/// Forgets the addresses of the rows that a procedure's transaction has written. An applier will store
+/// those elsewhere.
+pub fn before_commit() {
+    if in_place::is_in_procedure() {
+        let mut given = GIVEN.with(|it| std::mem::replace(it, Given::new()));
+        let mut families = FxHashMap::default();
+        given.retain_recent(|table, address| {
+            let family = families.entry(table).or_insert_with(|| catalog::family(table));
+            !family.iter().any(|&it| has_version(it, address, Version::is_own))
+        });
+        GIVEN.set(given);
+    }
 }
 
 pub(super) fn after_transaction(committed: bool) {
@@ -100,11 +115,14 @@ fn may_be_of_trigger(address: Address, tables: &[Oid]) -> bool {
     // SAFETY: the function takes no arguments, and returns an integer.
     let depth = unsafe { pgrx::direct_function_call::<i32>(pg_sys::pg_trigger_depth, &[]) };
     let mut family = tables.iter().flat_map(|&it| catalog::family(it));
+    let is_held = |it: &Version| it.is_own() || crate::locks::local::own_lock(it).is_some();
     depth > Some(0)
-        && (address.block == pg_sys::InvalidBlockNumber || family.any(|it| holds_row(it, address)))
+        && (address.block == pg_sys::InvalidBlockNumber
+            || family.any(|it| has_version(it, address, is_held)))
 }
 
-fn holds_row(table: Oid, address: Address) -> bool {
+/// Whether a table that this transaction writes has a version at `address` that passes `test`.
+fn has_version(table: Oid, address: Address, test: fn(&Version) -> bool) -> bool {
     if !Class::of(table).is_some_and(|it| it.is(pg_sys::RELKIND_RELATION))
         || !catalog::holds_lock(table, pg_sys::RowExclusiveLock)
     {
@@ -123,9 +141,9 @@ fn holds_row(table: Oid, address: Address) -> bool {
         }
         let version = Version::pin(relation, place_of(row.t_self));
         pg_sys::ReleaseBuffer(buffer);
-        let is_held = version.is_own() || crate::locks::local::own_lock(&version).is_some();
+        let passes = test(&version);
         version.release();
-        is_held
+        passes
     }
 }
 

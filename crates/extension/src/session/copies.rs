@@ -1,0 +1,36 @@
+//! Synchronizes a statement that copies rows, although its client accepts stale reads.
+//!
+//! A later transaction may discard the source, and with it whatever the copy has missed.
+
+use pgrx::pg_sys::{self, CommandDest, Oid, QueryDesc, RangeTblEntry};
+
+use super::consistency;
+use crate::pg::backend::{cells, pointers};
+use crate::pg::catalog;
+use crate::pg::settings::is_client;
+
+/// # Safety
+/// The executor is about to start `query`.
+pub unsafe fn before_start(query: &QueryDesc) {
+    if !is_client() || catalog::is_querying() || !consistency::may_take_stale_snapshot() {
+        return;
+    }
+    // SAFETY: a query has a plan and a destination. Result relations count from 1.
+    let (named, results, destination) = unsafe {
+        let plan = &*query.plannedstmt;
+        let named: Vec<Oid> =
+            pointers::<RangeTblEntry>(plan.rtable).map(|it| (*it).relid).collect();
+        let results = cells(plan.resultRelations).iter().map(|it| named[it.int_value as usize - 1]);
+        let results: Vec<Oid> = results.collect();
+        (named, results, query.dest.as_ref().map(|it| it.mydest))
+    };
+    let is_exported =
+        matches!(destination, Some(CommandDest::DestIntoRel | CommandDest::DestCopyOut));
+    if results.is_empty() && !is_exported {
+        return;
+    }
+    let sources = named.into_iter().filter(|it| *it != Oid::INVALID && !results.contains(it));
+    if !catalog::replicated(sources).is_empty() {
+        consistency::before_copy(!catalog::replicated(results).is_empty());
+    }
+}

@@ -1,0 +1,61 @@
+//! Keeps what follows a failed `COMMIT AND CHAIN` from committing statement by statement.
+//!
+//! A commit that fails begins no block. PostgreSQL fails one only for a constraint, so a script that
+//! does not stop at our errors believes that it is in the next block.
+
+use interlock_wire::frontend::Request;
+
+use super::requests::Message;
+use crate::sql::{self, Control, Kind};
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Chain {
+    #[default]
+    None,
+    /// Since the last ReadyForQuery, the last `COMMIT` or `ROLLBACK` was a `COMMIT AND CHAIN`.
+    Asked,
+    /// The group has then given an error.
+    Failed,
+    /// That has left the client outside a block, and it has yet to show that it knows.
+    Lost,
+}
+
+impl Chain {
+    /// Returns false if the message may have been meant for the block that never began.
+    pub fn admits(&mut self, message: Message) -> bool {
+        let kind = message.head.kind;
+        if *self == Self::Lost {
+            if kind.begins_block() || kind.ends_block() {
+                *self = Self::None;
+            } else {
+                use Request::{Bind, FunctionCall, Query};
+                return !matches!(
+                    message.request,
+                    Query { .. } | Bind { .. } | FunctionCall { .. }
+                );
+            }
+        }
+        let ending = match message.request {
+            Request::Query { text } => sql::kinds(text).filter_map(Kind::ending).last(),
+            Request::Bind { .. } => kind.ending(),
+            _ => None,
+        };
+        match ending {
+            Some(Control::Commit { chain: true }) => *self = Self::Asked,
+            Some(_) => *self = Self::None,
+            None => {}
+        }
+        true
+    }
+
+    pub fn on_error_of_group(&mut self) {
+        if *self == Self::Asked {
+            *self = Self::Failed;
+        }
+    }
+
+    pub fn on_ready(&mut self, is_idle: bool) {
+        let is_lost = is_idle && matches!(self, Self::Failed | Self::Lost);
+        *self = if is_lost { Self::Lost } else { Self::None };
+    }
+}

@@ -1,0 +1,98 @@
+//! An optimistic transaction, or one with stale reads, loses no sale for what its snapshot lacks.
+
+use interlock_tests::requests::*;
+use interlock_tests::{Group, Raw};
+
+use super::snapshots::PATIENT;
+
+const COUNT: &str = "UPDATE train SET sold = sold + 1";
+
+fn box_office() -> Group {
+    let group = Group::start_with(3, &[PATIENT]);
+    group.run(
+        "CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0);
+         CREATE TABLE sale (place int); CREATE TABLE archive (place int)",
+    );
+    group
+}
+
+#[test]
+fn an_optimistic_sale_does_not_commit_without_the_write_that_lost() {
+    let group = box_office();
+    let (ann, rival) = (group.optimistic(1), group.session(1));
+    let handler = format!("DO 'BEGIN {COUNT}; EXCEPTION WHEN others THEN NULL; END'");
+    for write in [COUNT, &handler] {
+        ann.run("BEGIN; INSERT INTO sale VALUES (1); SAVEPOINT s");
+        rival.run(COUNT);
+        ann.fails(write, "40001");
+        ann.fails("ROLLBACK TO s; COMMIT", "40001");
+        ann.run("ROLLBACK");
+    }
+    assert_eq!(rival.number("SELECT count(*) FROM sale"), 0);
+}
+
+#[test]
+fn values_are_not_discarded_by_a_change_of_type_after_a_copy_that_has_missed_one() {
+    let group = Group::start(1);
+    group.run(
+        "CREATE TYPE payment AS (amount int, voucher text); CREATE DOMAIN payments AS payment[];
+         CREATE TABLE sale (voucher text, paid payments); CREATE TABLE copy (sale text)",
+    );
+    let (admin, seller) = (group.optimistic(1), group.session(1));
+    for discard in [
+        "ALTER TABLE sale ALTER voucher TYPE boolean USING voucher IS NOT NULL",
+        "ALTER TYPE payment DROP ATTRIBUTE voucher",
+    ] {
+        let migration = format!("INSERT INTO copy SELECT sale::text FROM sale; {discard}");
+        admin.run("BEGIN; TABLE copy");
+        seller.run("INSERT INTO sale DEFAULT VALUES");
+        admin.fails(&migration, "40001");
+        admin.run("ROLLBACK");
+        admin.run(&migration);
+    }
+}
+
+#[test]
+fn a_copy_has_every_acknowledged_sale_although_reads_may_be_stale() {
+    let group = box_office();
+    let (seller, admin) = (group.session(1), group.session(2));
+    admin.run("TABLE sale");
+    group.slow(2, 10);
+    let copies = [
+        ("auto", "INSERT INTO archive SELECT count(*) FROM sale WHERE place > 0", "archive"),
+        ("local", "INSERT INTO archive SELECT count(*) FROM sale", "archive"),
+        ("auto", "CREATE TEMP TABLE kept AS SELECT count(*) AS place FROM sale", "kept"),
+    ];
+    for ((consistency, copy, target), round) in copies.into_iter().zip(1..) {
+        admin.run(&format!("SET interlock.consistency = {consistency}"));
+        (0..5).for_each(|_| drop(seller.run("INSERT INTO sale VALUES (1)")));
+        admin.run(copy);
+        assert_eq!(admin.number(&format!("SELECT max(place) FROM {target}")), 5 * round, "{copy}");
+    }
+}
+
+#[test]
+fn nothing_commits_by_itself_behind_a_chain_that_has_lost() {
+    let group = box_office();
+    let lose_a_chain = |is_extended: bool| {
+        let mut ann = Raw::connect(&group.url(1));
+        ann.query("SET interlock.optimistic = on");
+        ann.query(&format!("BEGIN; {COUNT}"));
+        group.session(2).run(COUNT);
+        let answer = match is_extended {
+            true => ann.exchange(&[parse("", "COMMIT AND CHAIN"), bind(""), EXECUTE, Sync]),
+            false => ann.query("COMMIT AND CHAIN"),
+        };
+        assert!(answer.contains("40001"), "{answer}");
+        ann
+    };
+    for is_extended in [false, true] {
+        let answer = lose_a_chain(is_extended).query("INSERT INTO sale VALUES (1)");
+        assert!(answer.contains("08006"), "{answer}");
+        for awareness in ["ROLLBACK", "BEGIN"] {
+            let mut ann = lose_a_chain(is_extended);
+            ann.query(awareness);
+            assert!(ann.query("SELECT count(*) FROM sale").contains("D:0"));
+        }
+    }
+}
