@@ -2,7 +2,7 @@
 //!
 //! A later transaction may discard the source, and with it whatever the copy has missed.
 
-use pgrx::pg_sys::{self, CommandDest, Oid, QueryDesc, RangeTblEntry};
+use pgrx::pg_sys::{CommandDest, Oid, QueryDesc, RangeTblEntry};
 
 use super::consistency;
 use crate::pg::backend::{cells, pointers};

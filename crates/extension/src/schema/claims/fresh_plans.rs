@@ -96,7 +96,7 @@ fn message_start() -> TimestampTz {
 pub fn after_analysis() {
     // The client's next portal is planned after this, and all of a query string's have one time.
     // SAFETY: a plain global.
-    if unsafe { pg_sys::ActivePortal.is_null() } && !session::IS_PLANNING.get() {
+    if unsafe { pg_sys::ActivePortal.is_null() } && !session::is_planning() {
         let earlier = message_start() - 1;
         HEARD.with(|all| all.values_mut().for_each(|it| it.concerns = it.concerns.min(earlier)));
     }
