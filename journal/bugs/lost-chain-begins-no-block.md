@@ -27,3 +27,13 @@ In a sound block its next writes would be confirmed and never committed. In a fa
 ## What had to be avoided until then
 
 Wait for the answer to `COMMIT AND CHAIN`, and run scripts with `ON_ERROR_STOP`. Or send `COMMIT` and `BEGIN` as separate requests, each with its own Sync.
+
+## It was not mended
+
+An independent trial of the known bugs showed it again, with an optimistic transaction and with a deferred trigger (`write-after-a-lost-chain-survives-its-rollback.py`, K24). A fault would do as well.
+
+**Fix.** After the group has failed a chain, the session is closed at its next statement, unless that is `BEGIN`, `COMMIT` or `ROLLBACK` (`conversation/lost_chain.rs`). To close it at once would also hit the clients that retry properly.
+
+**Test.** `transactions::one_snapshot::nothing_commits_by_itself_behind_a_chain_that_has_lost`, which failed on `b3742c03`.
+
+**Cost.** A client that goes by the status in ReadyForQuery, and sends a lone statement, is closed too. That of `clients::pipelines` did, and now sends `ROLLBACK` first.

@@ -27,3 +27,16 @@ It costs such a statement a round trip to a majority, and makes it wait on a mem
 ## What had to be avoided until then
 
 Lock, copy and truncate in one transaction. With two, PostgreSQL too loses a sale that comes between them. If sales have been stopped, `SET interlock.consistency = synchronized` before the copy is enough, and so is `interlock.locking`.
+
+## With `auto` and `local` reads
+
+An independent trial of the known bugs lost six sales of six so (`stale-copy-and-truncate-destroy-a-confirmed-sale.py`, K15). With `auto`, `de37ec2` had kept them.
+
+**Fix.** The backend goes by the plan, and not by the text (`session/copies.rs`). A statement that writes one table and reads another, makes a table from a query, or is a `COPY TO`, first passes a barrier.
+With `local` that holds only if it writes a replicated table, since the others must work on a member that is cut off.
+
+**What is left** is what a stale read means: rows that the client itself has selected, and a copy in a transaction whose one snapshot an earlier query has fixed.
+
+**Test.** `transactions::one_snapshot::a_copy_has_every_acknowledged_sale_although_reads_may_be_stale`, which failed on `b3742c03`.
+
+**Cost.** Such a statement pays a round trip, and rides in no convoy.

@@ -6,7 +6,8 @@
 use interlock_wire::frontend::Request;
 
 use super::requests::Message;
-use crate::sql::{self, Control, Kind};
+use crate::errors;
+use crate::sql::{Control, Head};
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Chain {
@@ -36,7 +37,9 @@ impl Chain {
             }
         }
         let ending = match message.request {
-            Request::Query { text } => sql::kinds(text).filter_map(Kind::ending).last(),
+            Request::Query { text } => {
+                text.rsplit(|&byte| byte == b';').find_map(|it| Head::of(it).kind.ending())
+            }
             Request::Bind { .. } => kind.ending(),
             _ => None,
         };
@@ -48,8 +51,8 @@ impl Chain {
         true
     }
 
-    pub fn on_error_of_group(&mut self) {
-        if *self == Self::Asked {
+    pub fn on_error(&mut self, sqlstate: &[u8]) {
+        if *self == Self::Asked && (errors::is_of_group(sqlstate) || sqlstate == b"08007") {
             *self = Self::Failed;
         }
     }

@@ -595,7 +595,7 @@ impl Conversation {
         match conflict || field(b'R') == Some(b"interlock") {
             true => {
                 self.output.withdraw();
-                self.chain.on_error_of_group();
+                self.chain.on_error(field(b'C').unwrap_or_default());
             }
             false => self.output.release(),
         }
