@@ -53,6 +53,8 @@ pub enum Schema {
     AwaitWriters(Name),
     /// The statement before has changed what these relations' names or rows mean, without locking them.
     Redefined(Vec<Name>),
+    /// Build this index again. A table stands for the index of its TOAST table.
+    Rebuild(Name),
 }
 
 /// A step in building a unique index concurrently, or in dropping any index so.

@@ -9,6 +9,7 @@ mod fuzzed;
 mod jobs;
 pub mod local_state;
 mod lock_scope;
+mod migrations;
 mod nesting;
 mod objects;
 mod online;

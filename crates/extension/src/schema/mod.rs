@@ -19,7 +19,7 @@ use self::kinds::Kind;
 pub use self::online::Stage;
 pub use self::online::index::{keep_user_code_in_process, set_aside};
 pub use self::online::reindex::before_commit as before_client_commit;
-use self::online::{index, maintenance, worker};
+use self::online::{index, maintenance, rebuilt, worker};
 pub use self::record::as_role;
 pub use self::record::contents::before_commit as claim_weak_locks;
 pub use self::record::effects::{
@@ -121,6 +121,7 @@ pub fn on_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
     claims::on_savepoint_rollback();
     table_locks::on_savepoint_rollback(savepoint);
     contents::forget_locks();
+    rebuilt::roll_back_to(savepoint);
     widened_types::on_savepoint_rollback();
     sequences::private::on_savepoint_rollback();
 }
@@ -140,6 +141,7 @@ pub fn on_transaction_end() {
     fresh_plans::on_transaction_end();
     named_tables::on_transaction_end();
     outdated_plans::on_transaction_end();
+    rebuilt::roll_back_to(0);
     redefined::on_transaction_end();
     renames::on_transaction_end();
     contents::on_transaction_end();
@@ -151,7 +153,10 @@ pub fn on_transaction_end() {
 
 /// Applies a certified change.
 pub fn apply(change: &Schema, attempt: Attempt) {
-    at_commit::note_change();
+    match change {
+        Schema::Maintain { .. } | Schema::Reindexed => at_commit::note_work_for_worker(),
+        _ => at_commit::note_change(),
+    }
     // SAFETY: we are in the applier's transaction; after an error, the abort pops the snapshot.
     unsafe {
         pg_sys::CommandCounterIncrement();
@@ -159,6 +164,7 @@ pub fn apply(change: &Schema, attempt: Attempt) {
     }
     match change {
         Schema::Statement(statement) => replay::statement(statement, attempt),
+        Schema::Rebuild(index) => rebuilt::apply(index, attempt),
         Schema::Reindexed => worker::retry_indexes(),
         Schema::Lock(table) => contents::apply_lock(table),
         Schema::Index { index, step, nonce } => online::apply(index, *step, *nonce, attempt),

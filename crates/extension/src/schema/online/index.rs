@@ -285,7 +285,7 @@ pub fn set_aside(index: Oid, why: &str) {
     // snapshot would not have the row.
     unsafe { pg_sys::LockRelationOid(table, pg_sys::ShareUpdateExclusiveLock as _) };
     if flags(index).is_some_and(|it| it.indisvalid) {
-        at_commit::note_index_set_aside();
+        at_commit::note_work_for_worker();
         // SAFETY: as above. No plan that uses the index may meet a snapshot that has the row.
         unsafe { pg_sys::LockRelationOid(table, pg_sys::AccessExclusiveLock as _) };
         set_valid(index, false);
@@ -295,7 +295,7 @@ pub fn set_aside(index: Oid, why: &str) {
         }
         report_invalid(index, why);
     } else if Stage::of(index) == Stage::Filled {
-        at_commit::note_index_set_aside();
+        at_commit::note_work_for_worker();
         // SAFETY: as above. No check of uniqueness may go on that would miss the row.
         unsafe { pg_sys::LockRelationOid(table, pg_sys::AccessExclusiveLock as _) };
         Stage::Flawed.set(index);

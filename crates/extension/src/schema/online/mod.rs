@@ -9,6 +9,7 @@ mod drop;
 pub mod index;
 pub mod maintenance;
 mod rebuild;
+pub mod rebuilt;
 pub mod reindex;
 pub mod sort;
 pub mod steps;

@@ -1,4 +1,4 @@
-//! `REINDEX` changes no data, so it runs on one member only.
+//! `REINDEX` changes no data, so it runs on one member only, unless its transaction [writes](super::rebuilt).
 //!
 //! Two things must not come of that. An index that the log has not validated must not become valid
 //! here. And the spare copies that `CONCURRENTLY` makes, such as `t_pkey_ccnew`, must never look
@@ -7,7 +7,7 @@
 use interlock_changes::schema::Schema;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
-use super::{Stage, rebuild, steps, unique};
+use super::{Stage, rebuild, rebuilt, steps, unique};
 use crate::capture::transaction;
 use crate::data::values::is_founding;
 use crate::hooks::Utility;
@@ -46,7 +46,9 @@ pub fn run(utility: &Utility) {
         let _foothold = fences::clear_the_way_to(&tables, pg_sys::ShareLock);
         let run = || match tables_one_by_one(request) {
             Some(tables) => transaction::excused(|| run_one_by_one(utility, tables)),
-            None => fences::across_commits(|| transaction::excused(|| utility.run())),
+            None => {
+                fences::across_commits(|| transaction::excused(|| rebuilt::note(|| utility.run())))
+            }
         };
         IS_RUNNING.during(true, run);
         refuse_if_ahead_of_log();
@@ -247,7 +249,7 @@ pub fn drop_all_spares() {
 }
 
 /// In a replay this cancels any `REINDEX` of these tables.
-fn drop_spares_of(tables: &[Oid]) {
+pub fn drop_spares_of(tables: &[Oid]) {
     if tables.is_empty() {
         return;
     }

@@ -1,6 +1,7 @@
 //! `ALTER TABLE` evaluates expressions over rows. Appliers must not repeat those that could come
 //! out differently, so their results travel instead.
 
+use std::collections::BTreeSet;
 use std::ffi::c_void;
 
 use interlock_changes::schema::Statement;
@@ -56,8 +57,17 @@ pub fn only_adds_constraints(tree: Tree) -> bool {
     plain > 0 && plain == commands(tree).len()
 }
 
+/// The definitions of the columns that it adds. A second of one name is skipped, or an error.
+fn column_definitions(tree: Tree) -> impl Iterator<Item = Tree> {
+    let mut names = BTreeSet::new();
+    let all = of_kind(tree, AlterTableType::AT_AddColumn).into_iter().map(|it| Tree(it.def));
+    all.filter(move |it| {
+        it.get::<pg_sys::ColumnDef>().is_some_and(|column| names.insert(word(column.colname)))
+    })
+}
+
 fn added_columns<'a>(tree: Tree) -> impl Iterator<Item = &'a pg_sys::ColumnDef> {
-    of_kind(tree, AlterTableType::AT_AddColumn).into_iter().filter_map(|it| Tree(it.def).get())
+    column_definitions(tree).filter_map(Tree::get)
 }
 
 fn declares(column: &pg_sys::ColumnDef, kind: ConstrType::Type) -> bool {
@@ -156,11 +166,16 @@ impl Before {
         // SAFETY: the name is a C string.
         let has_column =
             |table, it: &pg_sys::ColumnDef| unsafe { pg_sys::get_attnum(table, it.colname) != 0 };
+        // PostgreSQL drops columns before it adds any.
+        let dropped = of_kind(tree, AlterTableType::AT_DropColumn);
+        let is_dropped = |column: &pg_sys::ColumnDef| {
+            dropped.iter().any(|it| word(it.name) == word(column.colname))
+        };
         let new_columns: Vec<_> =
-            added_columns(tree).filter(|it| !has_column(target, it)).collect();
-        let keeps_defaults = new_columns
-            .iter()
-            .any(|it| is_type || family.iter().any(|&table| has_column(table, it)));
+            added_columns(tree).filter(|it| !has_column(target, it) || is_dropped(it)).collect();
+        let keeps_defaults = new_columns.iter().any(|it| {
+            is_type || family.iter().any(|&table| table != target && has_column(table, it))
+        });
         let mut tables = catalog::replicated(family.iter().copied());
         tables.retain(|table| table.is(pg_sys::RELKIND_RELATION));
         let validates = has(tree, AlterTableType::AT_ValidateConstraint);
@@ -302,8 +317,8 @@ pub fn spare_evaluation(tree: Tree, fills: &[(String, Option<String>)]) -> Optio
     added_columns(tree).flat_map(|column| each(column.constraints)).for_each(trust);
 
     let mut restorations = null();
-    for command in of_kind(tree, AlterTableType::AT_AddColumn) {
-        Tree(command.def).edit::<pg_sys::ColumnDef>(|column| {
+    for definition in column_definitions(tree) {
+        definition.edit::<pg_sys::ColumnDef>(|column| {
             let name = word(column.colname);
             let Some((_, value)) = fills.iter().find(|(filled, _)| filled == name) else { return };
             let default = swap_default(column, value.as_deref());

@@ -253,6 +253,7 @@ pub fn push(change: Schema) {
             transaction::make_job("ALTER TABLE")
         }
         Schema::Lock(_) => transaction::make_job("LOCK TABLE"),
+        Schema::Rebuild(_) => transaction::make_job("REINDEX"),
         Schema::Redefined(_) => {}
         // Advice cannot fail.
         Schema::Maintain { .. } | Schema::Reindexed => transaction::set_alone(),

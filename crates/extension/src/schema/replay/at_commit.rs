@@ -14,8 +14,8 @@ use crate::schema::online::worker::{self, Chore};
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Changed {
     Nothing,
-    /// Only on this member.
-    IndexValidity,
+    /// Advice, or an index that was set aside here. No transaction loses to that.
+    WorkForWorker,
     Schema,
     ImmutableFunction,
 }
@@ -28,9 +28,9 @@ pub fn note_chore(chore: Chore) {
     CHORES.with(|chores| chores.push(chore));
 }
 
-pub fn note_index_set_aside() {
+pub fn note_work_for_worker() {
     if CHANGED.get() == Changed::Nothing {
-        CHANGED.set(Changed::IndexValidity);
+        CHANGED.set(Changed::WorkForWorker);
     }
 }
 
@@ -47,10 +47,6 @@ pub fn note_changed_function() {
 /// Keeps other backends from trusting their catalog caches until this transaction is wholly over.
 /// It must be this transaction's turn to commit, at `position`.
 pub fn before_commit(position: Position) {
-    if CHANGED.get() == Changed::IndexValidity {
-        claims::lock_replay(pg_sys::ExclusiveLock);
-        worker::wake();
-    }
     if CHANGED.get() >= Changed::Schema {
         last_change::record_schema_change(position, &redefined::all());
         if redefined::has_changed_function() {
@@ -58,6 +54,9 @@ pub fn before_commit(position: Position) {
         }
         claims::lock_replay(pg_sys::ExclusiveLock);
         position::expect_schema_change();
+    }
+    if CHANGED.get() >= Changed::WorkForWorker {
+        claims::lock_replay(pg_sys::ExclusiveLock);
         // The worker waits for that lock. It also finds any index that is left to finish.
         CHORES.with(std::mem::take).into_iter().for_each(worker::request);
         worker::wake();

@@ -1,0 +1,115 @@
+//! What a lone migration was told has happened, and it loses to nothing of its own.
+
+use interlock_tests::{Group, Raw, requests};
+
+const SEAT_KEY: &str =
+    "CREATE OR REPLACE FUNCTION seat_key(seat text) RETURNS text IMMUTABLE LANGUAGE sql";
+
+fn with_bookings(members: u64) -> Group {
+    let group = Group::start(members);
+    group.run(&format!(
+        "{SEAT_KEY} RETURN seat;
+         CREATE TABLE booking (seat text); CREATE TABLE migration (name text);
+         CREATE UNIQUE INDEX one_each ON booking (seat_key(seat));
+         INSERT INTO booking VALUES ('a-7')"
+    ));
+    group
+}
+
+#[track_caller]
+fn assert_seat_is_taken(group: &Group) {
+    for id in group.members() {
+        group.session(id).fails("INSERT INTO booking VALUES ('a-7')", "23505");
+    }
+}
+
+#[test]
+fn a_reindex_in_a_transaction_that_writes_rebuilds_the_index_on_every_member() {
+    let group = with_bookings(3);
+    let owner = group.session(1);
+    let correct = |turn| format!("{SEAT_KEY} RETURN seat || '{turn}'");
+    let (reindex, note) = ("REINDEX INDEX one_each", "INSERT INTO migration VALUES ('x')");
+    let migrations = [
+        format!("{reindex}; {note}"),
+        format!("{note}; REINDEX TABLE booking; INSERT INTO booking VALUES ('b-1')"),
+        format!("{reindex}; NOTIFY done"),
+        format!("{reindex}; CREATE TEMP TABLE kept AS SELECT 1; {note}"),
+        format!("{}; {reindex}", correct(100)),
+        format!("{reindex}; ALTER INDEX one_each RENAME TO other"),
+    ];
+    for (turn, migration) in migrations.iter().enumerate() {
+        owner.run(&correct(turn));
+        owner.run(&format!("BEGIN; {migration}; COMMIT"));
+        assert_seat_is_taken(&group);
+    }
+
+    group.wait_until_acquainted();
+    group.stop(3);
+    group.wait_online(&[1, 2]);
+    owner.run(&correct(200));
+    let mut requests = requests::pipeline(&["REINDEX TABLE booking", note]);
+    requests.push(requests::Sync);
+    assert!(!Raw::connect(&group.url(1)).exchange(&requests).contains("E:"));
+    group.restart(3);
+    group.wait_online(&[3]);
+    assert_seat_is_taken(&group);
+    group.assert_identical();
+}
+
+#[test]
+fn a_reindex_whose_function_reads_a_table_travels_with_the_rows() {
+    let group = with_bookings(2);
+    group.run(&format!(
+        "BEGIN; INSERT INTO migration VALUES ('x');
+         {SEAT_KEY} RETURN seat || (SELECT min(name) FROM migration); REINDEX TABLE booking; COMMIT"
+    ));
+    assert_seat_is_taken(&group);
+    group.assert_identical();
+}
+
+#[test]
+fn a_reindex_that_was_rolled_back_does_not_travel_and_that_of_a_catalog_cannot() {
+    let group = with_bookings(1);
+    let (admin, file) = (group.superuser(1), "SELECT pg_relation_filenode('one_each')");
+    let before = admin.value(file);
+    let begin = "BEGIN; INSERT INTO migration VALUES ('x'); SAVEPOINT s";
+    admin.run(&format!("{begin}; REINDEX TABLE booking; ROLLBACK TO s; COMMIT"));
+    assert_eq!(admin.value(file), before);
+    admin.fails(&format!("{begin}; REINDEX TABLE pg_cast; COMMIT"), "0A000");
+}
+
+#[test]
+fn a_migration_does_not_lose_to_maintenance() {
+    let group = Group::start(2);
+    group.run("CREATE TABLE fare (id serial PRIMARY KEY); CREATE TABLE booking AS SELECT 1 AS n");
+    let [owner, other] = [1, 2].map(|id| group.session(id));
+    for (turn, (who, maintenance)) in
+        [(&owner, "ANALYZE fare"), (&owner, "REINDEX TABLE fare"), (&other, "VACUUM fare")]
+            .into_iter()
+            .enumerate()
+    {
+        owner.run("BEGIN; SELECT");
+        who.run(maintenance);
+        owner.run("INSERT INTO fare DEFAULT VALUES");
+        owner.run(&format!("ALTER TABLE booking ADD c{turn} int"));
+        owner.run("UPDATE booking SET n = n + 1; COMMIT");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_column_gets_the_default_of_the_clause_that_has_added_it() {
+    let group = with_bookings(2);
+    let add = "ADD IF NOT EXISTS state text DEFAULT lower";
+    group.run(&format!("ALTER TABLE booking {add}('unpaid'), {add}('paid')"));
+    group.run("INSERT INTO booking VALUES ('b-1')");
+    assert_eq!(group.run("SELECT state FROM booking"), ["unpaid", "unpaid"]);
+
+    group.run(
+        "INSERT INTO migration VALUES ('x');
+         CREATE FUNCTION latest() RETURNS text STABLE RETURN (SELECT max(name) FROM migration);
+         ALTER TABLE booking DROP state, ADD state text NOT NULL DEFAULT latest()",
+    );
+    assert_eq!(group.run("SELECT state FROM booking"), ["x", "x"]);
+    group.assert_identical();
+}
