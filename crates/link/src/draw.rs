@@ -13,9 +13,6 @@ pub struct Draw {
     pub wish: Wish,
     /// The backend has seen the log up to here, so the counter must have too.
     pub seen: Position,
-    /// Whether `seen` covers all that was acknowledged before the client sent its statement.
-    /// Otherwise the manager makes sure of that by a read index.
-    pub is_behind_barrier: bool,
     /// The sequence's page and definition, read after `seen` was visible. A counter starts from them.
     pub page: Option<(State, Limits)>,
     /// The end of an earlier batch, which is used again if nobody has drawn since.

@@ -3,7 +3,11 @@
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst};
 use std::thread;
 
-use interlock_tests::{Group, Mode, Session, eventually, wait_until};
+use interlock_tests::requests::{Request, bind, parse};
+use interlock_tests::{Group, Mode, Raw, Session, Stopped, eventually, wait_until};
+
+use crate::transactions::row_locks::blocked;
+use crate::transactions::snapshots::PATIENT;
 
 const NEXT: &str = "SELECT nextval('number')";
 
@@ -146,4 +150,89 @@ fn no_draw_is_below_one_that_had_ended_before_it_whatever_befalls_the_manager() 
     assert_eq!(drawn.iter().find(|(value, floor)| value <= floor), None);
     drawn.sort_unstable();
     assert_eq!(drawn.windows(2).find(|it| it[0].0 == it[1].0), None);
+}
+
+#[test]
+fn a_deposed_manager_gives_an_open_portal_no_value_that_it_had_left() {
+    let group = Group::start_rigged(3, &[interlock_dev::Rig::Links]);
+    group.run("CREATE SEQUENCE number");
+    group.wait_until_acquainted();
+    let leader = group.leader();
+    let (busy, mut reader) = (group.session(leader), Raw::connect(&group.url(leader)));
+    let fetch = || [Request::Execute { portal: b"", rows_max: 1 }, Request::Sync];
+    reader.query("BEGIN");
+    let draws = "SELECT nextval('number') FROM generate_series(1, 1000)";
+    reader.exchange(&[parse("", draws), bind(""), Request::Sync]);
+    wait_until("the counter has values left", || {
+        busy.run(draws);
+        reader.exchange(&fetch());
+        busy.number("SELECT last_value - nextval('number') FROM number") > 100
+    });
+    group.partition(&[leader]);
+    let other = group.others(&[leader])[0];
+    let between: i64 = eventually(|| group.try_session(other)?.try_run(NEXT))[0].parse().unwrap();
+    let replies = reader.exchange(&fetch());
+    let value = replies.strip_prefix("D:").and_then(|it| it.split([' ', ',']).next()?.parse().ok());
+    assert!(value.map_or(replies.starts_with("E:"), |it: i64| it > between), "{replies}");
+}
+
+#[test]
+fn a_function_draws_no_value_below_one_that_it_has_read() {
+    let group = Group::in_mode(Mode::Default, 1);
+    group.run(
+        "CREATE SEQUENCE number; CREATE TABLE entry (id bigint PRIMARY KEY);
+         CREATE FUNCTION count_disorder() RETURNS int LANGUAGE plpgsql AS $$
+         DECLARE seen bigint; last bigint := 0; news int := 0; wrong int := 0;
+         BEGIN
+             WHILE news < 100 LOOP
+                 SELECT coalesce(max(id), 0) INTO seen FROM entry;
+                 wrong := wrong + (nextval('number') < seen)::int;
+                 news := news + (seen > last)::int;
+                 last := seen;
+             END LOOP;
+             RETURN wrong;
+         END $$",
+    );
+    let [reader, seller] = [1, 1].map(|id| group.session(id));
+    let disorder = reader.send("SELECT count_disorder()");
+    while !disorder.is_answered() {
+        seller.run("INSERT INTO entry VALUES (nextval('number'))");
+    }
+    assert_eq!(disorder.wait().unwrap(), ["0"]);
+}
+
+#[test]
+fn a_lease_gives_no_value_after_a_setval_that_its_member_has_yet_to_apply() {
+    let group = Group::found_in(Mode::Default, 3, &[PATIENT], &[]);
+    group.run("CREATE SEQUENCE number CACHE 50");
+    let watcher = group.operator(2);
+    for (floor, begin) in [
+        (1000, "BEGIN ISOLATION LEVEL REPEATABLE READ"),
+        (2000, "SET interlock.consistency = auto"),
+    ] {
+        let [setter, seller] = [1, 2].map(|id| group.session(id));
+        [NEXT, begin, "SELECT"].into_iter().for_each(|it| _ = seller.run(it));
+        let appliers = Stopped::appliers(&group, &[2]);
+        setter.run(&format!("SELECT setval('number', {floor})"));
+        let drawn = seller.send(NEXT);
+        let waits = "SELECT count(*) FROM pg_stat_activity
+            WHERE query ~ '^SELECT nextval' AND wait_event = 'Extension'";
+        wait_until("it waits", || drawn.is_answered() || watcher.number(waits) > 0);
+        drop(appliers);
+        assert_eq!(drawn.wait().unwrap(), [(floor + 1).to_string()]);
+    }
+}
+
+#[test]
+fn a_draw_keeps_its_sequence_from_being_altered_past_the_rollback_to_a_savepoint() {
+    let group = Group::in_mode(Mode::Default, 2);
+    group.run("CREATE SEQUENCE number; CREATE TABLE sale (n int)");
+    let seller = group.session(1);
+    for owner in [1, 2].map(|id| group.session(id)) {
+        seller.run(&format!("BEGIN; INSERT INTO sale VALUES (1); SAVEPOINT s; {NEXT}"));
+        seller.run("ROLLBACK TO s");
+        let change = blocked(&group, &owner, "ALTER SEQUENCE number CYCLE");
+        seller.run("COMMIT");
+        change.wait().unwrap();
+    }
 }

@@ -430,3 +430,31 @@ fn a_maximum_does_not_set_a_sequence_back_that_its_transaction_has_altered() {
     let restart = "ALTER SEQUENCE number START NEXT; ALTER SEQUENCE number RESTART";
     set_to_the_maximum_after_a_sale(&[TICKET], restart);
 }
+
+#[test]
+fn a_maximum_from_an_old_snapshot_sets_no_sequence_back() {
+    let group = Group::in_mode(Mode::Default, 2);
+    let (operator, seller) = (group.optimistic(1), group.session(2));
+    let apart = "CREATE TABLE ticket (n int); CREATE SEQUENCE number";
+    group.run("CREATE SEQUENCE own; SELECT setval('own', 100)");
+    for (table, draws_apart) in [(TICKET, true), (apart, false)] {
+        group.run(&format!("DROP TABLE IF EXISTS ticket; {table}"));
+        let sell = || {
+            let draw = "nextval('number')";
+            let n = if draws_apart { &seller.value(&format!("SELECT {draw}")) } else { draw };
+            seller.run(&format!("INSERT INTO ticket VALUES ({n})"));
+        };
+        sell();
+        let after_change = "ALTER SEQUENCE number CYCLE; SELECT setval('number', 1)";
+        for set in [REPAIR, "ALTER SEQUENCE number RESTART 2", after_change] {
+            operator.run("BEGIN; TABLE ticket");
+            sell();
+            operator.run("SELECT setval('own', 2), setval('own', 1)");
+            operator.fails(set, "40001");
+            operator.run("ROLLBACK");
+            operator.run(REPAIR);
+            sell();
+        }
+        assert_eq!(seller.number(REPEATS), 0);
+    }
+}

@@ -29,7 +29,7 @@ const LEAP: i64 = 1 << 32;
 /// A fault planted around the counter, to show that the simulation would catch its like.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum DrawBug {
-    /// A draw without a barrier is served without a read index.
+    /// A draw is served without a read index.
     NoConfirmation,
     /// A value is returned once its ceiling is certified, though not yet visible.
     EarlyAnswer,
@@ -288,7 +288,6 @@ impl Member {
             sequence: name(),
             wish: Wish::Values(world.dice.pick(&[1, 1, 1, 4, 32])),
             seen: self.visible.0,
-            is_behind_barrier: call.barrier.is_some() || group.bug == Some(DrawBug::NoConfirmation),
             page: has_page.then_some((self.visible.1, LIMITS)),
             unused: self.clients[call.client].unused.take(),
         };
@@ -322,7 +321,8 @@ impl Member {
                 manager.confirm_read();
             }
             if manager.wants_read_index() {
-                self.read_index = Some(group.front);
+                let is_skipped = group.bug == Some(DrawBug::NoConfirmation);
+                self.read_index = Some(if is_skipped { Position::default() } else { group.front });
             }
             manager.see_applied(self.visible.0);
             manager.flush(&self.certifier, |to, note| notes.push((to, note)));

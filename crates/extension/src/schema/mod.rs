@@ -51,7 +51,7 @@ pub fn run(utility: &Utility) {
     if changes_type {
         order::by_creation(|| dispatch(utility))
     } else {
-        dispatch(utility)
+        sequences::going_back::around_statement(Tree(utility.node()), || dispatch(utility))
     }
     if alters_table {
         index_storage::restore_plain_keys(Tree(utility.node()));

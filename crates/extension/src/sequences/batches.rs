@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use interlock_writeset::Position;
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, Oid};
 
@@ -13,8 +14,10 @@ use super::Reserved;
 use super::counter::{self, Named};
 use crate::capture::convoy;
 use crate::capture::transaction::statement;
+use crate::data::position;
 use crate::locks;
 use crate::pg::backend::{Local, now};
+use crate::pg::tree::Tree;
 
 /// Values in one batch. A statement that others draw beside skips at most so many.
 const BATCH_VALUES_MAX: u64 = 16 << 10;
@@ -31,23 +34,54 @@ struct Held {
     used_before: u64,
 }
 
+/// When the client's message began. A convoy counts as one, since all its riders were sent before
+/// it began, and none is answered before it ends.
+pub(super) type Message = Option<pg_sys::TimestampTz>;
+
+pub(super) fn message() -> Message {
+    // SAFETY: it only reads a global.
+    (!convoy::is_running()).then(|| unsafe { pg_sys::GetCurrentStatementStartTimestamp() })
+}
+
 /// A batch ends when this changes.
 #[derive(Clone, Copy, PartialEq)]
 struct Occasion {
-    /// When the client's message began. A convoy counts as one, since all its riders were sent before
-    /// it began, and none is answered before it ends.
-    message: Option<pg_sys::TimestampTz>,
+    message: Message,
     /// The last holder of a lock may have drawn later values.
     last_lock_request: u64,
+    /// So may the author of a commit that the statement has come to see.
+    seen: Position,
+}
+
+/// No query that has begun or ended so far has seen a commit beyond this, but by waiting for a row.
+static SEEN: Local<Position> = Local::new(Position(0));
+
+/// A query has got its snapshot, or has ended.
+pub fn note_query() {
+    SEEN.set(position::newest());
 }
 
 impl Occasion {
     fn now() -> Self {
-        // SAFETY: it only reads a global.
-        let start = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };
-        let message = (!convoy::is_running()).then_some(start);
-        Self { message, last_lock_request: locks::last_request() }
+        if may_meet_newer_rows() {
+            note_query();
+        }
+        Self { message: message(), last_lock_request: locks::last_request(), seen: SEEN.get() }
     }
+}
+
+/// Whether the running query can get from a row to its newest version without asking for a lock.
+fn may_meet_newer_rows() -> bool {
+    // SAFETY: a running query has its plan.
+    let plan = unsafe { locks::running::query().as_ref().map(|it| &*it.plannedstmt) };
+    plan.filter(|_| locks::unlocked::has_skipped()).is_some_and(|plan| {
+        let write = Tree(plan.planTree.cast()).get::<pg_sys::ModifyTable>();
+        let only_adds = write.is_none_or(|it| {
+            it.operation == pg_sys::CmdType::CMD_INSERT
+                && it.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_NONE
+        });
+        !only_adds || plan.hasModifyingCTE || !plan.rowMarks.is_null() && write.is_none()
+    })
 }
 
 static HELD: Local<BTreeMap<u32, Held>> = Local::new(BTreeMap::new());
@@ -95,6 +129,7 @@ pub(super) fn forget(sequence: Oid) {
 
 /// A query or a utility statement has ended, which may have been a part of another.
 pub fn after_statement() {
+    note_query();
     if locks::running::query().is_null() && !statement::is_in_utility() {
         give_back();
     }

@@ -7,11 +7,13 @@
 use std::time::Duration;
 
 use interlock_changes::sequence::Values;
+use interlock_link::Ask;
 use pgrx::pg_sys::{self, Oid};
 use pgrx::{PGRXSharedMemory, PgLwLock, PgRelation, PgSharedMemoryInitialization};
 
-use super::{Reserved, class_of, counter, draws, names};
-use crate::pg::backend::now;
+use super::{Reserved, batches, class_of, counter, draws, names};
+use crate::pg::backend::{Local, now};
+use crate::pg::link;
 
 /// Sequences in use at once, in sets of [`WAYS`]. Past it the oldest lease goes, leaving a gap.
 const SETS: usize = 256;
@@ -33,6 +35,9 @@ unsafe impl PGRXSharedMemory for Leases {}
 
 // SAFETY: the name is ours alone.
 static LEASES: PgLwLock<Leases> = unsafe { PgLwLock::new(c"interlock_leases") };
+
+/// The [message](batches::message) in which the transaction last passed a barrier for the leases' sake.
+static SYNCHRONIZED_IN: Local<Option<batches::Message>> = Local::new(None);
 
 pub fn request_memory() {
     // SAFETY: called from the hook that is meant for it.
@@ -65,6 +70,11 @@ impl Leases {
 
 /// The next value of this member's lease, which is renewed with `size` values when it is used up.
 pub(super) fn draw(sequence: &PgRelation, size: u64) -> Result<i64, Reserved> {
+    // A `setval` that has been answered may have yet to end the lease here.
+    if SYNCHRONIZED_IN.get() != Some(batches::message()) {
+        link::ask(&Ask::Synchronize);
+        SYNCHRONIZED_IN.set(Some(batches::message()));
+    }
     if let Some(value) = pop(sequence) {
         return Ok(value);
     }
@@ -103,4 +113,8 @@ pub(super) fn void(sequence: Oid) {
     if let Some(slot) = LEASES.exclusive().find(sequence) {
         *slot = Slot::default();
     }
+}
+
+pub(super) fn on_transaction_end() {
+    SYNCHRONIZED_IN.set(None);
 }

@@ -1,22 +1,16 @@
 //! Asks a sequence's counter, which is in the lock manager's memory, for values.
 
-use std::time::Duration;
-
 use interlock_changes::schema::Name;
 use interlock_link::{Draw, Drawn, LockAnswer, LockAsk, ValueBatch, Wish};
 use interlock_writeset::Position;
 use pgrx::pg_sys::Oid;
-use pgrx::{PgRelation, PgSqlErrorCode, pg_sys};
+use pgrx::{PgRelation, PgSqlErrorCode};
 
 use super::{PATIENCE, Reserved, draws, give_up, names, page, set};
+use crate::locks;
 use crate::pg::backend::now;
 use crate::pg::error::fail;
 use crate::pg::link;
-use crate::{locks, session};
-
-/// A statement's barrier stands in for a read index of the manager's for this long. So a manager that
-/// has been deposed since gives a long statement nothing.
-const BARRIER_AGE_MAX: Duration = Duration::from_millis(100);
 
 /// Values of the sequence with this name.
 pub struct Named {
@@ -36,8 +30,8 @@ pub fn draw(
     loop {
         let (seen, name) = names::committed(sequence);
         let page = needs_page.then(|| (page::read(sequence), page::limits(sequence)));
-        let (is_behind_barrier, unused) = (is_behind_barrier(), unused.take());
-        match ask(Draw { sequence: name.clone(), wish, seen, is_behind_barrier, page, unused }) {
+        let unused = unused.take();
+        match ask(Draw { sequence: name.clone(), wish, seen, page, unused }) {
             Drawn::Batch(batch) => {
                 draws::note(sequence.oid(), || (seen, name.clone()));
                 return Ok(Named { sequence: name, batch });
@@ -67,7 +61,7 @@ pub fn close(sequence: Oid) {
 
 fn tell(sequence: Name, wish: Wish, unused: Option<ValueBatch>) -> Drawn {
     let seen = Position::default();
-    ask(Draw { sequence, wish, seen, is_behind_barrier: false, page: None, unused })
+    ask(Draw { sequence, wish, seen, page: None, unused })
 }
 
 fn ask(draw: Draw) -> Drawn {
@@ -75,14 +69,6 @@ fn ask(draw: Draw) -> Drawn {
         LockAnswer::Drawn(drawn) => drawn,
         answer => unreachable!("a draw was answered with {answer:?}"),
     }
-}
-
-fn is_behind_barrier() -> bool {
-    // SAFETY: these only read the clock and a global.
-    let age_micros =
-        unsafe { pg_sys::GetCurrentTimestamp() - pg_sys::GetCurrentStatementStartTimestamp() };
-    session::has_message_passed_barrier()
-        && (0..BARRIER_AGE_MAX.as_micros() as i64).contains(&age_micros)
 }
 
 fn fail_at_end(sequence: &PgRelation) -> ! {

@@ -7,6 +7,7 @@ mod cache;
 mod counter;
 pub mod currval;
 mod draws;
+pub mod going_back;
 pub mod identity;
 mod names;
 pub mod page;
@@ -71,6 +72,7 @@ pub fn before_commit() {
 pub fn on_transaction_end() {
     draws::on_transaction_end();
     batches::on_transaction_end();
+    cache::on_transaction_end();
 }
 
 fn arguments<'a>(call: FunctionCallInfo) -> &'a [pg_sys::NullableDatum] {
@@ -90,7 +92,8 @@ fn sequence_argument(call: FunctionCallInfo) -> PgRelation {
 fn open(sequence: Oid) -> PgRelation {
     // SAFETY: any OID may be tried. A `regclass` holds no lock, so it may have been dropped.
     let sequence = unsafe {
-        let relation = pg_sys::try_relation_open(sequence, pg_sys::RowExclusiveLock as _);
+        for_whole_transaction(|| pg_sys::LockRelationOid(sequence, pg_sys::RowExclusiveLock as _));
+        let relation = pg_sys::try_relation_open(sequence, pg_sys::NoLock as _);
         if relation.is_null() {
             let message = format!("relation with OID {} does not exist", sequence.to_u32());
             fail(PgSqlErrorCode::ERRCODE_UNDEFINED_TABLE, message);
@@ -102,6 +105,17 @@ fn open(sequence: Oid) -> PgRelation {
         fail(PgSqlErrorCode::ERRCODE_WRONG_OBJECT_TYPE, message);
     }
     sequence
+}
+
+/// Takes or gives back a lock that no rollback to a savepoint releases.
+fn for_whole_transaction(run: impl FnOnce()) {
+    // SAFETY: plain globals. After an error, the abort sets the owner.
+    unsafe {
+        let current = pg_sys::CurrentResourceOwner;
+        pg_sys::CurrentResourceOwner = pg_sys::TopTransactionResourceOwner;
+        run();
+        pg_sys::CurrentResourceOwner = current;
+    }
 }
 
 fn class_of(sequence: &PgRelation) -> Class {
@@ -170,7 +184,7 @@ fn when_free(
 fn await_change(sequence: &PgRelation) {
     let mode = pg_sys::RowExclusiveLock;
     // SAFETY: `open` took this lock, and the relation stays open.
-    unsafe { pg_sys::UnlockRelationOid(sequence.oid(), mode as _) };
+    for_whole_transaction(|| unsafe { pg_sys::UnlockRelationOid(sequence.oid(), mode as _) });
     let has_used_it = catalog::holds_lock(sequence.oid(), mode);
     if convoy::is_running() {
         give_up(sequence);
@@ -230,6 +244,7 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
         );
     }
     batches::forget(sequence.oid());
+    going_back::check(sequence, page::read(sequence), (value, is_called));
     if is_shared {
         locks::unlocked::before_lasting_effect();
         transaction::before_immediate_effect();

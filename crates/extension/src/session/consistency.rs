@@ -174,17 +174,6 @@ fn tell_of_one_snapshot() {
     }
 }
 
-/// Whether all is visible that was acknowledged before the client sent its running message.
-pub fn has_message_passed_barrier() -> bool {
-    // SAFETY: these only read globals.
-    unsafe {
-        let is_first = !pg_sys::IsTransactionBlock()
-            || pg_sys::GetCurrentTransactionStartTimestamp() == message_start();
-        LEVEL == SYNCHRONIZED && is_first
-            || isolation::is_read_committed() && is_each_statement_synchronized()
-    }
-}
-
 /// Whether the gateway passes a barrier for each message of this transaction.
 pub fn is_each_statement_synchronized() -> bool {
     // SAFETY: a plain global.

@@ -41,8 +41,7 @@ use serde::{Deserialize, Serialize};
 pub use self::advisory::any_for_session as has_advisory_locks;
 pub use self::advisory::{after_statement, on_commit_begun};
 pub use self::consistency::{
-    before_next_transaction, before_query, has_message_passed_barrier,
-    is_each_statement_synchronized,
+    before_next_transaction, before_query, is_each_statement_synchronized,
 };
 pub use self::placeholders::are_new as has_new_custom_settings;
 pub use self::placeholders::before_use as before_settings_are_used;

@@ -120,8 +120,8 @@ impl Manager {
         {
             entry.counter.give_back(values.count(), batch);
         }
-        let needs_read = draw.count() > 0 && !draw.is_behind_barrier;
-        let reads_needed = if needs_read { self.reads_begun + 1 } else { 0 };
+        // By the read index, a manager that has been deposed finds out before it answers.
+        let reads_needed = if draw.count() > 0 { self.reads_begun + 1 } else { 0 };
         self.requests.push(Request { member, number, draw, reads_needed, has_raised: false });
     }
 

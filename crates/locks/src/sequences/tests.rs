@@ -36,7 +36,6 @@ enum Entry {
 #[derive(Clone, Copy)]
 struct Call {
     count: u64,
-    has_barrier: bool,
     /// The greatest value that had been returned or set when it began.
     floor: i64,
 }
@@ -113,7 +112,7 @@ impl World {
     fn call(&mut self, id: usize, count: u64, has_barrier: bool) {
         self.read(id, if has_barrier { usize::MAX } else { 0 });
         self.open_calls += 1;
-        self.members[id].ask(Call { count, has_barrier, floor: self.floor }, false);
+        self.members[id].ask(Call { count, floor: self.floor }, false);
     }
 
     /// One turn of a member's loop.
@@ -198,7 +197,6 @@ impl Member {
             sequence: name(),
             wish: Wish::Values(call.count),
             seen: self.certifier.position(),
-            is_behind_barrier: call.has_barrier,
             page: has_page.then_some((self.page, LIMITS)),
             unused: None,
         };

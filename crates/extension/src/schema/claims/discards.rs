@@ -45,7 +45,7 @@ pub fn check_in_place(tables: &[Class]) {
 }
 
 /// The position at which the transaction has used a table, if that may lack an acknowledged commit.
-fn read_at(table: Oid) -> Option<Position> {
+pub fn read_at(table: Oid) -> Option<Position> {
     // A sequence is read at its newest, whatever the snapshot.
     let is_sequence = || Class::of(table).is_some_and(|it| it.is(pg_sys::RELKIND_SEQUENCE));
     if !snapshot::has_planned(table) || table_locks::has_created(table) || is_sequence() {

@@ -48,6 +48,7 @@ pub unsafe fn check_query(query: &pg_sys::QueryDesc) {
     if catalog::is_querying() {
         return;
     }
+    crate::sequences::batches::note_query();
     // SAFETY: a started query has its plan, and a slot for each relation of the range table.
     unsafe {
         let opened = (*query.estate).es_relations;

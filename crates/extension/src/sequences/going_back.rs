@@ -1,0 +1,76 @@
+//! Fails a transaction that would set a sequence back on the strength of rows which are out of date.
+//!
+//! It has taken a table's greatest number from a snapshot that lacks acknowledged sales. Their numbers
+//! would be sold again.
+
+use interlock_changes::sequence::State;
+use interlock_link::Ask;
+use interlock_writeset::Claim;
+use pgrx::PgRelation;
+use pgrx::pg_sys::{self, Oid};
+
+use super::{class_of, names, page};
+use crate::capture::transaction::{self, snapshot};
+use crate::data::last_change;
+use crate::data::table::LockKeys;
+use crate::pg::catalog::{self, Class};
+use crate::pg::link;
+use crate::pg::tree::Tree;
+use crate::schema::claims::{discards, snapshots, table_locks};
+
+/// The sequence is about to move between these states, or has done so in a file of the transaction's own.
+pub(super) fn check(sequence: &PgRelation, from: State, to: State) {
+    if !is_at_stake(&class_of(sequence)) || !page::limits(sequence).is_beyond(from, to) {
+        return;
+    }
+    link::ask(&Ask::Synchronize);
+    let keys = LockKeys::named(&names::committed(sequence).1);
+    // A job may well reset a counter of its own, while the tables that it has read are being written.
+    let has_another_drawn = |since| {
+        let drawers = vec![Claim::exclusive(keys.drawers())];
+        transaction::known_rival(since, keys.writers, drawers).is_some()
+    };
+    for table in catalog::replicated(snapshot::used()) {
+        if let Some(seen) = discards::read_at(table.0.oid)
+            && last_change::of_rows(table.0.oid) > seen
+            && (has_another_drawn(seen) || tables_numbered_by(sequence).contains(&table.0.oid))
+        {
+            snapshots::lose_to_change_of(&table.name().relation);
+        }
+    }
+}
+
+fn is_at_stake(sequence: &Class) -> bool {
+    let may_be_behind = |table: &Class| discards::read_at(table.0.oid).is_some();
+    transaction::is_capturing()
+        && sequence.is(pg_sys::RELKIND_SEQUENCE)
+        && sequence.is_replicated()
+        && !table_locks::has_created(sequence.0.oid)
+        && catalog::replicated(snapshot::used()).iter().any(may_be_behind)
+}
+
+/// The table that owns the sequence, those whose defaults draw from it, and their partitions.
+fn tables_numbered_by(sequence: &PgRelation) -> Vec<Oid> {
+    let sql = c"
+        SELECT refobjid FROM pg_depend
+        WHERE classid = 'pg_class'::regclass AND objid = $1[1] AND refclassid = classid
+        UNION SELECT adrelid FROM pg_depend JOIN pg_attrdef ON oid = objid
+        WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = $1[1]";
+    catalog::query_oids(sql, &[sequence.oid()]).into_iter().flat_map(catalog::family).collect()
+}
+
+/// Runs a utility statement, which may be an `ALTER SEQUENCE ... RESTART`.
+pub fn around_statement(tree: Tree, run: impl FnOnce()) {
+    let name = tree.get::<pg_sys::AlterSeqStmt>().map(|it| Tree::of(it.sequence));
+    let Some(class) = name.and_then(catalog::resolve).and_then(Class::of).filter(is_at_stake)
+    else {
+        return run();
+    };
+    let open = || catalog::open(class.0.oid, pg_sys::AccessShareLock);
+    let from = page::read(&open());
+    run();
+    // SAFETY: a transaction is running.
+    unsafe { pg_sys::CommandCounterIncrement() };
+    let sequence = open();
+    check(&sequence, from, page::read(&sequence));
+}
