@@ -45,6 +45,8 @@ pub struct DeputyOrders {
     pub guests: Vec<(i32, Key)>,
     /// These are to stop waiting, with the error for a deadlock.
     pub victims: Vec<LocalTransaction>,
+    /// The member is out of service, and gives up requests that may still stand.
+    pub abandons_locks: bool,
 }
 
 /// The deputy's answer.

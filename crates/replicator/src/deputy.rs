@@ -134,7 +134,8 @@ impl Deputy {
         }
         if !serves {
             self.duties.clear();
-            ask(connection, &DeputyOrders::default()).await?;
+            ask(connection, &DeputyOrders { abandons_locks: true, ..DeputyOrders::default() })
+                .await?;
         }
         self.is_behind = has_requests;
 
@@ -196,6 +197,7 @@ impl Deputy {
             workers: self.shared.locks.worker_pids(),
             guests: self.shared.locks.guests.passes(),
             victims: Vec::new(),
+            abandons_locks: false,
         }
     }
 }

@@ -175,7 +175,7 @@ fn a_load_that_reserves_its_whole_table_fails_no_commit() {
 }
 
 const SEATS: &str =
-    "CREATE TABLE seat (id int PRIMARY KEY, n int); CREATE TABLE sale (id int PRIMARY KEY);
+    "CREATE TABLE seat (id int PRIMARY KEY, n int); CREATE TABLE sale (id serial PRIMARY KEY);
     INSERT INTO seat SELECT generate_series(0, 300), 0";
 
 #[test]
@@ -201,6 +201,15 @@ fn a_batch_that_keeps_losing_gets_through_and_fails_no_commit() {
 
 #[test]
 fn a_commit_that_waits_at_the_fence_of_a_batch_keeps_its_rows_and_tables() {
+    change_while_a_commit_is_fenced("ALTER TABLE sale ADD note text");
+}
+
+#[test]
+fn a_commit_that_waits_at_the_fence_of_a_batch_keeps_its_sequences() {
+    change_while_a_commit_is_fenced("ALTER SEQUENCE sale_id_seq INCREMENT 2");
+}
+
+fn change_while_a_commit_is_fenced(change: &str) {
     let group = Group::start(2);
     let (batch, rival) = (group.optimistic(1), group.optimistic(2));
     let [seller, owner] = [2, 1].map(|id| group.session(id));
@@ -213,11 +222,13 @@ fn a_commit_that_waits_at_the_fence_of_a_batch_keeps_its_rows_and_tables() {
         batch.run("ROLLBACK");
     }
     batch.run("BEGIN; UPDATE seat SET n = n + 1");
-    seller.run("BEGIN; UPDATE seat SET n = 100 WHERE id = 7; INSERT INTO sale VALUES (1)");
+    seller.run("BEGIN; UPDATE seat SET n = 100 WHERE id = 7; INSERT INTO sale DEFAULT VALUES");
     let commit = seller.send("COMMIT");
     let is_fenced = || group.status(2).replication.is_some_and(|it| it.tally.fenced > 0);
     wait_until("it has met the fence", || commit.is_answered() || is_fenced());
-    let change = owner.send("ALTER TABLE sale ADD note text");
+    let change = owner.send(change);
+    let is_waiting = "SELECT EXISTS (SELECT FROM interlock.locks WHERE NOT granted)";
+    wait_until("the change waits", || change.is_answered() || rival.value(is_waiting) == "t");
     batch.fails("SELECT pg_sleep(0.2); COMMIT", "40001");
     commit.wait().unwrap();
     change.wait().unwrap();
@@ -230,7 +241,6 @@ fn a_lock_that_came_and_went_before_a_write_does_not_fail_its_commit() {
     let [owner, seller] = [1, 2].map(|id| group.session(id));
     for level in ["READ COMMITTED", "REPEATABLE READ"] {
         for write in ["UPDATE train SET n = 1", "INSERT INTO train VALUES (2)"] {
-            let mut commits = 0;
             for first in ["SELECT", "TABLE train", &format!("SAVEPOINT p; {write}; ROLLBACK TO p")]
             {
                 for lock in ["CREATE INDEX ON train (n)", "BEGIN; LOCK train IN SHARE MODE; COMMIT"]
@@ -238,20 +248,41 @@ fn a_lock_that_came_and_went_before_a_write_does_not_fail_its_commit() {
                     owner.run("DELETE FROM late");
                     seller.run(&format!("BEGIN ISOLATION LEVEL {level}; {first}"));
                     owner.run(lock);
-                    let done = seller.try_run(write).inspect_err(|it| assert_eq!(it.code, "40001"));
-                    let ending = if done.is_ok() { "COMMIT" } else { "ROLLBACK" };
-                    assert_eq!(
-                        seller.try_run(ending).err().map(|it| it.code),
-                        None,
-                        "{level}; {first}; {lock}; {write}"
-                    );
-                    commits += u32::from(done.is_ok());
+                    for sql in [write, "COMMIT"] {
+                        let error = seller.try_run(sql).err().map(|it| it.message);
+                        assert_eq!(error, None, "{level}; {first}; {lock}; {write}; at {sql}");
+                    }
                 }
             }
-            assert!(commits > 0, "{level}: {write} always failed");
         }
     }
     group.assert_identical();
+}
+
+#[test]
+fn news_of_the_catalog_while_it_is_planned_fails_no_write_after_an_index_build() {
+    let group = start();
+    group.run(
+        "CREATE FUNCTION gate() RETURNS int IMMUTABLE LANGUAGE plpgsql
+         AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN 1; END'",
+    );
+    let [seller, builder, keeper] = [1, 2, 2].map(|id| group.session(id));
+    let write = "UPDATE booking SET paid = 1 WHERE id = gate()";
+    for waits_for_build in [false, true] {
+        keeper.run("BEGIN; SELECT pg_advisory_xact_lock(1)");
+        seller.run("BEGIN; TABLE booking");
+        builder.run("BEGIN; CREATE INDEX ON booking (paid)");
+        let early = waits_for_build.then(|| blocked(&group, &seller, write));
+        builder.run("COMMIT");
+        let update = early.unwrap_or_else(|| seller.send(write));
+        let at_gate =
+            "SELECT count(*) FROM interlock.locks WHERE NOT granted AND mode ~* 'advisory'";
+        wait_until("it is being planned", || update.is_answered() || builder.number(at_gate) > 0);
+        group.session(1).run("CREATE TEMPORARY TABLE unrelated ()");
+        keeper.run("ROLLBACK");
+        update.wait().unwrap();
+        seller.run("INSERT INTO booking (paid) VALUES (1); COMMIT");
+    }
 }
 
 #[test]
@@ -272,4 +303,58 @@ fn a_lock_that_comes_too_late_for_the_snapshot_fails_at_a_statement() {
     second.run("BEGIN; SELECT");
     first.run("BEGIN; LOCK booking; UPDATE fare SET cost = 11; COMMIT");
     second.fails("LOCK booking; TABLE fare", "40001");
+}
+
+const DRAW: &str = "SELECT nextval('booking_id_seq')";
+
+#[test]
+fn a_weak_lock_by_name_does_not_date_back_the_locks_that_follow_it() {
+    let group = start();
+    let [owner, seller] = [1, 2].map(|id| group.session(id));
+    let (lock, alter) = ("LOCK fare IN ROW EXCLUSIVE MODE", "ALTER SEQUENCE booking_id_seq CYCLE");
+    let (both, index) = (["READ COMMITTED", "REPEATABLE READ"], "CREATE INDEX ON booking (paid)");
+    for (levels, first, change, then) in [
+        (&both[..], lock, alter, DRAW),
+        (&both, lock, "CREATE INDEX ON late (id)", "INSERT INTO train VALUES (2)"),
+        (&both[..1], "SELECT", index, "LOCK booking IN ROW EXCLUSIVE MODE"),
+        (&both[..1], "SELECT", index, "ANALYZE booking"),
+    ] {
+        for level in levels {
+            owner.run("DELETE FROM late");
+            seller.run(&format!(
+                "BEGIN ISOLATION LEVEL {level}; {first}; INSERT INTO fare VALUES (1)"
+            ));
+            owner.run(change);
+            // With one snapshot, the next statement does not wait for its member to apply that.
+            group.synchronized(2).run("TABLE late");
+            seller.run(then);
+            seller
+                .try_run("COMMIT")
+                .unwrap_or_else(|it| panic!("{level}; {first}; {then}: {it:?}"));
+        }
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn whatever_stops_the_draws_from_a_sequence_waits_for_its_drawers_verdict() {
+    let group = start();
+    group.run("CREATE SCHEMA north; CREATE SEQUENCE north.number");
+    let [owner, seller] = [1, 2].map(|id| group.session(id));
+    // So many rows make a job, whose verdict comes long after its locks in PostgreSQL have ended.
+    for rows in [1, 20_000] {
+        for (draw, change) in [
+            (DRAW, "ALTER SEQUENCE booking_id_seq CYCLE"),
+            (DRAW, "ALTER DOMAIN price ADD CHECK (VALUE > 0) NOT VALID"),
+            ("SELECT nextval('north.number')", "ALTER SCHEMA north RENAME TO south"),
+        ] {
+            seller
+                .run(&format!("BEGIN; {draw}; INSERT INTO fare SELECT generate_series(1, {rows})"));
+            let pending = blocked(&group, &owner, change);
+            seller.try_run("COMMIT").expect(change);
+            pending.wait().expect(change);
+        }
+        owner.run("ALTER SCHEMA south RENAME TO north");
+    }
+    group.assert_identical();
 }

@@ -185,10 +185,33 @@ fn a_concurrent_index_waits_for_a_lone_writer_on_either_member() {
 
 #[test]
 fn a_concurrent_reindex_ends_beside_readers_that_overlap() {
+    reindex_beside_readers_that_overlap(&start());
+}
+
+#[test]
+fn a_concurrent_reindex_does_not_deadlock_with_those_who_read_and_then_write() {
     let group = start();
-    let (operator, watcher) = (client(&group, 1), group.superuser(1));
+    let sales = std::sync::Arc::new(());
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            let (seller, sales) = (client(&group, 1), std::sync::Arc::downgrade(&sales));
+            scope.spawn(move || {
+                while sales.strong_count() > 0 {
+                    let sale =
+                        "TABLE train; SELECT pg_sleep(0.002); DELETE FROM train WHERE id = 0";
+                    let _ = seller.try_run(sale).inspect_err(|it| assert_eq!(it.code, "40001"));
+                }
+            });
+        }
+        let _sales = sales;
+        reindex_beside_readers_that_overlap(&group);
+    });
+}
+
+fn reindex_beside_readers_that_overlap(group: &Group) {
+    let (operator, watcher) = (client(group, 1), group.superuser(1));
     let read = || {
-        let reader = begin(&group, 1, "TABLE train");
+        let reader = begin(group, 1, "TABLE train");
         (reader.value("SELECT pg_backend_pid()"), reader)
     };
     let (mut pid, mut reader) = read();
@@ -202,7 +225,7 @@ fn a_concurrent_reindex_ends_beside_readers_that_overlap() {
             break;
         }
         assert!(round < 20, "it never ends");
-        client(&group, 2).run(&format!("INSERT INTO train VALUES ({round})"));
+        client(group, 2).run(&format!("INSERT INTO train VALUES ({round})"));
         let next = read();
         reader.run("COMMIT");
         (pid, reader) = next;

@@ -7,6 +7,7 @@ mod extensions;
 mod fences;
 mod fuzzed;
 mod jobs;
+mod late_locks;
 pub mod local_state;
 mod lock_scope;
 mod migrations;

@@ -2,8 +2,6 @@
 
 use interlock_tests::{Group, Session, expect_open};
 
-use crate::transactions::row_locks::blocked;
-
 const TOKENS: &str = "CREATE TABLE token (n int); INSERT INTO token VALUES (1), (1)";
 
 fn start(table: &str) -> (Group, Session, Session) {
@@ -48,25 +46,6 @@ fn a_new_value_under_an_unknown_comparison_waits_for_any_other() {
     let table = "CREATE TABLE phrase (words tsvector PRIMARY KEY)";
     let shows = waits(table, "INSERT INTO phrase VALUES ('a')", "INSERT INTO phrase VALUES ('b')");
     expect_open("unique-values-wait-needlessly", shows);
-}
-
-/// On PostgreSQL it succeeds.
-#[test]
-fn news_of_the_catalog_while_it_is_planned_fails_a_write_after_an_index_build() {
-    let (group, ann, admin) = start(
-        "CREATE TABLE booking (id int PRIMARY KEY, seat int);
-         CREATE FUNCTION gate() RETURNS int IMMUTABLE LANGUAGE plpgsql
-         AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN 1; END'",
-    );
-    ann.run("BEGIN; TABLE booking");
-    admin.run("CREATE INDEX ON booking (seat)");
-    admin.run("BEGIN; SELECT pg_advisory_xact_lock(1)");
-    group.synchronized(1).run("DELETE FROM booking");
-    let update = blocked(&group, &ann, "UPDATE booking SET seat = 1 WHERE id = gate()");
-    group.session(1).run("CREATE TEMPORARY TABLE unrelated ()");
-    admin.run("ROLLBACK");
-    let update = update.wait().inspect_err(|error| assert_eq!(error.code, "40001"));
-    expect_open("writer-loses-to-an-earlier-lock", update.is_err());
 }
 
 /// On PostgreSQL the two have nothing to do with each other.

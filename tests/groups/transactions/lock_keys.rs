@@ -84,20 +84,15 @@ fn a_change_that_passes_the_holder_of_a_row_does_not_fail_its_commit() {
                 ("UPDATE seat SET sold = 1 WHERE id = 2", sold),
                 ("INSERT INTO place VALUES (3)", "0"),
             ] {
-                // The write itself may meet the open bug `writer-loses-to-an-earlier-lock`. The commit may never fail.
-                wait_until("the write gets through", || {
-                    admin.run(&format!(
-                        "DROP TABLE IF EXISTS seat, place; CREATE TABLE place (id int PRIMARY KEY); CREATE TABLE seat {seat};
-                         INSERT INTO place VALUES (1), (2); INSERT INTO seat VALUES (1, 0), (2, 0)"
-                    ));
-                    ann.run("BEGIN; SELECT FROM seat WHERE id = 1 FOR UPDATE");
-                    admin.run(change);
-                    let Err(error) = ann.try_run(write) else { return true };
-                    assert!(error.message.ends_with("concurrent schema change"), "{error:?}");
-                    ann.run("ROLLBACK");
-                    false
-                });
-                ann.try_run("COMMIT").unwrap_or_else(|error| panic!("{seat}; {change}; {write}: {error:?}"));
+                admin.run(&format!(
+                    "DROP TABLE IF EXISTS seat, place; CREATE TABLE place (id int PRIMARY KEY); CREATE TABLE seat {seat};
+                     INSERT INTO place VALUES (1), (2); INSERT INTO seat VALUES (1, 0), (2, 0)"
+                ));
+                ann.run("BEGIN; SELECT FROM seat WHERE id = 1 FOR UPDATE");
+                admin.run(change);
+                for sql in [write, "COMMIT"] {
+                    ann.try_run(sql).unwrap_or_else(|error| panic!("{seat}; {change}; {write}; at {sql}: {error:?}"));
+                }
                 assert_eq!(admin.value("SELECT sum(sold) FROM seat"), sold, "{seat}; {change}; {write}");
             }
         }

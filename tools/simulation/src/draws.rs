@@ -265,7 +265,7 @@ impl Member {
         let applied = if is_early { self.certifier.position() } else { self.visible.0 };
         for (call, drawn) in self.proxy.take_answers(applied).collect::<Vec<_>>() {
             match drawn {
-                Drawn::Stale => self.ask(world, group, call, true),
+                Drawn::Stale => self.ask(world, call, true),
                 Drawn::Batch(batch) => self.use_batch(world, group, call, batch),
                 _ => panic!("a draw was answered with {drawn:?}"),
             }
@@ -278,12 +278,12 @@ impl Member {
                 client.is_busy = true;
             }
             if let Some(call) = client.unsent.take_if(|it| it.barrier <= Some(self.visible.0)) {
-                self.ask(world, group, call, false);
+                self.ask(world, call, false);
             }
         }
     }
 
-    fn ask(&mut self, world: &mut World, group: &Group, call: Call, has_page: bool) {
+    fn ask(&mut self, world: &mut World, call: Call, has_page: bool) {
         let draw = Draw {
             sequence: name(),
             wish: Wish::Values(world.dice.pick(&[1, 1, 1, 4, 32])),

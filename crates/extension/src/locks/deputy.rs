@@ -39,6 +39,8 @@ struct Duty {
     tables: FxHashMap<Oid, (Key, LOCKMODE)>,
     is_survey: bool,
     has_unknown_table: bool,
+    /// PostgreSQL's lock table had no room for one of its locks.
+    lacks_lock: bool,
     /// Those who were in the way at the first look, and still are.
     users: Option<BTreeSet<LocalTransaction>>,
 }
@@ -60,10 +62,16 @@ unsafe fn hold_tables(call: pg_sys::FunctionCallInfo) -> Datum {
         well_formed(codec::decode(unsafe { crate::pg::backend::argument(call) }));
     deputy::take_office();
     orders.victims.iter().for_each(|it| compat::fail_lock_wait(it.pid, it.number));
+    if orders.abandons_locks {
+        deputy::begin_lapse();
+    }
     let report = DUTIES.with(|duties| {
         let tickets: BTreeSet<Key> = orders.requests.iter().map(|it| it.ticket).collect();
         duties.extract_if(.., |it, _| !tickets.contains(it)).for_each(|(_, duty)| duty.end());
         take_on(duties, &orders.requests);
+        if !orders.abandons_locks && duties.values().all(|it| !it.lacks_lock) {
+            deputy::end_lapse(position::newest());
+        }
         look(duties, &orders)
     });
     link::send_report(&codec::encode(&report));
@@ -105,17 +113,22 @@ impl Names {
 
 impl Duty {
     fn extend(&mut self, request: &TableRequest, names: &Names) {
-        (self.is_survey, self.has_unknown_table) = (request.is_survey, false);
+        (self.is_survey, self.has_unknown_table, self.lacks_lock) =
+            (request.is_survey, false, false);
         for &(key, mode) in &request.tables {
             let mode = mode as u32 + 1;
             let Some(&table) = names.relations.get(&key) else {
                 self.has_unknown_table = true;
                 continue;
             };
-            if !self.tables.contains_key(&table)
-                && (self.is_survey || compat::seize_lock(table, mode, true))
-            {
+            if self.tables.contains_key(&table) {
+                continue;
+            }
+            if self.is_survey || compat::seize_lock(table, mode, true) {
                 self.tables.insert(table, (key, mode as _));
+            } else {
+                self.lacks_lock = true;
+                deputy::begin_lapse();
             }
         }
     }

@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use interlock_link::{
-    Ask, Grant, LOCKS_PER_REQUEST_MAX, Lock, LockMode, LockRefusal, LockScope, TableMode,
-    WaitPolicy,
+    Ask, Grant, LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk, LockMode, LockRefusal, LockScope,
+    TableMode, WaitPolicy,
 };
-use interlock_writeset::Key;
+use interlock_writeset::{Key, LockOwner, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, Oid, RowMarkType, SubTransactionId};
 
@@ -35,7 +35,12 @@ impl TableLock {
     }
 
     fn in_group(self, kind: fn(TableMode) -> LockMode) -> Lock {
-        Lock { key: self.key, mode: kind(table_mode(self.mode)) }
+        // A draw claims the key that stands for `ROW SHARE` in a table. So only `EXCLUSIVE` waits for a
+        // drawer that has been handed off. Nobody takes `ROW SHARE` on a sequence, so it stops no other.
+        let stops_draws = (pg_sys::ShareLock..pg_sys::ExclusiveLock).contains(&self.mode)
+            && Class::of(self.table).is_some_and(|it| it.is(pg_sys::RELKIND_SEQUENCE));
+        let mode = if stops_draws { pg_sys::ExclusiveLock } else { self.mode };
+        Lock { key: self.key, mode: kind(table_mode(mode)) }
     }
 
     fn covers(self, other: Self) -> bool {
@@ -53,6 +58,21 @@ pub enum Purpose {
     Change,
     /// Only the group has it, so the transaction must not commit once it is lost.
     Guard,
+}
+
+/// Which of a table's users must have left before its lock counts as taken.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Awaited {
+    All,
+    Writers,
+}
+
+impl Awaited {
+    /// The locks that just those users are in the way of.
+    fn in_the_way_of(self, locks: &[TableLock]) -> Vec<TableLock> {
+        let mode = |it: TableLock| if self == Self::All { it.mode } else { pg_sys::ShareLock };
+        locks.iter().map(|&it| TableLock { mode: mode(it), ..it }).collect()
+    }
 }
 
 /// A lock that every member holds for the transaction.
@@ -80,7 +100,9 @@ pub fn lock(locks: &[TableLock], purpose: Purpose, may_wait: bool) -> bool {
         !is_held(it, |held| held.purpose != Purpose::Guess || purpose == held.purpose)
     });
     let has_waited = !strong.is_empty()
-        && super::while_awaiting_table(|| lock_everywhere(&strong, purpose, may_wait));
+        && super::while_awaiting_table(|| {
+            lock_everywhere(&strong, purpose, Awaited::All, may_wait)
+        });
     take(&weak, LockMode::Table, may_wait) || has_waited
 }
 
@@ -93,15 +115,21 @@ pub fn has(lock: TableLock) -> bool {
     is_held(lock, |_| true)
 }
 
-fn lock_everywhere(locks: &[TableLock], purpose: Purpose, may_wait: bool) -> bool {
+fn lock_everywhere(
+    locks: &[TableLock],
+    purpose: Purpose,
+    awaited: Awaited,
+    may_wait: bool,
+) -> bool {
     let (began, mut patience, mut has_waited) = (Instant::now(), FIRST_PATIENCE, false);
     // After a right guess nobody is in the way.
     let mut is_clear = locks.iter().copied().all(has);
     loop {
-        has_waited |= !std::mem::take(&mut is_clear) && await_users(locks, may_wait);
+        has_waited |=
+            !std::mem::take(&mut is_clear) && await_users(&awaited.in_the_way_of(locks), may_wait);
         let mark = held::mark();
         has_waited |= queue(locks, may_wait);
-        if hold(locks, purpose, patience, mark) {
+        if hold(locks, purpose, awaited, patience, mark) {
             return has_waited;
         }
         if super::timeout().is_some_and(|timeout| began.elapsed() >= timeout) {
@@ -115,12 +143,23 @@ fn lock_everywhere(locks: &[TableLock], purpose: Purpose, may_wait: bool) -> boo
 pub fn try_guess(locks: &[TableLock]) -> bool {
     let mark = held::mark();
     queue(locks, true);
-    hold(locks, Purpose::Guess, FIRST_PATIENCE, mark)
+    hold(locks, Purpose::Guess, Awaited::All, FIRST_PATIENCE, mark)
+}
+
+/// Like [`lock`] for a guess at strong locks, but leaves in those who stay and only read. No newcomer joins them.
+pub fn guess_past_readers(locks: &[TableLock]) {
+    super::while_awaiting_table(|| lock_everywhere(locks, Purpose::Guess, Awaited::Writers, true));
 }
 
 /// Has every member hold the locks. If that takes too long, it gives back all that came after `mark`.
-fn hold(locks: &[TableLock], purpose: Purpose, patience: Duration, mark: held::Mark) -> bool {
-    let Some(requests) = close(locks, patience) else {
+fn hold(
+    locks: &[TableLock],
+    purpose: Purpose,
+    awaited: Awaited,
+    patience: Duration,
+    mark: held::Mark,
+) -> bool {
+    let Some(requests) = close(locks, awaited, patience) else {
         held::release_since(mark);
         super::release_after(mark.last_ask);
         return false;
@@ -136,6 +175,18 @@ fn hold(locks: &[TableLock], purpose: Purpose, patience: Duration, mark: held::M
     // Earlier holders may have worked through other connections.
     link::ask(&Ask::Synchronize);
     true
+}
+
+/// Whether this member has held every strong lock of the group from when `position` was visible, as far as
+/// it has read the log. No commit that is visible has then got past a lock in its PostgreSQL.
+pub fn have_stood_since(position: Position) -> bool {
+    let owner = LockOwner { pid: std::process::id().cast_signed(), serial: 0 };
+    !deputy::rehearses()
+        && deputy::last_lapse() <= position
+        && matches!(
+            super::ask(&LockAsk::Registration { owner, is_exact: false }),
+            LockAnswer::Registration(Some(registration)) if registration.0 <= position
+        )
 }
 
 pub(super) fn held_tables() -> rustc_hash::FxHashSet<Oid> {
@@ -163,9 +214,9 @@ fn await_users(locks: &[TableLock], may_wait: bool) -> bool {
 
 /// Has every member keep newcomers out of the tables, and waits for those who were in by then. Returns the
 /// numbers of its requests, unless that takes too long.
-fn close(locks: &[TableLock], patience: Duration) -> Option<Vec<u64>> {
+fn close(locks: &[TableLock], awaited: Awaited, patience: Duration) -> Option<Vec<u64>> {
     let deadline = Instant::now() + patience;
-    let ask_in_time = |locks: &[Lock]| {
+    let ask_in_time = |locks: &[Lock], deadline: Instant| {
         let left = deadline.saturating_duration_since(Instant::now());
         match ask(locks, WaitPolicy::Block, Some(left)) {
             Ok(granted) => Some(granted),
@@ -173,9 +224,18 @@ fn close(locks: &[TableLock], patience: Duration) -> Option<Vec<u64>> {
             Err(refusal) => super::raise_refusal(refusal),
         }
     };
+    let have_left = |locks: &[TableLock]| {
+        let deadline = Instant::now() + patience / 4;
+        let (survey, _) = ask_in_time(&in_group(locks, LockMode::TableSurvey), deadline)?;
+        let ended = ask_in_time(&[users_of(survey, locks)], deadline);
+        super::release_after(survey - 1);
+        ended
+    };
     let close_some = |locks: &[TableLock]| {
-        let (request, _) = ask_in_time(&in_group(locks, LockMode::Table))?;
-        ask_in_time(&[users_of(request, locks)]).map(|_| request)
+        let (request, _) = ask_in_time(&in_group(locks, LockMode::Table), deadline)?;
+        let is_clear = ask_in_time(&[users_of(request, locks)], deadline).is_some()
+            || awaited == Awaited::Writers && have_left(&awaited.in_the_way_of(locks)).is_some();
+        is_clear.then_some(request)
     };
     locks.chunks(LOCKS_PER_REQUEST_MAX).map(close_some).collect()
 }

@@ -3,8 +3,9 @@
 
 use std::ffi::{c_int, c_void};
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicI32, AtomicU32};
+use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64};
 
+use interlock_writeset::Position;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid, PGPROC};
 
@@ -18,6 +19,8 @@ struct Slot {
     pid: AtomicI32,
     /// The id of its last transaction that was handed off.
     hand_off: AtomicU32,
+    /// In slot 0, [`last_lapse`].
+    lapse: AtomicU64,
 }
 
 static SLOTS: Local<*const Slot> = Local::new(std::ptr::null());
@@ -96,6 +99,7 @@ fn own_pid() -> i32 {
 pub fn take_office() {
     #[pg_guard]
     unsafe extern "C-unwind" fn leave_office(_code: c_int, _argument: Datum) {
+        begin_lapse();
         // SAFETY: its last transaction has ended. PostgreSQL would release these only with an abort.
         unsafe { pg_sys::LockReleaseSession(pg_sys::DEFAULT_LOCKMETHOD as _) };
         let _ = slots()[0].pid.compare_exchange(own_pid(), 0, SeqCst, SeqCst);
@@ -106,6 +110,21 @@ pub fn take_office() {
     }
 }
 
+/// The deputy lacks a lock that it should hold, or is about to.
+pub fn begin_lapse() {
+    slots()[0].lapse.store(u64::MAX, SeqCst);
+}
+
+/// It holds all that it should, and no commit beyond `newest` has been visible.
+pub fn end_lapse(newest: Position) {
+    let _ = slots()[0].lapse.compare_exchange(u64::MAX, newest.0 + 1, SeqCst, SeqCst);
+}
+
+/// The deputy has lacked no lock since this position became visible.
+pub fn last_lapse() -> Position {
+    Position(slots()[0].lapse.load(SeqCst))
+}
+
 /// The deputy's process id, or 0.
 pub fn pid() -> i32 {
     slots()[0].pid.load(SeqCst)
@@ -114,6 +133,12 @@ pub fn pid() -> i32 {
 fn process() -> Option<*mut PGPROC> {
     // SAFETY: any number may be looked up, and 0 finds nothing.
     Some(unsafe { pg_sys::BackendPidGetProc(pid()) }).filter(|it| !it.is_null())
+}
+
+/// Whether this session rehearses lost locks.
+pub fn rehearses() -> bool {
+    // SAFETY: a setting, which only this thread writes.
+    unsafe { REHEARSES }
 }
 
 pub fn is_rehearsing(backend: c_int, pid: i32) -> bool {

@@ -12,6 +12,7 @@ use interlock_changes::schema::Schema;
 use interlock_link::Attempt;
 use pgrx::pg_sys;
 
+pub use self::claims::weak_locks::claim as claim_weak_locks;
 use self::claims::{
     fences, footprint, fresh_plans, named_tables, outdated_plans, renames, snapshots, table_locks,
 };
@@ -21,7 +22,6 @@ pub use self::online::index::{keep_user_code_in_process, set_aside};
 pub use self::online::reindex::before_commit as before_client_commit;
 use self::online::{index, maintenance, rebuilt, worker};
 pub use self::record::as_role;
-pub use self::record::contents::before_commit as claim_weak_locks;
 pub use self::record::effects::{
     is_watching, note_call, note_exposed_oid, note_left_sandbox, on_object_access,
 };
@@ -144,7 +144,8 @@ pub fn on_transaction_end() {
     rebuilt::roll_back_to(0);
     redefined::on_transaction_end();
     renames::on_transaction_end();
-    contents::on_transaction_end();
+    contents::forget_locks();
+    claims::weak_locks::on_transaction_end();
     snapshots::on_transaction_end();
     widened_types::on_transaction_end();
     table_locks::on_transaction_end();

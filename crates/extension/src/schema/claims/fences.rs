@@ -250,6 +250,13 @@ pub fn try_to_clear_the_way_to(targets: &[Oid], mode: u32) -> bool {
     is_clear
 }
 
+/// Like [`try_to_clear_the_way_to`], but tries until the writers have gone, and leaves readers who stay in.
+pub fn clear_the_way_of_writers(targets: &[Oid], mode: u32) {
+    let tables = catalog::lockable(targets.iter().copied());
+    tables::guess_past_readers(&locks_on(&tables, mode));
+    raise(&tables, true);
+}
+
 /// Has every member hold the locks that a statement will probably take, and then fences those tables.
 pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
     let _guesses = Guesses::begin();

@@ -11,6 +11,7 @@ pub mod rekeying;
 pub mod renames;
 pub mod snapshots;
 pub mod table_locks;
+pub mod weak_locks;
 
 use interlock_changes::schema::Name;
 use interlock_changes::{Change, keys};
@@ -25,6 +26,7 @@ use super::record::effects::Effects;
 use super::record::targets;
 use crate::capture::transaction;
 use crate::data::table::LockKeys;
+use crate::locks::tables::{self, Purpose, TableLock, have_stood_since};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
@@ -198,6 +200,7 @@ pub fn before_commit() {
     else {
         return;
     };
+    await_drawers(&stopped);
     // The transaction may have used such a table after changing the names or labels that claims on
     // its rows are hashed from. Others' claims would not meet its own, so it takes the whole table.
     for (table, name) in stopped {
@@ -219,6 +222,19 @@ pub fn before_commit() {
     if transaction::is_job() {
         stop_writers_behind_locks();
     }
+}
+
+/// Has every member hold the sequences among `stopped`, whose drawers would otherwise lose at their
+/// commits. Until now they could draw, as on PostgreSQL.
+fn await_drawers(stopped: &[(Oid, Name)]) {
+    let lock = |(relation, name): &(Oid, Name)| {
+        let sequence = Class::of(*relation).filter(|it| it.is(pg_sys::RELKIND_SEQUENCE))?;
+        Some(TableLock { key: name.key(), ..TableLock::on(&sequence, pg_sys::ShareLock) })
+    };
+    // The other members know each by its first name.
+    let mut seen = FxHashSet::default();
+    let shared = stopped.iter().filter(|it| seen.insert(it.0) && !table_locks::has_created(it.0));
+    tables::lock(&shared.filter_map(lock).collect::<Vec<_>>(), Purpose::Change, true);
 }
 
 /// An applier also locks a table's indexes, and the relations that define its composite columns.

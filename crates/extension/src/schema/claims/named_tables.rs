@@ -236,6 +236,7 @@ pub fn before_use<I: Iterator<Item = Oid>>(relations: impl Fn() -> I) {
 
 /// The transaction is about to be handed off. One that has used no rows goes by its footprint alone.
 pub fn claim() {
+    let now = position::announced();
     let mut recent = take_recent(snapshot::has_used);
     look(std::iter::empty()).for_each(|(table, since)| _ = recent.entry(table).or_insert(since));
     let relied_on = RELIED_ON.with(std::mem::take);
@@ -245,15 +246,18 @@ pub fn claim() {
         return;
     }
     let strongly_locked = table_locks::tables();
+    // These dates are guesses, from before the locks. They count only if a rival could have passed those.
+    let have_stood = recent.values().copied().min().is_some_and(super::have_stood_since);
     for (number, since) in recent {
-        let table = Oid::from(number);
+        let (table, since) = (Oid::from(number), if have_stood { now } else { since });
         if !strongly_locked.contains(&table)
             && let Some(mode) = table_locks::mode_of_use(table)
             && let Some(keys) = LockKeys::of(table)
         {
             let claim = Claim::shared(keys.shared_by(mode));
             transaction::claim_from(since, claim, &keys.name);
-            if relied_on.contains_key(&number) {
+            let sees_all = have_stood && crate::pg::isolation::is_read_committed();
+            if relied_on.contains_key(&number) && !sees_all {
                 table_locks::claim_weak(table, mode, claim, &keys.name);
             }
         }

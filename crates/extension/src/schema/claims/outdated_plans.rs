@@ -13,7 +13,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid, TimestampTz};
 
 use super::{renames, table_locks};
-use crate::capture::transaction;
+use crate::capture::transaction::{self, statement};
 use crate::data::last_change;
 use crate::data::table::LockKeys;
 use crate::pg::backend::{Local, pointers};
@@ -91,14 +91,31 @@ pub fn note(table: Oid, mode: u32, news_before: u64) {
     let (count, heard_in) = NEWS.get();
     let unless = |is_late| if is_late { renames::known().min(announced) } else { announced };
     let is_late = heard_in > began || count != news_before || PLANNED_AMID_NEWS.get() >= began;
-    let known = Known { when_parsed: unless(heard_in >= began), when_planned: unless(is_late) };
+    let mut known = Known { when_parsed: unless(heard_in >= began), when_planned: unless(is_late) };
     let key = (table.to_u32(), mode);
     if NAMED.with(|all| !all.contains_key(&key)) {
+        if last_change::of_schema() > known.when_parsed
+            && claims::have_stood_since(known.when_parsed)
+        {
+            // It has waited wherever it would on one server. Only its new values may be from before that.
+            let has_values = mode == pg_sys::RowExclusiveLock && !statement::is_at_commit();
+            if has_values && has_outdated_values(table, known.when_parsed) {
+                claims::lose_to_schema_change();
+            }
+            known = Known { when_parsed: announced, when_planned: announced };
+        }
         NAMED.with(|all| all.insert(key, known));
         if would_lose(table, mode, known) {
             claims::lose_to_schema_change();
         }
     }
+}
+
+/// Whether a type or a function that this table's rows depend on has changed after `position`.
+fn has_outdated_values(table: Oid, position: Position) -> bool {
+    let has_changed =
+        |(since, claim, _)| transaction::known_rival(since, keys::CATALOG, vec![claim]).is_some();
+    claims_on_values(table, position).into_iter().any(has_changed)
 }
 
 /// Asks now what the commit would tell. A statement that finds no row has nothing to commit, and some
@@ -133,13 +150,16 @@ fn claims_on(table: Oid, mode: u32, known: Known) -> Vec<(Position, Claim, Strin
     if last_change::of_schema() > since {
         claims.push((since, Claim::shared(LockKeys::named(&name).shared_by(mode)), name.relation));
     }
-    // Its defaults are built in before it is planned.
-    if last_change::of_meaning(table) > when_parsed {
-        for name in catalog::replicated(catalog::family(table)).iter().map(Class::name) {
-            claims.push((when_parsed, Claim::shared(keys::values(name.key())), name.relation));
-        }
-    }
+    claims.extend(claims_on_values(table, when_parsed));
     claims
+}
+
+/// A statement's defaults are built in before it is planned.
+fn claims_on_values(table: Oid, since: Position) -> Vec<(Position, Claim, String)> {
+    let has_changed = last_change::of_meaning(table) > since;
+    let tables = if has_changed { catalog::replicated(catalog::family(table)) } else { Vec::new() };
+    let names = tables.iter().map(Class::name);
+    names.map(|it| (since, Claim::shared(keys::values(it.key())), it.relation)).collect()
 }
 
 /// Whether its name has come to lead to another table after `position`.

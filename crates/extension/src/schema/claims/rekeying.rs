@@ -27,7 +27,8 @@ pub fn before_new_values(tables: &[Class], former: impl Fn(&Name) -> Option<Name
         Some(name) => {
             Some(TableLock { key: name.key(), ..TableLock::on(table, pg_sys::AccessExclusiveLock) })
         }
-        None => table.is_replicated().then(|| TableLock::on(table, ROWS_LOCK)),
+        // A row gets its values before it is routed to a partition.
+        None => (!table.is(pg_sys::RELKIND_VIEW)).then(|| TableLock::on(table, ROWS_LOCK)),
     };
     let locks: Vec<_> = tables.iter().filter(is_shared).filter_map(lock).collect();
     tables::lock(&locks, Purpose::Guard, true);

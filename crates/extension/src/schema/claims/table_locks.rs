@@ -50,9 +50,12 @@ struct Locks {
 static LOCKS: Local<Option<Locks>> = Local::new(None);
 
 /// The position at which each relation was first used in each mode, unless the transaction is optimistic.
-/// The mode `NoLock` stands for the locks that a rollback to a savepoint has released.
+/// The mode `NoLock` has the oldest position at which its rows were read, whatever has become of the locks.
 static FIRST_USES: Local<FxHashMap<(Oid, u32), Position>> =
     Local::new(FxHashMap::with_hasher(rustc_hash::FxBuildHasher));
+
+/// The locks of first use whose statements had older snapshots, each with that snapshot's position.
+static AFTER_SNAPSHOTS: Local<Vec<(Oid, u32, Position)>> = Local::new(Vec::new());
 
 /// Whether any of the strong locks may not be settled.
 static ANY_UNSETTLED: Local<bool> = Local::new(false);
@@ -237,9 +240,19 @@ pub fn note_first_use(relation: Oid) {
         && let Some(mode) = mode_of_use(relation).filter(is_new)
     {
         // Whatever the snapshot, its lock has made it hear of every earlier holder's changes.
-        let position = if has_own_snapshot { snapshot::position() } else { position::announced() };
+        let position = position::announced();
         FIRST_USES.with(|all| all.insert((relation, mode), position));
+        if let Some(seen) = has_own_snapshot.then(snapshot::position).filter(|&it| it < position) {
+            note_read_at(relation, seen);
+            AFTER_SNAPSHOTS.with(|all| all.push((relation, mode, seen)));
+        }
     }
+}
+
+fn note_read_at(relation: Oid, at: Position) {
+    FIRST_USES.with(|all| {
+        all.entry((relation, pg_sys::NoLock)).and_modify(|it| *it = at.min(*it)).or_insert(at);
+    });
 }
 
 /// The position at which this relation was first used in this mode, or a stronger one.
@@ -250,17 +263,15 @@ pub fn first_use(relation: Oid, mode: u32) -> Option<Position> {
 
 /// A savepoint's locks have been released. Others may now pass, and a later use starts anew.
 pub fn forget_released() {
-    FIRST_USES.with(|all| {
-        let is_released = |&(relation, mode): &(Oid, u32), _: &mut Position| {
-            mode != pg_sys::NoLock && !catalog::holds_lock(relation, mode)
-        };
-        for ((relation, _), at) in all.extract_if(is_released).collect::<Vec<_>>() {
-            all.entry((relation, pg_sys::NoLock)).and_modify(|it| *it = at.min(*it)).or_insert(at);
-        }
-    });
+    let is_released = |&(relation, mode): &(Oid, u32), _: &mut Position| {
+        mode != pg_sys::NoLock && !catalog::holds_lock(relation, mode)
+    };
+    let released: Vec<_> = FIRST_USES.with(|all| all.extract_if(is_released).collect());
+    released.into_iter().for_each(|((relation, _), at)| note_read_at(relation, at));
+    AFTER_SNAPSHOTS.with(|all| all.retain(|it| catalog::holds_lock(it.0, it.1)));
 }
 
-/// `LOCK TABLE` has these in a weak mode. Under READ COMMITTED later statements see all that came before.
+/// A statement has just locked these in a weak mode. Under READ COMMITTED later statements see all that came before.
 pub fn note_weakly_locked(tables: &[Class], mode: u32) {
     if isolation::is_read_committed() {
         let now = position::announced();
@@ -280,6 +291,7 @@ pub fn claim_weak(relation: Oid, mode: u32, claim: Claim, name: &str) {
 
 /// Claims the locks that a writer's statements took on the relations that they used.
 pub fn claim_used() {
+    claim_from_snapshots();
     for relation in snapshot::used() {
         // The rollback to a savepoint may have released them all.
         let Some(mode) = mode_of_use(relation) else { continue };
@@ -299,6 +311,20 @@ pub fn claim_used() {
     }
 }
 
+/// If the group's locks have been lost here, a rival may have committed between a statement's snapshot and its
+/// first use of a table, without having made it wait.
+fn claim_from_snapshots() {
+    let uses = AFTER_SNAPSHOTS.with(std::mem::take);
+    if uses.iter().map(|it| it.2).min().is_none_or(super::have_stood_since) {
+        return;
+    }
+    for (relation, mode, seen) in uses {
+        if let Some(keys) = LockKeys::of(relation) {
+            transaction::claim_from(seen, Claim::shared(keys.shared_by(mode)), &keys.name);
+        }
+    }
+}
+
 /// Forgets the locks that have gone with a savepoint. Ids grow, so those from `savepoint` on belong
 /// to it or to savepoints within it.
 pub fn on_savepoint_rollback(savepoint: SubTransactionId) {
@@ -310,6 +336,7 @@ pub fn on_savepoint_rollback(savepoint: SubTransactionId) {
 pub fn on_transaction_end() {
     LOCKS.set(None);
     FIRST_USES.with(FxHashMap::clear);
+    AFTER_SNAPSHOTS.with(Vec::clear);
     ANY_UNSETTLED.set(false);
     STATEMENT_READ_STALE.set(false);
 }

@@ -13,7 +13,7 @@ use crate::hooks::Utility;
 use crate::pg::catalog::{self, Class, resolve};
 use crate::pg::settings::MEMBER_ID;
 use crate::pg::tree::{self, Tree, all, c_text, option_is_on};
-use crate::schema::claims::{self, fences};
+use crate::schema::claims::{self, fences, weak_locks};
 use crate::schema::record;
 use crate::schema::replay::at_commit;
 
@@ -47,7 +47,8 @@ pub fn vacuum(utility: &Utility) {
     let is_alone = utility.is_alone();
     if !is_alone {
         fences::confirm_locks(&[]);
-        crate::schema::record::contents::note_weak_lock(pg_sys::ShareUpdateExclusiveLock);
+        let mode = pg_sys::ShareUpdateExclusiveLock;
+        weak_locks::note(&catalog::lockable(catalog::locked_at_least(mode)), mode);
     }
     let done_by = is_alone.then(this_member);
     advise(Schema::Maintain { tables, vacuum, analyze, done_by });

@@ -13,7 +13,7 @@ use crate::schema::claims::{self, fences};
 use crate::schema::online::{index, worker};
 
 /// How often the exchange of the files waits for the table's users, in the hope that no new ones
-/// have come by then. After that it rolls the new ones back.
+/// have come by then. After that it rolls new readers back.
 const PATIENT_TRIES: usize = 3;
 
 /// The indexes that a statement asks for, if the user may rebuild them. `None` leaves the statement
@@ -178,7 +178,10 @@ fn try_exchange(table: Oid, index: Oid, spare: Oid, is_forced: bool) -> bool {
     let mode = pg_sys::AccessExclusiveLock;
     tables.iter().for_each(|&it| fences::await_holders(it, mode));
     let is_locked = match is_forced {
-        true => tables.iter().all(|&it| steps::lock_by_force(it, mode)),
+        true => {
+            fences::clear_the_way_of_writers(&tables, mode);
+            tables.iter().all(|&it| steps::lock_by_force(it, mode))
+        }
         false => {
             fences::try_to_clear_the_way_to(&tables, mode)
                 && tables.iter().all(|&it| steps::lock_briefly(it, mode))

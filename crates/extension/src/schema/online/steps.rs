@@ -1,6 +1,7 @@
 //! One logged step in the life of an index: how it is submitted, and what every member does for it.
 
 use std::panic::AssertUnwindSafe;
+use std::time::Duration;
 
 use interlock_changes::footprint::{Footprint, Subject};
 use interlock_changes::schema::{IndexStep, Name, Schema};
@@ -28,7 +29,7 @@ use crate::session;
 const TRIES_MAX: usize = 100;
 
 /// How long readers and writers may queue behind one try at a lock.
-const QUEUE_TIME_MAX: &str = "50ms";
+const QUEUE_TIME_MAX: Duration = Duration::from_millis(50);
 
 const FORCED_TRIES_MAX: usize = 5;
 
@@ -172,10 +173,9 @@ pub fn apply(name: &Name, step: IndexStep, nonce: u64, attempt: Attempt) {
     }
 }
 
-/// Fences a table and locks it, for a statement that must not keep others queued. Whoever holds it
+/// Locks a table that the deputy holds, for a statement that must not keep others queued. Whoever holds it
 /// for longer than a moment is rolled back. Returns false if even that did not free it.
 pub fn lock_by_force(table: Oid, mode: u32) -> bool {
-    fences::behind_lock([table]);
     (0..FORCED_TRIES_MAX).any(|_| {
         let (before, seen_at) = (compat::lock_holders(table, mode), crate::pg::backend::now());
         if lock_briefly(table, mode) {
@@ -193,11 +193,16 @@ pub fn lock_briefly(table: Oid, mode: u32) -> bool {
     PgTryBuilder::new(AssertUnwindSafe(|| {
         let subtransaction = Subtransaction::begin();
         let lock = || drop(catalog::open(table, mode));
-        catalog::with_settings(&[("lock_timeout", QUEUE_TIME_MAX)], lock);
+        catalog::with_settings(&[("lock_timeout", &QUEUE_TIME_MAX.as_millis().to_string())], lock);
         subtransaction.keep();
         true
     }))
     .catch_when(PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE, |_| false)
+    // A holder waits for the deputy's lock, which PostgreSQL takes for ours. The deputy will let it pass.
+    .catch_when(PgSqlErrorCode::ERRCODE_T_R_DEADLOCK_DETECTED, |_| {
+        std::thread::sleep(QUEUE_TIME_MAX);
+        false
+    })
     .execute()
 }
 

@@ -1,9 +1,8 @@
 //! Statements that replace what a table holds. Their triggers and queries run once, here; the
 //! other members get the outcome.
 
+use interlock_changes::Change;
 use interlock_changes::schema::{Name, Schema, Statement};
-use interlock_changes::{Change, keys};
-use interlock_writeset::Claim;
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, Oid};
 
@@ -12,7 +11,6 @@ use super::targets::{self, Targets};
 use super::text::{describe, source_text};
 use super::{push, refusals, temporary};
 use crate::capture::{rows, transaction};
-use crate::data::table::LockKeys;
 use crate::hooks::Utility;
 use crate::locks::tables::{self, Purpose, TableLock};
 use crate::pg::backend::Local;
@@ -21,7 +19,7 @@ use crate::pg::error::refuse;
 use crate::pg::tree::Tree;
 use crate::pg::{compat, isolation};
 use crate::schema::claims::footprint::{self, Mark, Trace};
-use crate::schema::claims::{self, discards, fences, table_locks};
+use crate::schema::claims::{self, discards, fences, table_locks, weak_locks};
 use crate::schema::online::index;
 use crate::schema::record;
 use crate::schema::replay::resend;
@@ -33,9 +31,6 @@ static FILLING: Local<bool> = Local::new(false);
 /// The tables that `LOCK TABLE` has closed to readers since the transaction's last schema change.
 static LOCKED: Local<Vec<Name>> = Local::new(Vec::new());
 
-/// The modes below `SHARE` that the transaction's `LOCK TABLE` and `ANALYZE` have used, a bit for each.
-static WEAK_MODES: Local<u32> = Local::new(0);
-
 pub fn is_filling() -> bool {
     FILLING.get()
 }
@@ -46,9 +41,13 @@ pub fn lock(utility: &Utility) {
     let lock = tree.get::<pg_sys::LockStmt>().expect("it is a LOCK TABLE");
     let (mode, may_wait) = (lock.mode as u32, !lock.nowait);
     if mode < pg_sys::ShareLock {
-        note_weak_lock(mode);
         if is_dump(mode) {
-            return utility.run();
+            utility.run();
+            // It may have written before it became read-only.
+            if transaction::has_changes() {
+                weak_locks::note(&locked_by(tree, mode), mode);
+            }
+            return;
         }
         // It waits in PostgreSQL where it can, since tools such as `pg_repack` look for it in `pg_locks`.
         let waits_here = may_wait && mode < pg_sys::ShareUpdateExclusiveLock;
@@ -59,7 +58,7 @@ pub fn lock(utility: &Utility) {
         if !waits_here {
             utility.run();
         }
-        return table_locks::note_weakly_locked(&locked_by(tree, mode), mode);
+        return weak_locks::note(&locked_by(tree, mode), mode);
     }
     let _foothold = fences::clear_the_way(tree, &Targets::of(tree));
     utility.run();
@@ -95,38 +94,6 @@ fn locked_by(tree: Tree, mode: u32) -> Vec<Class> {
     let mut tables = catalog::lockable(Targets::of(tree).locked_targets(tree));
     tables.retain(|it| catalog::holds_lock(it.0.oid, mode) && !it.is(pg_sys::RELKIND_SEQUENCE));
     tables
-}
-
-pub fn note_weak_lock(mode: u32) {
-    WEAK_MODES.with(|modes| *modes |= 1 << mode);
-}
-
-/// Claims the locks that let writers pass, unless the transaction only reads, as `pg_dump` does.
-pub fn before_commit() {
-    let modes = WEAK_MODES.get();
-    if modes != 0 && transaction::has_changes() {
-        (1..pg_sys::ShareLock).filter(|mode| modes & (1 << mode) != 0).for_each(claim_locks);
-    }
-}
-
-pub fn on_transaction_end() {
-    WEAK_MODES.set(0);
-    forget_locks();
-}
-
-/// Claims every relation that is locked in a weak `mode`, whether or not it holds rows. The claims are
-/// checked from the snapshot with which the holder goes on to read.
-fn claim_locks(mode: u32) {
-    let locked = catalog::locked_at_least(mode).into_iter();
-    for class in catalog::lockable(locked.filter(|&it| catalog::holds_lock(it, mode))) {
-        let name = class.name();
-        let claim = |it| table_locks::claim_weak(class.0.oid, mode, it, &name.relation);
-        claim(Claim::shared(LockKeys::named(&name).shared_by(mode)));
-        // The only weak mode that conflicts with itself.
-        if mode == pg_sys::ShareUpdateExclusiveLock {
-            claim(Claim::exclusive(keys::maintenance(name.key())));
-        }
-    }
 }
 
 /// Has the replay take the locks of `LOCK TABLE` before the schema change that is pushed next.

@@ -1,0 +1,49 @@
+//! Claims the locks below `SHARE` mode that `LOCK TABLE` and `ANALYZE` have taken.
+//!
+//! Only those statements' own tables are claimed here. Any other lock in the same mode, such as a draw's
+//! on its sequence, is claimed by the code that knows when it was taken.
+
+use std::collections::BTreeSet;
+
+use interlock_changes::keys;
+use interlock_writeset::Claim;
+use pgrx::pg_sys::{self, Oid};
+
+use super::table_locks;
+use crate::capture::transaction;
+use crate::data::table::LockKeys;
+use crate::pg::backend::Local;
+use crate::pg::catalog::{self, Class};
+
+/// Each lock's table and mode. The rollback to a savepoint may have released it.
+static TAKEN: Local<BTreeSet<(u32, u32)>> = Local::new(BTreeSet::new());
+
+/// A statement has just locked these tables.
+pub fn note(tables: &[Class], mode: u32) {
+    TAKEN.with(|all| all.extend(tables.iter().map(|it| (it.0.oid.to_u32(), mode))));
+    table_locks::note_weakly_locked(tables, mode);
+}
+
+/// Claims the locks that are still held, unless the transaction only reads, as `pg_dump` does.
+pub fn claim() {
+    if TAKEN.with(|all| all.is_empty()) || !transaction::has_changes() {
+        return;
+    }
+    for (table, mode) in TAKEN.with(std::mem::take) {
+        let table = Oid::from(table);
+        let Some(class) = Class::of(table).filter(|_| catalog::holds_lock(table, mode)) else {
+            continue;
+        };
+        let name = class.name();
+        let claim = |it| table_locks::claim_weak(table, mode, it, &name.relation);
+        claim(Claim::shared(LockKeys::named(&name).shared_by(mode)));
+        // The only weak mode that conflicts with itself.
+        if mode == pg_sys::ShareUpdateExclusiveLock {
+            claim(Claim::exclusive(keys::maintenance(name.key())));
+        }
+    }
+}
+
+pub fn on_transaction_end() {
+    TAKEN.with(BTreeSet::clear);
+}
