@@ -1,6 +1,6 @@
 # A writer loses to a schema change that had ended before its write
 
-**State:** open
+**State:** mended
 
 Only the third case below is left.
 
@@ -21,6 +21,14 @@ Its test is `ddl::bystanders::a_lock_that_came_and_went_before_a_write_does_not_
 
 **A third case fails the write itself,** with "concurrent schema change". It takes any news of the catalog while that write is being planned, even of another session's temporary table. `outdated_plans.rs` then
 checks the table from the transaction's start, where the statement's start would do. It came once in 1,800 tries under load. At `0e0450ca` we forced it with an immutable function that sleeps in the planner.
-The test of the mended bug repeats a case that meets this one. Take that loop out with the mend.
+An independent test of migrations then found it at `COMMIT`, in the check of a deferred foreign key: 536 of 600 failed (K66, K151; `deferred-foreign-key-fails-a-commit-after-a-migration.py`).
 
-**Test.** `open::read_committed::news_of_the_catalog_while_it_is_planned_fails_a_write_after_an_index_build`.
+**Fix of the third.** That check is there for a member that has lost the group's table locks. It is now made only if [that may have happened](commit-loses-to-a-lock-it-waited-for.md).
+A write is still told at its statement if a type or a function that its values depend on may have changed since they were made.
+
+**Wrong guess.** The statement's start would not do, since a write that waits for a migration starts before it. Dating each plan by what the planner had heard leaves out cached plans, such as a foreign key's.
+
+**Cost.** A question to the backend's own member, if the schema has changed during the transaction.
+
+**Tests.** `ddl::bystanders::news_of_the_catalog_while_it_is_planned_fails_no_write_after_an_index_build` and `ddl::late_locks::news_of_the_catalog_fails_no_deferred_check_of_a_table_that_has_been_altered`.
+Two tests that excused this error no longer do (K98).

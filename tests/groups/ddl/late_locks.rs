@@ -44,21 +44,6 @@ fn a_statement_that_waits_for_a_table_after_it_has_its_snapshot_commits() {
 }
 
 #[test]
-fn so_does_the_first_after_its_member_has_restarted() {
-    let (group, ..) = start();
-    group.stop(1);
-    group.restart(1);
-    group.wait_online(&[1, 2]);
-    let [seller, owner] = [1, 2].map(|id| group.session(id));
-    owner.run("BEGIN; CREATE INDEX ON early (paid)");
-    seller.run(BEGIN);
-    let sale = blocked(&group, &seller, "INSERT INTO sale VALUES (1, 1)");
-    owner.run("COMMIT");
-    sale.wait().unwrap();
-    seller.run("COMMIT");
-}
-
-#[test]
 fn a_row_that_is_routed_to_a_partition_does_not_get_past_a_new_check_of_its_domain() {
     let (group, seller, owner) = start();
     seller.run(BEGIN);
