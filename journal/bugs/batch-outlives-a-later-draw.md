@@ -10,7 +10,7 @@
 
 **Cause.** A statement's batch of values ended at a request for a lock. A new snapshot, or a skipped lock, shows later commits too.
 
-**Fix.** The batch also ends if a commit has become visible by the time that a query begins or ends. A query that updates or locks rows without the group's locks looks at each draw (`sequences/batches.rs`).
+**Fix.** The batch also ends if a commit has become visible by the time that a query begins or ends (`sequences/batches.rs`). No query at READ COMMITTED skips its locks any more.
 
 **Rejected.** Ending every batch at every commit. A plain `COPY` learns nothing of those, and would pay a request for each row.
 

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst};
 use std::thread;
 
-use interlock_tests::requests::{Request, bind, parse};
+use interlock_tests::requests::{Request, bind, parse, pipeline};
 use interlock_tests::{Group, Mode, Raw, Session, Stopped, eventually, wait_until};
 
 use crate::transactions::row_locks::blocked;
@@ -235,4 +235,21 @@ fn a_draw_keeps_its_sequence_from_being_altered_past_the_rollback_to_a_savepoint
         seller.run("COMMIT");
         change.wait().unwrap();
     }
+}
+
+#[test]
+fn values_that_cannot_be_given_back_do_not_keep_a_failed_commit_from_ending_its_block() {
+    let group = Group::start_rigged(3, &[interlock_dev::Rig::Links]);
+    group.run("CREATE SEQUENCE number; CREATE TABLE sale (n int)");
+    group.wait_until_acquainted();
+    let follower = group.follower();
+    let mut kiosk = Raw::connect(&group.url(follower));
+    let mut send = |sql| kiosk.exchange(&[pipeline(&[sql]), vec![Request::Sync]].concat());
+    send("BEGIN");
+    send("INSERT INTO sale VALUES (1)");
+    send("SELECT nextval('number') FROM generate_series(1, 10)");
+    group.partition(&[follower]);
+    group.wait_for_state(follower, interlock_tests::State::Minority);
+    let replies = send("COMMIT");
+    assert!(replies.contains("E:") && replies.ends_with("Z:I"), "{replies}");
 }

@@ -380,11 +380,16 @@ pub fn list() -> Vec<LockListing> {
 
 /// Asks for something other than locks, serving interrupts. A refusal is raised as an error.
 pub fn ask(ask: &LockAsk) -> LockAnswer {
-    let sent = STATE.with(|state| state.send(ask));
-    match wait_for_answer(sent.unwrap_or_else(|error| lose_connection(error))) {
+    match try_ask(ask) {
         LockAnswer::Refused(refusal) => raise_refusal(refusal),
         answer => answer,
     }
+}
+
+/// Like [`ask`], but returns a refusal.
+pub fn try_ask(ask: &LockAsk) -> LockAnswer {
+    let sent = STATE.with(|state| state.send(ask));
+    wait_for_answer(sent.unwrap_or_else(|error| lose_connection(error)))
 }
 
 /// The session's `lock_timeout`.

@@ -71,7 +71,6 @@ tagged! {
     IndexStmt T_IndexStmt
     LockStmt T_LockStmt
     MinMaxExpr T_MinMaxExpr
-    ModifyTable T_ModifyTable
     NamedArgExpr T_NamedArgExpr
     NextValueExpr T_NextValueExpr
     OpExpr T_OpExpr

@@ -17,7 +17,6 @@ use crate::capture::transaction::statement;
 use crate::data::position;
 use crate::locks;
 use crate::pg::backend::{Local, now};
-use crate::pg::tree::Tree;
 
 /// Values in one batch. A statement that others draw beside skips at most so many.
 const BATCH_VALUES_MAX: u64 = 16 << 10;
@@ -63,25 +62,8 @@ pub fn note_query() {
 
 impl Occasion {
     fn now() -> Self {
-        if may_meet_newer_rows() {
-            note_query();
-        }
         Self { message: message(), last_lock_request: locks::last_request(), seen: SEEN.get() }
     }
-}
-
-/// Whether the running query can get from a row to its newest version without asking for a lock.
-fn may_meet_newer_rows() -> bool {
-    // SAFETY: a running query has its plan.
-    let plan = unsafe { locks::running::query().as_ref().map(|it| &*it.plannedstmt) };
-    plan.filter(|_| locks::unlocked::has_skipped()).is_some_and(|plan| {
-        let write = Tree(plan.planTree.cast()).get::<pg_sys::ModifyTable>();
-        let only_adds = write.is_none_or(|it| {
-            it.operation == pg_sys::CmdType::CMD_INSERT
-                && it.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_NONE
-        });
-        !only_adds || plan.hasModifyingCTE || !plan.rowMarks.is_null() && write.is_none()
-    })
 }
 
 static HELD: Local<BTreeMap<u32, Held>> = Local::new(BTreeMap::new());

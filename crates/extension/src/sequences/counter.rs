@@ -45,23 +45,23 @@ pub fn draw(
     }
 }
 
-/// Has the counter hand these out again, if nobody has drawn since.
+/// Has the counter hand these out again, if nobody has drawn since. A refusal only leaves a gap, and as an
+/// error could strike the next statement, which closes the portal of the last.
 pub fn give_back(Named { sequence, batch }: Named) {
-    tell(sequence, Wish::Nothing, Some(batch));
+    locks::try_ask(&LockAsk::Draw(notice(sequence, Wish::Nothing, Some(batch))));
 }
 
 /// Lowers the ceiling to the last value that was handed out, unless somebody draws meanwhile. A schema
 /// change ends the counter, and would otherwise leave a gap.
 pub fn close(sequence: Oid) {
     let Some((_, name)) = names::try_committed(sequence) else { return };
-    if let Drawn::Closed(state, seen) = tell(name.clone(), Wish::Close, None) {
+    if let Drawn::Closed(state, seen) = ask(notice(name.clone(), Wish::Close, None)) {
         set::lower(name, state, seen);
     }
 }
 
-fn tell(sequence: Name, wish: Wish, unused: Option<ValueBatch>) -> Drawn {
-    let seen = Position::default();
-    ask(Draw { sequence, wish, seen, page: None, unused })
+fn notice(sequence: Name, wish: Wish, unused: Option<ValueBatch>) -> Draw {
+    Draw { sequence, wish, seen: Position::default(), page: None, unused }
 }
 
 fn ask(draw: Draw) -> Drawn {
