@@ -41,3 +41,4 @@ So the suite of the work that was set aside was run on a build whose appliers sl
 | `a_holder_outlasts_a_leader_that_dies` | [The system](bugs/member-stays-online-while-postgres-shuts-down.md), after [a signal from an unknown sender](bugs/signal-reaches-a-reused-process-id.md). | The test is unchanged. |
 | `a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales` | The test, by reading. Its job was slow only after a restart of PostgreSQL. A member that noticed its lost trial before it had read the commit tried the job again without one. | A file on that member makes the job slow, in either order. |
 | `a_check_meets_a_row_that_an_applier_has_half_written` | The test. In 1 of 30 runs its check waited for the deputy, which still held the table that had just been made anew. The deputy lets go after a barrier, and that waited for the applier which the test had stopped. | It stops the applier only once the deputy has let go. |
+| A run of `interlock verify` that met an unexpected `08007` | [The system](bugs/reader-shares-an-unknown-outcome.md), most likely. | The checker is unchanged. |

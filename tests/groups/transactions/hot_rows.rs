@@ -131,6 +131,32 @@ fn riders_get_the_replies_that_they_would_have_got_alone() {
     assert_counted_once(&group, counts);
 }
 
+/// It would get `08007` if the convoy's verdict were lost.
+#[test]
+fn a_reader_does_not_ride_because_sales_begin_with_its_query() {
+    const LOOK: &str = "SELECT count(*) FROM portals()";
+    let group = start_optimistic("");
+    // A convoy runs a simple query in a portal that is listed.
+    group.superuser(1).run(
+        "CREATE FUNCTION portals(OUT text, OUT text, OUT bool, OUT bool, OUT bool, OUT timestamptz)
+         RETURNS SETOF record STABLE LANGUAGE internal AS 'pg_cursor'",
+    );
+    let client = |_, member, goes_on: &dyn Fn() -> bool| {
+        let (session, mut portals) = (group.session(member), Vec::new());
+        let sale = ["BEGIN", LOOK, "UPDATE train SET sold = sold + 1", "COMMIT"];
+        for round in (0..).take_while(|_| goes_on()) {
+            if round % 6 == 0 {
+                portals.push(session.number(LOOK));
+            } else if !sale.iter().all(|sql| unless_lost(session.try_run(sql)).is_some()) {
+                session.run("ROLLBACK");
+            }
+        }
+        portals
+    };
+    let rides: i64 = crowd(client, || wait_for_sales(&group, 1, 300)).into_iter().sum();
+    assert_eq!(rides, 0);
+}
+
 #[test]
 fn each_rider_keeps_its_own_errors_checks_clock_settings_and_sequences() {
     let group = start_optimistic(

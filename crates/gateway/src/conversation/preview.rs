@@ -4,7 +4,7 @@ use interlock_wire::frontend::Request;
 
 use super::{Conversation, Phase, Transaction};
 use crate::hot::Cues;
-use crate::sql::Kind;
+use crate::sql::{Head, Kind};
 
 /// Messages that are looked at. A longer pipeline is judged by its start.
 const MESSAGES_MAX: usize = 128;
@@ -25,10 +25,15 @@ impl Conversation {
     /// Empty if the client only prepares statements, outside any transaction block.
     pub fn cues(&self, role: u32) -> Cues {
         let (mut cues, mut parsed) = (Cues::default(), Vec::new());
+        let (mut binds, mut modifies) = (0, false);
+        let mut add = |cues: &mut Cues, text, values| {
+            modifies |= matches!(Head::of(text).kind, Kind::Modify);
+            cues.add(role, text, values);
+        };
         for (request, _) in self.ahead() {
             match request {
                 Request::Query { text } => {
-                    cues.add(role, text.get(self.cursor.skip..).unwrap_or_default(), b"");
+                    add(&mut cues, text.get(self.cursor.skip..).unwrap_or_default(), b"");
                     break;
                 }
                 Request::Parse { name, text, .. } => parsed.push((name, text)),
@@ -37,8 +42,9 @@ impl Conversation {
                     let known = known.filter(|it| !matches!(it.kind, Kind::Control(_)));
                     let text = parsed.iter().rfind(|it| it.0 == name).map(|it| it.1);
                     if let Some(text) = text.or(known.map(|it| &*it.text)) {
-                        cues.add(role, text, values);
+                        add(&mut cues, text, values);
                     }
+                    binds += 1;
                 }
                 Request::Sync => break,
                 _ => {}
@@ -50,6 +56,9 @@ impl Conversation {
             && self.postponed.is_none()
         {
             parsed.iter().for_each(|(_, text)| cues.add(role, text, b""));
+        }
+        if !modifies {
+            cues.add_outline((binds, matches!(self.transaction, Transaction::None)));
         }
         cues
     }

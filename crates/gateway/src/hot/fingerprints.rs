@@ -1,9 +1,9 @@
 //! What can be known of a transaction before it runs: its first statements, and their values.
 
-use std::hash::{Hash, Hasher};
+use std::hash::{BuildHasher, Hash, Hasher};
 
 use interlock_wire::{Fields, Violation};
-use rustc_hash::FxHasher;
+use rustc_hash::{FxBuildHasher, FxHasher};
 
 /// Cues of one transaction. Later statements and values go unnoticed.
 const CUES_MAX: usize = 32;
@@ -21,13 +21,19 @@ pub struct Cue {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Cues(Vec<Cue>);
+pub struct Cues {
+    all: Vec<Cue>,
+    /// A hash of the shapes of all its statements.
+    shapes: u64,
+    outline: Option<Cue>,
+}
 
 impl Cues {
     /// `values` are those of a Bind, if there is one. Literals count as values too, since many
     /// drivers write parameters into the text.
     pub fn add(&mut self, role: u32, text: &[u8], values: &[u8]) {
         let (shape, mut found) = split(prefix(text));
+        self.shapes = FxBuildHasher.hash_one((self.shapes, shape));
         // PostgreSQL will complain about a malformed Bind.
         let _ = parameters(values, &mut found);
         let of_value = |(place, value): (usize, &[u8])| {
@@ -37,23 +43,35 @@ impl Cues {
         };
         for hash in std::iter::once(shape).chain(found.into_iter().enumerate().map(of_value)) {
             let cue = Cue { role, hash };
-            if !self.is_full() && !self.0.contains(&cue) {
-                self.0.push(cue);
+            if !self.is_full() && !self.all.contains(&cue) {
+                self.all.push(cue);
             }
         }
     }
 
+    /// Adds a cue for its statements together, if nothing in their text says that they write. `framing` tells
+    /// a whole transaction from one that only begins alike.
+    pub fn add_outline(&mut self, framing: impl Hash) {
+        let hash = FxBuildHasher.hash_one((self.shapes, framing));
+        self.outline = self.all.first().map(|&first| Cue { hash, ..first });
+        self.all.extend(self.outline);
+    }
+
+    pub fn outline(&self) -> Option<Cue> {
+        self.outline
+    }
+
     pub fn is_full(&self) -> bool {
-        self.0.len() == CUES_MAX
+        self.all.len() >= CUES_MAX
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.all.is_empty()
     }
 
     /// The first is the shape of the first statement.
     pub fn iter(&self) -> impl Iterator<Item = Cue> {
-        self.0.iter().copied()
+        self.all.iter().copied()
     }
 }
 
@@ -103,7 +121,7 @@ mod tests {
             cues.add(1, text.as_bytes(), values);
             cues
         });
-        one.iter().filter(|cue| other.0.contains(cue)).count()
+        one.iter().filter(|cue| other.all.contains(cue)).count()
     }
 
     #[test]

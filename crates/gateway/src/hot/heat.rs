@@ -179,9 +179,11 @@ impl Heat {
         }
     }
 
+    /// A mere reader must not: if the convoy's outcome stayed unknown, it would be told so of its own.
     pub fn may_ride(&self, cues: &Cues, now: Duration) -> bool {
         let lead = cues.iter().next().and_then(|shape| self.leads.get(&shape));
-        lead.is_none_or(|lead| lead.alone_until <= now)
+        let has_written = |cue| self.leads.get(&cue).is_some_and(|it| !it.hits.is_empty());
+        lead.is_none_or(|lead| lead.alone_until <= now) && cues.outline().is_none_or(has_written)
     }
 
     fn best_guess(&self, cues: &Cues) -> Option<Key> {
