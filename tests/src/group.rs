@@ -118,7 +118,10 @@ impl Group {
         let optimistic = optimistic.iter().filter(|_| mode == Mode::Optimistic);
         // Tests that damage the WAL make their own checkpoints. One by the clock would mend the damage.
         let untimed = ["postgres.settings.checkpoint_timeout=5min"];
-        let settings = untimed.iter().chain(patient).chain(optimistic).chain(settings);
+        let for_all = std::env::var("INTERLOCK_SET").unwrap_or_default();
+        let for_all: Vec<_> = for_all.split_whitespace().collect();
+        let settings =
+            untimed.iter().chain(patient).chain(optimistic).chain(&for_all).chain(settings);
         let plan = Plan {
             executable: Some(executable),
             is_temporary: !is_kept_on_failure(),

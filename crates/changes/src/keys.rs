@@ -100,7 +100,14 @@ pub fn twin(set: Key, number: usize) -> Key {
     within(set, &(number as u64).to_le_bytes())
 }
 
-/// Locked by those who delete any of the unique values that have this key.
+/// Shared by those who remove a primary key that is among the values with this key. Nobody claims it
+/// otherwise: a statement that brings in such a value only asks whether anybody has.
+pub fn vacated(values: Key) -> Key {
+    within(values, b"vacated")
+}
+
+/// Shared by those who update or delete a row with any of the unique values that have this key; exclusive for
+/// one who brings in such a value although a row has it.
 pub fn removals(values: Key) -> Key {
     within(values, b"removals")
 }

@@ -246,8 +246,9 @@ unsafe extern "C-unwind" fn process_utility(
         let utility = if read_only_tree { utility.with_own_tree() } else { utility };
         transaction::statement::around_utility(&utility, || {
             sandbox::before_utility();
-            locks::unguarded::note_copy(crate::pg::tree::Tree(utility.node()));
+            locks::owed::before_utility();
             session::around_utility(&utility, || schema::run(&utility));
+            locks::owed::settle();
             locks::first_writer::check();
             session::libraries::redirect_if_loaded();
         });
@@ -472,7 +473,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             }
             if is_client() {
                 schema::claims::snapshots::check_query(&*query);
-                locks::unguarded::note_query(&*query);
+                locks::owed::at_edge_of(&*query, false);
                 schema::claims::fresh_plans::check_since(&*query, outset);
                 system_columns::before_run(&*(*query).plannedstmt);
                 crate::capture::rows::routing::omit_detaching(&*query);
@@ -517,6 +518,7 @@ unsafe extern "C-unwind" fn executor_run(
                 execute(query);
             }
         });
+        rethrow::hook(|| locks::owed::at_edge_of(&*query, true));
         // The portal of a query that only locks is not finished until it is dropped, perhaps by the COMMIT.
         let plan = &*(*query).plannedstmt;
         if plan.commandType == pg_sys::CmdType::CMD_SELECT && !plan.hasModifyingCTE {
@@ -534,6 +536,7 @@ unsafe extern "C-unwind" fn executor_finish(query: *mut pg_sys::QueryDesc) {
     // SAFETY: likewise.
     unsafe {
         rethrow::hook(|| {
+            locks::owed::at_edge_of(&*query, true);
             locks::first_writer::check();
             after_statement_work();
         });
@@ -543,7 +546,6 @@ unsafe extern "C-unwind" fn executor_finish(query: *mut pg_sys::QueryDesc) {
 /// A query or a utility statement has done its work, or a part of it.
 fn after_statement_work() {
     if running::query().is_null() && !transaction::statement::is_in_utility() {
-        locks::owed::settle();
         transaction::caught_conflicts::before_success();
     }
 }

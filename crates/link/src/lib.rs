@@ -25,6 +25,7 @@ mod locales;
 mod lock;
 mod report;
 pub mod resumed;
+mod thresholds;
 
 pub use backend_rpc::{
     ASK_SOCKET_NAME, Answer, Ask, Canceler, OFFERED_EXTENSIONS_SQL, RoleEvent, SessionAsk,
@@ -47,6 +48,7 @@ pub use report::{
     Abandoned, Adoption, Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Reading,
     Report, Resume, Session, UNKNOWN_STATEMENT_SQLSTATE, Waiter, WriteLocks, Writes,
 };
+pub use thresholds::Thresholds;
 
 /// The superuser that the member itself connects as. No client may log in as it.
 pub const SYSTEM_ROLE: &str = "interlock_system";

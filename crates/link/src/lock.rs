@@ -188,6 +188,23 @@ pub struct LockRequest {
     pub scope: LockScope,
     pub policy: WaitPolicy,
     pub locks: Vec<Lock>,
+    /// The table of all the rows and values among them.
+    pub table: Option<Key>,
+    /// No statement is left that a refusal could fail, only the `COMMIT`.
+    pub is_for_commit: bool,
+}
+
+impl LockRequest {
+    /// A statement's request, which names no table.
+    pub fn new(
+        owner: LockOwner,
+        number: u64,
+        scope: LockScope,
+        policy: WaitPolicy,
+        locks: Vec<Lock>,
+    ) -> Self {
+        Self { owner, number, scope, policy, locks, table: None, is_for_commit: false }
+    }
 }
 
 /// Ends what these requests got in this scope, and withdraws one that still waits.
@@ -296,8 +313,6 @@ pub enum LockRefusal {
     TimedOut,
     /// It would wait for ever. The text describes the cycle.
     Deadlock(String),
-    /// This member holds as many locks as it may.
-    TableFull,
     /// The member lost its registration, and so all of its locks.
     Lost,
     /// The member does not serve. Raise this error.

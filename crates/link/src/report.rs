@@ -1,6 +1,6 @@
 //! What a backend tells the holder of its connection.
 
-use interlock_writeset::{FenceId, HeldLocks, Key, Position, codec};
+use interlock_writeset::{FenceId, HeldLocks, Key, codec};
 use serde::{Deserialize, Serialize};
 
 /// The protocol message type whose body is one [`Report`]. PostgreSQL does not use it.
@@ -125,11 +125,6 @@ pub struct HandOff<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Writes {
     Locked,
-    /// A statement had too many rows to lock them all.
-    PartlyLocked {
-        /// Set if it has read tables since. It may have missed the work of holders who ended after this.
-        read_at: Option<Position>,
-    },
     Unlocked,
     /// It has arrived whole, and must come out as if it had held its locks.
     Skipped {

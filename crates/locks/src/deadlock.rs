@@ -10,6 +10,7 @@ use interlock_link::{Lock, LockMode};
 use interlock_writeset::{Key, LockOwner, MemberId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::modes::{Kind, kind};
 use crate::protocol::LocalWait;
 use crate::table::{Blockers, Party, Table};
 
@@ -77,10 +78,12 @@ impl Graph {
         }
     }
 
-    /// If there is a deadlock, `start` is its victim.
+    /// If there is a deadlock, `start` is its victim, but for two cases. A statement goes before a `COMMIT`,
+    /// whose failure some drivers take for success. And one that a coarse fold keeps out goes before its
+    /// holder, who would otherwise never get through a busy table.
     pub fn break_cycles_through(&mut self, table: &mut Table, start: Party) {
         while table.wanted(start, self.waits).is_some()
-            && let Some(cycle) = self.cycle_through(table, start)
+            && let Some(mut cycle) = self.cycle_through(table, start)
         {
             let is_queued = |(waiter, next): &(_, _)| {
                 self.queued.get(waiter).is_some_and(|it| it.contains(next))
@@ -100,11 +103,23 @@ impl Graph {
             }
             let only_queues =
                 |&&party: &&Party| matches!(self.blockers(table, party), Some(Blockers::Queue(_)));
-            match cycle.iter().find(only_queues) {
-                Some(&party) => table.promote(party),
-                None => table.refuse(start, self.describe(table, &cycle)),
+            if let Some(&party) = cycle.iter().find(only_queues) {
+                table.promote(party);
+                continue;
             }
+            let can_be_refused = |&at: &usize| at == 0 || self.waits_for_rows(table, cycle[at]);
+            let cost =
+                |&at: &usize| (table.is_committing(cycle[at]), !table.is_closed_out(cycle[at]));
+            let victim = (0..cycle.len()).filter(can_be_refused).min_by_key(cost).unwrap_or(0);
+            cycle.rotate_left(victim);
+            table.refuse(cycle[0], self.describe(table, &cycle));
         }
+    }
+
+    fn waits_for_rows(&self, table: &Table, party: Party) -> bool {
+        table
+            .wanted(party, self.waits)
+            .is_some_and(|it| matches!(kind(it.mode), Kind::Row | Kind::Table))
     }
 
     /// The transactions and keys of the jobs that wait for themselves: one of their workers waits for

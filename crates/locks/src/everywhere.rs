@@ -151,18 +151,15 @@ fn stand_in(transaction: LocalTransaction, role: Role) -> LockOwner {
 
 fn declare_user((ticket, user): (Key, LocalTransaction), number: u64) -> ToManager {
     let locks = vec![Lock { key: ticket, mode: LockMode::TableUser }];
-    let holding = Holding { number, scope: LockScope::Transaction, locks };
+    let holding =
+        Holding { number, scope: LockScope::Transaction, locks, table: None, folds: Vec::new() };
     ToManager::Declare(stand_in(user, Role::User), holding)
 }
 
 fn enter_waiter((waiter, key, mode): (LocalTransaction, Key, TableMode), number: u64) -> ToManager {
-    ToManager::Acquire(LockRequest {
-        owner: stand_in(waiter, Role::Waiter),
-        number,
-        scope: LockScope::Transaction,
-        policy: WaitPolicy::Block,
-        locks: vec![Lock { key, mode: LockMode::TableHolders(mode) }],
-    })
+    let (owner, scope) = (stand_in(waiter, Role::Waiter), LockScope::Transaction);
+    let locks = vec![Lock { key, mode: LockMode::TableHolders(mode) }];
+    ToManager::Acquire(LockRequest::new(owner, number, scope, WaitPolicy::Block, locks))
 }
 
 fn release(owner: LockOwner, number: u64) -> ToManager {

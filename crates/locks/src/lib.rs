@@ -9,6 +9,7 @@
 mod channel;
 mod deadlock;
 mod everywhere;
+mod folds;
 mod lookout;
 mod manager;
 mod modes;

@@ -5,7 +5,7 @@ use std::ops::DerefMut;
 
 use interlock_certifier::{Certifier, Roster, RosterCommand, ScreeningSwitch};
 use interlock_changes::keys;
-use interlock_link::{Lock, LockMode, LockRelease, LockRequest, TableMode, WaitPolicy};
+use interlock_link::{Lock, LockMode, LockRelease, LockRequest, TableMode, Thresholds, WaitPolicy};
 use interlock_writeset::{Claim, MemberId, Position, Registration};
 
 use crate::channel::Channel;
@@ -117,6 +117,11 @@ impl Manager {
         manager
     }
 
+    pub fn with_thresholds(mut self, thresholds: Thresholds) -> Self {
+        self.table.folds.thresholds = thresholds;
+        self
+    }
+
     pub fn epoch(&self) -> Position {
         self.epoch
     }
@@ -195,6 +200,7 @@ impl Manager {
                 link.unanswered_ticks = 0;
             }
             ToManager::Lend(owner, pid) => self.table.lend(Party { member, owner }, pid),
+            ToManager::Fold(owner, folding) => self.table.fold(Party { member, owner }, folding),
             ToManager::Confirm => link.channel.send(ToProxy::Confirmed),
             ToManager::List => {
                 let rows: Vec<_> = self.table.list().take(LISTING_ROWS_MAX).collect();
@@ -494,7 +500,7 @@ mod tests {
             let [first, next] = [1, 2].map(|pid| LockOwner { pid, serial: 1 });
             for owner in [first, next] {
                 let locks = vec![Lock { key: Key::from_hash(2), mode }];
-                proxy.acquire(LockRequest { owner, number: 1, scope, policy, locks }, ());
+                proxy.acquire(LockRequest::new(owner, 1, scope, policy, locks), ());
             }
             let mut answers = exchange(&mut proxy, &mut manager, &log);
             assert!(manager.wants_read_index());
@@ -544,7 +550,7 @@ mod tests {
     fn ask(manager: &mut Manager, pid: i32, policy: WaitPolicy) {
         let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::Update }];
         let (owner, scope) = (owner(pid), LockScope::Transaction);
-        let request = LockRequest { owner, number: 1, scope, policy, locks };
+        let request = LockRequest::new(owner, 1, scope, policy, locks);
         manager.take(MEMBER, ToManager::Acquire(request));
     }
 
@@ -569,7 +575,7 @@ mod tests {
         for job in 1..=3 {
             let locks = vec![Lock { key: key(job), mode: LockMode::Running }];
             let (owner, scope, policy) = (owner(job), LockScope::Transaction, WaitPolicy::Block);
-            let request = LockRequest { owner, number: 1, scope, policy, locks };
+            let request = LockRequest::new(owner, 1, scope, policy, locks);
             manager.take(MEMBER, ToManager::Acquire(request));
         }
         let mut graph = Graph::new(0);

@@ -1,10 +1,13 @@
 //! What a member's proxy and the lock manager say to each other.
 
-use interlock_link::{Lock, LockListing, LockRelease, LockRequest, LockScope, TableRequest};
+use interlock_link::{
+    Lock, LockListing, LockMode, LockRelease, LockRequest, LockScope, TableRequest,
+};
 use interlock_writeset::{Key, LockOwner, MemberId, Position, Registration};
 use serde::{Deserialize, Serialize};
 
 use crate::channel::{Message, Packet};
+use crate::modes::{Kind, kind};
 
 /// A packet of the channel between one registration and the manager of one epoch. It is dropped
 /// if the receiver knows of no such channel.
@@ -39,6 +42,27 @@ pub struct Holding {
     pub number: u64,
     pub scope: LockScope,
     pub locks: Vec<Lock>,
+    /// The table of the rows among them.
+    pub table: Option<Key>,
+    /// The modes of the [folds](crate::folds) in that table which end with this request.
+    pub folds: Vec<LockMode>,
+}
+
+impl Holding {
+    pub fn is_on_rows(&self) -> bool {
+        !self.folds.is_empty()
+            || self.locks.iter().any(|it| matches!(kind(it.mode), Kind::Row | Kind::Table))
+    }
+}
+
+/// Moves what some requests hold of a table's rows in one mode into a [fold](crate::folds).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Folding {
+    pub table: Key,
+    pub mode: LockMode,
+    /// The fold ends with this one.
+    pub first_request: u64,
+    pub last_request: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +83,7 @@ pub enum ToManager {
     Waits(u64, Vec<LocalWait<LockOwner>>),
     /// Answers [`ToProxy::TablesWanted`], once those who are in its way have been declared.
     TablesTaken(Key),
+    Fold(LockOwner, Folding),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,25 +6,29 @@ use std::collections::VecDeque;
 use interlock_certifier::{Epoch, Roster, RosterCommand};
 use interlock_link::{
     Grant, LockAnswer, LockListing, LockMode, LockRefusal, LockRelease, LockRequest, LockScope,
+    Thresholds,
 };
 use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registration};
 use rustc_hash::FxHashMap;
 
 use crate::channel::Channel;
 use crate::everywhere::{Duties, Findings};
-use crate::modes::{Kind, kind};
+use crate::folds::fold_half;
 use crate::protocol::{Body, Holding, LocalWait, Note, ToManager, ToProxy};
 
-/// Locks of one owner, and of one member, past which requests for row locks are refused. Other
+/// Locks of one owner, and of one member, past which an owner's row locks are [folded](crate::folds). Other
 /// kinds are bounded by PostgreSQL's own lock table and by the number of clients.
-const LOCKS_PER_OWNER_MAX: usize = 1 << 18;
+const LOCKS_PER_OWNER_MAX: usize = 1 << 17;
 const LOCKS_PER_MEMBER_MAX: usize = 1 << 19;
 
-/// An owner gets so many even if others have taken its member's share.
+/// An owner keeps so many even if others have taken its member's share.
 const LOCKS_PER_OWNER_MIN: usize = 256;
 
 /// One with fewer than so many has a further half of that share, which bulk statements cannot use up.
 const LOCKS_PER_LARGE_OWNER_MIN: usize = 32 << 10;
+
+/// An owner's last requests are not folded, since it may yet give back one of them by itself.
+const UNFOLDED_REQUESTS: usize = 2;
 
 /// Waits within a member that it reports for one probe.
 const WAITS_REPORTED_MAX: usize = 16 << 10;
@@ -42,6 +46,8 @@ pub struct Surroundings {
 struct Account<W> {
     holdings: Vec<Holding>,
     lock_count: usize,
+    /// How many of those the last folding left. The next waits for a quarter more, so that it is worth its search.
+    left_unfolded: usize,
     /// The request that the manager has not decided.
     open: Option<(LockRequest, W)>,
     /// How many keep its locks for a write set, even if its backend exits.
@@ -60,6 +66,7 @@ impl<W> Default for Account<W> {
         Self {
             holdings: Vec::new(),
             lock_count: 0,
+            left_unfolded: 0,
             open: None,
             keepers: 0,
             last_kept: 0,
@@ -104,6 +111,7 @@ pub struct Proxy<W> {
     /// The table locks that this member is to hold for the group.
     pub duties: Duties,
     answers: Vec<(W, LockAnswer)>,
+    thresholds: Thresholds,
 }
 
 impl<W> Proxy<W> {
@@ -129,7 +137,12 @@ impl<W> Proxy<W> {
             victim: None,
             duties: Duties::default(),
             answers: Vec::new(),
+            thresholds: Thresholds::default(),
         }
+    }
+
+    pub fn with_thresholds(self, thresholds: Thresholds) -> Self {
+        Self { thresholds, ..self }
     }
 
     pub fn registration(&self) -> Option<Registration> {
@@ -225,12 +238,8 @@ impl<W> Proxy<W> {
     }
 
     pub fn acquire(&mut self, request: LockRequest, waiter: W) {
-        let own = self.accounts.get(&request.owner).map_or(0, |it| it.lock_count);
-        let reserve = if own < LOCKS_PER_LARGE_OWNER_MIN { LOCKS_PER_MEMBER_MAX / 2 } else { 0 };
-        let is_full = own >= LOCKS_PER_OWNER_MAX
-            || own >= LOCKS_PER_OWNER_MIN && self.lock_count >= LOCKS_PER_MEMBER_MAX + reserve;
-        if is_full && request.locks.iter().any(|lock| kind(lock.mode) == Kind::Row) {
-            return self.answers.push((waiter, LockAnswer::Refused(LockRefusal::TableFull)));
+        if request.table.is_some() {
+            self.make_room(request.owner);
         }
         self.channel.send(ToManager::Acquire(request.clone()));
         let owner = request.owner;
@@ -242,16 +251,40 @@ impl<W> Proxy<W> {
         self.channel.send(ToManager::Lend(owner, pid));
     }
 
+    /// Folds some of an owner's row locks if it has too many.
+    fn make_room(&mut self, owner: LockOwner) {
+        let Some(account) = self.accounts.get_mut(&owner) else { return };
+        let (own, limit) = (account.lock_count, |usual| self.thresholds.of(usual));
+        let reserve =
+            if own < limit(LOCKS_PER_LARGE_OWNER_MIN) { LOCKS_PER_MEMBER_MAX / 2 } else { 0 };
+        let is_full = own >= limit(LOCKS_PER_OWNER_MAX)
+            || own >= limit(LOCKS_PER_OWNER_MIN)
+                && self.lock_count >= limit(LOCKS_PER_MEMBER_MAX + reserve);
+        if !is_full || own <= account.left_unfolded * 5 / 4 {
+            return;
+        }
+        // Those of a write set end before the running transaction's.
+        let from = account.holdings.partition_point(|it| it.number <= account.last_kept);
+        let to = account.holdings.len().saturating_sub(UNFOLDED_REQUESTS).max(from);
+        let (foldings, count) = fold_half(&mut account.holdings[from..to]);
+        account.holdings.retain(|it| !it.locks.is_empty() || !it.folds.is_empty());
+        (account.lock_count, account.left_unfolded) = (own - count, own - count);
+        self.lock_count -= count;
+        foldings.into_iter().for_each(|it| self.channel.send(ToManager::Fold(owner, it)));
+    }
+
     pub fn release(&mut self, release: LockRelease) {
         let Some(account) = self.accounts.get_mut(&release.owner) else { return };
         account.given_up.take_if(|number| release.covers(LockScope::Transaction, *number));
         let withdrawn = account.open.take_if(|(it, _)| release.covers(it.scope, it.number));
         let ended = account.holdings.extract_if(.., |it| release.covers(it.scope, it.number));
-        let count: usize = ended.map(|it| it.locks.len()).sum();
+        let (has_ended_any, count) =
+            ended.fold((false, 0), |(_, sum), it| (true, sum + it.locks.len()));
         account.lock_count -= count;
+        account.left_unfolded = account.left_unfolded.min(account.lock_count);
         self.lock_count -= count;
         self.forget_if_idle(release.owner);
-        if withdrawn.is_some() || count > 0 {
+        if withdrawn.is_some() || has_ended_any {
             self.channel.send(ToManager::Release(release));
         }
     }
@@ -259,13 +292,10 @@ impl<W> Proxy<W> {
     /// Releases the row locks of all running transactions, which fail at their next statement.
     /// For a member that refuses their commits anyway, and whose backends may be frozen.
     pub fn give_up_row_locks(&mut self) {
-        let is_on_rows = |it: &Holding| {
-            it.locks.iter().any(|lock| matches!(kind(lock.mode), Kind::Row | Kind::Table))
-        };
         let mut releases = Vec::new();
         for (&owner, account) in self.accounts.iter().filter(|(_, it)| it.keepers == 0) {
             // Runs of requests, so that a bulk statement's need not be released one by one.
-            let runs = account.holdings.split(|it| !is_on_rows(it));
+            let runs = account.holdings.split(|it| !it.is_on_rows());
             let ends = runs.filter_map(|run| Some(run.first()?.number..=run.last()?.number));
             releases.extend(ends.map(|requests| LockRelease {
                 owner,
@@ -318,8 +348,7 @@ impl<W> Proxy<W> {
 
     /// Whether a write set's owner has locked any row or table.
     pub fn has_rows(&self, held: &HeldLocks) -> bool {
-        let holdings = self.accounts.get(&held.owner).into_iter().flat_map(|it| &it.holdings);
-        holdings.flat_map(|it| &it.locks).any(|it| matches!(kind(it.mode), Kind::Row | Kind::Table))
+        self.accounts.get(&held.owner).is_some_and(|it| it.holdings.iter().any(Holding::is_on_rows))
     }
 
     /// Undoes a [`keep`](Self::keep) that succeeded. The last one releases the transaction's locks.
@@ -427,7 +456,8 @@ impl<W> Proxy<W> {
         if let Some(account) = self.accounts.get_mut(&owner).filter(|_| !locks.is_empty()) {
             account.lock_count += locks.len();
             self.lock_count += locks.len();
-            account.holdings.push(Holding { number, scope: request.scope, locks });
+            let LockRequest { scope, table, .. } = request;
+            account.holdings.push(Holding { number, scope, locks, table, folds: Vec::new() });
         }
         self.forget_if_idle(owner);
         self.pending.push(Pending { after: grant.visible, grant, waiter });
@@ -528,7 +558,8 @@ mod tests {
         proxy.follow(certifier.roster());
         let (owner, scope) = (LockOwner { pid: 1, serial: 1 }, LockScope::Transaction);
         let locks = vec![Lock { key: Key::from_hash(1), mode }];
-        proxy.accounts.entry(owner).or_default().holdings.push(Holding { number: 1, scope, locks });
+        let holding = Holding { number: 1, scope, locks, table: None, folds: Vec::new() };
+        proxy.accounts.entry(owner).or_default().holdings.push(holding);
         (proxy.lock_count, proxy.accounts.get_mut(&owner).unwrap().lock_count) = (1, 1);
         (proxy, certifier, LockRelease { owner, scope, requests: 0..=1, is_barrier: false })
     }
@@ -541,23 +572,28 @@ mod tests {
     }
 
     #[test]
-    fn a_small_transaction_gets_its_rows_on_a_member_whose_share_is_taken() {
-        let (mut proxy, _, LockRelease { owner, scope, .. }) = holding(LockMode::Update);
+    fn a_small_transaction_is_not_folded_on_a_member_whose_share_is_taken() {
         let (share, with_reserve) = (LOCKS_PER_MEMBER_MAX, LOCKS_PER_MEMBER_MAX * 3 / 2);
-        for (all, own, refusals) in [
-            (with_reserve, 1, 0),
-            (with_reserve, LOCKS_PER_OWNER_MIN, 1),
-            (share, LOCKS_PER_OWNER_MIN, 0),
-            (share, LOCKS_PER_LARGE_OWNER_MIN, 1),
+        for (all, own, is_folded) in [
+            (with_reserve, 3, false),
+            (with_reserve, LOCKS_PER_OWNER_MIN, true),
+            (share, LOCKS_PER_OWNER_MIN, false),
+            (share, LOCKS_PER_LARGE_OWNER_MIN, true),
         ] {
-            proxy.lock_count = all;
-            proxy.accounts.get_mut(&owner).unwrap().lock_count = own;
-            let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::Update }];
-            proxy.acquire(
-                LockRequest { owner, number: 2, scope, policy: WaitPolicy::Block, locks },
-                (),
-            );
-            assert_eq!(proxy.take_answers().len(), refusals);
+            let (mut proxy, _, LockRelease { owner, scope, .. }) = holding(LockMode::Update);
+            let (account, table) =
+                (proxy.accounts.get_mut(&owner).unwrap(), Some(Key::from_hash(4)));
+            let first = account.holdings.remove(0);
+            account.holdings.extend((1..4).map(|number| Holding {
+                number,
+                table,
+                ..first.clone()
+            }));
+            (proxy.lock_count, account.lock_count) = (all, own);
+            let request = LockRequest::new(owner, 4, scope, WaitPolicy::Block, first.locks);
+            proxy.acquire(LockRequest { table, ..request }, ());
+            assert!(proxy.take_answers().is_empty());
+            assert_eq!(proxy.lock_count < all, is_folded);
         }
     }
 
@@ -607,7 +643,7 @@ mod tests {
         };
         assert!(proxy.keep(&held));
         let (scope, policy) = (LockScope::Session, interlock_link::WaitPolicy::Block);
-        proxy.acquire(LockRequest { owner, number: 2, scope, policy, locks: Vec::new() }, ());
+        proxy.acquire(LockRequest::new(owner, 2, scope, policy, Vec::new()), ());
         certifier.change_roster(member, RosterCommand::EvictUnchecked(registration));
         proxy.follow(certifier.roster());
         proxy.let_go(&held);

@@ -32,8 +32,6 @@ pub struct Unlocked {
     /// The owner of the locks that it has nevertheless, as by `SELECT ... FOR`.
     pub owner: Option<LockOwner>,
     pub claims: Vec<Claim>,
-    /// Whether it passes a lock on all rows of a table, as the inserts of one that takes locks do.
-    pub passes_tables: bool,
     /// Set if it must have seen all that earlier holders did through other connections.
     pub began_at: Option<Position>,
 }
@@ -48,8 +46,6 @@ pub struct Screen {
     /// How many locks stand for each claim, in all and for each holder.
     held: FxHashMap<Claim, u32>,
     held_by: FxHashMap<(Party, Claim), u32>,
-    /// How many of those locks are on all rows of the table with this key.
-    tables: FxHashMap<Key, u32>,
     /// Who holds each unique value.
     values: FxHashMap<Key, Party>,
     /// For each claim, the date of its lock's last release other than by a commit. Any lock may have
@@ -86,11 +82,10 @@ impl Screen {
     ) -> Option<Stamp> {
         let epoch = self.epoch.filter(|_| !sets.is_empty())?;
         let mut marks = Vec::new();
-        for Unlocked { command, owner, claims, passes_tables, began_at } in sets {
+        for Unlocked { command, owner, claims, began_at } in sets {
             let party = owner.map(|owner| Party { member, owner });
-            let is_passed = |claim: Claim| passes_tables && self.tables.contains_key(&claim.key());
             let yields = |&claim: &Claim| {
-                self.is_locked_against(party, claim) && !is_passed(claim)
+                self.is_locked_against(party, claim)
                     || began_at.is_some_and(|it| it < self.last_release(claim))
             };
             match claims.iter().position(yields) {
@@ -173,11 +168,6 @@ impl Screen {
         count(&mut self.held_by, (party, claim), is_held);
     }
 
-    /// That lock is on all rows of the table with this key.
-    pub(crate) fn set_table_held(&mut self, table: Key, is_held: bool) {
-        count(&mut self.tables, table, is_held);
-    }
-
     /// That lock is on the unique value with this key.
     pub(crate) fn set_value_held(&mut self, party: Party, value: Key, is_held: bool) {
         if is_held {
@@ -211,13 +201,7 @@ mod tests {
     }
 
     fn passes(screen: &mut Screen, entry: EntryId, pid: i32, claims: Vec<Claim>) -> bool {
-        let set = Unlocked {
-            command: 0,
-            owner: Some(party(pid).owner),
-            claims,
-            passes_tables: false,
-            began_at: None,
-        };
+        let set = Unlocked { command: 0, owner: Some(party(pid).owner), claims, began_at: None };
         screen.stamp(entry, MemberId(1), vec![set]).unwrap().marks.is_empty()
     }
 

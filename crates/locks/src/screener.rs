@@ -93,10 +93,8 @@ impl Screener {
         for changes in changes.collect::<Vec<_>>().chunks(CHANGES_AT_ONCE) {
             let mut screen = screen();
             for &(party, mode, claim, is_held) in changes {
-                match mode {
-                    LockMode::TableExclusive => screen.set_table_held(claim.key(), is_held),
-                    LockMode::UniqueValue => screen.set_value_held(party, claim.key(), is_held),
-                    _ => {}
+                if mode == LockMode::UniqueValue {
+                    screen.set_value_held(party, claim.key(), is_held);
                 }
                 screen.set_held(party, claim, is_held);
                 self.held = if is_held { self.held + 1 } else { self.held - 1 };

@@ -10,8 +10,9 @@ use interlock_writeset::{Claim, Key, LockOwner, MemberId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::everywhere::Requests;
+use crate::folds::{FoldId, Folds, screen_locks};
 use crate::modes::{Kind, claims_of, conflicts, kind};
-use crate::protocol::Holding;
+use crate::protocol::{Folding, Holding};
 use crate::releases::{Releases, Round};
 
 /// Blockers that a listing names for one waiter.
@@ -186,6 +187,14 @@ struct Held {
     number: u64,
     scope: LockScope,
     lock: Lock,
+    /// The table that its request has named.
+    table: Option<Key>,
+}
+
+impl Held {
+    fn of(request: &LockRequest, lock: Lock) -> Self {
+        Self { number: request.number, scope: request.scope, lock, table: request.table }
+    }
 }
 
 struct Waiting {
@@ -230,15 +239,73 @@ pub struct Table {
     pub row_releases: Vec<(Round, Lock)>,
     pub releases: Releases,
     pub everywhere: Requests,
+    pub folds: Folds,
 }
 
 impl Table {
     /// Enters what an earlier manager granted.
     pub fn declare(&mut self, party: Party, holding: Holding) {
-        self.everywhere.add(party, holding.number, &holding.locks);
-        for lock in holding.locks {
-            self.hold(party, Held { number: holding.number, scope: holding.scope, lock });
+        let Holding { number, scope, locks, table, folds } = holding;
+        self.everywhere.add(party, number, &locks);
+        for lock in locks {
+            self.hold(party, Held { number, scope, lock, table });
         }
+        for (mode, table) in folds.into_iter().zip(table.into_iter().cycle()) {
+            self.open_fold(table, FoldId { party, number, mode }, true);
+        }
+    }
+
+    fn open_fold(&mut self, table: Key, id: FoldId, is_coarse: bool) {
+        if self.folds.open(table, id, is_coarse) {
+            screen_locks(table, id.mode).for_each(|lock| self.hold_with(id, lock, None));
+        }
+    }
+
+    /// Enters a lock that ends with a fold.
+    fn hold_with(&mut self, FoldId { party, number, .. }: FoldId, lock: Lock, table: Option<Key>) {
+        self.hold(party, Held { number, scope: LockScope::Transaction, lock, table });
+    }
+
+    /// Moves locks into a fold. Those that anybody waits for keep their entries too.
+    pub fn fold(&mut self, party: Party, folding: Folding) {
+        let Folding { table, mode, first_request, last_request } = folding;
+        let id = FoldId { party, number: first_request, mode };
+        let goes = |it: &Held| {
+            (it.table, it.lock.mode) == (Some(table), mode)
+                && (first_request..=last_request).contains(&it.number)
+        };
+        self.open_fold(table, id, false);
+        let keys: Vec<_> =
+            self.held[&party].iter().filter(|it| goes(it)).map(|it| it.lock.key).collect();
+        self.folds.extend(table, id, &keys);
+        self.drop_held(party, false, goes);
+        for lock in keys.into_iter().map(|key| Lock { key, mode }) {
+            if !self.entries[&resource(lock)].queue.is_empty() {
+                self.hold_with(id, lock, Some(table));
+            }
+        }
+        self.settle();
+    }
+
+    /// Gives the folded locks that are in a request's way their entries back, so that it can wait for them.
+    fn unfold_for(&mut self, party: Party, table: Option<Key>, wanted: Lock) {
+        for id in self.folds.in_the_way(table, party, wanted).collect::<Vec<_>>() {
+            let lock = Lock { mode: id.mode, ..wanted };
+            if self.holders(lock).all(|it| it != id.party) {
+                self.hold_with(id, lock, table);
+            }
+        }
+    }
+
+    /// Whether a party waits for a coarse fold, which may not have its row at all.
+    pub fn is_closed_out(&self, party: Party) -> bool {
+        self.waiting.get(&party).is_some_and(|Waiting { request, next, .. }| {
+            self.folds.closes(request.table, party, request.locks[*next].mode)
+        })
+    }
+
+    pub fn is_committing(&self, party: Party) -> bool {
+        self.waiting.get(&party).is_some_and(|it| it.request.is_for_commit)
     }
 
     pub fn acquire(&mut self, member: MemberId, request: LockRequest) {
@@ -285,22 +352,33 @@ impl Table {
         if request.policy != WaitPolicy::Block {
             self.end_places(party, &request);
         }
+        let is_free = |it: &Self, lock| {
+            it.admits(party, lock)
+                && it.folds.in_the_way(request.table, party, lock).next().is_none()
+        };
         let granted_max = match request.policy {
             WaitPolicy::Block => return self.advance(party, request, 0, None),
             WaitPolicy::Skip { granted_max } => granted_max,
             WaitPolicy::FirstFree { .. } => 1,
             WaitPolicy::AllOrNone => {
-                if request.locks.iter().all(|&it| self.admits(party, it)) {
+                if request.locks.iter().all(|&it| is_free(self, it)) {
                     u32::MAX
                 } else {
                     0
                 }
             }
         };
+        // A coarse fold cannot tell which rows are free, so it is waited for like a lock on the table.
+        let is_in_doubt = |&lock: &Lock| {
+            self.folds.closes(request.table, party, lock.mode) && self.admits(party, lock)
+        };
+        if let Some(at) = request.locks.iter().position(is_in_doubt) {
+            return self.advance(party, request, at, None);
+        }
         let mut granted = Vec::new();
         for (index, &lock) in (0..).zip(&request.locks) {
-            if granted.len() < granted_max as usize && self.admits(party, lock) {
-                self.hold(party, Held { number: request.number, scope: request.scope, lock });
+            if granted.len() < granted_max as usize && is_free(self, lock) {
+                self.hold(party, Held::of(&request, lock));
                 granted.push(index);
             } else if granted.len() < granted_max as usize {
                 let holder = self.foreign_holders(party, lock).next();
@@ -523,8 +601,9 @@ impl Table {
     /// `arrival` if it has waited for an earlier one.
     fn advance(&mut self, party: Party, request: LockRequest, from: usize, arrival: Option<u64>) {
         for (next, &lock) in request.locks.iter().enumerate().skip(from) {
+            self.unfold_for(party, request.table, lock);
             if self.admits(party, lock) {
-                self.hold(party, Held { number: request.number, scope: request.scope, lock });
+                self.hold(party, Held::of(&request, lock));
                 continue;
             }
             // Whoever has all rows of a table may yet ask for the very row that this request has got.
@@ -551,8 +630,11 @@ impl Table {
 
     /// Gives a party that has left the queue the lock that it waited for.
     fn grant(&mut self, party: Party, Waiting { request, next, arrival, .. }: Waiting) {
+        if request.policy != WaitPolicy::Block {
+            return self.start(party, request);
+        }
         let lock = request.locks[next];
-        self.hold(party, Held { number: request.number, scope: request.scope, lock });
+        self.hold(party, Held::of(&request, lock));
         let from = if lock.mode == LockMode::TableShared { 0 } else { next + 1 };
         self.advance(party, request, from, Some(arrival));
     }
@@ -586,6 +668,12 @@ impl Table {
                 self.row_releases.push((self.releases.open_round(), lock));
             }
             self.everywhere.remove(party, number, lock);
+            if lock.mode == LockMode::NoKeyUpdate
+                && self.folds.remove(lock.key, party, number)
+                && is_barrier
+            {
+                self.releases.record_all();
+            }
             if lock.mode == LockMode::Turn {
                 let looks = if entry.seen == Some(party) { entry.looks } else { 0 };
                 turn_length = turn_length.max(Some(looks.min(TURN_LOOKS_MAX)));
@@ -648,7 +736,7 @@ mod tests {
         let lock = |&key: &u64| Lock { key: Key::from_hash(key), mode: LockMode::Turn };
         let locks = keys.iter().map(lock).collect();
         let (owner, scope) = (LockOwner { pid: 0, serial }, LockScope::Transaction);
-        let request = LockRequest { owner, number: 0, scope, policy: WaitPolicy::Block, locks };
+        let request = LockRequest::new(owner, 0, scope, WaitPolicy::Block, locks);
         table.acquire(MemberId(serial / 10), request);
     }
 
@@ -668,7 +756,7 @@ mod tests {
         let ask = |table: &mut Table, serial, mode| {
             let locks = vec![Lock { key: Key::from_hash(2), mode }];
             let (owner, scope) = (LockOwner { pid: 0, serial }, LockScope::Transaction);
-            let request = LockRequest { owner, number: 0, scope, policy: WaitPolicy::Block, locks };
+            let request = LockRequest::new(owner, 0, scope, WaitPolicy::Block, locks);
             table.acquire(MemberId(serial / 10), request);
         };
         let rows = LockMode::Table(TableMode::RowShare);
@@ -689,7 +777,7 @@ mod tests {
         let party = Party { member: MemberId(serial / 10), owner: LockOwner { pid, serial } };
         let locks = keys.iter().map(|&key| Lock { key: Key::from_hash(key), mode }).collect();
         let (owner, scope, policy) = (party.owner, LockScope::Transaction, WaitPolicy::Block);
-        table.acquire(party.member, LockRequest { owner, number: 0, scope, policy, locks });
+        table.acquire(party.member, LockRequest::new(owner, 0, scope, policy, locks));
         party
     }
 

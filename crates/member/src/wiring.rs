@@ -79,6 +79,9 @@ pub fn replicator(member: &Member) -> ReplicatorConfig {
         appliers: sizing.appliers,
         real_time_cores: sizing.real_time_cores,
         spool_dir: member.dir.path(PG).join(Spool::DIRECTORY),
+        thresholds: interlock_link::Thresholds {
+            halvings: member.config.replication.threshold_halvings.unwrap_or(0).into(),
+        },
         log_retention_bytes: log_retention_bytes(member),
         staleness_max: Duration::from_millis(replication.staleness_max_ms),
         fence_age_max: match replication.fence_max_ms {

@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlock_link::{Answer, SessionAsk};
+use interlock_link::{Answer, SessionAsk, Thresholds};
 use interlock_writeset::{MemberId, Position};
 use parking_lot::Mutex;
 
@@ -38,6 +38,7 @@ pub struct ReplicatorConfig {
     pub staleness_max: Duration,
     /// How long a schema change may keep writers off its tables.
     pub fence_age_max: Duration,
+    pub thresholds: Thresholds,
 }
 
 pub type PreemptHook = Box<dyn Fn(i32, u64, Option<&str>) -> bool + Send + Sync>;

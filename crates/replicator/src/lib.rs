@@ -101,7 +101,7 @@ impl Replicator {
     ) -> Result<Self, Failure> {
         let ledger = checkpoint::load(&config.dir, config.group).await?;
         let asks = backend_rpc::listen(&config.socket_dir, ASK_SOCKET_NAME)?;
-        let (locks, lock_notes) = Locks::new(config.member, peer.clone());
+        let (locks, lock_notes) = Locks::new(&config, peer.clone());
         let (ledgers, ledger_requests) = mpsc::channel(LEDGER_REQUESTS_MAX);
         let shared = Arc::new(Shared::new(config, peer, hooks, locks, ledgers));
         let (checkpoints, requests) = mpsc::channel(1);
@@ -206,7 +206,6 @@ impl Replicator {
         }
         let command = match writes {
             Writes::Skipped { .. } => Command::WholeWrite(began_at, &write_set),
-            Writes::PartlyLocked { read_at: Some(at) } => Command::WholeWrite(at, &write_set),
             _ => Command::UnlockedWrite(&write_set),
         };
         let mut backoff = Backoff::FIRST;

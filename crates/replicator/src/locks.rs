@@ -80,11 +80,14 @@ pub struct Locks {
 }
 
 impl Locks {
-    pub fn new(member: MemberId, peer: Peer) -> (Arc<Self>, Inbox) {
+    pub fn new(config: &crate::ReplicatorConfig, peer: Peer) -> (Arc<Self>, Inbox) {
+        let member = config.member;
         let (own_notes, own) = mpsc::channel(OWN_NOTES_MAX);
         let inbox = Inbox { own, others: peer.listen(LOCK_CHANNEL) };
         let locks = Self {
-            proxy: Mutex::new(Proxy::new(member, rand::random())),
+            proxy: Mutex::new(
+                Proxy::new(member, rand::random()).with_thresholds(config.thresholds),
+            ),
             member,
             peer,
             own_notes,
@@ -390,7 +393,7 @@ impl Turn {
         let owner = LockOwner { pid: 0, serial: next_ticket().0 };
         let locks = keys.iter().map(|&key| Lock { key, mode: LockMode::Turn }).collect();
         let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
-        let request = LockRequest { owner, number: 0, scope, policy, locks };
+        let request = LockRequest::new(owner, 0, scope, policy, locks);
         // Made before the wait, so that giving that up leaves the queue.
         let mut turn = Self { shared: shared.clone(), owner, grant: None };
         match answer(shared, LockAsk::Acquire { request, timeout: None }).await {
@@ -478,7 +481,8 @@ impl LockService {
         match &mut self.manager {
             Some(manager) if Some(manager.epoch()) == managed => manager.follow(roster),
             manager => {
-                *manager = managed.map(|epoch| Manager::new(epoch, roster));
+                let thresholds = self.shared.config.thresholds;
+                *manager = managed.map(|it| Manager::new(it, roster).with_thresholds(thresholds));
                 self.screen.clear();
                 (self.reading, self.read_index) = (None, None);
             }

@@ -24,7 +24,7 @@ impl OwnLocks {
     /// Returns false after `timeout`, if it would close a deadlock, or if this member does not serve.
     pub async fn take(&self, number: u64, locks: Vec<Lock>, timeout: Option<Duration>) -> bool {
         let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
-        let request = LockRequest { owner: self.owner, number, scope, policy, locks };
+        let request = LockRequest::new(self.owner, number, scope, policy, locks);
         matches!(
             answer(&self.shared, LockAsk::Acquire { request, timeout }).await,
             LockAnswer::Granted(_)

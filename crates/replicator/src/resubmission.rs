@@ -36,7 +36,7 @@ impl Replicator {
         mut verdict: Verdict,
     ) -> Result<Verdict, CommitError> {
         let (shared, mut set) = (&self.shared, decode(write_set)?);
-        let takes_locks = matches!(writes, Writes::Locked | Writes::PartlyLocked { .. });
+        let takes_locks = writes == Writes::Locked;
         let _user = takes_locks.then(|| shared.locks.slow_commits.enter(&set));
         let began_at = history::oldest_position(&set);
         let _pin = shared.archive.pin(began_at);

@@ -70,27 +70,21 @@ impl Stamper for ScreenStamper {
 fn unlocked(command: u32, bytes: &[u8]) -> Option<Unlocked> {
     let (_, decoded) = Command::decode(bytes).ok()?;
     let began_at = decoded.began_at();
-    let (write_set, passes_tables) = match decoded {
-        Command::UnlockedWrite(write_set) | Command::WholeWrite(_, write_set) => (write_set, false),
+    let write_set = match decoded {
+        Command::UnlockedWrite(write_set) | Command::WholeWrite(_, write_set) => write_set,
         Command::UnlockedJob(.., JobCommand::Prepare(prepare))
-        | Command::WholeJob(.., JobCommand::Prepare(prepare)) => (prepare.write_set, false),
-        Command::PartlyLockedJob(_, _, JobCommand::Prepare(prepare)) => (prepare.write_set, true),
+        | Command::WholeJob(.., JobCommand::Prepare(prepare))
+        | Command::PartlyLockedJob(_, _, JobCommand::Prepare(prepare)) => prepare.write_set,
         Command::UnlockedJob(_, owner, JobCommand::Reserve(claims))
         | Command::WholeJob(.., owner, JobCommand::Reserve(claims) | JobCommand::List(claims))
         | Command::PartlyLockedJob(_, owner, JobCommand::Reserve(claims)) => {
-            return Some(Unlocked { command, owner, claims, passes_tables: false, began_at });
+            return Some(Unlocked { command, owner, claims, began_at });
         }
         _ => return None,
     };
     let set: WriteSet = codec::decode(write_set).ok()?;
     let claims = set.all_claims().map(|(_, claim)| claim).collect();
-    Some(Unlocked {
-        command,
-        owner: set.locks.map(|held| held.owner),
-        claims,
-        passes_tables,
-        began_at,
-    })
+    Some(Unlocked { command, owner: set.locks.map(|held| held.owner), claims, began_at })
 }
 
 /// The waits of one write set for a leader that screens.

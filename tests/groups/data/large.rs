@@ -74,6 +74,24 @@ fn a_load_conflicts_only_with_those_who_wrote_its_rows() {
     load.finish(&group);
 }
 
+/// Their workers take turns at adding pages on every member, which once passed for a deadlock.
+#[test]
+fn loads_that_extend_one_table_are_not_in_the_graph_of_waits() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE t (pad text) WITH (fillfactor = 10, autovacuum_enabled = off)");
+    let (loaders, member) = ([(); 4].map(|()| group.optimistic(1)), group.backdoor(1));
+    let look = "SELECT count(*), cardinality(interlock.waits()) FROM pg_locks
+                WHERE locktype = 'extend' AND NOT granted";
+    let load =
+        "BEGIN; INSERT INTO t SELECT repeat('x', 800) FROM generate_series(1, 2000); ROLLBACK";
+    let loads = loaders.each_ref().map(|it| it.send(load));
+    while !loads.iter().all(|it| it.is_answered()) {
+        let seen = member.run(look).remove(0);
+        assert!(seen.ends_with("|0"), "waiters and edges: {seen}");
+    }
+    loads.into_iter().for_each(|load| drop(load.wait().unwrap()));
+}
+
 /// Each row has eight claims, so that few rows are more than a job may reserve one by one.
 #[test]
 fn loads_that_reserve_a_whole_table_still_conflict_only_by_their_rows() {

@@ -139,10 +139,10 @@ fn writers_that_update_and_then_insert_under_an_unknown_comparison_do_not_deadlo
         session.run(&format!("BEGIN; UPDATE phrase SET n = 1 WHERE words = '{words}'"));
     }
     ann.run("SET LOCAL lock_timeout = '20s'; INSERT INTO phrase VALUES ('d')");
-    let waiting = [(&bob, "INSERT INTO phrase VALUES ('e'); COMMIT"), (&cyd, "COMMIT")]
-        .map(|(session, sql)| blocked(&group, session, sql));
+    let waiting = blocked(&group, &bob, "INSERT INTO phrase VALUES ('e'); COMMIT");
+    cyd.run("COMMIT");
     ann.run("COMMIT");
-    assert_eq!(waiting.map(|it| it.wait().err()), [None, None]);
+    waiting.wait().unwrap();
     assert_eq!(ann.run("SELECT count(*) || ' ' || sum(n) FROM phrase"), ["5 3"]);
     group.assert_identical();
 }

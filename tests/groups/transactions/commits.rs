@@ -4,14 +4,18 @@
 use interlock_tests::{Group, Mode, Pending, Plain, Session, wait_until};
 
 /// Two clients of a plain PostgreSQL, or of two members.
-struct Stage {
-    ann: Session,
-    bob: Session,
-    observer: Session,
-    is_group: bool,
+pub struct Stage {
+    pub ann: Session,
+    pub bob: Session,
+    pub observer: Session,
+    pub is_group: bool,
 }
 
-fn on_both(tables: &str, story: impl Fn(&Stage)) {
+pub fn on_both(tables: &str, story: impl Fn(&Stage)) {
+    on_both_with(&[], tables, story);
+}
+
+pub fn on_both_with(settings: &[&str], tables: &str, story: impl Fn(&Stage)) {
     let plain = Plain::start();
     let [ann, bob, observer] = [(); 3].map(|()| Session::connect(&plain.url).unwrap());
     for session in [&ann, &bob] {
@@ -20,7 +24,7 @@ fn on_both(tables: &str, story: impl Fn(&Stage)) {
     ann.run(tables);
     story(&Stage { ann, bob, observer, is_group: false });
 
-    let group = Group::in_mode(Mode::Default, 3);
+    let group = Group::found_in(Mode::Default, 3, settings, &[]);
     group.run(tables);
     let [ann, bob, observer] = [1, 2, 1].map(|id| group.session(id));
     story(&Stage { ann, bob, observer, is_group: true });
@@ -29,7 +33,7 @@ fn on_both(tables: &str, story: impl Fn(&Stage)) {
 
 impl Stage {
     /// Sends a statement that must wait.
-    fn blocked(&self, session: &Session, sql: &str) -> Pending {
+    pub fn blocked(&self, session: &Session, sql: &str) -> Pending {
         let locks = if self.is_group { "interlock.locks" } else { "pg_locks" };
         let waiters = format!("SELECT count(*) FROM {locks} WHERE NOT granted");
         let pending = session.send(sql);
@@ -40,7 +44,7 @@ impl Stage {
 
     /// Ann runs `first`, Bob waits at `second`, and Ann commits. Returns the error of Bob's statement.
     /// If there is none, he commits too.
-    fn meet(&self, first: &str, second: &str) -> Option<String> {
+    pub fn meet(&self, first: &str, second: &str) -> Option<String> {
         self.ann.run(&format!("BEGIN; {first}"));
         self.bob.run("BEGIN; SELECT FROM seat LIMIT 1");
         let waiting = self.blocked(&self.bob, second);
@@ -50,8 +54,17 @@ impl Stage {
         error
     }
 
+    /// Ann sends `sql`, which must wait for advisory lock 1, and `meanwhile` runs while it does.
+    pub fn interrupt<R>(&self, sql: &str, meanwhile: impl FnOnce() -> R) -> (Option<String>, R) {
+        self.bob.run("SELECT pg_advisory_lock(1)");
+        let pending = self.blocked(&self.ann, sql);
+        let result = meanwhile();
+        self.bob.run("SELECT pg_advisory_unlock(1)");
+        (pending.wait().err().map(|error| error.code), result)
+    }
+
     /// What a statement gets that PostgreSQL fails with `code`, if it asks for its lock after its write.
-    fn late(&self, code: &str) -> Option<String> {
+    pub fn late(&self, code: &str) -> Option<String> {
         Some(if self.is_group { "40001" } else { code }.into())
     }
 }
@@ -258,5 +271,23 @@ fn a_deferred_trigger_loses_to_every_writer_of_its_row_and_to_no_locker() {
                 }
             }
         }
+    });
+}
+
+#[test]
+fn an_upsert_keeps_its_claims_although_an_index_catches_an_error() {
+    let tables = "
+        CREATE FUNCTION number(it text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+            'BEGIN RETURN it::int; EXCEPTION WHEN invalid_text_representation THEN RETURN NULL; END';
+        CREATE TABLE seat (id int PRIMARY KEY, label text); CREATE INDEX ON seat (number(label));
+        INSERT INTO seat VALUES (1, 'aisle'), (2, 'aisle')";
+    on_both(tables, |stage @ Stage { ann, bob, is_group, .. }| {
+        let upsert = |id| format!("INSERT INTO seat VALUES ({id}, 'aisle') ON CONFLICT DO NOTHING");
+        ann.run("BEGIN; TABLE seat");
+        bob.run("DELETE FROM seat WHERE id = 1");
+        let error = ann.try_run(&upsert(1)).err().map(|error| error.code);
+        assert_eq!(error.as_deref(), is_group.then_some("40001"));
+        ann.run("COMMIT");
+        assert_eq!(stage.meet("DELETE FROM seat WHERE id = 2", &upsert(2)), error);
     });
 }

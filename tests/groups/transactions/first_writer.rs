@@ -542,7 +542,7 @@ fn the_lock_on_a_unique_value_shows_who_took_it_from_a_row_without_a_primary_key
         });
         drop(appliers);
         insert.wait().unwrap();
-        bob.fails("UPDATE coded SET n = 1 WHERE id = 1", "40001");
-        bob.run("ROLLBACK");
+        bob.run("UPDATE coded SET n = 1 WHERE id = 1; DELETE FROM coded WHERE id = 1");
+        bob.run("COMMIT");
     }
 }

@@ -38,11 +38,15 @@ fn the_last_of_very_many_rows_is_locked_too() {
 }
 
 #[test]
-fn more_rows_than_the_lock_table_holds_are_refused_unless_their_table_is_locked() {
-    let (group, all) = (start(270_000), lock_up_to(270_000, "SHARE"));
-    let ann = group.synchronized(1);
-    ann.fails(&all, "53200");
-    ann.run(&format!("BEGIN; LOCK seat IN EXCLUSIVE MODE; {all}; ROLLBACK"));
+fn more_rows_than_the_lock_table_holds_are_locked_all_the_same() {
+    let group = Group::start_with(2, super::bulk::SMALL);
+    group.run(
+        "CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat SELECT generate_series(1, 3001)",
+    );
+    let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
+    ann.run(&format!("BEGIN; {}", lock_up_to(3000, "SHARE")));
+    let free = "SELECT id FROM seat WHERE id IN (1, 1500, 3000, 3001) FOR UPDATE SKIP LOCKED";
+    assert_eq!(bob.run(free), ["3001"]);
 }
 
 #[test]

@@ -206,9 +206,12 @@ fn a_transaction_with_very_many_rows_can_still_update_rows_that_changed_since() 
     ann.run("UPDATE train SET n = n + 1 WHERE id < 100; COMMIT");
     assert_eq!(bob.number("SELECT sum(n) FROM train"), 6);
 
-    // Its insert of this key took no lock. Updating the other's row must not excuse that claim.
-    ann.run("BEGIN; INSERT INTO train SELECT generate_series(30000, 165000)");
-    bob.run("INSERT INTO train VALUES (165000, NULL, 7)");
+    // This rival passes the lock on the key. Updating its row must not excuse the insert's claim.
+    ann.run("BEGIN; INSERT INTO train SELECT generate_series(156000, 165000)");
+    group.run("ALTER DATABASE interlock SET interlock.locking = off");
+    let rival = group.superuser(2);
+    rival.run("SET interlock.optimistic = on; SET interlock.yield_to_locks = off");
+    rival.run("INSERT INTO train VALUES (165000, NULL, 7)");
     ann.fails("SELECT FROM train WHERE id = 165000 AND n = 7 FOR UPDATE; COMMIT", "40001");
 }
 

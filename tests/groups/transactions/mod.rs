@@ -2,6 +2,7 @@
 
 mod advisory_locks;
 mod as_postgresql;
+mod bulk;
 mod cancels;
 mod caught_errors;
 mod commits;
@@ -34,5 +35,7 @@ pub mod row_locks;
 pub mod snapshots;
 mod strong_locks;
 mod twins;
+mod unique_values;
+mod unkeyed_rows;
 mod whole;
 pub mod yielding;

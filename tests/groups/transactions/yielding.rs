@@ -175,27 +175,6 @@ fn a_holder_outlasts_a_lock_manager_that_dies_while_its_member_leads() {
 }
 
 #[test]
-fn a_statement_that_has_stopped_locking_yields_for_the_rest_of_its_rows() {
-    let group = Group::in_mode(Mode::Default, 3);
-    group.run("CREATE TABLE seat (id int PRIMARY KEY, sold int)");
-    let [ann, bob] = [1, 2].map(|id| group.session(id));
-    let load = |from, to| format!("INSERT INTO seat SELECT generate_series({from}, {to}), 0");
-    ann.run("BEGIN; INSERT INTO seat VALUES (133000, 1)");
-    assert!(yields(&bob, &load(1, 133_000)));
-    ann.run("COMMIT");
-
-    // This update locks all rows of the table at once, and a load passes that lock.
-    bob.run(&load(1, 8500));
-    ann.run("BEGIN; UPDATE seat SET sold = 2");
-    assert!(!yields(&bob, &load(200_001, 333_000)));
-    ann.run("COMMIT");
-    assert_eq!(
-        bob.run("SELECT sold, count(*) FROM seat GROUP BY 1 ORDER BY 1"),
-        ["0|133000", "2|8501"]
-    );
-}
-
-#[test]
 fn an_upsert_that_only_locks_its_row_yields_too() {
     let group = start(3);
     let [ann, bob] = [1, 2].map(|id| group.synchronized(id));

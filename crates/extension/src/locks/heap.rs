@@ -11,10 +11,11 @@ use pgrx::pg_sys::XLTW_Oper::{XLTW_Delete, XLTW_Lock, XLTW_Update};
 use pgrx::pg_sys::panic::pgrx_extern_c_guard as guarded;
 use pgrx::pg_sys::{
     self, BulkInsertStateData, CommandId, ItemPointer, ItemPointerData, LockTupleMode,
-    LockWaitPolicy, Relation, Snapshot, TM_FailureData, TM_Result, TableAmRoutine, TupleTableSlot,
+    LockWaitPolicy, Relation, Snapshot, SubTransactionId, TM_FailureData, TM_Result,
+    TableAmRoutine, TupleTableSlot,
 };
 
-use super::rows::{self, Attempt, Intent, OnDuplicate, Operation, Outcome};
+use super::rows::{self, Attempt, Intent, OnDuplicate, Operation, Outcome, Suspended};
 use super::twin_search::TwinSearch;
 use super::{local, pages, rerun, tables, unlocked, upsert};
 use crate::capture::rows::{is_replicated, kept_values};
@@ -28,12 +29,13 @@ use crate::pg::{constant, isolation};
 /// The heap's methods as they were before these wrappers.
 static HEAP: Local<*const TableAmRoutine> = Local::new(std::ptr::null());
 
-/// The insert of an `ON CONFLICT` that may still be taken back.
-static SPECULATION: Local<Option<Attempt>> = Local::new(None);
+/// The inserts of `ON CONFLICT` that may still be taken back, each with its subtransaction. An index's function
+/// runs meanwhile, and may make one of its own.
+static SPECULATIONS: Local<Vec<(SubTransactionId, Option<Suspended>)>> = Local::new(Vec::new());
 
-/// An error has cut a speculative insert short.
-pub fn forget_speculation() {
-    SPECULATION.set(None);
+/// Forgets those that an error has cut short with this subtransaction, or with the transaction if it is 0.
+pub fn roll_back_to(subtransaction: SubTransactionId) {
+    SPECULATIONS.with(|all| all.retain(|it| it.0 < subtransaction));
 }
 
 macro_rules! heap {
@@ -107,7 +109,7 @@ unsafe fn locked(
             result
         };
         match operation {
-            _ if is_locking && !unlocked::is_skipping() => write(),
+            _ if is_locking => write(),
             Operation::Update(tid, _) => local::after_writer(relation, tid, XLTW_Update, write),
             Operation::Delete(tid) => local::after_writer(relation, tid, XLTW_Delete, write),
             _ => write(),
@@ -188,12 +190,16 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
                 unlocked::note_write();
             }
         }
-        let begin =
-            || guarded(|| rows::begin(relation, Operation::Insert(&[slot], OnDuplicate::GoesOn)));
-        SPECULATION.set((isolation::is_locking() && is_captured(relation)).then(begin));
-        if SPECULATION.get().is_some() {
-            guarded(|| upsert::look_again(relation, slot));
-        }
+        let takes_locks = isolation::is_locking() && is_captured(relation);
+        guarded(|| {
+            let insert = Operation::Insert(&[slot], OnDuplicate::GoesOn);
+            let attempt = takes_locks.then(|| rows::begin(relation, insert).suspend());
+            let subtransaction = pg_sys::GetCurrentSubTransactionId();
+            SPECULATIONS.with(|all| all.push((subtransaction, attempt)));
+            if takes_locks {
+                upsert::look_again(relation, slot);
+            }
+        });
         heap!(tuple_insert_speculative)(relation, slot, command, options, bulk, token);
     }
 }
@@ -209,9 +215,11 @@ unsafe extern "C-unwind" fn tuple_complete_speculative(
     unsafe {
         heap!(tuple_complete_speculative)(relation, slot, token, has_succeeded);
         guarded(|| upsert::end(relation, has_succeeded));
-        if let Some(attempt) = SPECULATION.with(Option::take) {
-            guarded(|| attempt.end(result));
-        }
+        guarded(|| {
+            if let Some((_, Some(attempt))) = SPECULATIONS.with(Vec::pop) {
+                attempt.resume().end(result);
+            }
+        });
         if has_succeeded {
             note_rows(relation, &[slot]);
         }
@@ -238,7 +246,7 @@ unsafe extern "C-unwind" fn index_fetch_tuple(
         let may_skip = (*snapshot).snapshot_type == pg_sys::SnapshotType::SNAPSHOT_DIRTY
             && is_found
             && pg_sys::InterruptHoldoffCount == 0
-            && SPECULATION.get().is_none()
+            && SPECULATIONS.with(|all| all.is_empty())
             && upsert::is_skipping_conflicts();
         if !(may_skip
             && !was_continued
@@ -337,7 +345,7 @@ unsafe extern "C-unwind" fn tuple_lock(
         let is_check = is_key_share && guarded(|| pg_sys::InNoForceRLSOperation());
         let intent = if is_selected && !is_check { Intent::Select } else { Intent::Hold };
         // Most writers are not in the way of `FOR KEY SHARE`.
-        let meets_writers = (!is_locking || unlocked::is_skipping()) && !is_key_share;
+        let meets_writers = !is_locking && !is_key_share;
         let lock_in_group = |row, flags, awaits_verdicts: bool| loop {
             let is_free =
                 !awaits_verdicts || guarded(|| local::wait_for_verdict(relation, row, blocks));

@@ -1,31 +1,42 @@
 //! The row locks that the running transaction holds in the group, so that it asks for each once.
 
+use std::time::Duration;
+
 use indexmap::IndexMap;
 use interlock_link::{Grant, LOCKS_PER_REQUEST_MAX, Lock, LockMode, WaitPolicy};
-use interlock_writeset::{Claim, Mode, Position};
+use interlock_writeset::{Claim, Key, Mode, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, SubTransactionId};
 use rustc_hash::FxBuildHasher;
 
-use super::{owed, twins, unguarded, unlocked};
+use super::twins;
 use crate::capture::convoy;
 use crate::data::position;
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
+use crate::pg::settings::threshold;
 
-/// In the order in which they were granted, each with the subtransaction that asked. The member's
-/// share of the lock table bounds it.
-static HELD: Local<IndexMap<Lock, SubTransactionId, FxBuildHasher>> =
+/// In the order in which they were granted.
+static HELD: Local<IndexMap<Lock, Granted, FxBuildHasher>> =
     Local::new(IndexMap::with_hasher(FxBuildHasher));
 
-/// Past this many locks for its writes, a transaction asks only for the first few of each statement.
-/// That leaves it half of its share of the lock table.
-pub const WRITE_LOCKS_MAX: usize = 128 << 10;
+struct Granted {
+    asker: SubTransactionId,
+    /// How many locks the transaction held before it.
+    ordinal: usize,
+}
+
+/// Past this many, row locks are forgotten here. The transaction keeps them, and at worst asks for one again.
+const REMEMBERED_MAX: usize = 256 << 10;
+
+/// How many locks it holds, the forgotten ones included.
+static COUNT: Local<usize> = Local::new(0);
+
+/// How many of those `SELECT ... FOR` has taken. It may be too high after some were released.
+static SELECTED: Local<usize> = Local::new(0);
 
 static LAST_CONFLICT: Local<Position> = Local::new(Position(0));
-
-/// How many of the held locks `SELECT ... FOR` has taken. It may be too high after some were released.
-static SELECTED: Local<usize> = Local::new(0);
+static LAST_RELEASE: Local<Position> = Local::new(Position(0));
 
 /// A moment in the transaction, to which its locks can be released.
 #[derive(Clone, Copy)]
@@ -34,10 +45,13 @@ pub struct Mark {
     pub(super) last_ask: u64,
 }
 
+/// Locks from before this are not given back with an operation's, although they may have come in its middle.
+static KEPT: Local<Mark> = Local::new(Mark { held: 0, last_ask: 0 });
+
 /// What came of asking for some locks.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Outcome {
-    /// It had them all, or must go on without them.
+    /// It had them all, or needs none yet.
     Unasked,
     Granted,
     /// Another transaction has one, and it was not to wait.
@@ -45,7 +59,7 @@ pub enum Outcome {
 }
 
 pub fn count() -> usize {
-    HELD.with(|held| held.len())
+    COUNT.get()
 }
 
 /// Like [`count`], without those of `SELECT ... FOR`.
@@ -57,9 +71,31 @@ pub fn note_selected(count: usize) {
     SELECTED.set(SELECTED.get() + count);
 }
 
+/// Bounds what is remembered. No operation may be under way.
+pub fn forget_some() {
+    let (limit, count) = (threshold(REMEMBERED_MAX), count());
+    HELD.with(|held| {
+        if held.len() > limit {
+            let middle = limit / 4 + 1..count - limit / 4 - 1;
+            let is_on_row = |lock: &Lock| lock.mode.without_write() <= LockMode::Update;
+            held.retain(|lock, it| !(is_on_row(lock) && middle.contains(&it.ordinal)));
+        }
+    });
+}
+
 /// A position after which no commit conflicts with a lock that this backend has been granted.
 pub fn last_conflict() -> Position {
     LAST_CONFLICT.get()
+}
+
+/// A commit that no grant has told of has written a row that is being locked.
+pub fn note_conflict() {
+    LAST_CONFLICT.with(|last| *last = position::newest().max(*last));
+}
+
+/// A position that covers all that the earlier holders of those locks did through other connections.
+pub fn last_release() -> Position {
+    LAST_RELEASE.get()
 }
 
 /// Whether it holds a row, or a table by `LOCK TABLE`. A schema change's tables stay locked by its trials.
@@ -74,8 +110,10 @@ pub fn has_guards() -> bool {
 
 /// Keeps only the first locks.
 fn truncate(count: usize) {
-    HELD.with(|held| held.truncate(count));
+    HELD.with(|held| held.truncate(held.partition_point(|_, it| it.ordinal < count)));
+    COUNT.set(COUNT.get().min(count));
     SELECTED.set(SELECTED.get().min(count));
+    KEPT.with(|kept| kept.held = kept.held.min(count));
 }
 
 /// Whether it holds this lock, or a stronger one.
@@ -96,18 +134,24 @@ pub fn covers(lock: Lock) -> bool {
 }
 
 /// Asks for those of `locks` that it lacks, in order. Afterwards `locks` holds only those.
-pub fn acquire(locks: &mut Vec<Lock>, may_wait: bool) -> Outcome {
+pub fn acquire(table: Key, locks: &mut Vec<Lock>, may_wait: bool) -> Outcome {
+    acquire_within(table, locks, may_wait, super::timeout())
+}
+
+/// Like [`acquire`], with another limit than the session's `lock_timeout`.
+pub fn acquire_within(
+    table: Key,
+    locks: &mut Vec<Lock>,
+    may_wait: bool,
+    timeout: Option<Duration>,
+) -> Outcome {
     locks.retain(|&lock| !covers(lock));
     let mut outcome = Outcome::Unasked;
     for locks in locks.chunks(LOCKS_PER_REQUEST_MAX) {
         let skip = WaitPolicy::Skip { granted_max: locks.len() as u32 };
         // A convoy that waited with its earlier riders' locks could deadlock where no rider would.
         let policy = if may_wait && !convoy::is_following() { WaitPolicy::Block } else { skip };
-        let Ok(grant) = super::acquire(locks, policy) else {
-            unlocked::note_limit();
-            unguarded::note_refusal();
-            break;
-        };
+        let grant = super::acquire_rows(table, locks, policy, timeout);
         add(locks, &grant);
         if grant.granted.len() < locks.len() {
             if may_wait {
@@ -120,16 +164,17 @@ pub fn acquire(locks: &mut Vec<Lock>, may_wait: bool) -> Outcome {
     outcome
 }
 
-/// Takes the first of `locks` that is free, and returns its index, if any, unless it could not ask.
-pub fn acquire_first_free(locks: &[Lock]) -> Option<Option<usize>> {
+/// Takes the first of `locks` that is free, and returns its index.
+pub fn acquire_first_free(table: Key, locks: &[Lock]) -> Option<usize> {
     let policy = WaitPolicy::FirstFree { seen: position::newest() };
-    let grant = super::acquire(locks, policy).ok()?;
+    let grant = super::acquire_rows(table, locks, policy, super::timeout());
     add(locks, &grant);
-    Some(grant.granted.first().map(|&at| at as usize))
+    grant.granted.first().map(|&at| at as usize)
 }
 
 /// Locks that were granted together, and are the last that the transaction has got.
 pub struct Batch {
+    table: Key,
     locks: Vec<Lock>,
     held_before: usize,
     request: u64,
@@ -137,42 +182,62 @@ pub struct Batch {
 
 impl Batch {
     /// Takes all of `locks` or none, without waiting. The transaction has none of them yet.
-    pub fn acquire(locks: Vec<Lock>) -> Option<Self> {
+    pub fn acquire(table: Key, locks: Vec<Lock>) -> Option<Self> {
         let held_before = count();
-        let grant = super::acquire(&locks, WaitPolicy::AllOrNone).ok()?;
+        let grant = super::acquire_rows(table, &locks, WaitPolicy::AllOrNone, super::timeout());
         add(&locks, &grant);
-        (!grant.granted.is_empty()).then(|| Self { locks, held_before, request: super::last_ask() })
+        (!grant.granted.is_empty()).then(|| Self {
+            table,
+            locks,
+            held_before,
+            request: super::last_ask(),
+        })
     }
 
     /// Gives back all but the first. Locks end by their request, so those are asked for again.
     pub fn keep_first(self, count: usize) {
-        if count == 0 || super::acquire(&self.locks[..count], WaitPolicy::Block).is_ok() {
-            truncate(self.held_before + count);
-            super::release_request(self.request);
+        if count > 0 {
+            super::acquire_rows(
+                self.table,
+                &self.locks[..count],
+                WaitPolicy::Block,
+                super::timeout(),
+            );
         }
+        truncate(self.held_before + count);
+        super::release_request(self.request);
     }
 }
 
 /// Notes what a request for `locks` has got.
 pub fn add(locks: &[Lock], grant: &Grant) {
     // SAFETY: a transaction is running.
-    let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    let asker = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    LAST_RELEASE.with(|last| *last = grant.released.max(*last));
     LAST_CONFLICT.with(|last| *last = grant.last_conflict.max(*last));
     HELD.with(|held| {
         for &at in &grant.granted {
-            held.entry(locks[at as usize]).or_insert(subtransaction);
+            held.entry(locks[at as usize]).or_insert_with(|| Granted {
+                asker,
+                ordinal: COUNT.with(|it| std::mem::replace(it, *it + 1)),
+            });
         }
     });
-    owed::check_reads(locks, grant.released);
 }
 
 pub fn mark() -> Mark {
     Mark { held: count(), last_ask: super::last_ask() }
 }
 
+/// Exempts the locks so far from [`release_since`].
+pub fn keep_all() {
+    KEPT.set(mark());
+}
+
 /// Releases the locks that were granted since `mark`, which is of the running subtransaction.
 pub fn release_since(mark: Mark) {
     twins::release_since(mark.held);
+    let mark = std::cmp::max_by_key(KEPT.get(), mark, |it| it.last_ask);
     if count() > mark.held {
         truncate(mark.held);
         super::release_after(mark.last_ask);
@@ -181,7 +246,10 @@ pub fn release_since(mark: Mark) {
 
 /// Forgets the locks that end with this subtransaction, or with the transaction if it is 0.
 pub fn roll_back_to(subtransaction: SubTransactionId) {
-    truncate(HELD.with(|held| held.partition_point(|_, &asker| asker < subtransaction)));
+    truncate(HELD.with(|held| {
+        let kept = held.partition_point(|_, it| it.asker < subtransaction);
+        kept.checked_sub(1).map_or(0, |last| held[last].ordinal + 1)
+    }));
     HELD.with(|held| {
         if subtransaction == 0 {
             held.shrink_to(LOCKS_PER_REQUEST_MAX);

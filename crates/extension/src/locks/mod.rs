@@ -19,7 +19,6 @@ pub mod running;
 pub mod tables;
 mod twin_search;
 pub mod twins;
-pub mod unguarded;
 pub mod unlocked;
 mod upsert;
 pub mod values;
@@ -51,9 +50,6 @@ const RELEASE_PATIENCE: Duration = Duration::from_secs(1);
 /// Most answers come within this time. Waiting for them takes one system call, where a wait that
 /// also watches the latch takes six.
 const BRIEF_WAIT: Duration = Duration::from_millis(2);
-
-/// The member holds as many locks as it may. The request got none.
-pub struct TableFull;
 
 struct State {
     connection: Option<Connection>,
@@ -100,10 +96,23 @@ static STATE: Local<State> = Local::new(State {
 
 /// Takes locks for the transaction, at the cost of a round trip even if it has them already. It
 /// serves interrupts, and raises PostgreSQL's errors for `lock_timeout` and for a deadlock.
-pub fn acquire(locks: &[Lock], policy: WaitPolicy) -> Result<Grant, TableFull> {
-    let (number, grant) = request(locks, LockScope::Transaction, policy)?;
+pub fn acquire(locks: &[Lock], policy: WaitPolicy) -> Grant {
+    let (number, grant) = request(locks, LockScope::Transaction, policy);
     note_grant(locks, number, &grant);
-    Ok(grant)
+    grant
+}
+
+/// Like [`acquire`], for rows and values of the table with this key.
+fn acquire_rows(
+    table: Key,
+    locks: &[Lock],
+    policy: WaitPolicy,
+    timeout: Option<Duration>,
+) -> Grant {
+    let asked = try_request_in(Some(table), locks, LockScope::Transaction, policy, timeout);
+    let (number, grant) = asked.unwrap_or_else(|refusal| raise_refusal(refusal));
+    note_grant(locks, number, &grant);
+    grant
 }
 
 /// Like [`acquire`], for a lock that the transaction can do without. It gives up after `patience`,
@@ -114,7 +123,7 @@ fn acquire_within(lock: Lock, patience: Duration) -> Option<Grant> {
             note_grant(&[lock], number, &grant);
             Some(grant)
         }
-        Err(LockRefusal::TimedOut | LockRefusal::Deadlock(_) | LockRefusal::TableFull) => None,
+        Err(LockRefusal::TimedOut | LockRefusal::Deadlock(_)) => None,
         Err(refusal) => raise_refusal(refusal),
     }
 }
@@ -122,9 +131,8 @@ fn acquire_within(lock: Lock, patience: Duration) -> Option<Grant> {
 /// Waits until a lock could be granted, and does not keep it.
 pub fn await_free(lock: Lock) {
     let before = last_ask();
-    if acquire(&[lock], WaitPolicy::Block).is_ok() {
-        release_after(before);
-    }
+    acquire(&[lock], WaitPolicy::Block);
+    release_after(before);
 }
 
 /// The number of this backend's last request for locks.
@@ -201,7 +209,7 @@ fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
 
 /// Like [`acquire`], for the session. Returns the number by which a granted lock is released.
 pub fn acquire_for_session(lock: Lock, policy: WaitPolicy) -> Option<(u64, Grant)> {
-    let (number, grant) = request(&[lock], LockScope::Session, policy).ok()?;
+    let (number, grant) = request(&[lock], LockScope::Session, policy);
     STATE.with(|state| state.session_requests += grant.granted.len());
     (!grant.granted.is_empty()).then_some((number, grant))
 }
@@ -215,18 +223,21 @@ pub fn release_for_session(number: u64) {
     });
 }
 
-fn request(
-    locks: &[Lock],
-    scope: LockScope,
-    policy: WaitPolicy,
-) -> Result<(u64, Grant), TableFull> {
-    try_request(locks, scope, policy, timeout()).map_err(|refusal| match refusal {
-        LockRefusal::TableFull => TableFull,
-        refusal => raise_refusal(refusal),
-    })
+fn request(locks: &[Lock], scope: LockScope, policy: WaitPolicy) -> (u64, Grant) {
+    try_request(locks, scope, policy, timeout()).unwrap_or_else(|refusal| raise_refusal(refusal))
 }
 
 fn try_request(
+    locks: &[Lock],
+    scope: LockScope,
+    policy: WaitPolicy,
+    timeout: Option<Duration>,
+) -> Result<(u64, Grant), LockRefusal> {
+    try_request_in(None, locks, scope, policy, timeout)
+}
+
+fn try_request_in(
+    table: Option<Key>,
     locks: &[Lock],
     scope: LockScope,
     policy: WaitPolicy,
@@ -240,9 +251,10 @@ fn try_request(
         }
     }
 
+    let is_for_commit = table.is_some() && crate::capture::transaction::statement::is_at_commit();
     let sent = STATE.with(|state| {
         let (owner, number, locks) = (state.owner(), state.last_ask + 1, locks.to_vec());
-        let request = LockRequest { owner, number, scope, policy, locks };
+        let request = LockRequest { owner, number, scope, policy, locks, table, is_for_commit };
         if state.message.0 != message_start() {
             state.message = (message_start(), number);
         }
@@ -292,7 +304,7 @@ fn raise_refusal(refusal: LockRefusal) -> ! {
                 .set_detail(cycle),
         ),
         LockRefusal::Failed { sqlstate, message } => fail_with(&sqlstate, &message),
-        LockRefusal::Lost | LockRefusal::TableFull => raise_lost(),
+        LockRefusal::Lost => raise_lost(),
     }
 }
 
@@ -428,7 +440,7 @@ pub fn handed_off() {
 
 /// Releases the locks that were taken since this subtransaction began.
 pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
-    heap::forget_speculation();
+    heap::roll_back_to(subtransaction);
     pages::forget();
     first_writer::roll_back_to(subtransaction);
     owed::roll_back_to(subtransaction);
@@ -495,6 +507,10 @@ pub fn note_unheard(unused: Unused) {
 pub fn before_opaque_function() {
     STATE.with(|state| state.reached_out = message_start());
     rerun::forgo();
+}
+
+fn has_reached_out() -> bool {
+    STATE.with(|state| state.reached_out == message_start())
 }
 
 /// Waits a while until the group knows of the releases so far, because our client may next tell

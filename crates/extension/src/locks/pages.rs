@@ -86,7 +86,8 @@ unsafe fn ask(relation: Relation, tid: ItemPointerData, strength: Strength) -> O
             .take_while(|&(_, lock)| !held::covers(lock))
             .unzip();
         memory.free();
-        let batch = Some(locks).filter(|it| it.len() > 1).and_then(Batch::acquire);
+        let batch =
+            Some(locks).filter(|it| it.len() > 1).and_then(|it| Batch::acquire(table.key, it));
         CONTENDED.set(page.filter(|_| batch.is_none()));
         Some(Ahead { batch: batch?, rows, next: 0 })
     }

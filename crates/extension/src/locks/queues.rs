@@ -6,6 +6,7 @@ use pgrx::pg_sys::{self, Datum, LOCKMODE, LockInstanceData};
 use pgrx::{FromDatum, IntoDatum};
 
 use crate::apply::{awaits_against, holds_against};
+use crate::pg::lock_queue::is_latch;
 use crate::pg::settings::require_applier;
 use crate::pg::{compat, deputy};
 use crate::sql_function;
@@ -21,6 +22,9 @@ const ROW_WAIT_MS_MIN: i32 = 100;
 ///
 /// A crowd may wait for a crowd. So those who want one lock in one mode point to a negative number,
 /// and that to all who are in their way.
+///
+/// Waits for latches are left out. Two jobs that fill one table take those in turn on every member, and so
+/// would seem to wait for each other all the time.
 unsafe fn waits(_: pg_sys::FunctionCallInfo) -> Datum {
     require_applier("interlock.waits()");
     // SAFETY: the copy has as many items as it counts, and lives in the current context.
@@ -33,7 +37,7 @@ unsafe fn waits(_: pg_sys::FunctionCallInfo) -> Datum {
         let fields = [tag.locktag_field1, tag.locktag_field2, tag.locktag_field3];
         (tag.locktag_type, fields, tag.locktag_field4)
     };
-    let wanted = all.iter().filter(|it| it.waitLockMode != 0);
+    let wanted = all.iter().filter(|it| it.waitLockMode != 0 && !is_latch(&it.locktag));
     let mut queues: BTreeMap<_, _> = wanted.map(|it| (name(it), Vec::new())).collect();
     for lock in all.iter().filter(|it| it.pid != deputy::pid()) {
         queues.entry(name(lock)).and_modify(|queue| queue.push(lock));

@@ -8,22 +8,18 @@ use indexmap::IndexSet;
 use interlock_changes::keys;
 use interlock_link::{Lock, LockMode};
 use interlock_writeset::{Claim, Key, Mode, Position};
-use pgrx::PgSqlErrorCode::ERRCODE_OUT_OF_MEMORY;
-use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::pg_sys::{self, ItemPointerData, LockWaitPolicy, Relation, TM_Result, TupleTableSlot};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub use super::held::Outcome;
 use super::held::{self, Mark, lock_for};
-use super::unguarded::{PAST_LIMIT, Reads};
-use super::{first_writer, owed, twins, unlocked, values};
-use crate::capture::convoy;
+use super::{first_writer, owed, twins, values};
 use crate::capture::transaction::{self, read_committed, start, statement};
 use crate::data::keys::{Claimant, Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
 use crate::data::{last_change, position};
 use crate::pg::backend::{Local, Scratch};
-use crate::pg::error::raise;
+use crate::pg::settings::threshold;
 use crate::pg::{compat, isolation};
 use crate::sequences::currval::is_current_value;
 
@@ -36,7 +32,7 @@ const BULK_ROWS_MIN: usize = 8 << 10;
 const ESCALATION_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Past this many locks, a statement owes all but those of `SELECT ... FOR`, and its
-/// first few in each table.
+/// first few in each table and each query.
 const LOCKS_MAX: usize = 32 << 10;
 const FIRST_ROWS: usize = 64;
 
@@ -90,6 +86,7 @@ enum Timing {
     Granted,
     /// Afterwards, in a batch with those of other rows. Until then they are [owed].
     Later,
+    /// A lock on its table stands for them.
     #[default]
     Never,
 }
@@ -107,16 +104,43 @@ pub struct Attempt {
     replaces: bool,
 }
 
+/// An attempt that leaves room for other operations before its end.
+pub struct Suspended(Attempt, Option<Box<Needs>>);
+
+impl Suspended {
+    pub fn resume(self) -> Attempt {
+        NEEDS.set(self.1);
+        self.0
+    }
+}
+
 type Values = IndexSet<Lock, FxBuildHasher>;
 
 /// The locks on new values that are not simply waited for.
 #[derive(Default)]
 struct Rivals {
+    /// Those of deferrable constraints: the ones that no row has, and the others.
     deferrable: Values,
+    deferrable_taken: Values,
     /// Those that many values share, if a row has this very one and may be about to go.
     taken: Values,
-    /// Those of a whole transaction that a row has already. Its remover may be waited for.
-    duplicates: Values,
+    /// A value of the last kind was looked for. That must be done again once it is locked.
+    has_looked: bool,
+    /// A deferrable value that a row has cannot be put off any more, so that row's writers must be kept out.
+    needs_all_rows: bool,
+    /// Whether to find out if a constraint may refuse the row, and what was found. Only whoever has its locks may be told that.
+    looks_for_clash: bool,
+    may_clash: bool,
+}
+
+impl Rivals {
+    fn reset(&mut self, timing: Timing) {
+        [&mut self.deferrable, &mut self.deferrable_taken, &mut self.taken]
+            .into_iter()
+            .for_each(Values::clear);
+        (self.has_looked, self.needs_all_rows, self.may_clash) = (false, false, false);
+        self.looks_for_clash = timing == Timing::Later;
+    }
 }
 
 /// What one operation needs. The buffers are kept for the next.
@@ -142,6 +166,12 @@ struct Needs {
     claims: Vec<Claim>,
     /// The keys of the rows that it writes: first those of the version which it replaces, and then new primary keys.
     written: Vec<Key>,
+    /// How many of those are of the version that it replaces.
+    replaced: usize,
+    /// What stands for the removal of its new primary keys, where those are no row keys.
+    vacancies: Vec<Key>,
+    /// What was visible before all this was last worked out.
+    looked_at: Position,
     /// How many of the first claims are those of the lock on its row.
     row_claims: usize,
     timing: Timing,
@@ -203,9 +233,9 @@ pub fn room_for_batch(table: &Table, strength: Strength) -> usize {
         return 0;
     }
     let shared = Lock { key: table.key, mode: LockMode::TableShared };
-    match isolation::is_locking() && !held::covers(shared) {
+    match !held::covers(shared) {
         true => 0,
-        false if has_every_row(table) => LOCKS_MAX.saturating_sub(held::count()),
+        false if has_every_row(table) => threshold(LOCKS_MAX).saturating_sub(held::count()),
         false => usize::MAX,
     }
 }
@@ -213,14 +243,6 @@ pub fn room_for_batch(table: &Table, strength: Strength) -> usize {
 /// Whether a lock on the table keeps out all who could lock its rows.
 fn has_every_row(table: &Table) -> bool {
     super::tables::has_every_row(table.key)
-}
-
-fn raise_table_full() -> ! {
-    raise(
-        ErrorReport::new(ERRCODE_OUT_OF_MEMORY, "could not lock any more rows", "interlock")
-            .set_detail("The group's lock table has no more room for this transaction.")
-            .set_hint("Lock fewer rows at a time, or first use LOCK TABLE in EXCLUSIVE mode."),
-    )
 }
 
 /// # Safety
@@ -233,11 +255,9 @@ unsafe fn begin_if(
     // SAFETY: as the caller promises.
     let table = unsafe { Table::of(relation) };
     let mut needs = NEEDS.with(Option::take).unwrap_or_default();
-    needs.claims.clear();
-    needs.written.clear();
-    needs.renamed = None;
-    needs.rivals.deferrable.clear();
+    held::forget_some();
     needs.timing = timing(&table);
+    needs.reset();
     needs.is_reference = operation.is_for_write() && operation.may_lock_old_version();
     let (is_wanted, mark) = (needs.timing == Timing::First, held::mark());
     needs.is_deferred = is_wanted
@@ -277,11 +297,9 @@ unsafe fn begin_if(
                 first_writer::check_writer(&table, writer(tid));
             }
             first_writer::check_keying(&table);
-            needs.check_later(
-                &table,
-                needs.written.first().copied().map(Claim::exclusive).as_slice(),
-            );
-            if is_wanted {
+            let replaced = needs.written[..needs.replaced].iter().copied().map(Claim::exclusive);
+            needs.check_later(&table, &replaced.collect::<Vec<_>>());
+            if needs.timing == Timing::First {
                 first_writer::check();
             }
         }
@@ -289,21 +307,8 @@ unsafe fn begin_if(
     if matches!(operation, Operation::Lock(_, Intent::Select, ..)) {
         held::note_selected(held::count().saturating_sub(mark.held));
     }
-    let is_locked = is_wanted && needs.row_lock.is_none_or(held::covers);
-    if !is_locked
-        && needs.timing != Timing::Later
-        && operation.is_for_write()
-        && attempt.outcome != Outcome::Refused
-    {
-        unlocked::note_limit();
-        if !has_every_row(&table) {
-            PAST_LIMIT.with(Reads::note_write);
-        }
-    }
-    let may_go_on = is_locked || needs.is_own || attempt.outcome == Outcome::Refused;
-    if is_wanted && !may_go_on && operation.needs_own_lock(&table) {
-        raise_table_full();
-    }
+    owed::note_operation();
+    let is_locked = needs.timing == Timing::First && needs.row_lock.is_none_or(held::covers);
     if !is_locked
         && attempt.outcome != Outcome::Refused
         && operation.row().is_some()
@@ -312,18 +317,25 @@ unsafe fn begin_if(
     {
         twins::lose_track();
     }
-    if is_wanted
-        && !needs.rivals.deferrable.is_empty()
-        && values::acquire_or_put_off(needs.rivals.deferrable.drain(..)) != Outcome::Unasked
-    {
-        attempt.outcome = Outcome::Granted;
+    if needs.timing != Timing::Never {
+        needs.rivals.deferrable_taken.drain(..).for_each(values::put_off);
     }
-    needs.claims.retain(|claim| !values::is_put_off(claim.key()));
+    if needs.timing == Timing::First && !needs.rivals.deferrable.is_empty() {
+        let free = needs.rivals.deferrable.drain(..).collect();
+        if values::acquire_or_put_off(&table, free, needs.looked_at) != Outcome::Unasked {
+            attempt.outcome = Outcome::Granted;
+        }
+    }
+    let is_own = needs.is_own;
+    needs
+        .claims
+        .retain(|it| it.mode() == Mode::Shared && !is_own || !values::was_put_off(it.key()));
     if attempt.outcome == Outcome::Granted && !needs.was_held {
         let rows = if let Operation::Insert(slots, _) = operation { slots.len() } else { 1 };
         with_usage(&table, |usage| usage.rows += rows);
     }
-    (attempt.since, attempt.is_recent) = (position::visible(), is_recent());
+    attempt.since = if needs.rivals.has_looked { needs.looked_at } else { position::visible() };
+    attempt.is_recent = is_recent();
     // SAFETY: as the caller promises.
     let oid = unsafe { (*relation).rd_id };
     crate::schema::claims::table_locks::note_first_use(oid);
@@ -344,9 +356,6 @@ pub unsafe fn wait_for_writers(relation: Relation, tid: ItemPointerData) -> bool
     let check = Operation::Lock(tid, Intent::Check, Strength::Share, LockWaitPolicy::LockWaitBlock);
     // SAFETY: as the caller promises.
     unsafe {
-        if with_usage(&Table::of(relation), |usage| usage.rows >= BULK_ROWS_MIN) {
-            return false;
-        }
         let attempt = begin(relation, check);
         held::release_since(attempt.mark);
         attempt.outcome == Outcome::Granted
@@ -354,6 +363,10 @@ pub unsafe fn wait_for_writers(relation: Relation, tid: ItemPointerData) -> bool
 }
 
 impl Attempt {
+    pub fn suspend(self) -> Suspended {
+        Suspended(self, NEEDS.with(Option::take))
+    }
+
     /// Makes the operation's claims if it was done, and gives its locks back if there was no row.
     pub fn end(self, result: TM_Result::Type) {
         match result {
@@ -385,7 +398,7 @@ impl Operation<'_> {
         }
     }
 
-    /// Others go on under their claims if they are too many.
+    /// Its client is told of the row at once, so it is never locked later or by a bulk statement's lock.
     fn needs_own_lock(self, table: &Table) -> bool {
         matches!(self, Self::Lock(_, Intent::Select, ..)) && !has_every_row(table)
     }
@@ -422,14 +435,6 @@ fn timing_of(table: &Table, operation: Operation) -> Timing {
     if operation.needs_own_lock(table) {
         return Timing::First;
     }
-    // The locks of rows without a key stand for more than their claims say.
-    let may_skip =
-        operation.is_for_write() && (operation.row().is_none() || table.row_index().is_some());
-    if may_skip
-        && unlocked::skip_lock(operation.row().is_some() && !operation.may_lock_old_version())
-    {
-        return Timing::Never;
-    }
     let strength = match operation {
         Operation::Insert(..) => None,
         Operation::Update(..) => Some(Strength::NoKeyUpdate),
@@ -443,8 +448,8 @@ fn timing_of(table: &Table, operation: Operation) -> Timing {
     let usage = with_usage(table, |usage| *usage);
     let is_selected = matches!(operation, Operation::Lock(_, Intent::Select, ..));
     let count = if is_selected { held::count() } else { held::count_for_writes() };
-    let has_room = count < LOCKS_MAX || usage.rows < FIRST_ROWS;
-    if !operation.may_wait() || has_room && usage.rows < BULK_ROWS_MIN {
+    let has_room = count < threshold(LOCKS_MAX) || usage.rows < threshold(FIRST_ROWS);
+    if !operation.may_wait() || has_room && usage.rows < threshold(BULK_ROWS_MIN) {
         return Timing::First;
     }
     if may_escalate
@@ -460,9 +465,9 @@ fn timing_of(table: &Table, operation: Operation) -> Timing {
 
 /// Like [`timing_of`], for a statement that is to be spared a round trip for each row.
 fn timing_in_bulk(table: &Table, operation: Operation) -> Timing {
-    let is_full = held::count_for_writes() >= held::WRITE_LOCKS_MAX;
     match operation {
-        _ if is_full || !operation.is_for_write() || has_every_row(table) => Timing::Never,
+        _ if has_every_row(table) => Timing::Never,
+        _ if !operation.is_for_write() || !owed::may_follow(threshold(FIRST_ROWS)) => Timing::First,
         // `COPY` brings its own batches.
         Operation::Insert([_, _, ..], _) => Timing::First,
         // No statement is left that could fail for a rival who gets in first.
@@ -505,22 +510,45 @@ unsafe fn lock_new_value(
     (locks, rivals): (&mut Values, &mut Rivals),
 ) {
     let (table, index) = (claimant.table, &claimant.table.indexes[at]);
+    // SAFETY: as the caller promises.
+    let is_taken = |claimant: &mut Claimant| unsafe { is_taken(relation, claimant, at, version) };
     if values::is_deferrable(table, at) {
-        return lock_value(claimant, at, version, &mut rivals.deferrable);
+        match (values::has_room(), is_taken(claimant)) {
+            (true, true) => return lock_value(claimant, at, version, &mut rivals.deferrable_taken),
+            (true, false) => return lock_value(claimant, at, version, &mut rivals.deferrable),
+            (false, is_taken) => {
+                rivals.needs_all_rows |= is_taken && !held::covers(all_rows(table))
+            }
+        }
+    } else if index.has_shared_keys() {
+        rivals.has_looked = true;
+        if is_taken(claimant) {
+            lock_value(claimant, at, version, &mut rivals.taken);
+        }
+    } else if rivals.looks_for_clash {
+        rivals.may_clash |= index.excludes() || is_taken(claimant);
     }
     lock_value(claimant, at, version, locks);
-    // SAFETY: as the caller promises.
-    if unlocked::is_skipping() && unsafe { is_duplicate(relation, claimant, at, version) } {
-        lock_value(claimant, at, version, &mut rivals.duplicates);
-    }
-    if index.is_unique
-        && !index.has_exact_keys()
-        && let Some(entry) = claimant.indexes.entry(table, at, version)
-        // SAFETY: as the caller promises, and only a B-tree can be unique.
-        && unsafe { values::exists(relation, claimant.indexes.open(table, at).0, &entry) }
-    {
-        lock_value(claimant, at, version, &mut rivals.taken);
-    }
+}
+
+/// Whether a row has the value that a version brings into a unique index.
+///
+/// # Safety
+/// `relation` is open, and `version` is a row for it.
+unsafe fn is_taken(
+    relation: Relation,
+    claimant: &mut Claimant,
+    at: usize,
+    version: &Tuple,
+) -> bool {
+    let (table, index) = (claimant.table, &claimant.table.indexes[at]);
+    index.is_unique
+        && claimant.indexes.entry(table, at, version).is_some_and(|entry| {
+            // An entry whose null is distinct from all others has no key.
+            index.constraint.as_ref().is_some_and(|it| it.key(&entry, claimant.scratch).is_some())
+            // SAFETY: as the caller promises, and only a B-tree can be unique.
+            && unsafe { values::exists(relation, claimant.indexes.open(table, at).0, &entry) }
+        })
 }
 
 /// Whether an index would refuse a new row at once, as things stand.
@@ -533,23 +561,17 @@ unsafe fn is_duplicate(
     at: usize,
     version: &Tuple,
 ) -> bool {
-    let (table, index) = (claimant.table, &claimant.table.indexes[at]);
-    if !(index.is_valid && index.is_immediate && index.has_exact_keys()) || index.is_computed {
-        return false;
-    }
-    claimant.indexes.entry(table, at, version).is_some_and(|entry| {
-        // An entry whose null is distinct from all others has no key.
-        index.constraint.as_ref().is_some_and(|it| it.key(&entry, claimant.scratch).is_some())
-            // SAFETY: as the caller promises, and only a B-tree can be unique.
-            && unsafe { values::exists(relation, claimant.indexes.open(table, at).0, &entry) }
-    })
+    let index = &claimant.table.indexes[at];
+    let is_plain =
+        index.is_valid && index.is_immediate && index.has_exact_keys() && !index.is_computed;
+    // SAFETY: as the caller promises.
+    is_plain && unsafe { is_taken(relation, claimant, at, version) }
 }
 
-/// Like [`lock_value`], for a value that is being deleted. If other values of a unique index may have its
+/// Like [`lock_value`], for the value of a version that is being replaced or deleted. If other values of a unique index may have its
 /// key, it is enough to keep out those who have found their value taken.
 fn lock_old_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &mut Values) {
-    let index = &claimant.table.indexes[at];
-    if !index.is_unique || index.has_exact_keys() {
+    if !claimant.table.indexes[at].has_shared_keys() {
         return lock_value(claimant, at, version, locks);
     }
     let mut exclusive = Values::default();
@@ -559,12 +581,11 @@ fn lock_old_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &m
 
 impl Needs {
     /// Has the statement find out whether these claims of the operation would lose. Their grants
-    /// mostly show that they would not.
+    /// mostly show that they would not. But a row that has no row key is claimed by more keys than it is locked by.
     fn check_later(&self, table: &Rc<Table>, claims: &[Claim]) {
-        let last_rival =
-            if self.timing == Timing::First { held::last_conflict() } else { position::visible() };
-        // The verdict on a whole transaction comes soon enough, since its client sees nothing before.
-        if last_rival > start::position() && !unlocked::has_skipped() {
+        let has_grants = self.timing == Timing::First && table.row_index().is_some();
+        let last_rival = if has_grants { held::last_conflict() } else { position::newest() };
+        if last_rival > start::position() && !claims.is_empty() {
             first_writer::check_later(table, claims.iter().copied());
         }
     }
@@ -574,8 +595,11 @@ impl Needs {
         if isolation::first_writer_wins() {
             read_committed::claim_written(table, &self.written);
             // A duplicate is no conflict, and the indexes have yet to look for one.
-            let new = self.written.iter().skip(usize::from(attempt.replaces));
-            self.check_later(table, &new.copied().map(Claim::exclusive).collect::<Vec<_>>());
+            let new = self.written[self.replaced..].iter();
+            self.check_later(
+                table,
+                &new.chain(&self.vacancies).copied().map(Claim::exclusive).collect::<Vec<_>>(),
+            );
         } else if !isolation::is_read_committed() && isolation::is_locking() && !self.is_reference {
             let from_grant = if attempt.is_recent { self.row_claims } else { 0 };
             self.check_later(table, &self.claims[from_grant..]);
@@ -584,7 +608,7 @@ impl Needs {
                 self.check_later(table, &[Claim::exclusive(unchanged)]);
             }
         }
-        let has_new_key = self.written.len() > usize::from(attempt.replaces);
+        let has_new_key = self.written.len() > self.replaced;
         if has_new_key && (isolation::first_writer_wins() || !isolation::is_read_committed()) {
             first_writer::note_new_key(table);
         }
@@ -592,6 +616,10 @@ impl Needs {
             true => read_committed::claim_recent(table, attempt.since, &self.claims),
             false => read_committed::claim(table, attempt.since, &self.claims),
         }
+        // The index's own check may miss the row that has its value. No cut can tell that there was one.
+        let against_kept =
+            self.rivals.taken.iter().map(|&it| Claim::exclusive(values::removal(it).key));
+        transaction::add_claims_from(Some(attempt.since), table, &against_kept.collect::<Vec<_>>());
         // Claims that share a position are certified from before their grants.
         let is_full = isolation::is_read_committed() && !read_committed::takes_claims(table);
         if is_full && matches!(self.timing, Timing::First | Timing::Granted) {
@@ -632,8 +660,6 @@ impl Needs {
             }
         });
         self.locks.extend(self.rivals.deferrable.drain(..));
-        // An equal row that has no number claims its set at once, and the cut does not lock that.
-        self.locks.extend(self.claims.first().filter(|_| self.is_twin).map(lock_for));
         self.locks.retain(|&lock| !held::covers(lock));
         if !self.locks.is_empty() {
             owed::add(table, &self.locks, self.dated_claims(table, attempt));
@@ -651,28 +677,46 @@ impl Needs {
         // SAFETY: as the caller promises.
         let newest = || operation.row().map(|tid| unsafe { newest_version(relation, tid) });
         let (mark, mut outcome, mut version) = (held::mark(), Outcome::Unasked, newest());
+        let mut has_awaited_removals = false;
         loop {
             // SAFETY: as the caller promises, and the statement's snapshot keeps newer versions.
             unsafe { self.work_out(relation, table, operation, version) };
-            // A drawn number has no rival but one that is inserted by hand, so only a statement's first waits at once.
+            // Such a row has got another key, whose grant tells nothing of that commit.
+            if table.row_index().is_none()
+                && !self.is_own
+                && version.map(place_of) != operation.row().map(place_of)
+            {
+                held::note_conflict();
+            }
+            let Rivals { may_clash, needs_all_rows, .. } = self.rivals;
+            if self.timing == Timing::Later
+                && (may_clash || needs_all_rows || !self.rivals.taken.is_empty())
+            {
+                self.timing = Timing::First;
+                continue;
+            }
+            // A drawn number has no rival but one that is inserted by hand, so only a query's first waits at once.
             if self.timing == Timing::First
                 && matches!(operation, Operation::Insert(_, OnDuplicate::Fails))
                 && self.drawn > 0
                 && self.drawn == self.locks.len()
                 && self.rivals.deferrable.is_empty()
-                && with_usage(table, |usage| usage.rows > 0)
+                && outcome == Outcome::Unasked
             {
-                self.timing = timing_in_bulk(table, operation);
+                self.timing = if has_every_row(table) { Timing::Never } else { Timing::Later };
             }
             if self.timing != Timing::First {
-                // A violation is not run again, so it first waits for whoever is removing that value.
-                if unlocked::is_skipping() && !convoy::is_running() {
-                    self.rivals.taken.drain(..).for_each(values::await_removals);
-                    self.rivals.duplicates.drain(..).for_each(super::await_free);
-                }
                 return outcome;
             }
-            self.rivals.taken.drain(..).for_each(values::await_removals);
+            // A value that is still taken after that wait keeps its row's writers out, so that it meets none in the heap.
+            if !self.rivals.taken.is_empty() && !std::mem::replace(&mut has_awaited_removals, true)
+            {
+                self.rivals.taken.iter().for_each(|&it| values::await_removals(table, it));
+                version = newest();
+                continue;
+            }
+            self.locks.splice(..0, self.rivals.taken.iter().copied().map(values::against_removals));
+            self.locks.extend(needs_all_rows.then(|| all_rows(table)));
             let shared = self.table_lock(table).or(self.gate).filter(|_| self.row_lock.is_some());
             if !self.is_twin && self.row_lock.is_some_and(|lock| !held::covers(lock)) {
                 held::release_since(mark);
@@ -682,36 +726,41 @@ impl Needs {
                 self.was_held = self.row_lock.map(weakest).is_some_and(held::covers);
             }
             if let Some(row) = self.row_lock.filter(|_| self.gate.is_some())
-                && held::acquire(&mut vec![row], false) == Outcome::Refused
+                && held::acquire(table.key, &mut vec![row], false) == Outcome::Refused
             {
-                held::acquire(&mut vec![Lock { mode: LockMode::KeyShareAtOnce, ..row }], false);
+                held::acquire(
+                    table.key,
+                    &mut vec![Lock { mode: LockMode::KeyShareAtOnce, ..row }],
+                    false,
+                );
             }
             // The table comes last, so that whoever waits for a row is not in the way of an escalation.
             // One that must wait for the table is without its row meanwhile.
             self.locks.extend(shared);
-            let mut asked = held::acquire(&mut self.locks, operation.may_wait());
+            let mut asked = held::acquire(table.key, &mut self.locks, operation.may_wait());
             // `SKIP LOCKED` and `NOWAIT` are about rows, and wait for a table as in PostgreSQL.
             if asked == Outcome::Refused
                 && self.locks.iter().all(|&lock| Some(lock) == shared || held::covers(lock))
             {
-                asked = held::acquire(&mut self.locks, true);
+                asked = held::acquire(table.key, &mut self.locks, true);
             }
             match asked {
                 Outcome::Unasked => return outcome,
                 // It wrote the row without a lock, and would overlook its own work. The claims decide.
                 Outcome::Refused if self.is_own && !isolation::is_locking() => return outcome,
                 Outcome::Refused => {
-                    self.check_not_taken();
+                    self.check_not_taken(table);
                     return Outcome::Refused;
                 }
                 Outcome::Granted => outcome = Outcome::Granted,
             }
             let before = std::mem::replace(&mut version, newest());
-            if before.map(place_of) == version.map(place_of) && !self.ends_at_duplicate {
+            let has_moved = before.map(place_of) != version.map(place_of);
+            if !(has_moved || self.ends_at_duplicate || self.rivals.has_looked) {
                 return outcome;
             }
             // The new version needs a number of its own, and should get the lowest.
-            if self.is_twin {
+            if self.is_twin && has_moved {
                 held::release_since(mark);
             }
         }
@@ -719,10 +768,10 @@ impl Needs {
 
     /// Raises `40001` if another has been granted a row that this transaction has locked on its member
     /// alone. PostgreSQL would have kept the other out, so to skip the row would be a wrong answer.
-    fn check_not_taken(&self) {
+    fn check_not_taken(&self, table: &Table) {
         let (Some(row), Some(strength)) = (self.row_lock, self.local_lock) else { return };
         let (mark, mode) = (held::mark(), mode_of(strength));
-        if held::acquire(&mut vec![Lock { mode, ..row }], false) == Outcome::Refused {
+        if held::acquire(table.key, &mut vec![Lock { mode, ..row }], false) == Outcome::Refused {
             transaction::raise_missed_holder();
         }
         held::release_since(mark);
@@ -730,8 +779,21 @@ impl Needs {
 
     /// The lock on the table that goes with that on the row, and keeps a bulk statement waiting.
     fn table_lock(&self, table: &Table) -> Option<Lock> {
-        (self.strength > Some(Strength::KeyShare) && isolation::is_locking())
+        (self.strength > Some(Strength::KeyShare))
             .then_some(Lock { key: table.key, mode: LockMode::TableShared })
+    }
+
+    fn reset(&mut self) {
+        self.locks.clear();
+        self.claims.clear();
+        self.written.clear();
+        self.vacancies.clear();
+        self.values.clear();
+        self.rivals.reset(self.timing);
+        (self.row_claims, self.replaced, self.drawn) = (0, 0, 0);
+        (self.gate, self.renamed, self.ends_at_duplicate) = (None, None, false);
+        (self.row_lock, self.strength, self.is_twin, self.is_own) = (None, None, false, false);
+        self.looked_at = position::visible();
     }
 
     /// Fills in the locks and claims of an operation whose row has come to be at `newest`.
@@ -745,16 +807,7 @@ impl Needs {
         operation: Operation,
         newest: Option<ItemPointerData>,
     ) {
-        self.locks.clear();
-        self.claims.clear();
-        self.written.clear();
-        self.values.clear();
-        self.rivals.deferrable.clear();
-        self.rivals.taken.clear();
-        self.rivals.duplicates.clear();
-        (self.row_claims, self.drawn) = (0, 0);
-        (self.gate, self.renamed, self.ends_at_duplicate) = (None, None, false);
-        (self.row_lock, self.strength, self.is_twin, self.is_own) = (None, None, false, false);
+        self.reset();
         let memory = Scratch::new();
         let replaces = matches!(operation, Operation::Update(..) | Operation::Delete(_));
         // SAFETY: as the caller promises. The slots hold rows of this table.
@@ -776,7 +829,7 @@ impl Needs {
         }
         memory.free();
         // It can give up a value of its own without ever having had its lock.
-        let is_needed = |lock: &&Lock| !(self.is_own && values::is_put_off(lock.key));
+        let is_needed = |lock: &&Lock| !(self.is_own && values::was_put_off(lock.key));
         self.locks.extend(self.row_lock.iter().chain(self.values.iter().filter(is_needed)));
     }
 
@@ -795,6 +848,7 @@ impl Needs {
             Claimant { table, precision, is_at_cut: false, indexes, claims, scratch };
         claimant.insert(new);
         written.extend(table.row_index().map(|_| claimant.row_key(new)));
+        self.vacancies.extend(claimant.vacancy(new, None));
         // SAFETY: as the caller promises.
         let columns = unsafe { compat::attributes((*relation).rd_att) };
         let is_drawn = |column: usize| {
@@ -819,7 +873,14 @@ impl Needs {
                 lock_new_value(relation, &mut claimant, at, new, (values, rivals));
                 may_end && is_duplicate(relation, &mut claimant, at, new)
             };
-            self.drawn += if is_drawn { values.len() - before } else { 0 };
+            let may_owe = is_drawn
+                && self.timing == Timing::First
+                && on_duplicate == OnDuplicate::Fails
+                && owed::may_follow(1);
+            // SAFETY: as the caller promises.
+            if may_owe && !unsafe { is_taken(relation, &mut claimant, at, new) } {
+                self.drawn += values.len() - before;
+            }
             if *ends_at_duplicate {
                 break;
             }
@@ -861,19 +922,26 @@ impl Needs {
         if table.may_have_twins(old) && !version.is_own() && operation.needs_own_lock(table) {
             twins::number_selected(claimant.row_key(old), place_of(newest));
         }
-        let row = claimant.lock(old, place_of(newest), strength);
-        self.row_claims = claimant.claims.len();
         (self.is_twin, self.is_own) = (table.may_have_twins(old), version.is_own());
-        let replaces = !(self.is_twin && self.is_own || matches!(operation, Operation::Lock(..)));
+        let lock = if self.is_own { Claimant::lock_own } else { Claimant::lock };
+        let row = lock(&mut claimant, old, place_of(newest), strength);
+        self.row_claims = claimant.claims.len();
+        // An equal row that has no number claims its set at once, and the cut does not lock that.
+        values.extend(
+            claimant.claims.first().filter(|_| self.is_twin && !row.is_numbered).map(lock_for),
+        );
+        let has_row_key = table.row_index().is_some();
+        let replaces = (has_row_key || !self.is_own) && !matches!(operation, Operation::Lock(..));
         if replaces && self.is_deferred {
             written.push(keys::unchanged(claimant.row_key(old)));
         } else if replaces {
             written.push(row.key);
             // Whoever made this version has claimed it by all its values, and not by that key.
-            if table.row_index().is_none() && !self.is_twin && !self.is_own {
+            if !has_row_key && !self.is_twin {
                 written.push(claimant.row_key(old));
             }
         }
+        self.replaced = written.len();
         let is_in_doubt = !isolation::is_locking() && !self.is_twin && !operation.may_wait();
         self.local_lock = is_in_doubt.then(|| super::local::own_lock(&version)).flatten();
         let intent = match operation {
@@ -883,9 +951,7 @@ impl Needs {
             _ => Intent::Write,
         };
         // Whoever wrote a version has kept out all but `FOR KEY SHARE` already.
-        let is_covered = self.is_twin
-            || isolation::is_locking() && strength < Strength::Update
-            || unlocked::has_skipped() && table.row_index().is_some();
+        let is_covered = self.is_twin || isolation::is_locking() && strength < Strength::Update;
         let lock = Lock { key: row.key, mode: intent.mode(strength) };
         self.row_lock = Some(lock).filter(|_| !(is_covered && self.is_own));
         self.strength = Some(strength);
@@ -898,7 +964,13 @@ impl Needs {
                 if table.row_index().is_some_and(|at| table.indexes[at].reads_any(changed)) {
                     written.push(claimant.row_key(new));
                 }
+                self.vacancies.extend(claimant.vacancy(new, Some(changed)));
                 for (at, index) in table.indexes.iter().enumerate() {
+                    // A later update may change the value back, and the cut then claims it as kept.
+                    if index.has_shared_keys() {
+                        lock_old_value(&mut claimant, at, old, values);
+                        claimant.kept_value(at, old);
+                    }
                     // The keys of an exclusion constraint may also be those of rows that do not clash.
                     if !index.is_unique || index.reads_any(changed) {
                         lock_value(&mut claimant, at, old, values);
@@ -907,7 +979,7 @@ impl Needs {
                             lock_new_value(relation, &mut claimant, at, new, (values, rivals))
                         };
                     } else if index.has_exact_keys()
-                        && index.is_immediate
+                        && !values::is_deferrable(table, at)
                         && table.row_index() != Some(at)
                     {
                         // A duplicate would take this lock and then wait for us in the heap.
@@ -946,11 +1018,11 @@ impl Needs {
         match operation {
             Operation::Update(_, slot) if keeps_key && !is_kept_out => {
                 self.row_lock = self.row_lock.map(|it| Lock { mode: LockMode::Rename, ..it });
+                self.renamed = Some((key, slot));
                 if is_numbered && twins::has_room_for_origin() {
                     let before = self.claims.len();
                     self.claims.retain(|claim| claim.key() != reference);
                     self.row_claims -= before - self.claims.len();
-                    self.renamed = Some((key, slot));
                 } else {
                     twins::lose_track();
                     self.claims.push(Claim::exclusive(reference));

@@ -278,7 +278,7 @@ fn take(locks: &[TableLock], kind: fn(TableMode) -> LockMode, may_wait: bool) ->
     let mut has_waited = false;
     for locks in missing.chunks(LOCKS_PER_REQUEST_MAX) {
         let wanted = in_group(locks, kind);
-        let Ok(grant) = super::acquire(&wanted, policy(may_wait)) else { continue };
+        let grant = super::acquire(&wanted, policy(may_wait));
         held::add(&wanted, &grant);
         locks.iter().copied().find(is_missing).inspect(|&it| fail_to_lock(it));
         has_waited |= grant.has_waited;

@@ -15,7 +15,7 @@ use crate::pg::backend::Local;
 use crate::pg::error::fail;
 use crate::pg::isolation;
 
-/// Sets whose skipped rows are remembered: as many as a member can have locked.
+/// Sets whose skipped rows are remembered.
 const SKIPPED_SETS_MAX: usize = 256 << 10;
 
 /// The rows that each query has skipped, by their set. One request must hold a number for each.
@@ -90,15 +90,16 @@ impl TwinSearch {
             }
             skipped.insert((query, set), rows);
         });
+        // SAFETY: as the caller promises.
+        let table = unsafe { Table::of(relation) }.key;
         let first_free = |mode| {
             let lock = |&number: &usize| Lock { key: keys::twin(set, number), mode };
             let locks: Vec<_> = numbers.iter().map(lock).collect();
-            if locks.is_empty() { Some(None) } else { held::acquire_first_free(&locks) }
+            if locks.is_empty() { None } else { held::acquire_first_free(table, &locks) }
         };
-        // If the lock table is full, it goes on without a lock.
-        let mut free = first_free(mode_of(strength))?;
+        let mut free = first_free(mode_of(strength));
         if free.is_none() && strength == Strength::KeyShare && isolation::is_locking() {
-            free = first_free(LockMode::KeyShareAtOnce)?;
+            free = first_free(LockMode::KeyShareAtOnce);
         }
         let number = free.map(|at| numbers[at]);
         Some(Self { query, set, end, number, mark, has_met_twins })

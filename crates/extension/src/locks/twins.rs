@@ -15,9 +15,15 @@ use crate::data::position;
 use crate::data::table::Table;
 use crate::pg::backend::Local;
 use crate::pg::isolation;
+use crate::pg::settings::threshold;
 
-/// Rows that a transaction numbers, apart from those of `SELECT ... FOR`. Further ones share number 0.
+/// Rows that a transaction numbers for its writes, and for `SELECT ... FOR`. Further ones share number 0,
+/// and lock their whole set.
 const NUMBERED_MAX: usize = 8 << 10;
+const SELECTED_MAX: usize = 256 << 10;
+
+/// Claims that a cut puts off at a time.
+const DEFERRED_MAX: usize = 128 << 10;
 
 #[derive(Default)]
 struct Twins {
@@ -66,12 +72,12 @@ impl Twins {
 
 /// The number of the row at `place` within its set, unless the transaction has too many.
 pub fn number(set: Key, place: Place) -> Option<usize> {
-    number_within(NUMBERED_MAX, set, place)
+    number_within(threshold(NUMBERED_MAX), set, place)
 }
 
-/// Numbers a row that is about to get a lock of its own. The lock table bounds those.
+/// Numbers a row that is about to get a lock of its own.
 pub fn number_selected(set: Key, place: Place) {
-    number_within(usize::MAX, set, place);
+    number_within(SELECTED_MAX, set, place);
 }
 
 fn number_within(limit: usize, set: Key, place: Place) -> Option<usize> {
@@ -108,9 +114,11 @@ pub(super) fn end() {
     TWINS.set(None);
 }
 
-/// Whether claims other than those on sets may still be put off.
-pub fn has_room() -> bool {
-    with(|it| it.deferred.len() <= held::WRITE_LOCKS_MAX)
+/// Whether the cut must [`claim_sets`] before it goes on.
+pub fn is_full() -> bool {
+    let count =
+        |it: &Twins| it.deferred.len() + it.by_table.iter().map(|it| it.1.len()).sum::<usize>();
+    TWINS.with(|twins| twins.as_ref().is_some_and(|it| count(it) >= threshold(DEFERRED_MAX)))
 }
 
 /// Puts a claim on a set off until [`claim_sets`]. [`end_table`] must follow.
@@ -124,9 +132,9 @@ pub fn defer_reference(claim: Claim) {
     defer(claim);
 }
 
-/// Whether the origin of one more version can be remembered.
+/// Whether the cut can wait for `FOR KEY SHARE` on behalf of one more update.
 pub fn has_room_for_origin() -> bool {
-    with(|it| it.origins.len() < NUMBERED_MAX && !it.has_lost_track)
+    with(|it| it.origins.len() < threshold(NUMBERED_MAX) && !it.has_lost_track)
 }
 
 /// No lock may tell `FOR KEY SHARE` that a renamed row has gone. So the commit must lose to
@@ -137,7 +145,12 @@ pub fn lose_track() {
 
 /// An update of the row that is locked as `origin` has put its new version at `place`.
 pub fn note_origin(table: &Table, place: Place, origin: Key) {
-    with(|it| (it.origins.insert((table.key, place), origin), it.renamed.insert(origin)));
+    with(|it| {
+        if it.origins.len() < SELECTED_MAX {
+            it.origins.insert((table.key, place), origin);
+            it.renamed.insert(origin);
+        }
+    });
 }
 
 /// Whether that has been noted of the row that is locked as `key`.
@@ -153,7 +166,7 @@ pub fn origin(table: &Table, place: Place) -> Option<Key> {
 /// The version at `place` is about to be locked `FOR KEY SHARE` under the key of that at `newest`.
 pub fn note_stand_in(table: &Table, place: Place, newest: Place) {
     with(|it| {
-        if newest != place && it.stand_ins.len() < NUMBERED_MAX {
+        if newest != place && it.stand_ins.len() < threshold(NUMBERED_MAX) {
             it.stand_ins.insert((table.key, place), newest);
         }
     });
@@ -174,29 +187,31 @@ pub fn end_table(table: &Rc<Table>) {
     });
 }
 
+pub fn end_cut() {
+    // A schema change may follow, and give those places to other rows.
+    TWINS.with(|twins| twins.iter_mut().for_each(|it| it.stand_ins.clear()));
+    claim_sets();
+}
+
 /// Makes the claims that a cut has put off, from the position that is visible now. If its writes
 /// take locks, or after a `SKIP LOCKED`, it first waits for those that are committing other rows of those sets.
 pub fn claim_sets() {
-    // A schema change may follow, and give those places to other rows.
-    TWINS.with(|twins| twins.iter_mut().for_each(|it| it.stand_ins.clear()));
     let deferred = TWINS.with(|twins| twins.as_mut().map(|it| std::mem::take(&mut it.by_table)));
     let Some(deferred) = deferred.filter(|it| !it.is_empty()) else { return };
-    let mut locks = with(|it| std::mem::take(&mut it.gates));
-    let gates: FxHashSet<_> = locks.iter().copied().collect();
+    let gates: FxHashSet<_> = with(|it| it.gates.drain(..).collect());
     let open = deferred.iter().filter(|it| !super::tables::has_every_row(it.0.key));
-    let sets = open.flat_map(|it| &it.1).map(lock_for);
-    let mut sets: Vec<_> = sets.filter(|it| !gates.contains(it)).collect();
-    let locks_all = isolation::is_locking() && !super::unlocked::has_skipped();
-    if locks_all
-        && held::count_for_writes() + sets.len() > held::WRITE_LOCKS_MAX + LOCKS_PER_REQUEST_MAX
+    let locks = open.flat_map(|(table, claims)| claims.iter().map(|it| (table.key, lock_for(it))));
+    let (mut locks, mut sets): (Vec<_>, Vec<_>) = locks.partition(|it| gates.contains(&it.1));
+    if isolation::is_locking() || with(|it| it.has_searched) && sets.len() <= LOCKS_PER_REQUEST_MAX
     {
-        super::unlocked::note_limit();
-    } else if locks_all || with(|it| it.has_searched) && sets.len() <= LOCKS_PER_REQUEST_MAX {
-        sets.sort_unstable_by_key(|lock| lock.key);
+        sets.sort_unstable_by_key(|&(table, lock)| (table, lock.key));
         locks.append(&mut sets);
     }
-    // A convoy cannot wait, and leaves it to the claims.
-    held::acquire(&mut locks, !convoy::is_following());
+    for run in locks.chunk_by(|one, other| one.0 == other.0) {
+        let locks = &mut run.iter().map(|it| it.1).collect();
+        // A convoy cannot wait, and leaves it to the claims. PostgreSQL has no such wait, so `lock_timeout` does not count.
+        held::acquire_within(run[0].0, locks, !convoy::is_following(), None);
+    }
     for (table, claims) in deferred {
         transaction::add_claims_from(Some(position::visible()), &table, &claims);
     }

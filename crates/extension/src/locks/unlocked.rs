@@ -1,16 +1,15 @@
 //! Writes that take no locks in the group: those of an optimistic transaction, and those of one that
 //! has arrived whole. Both yield to the holders of locks. See `README.md`.
 
-use interlock_link::{Report, WriteLocks, Writes};
+use interlock_link::{Report, Writes};
 use pgrx::PgSqlErrorCode::ERRCODE_QUERY_CANCELED;
-use pgrx::pg_sys::{self, SubTransactionId};
+use pgrx::pg_sys::SubTransactionId;
 
-use super::unguarded::{PAST_LIMIT, Reads};
 use crate::capture::convoy;
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
+use crate::pg::link;
 use crate::pg::settings::YIELD_TO_LOCKS;
-use crate::pg::{isolation, link};
 
 /// A whole transaction takes its locks after all if its replies pass this size before its first write.
 /// It is well below what the gateway holds back for a transaction that may be run again.
@@ -26,8 +25,6 @@ static HAS_SKIPPED_OLD_ROW: Local<bool> = Local::new(false);
 static SKIPPED_IN: Local<SubTransactionId> = Local::new(0);
 static HAS_DROPPED_CLAIMS: Local<bool> = Local::new(false);
 
-static HAS_MET_LIMIT: Local<bool> = Local::new(false);
-
 /// The size of the replies since the backend was last idle. It is the most once the gateway may have
 /// shown any, or anything else has ruled out a second run.
 static REPLY_BYTES: Local<usize> = Local::new(0);
@@ -35,29 +32,6 @@ static REPLY_BYTES: Local<usize> = Local::new(0);
 /// An optimistic transaction is about to write a row, or to lock one on behalf of a write.
 pub fn note_write() {
     HAS_WRITTEN.set(true);
-}
-
-/// Whether a transaction that would lock what it writes does without, because it has arrived whole.
-pub fn is_skipping() -> bool {
-    isolation::WRITE_LOCKS.get() == WriteLocks::Skipped
-        && isolation::is_locking()
-        && (HAS_SKIPPED.get() || REPLY_BYTES.get() < REPLY_BYTES_MAX)
-}
-
-/// Like [`is_skipping`], for an operation that is about to go ahead on that answer. `of_old_row` says
-/// whether it keeps other writers from a row that exists.
-pub fn skip_lock(of_old_row: bool) -> bool {
-    let (skips, known) =
-        (is_skipping(), if of_old_row { &HAS_SKIPPED_OLD_ROW } else { &HAS_SKIPPED });
-    if skips && !known.with(|it| std::mem::replace(it, true)) {
-        HAS_SKIPPED.set(true);
-        link::report(&Report::SkippedLocks { of_old_row });
-    }
-    if skips && of_old_row {
-        // SAFETY: it only reads the transaction's state.
-        SKIPPED_IN.set(SKIPPED_IN.get().max(unsafe { pg_sys::GetCurrentSubTransactionId() }));
-    }
-    skips
 }
 
 /// This subtransaction has been rolled back, and all younger ones with it.
@@ -73,22 +47,11 @@ pub fn before_commit() {
     }
 }
 
-pub fn has_skipped() -> bool {
-    HAS_SKIPPED.get()
-}
-
-/// A row is about to be written without its locks, because there are too many.
-pub fn note_limit() {
-    HAS_MET_LIMIT.set(true);
-}
-
 pub fn writes() -> Writes {
     if HAS_SKIPPED.get() {
         Writes::Skipped { of_old_rows: HAS_SKIPPED_OLD_ROW.get() }
     } else if HAS_WRITTEN.get() && YIELD_TO_LOCKS.get() {
         Writes::Unlocked
-    } else if HAS_MET_LIMIT.get() {
-        Writes::PartlyLocked { read_at: PAST_LIMIT.with(|it| it.current_at()) }
     } else {
         Writes::Locked
     }
@@ -120,6 +83,4 @@ pub fn end() {
     SKIPPED_IN.set(0);
     HAS_DROPPED_CLAIMS.set(false);
     HAS_SKIPPED_OLD_ROW.set(false);
-    HAS_MET_LIMIT.set(false);
-    PAST_LIMIT.set(Reads::NONE);
 }

@@ -1,11 +1,11 @@
 //! Waits for a unique value only where PostgreSQL's own check would.
 //!
-//! A deferrable value that another has locked is written without its lock. As after any sight of a rival,
+//! A deferrable value that a row has, or another has locked, is written without its lock. As after any sight of a rival,
 //! PostgreSQL checks it again when the constraint is due, and only then is it waited for and claimed.
 
 use interlock_changes::keys;
-use interlock_link::{Lock, LockMode};
-use interlock_writeset::{Claim, Key};
+use interlock_link::{Ask, Lock, LockMode};
+use interlock_writeset::{Claim, Key, Position};
 use pgrx::pg_sys::{self, Datum, IndexUniqueCheck, Relation};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
@@ -14,12 +14,17 @@ use crate::capture::transaction::read_committed;
 use crate::data::position;
 use crate::data::table::{Entry, Table};
 use crate::pg::backend::Local;
+use crate::pg::link;
+use crate::pg::settings::threshold;
 
 /// Past so many values that are put off, further ones are waited for at once.
 const PUT_OFF_MAX: usize = 8 << 10;
 
 /// A rollback to a savepoint leaves them, since it can make a check due again.
 static PUT_OFF: Local<FxHashSet<Key>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
+
+/// When the client's message began in which such a value was last checked.
+static BARRIER_PASSED_IN: Local<pg_sys::TimestampTz> = Local::new(0);
 
 fn lock_on(key: Key) -> Lock {
     Lock { key, mode: LockMode::UniqueValue }
@@ -32,24 +37,32 @@ pub fn is_deferrable(table: &Table, at: usize) -> bool {
     !index.is_immediate && index.has_exact_keys() && table.row_index().is_some_and(|it| it != at)
 }
 
-/// Takes those of `locks` that are free, and puts the others off.
-pub fn acquire_or_put_off(locks: impl Iterator<Item = Lock>) -> Outcome {
-    let mut locks: Vec<_> = locks.collect();
-    let must_wait = PUT_OFF.with(|keys| keys.len() >= PUT_OFF_MAX);
-    let outcome = held::acquire(&mut locks, must_wait);
-    if outcome == Outcome::Refused {
-        let missing = locks.into_iter().filter(|&lock| !held::covers(lock));
-        PUT_OFF.with(|keys| keys.extend(missing.map(|lock| lock.key)));
+/// Takes those of `locks` that are free, and puts the others off. No row had their values when the
+/// position `looked_at` was visible.
+pub fn acquire_or_put_off(table: &Table, mut locks: Vec<Lock>, looked_at: Position) -> Outcome {
+    let mark = held::mark();
+    let outcome = held::acquire(table.key, &mut locks, false);
+    // A row may have such a value by now.
+    if outcome != Outcome::Unasked && held::last_conflict() > looked_at {
+        held::release_since(mark);
     }
+    locks.into_iter().for_each(put_off);
     outcome
 }
 
-/// Whether the transaction has written this value, and has yet to wait for it.
-pub fn is_put_off(key: Key) -> bool {
-    was_put_off(key) && !held::covers(lock_on(key))
+/// Whether further values may be put off.
+pub fn has_room() -> bool {
+    PUT_OFF.with(|keys| keys.len() < threshold(PUT_OFF_MAX))
 }
 
-/// Whether it has ever had to. Such a value is claimed by its check, and not by the write.
+/// Leaves a value to its check, unless the transaction has its lock.
+pub fn put_off(lock: Lock) {
+    if !held::covers(lock) {
+        PUT_OFF.with(|keys| keys.insert(lock.key));
+    }
+}
+
+/// Whether the transaction has ever put this value off. It is then claimed by its check, and not by a write.
 pub fn was_put_off(key: Key) -> bool {
     PUT_OFF.with(|keys| !keys.is_empty() && keys.contains(&key))
 }
@@ -83,26 +96,37 @@ pub unsafe fn before_check(
     };
     let Some(key) = key.filter(|&key| was_put_off(key)) else { return false };
     if check == IndexUniqueCheck::UNIQUE_CHECK_EXISTING {
-        held::acquire(&mut vec![lock_on(key)], true);
-        read_committed::claim(&table, position::visible(), &[Claim::exclusive(key)]);
+        held::acquire(table.key, &mut vec![lock_on(key)], true);
+        // The check must not find a row whose delete has been acknowledged, and no `COMMIT` passes a barrier.
+        if BARRIER_PASSED_IN.get() != super::message_start() {
+            link::ask(&Ask::Synchronize);
+            BARRIER_PASSED_IN.set(super::message_start());
+        }
+        read_committed::claim_recent(&table, position::visible(), &[Claim::exclusive(key)]);
     }
     // Even if it has the lock by now: this version may replace the one whose check was to claim it.
     check == IndexUniqueCheck::UNIQUE_CHECK_PARTIAL
 }
 
-/// What a delete shares in place of the lock on a value that cannot be told from others.
+/// What a delete or an update shares in place of the lock on a value that cannot be told from others.
 pub fn removal(value: Lock) -> Lock {
     Lock { key: keys::removals(value.key), mode: LockMode::Share }
 }
 
-/// Waits for the deletes among the values that share this lock.
-pub fn await_removals(value: Lock) {
+/// What keeps out the writers of the rows whose values share this lock.
+pub fn against_removals(value: Lock) -> Lock {
+    Lock { mode: LockMode::NoKeyUpdate, ..removal(value) }
+}
+
+/// Waits for those writers.
+pub fn await_removals(table: &Table, value: Lock) {
     let mark = held::mark();
-    held::acquire(&mut vec![Lock { mode: LockMode::NoKeyUpdate, ..removal(value) }], true);
+    held::acquire(table.key, &mut vec![against_removals(value)], true);
     held::release_since(mark);
 }
 
-/// Whether a committed row, or one of the transaction's own, has this entry.
+/// Whether a committed row, or one of the transaction's own, has this entry. It goes by one snapshot, and so cannot
+/// miss a row that an applier is replacing.
 ///
 /// # Safety
 /// `index` is an open B-tree of `relation`, and `entry` is one for it.
@@ -115,7 +139,9 @@ pub unsafe fn exists(relation: Relation, index: Relation, entry: &Entry) -> bool
             (key.sk_argument, key.sk_flags) =
                 (entry.datums[at], if entry.nulls[at] { null as _ } else { 0 });
         }
-        let (newest, count) = (&raw mut pg_sys::SnapshotSelfData, keys.len() as _);
+        let (newest, count) =
+            (pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot()), keys.len() as _);
+        (*newest).curcid = pg_sys::CommandId::MAX;
         let slot = pg_sys::table_slot_create(relation, std::ptr::null_mut());
         let scan = pg_sys::index_beginscan(relation, index, newest, count, 0);
         pg_sys::index_rescan(scan, keys.as_mut_ptr(), count, std::ptr::null_mut(), 0);
@@ -123,6 +149,7 @@ pub unsafe fn exists(relation: Relation, index: Relation, entry: &Entry) -> bool
             pg_sys::index_getnext_slot(scan, pg_sys::ScanDirection::ForwardScanDirection, slot);
         pg_sys::index_endscan(scan);
         pg_sys::ExecDropSingleTupleTableSlot(slot);
+        pg_sys::UnregisterSnapshot(newest);
         exists
     }
 }
@@ -130,4 +157,5 @@ pub unsafe fn exists(relation: Relation, index: Relation, entry: &Entry) -> bool
 /// Forgets a transaction that has ended.
 pub fn end() {
     PUT_OFF.set(FxHashSet::default());
+    BARRIER_PASSED_IN.set(0);
 }

@@ -9,14 +9,18 @@ use crate::sql_function;
 
 sql_function!("interlock_rivals", rivals);
 
-/// Locks that are held for one step, such as adding a page to a file, and not until a transaction
-/// ends. Their holder is no rival, and rolling it back would free them no sooner.
-const BRIEF_LOCKS: [LockTagType::Type; 4] = [
-    LockTagType::LOCKTAG_RELATION_EXTEND,
-    LockTagType::LOCKTAG_DATABASE_FROZEN_IDS,
-    LockTagType::LOCKTAG_PAGE,
-    LockTagType::LOCKTAG_SPECULATIVE_TOKEN,
-];
+/// Whether a lock guards one physical step, such as adding a page to a file. Its holder waits for no transaction.
+pub fn is_latch(tag: &LOCKTAG) -> bool {
+    use LockTagType::{LOCKTAG_DATABASE_FROZEN_IDS, LOCKTAG_PAGE, LOCKTAG_RELATION_EXTEND};
+    [LOCKTAG_RELATION_EXTEND, LOCKTAG_DATABASE_FROZEN_IDS, LOCKTAG_PAGE]
+        .contains(&tag.locktag_type.into())
+}
+
+/// Whether a lock is held for one step, and not until a transaction ends. Its holder is no rival, and
+/// rolling that back would free it no sooner.
+fn is_brief(tag: &LOCKTAG) -> bool {
+    is_latch(tag) || tag.locktag_type == LockTagType::LOCKTAG_SPECULATIVE_TOKEN as u8
+}
 
 /// A rebuild of a catalog that has itself waited this long for a lock is a rival like any other.
 const REBUILDER_WAIT_MICROS_MAX: i64 = 1_000_000;
@@ -131,8 +135,7 @@ unsafe fn rivals(call: pg_sys::FunctionCallInfo) -> Datum {
 /// Those in `queue` whom the process `blocked` waits for. `earlier` began to wait before it.
 fn rivals_in(queue: &[LockInstanceData], blocked: i32, earlier: &[i32]) -> Vec<i32> {
     let request = queue.iter().find(|it| it.pid == blocked);
-    let is_lasting =
-        |it: &&LockInstanceData| !BRIEF_LOCKS.contains(&it.locktag.locktag_type.into());
+    let is_lasting = |it: &&LockInstanceData| !is_brief(&it.locktag);
     let Some(request) = request.filter(is_lasting) else { return Vec::new() };
     ahead_in(queue, request.leaderPid, request.waitLockMode, |it| earlier.contains(&it))
 }

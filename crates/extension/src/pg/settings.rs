@@ -13,6 +13,7 @@ pub static MEMBER_ID: GucSetting<i32> = GucSetting::<i32>::new(0);
 pub static WRITE_SET_KB_MAX: GucSetting<i32> = GucSetting::<i32>::new(64 << 20);
 /// PostgreSQL's queue holds 8 GB. The rest is room for what comes while a listener is being ended.
 pub static LISTENER_LAG_KB_MAX: GucSetting<i32> = GucSetting::<i32>::new(6 << 20);
+static THRESHOLD_HALVINGS: GucSetting<i32> = GucSetting::<i32>::new(0);
 pub static TRIAL_PATIENCE_MS: GucSetting<i32> = GucSetting::<i32>::new(60_000);
 /// A type that is listed can be stored in a replicated table, where it would be refused. The list
 /// is empty because a value that holds an OID would mean something else on each member. Add a type
@@ -38,7 +39,22 @@ enum LoadBalance {
     Off,
 }
 
+/// The size past which a transaction is treated in another way, which is `usual` outside of tests.
+pub fn threshold(usual: usize) -> usize {
+    interlock_link::Thresholds { halvings: THRESHOLD_HALVINGS.get() as u32 }.of(usual)
+}
+
 pub fn define() {
+    GucRegistry::define_int_guc(
+        c"interlock.threshold_halvings",
+        c"For tests: how many times to halve the sizes from which a transaction counts as large.",
+        c"",
+        &THRESHOLD_HALVINGS,
+        0,
+        u8::MAX.into(),
+        GucContext::Postmaster,
+        GucFlags::NO_SHOW_ALL,
+    );
     GucRegistry::define_enum_guc(
         c"interlock.load_balance",
         c"Whether members may send this client on to one with less load.",

@@ -199,8 +199,10 @@ impl Lock {
         if TRANSACTION_LOCKS.with(|held| held.contains_key(&self.claim())) {
             return true;
         }
-        let asked = locks::acquire(&[self.in_group()], policy);
-        let Some(grant) = asked.ok().filter(|it| !it.granted.is_empty()) else { return false };
+        let grant = locks::acquire(&[self.in_group()], policy);
+        if grant.granted.is_empty() {
+            return false;
+        }
         // SAFETY: a transaction is running.
         let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
         TRANSACTION_LOCKS.with(|held| held.insert(self.claim(), subtransaction));

@@ -185,6 +185,10 @@ pub struct Replication {
     /// How long an applier may hang before PostgreSQL is restarted.
     #[serde(skip_serializing_if = "is_usual_hang_max")]
     pub hang_max_ms: u64,
+    /// For tests: how many times to halve each size past which a transaction's locks and claims are kept
+    /// in another way.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub threshold_halvings: Option<u8>,
     /// The operator promises that this member's disk is never replaced by an older copy of itself.
     ///
     /// On, a majority resumes after a power cut on all, without the rest or an operator. It is off
@@ -210,6 +214,7 @@ impl Default for Replication {
             staleness_max_ms: 1000,
             fence_max_ms: 0,
             hang_max_ms: 15_000,
+            threshold_halvings: None,
             disk_never_rolled_back: false,
         }
     }

@@ -56,6 +56,7 @@ const RESERVED: &[&str] = &[
     "interlock.applier",
     "interlock.database",
     "interlock.member_id",
+    "interlock.threshold_halvings",
     "interlock.write_set_max",
 ];
 
@@ -141,6 +142,10 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
         ("interlock.database", config.database.clone()),
         ("interlock.member_id", config.id.to_string()),
         ("interlock.write_set_max", (config.replication.write_set_max.0 >> 10).to_string()),
+        (
+            "interlock.threshold_halvings",
+            config.replication.threshold_halvings.unwrap_or(0).to_string(),
+        ),
         ("max_connections", (pooled + appliers + SPARE_CONNECTIONS).to_string()),
         ("shared_buffers", share(4, 16, 1 << 20)),
         ("effective_cache_size", share(2, 32, 1 << 22)),

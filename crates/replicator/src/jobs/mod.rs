@@ -79,16 +79,10 @@ impl Sender {
         let makes_claims = matches!(command, JobCommand::Prepare(_) | JobCommand::Reserve(_));
         let names_claims = makes_claims || matches!(command, JobCommand::List(_));
         match self.writes {
-            Writes::PartlyLocked { read_at: Some(at) } if names_claims => {
-                Command::WholeJob(at, self.job, self.owner, command)
-            }
             Writes::Skipped { .. } if names_claims => {
                 Command::WholeJob(self.began_at, self.job, self.owner, command)
             }
             Writes::Unlocked if makes_claims => Command::UnlockedJob(self.job, self.owner, command),
-            Writes::PartlyLocked { .. } if makes_claims => {
-                Command::PartlyLockedJob(self.job, self.owner, command)
-            }
             _ => Command::Job(self.job, command),
         }
     }
@@ -162,12 +156,6 @@ impl JobError {
         let detail =
             format!("Member {member} could not trim its log while the transaction was open.");
         Self::new("53100", "transaction was rolled back to keep a disk from filling", Some(&detail))
-    }
-
-    fn table_in_use() -> Self {
-        let detail = "It read after writing more rows than it could lock, and another transaction \
-                      is still writing their table.";
-        Self::new("40001", "could not serialize access due to concurrent update", Some(detail))
     }
 
     fn too_few_ready() -> Self {

@@ -50,7 +50,9 @@ pub async fn run(
     let spool = spool.transpose().map_err(|error| JobError::unreadable(&error))?;
     // No grant waits for a row of a table that is reserved as a whole. A second run locks all its rows.
     if matches!(writes, Writes::Skipped { of_old_rows: true })
-        && spool.as_ref().is_some_and(|it| !escalated_tables(&it.contents.claims).is_empty())
+        && spool.as_ref().is_some_and(|it| {
+            !escalated_tables(&it.contents.claims, shared.config.thresholds).is_empty()
+        })
     {
         return Ok(Verdict::NeedsLocks);
     }
@@ -233,16 +235,11 @@ impl<'a> Open<'a> {
             None => None,
         };
         // No grant waits for a listed row, so what the job has read under one is safe only if no other writer is left.
-        if let Some(upload) = &upload {
-            match writes {
-                Writes::Skipped { .. } if !upload.keeps_all_out().await => {
-                    return Ok(Err(Verdict::NeedsLocks));
-                }
-                Writes::PartlyLocked { read_at: Some(_) } if !upload.keeps_all_out().await => {
-                    return Err(JobError::table_in_use().into());
-                }
-                _ => {}
-            }
+        if let Some(upload) = &upload
+            && matches!(writes, Writes::Skipped { .. })
+            && !upload.keeps_all_out().await
+        {
+            return Ok(Err(Verdict::NeedsLocks));
         }
         let (waiter, quorum) = (next_ticket(), quorum(shared));
         let prepare = Prepare {

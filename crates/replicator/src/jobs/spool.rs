@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use interlock_certifier::BULK_CLAIMS_MAX;
 use interlock_changes::keys;
+use interlock_link::Thresholds;
 use interlock_writeset::{Claim, ClaimRun, Extent, Key, Position, Spool, consolidate};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -103,16 +104,18 @@ impl SpoolReader {
         evidence.search(snapshot, |_| false, note_table).map_err(|_| JobError::too_old())?;
 
         for (&table, runs) in tables.iter().filter(|(table, _)| written.contains(table)) {
-            for runs in in_portions(runs) {
+            // A claim that was checked from an earlier position than its own could lose in spite of its lock.
+            let mut runs = runs.clone();
+            runs.sort_by_key(|run| run.since);
+            for runs in runs.chunk_by(|one, other| one.since == other.since).flat_map(in_portions) {
                 let own =
                     self.claims(runs.iter().copied()).map_err(|it| JobError::unreadable(&it))?;
                 let is_rival = |claim: Claim, _| {
                     let own = own[own.binary_search_by_key(&claim.key(), |it| it.key()).ok()?];
                     own.conflicts_with(claim).then_some(())
                 };
-                let since = runs.iter().map(|run| run.since.unwrap_or(snapshot)).min();
-                let rival =
-                    evidence.search(since.unwrap_or(snapshot), |other| other == table, is_rival);
+                let since = runs[0].since.unwrap_or(snapshot);
+                let rival = evidence.search(since, |other| other == table, is_rival);
                 if rival.map_err(|_| JobError::too_old())?.is_some() {
                     return Err(JobError::conflict(&runs[0].table_name));
                 }
@@ -124,13 +127,13 @@ impl SpoolReader {
 
 /// The tables to reserve as a whole, so that the claims in the others can be reserved one by one.
 /// Those with most claims go first.
-pub fn escalated_tables(runs: &[ClaimRun]) -> Vec<Key> {
+pub fn escalated_tables(runs: &[ClaimRun], thresholds: Thresholds) -> Vec<Key> {
     let mut tables: Vec<_> = by_table(runs).iter().map(|(&key, runs)| (count(runs), key)).collect();
     tables.sort_unstable();
     let mut claims = 0;
     let overflowing = tables.into_iter().filter(|(count, _)| {
         claims += count;
-        claims > EXACT_CLAIMS_MAX
+        claims > thresholds.of(EXACT_CLAIMS_MAX as usize) as u64
     });
     overflowing.map(|(_, key)| key).collect()
 }
@@ -179,9 +182,9 @@ mod tests {
     #[test]
     fn only_the_tables_that_do_not_fit_are_reserved_as_a_whole() {
         let half = EXACT_CLAIMS_MAX / 2;
-        assert_eq!(escalated_tables(&[run(1, half), run(2, half)]), []);
+        assert_eq!(escalated_tables(&[run(1, half), run(2, half)], Thresholds::default()), []);
         let runs = [run(1, half), run(2, 5), run(3, half - 5), run(1, 1)];
-        assert_eq!(escalated_tables(&runs), [runs[0].table]);
+        assert_eq!(escalated_tables(&runs, Thresholds::default()), [runs[0].table]);
     }
 
     #[test]

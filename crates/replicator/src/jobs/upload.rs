@@ -47,7 +47,7 @@ impl<'a> Upload<'a> {
         spool: &'a SpoolReader,
         snapshot: Position,
     ) -> Result<Self, JobError> {
-        let escalated = escalated_tables(&spool.contents.claims);
+        let escalated = escalated_tables(&spool.contents.claims, shared.config.thresholds);
         let whole = escalated.clone();
         let exact = spool.with(move |it| {
             it.claims(it.contents.claims.iter().filter(|run| !whole.contains(&run.table)))

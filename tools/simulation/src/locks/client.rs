@@ -193,7 +193,7 @@ impl Client {
                 self.last_request += 1;
                 let (owner, number, scope) =
                     (self.owner(), self.last_request, LockScope::Transaction);
-                let request = LockRequest { owner, number, scope, policy, locks: locks.clone() };
+                let request = LockRequest::new(owner, number, scope, policy, locks.clone());
                 at.proxy.acquire(request, Some((self.index, number)));
                 self.state = State::Asking(locks);
             }

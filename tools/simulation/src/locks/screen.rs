@@ -30,7 +30,6 @@ impl Stamper for SharedScreen {
                 command,
                 owner: set.locks.map(|held| held.owner),
                 claims,
-                passes_tables: false,
                 began_at: None,
             })
         };

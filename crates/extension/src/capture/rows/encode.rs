@@ -1,8 +1,9 @@
 //! Turns what was noted about a table into changes and claims.
 
+use std::rc::Rc;
+
 use interlock_changes::net::{self, Place, Run, Write};
 use interlock_changes::{Row, Rows, keys};
-use interlock_link::Writes;
 use interlock_writeset::{Claim, Position, consolidate};
 use pgrx::pg_sys::{self, Oid, Relation};
 
@@ -16,7 +17,7 @@ use crate::data::table::{
     two_roles,
 };
 use crate::data::values::Purpose;
-use crate::locks::{twins, unlocked};
+use crate::locks::twins;
 use crate::pg::allocation::append;
 use crate::pg::backend::Scratch;
 use crate::pg::error::{fail, refuse};
@@ -29,12 +30,8 @@ const ROW_BYTES_MAX: usize = 8160;
 const BYTES_PER_ENTRY: usize = 8;
 
 /// A range can take dozens of claims. Past this many versions of one table's rows, each takes one,
-/// so that a bulk load need not reserve its whole table.
+/// so that a bulk load need not reserve its whole table. Not so if it takes locks, since none covers the wider claim.
 const VERSIONS_BY_OVERLAP_MAX: usize = 256;
-
-/// The same for a writer that takes locks, unless it has them for all its rows. Those have locked their cells, and
-/// no lock covers a wider claim.
-const LOCKED_VERSIONS_BY_OVERLAP_MAX: usize = 8 << 10;
 
 /// Buffers that are kept from one transaction to the next, so that a small one allocates nothing.
 #[derive(Default)]
@@ -157,16 +154,13 @@ impl Encoder {
         }
     }
 
-    unsafe fn read_versions(&mut self, relation: Relation, table: &Table) {
+    unsafe fn read_versions(&mut self, relation: Relation, table: &Rc<Table>) {
         let Self { runs, writes, superseded, locks, claims, scratch, rows } = self;
         let memory = Scratch::new();
-        let versions_max = match isolation::is_locking() {
-            true if unlocked::writes() == Writes::Locked => usize::MAX,
-            true => LOCKED_VERSIONS_BY_OVERLAP_MAX,
-            false => VERSIONS_BY_OVERLAP_MAX,
-        };
         let in_runs: usize = runs.iter().map(|run| run.count as usize).sum();
-        let is_bulk = in_runs + writes.len() + superseded.len() > versions_max;
+        let is_locking = isolation::is_locking();
+        let is_bulk =
+            !is_locking && in_runs + writes.len() + superseded.len() > VERSIONS_BY_OVERLAP_MAX;
         let precision = if is_bulk { Precision::ByEquality } else { Precision::ByOverlap };
         // SAFETY: the relation is open, and this transaction wrote or locked each version.
         unsafe {
@@ -180,12 +174,11 @@ impl Encoder {
                 scratch,
             };
             // No commit that is visible yet has removed a row that the heap still holds `FOR KEY SHARE`.
-            let (mut references, visible) = (Vec::new(), position::visible());
-            let waits_for_rivals = isolation::is_locking() && !unlocked::has_skipped();
-            let flush_references = |references: &mut Vec<Claim>| {
-                transaction::read_committed::complete(table, references);
-                transaction::add_claims_from(Some(visible), table, references);
-                references.clear();
+            let (mut from_cut, visible) = (Vec::new(), position::visible());
+            let flush_from_cut = |from_cut: &mut Vec<Claim>| {
+                transaction::read_committed::complete(table, from_cut);
+                transaction::add_claims_from(Some(visible), table, from_cut);
+                from_cut.clear();
             };
             for &(first, count, strength) in &*locks {
                 for place in (0..count).map(|distance| first.plus(distance)) {
@@ -193,19 +186,19 @@ impl Encoder {
                     let place = if is_weak { twins::stand_in(table, place) } else { place };
                     let version = Version::read(relation, place, &mut rows.old);
                     let before = claimant.claims.len();
-                    memory.run(|| claimant.lock(&rows.old, place, strength));
-                    if is_weak && waits_for_rivals && !table.may_have_twins(&rows.old) {
-                        references.extend(claimant.claims.drain(before..));
+                    let lock = if version.is_own() { Claimant::lock_own } else { Claimant::lock };
+                    memory.run(|| lock(&mut claimant, &rows.old, place, strength));
+                    if is_weak && is_locking && !table.may_have_twins(&rows.old) {
+                        from_cut.extend(claimant.claims.drain(before..));
                     }
                     version.release();
                     rows.flush_if_full(table, claimant.claims);
-                    if references.len() >= transaction::CLAIMS_MAX {
-                        flush_references(&mut references);
+                    if from_cut.len() >= transaction::CLAIMS_MAX {
+                        flush_from_cut(&mut from_cut);
                         pgrx::check_for_interrupts!();
                     }
                 }
             }
-            flush_references(&mut references);
             for write in &*superseded {
                 let old = write.old.map(|place| Version::read(relation, place, &mut rows.old));
                 let new = write.new.map(|place| Version::read(relation, place, &mut rows.new));
@@ -219,7 +212,9 @@ impl Encoder {
                     && !table.may_have_twins(&rows.old)
                     && table.strength_of_update(&rows.old, changed) == Strength::Update
                 {
-                    memory.run(|| claimant.lock(&rows.old, place, Strength::Update));
+                    let is_own = old.as_ref().is_some_and(Version::is_own);
+                    let lock = if is_own { Claimant::lock_own } else { Claimant::lock };
+                    memory.run(|| lock(&mut claimant, &rows.old, place, Strength::Update));
                 }
                 memory.run(|| claimant.superseded(&rows.new, changed));
                 old.into_iter().chain(new).for_each(Version::release);
@@ -249,6 +244,14 @@ impl Encoder {
                         claimant.update(&rows.old, place, &rows.new, &rows.changed);
                     }
                 });
+                if old.is_some() {
+                    let changed = new.is_some().then_some(rows.changed.as_slice());
+                    let trace = memory.run(|| claimant.trace(&rows.old, changed));
+                    if is_locking { &mut from_cut } else { &mut *claimant.claims }.extend(trace);
+                }
+                if from_cut.len() >= transaction::CLAIMS_MAX {
+                    flush_from_cut(&mut from_cut);
+                }
                 if let (Some(keys), Some(_)) = (&partition_keys, &new) {
                     keys.check(&rows.new);
                 }
@@ -263,6 +266,7 @@ impl Encoder {
                 rows.weight += transaction::ROW_WEIGHT_MIN.max(1 + table.indexes.len());
                 rows.flush_if_full(table, claimant.claims);
             }
+            flush_from_cut(&mut from_cut);
             indexes.close();
             partition_keys.into_iter().for_each(PartitionKeys::close);
             if let Some(lookalikes) = lookalikes {
@@ -279,7 +283,11 @@ impl RowWriter {
         (self.weight, self.continues) = (0, false);
     }
 
-    fn flush_if_full(&mut self, table: &Table, claims: &mut Vec<Claim>) {
+    fn flush_if_full(&mut self, table: &Rc<Table>, claims: &mut Vec<Claim>) {
+        if twins::is_full() {
+            twins::end_table(table);
+            twins::claim_sets();
+        }
         if self.stream.len() >= transaction::PIECE_BYTES || claims.len() >= transaction::CLAIMS_MAX
         {
             self.flush(table, claims);

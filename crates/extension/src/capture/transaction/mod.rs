@@ -29,7 +29,7 @@ use crate::pg::allocation::append;
 use crate::pg::backend::Local;
 use crate::pg::error::{fail, raise};
 use crate::pg::link;
-use crate::pg::settings::{WRITE_SET_KB_MAX, is_client};
+use crate::pg::settings::{WRITE_SET_KB_MAX, is_client, threshold};
 use guard::{Ledger, Occasion};
 use interlock_changes::{Change, Rows, keys};
 use interlock_link::{Answer, Ask, Lock, LockMode, WaitPolicy};
@@ -405,7 +405,7 @@ pub fn add_claims_from(since: Option<Position>, table: &Table, claims: &[Claim])
         return;
     }
     with(|it| {
-        if it.claims.len() + it.late_claims.len() + claims.len() > CLAIMS_MAX {
+        if it.claims.len() + it.late_claims.len() + claims.len() > threshold(CLAIMS_MAX) {
             it.spool.get_or_insert_with(SpoolFile::create).add_claims(table, claims, since);
         } else if let Some(since) = since {
             it.late_claims.extend(claims.iter().map(|&claim| (since, claim, table.name.clone())));
@@ -492,7 +492,7 @@ fn encode_events() {
     }
     // SAFETY: it was pushed above.
     unsafe { pg_sys::PopActiveSnapshot() };
-    crate::locks::twins::claim_sets();
+    crate::locks::twins::end_cut();
     with(|it| {
         if it.peak_bytes > KEPT_BYTES_MAX {
             return;
@@ -589,7 +589,8 @@ pub fn job_spec(label: &str) -> JobSpec {
 pub fn begin_wait_for_workers() -> Option<Key> {
     let key = Key::from_hash(crate::pg::backend::random());
     let lock = Lock { key, mode: LockMode::Running };
-    crate::locks::acquire(&[lock], WaitPolicy::Block).is_ok().then_some(key)
+    crate::locks::acquire(&[lock], WaitPolicy::Block);
+    Some(key)
 }
 
 pub fn name() -> Option<TransactionId> {

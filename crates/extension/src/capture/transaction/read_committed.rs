@@ -10,9 +10,10 @@ use rustc_hash::FxBuildHasher;
 
 use super::start;
 use crate::data::position;
-use crate::data::table::Table;
+use crate::data::table::{Index, Table};
 use crate::pg::backend::Local;
 use crate::pg::isolation;
+use crate::pg::settings::threshold;
 
 /// Claims with positions of their own, of a transaction and of one of its tables. The further
 /// claims on a table share one position, but for as many again on rows that have changed since.
@@ -33,7 +34,8 @@ struct Positions {
     written: IndexSet<Key, FxBuildHasher>,
     /// The lengths of the three at each savepoint.
     savepoints: Vec<[usize; 3]>,
-    /// Keeps the versions that are locked `FOR KEY SHARE` until their keys have been read.
+    /// Keeps the versions that are locked `FOR KEY SHARE` until their keys have been read, and the parents of
+    /// subtransactions for the start.
     snapshot: Option<pg_sys::Snapshot>,
 }
 
@@ -101,18 +103,30 @@ pub fn before_operation(table: &Table, visible: Position, may_lock_old_version: 
     }
     with(|it| {
         let used = &mut it.tables[&table.key];
-        let is_full = used.claims >= TABLE_CLAIMS_MAX || it.claimed.len() >= CLAIMS_MAX;
+        let is_full =
+            used.claims >= threshold(TABLE_CLAIMS_MAX) || it.claimed.len() >= threshold(CLAIMS_MAX);
         if is_full && used.full_at.is_none() {
             // SAFETY: a plain global: the oldest transaction that ran at the latest snapshot.
             (used.full_at, used.full_xmin) = (Some(visible), unsafe { pg_sys::RecentXmin });
         }
     });
-    if may_lock_old_version && with(|it| it.snapshot.is_none()) {
-        // SAFETY: a query is running. A snapshot that is not marked as a copy is copied to be
+    if may_lock_old_version {
+        // SAFETY: a query is running, and so has a snapshot.
+        unsafe { keep_horizon(pg_sys::GetOldestSnapshot()) };
+    }
+}
+
+/// Until the transaction ends, keeps all that any of its present snapshots needs.
+///
+/// # Safety
+/// `snapshot` is a live MVCC snapshot.
+pub unsafe fn keep_horizon(snapshot: pg_sys::Snapshot) {
+    if with(|it| it.snapshot.is_none()) {
+        // SAFETY: as the caller promises. A snapshot that is not marked as a copy is copied to be
         // registered, and `release_snapshot` or an abort lets go of it.
         let kept = unsafe {
             // A cursor that has yet to lock its rows may have an older snapshot than this query.
-            let (xmin, newer) = ((*pg_sys::MyProc).xmin, *pg_sys::GetOldestSnapshot());
+            let (xmin, newer) = ((*pg_sys::MyProc).xmin, *snapshot);
             let mut oldest = pg_sys::SnapshotData { xmin, copied: false, ..newer };
             pg_sys::RegisterSnapshotOnOwner(&mut oldest, pg_sys::TopTransactionResourceOwner)
         };
@@ -153,7 +167,7 @@ pub fn claim_written(table: &Table, rows: &[Key]) {
 /// committed it after the table's shared position. A long job often ends by updating busy rows.
 pub fn is_recent(table: &Table, writer: impl FnOnce() -> pg_sys::TransactionId) -> bool {
     let since = POSITIONS.with(|positions| {
-        let it = positions.as_ref().filter(|it| it.recent.len() < CLAIMS_MAX)?;
+        let it = positions.as_ref().filter(|it| it.recent.len() < threshold(CLAIMS_MAX))?;
         it.tables.get(&table.key).filter(|used| used.full_at.is_some()).map(|used| used.full_xmin)
     });
     // SAFETY: they only compare ids.
@@ -164,7 +178,7 @@ pub fn is_recent(table: &Table, writer: impl FnOnce() -> pg_sys::TransactionId) 
 }
 
 pub fn has_room_for_recent() -> bool {
-    with(|it| it.recent.len() < CLAIMS_MAX)
+    with(|it| it.recent.len() < threshold(CLAIMS_MAX))
 }
 
 /// Like [`claim`], for a row that [`is_recent`], or that a deferred trigger has locked at any level.
@@ -192,6 +206,14 @@ impl Positions {
     fn has(&self, claim: Claim) -> bool {
         self.claimed.contains(&claim) || self.claimed.contains(&Claim::exclusive(claim.key()))
     }
+
+    /// Whether the update of a recent row has made this claim, and no new value can need it. A new range shares
+    /// the cells above its own.
+    fn is_kept_value(&self, table: &Table, claim: Claim) -> bool {
+        claim.mode() == Mode::Shared
+            && self.recent.contains(&claim)
+            && !table.indexes.iter().any(Index::excludes)
+    }
 }
 
 /// Drops those of a cut's claims on rows that operations have made already. Returns the position
@@ -200,8 +222,7 @@ pub fn complete(table: &Table, claims: &mut Vec<Claim>) -> Option<Position> {
     POSITIONS.with(|positions| {
         let positions = positions.as_ref()?;
         let used = positions.tables.get(&table.key)?;
-        let is_kept_value = |it: Claim| it.mode() == Mode::Shared && positions.recent.contains(&it);
-        claims.retain(|&claim| !positions.has(claim) && !is_kept_value(claim));
+        claims.retain(|&claim| !positions.has(claim) && !positions.is_kept_value(table, claim));
         Some(used.full_at.unwrap_or(used.first))
     })
 }
@@ -212,7 +233,7 @@ pub fn shared_position(table: &Table, claim: Claim, is_on_row: bool) -> Option<P
     POSITIONS.with(|positions| {
         let it = positions.as_ref()?;
         let is_excused =
-            || (is_on_row || claim.mode() == Mode::Shared) && it.recent.contains(&claim);
+            || is_on_row && it.recent.contains(&claim) || it.is_kept_value(table, claim);
         it.tables.get(&table.key)?.full_at.filter(|_| !it.has(claim) && !is_excused())
     })
 }

@@ -6,7 +6,7 @@
 use interlock_writeset::Position;
 use pgrx::pg_sys::{self, Snapshot, TransactionId};
 
-use super::snapshot;
+use super::{read_committed, snapshot};
 use crate::data::position;
 use crate::pg::backend::Local;
 use crate::pg::isolation;
@@ -16,6 +16,8 @@ struct Start {
     /// The transactions that had not committed: this one and all later, and those in `running`.
     xmax: TransactionId,
     running: Vec<TransactionId>,
+    /// If `running` lacks some subtransactions, the oldest id that one of those can have.
+    overflowed_from: Option<TransactionId>,
     has_moved: bool,
     /// The transaction has since locked tables or changed the schema, and this could not move there.
     is_left_behind: bool,
@@ -32,9 +34,13 @@ impl Start {
             let it = &*snapshot;
             let list = |ids: *mut TransactionId, count| (0..count).map(move |at| *ids.add(at));
             let running = list(it.xip, it.xcnt as usize).chain(list(it.subxip, it.subxcnt as _));
-            let xmax = if it.suboverflowed { it.xmin } else { it.xmax };
+            let (xmax, overflowed_from) = (it.xmax, it.suboverflowed.then_some(it.xmin));
+            let running = running.collect();
+            if it.suboverflowed {
+                read_committed::keep_horizon(snapshot);
+            }
             let position = position::of_snapshot(snapshot);
-            Self { position, xmax, running: running.collect(), has_moved, is_left_behind: false }
+            Self { position, xmax, running, overflowed_from, has_moved, is_left_behind: false }
         }
     }
 }
@@ -108,9 +114,13 @@ pub unsafe fn note_read_with(snapshot: Snapshot) {
 
 /// Whether `writer` is another transaction, which committed after the start.
 pub fn is_before(writer: TransactionId) -> bool {
-    // SAFETY: they only compare ids.
+    // SAFETY: they compare ids, and look up the parent only of one that a registered snapshot may ask about.
     let is_before = |start: &Start| unsafe {
-        (!pg_sys::TransactionIdPrecedes(writer, start.xmax) || start.running.contains(&writer))
+        let may_be_unlisted =
+            start.overflowed_from.is_some_and(|it| !pg_sys::TransactionIdPrecedes(writer, it));
+        let top =
+            if may_be_unlisted { pg_sys::SubTransGetTopmostTransaction(writer) } else { writer };
+        (!pg_sys::TransactionIdPrecedes(writer, start.xmax) || start.running.contains(&top))
             && !pg_sys::TransactionIdIsCurrentTransactionId(writer)
     };
     START.with(|it| it.as_ref().is_some_and(is_before))

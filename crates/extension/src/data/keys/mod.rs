@@ -5,13 +5,14 @@ mod constraint;
 mod equality;
 mod ranges;
 
+use crate::capture::transaction::read_committed;
 use crate::data::table::{OpenIndexes, Table, Tuple};
 use crate::data::values::Purpose;
 use crate::locks::{twins, values};
 use crate::pg::isolation;
 use constraint::Origin;
 pub use constraint::{BTREE_COMPARISON, Constraint, Precision};
-use interlock_changes::keys::{reference, twin, within};
+use interlock_changes::keys::{reference, removals, twin, unchanged, vacated, within};
 use interlock_changes::net::Place;
 use interlock_writeset::{Claim, Key};
 use pgrx::pg_sys::LockTupleMode;
@@ -65,10 +66,26 @@ impl Claimant<'_> {
         let row = self.lock(old, place, self.table.strength_of_update(old, changed));
         self.appear(new, Some(changed), row.is_numbered);
         self.vacate(old, Some(changed));
-        if changed.is_empty() {
-            let unchanged = interlock_changes::keys::unchanged(self.row_key(old));
-            self.claims.push(Claim::shared(unchanged));
-        }
+    }
+
+    /// What a write leaves for others to find, who ask whether they are its row's second writer. It is no
+    /// reason for the write itself to lose. `changed` is `None` for a delete.
+    pub fn trace(&mut self, old: &Tuple, changed: Option<&[usize]>) -> Option<Claim> {
+        let key = match changed {
+            Some([]) => Some(unchanged(self.row_key(old))),
+            _ => self.vacancy(old, changed),
+        };
+        key.map(Claim::shared)
+    }
+
+    /// What stands for the removal of a version's primary key, if that is no row key and is among the `changed` columns.
+    pub fn vacancy(&mut self, version: &Tuple, changed: Option<&[usize]>) -> Option<Key> {
+        let at = self.table.indexes.iter().position(|it| {
+            it.is_primary
+                && it.has_shared_keys()
+                && changed.is_none_or(|changed| it.reads_any(changed))
+        })?;
+        self.index_key(at, version).map(vacated)
     }
 
     pub fn delete(&mut self, old: &Tuple, place: Place) {
@@ -107,6 +124,10 @@ impl Claimant<'_> {
         self.claim_value(at, version, Origin::New);
     }
 
+    pub fn kept_value(&mut self, at: usize, version: &Tuple) {
+        self.claim_value(at, version, Origin::Kept);
+    }
+
     /// Claims the version at `place`, which `tuple` holds.
     pub fn lock(&mut self, tuple: &Tuple, place: Place, strength: Strength) -> LockedRow {
         let (row, before) = (self.row_key(tuple), self.claims.len());
@@ -130,9 +151,28 @@ impl Claimant<'_> {
             self.claims.push(claim(reference(key)));
         }
         if self.is_at_cut {
-            crate::capture::transaction::read_committed::drop_recent(self.claims, before);
+            read_committed::drop_recent(self.claims, before);
         }
         LockedRow { key, is_numbered }
+    }
+
+    /// Like [`Self::lock`], for a version that the transaction has written. No other can name that by all its
+    /// values, and its first write has claimed what others do know the row by, short of removing it.
+    pub fn lock_own(&mut self, tuple: &Tuple, place: Place, strength: Strength) -> LockedRow {
+        if self.table.row_index().is_some() {
+            return self.lock(tuple, place, strength);
+        } else if self.table.may_have_twins(tuple) {
+            return LockedRow { key: self.row_key(tuple), is_numbered: true };
+        }
+        let (key, before) =
+            (self.key_of_columns(tuple, self.table.referable.iter().copied()), self.claims.len());
+        if strength == Strength::Update {
+            self.claims.extend([key, reference(key)].map(Claim::exclusive));
+        }
+        if self.is_at_cut {
+            read_committed::drop_recent(self.claims, before);
+        }
+        LockedRow { key, is_numbered: false }
     }
 
     /// Claims a set of equal rows. For a row that has a number, that waits until the end of the cut.
@@ -152,37 +192,40 @@ impl Claimant<'_> {
             // Identical rows may be inserted at will, but an applier must not look for one early.
             let row = self.row_key(new);
             // A writer that locks the set at its cut neither fails the delete of an equal row, nor loses to it.
-            let locks_set =
-                || isolation::is_locking() && self.table.may_have_twins(new) && twins::has_room();
+            let locks_set = || isolation::is_locking() && self.table.may_have_twins(new);
             self.claim_set(Claim::shared(row), was_numbered || locks_set());
         }
         for (at, index) in self.table.indexes.iter().enumerate() {
             if changed.is_none_or(|changed| index.reads_any(changed)) {
-                self.claim_value(at, new, Origin::New);
+                self.claim_new_value(at, new);
             } else if row_index != Some(at) {
                 // A kept primary key is the row key, which the update has claimed already.
-                self.claim_kept_value(at, new);
+                self.kept_value(at, new);
             }
         }
     }
 
-    /// Where other values may have the same key, the claim and its lock wait until the end of the cut.
-    /// Two writers that shared that lock any earlier would deadlock if both went on to insert.
-    fn claim_kept_value(&mut self, at: usize, version: &Tuple) {
-        let (index, before) = (&self.table.indexes[at], self.claims.len());
-        self.claim_value(at, version, Origin::Kept);
-        if index.is_unique && !index.has_exact_keys() && isolation::is_locking() {
-            if !self.is_at_cut {
-                self.claims.truncate(before);
-            } else if twins::has_room() {
-                self.claims.drain(before..).for_each(twins::defer);
-            }
+    /// One that was put off has been claimed by its check.
+    fn claim_new_value(&mut self, at: usize, version: &Tuple) {
+        let before = self.claims.len();
+        self.new_value(at, version);
+        if self.is_at_cut && self.claims[before..].iter().any(|it| values::was_put_off(it.key())) {
+            read_committed::drop_recent(self.claims, before);
         }
     }
 
     /// Claims what a version has in one index, if that enforces a constraint.
     fn claim_value(&mut self, at: usize, version: &Tuple, origin: Origin) {
-        if let Some(constraint) = &self.table.indexes[at].constraint
+        let index = &self.table.indexes[at];
+        if index.has_shared_keys() {
+            let Some(key) = self.index_key(at, version) else { return };
+            // A writer that takes locks looks for its value itself, and claims the kept ones only if it finds it.
+            match origin {
+                Origin::Kept => self.claims.push(Claim::shared(removals(key))),
+                Origin::New if isolation::is_locking() => self.claims.push(Claim::exclusive(key)),
+                Origin::New => self.claims.extend([key, removals(key)].map(Claim::exclusive)),
+            }
+        } else if let Some(constraint) = &index.constraint
             && let Some(entry) = self.indexes.entry(self.table, at, version)
         {
             constraint.claim(&entry, origin, self.precision, self.scratch, self.claims);

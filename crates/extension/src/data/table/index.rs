@@ -118,6 +118,16 @@ impl Index {
         self.is_unique && self.constraint.as_ref().is_some_and(|it| it.is_exact)
     }
 
+    /// Whether it is unique, and entries that differ may get the same key.
+    pub fn has_shared_keys(&self) -> bool {
+        self.is_unique && !self.has_exact_keys()
+    }
+
+    /// Whether it enforces an exclusion constraint.
+    pub fn excludes(&self) -> bool {
+        !self.is_unique && self.constraint.is_some()
+    }
+
     /// `None` if the index takes no entries yet, or no longer.
     ///
     /// # Safety

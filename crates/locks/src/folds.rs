@@ -1,0 +1,284 @@
+//! Keeps any number of row locks in bounded memory. `README.md` has the argument.
+//!
+//! A *fold* stands for one transaction's older locks of one mode in one table. Its member remembers only
+//! that it is there, and the manager its bare keys. One that has lost those is *coarse*: it stands for every row.
+
+use interlock_changes::keys;
+use interlock_link::{Lock, LockMode, Thresholds};
+use interlock_writeset::Key;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::modes::{Kind, conflicts, kind};
+use crate::protocol::{Folding, Holding};
+use crate::table::Party;
+
+/// Keys of all folds, in under 80 MB. Past it the largest fold becomes coarse.
+const KEYS_MAX: usize = 4 << 20;
+
+/// A fold's keys are spread over so many sets, so that the manager never waits long for one to grow.
+const SHARDS: usize = 64;
+
+/// Folds half of the locks of one transaction's `holdings`, the most common kinds first. Returns what to
+/// tell the manager, and how many locks have gone.
+pub fn fold_half(holdings: &mut [Holding]) -> (Vec<Folding>, usize) {
+    let mut counts = std::collections::BTreeMap::<_, usize>::new();
+    for holding in &*holdings {
+        let Some(table) = holding.table else { continue };
+        for lock in holding.locks.iter().filter(|it| kind(it.mode) == Kind::Row) {
+            *counts.entry((table, lock.mode)).or_default() += 1;
+        }
+    }
+    let all: usize = counts.values().sum();
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_by_key(|&(_, count)| count);
+    let (mut foldings, mut folded) = (Vec::new(), 0);
+    while 2 * folded < all
+        && let Some(((table, mode), count)) = counts.pop()
+    {
+        let (mut first, mut last_request) = (None, 0);
+        for holding in holdings.iter_mut().filter(|it| it.table == Some(table)) {
+            let had_any = holding.locks.extract_if(.., |it| it.mode == mode).count() > 0;
+            holding.locks.shrink_to_fit();
+            if first.is_none() && had_any && !holding.folds.contains(&mode) {
+                holding.folds.push(mode);
+            }
+            first = first.or(holding.folds.contains(&mode).then_some(holding.number));
+            last_request = holding.number;
+        }
+        foldings.extend(first.map(|first_request| Folding {
+            table,
+            mode,
+            first_request,
+            last_request,
+        }));
+        folded += count;
+    }
+    (foldings, folded)
+}
+
+/// The locks that go with a fold. Nobody asks for them, but their claims have writers without locks yield.
+pub fn screen_locks(table: Key, mode: LockMode) -> impl Iterator<Item = Lock> {
+    let only_meets_writers =
+        mode == LockMode::UniqueValue || mode.without_write() == LockMode::KeyShare;
+    let lockers = (!only_meets_writers).then(|| keys::row_lockers(table));
+    [table].into_iter().chain(lockers).map(|key| Lock { key, mode: LockMode::NoKeyUpdate })
+}
+
+/// Tells the folds of one table apart.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FoldId {
+    pub party: Party,
+    /// The request with which it ends.
+    pub number: u64,
+    pub mode: LockMode,
+}
+
+struct Fold {
+    id: FoldId,
+    /// None, if it is coarse.
+    shards: Vec<FxHashSet<Key>>,
+}
+
+impl Fold {
+    fn is_coarse(&self) -> bool {
+        self.shards.is_empty()
+    }
+
+    fn len(&self) -> usize {
+        self.shards.iter().map(FxHashSet::len).sum()
+    }
+
+    fn is_against(&self, party: Party, mode: LockMode) -> bool {
+        self.id.party != party && kind(mode) == Kind::Row && conflicts(self.id.mode, mode)
+    }
+}
+
+fn shard_of(key: Key) -> usize {
+    (key.bits() >> 32) as usize % SHARDS
+}
+
+/// The manager's folds.
+#[derive(Default)]
+pub struct Folds {
+    by_table: FxHashMap<Key, Vec<Fold>>,
+    key_count: usize,
+    pub thresholds: Thresholds,
+}
+
+impl Folds {
+    /// Enters a fold, unless it is there. Returns whether it is new.
+    pub fn open(&mut self, table: Key, id: FoldId, is_coarse: bool) -> bool {
+        let folds = self.by_table.entry(table).or_default();
+        let is_new = folds.iter().all(|it| it.id != id);
+        let shards = || vec![FxHashSet::default(); if is_coarse { 0 } else { SHARDS }];
+        folds.extend(is_new.then(|| Fold { id, shards: shards() }));
+        is_new
+    }
+
+    pub fn extend(&mut self, table: Key, id: FoldId, keys: &[Key]) {
+        let Some(fold) = self.find(table, id).filter(|it| !it.is_coarse()) else { return };
+        let added = keys.iter().filter(|&&key| fold.shards[shard_of(key)].insert(key)).count();
+        self.key_count += added;
+        while self.key_count > self.thresholds.of(KEYS_MAX)
+            && let Some(fold) = self.next_to_coarsen().and_then(|(table, id)| self.find(table, id))
+        {
+            let freed = fold.len();
+            fold.shards = Vec::new();
+            self.key_count -= freed;
+        }
+    }
+
+    /// A fold whose party a coarse one keeps out cannot grow. If it became coarse too, the two would deadlock.
+    fn next_to_coarsen(&self) -> Option<(Key, FoldId)> {
+        let all =
+            self.by_table.iter().flat_map(|(&table, it)| it.iter().map(move |it| (table, it)));
+        let may_grow = |&(table, it): &(Key, &Fold)| {
+            !it.is_coarse() && !self.closes(Some(table), it.id.party, it.id.mode)
+        };
+        all.filter(may_grow).map(|(table, it)| (it.len(), (table, it.id))).max().map(|it| it.1)
+    }
+
+    fn find(&mut self, table: Key, id: FoldId) -> Option<&mut Fold> {
+        self.by_table.get_mut(&table)?.iter_mut().find(|it| it.id == id)
+    }
+
+    /// Ends the folds of a request, if `key` is their table's. Returns whether there were any.
+    pub fn remove(&mut self, key: Key, party: Party, number: u64) -> bool {
+        let Some(folds) = self.by_table.get_mut(&key) else { return false };
+        let gone = Vec::from_iter(
+            folds.extract_if(.., |it| (it.id.party, it.id.number) == (party, number)),
+        );
+        if folds.is_empty() {
+            self.by_table.remove(&key);
+        }
+        self.key_count -= gone.iter().map(Fold::len).sum::<usize>();
+        !gone.is_empty()
+    }
+
+    fn of(&self, table: Option<Key>) -> impl Iterator<Item = &Fold> {
+        table.and_then(|it| self.by_table.get(&it)).into_iter().flatten()
+    }
+
+    /// The folds that keep `party` from a lock within `table`.
+    pub fn in_the_way(
+        &self,
+        table: Option<Key>,
+        party: Party,
+        lock: Lock,
+    ) -> impl Iterator<Item = FoldId> {
+        let has_key =
+            move |it: &&Fold| it.is_coarse() || it.shards[shard_of(lock.key)].contains(&lock.key);
+        self.of(table)
+            .filter(move |it| it.is_against(party, lock.mode))
+            .filter(has_key)
+            .map(|it| it.id)
+    }
+
+    /// Whether a coarse fold keeps `party` from every lock of this mode within `table`.
+    pub fn closes(&self, table: Option<Key>, party: Party, mode: LockMode) -> bool {
+        self.of(table).any(|it| it.is_coarse() && it.is_against(party, mode))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlock_link::LockMode::{KeyShare, UniqueValue, Update, WriteNoKey};
+    use interlock_link::{LockRelease, LockRequest, LockScope, WaitPolicy};
+    use interlock_writeset::{LockOwner, MemberId};
+
+    use super::*;
+    use crate::deadlock::Graph;
+    use crate::table::Table;
+
+    const SEATS: Key = Key::from_hash(1 << 40);
+    const SKIP: WaitPolicy = WaitPolicy::Skip { granted_max: u32::MAX };
+
+    /// Its folds have room for four keys.
+    fn table() -> Table {
+        let mut table = Table::default();
+        table.folds.thresholds = Thresholds { halvings: 20 };
+        table
+    }
+
+    fn party(pid: i32) -> Party {
+        Party { member: MemberId(1), owner: LockOwner { pid, serial: 1 } }
+    }
+
+    fn ask(table: &mut Table, pid: i32, policy: WaitPolicy, mode: LockMode, rows: &[u64]) {
+        let locks = rows.iter().map(|row| Lock { key: Key::from_hash(2 * row), mode }).collect();
+        let request = LockRequest::new(party(pid).owner, 1, LockScope::Transaction, policy, locks);
+        table.acquire(MemberId(1), LockRequest { table: Some(SEATS), ..request });
+    }
+
+    fn load(table: &mut Table, pid: i32, mode: LockMode, rows: &[u64]) {
+        ask(table, pid, WaitPolicy::Block, mode, rows);
+        assert_eq!(answers(table), [(pid, Some(rows.len()))]);
+    }
+
+    fn fold(table: &mut Table, pid: i32, mode: LockMode) {
+        table.fold(party(pid), Folding { table: SEATS, mode, first_request: 1, last_request: 1 });
+    }
+
+    fn end(table: &mut Table, pid: i32) {
+        let (owner, scope) = (party(pid).owner, LockScope::Transaction);
+        table
+            .release(MemberId(1), &LockRelease { owner, scope, requests: 1..=1, is_barrier: true });
+    }
+
+    /// Who was answered, and with how many locks unless it was refused.
+    fn answers(table: &mut Table) -> Vec<(i32, Option<usize>)> {
+        let decisions = table.decisions.drain(..);
+        decisions.map(|it| (it.party.owner.pid, it.outcome.ok().map(|it| it.len()))).collect()
+    }
+
+    #[test]
+    fn a_fold_keeps_out_just_those_whom_its_locks_did() {
+        let table = &mut table();
+        load(table, 1, WriteNoKey, &[1, 2, 3]);
+        ask(table, 2, WaitPolicy::Block, Update, &[1]);
+        fold(table, 1, WriteNoKey);
+        ask(table, 3, WaitPolicy::Block, Update, &[2]);
+        ask(table, 4, SKIP, Update, &[3, 4]);
+        ask(table, 5, WaitPolicy::Block, KeyShare, &[3]);
+        assert_eq!(answers(table), [(4, Some(1)), (5, Some(1))]);
+        end(table, 1);
+        assert_eq!(answers(table).len(), 2);
+        assert!(table.folds.by_table.is_empty() && table.folds.key_count == 0);
+    }
+
+    #[test]
+    fn a_coarse_fold_has_no_free_row_skipped() {
+        let table = &mut table();
+        load(table, 1, Update, &[1, 2, 3, 4, 5]);
+        load(table, 2, Update, &[6]);
+        fold(table, 1, Update);
+        ask(table, 3, SKIP, Update, &[6, 7]);
+        assert_eq!(answers(table), []);
+        end(table, 1);
+        assert_eq!(answers(table), [(3, Some(1))]);
+    }
+
+    #[test]
+    fn loads_that_are_too_large_together_take_turns() {
+        let table = &mut table();
+        load(table, 1, UniqueValue, &[1, 2, 3, 4, 5]);
+        load(table, 2, UniqueValue, &[11, 12, 13, 14, 15]);
+        [1, 2].into_iter().for_each(|pid| fold(table, pid, UniqueValue));
+        ask(table, 2, WaitPolicy::Block, UniqueValue, &[16]);
+        load(table, 1, UniqueValue, &[6]);
+        end(table, 1);
+        assert_eq!(answers(table), [(2, Some(1))]);
+    }
+
+    #[test]
+    fn one_who_waits_at_a_coarse_fold_is_the_victim_of_its_deadlock() {
+        let table = &mut table();
+        load(table, 1, UniqueValue, &[1, 2, 3, 4, 5]);
+        load(table, 2, UniqueValue, &[6]);
+        fold(table, 1, UniqueValue);
+        ask(table, 2, WaitPolicy::Block, UniqueValue, &[7]);
+        ask(table, 1, WaitPolicy::Block, UniqueValue, &[6]);
+        Graph::new(u64::MAX).break_cycles_through(table, party(1));
+        assert_eq!(answers(table), [(2, None)]);
+    }
+}
