@@ -181,9 +181,11 @@ impl Replicator {
             drop(set);
             self.propose(write_set.clone(), writes, began_at, turn, locks).await?
         };
-        drop(rows);
         if resubmission::may_follow(verdict) {
-            verdict = Box::pin(self.resubmit(&write_set, writes, spare.as_ref(), verdict)).await?;
+            verdict =
+                Box::pin(self.resubmit(&write_set, writes, spare.as_ref(), rows, verdict)).await?;
+        } else {
+            drop(rows);
         }
         self.shared.locks.release_decided(held, verdict == Verdict::Commit).await;
         if matches!(verdict, Verdict::Reserved { .. }) {

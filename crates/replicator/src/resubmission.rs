@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::history::{self, Listings};
 use crate::state::Shared;
-use crate::{CommitError, KeptLocks, Replicator, Writes, decode};
+use crate::{CommitError, KeptLocks, Replicator, Undecided, Writes, decode};
 
 /// How long a write set waits for a fence to fall. A batch's stands for two seconds.
 pub const FENCE_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -33,11 +33,14 @@ impl Replicator {
         write_set: &[u8],
         writes: Writes,
         locks: Option<&KeptLocks>,
+        rows: Option<Undecided>,
         mut verdict: Verdict,
     ) -> Result<Verdict, CommitError> {
         let (shared, mut set) = (&self.shared, decode(write_set)?);
         let takes_locks = writes == Writes::Locked;
         let _user = takes_locks.then(|| shared.locks.slow_commits.enter(&set));
+        // A table lock that has waited for the hand-off must find it among the slow commits.
+        drop(rows);
         let began_at = history::oldest_position(&set);
         let _pin = shared.archive.pin(began_at);
         let (first_refused_at, mut revalidations) = (Instant::now(), 0);
