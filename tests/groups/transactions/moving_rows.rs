@@ -318,3 +318,29 @@ fn a_check_meets_a_batch_that_is_rolled_back_or_that_runs_ahead() {
     }
     stage.group.assert_identical();
 }
+
+#[test]
+fn an_insert_whose_duplicate_goes_at_the_last_moment_locks_its_other_values() {
+    let stage = Stage::new();
+    let Stage { group, writer, buyer, .. } = &stage;
+    writer.run(GATED_CIRCLE);
+    writer.run(
+        "CREATE TABLE ticket (id int PRIMARY KEY, code int, seat int);
+         CREATE INDEX ON ticket (radius(gated(id, '<(0,0),1>')));
+         ALTER TABLE ticket ADD UNIQUE (code); ALTER TABLE ticket ADD UNIQUE (seat);
+         INSERT INTO ticket VALUES (2, 7, 2)",
+    );
+    let begin = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT";
+    buyer.run(begin);
+    stage.close_gate();
+    let insert = buyer.send("INSERT INTO ticket VALUES (1, 7, 1)");
+    wait_until("it is at the gate", || stage.backends(AT_GATE) > 0);
+    writer.run("DELETE FROM ticket");
+    group.synchronized(2).run("SELECT");
+    stage.open_gate();
+    insert.wait().unwrap();
+    writer.run(begin);
+    let rival = super::row_locks::blocked(group, writer, "INSERT INTO ticket VALUES (3, 8, 1)");
+    buyer.run("COMMIT");
+    assert_eq!(rival.wait().unwrap_err().code, "23505");
+}

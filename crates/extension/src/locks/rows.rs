@@ -183,8 +183,8 @@ struct Needs {
     drawn: usize,
     /// In the order of the indexes, in which PostgreSQL would wait for them.
     values: Values,
-    /// They end at a value that is taken. The others are needed only if that has gone after the wait.
-    ends_at_duplicate: bool,
+    /// Those that come after a value which is taken. They are needed only if that goes, and are owed if it does so unseen.
+    past_duplicate: Values,
     rivals: Rivals,
     old: Tuple,
     new: Tuple,
@@ -380,6 +380,9 @@ impl Attempt {
                     needs.claim(table, self);
                     if needs.timing == Timing::Later {
                         needs.owe(table, self);
+                    } else if !needs.past_duplicate.is_empty() {
+                        let locks = Vec::from_iter(needs.past_duplicate.drain(..));
+                        owed::add(table, &locks, needs.dated_claims(table, self));
                     }
                 }
                 NEEDS.set(Some(needs));
@@ -756,7 +759,7 @@ impl Needs {
             }
             let before = std::mem::replace(&mut version, newest());
             let has_moved = before.map(place_of) != version.map(place_of);
-            if !(has_moved || self.ends_at_duplicate || self.rivals.has_looked) {
+            if !has_moved && self.past_duplicate.is_empty() && !self.rivals.has_looked {
                 return outcome;
             }
             // The new version needs a number of its own, and should get the lowest.
@@ -791,7 +794,8 @@ impl Needs {
         self.values.clear();
         self.rivals.reset(self.timing);
         (self.row_claims, self.replaced, self.drawn) = (0, 0, 0);
-        (self.gate, self.renamed, self.ends_at_duplicate) = (None, None, false);
+        self.past_duplicate.clear();
+        (self.gate, self.renamed) = (None, None);
         (self.row_lock, self.strength, self.is_twin, self.is_own) = (None, None, false, false);
         self.looked_at = position::visible();
     }
@@ -842,7 +846,7 @@ impl Needs {
         indexes: &mut OpenIndexes,
         on_duplicate: OnDuplicate,
     ) {
-        let Self { claims, written, values, ends_at_duplicate, rivals, new, scratch, .. } = self;
+        let Self { claims, written, values, past_duplicate, rivals, new, scratch, .. } = self;
         let precision = Precision::ByOverlap;
         let mut claimant =
             Claimant { table, precision, is_at_cut: false, indexes, claims, scratch };
@@ -858,31 +862,31 @@ impl Needs {
                 && new.get(column).is_some_and(|value| is_current_value(value.value() as i64))
         };
         let last = table.indexes.iter().rposition(|index| index.constraint.is_some());
+        let mut has_duplicate = false;
         for (at, index) in table.indexes.iter().enumerate() {
+            let values = if has_duplicate { &mut *past_duplicate } else { &mut *values };
             let (is_drawn, before) =
                 (index.is_unique && index.key_columns().any(is_drawn), values.len());
             let may_end = on_duplicate == OnDuplicate::Fails
                 && Some(at) < last
                 && !is_drawn
-                && self.timing != Timing::Later;
+                && self.timing == Timing::First;
             if is_drawn && self.timing == Timing::Never {
                 continue;
             }
             // SAFETY: as the caller promises.
-            *ends_at_duplicate = unsafe {
+            has_duplicate |= unsafe {
                 lock_new_value(relation, &mut claimant, at, new, (values, rivals));
                 may_end && is_duplicate(relation, &mut claimant, at, new)
             };
             let may_owe = is_drawn
+                && !has_duplicate
                 && self.timing == Timing::First
                 && on_duplicate == OnDuplicate::Fails
                 && owed::may_follow(1);
             // SAFETY: as the caller promises.
             if may_owe && !unsafe { is_taken(relation, &mut claimant, at, new) } {
                 self.drawn += values.len() - before;
-            }
-            if *ends_at_duplicate {
-                break;
             }
         }
     }
