@@ -10,8 +10,10 @@
 
 **Cause.** Only a primary key of an exact comparison was checked from the start, and `TRUNCATE` counted as no write. The abort of any subtransaction, even one within an index's function, made a speculative insert forget its claims.
 
-**Fix.** Whoever removes such a key leaves a claim, which the next insert of that value asks about. `TRUNCATE` loses if its transaction has used the table and another has written it since.
+**Fix.** Whoever removes such a key leaves a claim, which the next insert of that value asks about. In a table without a row key, an insert loses after a `TRUNCATE` that has wiped what another wrote since the start, if its transaction had used the table.
 Speculative inserts are kept on a stack, each with its subtransaction and with all that was worked out for it.
+
+**Tried and failed.** We first had the `TRUNCATE` itself lose. A migration that copies a busy table and empties it then starved, since a closed table opens just before its guest locks it.
 
 **Other option.** Going by the key's bytes is exact for `tsvector`, but misses `'1 day'` against `'24 hours'`.
 

@@ -130,10 +130,7 @@ fn a_truncation_goes_by_every_kind_of_read() {
 #[test]
 fn a_busy_table_is_discarded_when_that_is_retried() {
     let group = Group::start(2);
-    let observer = group.operator(1);
-    // Where anybody locks rows, the table is closed too.
-    let waiters = || observer.number("SELECT count(*) FROM pg_locks WHERE NOT granted") as u64;
-    let fenced = || group.status(1).replication.map_or(0, |it| it.tally.fenced) + waiters();
+    let fenced = || group.status(1).replication.map_or(0, |it| it.tally.fenced);
     let starves = |discard: &&str| {
         let admin = group.synchronized(2);
         admin.run(TABLES);

@@ -11,12 +11,12 @@ use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::pg_sys::{self, Oid, SubTransactionId, TransactionId};
 
 use super::{Unused, held};
-use crate::capture::transaction::{self, start};
+use crate::capture::transaction::{self, snapshot, start};
 use crate::data::last_change;
 use crate::data::table::{Change, Table};
 use crate::pg::backend::Local;
 use crate::pg::error::raise;
-use crate::pg::{catalog, compat};
+use crate::pg::{catalog, compat, isolation};
 
 /// Claims that are checked by one question to the member.
 const BATCH_CLAIMS_MAX: usize = 4096;
@@ -32,6 +32,27 @@ struct Batch {
 }
 
 static UNCHECKED: Local<Option<Batch>> = Local::new(None);
+
+/// The tables that the transaction has used and then emptied, with rows that others had committed since its start.
+static WIPED: Local<Vec<(Oid, SubTransactionId)>> = Local::new(Vec::new());
+
+pub fn note_truncation(table: Oid) {
+    if isolation::first_writer_wins()
+        && snapshot::has_planned(table)
+        && last_change::of_rows(table) > start::position()
+    {
+        // SAFETY: a transaction is running.
+        let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
+        WIPED.with(|all| all.push((table, subtransaction)));
+    }
+}
+
+/// Raises `40001` if a new row may be the stale copy of one of those. A row key would tell whether it is.
+pub fn check_refill(table: &Table) {
+    if WIPED.with(|all| all.iter().any(|it| it.0 == table.oid)) && table.row_index().is_none() {
+        lose(table);
+    }
+}
 
 /// Raises `40001` if `writer` committed its version of a row after the start.
 pub fn check_writer(table: &Table, writer: TransactionId) {
@@ -155,5 +176,6 @@ fn lose_because(detail: String) -> ! {
 
 /// Forgets the claims of a statement that has failed with this subtransaction, or with the transaction if it is 0.
 pub fn roll_back_to(subtransaction: SubTransactionId) {
+    WIPED.with(|all| all.retain(|it| it.1 < subtransaction));
     UNCHECKED.with(|it| it.take_if(|it| it.subtransaction >= subtransaction));
 }

@@ -255,6 +255,9 @@ unsafe fn begin_if(
     // SAFETY: as the caller promises.
     let table = unsafe { Table::of(relation) };
     let mut needs = NEEDS.with(Option::take).unwrap_or_default();
+    if operation.row().is_none() {
+        first_writer::check_refill(&table);
+    }
     held::forget_some();
     needs.timing = timing(&table);
     needs.reset();

@@ -24,24 +24,6 @@ use crate::session;
 /// The rows of these tables have just been discarded, in whole or in part, or are no longer found where
 /// they were. Each comes with the name that its writers know it by.
 pub fn check(tables: impl IntoIterator<Item = (Oid, Name)>) {
-    check_from(read_at, tables);
-}
-
-/// The same for `TRUNCATE`, which writes every row. So it is also the second writer of any that another has
-/// committed since the transaction began, if that may have read the row's former state.
-pub fn check_truncated(tables: &[Class]) {
-    let began_at = |table| {
-        let has_read = snapshot::has_planned(table) && !table_locks::has_created(table);
-        (has_read && isolation::first_writer_wins()).then(transaction::start::position)
-    };
-    let seen = |table| read_at(table).into_iter().chain(began_at(table)).min();
-    check_from(seen, tables.iter().map(|table| (table.0.oid, table.name())));
-}
-
-fn check_from(
-    read_at: impl Fn(Oid) -> Option<Position>,
-    tables: impl IntoIterator<Item = (Oid, Name)>,
-) {
     let mut overtaken = Vec::new();
     for (table, name) in tables {
         let Some(seen) = read_at(table) else { continue };

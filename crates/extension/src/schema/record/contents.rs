@@ -150,7 +150,8 @@ pub fn truncate(utility: &Utility) {
     tables.iter().for_each(|table| rows::capture_all(table.0.oid));
     sequences::private::note_changed(&locked);
     claims::claim_locked(&[]);
-    discards::check_truncated(&tables);
+    discards::check_in_place(&tables);
+    tables.iter().for_each(|table| crate::locks::first_writer::note_truncation(table.0.oid));
 }
 
 /// Appliers check no rights. So these must be tables that PostgreSQL has let the user lock, and not
