@@ -12,6 +12,7 @@ mod config;
 mod credentials;
 mod driver;
 mod error;
+mod founding_token;
 mod generations;
 mod handle;
 mod net;

@@ -11,7 +11,7 @@ use interlock_consensus::{Change, MEMBERS_MAX, Membership, RecoveryOrder};
 use interlock_logstore::{Directory, Disk, Limits, Log, LogError};
 use interlock_writeset::{MemberId, codec};
 
-use crate::{GroupId, Index, PeerError};
+use crate::{GroupId, Index, PeerError, founding_token};
 
 /// Holds the survivors of a forced recovery, until the log itself shows it carried out.
 const SURVIVORS: &str = "survivors";
@@ -22,11 +22,8 @@ const STAMP: &str = "survivors.stamp";
 /// A snapshot keeps the stamp, but is seldom put back so soon.
 const ORDER_AGE_MAX: Duration = Duration::from_secs(3600);
 
-/// Names the boot in which a group was founded short of its size, until its first start.
+/// Names the token of a group that was founded short of its size, until its first start.
 const FOUNDED: &str = "founded";
-
-/// Random, and new at each boot.
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// Refuses a size that no group can have.
 pub fn check_size(size: usize) -> Result<(), PeerError> {
@@ -55,18 +52,19 @@ pub fn found(
         return Err(PeerError::Invalid(format!("\"{}\" already holds a log", log_dir.display())));
     }
     if membership.is_forming() {
-        fs::read(BOOT_ID).and_then(|it| write_file(&*disk, FOUNDED, &it)).map_err(LogError::Io)?;
+        write_file(&*disk, FOUNDED, &founding_token::issue()).map_err(LogError::Io)?;
     }
     Ok(log.write([membership.founding_write()])?)
 }
 
-/// Whether this is the first start of a log that was founded in this boot. It stands in for the
-/// witness, which the founder does not have yet, and says so only once.
+/// Whether this is the first start of a new log, or of any copy of it. That stands in for the
+/// witness, which the founder does not have yet.
 pub(crate) fn take_founding(disk: &dyn Disk) -> io::Result<bool> {
-    let Some(boot) = read_file(disk, FOUNDED)? else { return Ok(false) };
+    let Some(token) = read_file(disk, FOUNDED)? else { return Ok(false) };
+    let is_first = founding_token::spend(&token);
     disk.remove(FOUNDED)?;
     disk.sync()?;
-    Ok(fs::read(BOOT_ID).is_ok_and(|it| it == boot))
+    Ok(is_first)
 }
 
 /// What a forced recovery gives up.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use interlock_tests::{Group, Machine, MemberId, State, wait_until};
+use interlock_tests::{Group, Machine, MemberId, State, copy, wait_until};
 use nix::sys::signal::Signal;
 
 const IS_SHORT: &str = "the group is short of its size";
@@ -154,4 +154,30 @@ fn a_founder_that_is_first_started_in_another_boot_waits_for_an_operator() {
     fs::write(boot, "00000000-0000-4000-8000-000000000000\n").unwrap();
     founder.start();
     wait_for_an_operator(&founder);
+}
+
+/// Such is a container that goes back to its image, on a host that has not rebooted.
+#[test]
+fn a_founder_whose_log_goes_back_to_before_its_first_start_waits_for_an_operator() {
+    let mut founder = Machine::bare();
+    founder.init_any_size(&[]).succeeds();
+    let (data, snapshot) = (founder.data_dir(), founder.path("snapshot"));
+    copy(&data.join("log"), &snapshot);
+    founder.start();
+    founder.wait_for_state(State::Online);
+    founder.end(Signal::SIGTERM);
+
+    // The database stays, since a member would know a copy of that.
+    fs::remove_dir_all(data.join("log")).unwrap();
+    fs::rename(snapshot, data.join("log")).unwrap();
+    for later in ["receipt", "generations", "certifier/checkpoint"] {
+        let _ = fs::remove_file(data.join(later));
+    }
+    founder.start();
+    wait_until("it serves, or asks for an operator", || {
+        founder.admin().status().is_ok_and(|status| {
+            assert_ne!(status.state, State::Online);
+            format!("{:?}", status.reason).contains("vouch")
+        })
+    });
 }

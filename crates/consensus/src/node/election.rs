@@ -103,6 +103,9 @@ impl Node {
         self.postpone_standing();
         if self.may_stand() && self.disk.pending.is_empty() {
             self.election.grants.clear();
+            if self.membership.voters.len() == 1 && !self.is_witnessed {
+                self.draw_term();
+            }
             self.step(raft_message(Kind::MsgHup, self.id, 0));
         } else if !self.may_stand() && self.membership.voters.contains(&self.id) {
             // Voters that do not stand would otherwise say nothing, and report one another absent.
@@ -243,6 +246,8 @@ impl Node {
         {
             return;
         }
+        let trusted = present.clone().filter(|&trust| trust == Trust::Trusted).count();
+        let may_be_outgrown = 2 * trusted <= voters.len() && voters.len() <= MINORITY_MAX;
         // A commit is lost if a majority held it, and each of them has lost data.
         let sound = present.filter(|&trust| trust >= Trust::Suspect).count();
         let may_lack_commits = self.counts_on_order || 2 * sound < voters.len();
@@ -253,6 +258,7 @@ impl Node {
         if !trial {
             self.note_election();
         }
+        let term = term + if trial && may_be_outgrown { self.draw_term() } else { 0 };
         for voter in mem::take(&mut self.election.grants).into_keys() {
             self.deliver(voter, Body::Grant { term, trial, candidate: self.incarnation });
         }

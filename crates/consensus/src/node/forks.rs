@@ -11,6 +11,10 @@ pub const TERMS_SKIPPED_AFTER_LOSS: Term = 1 << 32;
 /// the absent members have used.
 const SKIPPED_TERMS_MAX: Term = 1 << 24;
 
+/// A candidate whose voters may all be old disks skips up to this many terms. That is far too few to be
+/// taken for a loss.
+const DRAWN_TERMS_MAX: Term = 1 << 20;
+
 /// Whether a member is trusted only on an operator's word. Its disk says nothing of that, so after a
 /// restart it is a suspect again, and cannot count without its duty to leave a gap.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,6 +62,16 @@ impl Node {
         let more = SKIPPED_TERMS_MAX / 2 + self.incarnation % (SKIPPED_TERMS_MAX / 2);
         self.raft.become_follower(from + TERMS_SKIPPED_AFTER_LOSS + more, raft::INVALID_ID);
         self.settle();
+    }
+
+    /// Call just before this member stands, if the group may have gone on without its voters. The next term
+    /// may then have been used there, and two histories with one term could not be told apart. Returns how
+    /// many terms it has skipped.
+    pub(super) fn draw_term(&mut self) -> Term {
+        let has_drawn = std::mem::replace(&mut self.has_drawn_term, true);
+        let skipped = if has_drawn { 0 } else { self.incarnation % DRAWN_TERMS_MAX };
+        self.raft.term += skipped;
+        skipped
     }
 
     /// Whether a leader that holds this entry has another history than the committed one here.

@@ -80,6 +80,8 @@ pub struct Node {
     knows_of_others: bool,
     /// Whether the witness knew this log, so that it is no old one even beside a copied database.
     is_witnessed: bool,
+    /// Whether this incarnation has chosen a term at random.
+    has_drawn_term: bool,
     /// An operator has said that the group is no larger than this log knows it.
     is_told_of_no_growth: bool,
     /// This member counts on an operator's word, and may lack commits.
@@ -149,6 +151,7 @@ impl Node {
             holds_state: true,
             knows_of_others: false,
             is_witnessed: false,
+            has_drawn_term: false,
             is_told_of_no_growth: false,
             counts_on_order: false,
             vouched: forks::Vouched::No,

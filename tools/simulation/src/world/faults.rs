@@ -232,6 +232,11 @@ impl World {
         self.note("heals", 0);
     }
 
+    /// Expects what was committed after `index` to be lost, as it is when too many disks go back.
+    pub fn give_up_after(&mut self, index: u64) {
+        self.oracle.forget_after(index);
+    }
+
     /// What an operator does when `present` wait for the others. It gives up what they lack.
     pub fn vouch(&mut self, present: &[u64]) {
         let longest = present.iter().map(|&id| self.node(id).last_index()).max();

@@ -141,3 +141,24 @@ fn a_vouch_for_an_old_disk_lets_no_earlier_leader_go_on() {
         assert!(goes_on_past_a_gap(&mut world, &all[..2], before));
     }
 }
+
+/// Logs are compared by their terms, so two histories that shared one would be spliced when they meet.
+#[test]
+fn disks_that_go_back_together_do_not_use_a_term_again() {
+    for (seed, size) in (0..TELLINGS).zip((1..=4).cycle()) {
+        let (mut world, all) = group(seed, size, None);
+        let (backups, shared) =
+            (Vec::from_iter(all.iter().map(|&it| world.back_up(it))), world.acknowledged());
+        let terms = [(); 2].map(|()| {
+            for (&member, backup) in all.iter().zip(&backups) {
+                world.cut_power(member);
+                world.restore(member, backup);
+            }
+            world.give_up_after(shared);
+            all.iter().for_each(|&member| world.start(member));
+            commit(&mut world, &all);
+            world.status(1).term
+        });
+        assert_ne!(terms[0], terms[1], "seed {seed}");
+    }
+}
