@@ -33,7 +33,7 @@ A function that needs `public` would pass `CREATE INDEX` on an empty table, and 
 | Refuse every string body without a `SET` clause | Exact, and refuses the usual wrappers of `lower` and `unaccent`, which are fine. |
 | Analyze the body under both paths | Exact for SQL. PL/pgSQL's expressions have no types until they run. |
 | Try it on a made-up row | Misses every other branch, and all silent changes. |
-| **Read its tokens, and look each name up** | Chosen. It may err both ways. A miss is an error with a hint, or the built-in meaning for everybody. A false alarm costs one `ALTER FUNCTION`, which the hint spells out. |
+| **Read its tokens, and look each name up** | Chosen. It may err both ways. A miss is an error with a hint, or the built-in meaning for everybody. A false alarm costs one `ALTER FUNCTION`, which the hint spells out. The built-in meaning [proved unsafe](bugs/fixed-path-changes-an-index.md), and is now an error too. |
 
 The same reading decides, at each write, whether an index from an older build may be used. So nothing that is created later may change the answer, or it would stop sales:
 

@@ -65,7 +65,7 @@ const GUARDED: &str = "
     CopySource
     EolType
     FmgrBuiltin
-    FormData_pg_(constraint|depend|inherits|language|partitioned_table|sequence|sequence_data)
+    FormData_pg_(constraint|depend|inherits|language|partitioned_table|sequence|sequence_data|ts_config|ts_dict)
     MultirangeType
     PartitionKey(Data)?
     PgStat_SubXactStatus

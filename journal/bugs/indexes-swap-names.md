@@ -15,6 +15,9 @@ Entries still travel by name, since the names now agree.
 
 **Test.** `ddl::local_state::a_change_of_type_rebuilds_…` and `a_member_whose_oids_have_wrapped_around_…`, which plants the order that a wraparound leaves.
 
-**Cost.** The format of a logged statement has a new field. Members that already differ are not mended: `interlock check` names the indexes, and that member must be wiped.
+**Cost.** The format of a logged statement has a new field. Members that already differed were not mended at first (K120).
+
+**Older data.** Only format 4 had the fault, and it reaches a later build only by a restore. That gives all members the same names, but kept the misplaced entries, which `interlock check` could then no longer show.
+So a restore of format 4 now builds such indexes again, and is refused if one has let a duplicate in: `operations::upgrades::indexes_that_were_swapped_in_a_backup_of_format_4_are_built_again`.
 
 **Independent attack.** The script passes, and reading `order.rs` showed no fault. A planted wraparound with two equal unique indexes [kept a foreign key from being made](foreign-key-relies-on-another-index.md), and [had members attach different ones](partition-attaches-another-index.md).

@@ -1,10 +1,16 @@
 //! `interlock init --from`: what a database keeps as it becomes a group's, and what is refused.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::PathBuf;
 use std::process::Command;
 
-use interlock_tests::{Group, Machine, MemberId, Output, State, interlock, run, scratch_dir};
+use interlock_member::Config;
+use interlock_tests::{
+    Group, Machine, MemberId, Output, State, eventually, interlock, run, scratch_dir,
+};
+use tempfile::TempDir;
 
 use super::operator::plain_postgres;
 
@@ -15,6 +21,13 @@ pub fn import(sql: &str) -> (Machine, Output) {
 
 /// The same, with these options for `initdb`.
 fn import_made_with(options: &[&str], sql: &str) -> (Machine, Output) {
+    let ((_scratch, plain), machine) = (source(options, sql), Machine::bare());
+    let output = machine.init(&["--from", plain.to_str().unwrap()]);
+    (machine, output)
+}
+
+/// The data directory of such a PostgreSQL.
+pub fn source(options: &[&str], sql: &str) -> (TempDir, PathBuf) {
     let scratch = scratch_dir();
     let plain = scratch.path().join("plain");
     fs::create_dir(&plain).unwrap();
@@ -31,9 +44,7 @@ fn import_made_with(options: &[&str], sql: &str) -> (Machine, Output) {
         let arguments = ["--single", "-j", "-F", "-c", "exit_on_error=on", database];
         plain_postgres(&plain, "postgres", &arguments, script);
     }
-    let machine = Machine::bare();
-    let output = machine.init(&["--from", plain.to_str().unwrap()]);
-    (machine, output)
+    (scratch, plain)
 }
 
 pub fn start(sql: &str) -> Machine {
@@ -348,4 +359,87 @@ fn a_superusers_overload_of_a_function_that_we_replace_is_kept() {
     );
     let calls = "SELECT pg_advisory_lock('a'::text), pg_notify(1), pg_terminate_backend('a'::text)";
     assert_eq!(machine.session("secret").value(calls), "7|8|9");
+}
+
+#[test]
+fn a_database_is_migrated_whatever_its_owners_have_changed() {
+    let machine = start(
+        "CREATE ROLE dba SUPERUSER LOGIN PASSWORD 'secret'; DROP EXTENSION plpgsql;
+         ALTER ROLE CURRENT_USER NOSUPERUSER NOLOGIN",
+    );
+    let session = machine.session("secret");
+    let owners = "SELECT DISTINCT proowner FROM pg_proc WHERE probin = 'interlock'";
+    assert_eq!(session.run(owners), ["10"]);
+    assert_eq!(session.run("SELECT extname FROM pg_extension"), ["interlock"]);
+    session.run("SELECT interlock.keys_to_mend(); TABLE interlock.members; TABLE pg_stat_activity");
+}
+
+#[test]
+fn an_unlogged_partitioned_table_is_not_imported() {
+    let sql = "CREATE UNLOGGED TABLE booking (seat int PRIMARY KEY) PARTITION BY HASH (seat)";
+    import(sql).1.fails_with("partitioned table public.booking is unlogged");
+}
+
+#[test]
+fn a_source_that_is_started_while_it_is_copied_is_not_imported() {
+    let ((_scratch, plain), machine) = (source(&[], ""), Machine::bare());
+    // Once it has looked at the source, `init` waits for this label of its own directory.
+    fs::create_dir(machine.data_dir()).unwrap();
+    let label = machine.data_dir().join("member.toml");
+    run(Command::new("mkfifo").arg(&label)).succeeds();
+    std::thread::scope(|scope| {
+        let init = scope.spawn(|| machine.init(&["--from", plain.to_str().unwrap()]));
+        let mut options = fs::File::options();
+        options.write(true).custom_flags(nix::libc::O_NONBLOCK);
+        let mut pipe = eventually(|| options.open(&label));
+        plain_postgres(
+            &plain,
+            "postgres",
+            &["--single", "-F", "interlock"],
+            "CREATE TABLE late ()",
+        );
+        let group = Config::load(&machine.path("interlock.toml")).unwrap().group;
+        let text = format!("format = 5\ngroup = '{group}'\nid = 1\n");
+        fs::remove_file(&label).unwrap();
+        fs::write(&label, &text).unwrap();
+        pipe.write_all(text.as_bytes()).unwrap();
+        drop(pipe);
+        init.join().unwrap().fails_with("its server was started while it was copied");
+    });
+}
+
+#[test]
+fn a_source_is_not_copied_into_itself() {
+    let ((scratch, plain), machine) = (source(&[], ""), Machine::bare());
+    let link = scratch.path().join("link");
+    std::os::unix::fs::symlink(&plain, &link).unwrap();
+    let places = [("--from", &plain), ("--data-dir", &link.join("new/data"))];
+    let [from, data] = places.map(|(option, path)| format!("{option}={}", path.display()));
+    let init = ["init", "--database=interlock", "--address", &machine.peer_address(), &from, &data];
+    machine.interlock(&init).fails_with("the new data directory is inside it");
+    assert!(!plain.join("new").exists());
+}
+
+#[test]
+fn an_index_that_would_mean_something_else_in_a_group_is_not_imported() {
+    let (_machine, output) = import(
+        "CREATE EXTENSION citext; CREATE TEXT SEARCH CONFIGURATION de (COPY = german);
+         CREATE TABLE booking AS SELECT 1 AS seat, 'SOLD'::citext AS status, 'de' AS language;
+         CREATE TABLE empty (LIKE booking);
+         CREATE FUNCTION is(anyelement) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT $1 = '1'$$;
+         CREATE UNIQUE INDEX polymorphic ON empty (seat) WHERE public.is(status);
+         CREATE INDEX harmless ON booking (seat) WHERE public.is(seat);
+         CREATE FUNCTION words(text) RETURNS tsvector IMMUTABLE LANGUAGE sql AS $$SELECT to_tsvector('de', $1)$$;
+         CREATE INDEX literal ON empty USING gin (words(language));
+         CREATE FUNCTION own_words(text) RETURNS tsvector IMMUTABLE LANGUAGE sql AS 'SELECT to_tsvector($1::regconfig, $1)';
+         CREATE INDEX named_by_rows ON booking USING gin (own_words(language));
+         CREATE FUNCTION is_sold(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+             AS $$DECLARE it public.booking.status%TYPE := $1; BEGIN RETURN it = 'sold'; END$$;
+         CREATE UNIQUE INDEX borrowed_type ON booking (seat) WHERE is_sold(status)",
+    );
+    for index in ["polymorphic", "literal", "named_by_rows", "borrowed_type"] {
+        assert!(output.stderr.contains(&format!("index public.{index}: ")), "{index}: {output:?}");
+    }
+    assert!(!output.stderr.contains("harmless"), "{output:?}");
+    output.fails_with("cannot found a group");
 }

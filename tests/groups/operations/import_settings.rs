@@ -95,3 +95,54 @@ fn an_import_leaves_a_superuser_who_can_log_in() {
         assert_eq!(eventually(|| Session::connect(&url)).value("SHOW is_superuser"), "on");
     }
 }
+
+#[test]
+fn a_copy_that_lacks_an_included_file_is_refused() {
+    let including = |how| import(&shell(&format!("echo \"{how} 'conf.d'\" >>postgresql.conf"))).1;
+    for how in ["include", "include_dir"] {
+        including(how).fails_with("could not read its settings in");
+    }
+    let said = including("include_if_exists").succeeds();
+    assert!(said.contains("conf.d\" is missing"), "{said}");
+}
+
+#[test]
+fn an_import_skips_the_files_that_postgresql_skips() {
+    let files = "mkdir -p conf.d/old.conf; echo app.hidden = 1 >conf.d/.old.conf; \
+                 echo app.shown = 1 >conf.d/new.conf; echo \"include_dir 'conf.d'\" >>postgresql.conf";
+    let said = import(&shell(files)).1.succeeds();
+    assert!(said.contains("app.shown") && !said.contains("app.hidden"), "{said}");
+}
+
+/// A session of a group that was restored from this member's backup.
+fn restored(original: &Machine) -> (Machine, Session) {
+    let mut machine = Machine::bare();
+    let backup = machine.path("backup").display().to_string();
+    original.interlock(&["backup", &backup]).succeeds();
+    machine.init(&["--from", &backup]).succeeds();
+    start(&mut machine);
+    let session = machine.session("secret");
+    (machine, session)
+}
+
+#[test]
+fn a_restore_keeps_the_mode_that_its_group_had() {
+    let (mut original, _) = import("");
+    let settings = "'interlock.optimistic' = true\n'interlock.locking' = true\n\
+                    'interlock.consistency' = 'local'";
+    original.edit("\n[postgres.settings]", &format!("\n[postgres.settings]\n{settings}"));
+    start(&mut original);
+    let mode = "SHOW interlock.optimistic; SHOW interlock.locking; SHOW interlock.consistency";
+    assert_eq!(restored(&original).1.run(mode), ["on", "on", "local"]);
+}
+
+#[test]
+fn a_backup_is_not_judged_by_the_settings_of_the_server_that_its_group_was_imported_from() {
+    let (mut original, output) = import(&format!(
+        "{};\n\nALTER SYSTEM SET default_transaction_isolation = 'read committed'",
+        shell("echo default_transaction_isolation = serializable >>postgresql.conf")
+    ));
+    output.succeeds();
+    start(&mut original);
+    assert_eq!(restored(&original).1.value("SHOW transaction_isolation"), "read committed");
+}

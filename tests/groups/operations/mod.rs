@@ -1,6 +1,7 @@
 //! The operator's commands, and what `deploy/` ships.
 
 mod alerts;
+mod backups;
 mod capacity;
 mod certificates;
 mod checkpoints;

@@ -47,6 +47,41 @@ fn a_group_of_format_7_that_was_killed_opens_in_place_with_the_commits_in_its_lo
     group.assert_whole_and_working();
 }
 
+/// `missed.sql` has what it was down for.
+#[test]
+fn a_member_that_was_down_for_the_upgrade_ends_like_the_others() {
+    let mut group = OldGroup::unpack_under("behind-5", "/tmp/interlock-stored-behind.lock");
+    // As a build of format 7 left it, whose migration failed over the view.
+    let stuck = &group.machines[0];
+    let raised = label(stuck).replace("format = 5", "format = 7");
+    fs::write(stuck.data_dir().join("member.toml"), raised).unwrap();
+    group.start();
+    group.assert_holds(&group.contents);
+
+    let sessions = group.sessions();
+    for session in &sessions {
+        assert_eq!(session.run(OUR_OBJECTS), sessions[0].run(OUR_OBJECTS));
+        let rights = "SELECT has_function_privilege('monitor', it::regproc, 'EXECUTE')
+                      FROM unnest('{interlock.flush,interlock.hold_tables}'::text[]) it";
+        assert_eq!(session.run(rights), ["t", "f"]);
+        assert_eq!(session.number("SELECT count(*) FROM pg_index WHERE NOT indisvalid"), 0);
+        session.run("INSERT INTO sale VALUES (3, 'free')");
+        session.fails("INSERT INTO sale VALUES (1, 'sold')", "23505");
+        session.fails("INSERT INTO sale VALUES (2, 'held')", "23505");
+
+        let to_mend = "SELECT split_part(unnest(interlock.keys_to_mend()), '\"', 2)";
+        assert_eq!(
+            session.run(to_mend),
+            ["public.audited_relation_key", "public.by_stems", "public.paid_once"]
+        );
+        assert_eq!(session.run("SELECT seat FROM payment WHERE is_paid(status) IS TRUE"), ["1"]);
+        assert_eq!(session.value("SELECT stems(name) FROM halt"), "'bern':1");
+        session.fails("INSERT INTO payment VALUES (1, 'PAID')", "0A000");
+    }
+    sessions[0].run("ALTER FUNCTION is_paid SET search_path = public");
+    sessions.iter().for_each(|it| _ = it.fails("INSERT INTO payment VALUES (1, 'PAID')", "23505"));
+}
+
 #[test]
 fn a_migration_that_is_interrupted_at_each_step_runs_again() {
     let mut group = OldGroup::unpack("group-5");
@@ -107,6 +142,31 @@ fn a_backup_of_format_4_is_restored() {
     assert_working(&sessions, 5000);
 }
 
+/// A member of that format could give two indexes each other's names, and then each other's entries.
+#[test]
+fn indexes_that_were_swapped_in_a_backup_of_format_4_are_built_again() {
+    let (archive, _) = unpack("backup-4");
+    let backup = archive.path().join("backup");
+    if nix::unistd::geteuid().is_root() {
+        run(Command::new("chown").args(["-R", "postgres:"]).arg(&backup)).succeeds();
+    }
+    let swap = "CREATE TABLE public.sale AS SELECT 1 AS seat, true AS is_paid;
+                CREATE UNIQUE INDEX ON public.sale (seat) WHERE is_paid;
+                CREATE UNIQUE INDEX ON public.sale (seat) WHERE NOT is_paid;
+                UPDATE pg_index a SET indpred = b.indpred FROM pg_index b
+                WHERE a.indrelid = 'public.sale'::regclass AND b.indrelid = a.indrelid
+                  AND b.indexrelid <> a.indexrelid";
+    let arguments = ["--single", "-j", "-F", "-c", "exit_on_error=on", "interlock"];
+    super::operator::plain_postgres(&backup, "postgres", &arguments, swap);
+    let mut machine = Machine::bare();
+    machine.init(&["--from", backup.to_str().unwrap()]).succeeds();
+    allow_other_locales(&machine);
+    machine.start();
+    machine.wait_for_state(State::Online);
+    let paid = "SET enable_seqscan = off; SELECT seat FROM public.sale WHERE is_paid";
+    assert_eq!(machine.interlock(&["inspect", "--", "-Atqc", paid]).succeeds(), "1\n");
+}
+
 #[test]
 fn a_directory_of_a_later_format_is_refused_and_left_untouched() {
     let mut machine = Machine::bare();
@@ -153,7 +213,11 @@ struct OldGroup {
 
 impl OldGroup {
     fn unpack(name: &str) -> Self {
-        let lock = "/tmp/interlock-stored-group.lock";
+        Self::unpack_under(name, "/tmp/interlock-stored-group.lock")
+    }
+
+    /// The file `lock` stands for the group's ports.
+    fn unpack_under(name: &str, lock: &str) -> Self {
         let ports = File::open(lock).or_else(|_| File::create(lock)).unwrap();
         ports.lock().unwrap();
         let (archive, contents) = unpack(name);

@@ -216,3 +216,67 @@ fn a_key_function_has_the_fixed_path_for_every_caller_and_gives_the_callers_back
     session.run("DROP TABLE t");
     assert_eq!(session.value("SELECT path(-1)"), "public");
 }
+
+/// The text of these functions does not show that they have `citext`, whose comparisons ignore case.
+#[test]
+fn a_key_is_never_computed_by_the_builtin_namesake_of_an_overload() {
+    let group = Group::in_mode(Mode::Default, 1);
+    let session = group.session(1);
+    session.run(
+        "CREATE EXTENSION citext; CREATE TABLE booking (seat int, status citext);
+         CREATE FUNCTION is_sold(text) RETURNS bool IMMUTABLE RETURN true;
+         CREATE FUNCTION same(anyelement, anyelement) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 = $2';
+         CREATE UNIQUE INDEX ON booking (seat) WHERE is_sold(status)",
+    );
+    let define = |body: &str, clause: &str| {
+        session.run(&format!(
+            "CREATE OR REPLACE FUNCTION is_sold(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql {clause}
+             AS $$DECLARE it public.booking.status%TYPE := $1; yes bool; BEGIN {body}; END$$"
+        ))
+    };
+    let sell = "INSERT INTO booking VALUES (1, 'SOLD'), (1, 'sold')";
+    for body in [
+        "RETURN it = 'sold'",
+        "RETURN it IN ('sold', 'held')",
+        "RETURN it = ANY ('{sold}')",
+        "RETURN it IS NOT DISTINCT FROM 'sold'",
+        "RETURN CASE it WHEN 'sold' THEN true END",
+        "RETURN (it, 1) >= ('sold', 1)",
+        "RETURN strpos(it, 'sold') = 1",
+        "RETURN (SELECT max(it) IS NOT NULL)",
+        "RETURN public.same(it, 'sold')",
+        "EXECUTE 'SELECT $1 = ''sold'' ' INTO yes USING it; RETURN yes",
+        "RETURN it = 'sold'; EXCEPTION WHEN OTHERS THEN RETURN false",
+    ] {
+        define(body, "");
+        let error = session.fails(&format!("{sell} -- {body}"), "0A000");
+        assert!(error.message.contains("up by the search path"), "{body}: {error:?}");
+        define(body, "SET search_path = public");
+        session.fails(sell, "23505");
+    }
+    for body in [
+        "RETURN it OPERATOR(public.=) 'sold'",
+        "RETURN lower(it) = 'sold'",
+        "RETURN it::text <> '' AND it <> ''::text AND it OPERATOR(pg_catalog.<>) ''",
+        "RETURN pg_catalog.strpos(it, 'x') = 0",
+    ] {
+        define(body, "");
+        session.fails(&format!("{sell} -- {body}"), "23505");
+    }
+}
+
+/// The function is changed behind the index, which leaves it as an upgrade does.
+#[test]
+fn the_keys_to_mend_include_those_that_fail_only_on_their_rows() {
+    let group = Group::in_mode(Mode::Default, 1);
+    let (session, list) = (group.session(1), "SELECT unnest(interlock.keys_to_mend())");
+    session.run(
+        "CREATE TEXT SEARCH CONFIGURATION de (COPY = german); CREATE TABLE station AS SELECT 'de' AS language;
+         CREATE FUNCTION words(text) RETURNS tsvector IMMUTABLE LANGUAGE sql SET search_path = public
+             AS 'SELECT to_tsvector($1::regconfig, $1)';
+         CREATE INDEX by_words ON station USING gin (words(language))",
+    );
+    assert!(session.run(list).is_empty());
+    session.run("ALTER FUNCTION words RESET search_path");
+    assert!(session.value(list).contains("public.by_words"));
+}

@@ -266,18 +266,18 @@ pub fn with_settings<R>(settings: &[(&str, &str)], run: impl FnOnce() -> R) -> R
 }
 
 /// Keeps what was worked out from the catalogs about each object, until they change.
-pub struct Memo<T> {
-    known: Local<FxHashMap<Oid, T>>,
+pub struct Memo<T, Key = Oid> {
+    known: Local<FxHashMap<Key, T>>,
     /// Tells whether an answer went stale while it was being worked out.
     changes: Local<u64>,
 }
 
-impl<T: Clone> Memo<T> {
+impl<T: Clone, Key: std::hash::Hash + Eq> Memo<T, Key> {
     pub const fn new() -> Self {
         Self { known: Local::new(FxHashMap::with_hasher(FxBuildHasher)), changes: Local::new(0) }
     }
 
-    pub fn get(&self, object: Oid, work_out: impl FnOnce() -> T) -> T {
+    pub fn get(&self, object: Key, work_out: impl FnOnce() -> T) -> T {
         self.known.with(|all| all.get(&object).cloned()).unwrap_or_else(|| {
             let (before, answer) = (self.changes.get(), work_out());
             if self.changes.get() == before {

@@ -18,6 +18,7 @@ pub mod inlined;
 pub mod libraries;
 pub mod local_ids;
 pub mod notify;
+mod overloads;
 mod pins;
 mod placeholders;
 mod plans;

@@ -1,19 +1,12 @@
--- What the scripts have made in our schema joins the extension, so that pg_dump leaves it out.
-DO $$
-DECLARE
-    made record;
-BEGIN
-    FOR made IN
-        SELECT (pg_identify_object(classid, objid, 0)).* FROM (
-            SELECT classid, objid FROM pg_depend
-            WHERE refclassid = 'pg_namespace'::regclass AND refobjid = 'interlock'::regnamespace
-            EXCEPT TABLE pg_temp.former_object
-            EXCEPT SELECT classid, objid FROM pg_depend WHERE deptype = 'e'
-        ) _
-    LOOP
-        EXECUTE format('ALTER EXTENSION interlock ADD %s %s', made.type, made.identity);
-    END LOOP;
-END
-$$;
+-- By this label a replay knows what its statement's origin lacked. See `replay/origin_format.rs` in the extension.
+INSERT INTO pg_seclabel SELECT objid, classid, 0, 'interlock', ':format' FROM pg_temp.made;
+
+DROP VIEW pg_temp.made, pg_temp.object;
 
 DROP TABLE pg_temp.former_object;
+
+UPDATE pg_default_acl SET defaclrole = current_user::regrole WHERE defaclrole = 0;
+
+UPDATE pg_extension SET extversion = ':format' WHERE extname = 'interlock';
+
+COMMIT;

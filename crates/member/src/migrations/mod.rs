@@ -17,11 +17,11 @@ const SCRIPTS: &[(u32, &str)] = include!(concat!(env!("OUT_DIR"), "/migrations.r
 /// Selects the format of a database. The answer is 1 for formats 4 and 5.
 pub const FORMAT_SQL: &str = "SELECT extversion FROM pg_extension WHERE extname = 'interlock'";
 
-const PROLOGUE: &str =
-    concat!(include_str!("prologue.sql"), include_str!("../../../extension/sql/00-existing.sql"));
-
-const EPILOGUE: &str =
-    concat!(include_str!("../../../extension/sql/98-existing.sql"), include_str!("epilogue.sql"));
+/// Renames any function that a user has put into our schema under a name that the scripts `$1` take.
+const FREE_NAMES: &str = "
+    UPDATE pg_proc SET proname = proname || '_renamed_by_upgrade'
+    WHERE pronamespace = 'interlock'::regnamespace AND probin IS DISTINCT FROM 'interlock'
+      AND strpos($1, format('FUNCTION interlock.%s(', proname)) > 0";
 
 /// Runs the scripts that the database lacks. Nothing may have been applied or served yet.
 pub async fn run(client: &Client) -> Result<()> {
@@ -31,14 +31,25 @@ pub async fn run(client: &Client) -> Result<()> {
     if format == FORMAT {
         return Ok(());
     }
-    let due = SCRIPTS.iter().filter(|(to, _)| *to > format).map(|(_, script)| *script);
-    let note =
-        format!("UPDATE pg_extension SET extversion = '{FORMAT}' WHERE extname = 'interlock'");
-    let script: Vec<_> = [PROLOGUE].into_iter().chain(due).chain([EPILOGUE, &note]).collect();
-    let migrated = client.batch_execute(&script.join("\n")).await;
+    let migrated = migrate(client, format).await;
     let migrated = migrated.map_err(failed(&format!("bring the database to format {FORMAT}")));
     // It would fail on every member, so it is no reason to give up this database for another's.
     migrated.map_err(|error| Error::Refused(error.to_string()))
+}
+
+/// It needs nothing that a user could have taken away, such as PL/pgSQL or a right of another role.
+async fn migrate(client: &Client, from: u32) -> std::result::Result<(), tokio_postgres::Error> {
+    let due = SCRIPTS.iter().filter(|(to, _)| *to > from).map(|(_, script)| *script);
+    let due = Vec::from_iter(due).join("\n");
+    client.batch_execute(include_str!("prologue.sql")).await?;
+    client.execute(FREE_NAMES, &[&due]).await?;
+    client.batch_execute(&due).await?;
+    for statement in client.query(include_str!("adoption.sql"), &[]).await? {
+        client.batch_execute(statement.get(0)).await?;
+    }
+    client
+        .batch_execute(&include_str!("epilogue.sql").replace(":format", &FORMAT.to_string()))
+        .await
 }
 
 /// Warns of the keys that format 5 allowed, and that no migration can mend for the user.
@@ -74,6 +85,17 @@ mod format_tests {
         let scripts = [(5, first)].into_iter().chain(SCRIPTS.iter().copied());
         let digests =
             scripts.map(|(format, script)| (format, interlock_golden::sql_digest(script)));
-        interlock_golden::values("extension-sql", digests);
+        // Formats 6 and 7 ran a `6-table-locks.sql` that also dropped two functions, which
+        // `8-retired-functions.sql` brings back.
+        let superseded = (6, 0x7ffd_dc05_21eb_e335_u64.to_be_bytes());
+        interlock_golden::values("extension-sql", digests.chain([superseded]));
+    }
+
+    #[test]
+    fn no_script_drops_an_object_or_needs_a_procedural_language() {
+        for (_, script) in SCRIPTS {
+            let mut words = script.split(|it: char| !it.is_alphanumeric());
+            assert_eq!(words.find(|it| ["DROP", "DO", "plpgsql"].contains(it)), None, "{script}");
+        }
     }
 }

@@ -1,9 +1,15 @@
+BEGIN;
+
 -- Users' event triggers must not run as the member.
 SET LOCAL session_replication_role = replica;
 
--- In a database that was imported, the owner of our objects is not the member's own role.
-SELECT set_config('role', rolname, true) FROM pg_authid WHERE oid = 10;
+-- Default privileges are not meant for our objects, and are set aside until the epilogue.
+UPDATE pg_default_acl SET defaclrole = 0 WHERE defaclrole = current_user::regrole;
 
-CREATE TABLE pg_temp.former_object AS
+CREATE VIEW pg_temp.object AS
 SELECT classid, objid FROM pg_depend
 WHERE refclassid = 'pg_namespace'::regclass AND refobjid = 'interlock'::regnamespace;
+
+CREATE TABLE pg_temp.former_object AS TABLE pg_temp.object;
+
+CREATE VIEW pg_temp.made AS TABLE pg_temp.object EXCEPT TABLE pg_temp.former_object;

@@ -5,10 +5,11 @@ use std::path::Path;
 
 use interlock_link::SYSTEM_ROLE;
 
+use super::backup::UNFINISHED;
 use super::found::{EXTENSION_SQL, Login, found_with};
 use super::source_settings::{AUTO_CONF, SourceSettings};
 use crate::data_dir::INCOMING;
-use crate::error::{Error, Result};
+use crate::error::{Context, Error, Result};
 use crate::postgres::{quote_literal, quote_name};
 use crate::{Config, files, locales, migrations, secret};
 
@@ -28,6 +29,17 @@ const REFUSALS: &str = "
 
 /// The builds that kept no digest let in some of what [`REFUSALS`] lists.
 const HAS_DIGEST: &str = "SELECT 1 FROM pg_attribute WHERE (attrelid, attname) = ('interlock.applied'::regclass, 'digest')";
+
+/// Those builds could also give indexes whose names differ only in a number each other's entries.
+/// This lists the statements that build them again, by the search path that their members had.
+const REBUILDS: &str = "
+    SELECT format('SET search_path = pg_catalog, %s, public; REINDEX INDEX %s;', schema, index) FROM (
+        SELECT oid::regclass, relnamespace::regnamespace,
+               count(*) OVER namesakes > 1 AND count(coalesce(indexprs, indpred)) OVER namesakes > 0
+        FROM pg_index JOIN pg_class ON oid = indexrelid
+        WHERE indisvalid AND relkind = 'i' AND relpersistence = 'p'
+        WINDOW namesakes AS (PARTITION BY indrelid, rtrim(left(relname, 50), '0123456789'))
+    ) _(index, schema, may_be_swapped) WHERE may_be_swapped";
 
 /// Has objects numbered from 15000, as in a new database. The extension knows its own by their being below 16384.
 const LOWER_OIDS: &str = "
@@ -63,16 +75,21 @@ pub struct Report {
 }
 
 pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
-    let refuse = |why: &str| {
-        Error::Refused(format!("cannot found a group on \"{}\": {why}", source.display()))
-    };
+    let refuse = |why: &str| refusal(source, why);
+    let state = server_state(source);
     let settings = SourceSettings::of_server(source);
     obstacle_in_files(source, &settings).map_or(Ok(()), |why| Err(refuse(why)))?;
     found_with(std::slice::from_ref(config), size, |postgres, dir| {
         let incoming = dir.path(INCOMING);
         // Made afresh, so that all of it is given to PostgreSQL's user below.
         files::remove(&incoming)?;
-        files::copy_tree(source, &incoming)?;
+        let copied = files::copy_tree(source, &incoming);
+        if server_state(source) != state {
+            return Err(refuse(
+                "its server was started while it was copied; keep it shut down, or use pg_basebackup",
+            ));
+        }
+        copied?;
         files::remove(&incoming.join("pg_replslot"))?;
         files::make_dir(&incoming.join("pg_replslot"), 0o700)?;
         dir.make_private(INCOMING)?;
@@ -95,6 +112,12 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
         let format = format.map_err(|why| refuse(&why.to_string()))?;
         let mut findings = survey(SURVEY)?;
         let settings = if format.is_none() { settings } else { SourceSettings::of_backup(source) };
+        settings.obstacle().map_or(Ok(()), |why| Err(refuse(&why)))?;
+        // Our scripts need it, and its owner may have dropped it.
+        let lacks_plpgsql = run("SELECT 1 FROM pg_language WHERE lanname = 'plpgsql'")?.is_empty();
+        if lacks_plpgsql {
+            run("CREATE EXTENSION plpgsql")?;
+        }
         findings.extend(carry_settings(&settings, run)?);
         if source.join("standby.signal").exists() {
             findings.push("it is a standby's, and holds only what that had received".into());
@@ -117,6 +140,10 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
             run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;
         } else if run(HAS_DIGEST)?.is_empty() {
             survey(&REFUSALS.replace(":is_import", "false"))?;
+            run(&run(REBUILDS)?.join("\n\n")).map_err(|why| refuse(&why.to_string()))?;
+        }
+        if lacks_plpgsql {
+            run("DROP EXTENSION plpgsql")?;
         }
         // The new group's log starts from nothing, and no old void may pass for one of its own.
         run("ALTER TABLE interlock.applied ADD COLUMN IF NOT EXISTS digest int8")?;
@@ -124,6 +151,27 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
         run("UPDATE interlock.voided SET voided_at = -voided_at WHERE voided_at > 0")?;
         Ok(Report { findings, superuser })
     })
+}
+
+fn refusal(source: &Path, why: &str) -> Error {
+    Error::Refused(format!("cannot found a group on \"{}\": {why}", source.display()))
+}
+
+/// Refuses a data directory, which need not exist yet, that would be a part of its own source.
+pub(super) fn require_outside(source: &Path, data_dir: &Path) -> Result<()> {
+    let data_dir = std::path::absolute(data_dir).on("resolve", data_dir)?;
+    let existing = data_dir.ancestors().find_map(|it| it.canonicalize().ok());
+    match existing.zip(source.canonicalize().ok()) {
+        Some((inner, outer)) if inner.starts_with(&outer) => {
+            Err(refusal(source, "the new data directory is inside it; choose another"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Differs from the moment at which a server starts on the directory, and after it has stopped again.
+fn server_state(dir: &Path) -> [Option<Vec<u8>>; 2] {
+    ["postmaster.pid", "global/pg_control"].map(|name| fs::read(dir.join(name)).ok())
 }
 
 /// A server that has run on a backup renames its label, and leaves a manifest that no longer fits.
@@ -135,8 +183,9 @@ fn is_untouched_backup(dir: &Path) -> bool {
 fn obstacle_in_files(source: &Path, settings: &SourceSettings) -> Option<&'static str> {
     let has_entries = |name| fs::read_dir(source.join(name)).is_ok_and(|it| it.count() > 0);
     let has_archive = settings.get("restore_command").is_some_and(|it| !it.is_empty());
-    let level = settings.get("default_transaction_isolation").unwrap_or_default();
-    if !source.join("PG_VERSION").is_file() {
+    if source.join(UNFINISHED).exists() {
+        Some("it is a backup that was not finished")
+    } else if !source.join("PG_VERSION").is_file() {
         Some("it is neither a backup nor a PostgreSQL data directory")
     } else if source.join("postmaster.pid").exists() {
         Some("its server is running or has crashed; shut it down, or use pg_basebackup")
@@ -151,11 +200,6 @@ fn obstacle_in_files(source: &Path, settings: &SourceSettings) -> Option<&'stati
         Some("it has tablespaces, which a state transfer cannot carry")
     } else if has_entries("pg_twophase") {
         Some("it has prepared transactions; commit them or roll them back")
-    } else if level.eq_ignore_ascii_case("serializable") {
-        Some(
-            "its settings make SERIALIZABLE the default, which a group cannot give; guard against \
-             write skew with locks or constraints, and take out default_transaction_isolation",
-        )
     } else {
         None
     }
@@ -171,10 +215,16 @@ fn carry_settings(
     if !left_behind.is_empty() {
         findings.push(format!("these settings of the server are not used: {left_behind}"));
     }
+    for file in &settings.absent {
+        findings.push(format!(
+            "\"{}\" is missing; if the server had settings there, put it back and import again",
+            file.display()
+        ));
+    }
     if !settings.has_main_file {
         findings.push(
             "the copy has no postgresql.conf, so TimeZone is UTC and DateStyle is ISO, MDY; if the \
-             server had others, put that file into the copy and import again"
+             server had others, put that file and its conf.d into the copy and import again"
                 .into(),
         );
     }

@@ -1,5 +1,6 @@
 //! What an operator does to a machine before a member runs on it, or while it is stopped.
 
+mod backup;
 mod disposable;
 mod existing;
 mod found;
@@ -13,21 +14,21 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::State;
+pub use backup::back_up;
 pub use disposable::found_disposable;
 pub use existing::{Finding, Report, found_on};
 pub use found::{Founding, Login, found};
 use interlock_link::SYSTEM_ROLE;
 pub use interlock_peer::Recovery;
-use interlock_writeset::{MemberId, Position};
+use interlock_writeset::MemberId;
 pub use invitation::Invitation;
 pub use keys::{CERTIFICATE_DAYS, Renewal, Signer};
 
 use crate::config::is_address;
 use crate::data_dir::{DataDir, LOG};
 use crate::error::{Context, Error, Result, failed};
-use crate::postgres::{PORT, Postgres, run_named};
-use crate::{Config, Owner, admin, files, secret};
+use crate::postgres::{PORT, Postgres};
+use crate::{Config, Owner, files, secret};
 
 const TEMPLATE: &str = include_str!("../config/template.toml");
 
@@ -57,6 +58,9 @@ pub fn init(
     origin: &Origin,
 ) -> Result<Report> {
     interlock_peer::check_size(size).map_err(failed("found the group"))?;
+    if let Origin::Existing(source) = origin {
+        existing::require_outside(source, &place.data_dir)?;
+    }
     settle(place, &Invitation::to_found(database, address)?, |config| {
         let was_empty = std::fs::read_dir(&config.data_dir).map_or(true, |it| it.count() == 0);
         let founded = match origin {
@@ -143,28 +147,6 @@ fn split_address(address: &str) -> Result<(&str, u16)> {
     let parts = parts.and_then(|(host, port)| Some((host, port.parse().ok()?)));
     let invalid = || Error::Refused(format!("invalid address \"{address}\": write host:port"));
     parts.map(|(host, port)| (host.trim_matches(['[', ']']), port)).ok_or_else(invalid)
-}
-
-/// Copies the database of the member that runs on this machine into the new directory `target`.
-/// The copy holds every commit that was acknowledged anywhere before this call, unless the member
-/// is stuck. It then ends before the commit that the member is stuck at, which is returned.
-pub fn back_up(config: &Config, target: &Path) -> Result<Option<Position>> {
-    let member = admin::Client::for_member(config)?;
-    let status = member.status()?;
-    let stuck = status.replication.and_then(|it| it.stuck).filter(|_| status.state == State::Stuck);
-    if stuck.is_none() {
-        member.synchronize()?;
-    }
-    let target = std::path::absolute(target).on("resolve", target)?;
-    let postgres = Postgres::find(config, Arc::new(DataDir::visit(config)?))?;
-    let mut command = postgres.forking_program_as_caller("pg_basebackup");
-    command.arg("--host").arg(postgres.socket_dir()).arg(format!("--port={PORT}"));
-    command.arg(format!("--max-rate={}k", config.replication.transfer_rate.0 >> 10));
-    command.args(["--username", SYSTEM_ROLE, "--wal-method=stream", "--checkpoint=fast"]);
-    run_named("pg_basebackup", command.arg("--pgdata").arg(&target), "")?;
-    files::make_dir(&target, 0o700)?;
-    source_settings::note_in_backup(config, &target)?;
-    Ok(stuck.map(|commit| commit.position))
 }
 
 /// Becomes a `psql` on the private socket of the member that runs on this machine, so it returns only

@@ -2,8 +2,8 @@
 //! statement means. They become settings of the database, so that every member has them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use crate::error::Result;
 use crate::postgres::{quote_literal, settings};
@@ -27,6 +27,12 @@ const CARRIED: &[&str] = &[
     "gin_fuzzy_search_limit",
     "idle_in_transaction_session_timeout",
     "idle_session_timeout",
+    "interlock.consistency",
+    "interlock.local_ids",
+    "interlock.locking",
+    "interlock.optimistic",
+    "interlock.retries",
+    "interlock.yield_to_locks",
     "intervalstyle",
     "lc_monetary",
     "lc_numeric",
@@ -63,6 +69,12 @@ const CARRY: &str = "
                      AND lower(split_part(setting, '=', 1)) = name) THEN
             RETURN;
         END IF;
+        -- No session can set this one for itself.
+        IF name = 'interlock.locking' THEN
+            EXECUTE format('ALTER DATABASE %I SET %s = %L', current_database(), name, value);
+            RETURN NEXT note;
+            RETURN;
+        END IF;
         -- From here on the value may be a search path, so no name is left to it.
         is_new := coalesce(pg_catalog.set_config(name, value, true) OPERATOR(pg_catalog.<>) before, true);
         IF is_new THEN
@@ -77,6 +89,10 @@ pub struct SourceSettings {
     values: BTreeMap<String, String>,
     /// Debian keeps it outside the data directory, so a base backup lacks it.
     pub has_main_file: bool,
+    /// The files that it names with `include_if_exists`, and that are not there.
+    pub absent: Vec<PathBuf>,
+    /// The files and directories without which PostgreSQL would not have started.
+    unread: Vec<(PathBuf, io::Error)>,
 }
 
 impl SourceSettings {
@@ -85,8 +101,8 @@ impl SourceSettings {
         let options = options(source);
         let main = source.join(options.get("config_file").map_or("postgresql.conf", |it| it));
         let mut settings = Self { has_main_file: main.is_file(), ..Self::default() };
-        settings.read(&main, 0);
-        settings.read(&source.join(AUTO_CONF), 0);
+        settings.read_if_present(&main, 0);
+        settings.read_if_present(&source.join(AUTO_CONF), 0);
         settings.values.extend(options);
         settings
     }
@@ -94,12 +110,27 @@ impl SourceSettings {
     /// Those that a member has noted in its backup. It never ran by the other files there.
     pub fn of_backup(source: &Path) -> Self {
         let mut settings = Self { has_main_file: true, ..Self::default() };
-        settings.read(&source.join(AUTO_CONF), 0);
+        settings.read_if_present(&source.join(AUTO_CONF), 0);
         settings
     }
 
     pub fn get(&self, name: &str) -> Option<&str> {
         self.values.get(name).map(String::as_str)
+    }
+
+    /// Why a group could not mean by a statement what the server did.
+    pub fn obstacle(&self) -> Option<String> {
+        if let Some((path, error)) = self.unread.first() {
+            return Some(format!(
+                "could not read its settings in \"{}\": {error}; put there what the server had",
+                path.display()
+            ));
+        }
+        self.get("default_transaction_isolation")?.eq_ignore_ascii_case("serializable").then(|| {
+            "its settings make SERIALIZABLE the default, which a group cannot give; guard against \
+             write skew with locks or constraints, and take out default_transaction_isolation"
+                .into()
+        })
     }
 
     /// The script that carries them over. It selects a note for each that has changed the database.
@@ -121,25 +152,51 @@ impl SourceSettings {
         all.filter(|(name, _)| is_carried(name, self.get("shared_preload_libraries")))
     }
 
+    /// Says whether it is present.
+    fn read_if_present(&mut self, file: &Path, depth: u32) -> bool {
+        let is_present = file.try_exists().unwrap_or(true);
+        if is_present {
+            self.read(file, depth);
+        }
+        is_present
+    }
+
     /// Takes in a file, with the files that it includes. A later value replaces an earlier one.
     fn read(&mut self, file: &Path, depth: u32) {
-        let Some(text) = fs::read(file).ok().filter(|_| depth <= INCLUDE_DEPTH_MAX) else { return };
+        let too_deep = || Err(io::Error::other("includes are nested too deeply"));
+        let text = match if depth > INCLUDE_DEPTH_MAX { too_deep() } else { fs::read(file) } {
+            Ok(text) => text,
+            Err(error) => return self.unread.push((file.to_owned(), error)),
+        };
         for (name, value) in String::from_utf8_lossy(&text).lines().filter_map(parse_line) {
             let included = file.with_file_name("").join(&value);
             match name.as_str() {
-                "include" | "include_if_exists" => self.read(&included, depth + 1),
-                "include_dir" => {
-                    let files = fs::read_dir(included).into_iter().flatten().flatten();
-                    let files = files.map(|it| it.path());
-                    let files = files.filter(|it| it.extension().is_some_and(|it| it == "conf"));
-                    for file in files.collect::<BTreeSet<_>>() {
-                        self.read(&file, depth + 1);
-                    }
+                "include" => self.read(&included, depth + 1),
+                "include_if_exists" => {
+                    let is_present = self.read_if_present(&included, depth + 1);
+                    self.absent.extend((!is_present).then_some(included));
                 }
+                "include_dir" => match settings_files(&included) {
+                    Ok(files) => files.iter().for_each(|file| self.read(file, depth + 1)),
+                    Err(error) => self.unread.push((included, error)),
+                },
                 _ => drop(self.values.insert(name, value)),
             }
         }
     }
+}
+
+/// The files that `include_dir` takes, in its order.
+fn settings_files(dir: &Path) -> io::Result<BTreeSet<PathBuf>> {
+    let mut files = BTreeSet::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.ends_with(".conf") && !name.starts_with('.') && !entry.path().is_dir() {
+            files.insert(entry.path());
+        }
+    }
+    Ok(files)
 }
 
 /// Writes those of the member's own settings into its backup that a restore must carry over.
@@ -158,10 +215,8 @@ fn is_carried(name: &str, libraries: Option<&str>) -> bool {
         let mut libraries = libraries.unwrap_or_default().split([',', '/', '"', ' ']);
         prefix == "interlock" || libraries.any(|it| it.trim_start_matches("pg_") == prefix)
     };
-    match name.split_once('.') {
-        Some((prefix, _)) => !is_of_library(prefix.trim_start_matches("pg_")),
-        None => CARRIED.contains(&name),
-    }
+    let prefix = name.split_once('.').map(|(prefix, _)| prefix.trim_start_matches("pg_"));
+    CARRIED.contains(&name) || prefix.is_some_and(|it| !is_of_library(it))
 }
 
 /// The settings on the server's last command line.
@@ -249,10 +304,10 @@ mod tests {
     #[test]
     fn an_applications_own_setting_is_carried_and_a_librarys_is_not() {
         let libraries = Some("pg_stat_statements, pg_cron");
-        for name in ["app.tenant", "timezone"] {
+        for name in ["app.tenant", "timezone", "interlock.locking"] {
             assert!(is_carried(name, libraries), "{name}");
         }
-        for name in ["pg_stat_statements.max", "cron.database_name", "interlock.locking", "port"] {
+        for name in ["pg_stat_statements.max", "cron.database_name", "interlock.applier", "port"] {
             assert!(!is_carried(name, libraries), "{name}");
         }
     }

@@ -49,6 +49,10 @@ SELECT regexp_replace(finding, '[\n\r]', ' ', 'g') FROM (
         FROM pg_index JOIN pg_class ON oid = indexrelid
         WHERE NOT indisvalid AND relkind = 'i' AND relpersistence = 'p'
       UNION ALL
+        SELECT format('!partitioned table %s is unlogged, and a group replicates no such table; '
+                      'create it again without UNLOGGED, and move its partitions there', oid::regclass)
+        FROM pg_class WHERE relkind = 'p' AND relpersistence = 'u'
+      UNION ALL
         SELECT format('!foreign table %s would keep the writes of transactions that lose a conflict; drop it',
                       ftrelid::regclass)
         FROM pg_foreign_table

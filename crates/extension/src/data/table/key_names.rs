@@ -7,11 +7,13 @@ use std::rc::Rc;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
 use super::index::calls_user_code;
-use super::lookups::{Lookups, called_in};
+use super::lookups::{Call, Lookup, Lookups, called_in};
+use super::stage::Stage;
 use crate::data::values::Type;
 use crate::pg::backend::{pointers, walk};
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::refuse;
+use crate::pg::settings::is_applier;
 use crate::pg::sys;
 use crate::pg::tree::{c_text, word};
 
@@ -19,7 +21,7 @@ use crate::pg::tree::{c_text, word};
 pub struct KeyNames {
     pub relation: Oid,
     /// The users' functions that compute them.
-    functions: Vec<Oid>,
+    functions: Vec<Call>,
     /// If they enforce a constraint, the types in them that may hold names, now or with another field.
     types: Vec<Rc<Type>>,
 }
@@ -31,6 +33,19 @@ pub struct Fault {
 }
 
 impl Fault {
+    /// That of a function which computes `key`, or which is called by one that does.
+    pub fn of_lookup(key: &str, Lookup { function, fault, path }: &Lookup) -> Self {
+        // SAFETY: any OID may be formatted.
+        let function = word(unsafe { sys::format_procedure_qualified(*function) });
+        Self {
+            message: format!("cannot use {key}, whose function {function} {fault}"),
+            hint: format!(
+                "Keys are computed with only pg_catalog on the path. Qualify the function's names, \
+                 or run ALTER FUNCTION {function} SET search_path = {path}."
+            ),
+        }
+    }
+
     pub fn refuse(self) -> ! {
         refuse(self.message, self.hint)
     }
@@ -61,7 +76,7 @@ impl KeyNames {
     }
 
     pub fn fault(&self) -> Option<Fault> {
-        self.fault_of_types().or_else(|| self.fault_of_functions())
+        self.fault_of_types().or_else(|| self.fault_of(&*self.lookups().next()?))
     }
 
     /// The fault for which its table takes no writes.
@@ -80,18 +95,25 @@ impl KeyNames {
         })
     }
 
+    /// Why these keys may not be computed now. An applier may fill an index for an older log, as its others did.
     pub fn fault_of_functions(&self) -> Option<Fault> {
-        let lookup = self.functions.iter().find_map(|&it| Lookups::of(it).other())?;
-        // SAFETY: any OID may be formatted.
-        let function = word(unsafe { sys::format_procedure_qualified(lookup.function) });
-        let (key, fault, path) = (self.describe()?, &lookup.fault, &lookup.path);
-        Some(Fault {
-            message: format!("cannot use {key}, whose function {function} {fault}"),
-            hint: format!(
-                "Keys are computed with only pg_catalog on the path. Qualify the function's names, \
-                 or run ALTER FUNCTION {function} SET search_path = {path}."
-            ),
-        })
+        let lookup = self.lookups().next()?;
+        let follows_log = is_applier() && Stage::of(self.relation).awaits_log();
+        self.fault_of(&lookup).filter(|_| !follows_log)
+    }
+
+    /// What its functions look up outside `pg_catalog`.
+    pub fn lookups(&self) -> impl Iterator<Item = Rc<Lookup>> {
+        self.functions.iter().filter_map(|it| Lookups::of(it).other())
+    }
+
+    /// Whether this function needs another path for the values that it gets here.
+    pub fn needs_path_for(&self, function: Oid) -> bool {
+        self.functions.iter().any(|it| it.function == function && Lookups::of(it).other().is_some())
+    }
+
+    pub fn fault_of(&self, lookup: &Lookup) -> Option<Fault> {
+        Some(Fault::of_lookup(&self.describe()?, lookup))
     }
 
     fn describe(&self) -> Option<String> {

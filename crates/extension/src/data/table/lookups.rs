@@ -1,7 +1,7 @@
 //! Finds the names in a function's body that mean something else, or nothing, under [`FIXED_PATH`].
 //!
 //! A body that is a string is read only when it runs, and PL/pgSQL's only branch by branch. So this goes by
-//! its tokens. A name that it misses fails when it is reached, or has its built-in meaning for everybody.
+//! its tokens. That only warns early: a name that it misses fails when it is reached (`session/overloads.rs`).
 //! Only the objects of the function's owner and the database's count, or any role could stop a table's writes.
 
 use std::ffi::{CStr, c_void};
@@ -13,9 +13,10 @@ use pgrx::{FromDatum, pg_guard};
 use super::mentions::{Kind, Mention, mentions};
 use crate::data::sandbox::is_user_code;
 use crate::data::values::{Type, is_founding};
+use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Memo};
 use crate::pg::sys;
-use crate::pg::tree::{c_text, word};
+use crate::pg::tree::{Tree, c_text, each, word};
 
 /// The search path of every function that computes a key, unless it has its own.
 pub const FIXED_PATH: &CStr = c"pg_catalog, pg_temp";
@@ -40,7 +41,39 @@ pub struct Lookup {
     pub path: String,
 }
 
-static KNOWN: Memo<Lookups> = Memo::new();
+/// A call of a user's function.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Call {
+    pub function: Oid,
+    /// What its polymorphic parameters may stand for.
+    given: Vec<Oid>,
+}
+
+impl Call {
+    /// A call that may pass values of these types.
+    pub fn new(function: Oid, types: &[Oid]) -> Self {
+        Self { function, given: if is_polymorphic(function) { types.into() } else { Vec::new() } }
+    }
+}
+
+pub fn is_polymorphic(function: Oid) -> bool {
+    // SAFETY: any OID may be looked up.
+    let is_pseudo = |it| unsafe { pg_sys::get_typtype(it) } as u8 == pg_sys::TYPTYPE_PSEUDO;
+    arguments(function).0.into_iter().any(is_pseudo)
+}
+
+static KNOWN: Memo<Lookups, Call> = Memo::new();
+
+/// The innermost function of the last call under the fixed path, if that has failed over a name.
+static FAILED: Local<Option<Oid>> = Local::new(None);
+
+pub fn note_failure(function: Oid) {
+    FAILED.set(FAILED.get().or(Some(function)));
+}
+
+pub fn take_failure() -> Option<Oid> {
+    FAILED.with(Option::take)
+}
 
 /// Some function has changed.
 pub fn forget() {
@@ -48,14 +81,14 @@ pub fn forget() {
 }
 
 impl Lookups {
-    pub fn of(function: Oid) -> Self {
-        KNOWN.get(function, || {
-            let (mut functions, mut next, mut found) = (vec![function], 0, Self::Nothing);
-            while let Some(&caller) = functions.get(next).filter(|_| found.other().is_none()) {
+    pub fn of(call: &Call) -> Self {
+        KNOWN.get(call.clone(), || {
+            let (mut calls, mut next, mut found) = (vec![call.clone()], 0, Self::Nothing);
+            while let Some(caller) = calls.get(next).filter(|_| found.other().is_none()) {
                 let (own, mut callees) = read(caller);
                 found = if matches!(own, Self::Nothing) { found } else { own };
-                callees.retain(|it| !functions.contains(it));
-                functions.extend(callees);
+                callees.retain(|new| calls.iter().all(|it| it.function != new.function));
+                calls.extend(callees);
                 next += 1;
             }
             found
@@ -68,12 +101,11 @@ impl Lookups {
 }
 
 /// What one function looks up itself, and the users' functions that run under the same path.
-fn read(function: Oid) -> (Lookups, Vec<Oid>) {
+fn read(&Call { function, ref given }: &Call) -> (Lookups, Vec<Call>) {
     let Some(row) = catalog::function(function) else { return Default::default() };
     let column = |number| catalog::text_column(SysCacheIdentifier::PROCOID, function, number);
     let other = |fault, path| Lookups::Other(Rc::new(Lookup { function, fault, path }));
-    if let Some(path) = settings_of(function).iter().find_map(|it| it.strip_prefix("search_path="))
-    {
+    if let Some(path) = own_path(function) {
         if !path.contains("$user") {
             return Default::default();
         }
@@ -91,25 +123,47 @@ fn read(function: Oid) -> (Lookups, Vec<Oid>) {
     let language = word(unsafe { pg_sys::get_language_name(row.prolang, true) });
     let body = column(sys::Anum_pg_proc_prosrc).filter(|_| ["sql", "plpgsql"].contains(&language));
     let mentions = mentions(&body.unwrap_or_default());
-    let reader = Reader::new(row, &mentions);
+    let reader = Reader::new(row, given, &mentions);
     let mut meant = Vec::new();
     for mention in &mentions {
         let objects = reader.meanings(mention);
         match (&mention.schema, mention.kind) {
             (None, _) => meant.extend(objects.iter().map(|it| (mention, it.schema))),
-            (_, Kind::Call | Kind::Type) => callees.extend(objects.iter().flat_map(Object::code)),
+            (_, Kind::Call | Kind::Type) => {
+                callees.extend(objects.iter().flat_map(|it| it.code(&reader.types)))
+            }
             _ => {}
         }
     }
     let Some((first, _)) = meant.first() else { return (Lookups::Builtins, callees) };
-    let mut schemas = Vec::new();
-    for (_, schema) in &meant {
-        // SAFETY: the schema has an object, so it has a name.
-        let name = word(unsafe { pg_sys::quote_identifier(pg_sys::get_namespace_name(*schema)) });
-        schemas.extend((!schemas.contains(&name)).then_some(name));
-    }
     let fault = format!("looks \"{}\" up by the search path", first.name);
-    (other(fault, schemas.join(", ")), Vec::new())
+    (other(fault, path_of(meant.iter().map(|it| it.1))), Vec::new())
+}
+
+/// The search path that has each of these schemas, which must exist.
+pub fn path_of(schemas: impl IntoIterator<Item = Oid>) -> String {
+    let mut names = Vec::new();
+    for schema in schemas {
+        // SAFETY: the schema has a name.
+        let name = word(unsafe { pg_sys::quote_identifier(pg_sys::get_namespace_name(schema)) });
+        names.extend((!names.contains(&name)).then_some(name));
+    }
+    names.join(", ")
+}
+
+/// The path in a function's `SET` clause.
+pub fn own_path(function: Oid) -> Option<String> {
+    settings_of(function).iter().find_map(|it| Some(it.strip_prefix("search_path=")?.into()))
+}
+
+/// The functions or operators, each with its schema, that the author of `function` may have meant
+/// instead of a built-in one of this name, for values of these types.
+pub fn overloads(function: Oid, kind: Kind, name: &str, types: &[Oid]) -> Vec<(Oid, Oid)> {
+    let Some(function) = catalog::function(function) else { return Vec::new() };
+    let mut reader = Reader { function, parameters: Vec::new(), types: types.into() };
+    reader.add_parts();
+    let objects = reader.meanings(&Mention { kind, schema: None, name: name.into() });
+    objects.into_iter().map(|it| (it.oid, it.schema)).collect()
 }
 
 /// A function's `SET` clauses, each as `name=value`.
@@ -167,6 +221,21 @@ impl Object {
             Kind::Type => types().collect(),
             // Every relation that can be read has a row type of its name.
             Kind::Table => types().filter(|it| is_row_type(it.oid)).collect(),
+            Kind::SearchConfiguration => {
+                let (catalog, index) = (sys::TSConfigRelationId, sys::TSConfigNameNspIndexId);
+                let configuration = |it: sys::FormData_pg_ts_config| {
+                    object(catalog, it.oid, it.cfgnamespace, it.cfgowner, Vec::new())
+                };
+                catalog::rows_named(catalog, index, name).into_iter().map(configuration).collect()
+            }
+            Kind::Dictionary => {
+                let (catalog, index) =
+                    (sys::TSDictionaryRelationId, sys::TSDictionaryNameNspIndexId);
+                let dictionary = |it: sys::FormData_pg_ts_dict| {
+                    object(catalog, it.oid, it.dictnamespace, it.dictowner, Vec::new())
+                };
+                catalog::rows_named(catalog, index, name).into_iter().map(dictionary).collect()
+            }
             Kind::Collation => {
                 let (catalog, index) = (sys::CollationRelationId, sys::CollationNameEncNspIndexId);
                 let collation = |it: pg_sys::FormData_pg_collation| {
@@ -181,11 +250,11 @@ impl Object {
         self.schema.to_u32() == pg_sys::PG_CATALOG_NAMESPACE
     }
 
-    /// The users' functions that run when it is used.
-    fn code(&self) -> Vec<Oid> {
+    /// The users' functions that run when it is used by a function that has values of these types.
+    fn code(&self, types: &[Oid]) -> Vec<Call> {
         match self.catalog == sys::TypeRelationId {
             true => checks_of(self.oid),
-            false => Vec::from_iter(is_user_code(self.oid).then_some(self.oid)),
+            false => Vec::from_iter(is_user_code(self.oid).then(|| Call::new(self.oid, types))),
         }
     }
 }
@@ -199,24 +268,28 @@ struct Reader {
 }
 
 impl Reader {
-    fn new(function: pg_sys::FormData_pg_proc, mentions: &[Mention]) -> Self {
-        let (types, parameters) = arguments(function.oid);
-        let mut reader = Self { function, parameters, types };
+    fn new(function: pg_sys::FormData_pg_proc, given: &[Oid], mentions: &[Mention]) -> Self {
+        let (declared, parameters) = arguments(function.oid);
+        let mut reader = Self { function, parameters, types: [&declared, given].concat() };
         let qualified = mentions.iter().filter(|it| it.schema.is_some());
         for object in qualified.flat_map(|it| reader.meanings(it)).collect::<Vec<_>>() {
             let result = catalog::function(object.oid).map(|it| it.prorettype);
             let is_type = object.catalog == sys::TypeRelationId;
             reader.types.extend(if is_type { Some(object.oid) } else { result });
         }
+        reader.add_parts();
+        reader
+    }
+
+    fn add_parts(&mut self) {
         let mut next = 0;
-        while let Some(&outer) = reader.types.get(next) {
+        while let Some(&outer) = self.types.get(next) {
             let outer = Type::of(outer);
             for part in outer.part_types().into_iter().chain([outer]) {
-                reader.types.extend((!reader.types.contains(&part.base)).then_some(part.base));
+                self.types.extend((!self.types.contains(&part.base)).then_some(part.base));
             }
             next += 1;
         }
-        reader
     }
 
     /// What the function's author may have meant by a name, apart from what is built in.
@@ -275,7 +348,7 @@ fn arguments(function: Oid) -> (Vec<Oid>, Vec<String>) {
 }
 
 /// The users' functions that the constraints of a domain call.
-fn checks_of(domain: Oid) -> Vec<Oid> {
+fn checks_of(domain: Oid) -> Vec<Call> {
     let row = catalog::row(SysCacheIdentifier::TYPEOID, domain);
     let is_domain = |it: &pg_sys::FormData_pg_type| it.typtype as u8 == pg_sys::TYPTYPE_DOMAIN;
     let Some(row) = row.filter(is_domain) else { return Vec::new() };
@@ -291,7 +364,7 @@ fn checks_of(domain: Oid) -> Vec<Oid> {
 }
 
 /// The users' functions that a stored expression or query calls, also through operators and domains.
-pub fn called_in(stored: &str) -> Vec<Oid> {
+pub fn called_in(stored: &str) -> Vec<Call> {
     let mut found = Vec::new();
     // SAFETY: the text is from the catalogs, and the list outlasts the walk.
     unsafe {
@@ -307,7 +380,7 @@ pub fn called_in(stored: &str) -> Vec<Oid> {
 unsafe extern "C-unwind" fn collect(node: *mut Node, found: *mut c_void) -> bool {
     #[pg_guard]
     unsafe extern "C-unwind" fn add(function: Oid, found: *mut c_void) -> bool {
-        // SAFETY: the context is the list of `called_in`.
+        // SAFETY: the context is the list below.
         unsafe { (*found.cast::<Vec<Oid>>()).extend(is_user_code(function).then_some(function)) };
         false
     }
@@ -320,9 +393,19 @@ unsafe extern "C-unwind" fn collect(node: *mut Node, found: *mut c_void) -> bool
             }
             Some(NodeTag::T_CoerceToDomain) => {
                 let checks = checks_of((*node.cast::<pg_sys::CoerceToDomain>()).resulttype);
-                (*found.cast::<Vec<Oid>>()).extend(checks);
+                (*found.cast::<Vec<Call>>()).extend(checks);
             }
-            Some(_) => drop(pg_sys::check_functions_in_node(node, Some(add), found)),
+            Some(_) => {
+                let mut functions = Vec::<Oid>::new();
+                pg_sys::check_functions_in_node(node, Some(add), (&raw mut functions).cast());
+                let arguments =
+                    (Tree(node).get::<pg_sys::FuncExpr>().map(|it| it.args))
+                        .or(Tree(node).get::<pg_sys::OpExpr>().map(|it| it.args));
+                let arguments = arguments.into_iter().flat_map(each);
+                let types = Vec::from_iter(arguments.map(|it| pg_sys::exprType(it.0)));
+                let calls = functions.into_iter().map(|it| Call::new(it, &types));
+                (*found.cast::<Vec<Call>>()).extend(calls);
+            }
         }
         pg_sys::expression_tree_walker(node, Some(collect), found)
     }

@@ -10,6 +10,8 @@ pub enum Kind {
     Table,
     Collation,
     Operator,
+    SearchConfiguration,
+    Dictionary,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +31,26 @@ const SPELLED_OUT: [(&str, &str); 8] = [
     ("like", "~~"),
     ("nullif", "="),
     ("similar", "~"),
+];
+
+/// The types whose literals name an object, each with the functions that take one before other arguments.
+const NAMING_TYPES: [(Kind, &str, &[&str]); 3] = [
+    (Kind::Table, "regclass", &[]),
+    (Kind::Dictionary, "regdictionary", &["ts_lexize", "unaccent"]),
+    (
+        Kind::SearchConfiguration,
+        "regconfig",
+        &[
+            "json_to_tsvector",
+            "jsonb_to_tsvector",
+            "phraseto_tsquery",
+            "plainto_tsquery",
+            "to_tsquery",
+            "to_tsvector",
+            "ts_debug",
+            "websearch_to_tsquery",
+        ],
+    ),
 ];
 
 /// What is known of a place in the text from the tokens before it.
@@ -61,6 +83,10 @@ pub fn mentions(body: &str) -> Vec<Mention> {
         };
         match (token, name) {
             (Token::Operator(_), _) => add(Kind::Operator, name),
+            (Token::Constant(literal), _) => {
+                let (before, after) = ([before(2), before(1)], [text(at + 1), text(at + 2)]);
+                found.extend(named_by(literal, before, after));
+            }
             (_, "(") => {
                 let inner = Place { is_in_cast: before(1) == "cast", ..Place::default() };
                 outer.push(std::mem::replace(&mut place, inner));
@@ -99,4 +125,18 @@ pub fn mentions(body: &str) -> Vec<Mention> {
     found.sort();
     found.dedup();
     found
+}
+
+/// The object that a literal stands for, between these tokens.
+fn named_by(literal: &str, before: [&str; 2], after: [&str; 2]) -> Option<Mention> {
+    let (kind, ..) = NAMING_TYPES.into_iter().find(|&(_, of_type, functions)| {
+        ["::", "as"].contains(&after[0]) && after[1] == of_type
+            || before[1] == of_type
+            || functions.contains(&before[0]) && (before[1], after[0]) == ("(", ",")
+    })?;
+    let fold = |part: &str| match part.strip_prefix('"') {
+        Some(quoted) => quoted.trim_end_matches('"').to_owned(),
+        None => part.to_ascii_lowercase(),
+    };
+    (!literal.contains('.')).then(|| Mention { kind, schema: None, name: fold(literal) })
 }

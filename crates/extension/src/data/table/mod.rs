@@ -9,7 +9,7 @@ pub mod insert_guard;
 mod key_names;
 mod lock_keys;
 pub mod lookups;
-mod mentions;
+pub mod mentions;
 mod partition_keys;
 mod rights;
 pub mod stage;

@@ -6,16 +6,17 @@
 //! may be one which has never run them, and must not meet what the session has prepared.
 
 use std::collections::BTreeMap;
+use std::ffi::{CStr, CString};
 
 use interlock_changes::net::Place;
 use pgrx::pg_sys::{self, CommandId, Oid, Relation};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::lookups::FIXED_PATH;
+use super::lookups::{FIXED_PATH, path_of};
 use super::{KeyNames, Table, Version, place_of};
 use crate::data::sandbox;
 use crate::pg::backend::{Local, with_search_path};
-use crate::pg::settings::is_client;
+use crate::pg::settings::{is_applier, is_client};
 use crate::schema::as_role;
 use crate::session::compiled;
 
@@ -49,7 +50,11 @@ impl Writer {
 
     /// Runs `run` as this role, while users' functions may only read.
     pub fn run<R>(self, run: impl FnOnce() -> R) -> R {
-        let run = || with_search_path(FIXED_PATH, || sandbox::read_only(run));
+        self.run_by(FIXED_PATH, run)
+    }
+
+    fn run_by<R>(self, path: &CStr, run: impl FnOnce() -> R) -> R {
+        let run = || with_search_path(path, || sandbox::read_only(run));
         restricted(self.role.into(), || match self.is_apart {
             true => compiled::apart(self.role, run),
             false => run(),
@@ -205,10 +210,24 @@ impl Table {
             // SAFETY: as the caller promises.
             return sandbox::confine(|| unsafe { self.as_writer(relation, run) });
         }
-        match self.runs_user_code() {
-            true => Writer::apart(owner.to_u32()).run(run),
-            false => restricted(owner, run),
+        if !self.runs_user_code() {
+            return restricted(owner, run);
         }
+        // SAFETY: as the caller promises.
+        let path = self.path_of_older_log(unsafe { (*(*relation).rd_rel).relnamespace });
+        Writer::apart(owner.to_u32()).run_by(path.as_deref().unwrap_or(FIXED_PATH), run)
+    }
+
+    /// An applier's path for functions that need one, which only an older log has it call. Members of
+    /// format 5 had the table's schema and `public`.
+    fn path_of_older_log(&self, schema: Oid) -> Option<CString> {
+        let names = self.key_names.iter().take_while(|_| is_applier());
+        let needed = Vec::from_iter(names.flat_map(KeyNames::lookups).map(|it| it.path.clone()));
+        needed.first()?;
+        // SAFETY: it only looks up a name.
+        let public = unsafe { pg_sys::get_namespace_oid(c"public".as_ptr(), true) };
+        let usual = path_of([schema, public].into_iter().filter(|&it| it != Oid::INVALID));
+        CString::new(format!("pg_catalog, {usual}, {}, pg_temp", needed.join(", "))).ok()
     }
 }
 

@@ -5,7 +5,7 @@ use pgrx::pg_sys::{self, Datum, Oid};
 use pgrx::{IntoDatum, PgTryBuilder};
 
 use super::{index_limits, named_keys, refusals};
-use crate::data::table::Tuple;
+use crate::data::table::{Fault, Tuple};
 use crate::data::values::Type;
 use crate::pg::backend::Scratch;
 use crate::pg::catalog::{self, null};
@@ -36,6 +36,9 @@ unsafe fn obstacle(call: pg_sys::FunctionCallInfo) -> Datum {
     let [relation, is_import] =
         [0, 1].map(|at| unsafe { pgrx::pg_getarg_datum_raw(call, at) }.value());
     let relation = Oid::from(relation as u32);
+    // An index's function may fail, or catch an error itself.
+    // SAFETY: a plain global.
+    let exits_on_error = unsafe { (&raw mut pg_sys::ExitOnAnyError).replace(false) };
     let refusal = PgTryBuilder::new(|| {
         // The rollback releases the locks, of which there may be more than there is room for.
         let _undone = Subtransaction::begin();
@@ -46,15 +49,21 @@ unsafe fn obstacle(call: pg_sys::FunctionCallInfo) -> Datum {
         // A group's own backup may have such keys, and opens as its data directory would.
         if is_import != 0 {
             named_keys::check(&[relation]);
+            if let Some(Fault { message, hint }) = named_keys::fault_in_rows(relation) {
+                refuse(format!("{message}. {hint}"), hint);
+            }
         }
         index_limits::check(&[relation]);
         String::new()
     })
-    .catch_others(|error| match &error {
-        CaughtError::ErrorReport(refusal) => refusal.message().to_owned(),
-        _ => error.rethrow(),
+    .catch_others(|error| match error {
+        CaughtError::ErrorReport(it)
+        | CaughtError::PostgresError(it)
+        | CaughtError::RustPanic { ereport: it, .. } => it.message().to_owned(),
     })
     .execute();
+    // SAFETY: as above.
+    unsafe { pg_sys::ExitOnAnyError = exits_on_error };
     refusal.into_datum().expect("a string is never null")
 }
 

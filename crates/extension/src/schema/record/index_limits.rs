@@ -2,7 +2,7 @@
 
 use pgrx::pg_sys::{self, Oid};
 
-use crate::data::table::{OpenIndexes, Table, Tuple};
+use crate::data::table::{Index, OpenIndexes, Table, Tuple};
 use crate::pg::backend::Scratch;
 use crate::pg::catalog::{self, Class, null};
 
@@ -13,6 +13,11 @@ pub fn check(relations: &[Oid]) {
 
 /// Does nothing unless `index` is one of a replicated table, and limits its values.
 pub fn check_index(index: Oid) {
+    check_entries(index, Index::is_bounded);
+}
+
+/// Computes each row's entry in such an index, if it `is_wanted`, and checks its size.
+pub fn check_entries(index: Oid, is_wanted: fn(&Index) -> bool) {
     let heap = catalog::table_of(index);
     if heap == index || !Class::of(heap).is_some_and(|it| it.is_replicated()) {
         return;
@@ -21,7 +26,7 @@ pub fn check_index(index: Oid) {
     // SAFETY: the table is open and locked while it is scanned, and each row is used before the next.
     unsafe {
         let table = Table::of(heap.as_ptr());
-        let found = table.indexes.iter().position(|it| it.oid == index && it.is_bounded());
+        let found = table.indexes.iter().position(|it| it.oid == index && is_wanted(it));
         let Some(at) = found else { return };
         let (memory, mut tuple) = (Scratch::new(), Tuple::default());
         let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot());

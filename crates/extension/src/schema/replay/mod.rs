@@ -4,6 +4,7 @@ pub mod at_commit;
 pub mod digests;
 pub mod index_storage;
 pub mod order;
+mod origin_format;
 pub mod redefined;
 pub mod resend;
 pub mod settings;
@@ -32,7 +33,7 @@ use crate::pg::catalog::{self, null};
 use crate::pg::error::refuse;
 use crate::pg::subtransaction::Subtransaction;
 use crate::pg::tree::{self, Tree, all, c_text, word};
-use crate::session::compiled;
+use crate::session::{compiled, fixed_path};
 
 /// The statement succeeded once against this very schema and data. If it fails here, something
 /// that only this member has is in the way. In a trial that aborts the job. Once the job has
@@ -114,6 +115,7 @@ fn author_of(statement: &Statement) -> pg_sys::Oid {
 
 fn run(statement: &Statement, build: Build) {
     validation::mark_valid(&statement.validated);
+    let format = origin_format::of(&statement.settings);
     let (effects, mark) = with_settings(statement, || {
         let source = c_text(&statement.text);
         let raw = tree::parse(source).expect("the originating member parsed this text");
@@ -127,7 +129,9 @@ fn run(statement: &Statement, build: Build) {
         catalog::with_settings(&[("session_authorization", &statement.session_role)], || {
             let execute = || without_effects(statement, || execute(statement, build, raw, source));
             let execute = || type_oids::from_nonce(statement.nonce, execute);
-            let effects = watch(|| as_author(statement, tree, execute));
+            let execute = || fixed_path::as_in_format(format, execute);
+            let execute = || watch(|| as_author(statement, tree, execute));
+            let effects = origin_format::without_later_objects(format, tree, execute);
             digests::verify(&statement.digests);
             (effects, mark)
         })

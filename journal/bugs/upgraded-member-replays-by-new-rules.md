@@ -1,0 +1,20 @@
+# A member that was down for an upgrade ended unlike the others
+
+**State:** mended
+
+**Scripts:** `upgraded-members-differ-in-a-roles-rights.py`, `upgraded-member-keeps-an-invalid-index-and-refuses-sales.py`, `upgraded-member-cannot-apply-the-old-log.py` (K187, K188, K189)
+
+**Found by** an independent test of backups, imports and upgrades.
+
+**How it showed.** It had other rights on our functions, or kept a unique index invalid and refused that table's inserts, or failed on a `TRUNCATE` and fetched the whole database.
+
+**Cause.** It migrated first, and then replayed the old log under the new rules. `GRANT ... ON ALL FUNCTIONS` met functions that its origin had lacked. An index's function that needs `public` was run without it, or refused.
+
+**Fix.** A statement names its format, and one that does not has the format from which the database was upgraded (`replay/origin_format.rs`). Its `GRANT ... ON ALL` leaves out what later migrations have added.
+An applier gives a function that needs a path the one that format 5 did: the table's schema and `public`.
+
+**Options.** Migrating at one position of the log would be exact, but the new build needs the new functions to apply anything. Resetting the rights on the new functions would lose those of format 7. Copying them from an older function would grant what nobody had granted.
+
+**Test.** `operations::upgrades::a_member_that_was_down_for_the_upgrade_ends_like_the_others`, on a group that de37ec2 stored.
+
+**Cost.** Some 20 bytes in each logged statement. Formats 5 to 7 cannot be told apart in a log. So a member that stayed down through two upgrades may still end with other rights on two functions, which `interlock check` shows and a repeated `GRANT` or `REVOKE` ends.
