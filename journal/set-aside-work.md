@@ -14,3 +14,16 @@ in an import; roles that lock members out; `vouch`; and members that report each
 
 Left behind: what only its own features could cause, and what is a feature or speed in itself, such as `UNLOGGED`, the database `postgres`, and table locks that wait on all members.
 What it only listed has been tried here, and what showed is among [the known defects](../docs/known-defects.md).
+
+## The features after `b3742c03`
+
+A second body of work is kept by the merge `0ccf38f7`, whose tree is that of `b3742c03`. Its second parent, `13201e79`, holds all of that work in one commit, since its own commits were lost. `git revert -m 2 0ccf38f7` brings it back.
+
+**It holds** the shared lane, the change feed, moving in from a running PostgreSQL, `eject`, point-in-time recovery, rolling upgrades, pg_cron, rules for addresses, PostgreSQL 16 to 18, a container, a new manual, and many moved files.
+Its format 8 was never released, and is not the format 8 of this tree. It needs the next free number.
+
+**It lacks** a steady suite: eight of its last ten whole runs failed one test each by chance, and the whole suite never passed on PostgreSQL 18. The hour on separate machines held 4,000 sales a second of 30,000, bound by the disks.
+Its own bugs are false `40P01`s after leaving a lane, bursts of 960 logins that time out, a rival that fails the commit of `cron.unschedule()`, a rolling upgrade that cuts open transactions, and a quick start after a power cut that can miss over 16 GB of lost WAL.
+It also builds on shortcuts that have since been deleted, such as whole transactions without locks.
+
+Its mends of bugs and of unsteady tests were carried over by hand, each with its file in `bugs/` or its lines in [unsteady-tests.md](unsteady-tests.md).

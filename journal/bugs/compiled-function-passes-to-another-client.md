@@ -32,3 +32,5 @@ we found by reading that it leaked in the same way, and a test confirmed that.
 **Test.** The first five of `clients::caches`. Each failed on `b3742c03`.
 
 **Cost.** One more function call in the first write to a backend that has changed hands. A PL/pgSQL function or trigger is compiled and planned again in most transactions of a busy member.
+
+**Two more of the kind** were found at `b3742c03` by an independent test of clients, and passed with this fix as it stood: `function-uses-another-clients-time-zone.py` and `new-connection-stores-the-wrong-enum-label.py`.

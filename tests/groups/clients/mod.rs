@@ -14,6 +14,7 @@ mod pgbench;
 mod pids;
 mod pipelines;
 mod pools;
+mod portals;
 mod protocol;
 mod protocol_fuzz;
 mod query_strings;

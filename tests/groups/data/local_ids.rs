@@ -361,3 +361,11 @@ fn a_procedure_is_refused_the_address_of_a_row_that_it_wrote_before_its_commit()
     session.run(&across_a_commit("SELECT ctid FROM fare WHERE id = 2"));
     assert_eq!(session.run("SELECT id FROM fare WHERE price = 7"), ["2"]);
 }
+
+#[test]
+fn a_wal_position_is_refused_although_a_parallel_worker_could_read_it() {
+    let (_group, session) = start(1);
+    session.run("SET force_parallel_mode = on; SET max_parallel_workers_per_gather = 2");
+    session.run("BEGIN; SELECT pg_current_wal_lsn() FROM fare");
+    refused(&session, "INSERT INTO fare VALUES (10, 0); COMMIT");
+}

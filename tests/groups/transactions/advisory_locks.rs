@@ -263,3 +263,23 @@ fn a_lock_that_is_held_on_one_connection_protects_what_is_written_through_anothe
         bob.try_run(&sale).is_ok()
     });
 }
+
+#[test]
+fn a_lock_that_a_parallel_plan_takes_moves_the_start_of_its_transaction() {
+    let group = Group::start(1);
+    group.run(
+        "CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0);
+         CREATE TABLE timetable AS SELECT generate_series(1, 1000) AS train",
+    );
+    let ann = group.session(1);
+    ann.run(
+        "SET max_parallel_workers_per_gather = 2; SET min_parallel_table_scan_size = 0;
+         SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0",
+    );
+    let lock = "SELECT pg_advisory_xact_lock(train) FROM timetable WHERE train = 1";
+    assert!(ann.run(&format!("EXPLAIN {lock}")).concat().contains("Gather"));
+    ann.run("BEGIN; SELECT");
+    group.run("UPDATE train SET sold = sold + 1");
+    ann.run(lock);
+    assert_eq!(ann.number("UPDATE train SET sold = sold + 1 RETURNING sold; COMMIT"), 2);
+}

@@ -339,6 +339,7 @@ pub fn before_function(function: pg_sys::Oid) {
     effects::before_call(function);
     placeholders::before_use();
     plans::before_function(function);
+    local_ids::transaction_ids::before_function(function);
     match function.to_u32() {
         pg_sys::F_SET_CONFIG => SETTINGS_TOUCHED.set(true),
         pg_sys::F_SETSEED => pins::seeded(),

@@ -181,7 +181,16 @@ impl Channels {
     }
 }
 
+/// The running transaction's cursors now depend on its verdict, and not on its rollback.
+pub fn await_verdict() {
+    PINS.with(|pins| pins.cursors.append(&mut pins.new_cursors));
+}
+
 pub fn after_transaction(committed: bool) {
+    // An error can come after PostgreSQL has detached them.
+    if !committed {
+        HeldCursors::save().close();
+    }
     PINS.with(|pins| {
         pins.cursors.append(&mut pins.new_cursors);
         if committed && !pins.listening.is_empty() {

@@ -33,6 +33,7 @@ impl Kept {
 
     /// Must come right before the rollback, with no error in between.
     pub fn before_rollback(&self) {
+        super::pins::await_verdict();
         self.temporary.iter().for_each(temporary::Changes::preserve_files);
     }
 

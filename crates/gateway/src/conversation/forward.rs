@@ -81,7 +81,6 @@ impl Conversation {
             Request::Execute { portal, .. } => {
                 let running = self.running();
                 running.closing |= running.ending_portal.take_if(|it| **it == *portal).is_some();
-                running.is_write_bound = false;
                 self.running().executed = true;
                 self.send(request, Reply::Execute);
                 if self.running().copy_bound {
@@ -229,10 +228,11 @@ impl Conversation {
             self.note_statement(message.head.kind, now);
             let running = self.running();
             running.ending_portal.take_if(|it| **it == *portal);
+            running.earlier_ending_portal.take_if(|it| **it == *portal);
             if message.head.kind.ends_block() {
-                running.has_other_ending |= running.ending_portal.replace(portal.into()).is_some();
+                running.earlier_ending_portal = running.ending_portal.replace(portal.into());
+                running.has_other_ending |= running.earlier_ending_portal.is_some();
             }
-            running.is_write_bound = matches!(message.head.kind, Kind::Modify | Kind::Copy);
             self.running().copy_bound |= message.head.kind == Kind::Copy;
             let statement = self.statements.get(statement).cloned();
             self.running().may_deallocate |= statement.as_ref().is_some_and(|it| it.deallocates);

@@ -7,6 +7,7 @@ use interlock_wire::frontend::{Request, Target};
 use interlock_wire::{Diagnostic, Violation};
 
 use super::buffers::{Place, Tape};
+use super::replies::Reply;
 use super::step_limit::StepLimit;
 use super::{Conditions, Conversation, Drain, Need, OUTPUT_BYTES_MAX, Phase, Skip};
 use super::{Transaction, Unit};
@@ -342,10 +343,14 @@ impl Conversation {
     fn check_freshness(&mut self, message: Message, conditions: &Conditions) -> Option<Step> {
         use Request::*;
         let kind = message.head.alone();
-        let is_write_bound =
-            matches!(&self.transaction, Transaction::Running(it) if it.is_write_bound);
+        // Writes and utility statements take theirs when they are executed, and functions at any time.
+        let may_read = |portal| {
+            let Transaction::Running(it) = &self.transaction else { return false };
+            let endings = [&it.ending_portal, &it.earlier_ending_portal];
+            !endings.map(Option::as_deref).contains(&Some(portal))
+        };
         let takes_none = matches!(message.request, Close(_) | Flush | Sync)
-            || matches!(message.request, Execute { .. }) && !is_write_bound
+            || matches!(message.request, Execute { portal, .. } if !may_read(portal))
             || matches!(message.request, Describe(Target::Portal(_)))
             || kind.ends_block();
         let has_one = matches!(&self.transaction, Transaction::Running(it)
@@ -402,6 +407,19 @@ impl Conversation {
         let message = message.expect("a need comes from a whole message");
         let (kind, housekeeping) = (message.head.alone(), self.housekeeping_in(message.request));
         self.turn_away(kind, housekeeping.is_some(), cause, error(kind));
+    }
+
+    /// Cancels the message that waits for a barrier within its backend, so that savepoints survive.
+    pub(super) fn cancel_in_backend(&mut self) {
+        let message = self.message(&self.input).ok().flatten();
+        let Message { request, at, length, .. } =
+            message.expect("a need comes from a whole message");
+        let ends_in_ready = matches!(request, Request::Query { .. } | Request::FunctionCall { .. });
+        self.send_refusal(errors::canceled());
+        if ends_in_ready {
+            self.send(Request::Sync, Reply::Sync);
+        }
+        (self.cursor, self.need) = (Place::start_of(at + length as u64), Need::Nothing);
     }
 
     /// The message that waits for a backend has lost its place in the queue. It gets 53000 only if

@@ -744,3 +744,19 @@ fn an_unnamed_statement_whose_reading_matters_does_not_ride() {
         assert_eq!(it.conversation.board().is_some(), rides, "{text}");
     }
 }
+
+#[test]
+fn a_cancel_at_a_barrier_leaves_the_savepoints_of_a_block() {
+    let mut it = Script::new(Some(Consistency::Synchronized));
+    it.query("BEGIN; UPDATE; SAVEPOINT s");
+    it.pass_barrier();
+    it.backend_gets();
+    it.backend_says("CBEGIN CUPDATE CSAVEPOINT ZT");
+    it.client_gets();
+    assert_eq!(it.query("SELECT"), Need::Barrier);
+    it.conversation.cancel();
+    it.client_sends(&[]);
+    assert_eq!(it.backend_gets(), "E S");
+    it.backend_says("E34000 ZE");
+    assert_eq!((it.client_gets().as_str(), it.backend_gets().as_str()), ("E57014 ZE", ""));
+}

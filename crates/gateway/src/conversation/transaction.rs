@@ -91,6 +91,8 @@ pub struct Running {
     pub ending_portal: Option<Box<[u8]>>,
     /// Another portal may hold one too, so any Execute may end the transaction.
     pub has_other_ending: bool,
+    /// The last such portal.
+    pub earlier_ending_portal: Option<Box<[u8]>>,
     /// Of the Query that was sent last.
     pub query: Option<QueryProgress>,
     /// That Query only resets the session, and may have passed no barrier.
@@ -100,8 +102,6 @@ pub struct Running {
     pub rolled_back: Option<Box<RolledBack>>,
     /// It is left alone until then, being about to end by itself.
     pub spared_until: Duration,
-    /// A write or a COPY has been bound, and takes its snapshot when it is executed.
-    pub is_write_bound: bool,
     /// A COPY has been bound, so an Execute may turn out to read from the client.
     pub copy_bound: bool,
     /// A `DEALLOCATE` or a `DISCARD` has been bound, so any Execute may remove statements.

@@ -23,9 +23,19 @@ pub fn before_function(function: Oid) {
             it.prolang == C_LANGUAGE && it.provolatile as u8 == pg_sys::PROVOLATILE_IMMUTABLE
         })
     };
-    if IS_COUNTING.get() && function.to_u32() >= pg_sys::FirstNormalObjectId && !only_computes() {
+    // Those that we have replaced, such as the advisory locks, are no longer `internal`.
+    let is_built_in = || {
+        function.to_u32() < pg_sys::FirstNormalObjectId
+            && catalog::function(function).is_some_and(|it| it.prolang != C_LANGUAGE)
+    };
+    if IS_COUNTING.get() && !is_built_in() && !only_computes() {
         READIED.with(|count| *count += 1);
     }
+}
+
+/// The executor has readied a built-in function of whose calls the leader must know.
+pub fn keep_in_leader() {
+    READIED.with(|count| *count += 1);
 }
 
 /// Returns the count so far, if the plan has workers.

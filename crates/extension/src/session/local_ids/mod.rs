@@ -10,7 +10,7 @@ mod lock_views;
 pub mod pids;
 pub mod snapshots;
 pub mod system_columns;
-mod transaction_ids;
+pub mod transaction_ids;
 
 use pgrx::pg_sys::{Datum, FunctionCallInfo};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting};

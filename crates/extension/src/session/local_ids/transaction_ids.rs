@@ -7,7 +7,7 @@ use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 
 use super::Builtin;
 use crate::capture::convoy;
-use crate::capture::transaction::local_values;
+use crate::capture::transaction::{local_values, workers};
 use crate::pg::tree::Tree;
 use crate::session::is_planning;
 
@@ -42,6 +42,13 @@ pub(super) const WRAPPERS: &[(u32, Builtin)] = wrappers! {
     F_PG_CURRENT_WAL_INSERT_LSN pg_current_wal_insert_lsn "pg_current_wal_insert_lsn"
     F_PG_CURRENT_WAL_FLUSH_LSN pg_current_wal_flush_lsn "pg_current_wal_flush_lsn"
 };
+
+/// A parallel worker would not tell its leader of a call.
+pub fn before_function(function: pg_sys::Oid) {
+    if WRAPPERS.iter().any(|it| it.0 == function.to_u32()) {
+        workers::keep_in_leader();
+    }
+}
 
 /// Whether this function returns the running transaction's id.
 pub(super) fn is_own_id(function: pg_sys::Oid) -> bool {
