@@ -238,6 +238,7 @@ unsafe extern "C-unwind" fn process_utility(
         completion,
     };
     convoy::mark_unfit();
+    rerun::before_utility();
     schema::record::interrupted::before_utility(utility.tag());
     let run = || {
         transaction::read_committed::before_statement();
@@ -449,7 +450,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             sandbox::before_plan(&*(*query).plannedstmt);
             session::copies::before_start(&*query);
             session::before_settings_are_used();
-            session::before_query(!(*(*query).plannedstmt).relationOids.is_null());
+            session::before_query((*query).plannedstmt.as_ref());
             transaction::read_committed::before_statement();
             schema::replay::widened_types::before_plan(&*(*query).plannedstmt);
             rerun::before_start(query);
@@ -507,6 +508,7 @@ unsafe extern "C-unwind" fn executor_run(
         if (*query).already_executed && is_client() {
             rethrow::hook(|| locks::before_statement(false));
         }
+        session::barriers::note_work();
         let is_exhaustive = count == 0 && direction == pg_sys::ScanDirection::ForwardScanDirection;
         let execute = move |query| {
             running::around(query, is_exhaustive, || next(query, direction, count, once))
@@ -547,6 +549,9 @@ unsafe extern "C-unwind" fn executor_finish(query: *mut pg_sys::QueryDesc) {
 fn after_statement_work() {
     if running::query().is_null() && !transaction::statement::is_in_utility() {
         transaction::caught_conflicts::before_success();
+        if !transaction::statement::is_at_commit() {
+            locks::doubt();
+        }
     }
 }
 

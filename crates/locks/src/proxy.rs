@@ -321,8 +321,11 @@ impl<W> Proxy<W> {
         }
     }
 
-    /// Answers once the manager has done all that came before.
+    /// Answers once the manager has done all that came before. A member that is not registered holds nothing.
     pub fn confirm(&mut self, waiter: W) {
+        if self.registration.is_none() {
+            return self.answers.push((waiter, LockAnswer::Released));
+        }
         self.channel.send(ToManager::Confirm);
         self.confirmations.push_back((waiter, None));
     }

@@ -187,7 +187,7 @@ impl Replicator {
         } else {
             drop(rows);
         }
-        self.shared.locks.release_decided(held, verdict == Verdict::Commit).await;
+        locks::release_decided(&self.shared, held, verdict == Verdict::Commit).await;
         if matches!(verdict, Verdict::Reserved { .. }) {
             self.hold_back(verdict).await;
         }
@@ -267,7 +267,7 @@ impl Replicator {
         let verdict = jobs::run(&self.shared, set, &user, writes, trial_timeout, cancel).await;
         drop(user);
         if verdict != Err(CommitError::Unknown) {
-            self.shared.locks.release_decided(held, verdict == Ok(Verdict::Commit)).await;
+            locks::release_decided(&self.shared, held, verdict == Ok(Verdict::Commit)).await;
         }
         let verdict = verdict?;
         self.hold_back(verdict).await;

@@ -38,9 +38,6 @@ const LOCK_CHANNEL: u8 = 3;
 /// Notes to this member's own manager that may wait for it. Further ones are sent again later.
 const OWN_NOTES_MAX: usize = 1024;
 
-/// How long a commit's answer waits for the manager to confirm that its locks are free.
-const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
-
 /// A member does not register while its PostgreSQL has owed the deputy's task an answer for this long.
 /// Each request for a table would only have to wait for its next eviction.
 const DEPUTY_PATIENCE: Duration = Duration::from_secs(1);
@@ -148,13 +145,6 @@ impl Locks {
         async { answer.await.unwrap_or(LockAnswer::Refused(LockRefusal::Lost)) }
     }
 
-    fn release_and_confirm(&self, release: LockRelease) -> impl Future<Output = LockAnswer> {
-        self.ask(|proxy, waiter| {
-            proxy.release(release);
-            proxy.confirm(waiter);
-        })
-    }
-
     /// Whether another member has wanted this one's locks since the last call.
     pub fn take_wanted(&self) -> bool {
         self.proxy.lock().take_wanted()
@@ -192,16 +182,6 @@ impl Locks {
     /// Whether a write set's owner has locked any row or table.
     pub fn has_rows(&self, held: HeldLocks) -> bool {
         self.with(|proxy| proxy.has_rows(&held))
-    }
-
-    /// Releases the locks of a write set that has its verdict.
-    ///
-    /// The verdict may be known here before the manager has it, as when the leader's disk is slow.
-    /// So this waits for the manager's word, since the client may next tell another that they are free.
-    pub async fn release_decided(&self, held: Option<HeldLocks>, has_committed: bool) {
-        let Some(held) = held else { return };
-        let confirmed = self.release_and_confirm(LockRelease::of_write_set(&held, has_committed));
-        let _ = tokio::time::timeout(CONFIRMATION_PATIENCE, confirmed).await;
     }
 
     /// Tells the search for deadlocks, for as long as the result lives, that whoever holds `key`
@@ -294,9 +274,16 @@ impl Drop for WorkerEdge {
 
 /// Answers a backend. The proxy hears of the ask when this is first polled.
 pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
-    if let LockAsk::Registration { owner, is_exact } = ask {
-        return LockAnswer::Registration(registration(shared, owner, is_exact).await);
-    }
+    let ask = match ask {
+        LockAsk::Registration { owner, is_exact } => {
+            return LockAnswer::Registration(registration(shared, owner, is_exact).await);
+        }
+        LockAsk::Release(release) => {
+            release_and_confirm(shared, release).await;
+            return LockAnswer::Released;
+        }
+        ask => ask,
+    };
     let (locks, standing) = (&shared.locks, shared.standing());
     let timeout = match ask {
         LockAsk::Acquire { timeout, .. } | LockAsk::AwaitVerdict { timeout, .. } => timeout,
@@ -304,15 +291,11 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
     };
     let answer = async {
         match ask {
-            LockAsk::Registration { .. } => unreachable!("it was answered above"),
-            // With no manager in reach, asks would pile up in the proxy.
-            LockAsk::Release(release) if standing != Standing::Online => {
-                locks.with(|proxy| proxy.release(release));
-                LockAnswer::Released
+            LockAsk::Registration { .. } | LockAsk::Release(_) => {
+                unreachable!("it was answered above")
             }
             _ if standing != Standing::Online => refusal(standing),
             LockAsk::Acquire { request, .. } => acquire(shared, request).await,
-            LockAsk::Release(release) => locks.release_and_confirm(release).await,
             LockAsk::Draw(draw) => shared.sequences.draw(draw).await,
             LockAsk::List => locks.ask(Proxy::list).await,
             LockAsk::AwaitVerdict { xid, .. } => {
@@ -332,10 +315,33 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
     }
 }
 
+/// Releases the locks of a write set that has its verdict, which the manager may not have yet.
+pub async fn release_decided(shared: &Shared, held: Option<HeldLocks>, has_committed: bool) {
+    if let Some(held) = held {
+        release_and_confirm(shared, LockRelease::of_write_set(&held, has_committed)).await;
+    }
+}
+
+/// Waits for the manager's word, since the client may next tell another that these locks are free.
+/// None can come to a member that is cut off, whose locks end with its eviction.
+async fn release_and_confirm(shared: &Shared, release: LockRelease) {
+    shared.locks.with(|proxy| proxy.release(release));
+    tokio::select! {
+        biased;
+        () = out_of_touch(shared) => {}
+        // Asked only now, or with no manager in reach these would pile up in the proxy.
+        _ = async { shared.locks.ask(Proxy::confirm).await } => {}
+    }
+}
+
+async fn out_of_touch(shared: &Shared) {
+    let mut standings = shared.standings.subscribe();
+    let _ = standings.wait_for(|it| !matches!(it, Standing::Online | Standing::Lagging)).await;
+}
+
 /// The registration under which an owner's locks stand, if they all do.
 async fn registration(shared: &Shared, owner: LockOwner, is_exact: bool) -> Option<Registration> {
-    let (mut standings, mut followed) =
-        (shared.standings.subscribe(), shared.locks.followed.subscribe());
+    let mut followed = shared.locks.followed.subscribe();
     let caught_up = async {
         if is_exact {
             let index = shared.peer.read_index().await;
@@ -345,7 +351,7 @@ async fn registration(shared: &Shared, owner: LockOwner, is_exact: bool) -> Opti
     tokio::select! {
         biased;
         // A member that is cut off must assume that the others have taken its locks.
-        _ = standings.wait_for(|it| !matches!(it, Standing::Online | Standing::Lagging)) => None,
+        () = out_of_touch(shared) => None,
         () = caught_up => {
             let proxy = shared.locks.proxy.lock();
             proxy.registration().filter(|_| !proxy.has_given_up(owner))

@@ -493,8 +493,9 @@ fn a_procedure_that_waits_for_the_group_between_its_transactions_can_be_canceled
     group.lose_table_locks();
     group.run(
         "CREATE TABLE booking (seat int); CREATE TABLE gate ();
+         CREATE FUNCTION pass() RETURNS void STABLE LANGUAGE plpgsql AS 'BEGIN PERFORM FROM gate; END';
          CREATE PROCEDURE report() LANGUAGE plpgsql AS $$ BEGIN
-             PERFORM FROM gate; COMMIT; PERFORM count(*) FROM booking; END $$",
+             PERFORM pass(); COMMIT; PERFORM count(*) FROM booking; END $$",
     );
     let (keeper, watcher) = (group.local(1), group.local(1));
     let mut caller = Raw::connect(&group.url(1));

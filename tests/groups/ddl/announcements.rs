@@ -367,7 +367,7 @@ fn a_rule_is_not_read_again_under_settings_that_its_statement_has_changed() {
 }
 
 #[test]
-fn a_cursor_that_is_run_again_is_not_taken_for_the_first_statement_of_its_string() {
+fn a_locking_cursor_is_not_taken_for_the_first_statement_of_its_string() {
     let group = Group::start(1);
     group.run(TARIFF);
     let mut reader = Raw::connect(&group.url(1));
@@ -378,7 +378,8 @@ fn a_cursor_that_is_run_again_is_not_taken_for_the_first_statement_of_its_string
     );
     group.run(&raise_to(2));
     let replies = reader.exchange(&[Request::Execute { portal: b"c", rows_max: 0 }, Sync]);
-    assert!(replies.contains("D:2|2") || replies.contains("E:40001"), "{replies}");
+    // As on PostgreSQL, it keeps its plan and locks the row's newest version.
+    assert_eq!(replies, "D:1|2, C:SELECT 1, Z:T");
 }
 
 /// A rule's plan does not say where in the string its statement is.

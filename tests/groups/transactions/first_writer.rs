@@ -176,7 +176,17 @@ fn a_locking_query_that_begins_its_transaction_later_shows_the_rows_of_that_mome
     let sold = "BEGIN; SELECT id FROM seat WHERE n = 1 ORDER BY id FOR UPDATE";
     let pending = blocked(&group, &bob, sold);
     ann.run("COMMIT");
-    assert_eq!(pending.wait().unwrap(), ["1", "2"]);
+    // That is PostgreSQL's answer, so the transaction has kept its start.
+    assert_eq!(pending.wait().unwrap(), ["1"]);
+    bob.fails("UPDATE seat SET n = 1 WHERE id = 2", "40001");
+
+    bob.run("ROLLBACK");
+    ann.run("BEGIN; UPDATE seat SET n = 2");
+    let total = "BEGIN; SELECT (SELECT sum(n) FROM seat) FROM seat WHERE id = 1 FOR UPDATE";
+    let pending = blocked(&group, &bob, total);
+    ann.run("COMMIT");
+    assert_eq!(pending.wait().unwrap(), ["4"]);
+    bob.run("UPDATE seat SET n = 3; COMMIT");
 }
 
 #[test]

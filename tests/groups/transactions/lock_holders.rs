@@ -279,3 +279,21 @@ fn a_sequence_is_not_set_under_a_lock_that_was_lost() {
     setting.wait().unwrap_err();
     assert_eq!(bob.number("SELECT nextval('number')"), 1001);
 }
+
+/// Its first statement ends when an operator lets go of a lock that only their member knows of.
+#[test]
+fn a_holder_learns_within_a_query_string_that_its_lock_is_gone() {
+    let group = start();
+    let id = group.follower();
+    let (gate, lock) = (group.backdoor(id), "SELECT FROM series FOR SHARE");
+    gate.run("BEGIN; LOCK pg_seclabel");
+    let holders = [group.synchronized(id), group.repeatable_read(id)];
+    let strings = holders.each_ref().map(|holder| {
+        holder.run(&format!("BEGIN; {lock}"));
+        holder.send("DO 'BEGIN PERFORM pg_relation_size(''pg_seclabel''); END'; SELECT 1")
+    });
+    wait_until("both wait", || gate.run("SELECT FROM pg_locks WHERE NOT granted").len() == 2);
+    let _bob = evict(&group, id, ROW);
+    gate.run("ROLLBACK");
+    strings.into_iter().for_each(|it| assert_eq!(it.wait().unwrap_err().code, "40001"));
+}

@@ -1,6 +1,7 @@
 //! Promises 4 and 7: what a read may and may not miss.
 
-use interlock_tests::{Group, Load, Mode, wait_until};
+use interlock_tests::requests::{CopyData, CopyDone, Sync, pipeline, query};
+use interlock_tests::{Group, Load, Mode, Raw, wait_until};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -154,4 +155,61 @@ fn each_transaction_of_a_procedure_or_a_query_string_is_synchronized() {
     }
     let error = read_after(ways[0], &|| group.partition(&[slow])).unwrap_err();
     assert_eq!(error.code, "57P03");
+}
+
+/// The gate is a lock that only the reader's member knows of, so passing it brings no barrier.
+#[test]
+fn each_statement_of_a_function_a_query_string_or_a_pipeline_is_synchronized() {
+    const GATE: &str = "SELECT pg_relation_size('pg_seclabel')";
+    const READ: &str = "SELECT max(id) FROM counter";
+    let group = Group::start(3);
+    group.run(&format!(
+        "{COUNTER}; CREATE TABLE child (id int REFERENCES counter);
+         CREATE FUNCTION read_later() RETURNS int LANGUAGE sql AS $${GATE}; {READ}$$"
+    ));
+    let slow = group.follower();
+    let (writer, gate) = (group.session(group.leader()), group.backdoor(slow));
+    let mut reader = Raw::connect(&group.url(slow));
+    let [string, child] =
+        [READ, "INSERT INTO child VALUES (4); SELECT 4"].map(|it| format!("{GATE}; {it}"));
+    let one_snapshot =
+        ["BEGIN", GATE, "COMMIT", "BEGIN ISOLATION LEVEL REPEATABLE READ", READ, "COMMIT"];
+    let ways = [
+        (vec![query(&child)], 1),
+        (vec![query(&string)], 1),
+        (vec![query("SELECT read_later()")], 1),
+        ([pipeline(&[GATE, READ]), vec![Sync]].concat(), 1),
+        ([pipeline(&one_snapshot), vec![Sync]].concat(), 1),
+        (vec![query(GATE), query(READ)], 2),
+    ];
+    group.slow(slow, 10);
+    for (last, (requests, answers)) in (4..).step_by(3).zip(ways) {
+        gate.run("BEGIN; LOCK pg_seclabel");
+        reader.send(&requests);
+        wait_until("it waits", || !gate.run("SELECT FROM pg_locks WHERE NOT granted").is_empty());
+        (last - 2..=last)
+            .for_each(|id| drop(writer.run(&format!("INSERT INTO counter VALUES ({id})"))));
+        gate.run("ROLLBACK");
+        let replies: String = (0..answers).map(|_| reader.replies_through("Z")).collect();
+        assert!(replies.contains(&format!("D:{last},")), "{last} is not in {replies}");
+    }
+}
+
+/// The trigger's query passes a barrier for the row, and its notice says so.
+#[test]
+fn the_foreign_keys_of_a_copy_see_what_was_acknowledged_before_its_end() {
+    let group = Group::start(3);
+    group.run(&format!(
+        "{COUNTER}; CREATE TABLE child (id int REFERENCES counter);
+         CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS $$
+             BEGIN PERFORM FROM counter; RAISE NOTICE 'seen'; RETURN NEW; END $$;
+         CREATE TRIGGER look BEFORE INSERT ON child FOR EACH ROW EXECUTE FUNCTION look()"
+    ));
+    let slow = group.follower();
+    let (writer, mut loader) = (group.session(group.leader()), Raw::connect(&group.url(slow)));
+    group.slow(slow, 10);
+    loader.send(&[query("COPY child FROM STDIN"), CopyData(b"6\n")]);
+    loader.replies_through("N");
+    (2..=6).for_each(|id| drop(writer.run(&format!("INSERT INTO counter VALUES ({id})"))));
+    assert_eq!(loader.exchange(&[CopyDone]), "C:COPY 1, Z:I");
 }

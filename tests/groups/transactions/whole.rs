@@ -239,9 +239,11 @@ fn a_lone_insert_waits_for_the_delete_of_its_value_under_every_kind_of_constrain
 }
 
 #[test]
-fn an_insert_with_a_large_result_skips_no_numbers() {
+fn an_insert_with_a_large_result_and_a_lasting_effect_skips_no_numbers() {
     let group = Group::start(1);
     group.run("CREATE TABLE ticket (id serial PRIMARY KEY)");
-    group.run("INSERT INTO ticket DEFAULT VALUES RETURNING repeat('x', 1000000)");
+    group.run(
+        "INSERT INTO ticket DEFAULT VALUES RETURNING repeat('x', 1000000), pg_advisory_lock(1)",
+    );
     assert_eq!(group.run("TABLE ticket"), ["1"]);
 }

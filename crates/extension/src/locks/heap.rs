@@ -323,6 +323,34 @@ unsafe extern "C-unwind" fn tuple_lock(
     flags: u8,
     failure: *mut TM_FailureData,
 ) -> TM_Result::Type {
+    // SAFETY: these are the caller's arguments, and this frame owns nothing.
+    unsafe {
+        let (table, skips) = ((*relation).rd_id, wait == LockWaitPolicy::LockWaitSkip);
+        let lock = match rerun::has_first_run_locked(table, *tid, skips) {
+            None => lock_everywhere,
+            Some(true) => heap!(tuple_lock),
+            Some(false) => return TM_Result::TM_WouldBlock,
+        };
+        let result = lock(relation, tid, snapshot, slot, command, mode, wait, flags, failure);
+        if result == TM_Result::TM_Ok {
+            rerun::note_locked(table, *tid);
+        }
+        result
+    }
+}
+
+#[allow(clippy::too_many_arguments)]
+unsafe extern "C-unwind" fn lock_everywhere(
+    relation: Relation,
+    tid: ItemPointer,
+    snapshot: Snapshot,
+    slot: *mut TupleTableSlot,
+    command: CommandId,
+    mode: LockTupleMode::Type,
+    wait: LockWaitPolicy::Type,
+    flags: u8,
+    failure: *mut TM_FailureData,
+) -> TM_Result::Type {
     use LockWaitPolicy::{LockWaitBlock, LockWaitError, LockWaitSkip};
     let (strength, is_locking) = (Strength::of(mode), isolation::is_locking());
     // Only `SELECT ... FOR` passes this flag, and the checks of foreign keys are such queries.

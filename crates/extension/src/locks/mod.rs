@@ -43,8 +43,8 @@ use crate::pg::compat::wait_for_socket;
 use crate::pg::error::{fail, fail_with, raise};
 use crate::pg::link::{fail_to_reach_member, socket_path};
 
-/// How long the end of a transaction waits for the group to learn that its locks are free. After
-/// that it learns a little later.
+/// How long the end of a transaction waits for the group to learn that its locks are free, before it
+/// looks whether it has been interrupted.
 const RELEASE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Most answers come within this time. Waiting for them takes one system call, where a wait that
@@ -109,7 +109,7 @@ fn acquire_rows(
     policy: WaitPolicy,
     timeout: Option<Duration>,
 ) -> Grant {
-    let asked = try_request_in(Some(table), locks, LockScope::Transaction, policy, timeout);
+    let asked = request_in_time(Some(table), locks, LockScope::Transaction, policy, timeout);
     let (number, grant) = asked.unwrap_or_else(|refusal| raise_refusal(refusal));
     note_grant(locks, number, &grant);
     grant
@@ -224,7 +224,26 @@ pub fn release_for_session(number: u64) {
 }
 
 fn request(locks: &[Lock], scope: LockScope, policy: WaitPolicy) -> (u64, Grant) {
-    try_request(locks, scope, policy, timeout()).unwrap_or_else(|refusal| raise_refusal(refusal))
+    request_in_time(None, locks, scope, policy, timeout())
+        .unwrap_or_else(|refusal| raise_refusal(refusal))
+}
+
+/// Like [`try_request_in`], with a timeout that is only for waits behind a holder. It may be shorter than
+/// the way to the manager, so a request whose time is up still gets its locks if all are free.
+fn request_in_time(
+    table: Option<Key>,
+    locks: &[Lock],
+    scope: LockScope,
+    policy: WaitPolicy,
+    timeout: Option<Duration>,
+) -> Result<(u64, Grant), LockRefusal> {
+    let ask = |policy, timeout| try_request_in(table, locks, scope, policy, timeout);
+    match ask(policy, timeout.filter(|_| policy == WaitPolicy::Block)) {
+        Err(LockRefusal::TimedOut) => Some(ask(WaitPolicy::AllOrNone, None)?)
+            .filter(|(_, grant)| grant.granted.len() == locks.len())
+            .ok_or(LockRefusal::TimedOut),
+        result => result,
+    }
 }
 
 fn try_request(
@@ -347,6 +366,7 @@ pub fn check_not_lost(is_exact: bool) {
 }
 
 fn is_any_lost(is_exact: bool) -> bool {
+    confirm_releases();
     let ask = |state: &mut State| {
         state.holds_any().then(|| {
             let owner = state.owner();
@@ -358,7 +378,12 @@ fn is_any_lost(is_exact: bool) -> bool {
     granted_under.is_none() || answer != LockAnswer::Registration(granted_under)
 }
 
-/// Checks the locks that are older than the client's message, once for each message. A convoy's
+/// Has the next statement check the locks, though it is part of the same message.
+pub fn doubt() {
+    STATE.with(|state| state.checked_in = 0);
+}
+
+/// Checks the locks, unless that has been done in this message with no [`doubt`] since. A convoy's
 /// riders hear nothing before its verdict.
 pub fn before_statement(has_passed_barrier: bool) {
     if STATE.with(|state| state.checked_in != message_start())
@@ -400,6 +425,7 @@ pub fn ask(ask: &LockAsk) -> LockAnswer {
 
 /// Like [`ask`], but returns a refusal.
 pub fn try_ask(ask: &LockAsk) -> LockAnswer {
+    confirm_releases();
     let sent = STATE.with(|state| state.send(ask));
     wait_for_answer(sent.unwrap_or_else(|error| lose_connection(error)))
 }
@@ -513,15 +539,22 @@ fn has_reached_out() -> bool {
     STATE.with(|state| state.reached_out == message_start())
 }
 
-/// Waits a while until the group knows of the releases so far, because our client may next tell
-/// another that those locks are free. It raises no error and serves no interrupt.
+/// Waits until the group knows of the releases so far, because our client may next tell another that
+/// those locks are free. An ask that the manager does not answer would end that wait, so this precedes it.
+///
+/// It raises no error, and leaves an interrupt to its caller.
 pub fn confirm_releases() {
     let Some(number) = STATE.with(|state| state.unconfirmed.take()) else { return };
     let deadline = now() + RELEASE_PATIENCE;
+    // SAFETY: plain globals, which signal handlers set.
+    let is_interrupted = || unsafe {
+        let flags = [&raw const pg_sys::QueryCancelPending, &raw const pg_sys::ProcDiePending];
+        flags.iter().any(|it| it.read_volatile() != 0)
+    };
     while let Ok(Err(socket)) = STATE.with(|state| state.receive(number))
-        && let Some(left) = deadline.checked_sub(now())
+        && (now() < deadline || !is_interrupted())
     {
-        poll(socket, libc::POLLIN, left);
+        poll(socket, libc::POLLIN, RELEASE_PATIENCE);
     }
 }
 

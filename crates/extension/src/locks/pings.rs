@@ -15,11 +15,16 @@ use crate::pg::sys::{PQcommMethods, PqCommMethods};
 
 const EMPTY_QUERY_RESPONSE: u8 = b'I';
 const FUNCTION_CALL_RESPONSE: u8 = b'V';
+const READY_FOR_QUERY: u8 = b'Z';
 
 /// PostgreSQL's methods as they were before the wrapper.
 static SOCKET: Local<*const PQcommMethods> = Local::new(std::ptr::null());
 
-pub fn install() {
+static WHEN_READY: Local<fn()> = Local::new(|| {});
+
+/// `when_ready` is called before each ReadyForQuery, and must raise no error.
+pub fn install(when_ready: fn()) {
+    WHEN_READY.set(when_ready);
     // SAFETY: the methods are static, and the postmaster has one thread.
     unsafe {
         SOCKET.set(PqCommMethods);
@@ -34,6 +39,11 @@ unsafe extern "C-unwind" fn putmessage(kind: c_char, body: *const c_char, length
     unsafe {
         if matches!(kind as u8, EMPTY_QUERY_RESPONSE | FUNCTION_CALL_RESPONSE) {
             pgrx_extern_c_guard(|| before_reply(kind as u8));
+        }
+        if kind as u8 == READY_FOR_QUERY {
+            WHEN_READY.get()();
+            // A portal whose client has heard of it keeps its snapshot.
+            super::rerun::forgo();
         }
         // An empty message may have no address.
         let bytes = if length == 0 { &[] } else { std::slice::from_raw_parts(body.cast(), length) };

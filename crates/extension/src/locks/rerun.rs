@@ -2,34 +2,62 @@
 //!
 //! It could otherwise not write a row that the last holder has changed, and each retry would meet the
 //! same at the back of the queue. But the query has read from before its wait. So its rows are held back,
-//! and if a lock came after a commit that its snapshot lacks, it is run again with its locks in hand.
-//! A query that cannot be gives PostgreSQL's result, and its transaction keeps its start.
+//! and if a lock came after a commit that its snapshot lacks, it is run again with a newer one.
+//!
+//! The first run is what PostgreSQL would have done, and its locks cannot be taken back. So the second
+//! takes none, and counts only if it wants no other rows and returns as many. Otherwise, or if the first
+//! had effects, the client gets the first one's rows, and its transaction keeps its start.
 
 use std::ffi::c_int;
 use std::ptr::null_mut;
 
-use pgrx::pg_sys::{self, DestReceiver, Oid, QueryDesc, ScanDirection};
+use interlock_changes::net::Place;
+use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
+use pgrx::pg_sys::{self, DestReceiver, ItemPointerData, Oid, QueryDesc, ScanDirection};
+use rustc_hash::FxHashSet;
 
 use super::held;
-use crate::capture::convoy;
 use crate::capture::transaction::{snapshot, start};
+use crate::data::table::place_of;
 use crate::pg::backend::Local;
+use crate::pg::error::fail;
 use crate::pg::sys::unguarded::{ExecutorStart, SetTuplestoreDestReceiverParams};
 use crate::pg::{catalog, compat, isolation, rethrow};
-
-/// Runs of one query. Each keeps the rows that it has locked, so the second is mostly the last.
-const RUNS_MAX: u32 = 32;
 
 const FORWARD: ScanDirection::Type = ScanDirection::ForwardScanDirection;
 
 /// The query that was started last, if it locks rows, with how many relations had been used before.
 static STARTED: Local<Option<(*mut QueryDesc, usize)>> = Local::new(None);
 
-/// While a query runs that can be run again: whether it has to be.
-static IS_LATE: Local<Option<bool>> = Local::new(None);
+/// Row versions, each with its table.
+type Versions = FxHashSet<(Oid, Place)>;
 
-/// Whether a volatile function has been compiled, while that is being watched.
-static HAS_VOLATILE: Local<Option<bool>> = Local::new(None);
+/// What is seen of one run of a query, and of all that it calls.
+#[derive(Clone, Copy, Default)]
+struct Run {
+    query: *mut QueryDesc,
+    /// What the first run has locked. It outlives both.
+    locked: *mut Versions,
+    is_second: bool,
+    /// A lock came after a commit that its snapshot lacks.
+    is_late: bool,
+    wants_other_row: bool,
+    /// It has called a volatile function, or run a statement that does more than read.
+    has_effects: bool,
+}
+
+static RUN: Local<Option<Run>> = Local::new(None);
+
+fn watch(run: Run, work: impl FnOnce()) -> Run {
+    RUN.during(Some(run), || {
+        work();
+        RUN.get().expect("it has just been set")
+    })
+}
+
+fn note_effect() {
+    RUN.with(|run| run.iter_mut().for_each(|it| it.has_effects |= !catalog::is_querying()));
+}
 
 /// Has the transaction begin with this query, if that locks rows and nothing speaks against it.
 ///
@@ -40,12 +68,14 @@ pub unsafe fn before_start(query: *mut QueryDesc) {
     let planned = unsafe { &*(*query).plannedstmt };
     // SAFETY: as the caller promises.
     let locks_rows = unsafe { super::tables::locks_selected_rows(planned) };
+    let only_reads = planned.commandType == pg_sys::CmdType::CMD_SELECT && !planned.hasModifyingCTE;
+    if (locks_rows || !only_reads) && RUN.get().is_some_and(|it| !it.query.is_null()) {
+        note_effect();
+    }
     STARTED.set(None);
     super::twin_search::before_start(query);
     // SAFETY: as the caller promises, so it has its snapshot.
     if locks_rows && applies() && unsafe { start::move_to((*query).snapshot, usize::MAX) } {
-        let only_reads =
-            planned.commandType == pg_sys::CmdType::CMD_SELECT && !planned.hasModifyingCTE;
         STARTED.set(only_reads.then(|| (query, snapshot::used_count())));
     }
 }
@@ -55,26 +85,54 @@ pub fn forgo() {
     STARTED.set(None);
 }
 
+/// A utility statement begins. If it is a `FETCH`, its cursor must keep the snapshot of its `DECLARE`.
+pub fn before_utility() {
+    forgo();
+    note_effect();
+}
+
 /// Whether the rows that a query is locking may let its transaction count as having begun later.
 fn applies() -> bool {
     // SAFETY: it only reads a global, which the queries behind a foreign key set.
     crate::capture::transaction::is_capturing()
         && isolation::first_writer_wins()
-        && !convoy::is_running()
         && unsafe { !pg_sys::InNoForceRLSOperation() }
 }
 
 /// The running query has been granted a row.
 pub fn note_grant() {
-    if IS_LATE.get() == Some(false) && held::last_conflict() > snapshot::position() {
-        IS_LATE.set(Some(true));
+    if RUN.get().is_some_and(|it| !it.is_late) && held::last_conflict() > snapshot::position() {
+        RUN.with(|run| run.iter_mut().for_each(|it| it.is_late = true));
     }
+}
+
+/// The watched run, unless a query that it has called is running.
+fn own_run() -> Option<Run> {
+    RUN.get().filter(|it| it.query == super::running::query())
+}
+
+/// The running query has locked this version.
+pub fn note_locked(table: Oid, tid: ItemPointerData) {
+    if let Some(run) = own_run() {
+        // SAFETY: the set outlives the run.
+        unsafe { (*run.locked).insert((table, place_of(tid))) };
+    }
+}
+
+/// In a second run, whether the first has locked this version. If not, it must be passed over, which
+/// only a query that `skips` locked rows may do unnoticed.
+pub fn has_first_run_locked(table: Oid, tid: ItemPointerData, skips: bool) -> Option<bool> {
+    let run = own_run().filter(|it| it.is_second)?;
+    // SAFETY: the set outlives the run.
+    let has_locked = unsafe { (*run.locked).contains(&(table, place_of(tid))) };
+    RUN.set(Some(Run { wants_other_row: run.wants_other_row || !(has_locked || skips), ..run }));
+    Some(has_locked)
 }
 
 pub fn before_function(function: Oid) {
     let is_volatile = |it: pg_sys::FormData_pg_proc| it.provolatile as u8 == b'v';
-    if HAS_VOLATILE.get() == Some(false) && catalog::function(function).is_none_or(is_volatile) {
-        HAS_VOLATILE.set(Some(true));
+    if RUN.get().is_some() && catalog::function(function).is_none_or(is_volatile) {
+        note_effect();
     }
 }
 
@@ -93,7 +151,7 @@ pub unsafe fn before_run(
     is_first && is_last && direction == FORWARD
 }
 
-/// Runs a query until its snapshot has all that it met, and then sends the rows of that last run.
+/// Runs a query once or twice, and then sends the rows of the run that counts.
 ///
 /// # Safety
 /// [`before_run`] has said so, and `execute` only calls `ExecutorRun` for the query that it is given.
@@ -104,26 +162,34 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
     unsafe {
         let memory = (*(*query).estate).es_query_cxt;
         let outer_memory = pg_sys::MemoryContextSwitchTo(memory);
-        let rows = pg_sys::tuplestore_begin_heap(false, false, pg_sys::work_mem);
-        let store = pg_sys::CreateDestReceiver(pg_sys::CommandDest::DestTuplestore);
-        SetTuplestoreDestReceiverParams(store, rows, memory, false, null_mut(), null_mut());
-        let run_once = |query: *mut QueryDesc| {
+        let mut versions = Versions::default();
+        let locked = &raw mut versions;
+        let run_once = |query: *mut QueryDesc, is_second| {
+            let rows = pg_sys::tuplestore_begin_heap(false, false, pg_sys::work_mem);
+            let store = pg_sys::CreateDestReceiver(pg_sys::CommandDest::DestTuplestore);
+            SetTuplestoreDestReceiverParams(store, rows, memory, false, null_mut(), null_mut());
             let destination = (&raw mut (*query).dest).replace(store);
-            let is_late = IS_LATE.during(Some(false), || {
-                rethrow::call(|| execute(query));
-                IS_LATE.get() == Some(true)
-            });
+            let run = Run { query, locked, is_second, ..Run::default() };
+            let run = watch(run, || rethrow::call(|| execute(query)));
             (*query).dest = destination;
-            is_late
+            (run, rows, (*(*query).estate).es_processed)
         };
 
-        let (mut is_late, mut runs) = (run_once(query), 1);
-        while is_late && runs < RUNS_MAX {
-            let Some(again) = start_again(query, used_before) else { break };
-            pg_sys::tuplestore_clear(rows);
-            (is_late, runs) = (run_once(again), runs + 1);
-            (*(*query).estate).es_processed = (*(*again).estate).es_processed;
+        let (first, mut rows, count) = run_once(query, false);
+        if first.is_late
+            && !first.has_effects
+            && let Some(again) = start_again(query)
+        {
+            let (second, mut other_rows, other_count) = run_once(again, true);
             end(again);
+            let is_same = !second.wants_other_row && other_count == count;
+            if is_same && start::move_to(pg_sys::GetActiveSnapshot(), used_before) {
+                std::mem::swap(&mut rows, &mut other_rows);
+            } else if second.has_effects {
+                let message = "could not serialize access due to concurrent update";
+                fail(ERRCODE_T_R_SERIALIZATION_FAILURE, message);
+            }
+            pg_sys::tuplestore_end(other_rows);
         }
         send(rows, query);
         pg_sys::tuplestore_end(rows);
@@ -135,7 +201,7 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
 ///
 /// # Safety
 /// `query` has run, and its snapshot is the active one.
-unsafe fn start_again(query: *mut QueryDesc, used_before: usize) -> Option<*mut QueryDesc> {
+unsafe fn start_again(query: *mut QueryDesc) -> Option<*mut QueryDesc> {
     // SAFETY: as the caller promises.
     unsafe {
         let QueryDesc { plannedstmt, sourceText, params, queryEnv, dest, .. } = *query;
@@ -156,15 +222,10 @@ unsafe fn start_again(query: *mut QueryDesc, used_before: usize) -> Option<*mut 
             STARTED.set(None);
             again
         };
-        let has_volatile = HAS_VOLATILE.during(Some(false), || {
-            end(start());
-            HAS_VOLATILE.get() == Some(true)
-        });
-        let latest = pg_sys::GetLatestSnapshot();
-        if has_volatile || !start::move_to(latest, used_before) {
+        if watch(Run::default(), || end(start())).has_effects {
             return None;
         }
-        compat::move_snapshot(pg_sys::GetActiveSnapshot(), latest);
+        compat::move_snapshot(pg_sys::GetActiveSnapshot(), pg_sys::GetLatestSnapshot());
         Some(start())
     }
 }

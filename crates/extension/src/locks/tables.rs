@@ -200,7 +200,16 @@ fn await_users(locks: &[TableLock], may_wait: bool) -> bool {
         let before = super::last_ask();
         // This is no wait for a holder, so `lock_timeout` does not count. A member that is silent is evicted.
         let ended = ask(&in_group(locks, LockMode::TableSurvey), WaitPolicy::Block, None).and_then(
-            |(survey, _)| ask(&[users_of(survey, locks)], policy(may_wait), super::timeout()),
+            |(survey, _)| {
+                let users = [users_of(survey, locks)];
+                super::request_in_time(
+                    None,
+                    &users,
+                    LockScope::Transaction,
+                    policy(may_wait),
+                    super::timeout(),
+                )
+            },
         );
         let (_, grant) = ended.unwrap_or_else(|refusal| super::raise_refusal(refusal));
         super::release_after(before);

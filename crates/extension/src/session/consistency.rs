@@ -2,7 +2,8 @@
 //!
 //! The gateway acts on both, but it may send a query before it has learned of a `SET`. Until
 //! then it is for this module to keep a synchronized read from being stale. So it is for each
-//! transaction that begins in the middle of a procedure or a query string, unseen by the gateway.
+//! transaction that begins in the middle of a procedure or a query string, unseen by the gateway,
+//! and for each statement that [begins after another](super::barriers).
 
 use std::ffi::{CStr, c_int, c_void};
 use std::ptr;
@@ -12,6 +13,7 @@ use interlock_link::{Answer, Ask, Consistency, Report};
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_guard, pg_sys};
 
+use super::barriers::{self, Reads};
 use super::settings::Settings;
 use crate::capture::transaction::{in_place, snapshot, statement};
 use crate::locks;
@@ -60,8 +62,9 @@ enum Stale {
 /// The longest wait between two transactions.
 const BARRIER_PATIENCE: Duration = Duration::from_secs(30);
 
-/// While a `COPY` from the client runs: how many bytes it had read at its last barrier, or -1.
-static COPIED: Local<Option<i64>> = Local::new(None);
+/// While a `COPY` from the client runs: how many bytes it had read at its last barrier, or -1, and
+/// whether it was checking its foreign keys. Those come after the end of its data, which adds no bytes.
+static COPIED: Local<Option<(i64, bool)>> = Local::new(None);
 
 /// The start of the statement after which the running transaction has passed a barrier to commit.
 static PASSED_IN: Local<pg_sys::TimestampTz> = Local::new(0);
@@ -131,6 +134,7 @@ fn is_barrier_due() -> bool {
 
 fn pass_barrier() {
     link::ask(&Ask::Synchronize);
+    barriers::note_passed();
     BARRIER_DUE.set(false);
 }
 
@@ -150,19 +154,22 @@ pub fn after_set() {
 
 /// A client's statement is about to read or write. Its snapshot must be no older than its barrier,
 /// and its transaction must still have its locks.
-pub fn before_statement() {
+pub fn before_statement(reads: impl FnOnce() -> Reads) {
     // SAFETY: a plain global.
     let level = unsafe { LEVEL };
     // This statement may have been sent while that barrier was under way.
-    if SET_IN.with(Option::take).is_some_and(|it| it != message_start()) && level == SYNCHRONIZED {
+    let follows_set = SET_IN.with(Option::take).is_some_and(|it| it != message_start());
+    let is_synchronized = level == SYNCHRONIZED || is_each_statement_synchronized();
+    if follows_set && level == SYNCHRONIZED || is_synchronized && barriers::is_due(reads) {
         pass_barrier();
+        locks::doubt();
         let _ = snapshot::advance();
     }
     isolation::before_statement();
     check_staleness(false);
     tell_of_one_snapshot();
     snapshot::before_statement();
-    locks::before_statement(is_each_statement_synchronized());
+    locks::before_statement(is_each_statement_synchronized() && barriers::has_just_passed());
 }
 
 /// Spares the later statements of a block their barriers, if they will take no snapshot.
@@ -188,7 +195,11 @@ fn before_late_query() {
     let (is_at_commit, now) = (statement::is_at_commit(), message_start());
     // SAFETY: every backend has this entry, in which a `COPY` first counts the bytes that it has read.
     let bytes = || unsafe { (*pg_sys::MyBEEntry).st_progress_param[0] };
-    let has_read_more = COPIED.with(|last| last.is_some() && last.replace(bytes()) != *last);
+    // SAFETY: it only reads a global, which the queries behind a foreign key set.
+    let is_checking =
+        unsafe { pg_sys::InNoForceRLSOperation() } && locks::running::query().is_null();
+    let has_read_more =
+        COPIED.with(|last| last.is_some() && last.replace((bytes(), is_checking)) != *last);
     let is_due = has_read_more || is_at_commit && PASSED_IN.get() != now;
     if is_due && isolation::is_read_committed() && is_each_statement_synchronized() {
         pass_barrier();
@@ -199,7 +210,7 @@ fn before_late_query() {
 
 /// Runs a `COPY`. If it `is_from` the client, that has yet to send its rows.
 pub fn around_copy(is_from: bool, run: impl FnOnce()) {
-    COPIED.during(is_from.then_some(-1), run);
+    COPIED.during(is_from.then_some((-1, false)), run);
 }
 
 /// A query that `uses_tables` fails on a stale snapshot. Others pass, such as a pool's reset.
@@ -216,15 +227,16 @@ fn fail_to_catch_up() {
     fail(PgSqlErrorCode::ERRCODE_CANNOT_CONNECT_NOW, "could not catch up with the group");
 }
 
-pub fn before_query(uses_tables: bool) {
-    if is_client() {
-        before_statement();
-    }
+/// A query is about to start, or else a `COPY`, which has no plan.
+pub fn before_query(plan: Option<&pg_sys::PlannedStmt>) {
     before_late_query();
+    if is_client() {
+        before_statement(|| plan.map_or(Reads::Tables, Reads::of));
+    }
     if BARRIER_FAILED.get() {
         fail_to_catch_up();
     }
-    check_staleness(uses_tables);
+    check_staleness(plan.is_none_or(|it| !it.relationOids.is_null()));
     if is_barrier_due() {
         let report = ErrorReport::new(
             PgSqlErrorCode::ERRCODE_ACTIVE_SQL_TRANSACTION,

@@ -5,6 +5,7 @@
 //! adopted describes it. README.md has the argument.
 
 mod advisory;
+pub mod barriers;
 pub mod compiled;
 mod consistency;
 pub mod copies;
@@ -193,7 +194,14 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
             locks::before_statement(false);
         }
         _ => {
-            consistency::before_statement();
+            consistency::before_statement(|| barriers::Reads::Tables);
+            // These are one statement with the query that they start.
+            if !matches!(
+                utility.tag(),
+                T_ExecuteStmt | T_DeclareCursorStmt | T_ExplainStmt | T_CopyStmt
+            ) {
+                barriers::note_work();
+            }
             crate::schema::claims::fresh_plans::before_utility(utility.tag());
         }
     }
@@ -245,7 +253,8 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                 if !copy.is_from && consistency::may_take_stale_snapshot() {
                     consistency::before_copy(false);
                 }
-                before_query(true);
+                before_query(None);
+                barriers::note_work();
                 if copy.is_program {
                     effects::before_acting();
                 }

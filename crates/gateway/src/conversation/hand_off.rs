@@ -244,7 +244,7 @@ impl Conversation {
             put_message(&mut self.output.bytes, EMPTY_QUERY_RESPONSE, &[]);
         }
         self.show();
-        self.first = false;
+        (self.first, self.synchronized_before) = (false, 0);
         self.forget_block();
         // A Query has dropped the unnamed statement; that stays, and only later messages are undone.
         self.statements.undo_from(handed_off.at + 1);

@@ -509,6 +509,8 @@ impl Conversation {
     /// Sends ReadyForQuery, after which the client has seen everything.
     fn ready(&mut self) {
         self.output.release();
+        // What has arrived already begins only now, so it needs a barrier of its own.
+        self.synchronized_before = 0;
         self.follows_commit = std::mem::take(&mut self.may_have_committed);
         (self.is_canceled, self.is_ready, self.follows_flush) = (false, true, false);
         if self.parameters != self.parameters_told {

@@ -309,14 +309,15 @@ fn the_first_transaction_that_reads_is_synchronized_and_later_ones_only_if_stale
 }
 
 #[test]
-fn a_barrier_covers_only_what_was_sent_before_it_began() {
+fn a_barrier_covers_no_query_that_begins_after_another() {
     let mut it = Script::new(Some(Consistency::Synchronized));
     assert_eq!(it.client_sends(&[Request::Query { text: b"SELECT" }; 2]), Need::Barrier);
     let received = it.conversation.received();
     it.query("SELECT");
     it.conversation.synchronized(received);
     assert_eq!(it.backend_gets(), "Q");
-    assert_eq!(it.backend_says("CSELECT ZI"), Need::Nothing);
+    assert_eq!(it.backend_says("CSELECT ZI"), Need::Barrier);
+    it.pass_barrier();
     assert_eq!(it.backend_gets(), "Q");
     assert_eq!(it.backend_says("CSELECT ZI"), Need::Barrier);
 }

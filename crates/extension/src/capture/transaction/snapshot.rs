@@ -94,6 +94,18 @@ pub unsafe fn note_read_with(snapshot: Snapshot) {
 
 const IS_READ_WITH: u32 = 1;
 
+/// Whether the statement that is about to start has a snapshot that no earlier one has used.
+pub fn is_new() -> bool {
+    // SAFETY: plain globals, and the active snapshot is live.
+    unsafe {
+        if !isolation::is_read_committed() {
+            return pg_sys::FirstSnapshotSet && !has_run();
+        }
+        pg_sys::ActiveSnapshotSet()
+            && (*pg_sys::GetActiveSnapshot()).speculativeToken != IS_READ_WITH
+    }
+}
+
 /// Moves the snapshot to the newest visible position, unless the transaction could tell the
 /// difference. Returns whether it now sees all that is visible. It may be called in the middle of a
 /// statement, all of whose tables count as used.

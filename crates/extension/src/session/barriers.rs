@@ -1,0 +1,75 @@
+//! Knows which statements must pass a read barrier of their own.
+//!
+//! The gateway passes one before the first statement after each ReadyForQuery. That stands for no statement
+//! that begins later, in the same query string, pipeline or function: the one before may have taken any time.
+
+use pgrx::pg_sys;
+
+use crate::capture::transaction::{snapshot, statement};
+use crate::pg::backend::Local;
+use crate::pg::catalog::{self, Class};
+use crate::pg::isolation;
+use crate::pg::tree::all;
+
+/// No statement has run since the last barrier.
+static HAS_JUST_PASSED: Local<bool> = Local::new(true);
+
+/// An insert has begun since, and has left its barrier to the checks of its foreign keys.
+static IS_OWED: Local<bool> = Local::new(false);
+
+/// What a statement may see of other clients' commits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reads {
+    Nothing,
+    /// It only inserts. A unique value's lock brings the commits that its check must see.
+    References,
+    Tables,
+}
+
+impl Reads {
+    pub fn of(plan: &pg_sys::PlannedStmt) -> Self {
+        let of_entry = |entry: &pg_sys::RangeTblEntry| match Class::of(entry.relid) {
+            None => Self::Nothing,
+            Some(table) if table.is_temporary() => Self::Nothing,
+            _ if entry.requiredPerms == pg_sys::ACL_INSERT as pg_sys::AclMode => Self::References,
+            _ => Self::Tables,
+        };
+        all(plan.rtable).map(of_entry).max().unwrap_or(Self::Nothing)
+    }
+}
+
+/// The backend has passed a barrier, or the gateway will before the next statement.
+pub fn note_passed() {
+    HAS_JUST_PASSED.set(true);
+    IS_OWED.set(false);
+}
+
+/// A statement begins to do its work, or goes on with it.
+pub fn note_work() {
+    HAS_JUST_PASSED.set(false);
+}
+
+pub fn has_just_passed() -> bool {
+    HAS_JUST_PASSED.get()
+}
+
+/// Whether a synchronized statement that is about to start needs a barrier.
+pub fn is_due(reads: impl FnOnce() -> Reads) -> bool {
+    // SAFETY: these only read globals. The queries behind a foreign key set the second.
+    let (is_parallel, is_check) =
+        unsafe { (pg_sys::IsInParallelMode(), pg_sys::InNoForceRLSOperation()) };
+    // A query without a portal is part of a commit or a fast-path call, whose work has begun unseen.
+    let is_first = has_just_passed() && !statement::is_at_commit();
+    if is_first || is_parallel || catalog::is_querying() || !snapshot::is_new() {
+        return false;
+    }
+    if !isolation::is_read_committed() {
+        return true;
+    }
+    if is_check {
+        return IS_OWED.get();
+    }
+    let reads = reads();
+    IS_OWED.with(|it| *it |= reads == Reads::References);
+    reads == Reads::Tables
+}

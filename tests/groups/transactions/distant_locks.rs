@@ -1,0 +1,56 @@
+//! The way to the lock manager may be long. That takes time, and changes no answer.
+
+use std::time::{Duration, Instant};
+
+use interlock_dev::{Link, Rig};
+use interlock_tests::{Group, MemberId, wait_until};
+
+/// A group, and one of its followers.
+fn start() -> (Group, u64) {
+    let group = Group::start_rigged(3, &[Rig::Links]);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY, n int); INSERT INTO seat VALUES (1, 0)");
+    let far = group.follower();
+    (group, far)
+}
+
+fn delay(group: &Group, member: u64, delay_ms: u32) {
+    group.dev().set_link(MemberId(member), Link { delay_ms, ..Link::default() }).unwrap();
+}
+
+#[test]
+fn lock_timeout_counts_a_wait_for_a_holder_and_not_the_way_to_the_manager() {
+    let (group, far) = start();
+    let [client, holder] = [far, far].map(|id| group.session(id));
+    delay(&group, far, 40);
+    wait_until("the delay is in force", || {
+        let began = Instant::now();
+        client.run("SELECT");
+        began.elapsed() >= Duration::from_millis(80)
+    });
+    client.run("SET lock_timeout = 10");
+    for statement in [
+        "UPDATE seat SET n = 1",
+        "SELECT FROM seat FOR UPDATE SKIP LOCKED",
+        "SELECT pg_advisory_xact_lock(1), pg_try_advisory_xact_lock(2)",
+    ] {
+        client.run(&format!("BEGIN; {statement}; ROLLBACK"));
+    }
+    holder.run("BEGIN; SELECT FROM seat FOR UPDATE");
+    client.fails("UPDATE seat SET n = 1", "55P03");
+}
+
+/// The delay grows in steps, so that the member is never silent for long.
+#[test]
+fn a_row_is_free_everywhere_once_its_holders_rollback_is_answered() {
+    let (group, far) = start();
+    let [holder, buyer] = [far, group.leader()].map(|id| group.session(id));
+    holder.run("BEGIN; SELECT FROM seat FOR UPDATE");
+    for delay_ms in (300..=1500).step_by(300) {
+        delay(&group, far, delay_ms);
+        std::thread::sleep(Duration::from_millis(400));
+    }
+    holder.run("ROLLBACK");
+    let found = buyer.run("SELECT id FROM seat FOR UPDATE SKIP LOCKED");
+    // A member that is cut off can tell nobody, and its locks end with its eviction.
+    assert!(found == ["1"] || group.log(far).contains("now cut off"));
+}
