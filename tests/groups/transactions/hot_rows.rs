@@ -966,3 +966,30 @@ fn a_follower_waits_for_no_writer_on_its_member() {
         [&conductor, &neighbor].iter().for_each(|it| drop(it.run("ROLLBACK")));
     }
 }
+
+#[test]
+fn a_convoy_gives_back_the_numbers_that_its_riders_have_not_drawn() {
+    let group = start_optimistic("CREATE TABLE ticket (id serial PRIMARY KEY)");
+    let conductor = group.session(1);
+    conductor.run("BEGIN");
+    board(&conductor).unwrap();
+    conductor.run("INSERT INTO ticket SELECT FROM generate_series(1, 100)");
+    board(&conductor).unwrap();
+    conductor.run("COMMIT");
+    assert_eq!(conductor.number("SELECT nextval('ticket_id_seq')"), 101);
+}
+
+#[test]
+fn a_connection_that_has_given_its_batch_up_keeps_nobody_from_the_table() {
+    let group = start("INSERT INTO train SELECT generate_series(2, 100), 0");
+    let [office, kiosk] = [1, 2].map(|id| group.session(id));
+    let sell = "UPDATE train SET sold = sold + 1 WHERE id = 100";
+    for _ in 0..2 {
+        office.run("BEGIN; UPDATE train SET sold = 0 WHERE id < 100");
+        kiosk.run(sell);
+        office.fails(sell, "40001");
+        office.run("ROLLBACK");
+    }
+    office.run("BEGIN; SELECT");
+    kiosk.run(&format!("SET lock_timeout = 100; {sell}"));
+}

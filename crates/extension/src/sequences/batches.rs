@@ -109,18 +109,19 @@ pub(super) fn forget(sequence: Oid) {
     HELD.with(|all| all.remove(&sequence.to_u32()));
 }
 
-/// A query or a utility statement has ended, which may have been a part of another.
+/// A query or a utility statement has ended, which may have been a part of another. A convoy keeps its
+/// batches until its commit.
 pub fn after_statement() {
     note_query();
-    if locks::running::query().is_null() && !statement::is_in_utility() {
+    if locks::running::query().is_null() && !statement::is_in_utility() && !convoy::is_running() {
         give_back();
     }
 }
 
-/// Gives back what is left of all batches. A convoy does not, since that would lengthen its turn.
+/// Gives back what is left of all batches.
 pub fn give_back() {
     // SAFETY: it only reads the transaction's state.
-    let may_ask = || unsafe { pg_sys::IsTransactionState() } && !convoy::is_running();
+    let may_ask = || unsafe { pg_sys::IsTransactionState() };
     if HELD.with(|all| !all.is_empty()) && may_ask() {
         HELD.with(std::mem::take)
             .into_values()

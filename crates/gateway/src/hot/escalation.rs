@@ -4,6 +4,8 @@
 use interlock_link::{Abandoned, BATCH_ROWS_MIN};
 use interlock_writeset::{Claim, Key, Mode};
 
+use super::Cue;
+
 /// A fence around a table stops all its writers, so one loss, which may be chance, is not enough.
 const TABLE_LOSSES_MIN: u32 = 2;
 
@@ -16,6 +18,8 @@ pub struct Siege {
     losses: u32,
     rows: Vec<Key>,
     tables: Option<Abandoned>,
+    /// The shape of the first statement of its tries, from the second on.
+    shape: Option<Cue>,
 }
 
 /// What to fence off for a batch.
@@ -44,6 +48,14 @@ impl Siege {
     /// A batch was rolled back while it wrote these tables. Its rows are lost with it.
     pub fn abandoned(&mut self, tables: Abandoned) {
         self.tables = Some(tables);
+    }
+
+    /// The client begins a transaction with this shape. If that is other work, the siege is over.
+    pub fn begin(&mut self, shape: Option<Cue>) {
+        if self.shape.is_some() && self.shape != shape {
+            *self = Self::default();
+        }
+        self.shape = shape.filter(|_| self.has_begun());
     }
 
     /// What to fence off for the next try. Rows do for one try: if the batch loses behind that

@@ -233,6 +233,10 @@ impl Client<'_> {
             return true;
         }
         let (retry, now) = (std::mem::take(&mut self.contender.retry), now());
+        let is_rerun = self.conversation.is_retrying();
+        if !is_rerun {
+            self.contender.siege.begin(cues.iter().next());
+        }
         if let Some(enclosure) = self.contender.siege.take_enclosure() {
             self.contender.cues = cues;
             return Box::pin(self.raise_fence(enclosure)).await;
@@ -255,7 +259,6 @@ impl Client<'_> {
             (self.contender.retry, self.contender.has_put_off_turns) = (retry, true);
             return true;
         }
-        let is_rerun = self.conversation.is_retrying();
         let mut rows = self.contender.starvation.rows_for(cues.iter().next(), is_rerun).to_vec();
         self.contender.cues = cues;
         if takes_turns {
