@@ -12,6 +12,6 @@
 
 **Test.** `ddl::jobs::another_members_full_disk_gives_an_error_that_says_to_try_again`.
 
-**Cost.** Jobs still fail for as long as that member stays in service. They are not committed without it, since the job may be what fills the disks.
+**Cost.** Jobs still fail for as long as that member stays in service. They are not committed without it, since the job may be what fills the disks. [That has since changed](one-short-disk-fails-every-load.md).
 
 **Independent attack.** By reading only. The job is aborted on all members either way. Another member's lack of memory or descriptors, or a disk that has turned read-only, still reaches the client under its own code, with that member named in the detail.

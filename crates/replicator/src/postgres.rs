@@ -118,6 +118,11 @@ impl SqlError {
         self.code == "53100"
     }
 
+    /// A user's function may only pretend so.
+    pub fn has_filled_disk(&self) -> bool {
+        self.is_disk_full() && self.routine != RAISE_ROUTINE
+    }
+
     /// Whether a disk is full, is failing, or has damaged a file.
     pub fn is_of_the_disk(&self) -> bool {
         self.is_disk_full() || self.code == "58030" || self.is_corruption()

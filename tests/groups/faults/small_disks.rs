@@ -21,6 +21,11 @@ impl SmallDisk {
         assert_eq!(mounted.code, Some(0), "this test must be able to mount: {}", mounted.stderr);
         Self(at.to_owned())
     }
+
+    fn resize(&self, size: &str) {
+        run(Command::new("mount").args(["-o", &format!("remount,size={size}")]).arg(&self.0))
+            .succeeds();
+    }
 }
 
 impl Drop for SmallDisk {
@@ -122,7 +127,7 @@ fn a_log_is_trimmed_to_fit_a_volume_that_is_smaller_than_its_retention() {
 #[test]
 fn by_default_a_log_keeps_a_share_of_its_volume_and_gives_way_when_that_fills() {
     let volume = interlock_tests::scratch_dir();
-    let _disk = SmallDisk::mount_with("size=150g", volume.path());
+    let disk = SmallDisk::mount_with("size=150g", volume.path());
     let group = Group::start_with(1, &[&format!("log_dir={}", volume.path().display())]);
     group.stop(1);
     let mut config = group.dev().config(MemberId(1)).unwrap();
@@ -143,7 +148,7 @@ fn by_default_a_log_keeps_a_share_of_its_volume_and_gives_way_when_that_fills() 
     assert_eq!(group.status(1).log.base, before.base);
 
     // As if others had taken the rest, while this group is idle.
-    run(Command::new("mount").args(["-o", "remount,size=260m"]).arg(volume.path())).succeeds();
+    disk.resize("260m");
     wait_until("it has made room", || group.status(1).log.size_bytes < 90 << 20);
     writer.run("INSERT INTO bulk VALUES ('one more')");
 }
@@ -165,4 +170,48 @@ fn a_member_that_starts_on_a_full_disk_says_so_and_goes_on_once_there_is_room() 
     assert!(group.status(id).reason.unwrap().contains("No space left on device"));
     fs::remove_file(filler).unwrap();
     group.wait_for_state(id, State::Online);
+}
+
+/// The log cannot be trimmed while the load is open, and takes over half of member 3's volume.
+#[test]
+fn a_load_commits_though_another_members_log_is_short_of_room() {
+    let volume = interlock_tests::scratch_dir();
+    let disk = SmallDisk::mount_with("size=100m", volume.path());
+    let group = Group::start_with(3, &["replication.log_retention=1MB"]);
+    group.run("CREATE TABLE map (seats text); ALTER TABLE map ALTER seats SET STORAGE EXTERNAL");
+    group.wipe(3);
+    let setting = format!("log_dir={}", volume.path().display());
+    group.dev().set(MemberId(3), &setting.parse().unwrap()).unwrap();
+    group.restart(3);
+    group.wait_until_acquainted();
+
+    group.run("INSERT INTO map SELECT repeat('x', 100000) FROM generate_series(1, 750)");
+    disk.resize("2g");
+    group.assert_identical();
+}
+
+/// The WAL has room in the segment that it is in, so it is the index that meets the end of the disk.
+#[test]
+fn an_index_is_built_though_another_members_disk_has_no_room_for_it() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE seat AS SELECT n, repeat('x', 400) note FROM generate_series(1, 2000) n",
+    );
+    group.wipe(3);
+    let disk = SmallDisk::mount(&group.data_dir(3));
+    group.restart(3);
+    group.synchronized(3).run("SELECT count(*) FROM seat");
+    group.wait_until_acquainted();
+    let backdoor = group.backdoor(3);
+    backdoor.run("SELECT pg_switch_wal()");
+    backdoor.run("CHECKPOINT");
+    let room = nix::sys::statvfs::statvfs(&disk.0).unwrap();
+    let pieces = (room.blocks_free() * room.fragment_size()) >> 16;
+    let mut filler = fs::File::create(disk.0.join("filler")).unwrap();
+    // It leaves 512 kB, unless the member takes them meanwhile.
+    let _ = (8..pieces).try_for_each(|_| filler.write_all(&[1; 1 << 16]));
+
+    group.run("CREATE INDEX ON seat (n, note)");
+    disk.resize("2g");
+    group.assert_identical();
 }

@@ -176,7 +176,11 @@ impl Run {
                 break;
             }
             let began = Instant::now();
-            let replayed = self.replay(Attempt::Trial).await;
+            let replayed = tokio::select! {
+                biased;
+                () = self.is_without_room() => break,
+                replayed = self.replay(Attempt::Trial) => replayed,
+            };
             let is_brief = began.elapsed() < BRIEF;
             let error = match replayed {
                 Ok(mut session) => {
@@ -189,6 +193,12 @@ impl Run {
                     // Whatever needed its lock may have changed what the vote vouched for.
                     self.propose(JobCommand::Vote(Vote::Working));
                     (trial >= TRIALS_MAX).then(|| self.explain(Interruption::GaveWay))
+                }
+                // The others may have room.
+                Err(Interruption::Error(error)) if error.has_filled_disk() && !self.is_origin() => {
+                    tracing::warn!("job {} does not fit here: {error}", self.source.job);
+                    self.propose(JobCommand::Vote(Vote::NoRoom));
+                    break;
                 }
                 Err(Interruption::GaveWay) if trial < TRIALS_MAX => None,
                 // If PostgreSQL is down, this member is about to leave service, and so has no vote.
@@ -213,6 +223,22 @@ impl Run {
             tokio::time::sleep(RETRY_STEP * trial).await;
         }
         None
+    }
+
+    /// Waits until the log says that this member has no room for the job. A trial would only take more.
+    async fn is_without_room(&self) {
+        let shared = &self.workshop.shared;
+        let says_so = |job: &Job| {
+            job.id() == self.source.job
+                && job.votes.get(&shared.config.member) == Some(&Vote::NoRoom)
+        };
+        let _ = shared.jobs.subscribe().wait_for(|jobs| jobs.iter().any(says_so)).await;
+    }
+
+    fn is_origin(&self) -> bool {
+        let shared = &self.workshop.shared;
+        let is_ours = |job: &Job| job.id() == self.source.job && job.origin == shared.config.member;
+        shared.jobs.borrow().iter().any(is_ours)
     }
 
     async fn await_turn(&mut self) -> Batch {
@@ -306,15 +332,13 @@ impl Run {
     fn explain(&self, interruption: Interruption) -> JobError {
         let member = self.workshop.shared.config.member;
         let place = format!("It failed on member {member}, and was rolled back on all members.");
-        let is_ours = |job: &Job| job.id() == self.source.job && job.origin == member;
-        let is_origin = self.workshop.shared.jobs.borrow().iter().any(is_ours);
         let member_failed = |failure: &dyn Display| {
             let message = "transaction was rolled back because a member failed while trying it";
             JobError::new("40001", message, Some(&format!("Member {member} reports: {failure}.")))
         };
         match interruption {
             // Nothing is wrong with the transaction, or with the server that its client knows.
-            Interruption::Error(error) if error.is_of_the_disk() && !is_origin => {
+            Interruption::Error(error) if error.is_of_the_disk() && !self.is_origin() => {
                 member_failed(&error.text)
             }
             Interruption::Error(SqlError { code, text, detail, .. }) => {

@@ -133,10 +133,20 @@ impl Timers {
         if now - self.had_voters_at > VOTERS_ABSENCE {
             return Some(JobCommand::Abort(JobError::too_few_voters()));
         }
-        if group.is_disk_short && job.source.fragments.is_some() {
-            return Some(JobCommand::Abort(JobError::disk_short(group.me)));
+        let vote_of = |member: &MemberId| job.votes.get(member).copied().unwrap_or(Vote::Working);
+        let is_short_here = group.is_disk_short && job.source.fragments.is_some();
+        let lacks_room =
+            |it: &MemberId| vote_of(it) == Vote::NoRoom || is_short_here && *it == group.me;
+        let serving = group.online.iter().chain(&group.lagging).copied();
+        let (short, roomy): (Vec<_>, Vec<_>) = serving.partition(lacks_room);
+        if let Some(&needed) =
+            short.iter().find(|&&it| it == job.origin || roomy.len() < job.quorum)
+        {
+            return Some(JobCommand::Abort(JobError::disk_short(needed)));
         }
-        let vote_of = |member| job.votes.get(member).copied().unwrap_or(Vote::Working);
+        if is_short_here && vote_of(&group.me) != Vote::NoRoom {
+            return Some(JobCommand::Vote(Vote::NoRoom));
+        }
         let mut votes = group.online.iter().map(vote_of);
         let has_run_out = |since: Option<Duration>, Patience { factor, least }| {
             since.is_some_and(|since| now - since >= least.max((since - self.first_seen) * factor))
@@ -148,7 +158,9 @@ impl Timers {
         let is_overdue =
             has_run_out(spare, WITH_ONE_TO_SPARE) || has_run_out(majority, WITH_A_MAJORITY);
         // A member that waits for a reader is waited for, as one PostgreSQL would wait.
-        let may_go = |vote| vote == Vote::Ready || is_overdue && vote == Vote::Working;
+        let may_go = |vote| {
+            matches!(vote, Vote::Ready | Vote::NoRoom) || is_overdue && vote == Vote::Working
+        };
         (job.ready_count() >= job.quorum && votes.all(may_go)).then_some(JobCommand::Commit)
     }
 }
@@ -219,6 +231,17 @@ mod tests {
         let mut log = with_ready(&[1, 2, 3, 4]);
         log.vote(5, Vote::WaitingForLock);
         assert_eq!(first_decision(&log, &[1, 2, 3, 4, 5]), None);
+    }
+
+    #[test]
+    fn a_member_without_room_fails_a_job_only_if_that_needs_it() {
+        let short = |id| Some((0, JobCommand::Abort(JobError::disk_short(MemberId(id)))));
+        let mut log = with_ready(&[1, 2, 3]);
+        log.vote(4, Vote::NoRoom);
+        assert_eq!(first_decision(&log, &[1, 2, 3, 4]), Some((0, JobCommand::Commit)));
+        assert_eq!(first_decision(&log, &[1, 2, 4]), short(4));
+        log.vote(1, Vote::NoRoom);
+        assert_eq!(first_decision(&log, &[1, 2, 3, 4, 5]), short(1));
     }
 
     #[test]

@@ -121,6 +121,8 @@ pub enum Vote {
     WaitingForLock,
     /// The job has run here without an error.
     Ready,
+    /// Its disk is too short for the job, which is not to wait for it.
+    NoRoom,
 }
 
 /// Why a job was aborted, as its client is told.
@@ -153,8 +155,7 @@ impl JobError {
     }
 
     fn disk_short(member: MemberId) -> Self {
-        let detail =
-            format!("Member {member} could not trim its log while the transaction was open.");
+        let detail = format!("Member {member} has too little room for it.");
         Self::new("53100", "transaction was rolled back to keep a disk from filling", Some(&detail))
     }
 
@@ -244,6 +245,7 @@ impl JobStatus {
         let stage = match (self.votes.get(&member), self.progress.get(&member)) {
             (Some(Vote::Ready), _) => "ready".into(),
             (Some(Vote::WaitingForLock), _) => "waiting for a reader".into(),
+            (Some(Vote::NoRoom), _) => "no room on its disk".into(),
             (_, Some(percent)) => format!("{percent}% done"),
             _ => "working".into(),
         };

@@ -140,7 +140,7 @@ function jobProgress({ id, state, replication }) {
   const [job, ...more] = replication?.jobs ?? [];
   if (!job || state !== "online") return null;
   const percent = job.votes[id] === "ready" ? 100 : job.progress[id];
-  const stage = { ready: "ready", waiting_for_lock: "waiting for a reader" }[job.votes[id]];
+  const stage = { ready: "ready", waiting_for_lock: "waiting for a reader", no_room: "no room on its disk" }[job.votes[id]];
   const others = more.length > 0 ? ` ${more.length} more are open.` : "";
   const text = `${job.label}, ${job.age.secs} s: ${stage ?? (percent ? `${percent}% done` : "working")}.${others}`;
   return { share: (percent ?? 0) / 100, text };
