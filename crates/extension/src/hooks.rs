@@ -513,6 +513,7 @@ unsafe extern "C-unwind" fn executor_run(
         let execute = move |query| {
             running::around(query, is_exhaustive, || next(query, direction, count, once))
         };
+        let last_release = locks::held::last_release();
         addresses::record_result(query, || {
             if rerun::before_run(query, direction, is_last) {
                 rethrow::hook(|| rerun::run(query, execute));
@@ -521,6 +522,7 @@ unsafe extern "C-unwind" fn executor_run(
             }
         });
         rethrow::hook(|| locks::owed::at_edge_of(&*query, true));
+        rethrow::hook(|| locks::late_holder::check(&*(*query).plannedstmt, last_release));
         // The portal of a query that only locks is not finished until it is dropped, perhaps by the COMMIT.
         let plan = &*(*query).plannedstmt;
         if plan.commandType == pg_sys::CmdType::CMD_SELECT && !plan.hasModifyingCTE {

@@ -3,6 +3,7 @@
 use interlock_tests::requests::*;
 use interlock_tests::{Group, Raw};
 
+use super::row_locks::blocked;
 use super::snapshots::PATIENT;
 
 const COUNT: &str = "UPDATE train SET sold = sold + 1";
@@ -95,4 +96,29 @@ fn nothing_commits_by_itself_behind_a_chain_that_has_lost() {
             assert!(ann.query("SELECT count(*) FROM sale").contains("D:0"));
         }
     }
+}
+
+#[test]
+fn an_optimistic_waiter_does_not_miss_what_was_sold_under_its_lock() {
+    let group = box_office();
+    let (lock, sell) =
+        ("SELECT FROM train FOR UPDATE", "INSERT INTO sale SELECT count(*) FROM sale");
+    let (keeper, ann) = (group.session(1), group.session(1));
+    for bob in [1, 2].map(|member| group.optimistic(member)) {
+        let wait_for_a_sale = || {
+            keeper.run(&format!("BEGIN; {lock}"));
+            let waiting = blocked(&group, &bob, lock);
+            ann.run(sell);
+            keeper.run("ROLLBACK");
+            waiting.wait()
+        };
+        bob.run("BEGIN; TABLE archive");
+        assert_eq!(wait_for_a_sale().unwrap_err().code, "40001");
+        bob.run("ROLLBACK");
+        // His first query is run again unseen.
+        bob.run("BEGIN");
+        wait_for_a_sale().unwrap();
+        bob.run(&format!("{sell}; COMMIT"));
+    }
+    assert_eq!(ann.value("SELECT count(*), count(DISTINCT place) FROM sale"), "6|6");
 }

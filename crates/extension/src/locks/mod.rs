@@ -6,7 +6,8 @@
 mod deputy;
 pub mod first_writer;
 pub mod heap;
-mod held;
+pub mod held;
+pub mod late_holder;
 pub mod local;
 pub mod missed_tables;
 pub mod owed;
