@@ -141,3 +141,18 @@ fn a_connection_limit_follows_its_role_through_a_rename() {
         log_in(3, "old").is_err_and(|it| it.code == "53300")
     });
 }
+
+#[test]
+fn a_statement_that_was_prepared_under_a_local_setting_is_not_anothers() {
+    let group = one_loop("");
+    let [mut ann, mut other] = [(); 2].map(|()| Raw::connect(&group.url(1)));
+    let begin = "BEGIN; SET LOCAL TIME ZONE 'Asia/Tokyo'";
+    let prepare =
+        [parse("it", "SELECT extract(epoch FROM timestamptz '1970-01-01 09:00')::int"), Sync];
+    ann.query(begin);
+    ann.exchange(&prepare);
+    ann.query("COMMIT");
+    other.exchange(&prepare);
+    ann.query(begin);
+    assert_eq!(row(&ann.exchange(&[bind("it"), EXECUTE, Sync])), "0");
+}

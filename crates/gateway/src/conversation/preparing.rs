@@ -85,10 +85,13 @@ impl Conversation {
             });
             return Resolved::Slot(slot.expect("a statement without a form is being prepared"));
         };
-        // A slot from before a SET will do, as the client's own statement would have.
-        let keys = [self.slot_key(form), (form.digest, self.session.parsing)];
+        // A slot from before a SET will do, if the client's own statement is from before it too.
+        let settled = (!form.is_unsettled).then_some((form.digest, self.session.parsing));
+        let keys = [Some(self.slot_key(form)), settled];
         let since = form.prepared_at.min(self.running().began);
-        if let Some(slot) = keys.into_iter().find_map(|key| self.backend().find(key, since)) {
+        if let Some(slot) =
+            keys.into_iter().flatten().find_map(|key| self.backend().find(key, since))
+        {
             return Resolved::Slot(slot);
         }
         let prepared_at = form.prepared_at;

@@ -472,8 +472,9 @@ impl Conversation {
     fn on_prepared(&mut self, preparation: Preparation, columns: &[u8]) {
         let Preparation { statement, slot, types, prepared_at } = preparation;
         let (unique, reading) = (self.draw_unique(), self.backend().reading);
-        let found =
-            Form { prepared_at, ..statement.describe(&types, columns, unique, Some(reading)) };
+        let described = statement.describe(&types, columns, unique, Some(reading));
+        let is_unsettled = self.running().unsettled.is_some();
+        let found = Form { prepared_at, is_unsettled, ..described };
         if statement.form.get().is_none() && self.is_serving() {
             put_message(&mut self.output.bytes, PARSE_COMPLETE, &[]);
         }

@@ -61,6 +61,8 @@ pub struct Form {
     pub digest: Digest,
     /// Whether the text has a literal, whose value may depend on the session's settings.
     pub has_literal: bool,
+    /// Its client parsed it in a transaction that had changed a setting.
+    pub is_unsettled: bool,
     pub returns_rows: bool,
 }
 
@@ -117,6 +119,7 @@ impl Statement {
             types: types.into(),
             shape,
             reading,
+            is_unsettled: false,
             prepared_at: Duration::ZERO,
             digest,
             has_literal: may_have_literal(&self.text) || !self.text.is_ascii(),
