@@ -601,7 +601,6 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
         XactEvent::XACT_EVENT_PRE_COMMIT if is_client() => {
             session::on_commit_begun();
             transaction::caught_conflicts::check();
-            locks::unlocked::before_commit();
             schema::before_client_commit();
             sequences::before_commit();
             schema::claims::before_commit();
@@ -698,7 +697,6 @@ unsafe extern "C-unwind" fn subtransaction_event(
             transaction::roll_back_to_savepoint();
             transaction::statement::at_savepoint_abort();
             locks::roll_back_to(id);
-            locks::unlocked::after_savepoint_rollback(id);
             schema::on_savepoint_rollback(id);
             schema::record::interrupted::on_unknown_error();
             session::after_savepoint_rollback(id);

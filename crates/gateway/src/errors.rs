@@ -32,12 +32,6 @@ pub fn yielded(table: Option<&str>) -> Diagnostic {
     serialization_failure("concurrent update", detail, table)
 }
 
-/// A client hears this only if it has sent a cancel meanwhile.
-pub fn needs_locks() -> Diagnostic {
-    let detail = "It had written without locks, and had to be run again with them.";
-    serialization_failure("missing locks", detail.to_owned(), None)
-}
-
 pub fn preempted(table: Option<&str>) -> Diagnostic {
     let what = describe(table);
     let detail = format!("A change to {what} committed first, and needed this transaction's lock.");

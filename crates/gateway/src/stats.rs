@@ -41,8 +41,6 @@ pub enum Cause {
     LocalConflict,
     /// It had taken no lock for a write, and another transaction held one.
     Yielded,
-    /// It had arrived whole and taken no locks, but could not have been run again at its commit.
-    NeedsLocks,
     /// An applier needed one of its locks.
     Preempted,
     Fenced,
@@ -70,7 +68,6 @@ impl Cause {
             Self::Conflict => "conflict",
             Self::LocalConflict => "local_conflict",
             Self::Yielded => "yielded",
-            Self::NeedsLocks => "needs_locks",
             Self::Preempted => "preempted",
             Self::Fenced => "fenced",
             Self::SnapshotTooOld => "snapshot_too_old",
@@ -94,7 +91,6 @@ impl Cause {
             Conflict
                 | LocalConflict
                 | Yielded
-                | NeedsLocks
                 | Preempted
                 | Fenced
                 | SnapshotTooOld

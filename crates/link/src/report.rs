@@ -59,11 +59,6 @@ pub enum Report<'a> {
     Private,
     /// The transaction block has got a lock in the group.
     Locked,
-    /// The running transaction has begun to write without locks, as [`WriteLocks::Skipped`] lets it. It
-    /// says so again at the first row that was there before, whose lock may have stood for anything.
-    SkippedLocks { of_old_row: bool },
-    /// It is now about to do something after which it could not be run again, and fails instead.
-    NeedsLocks,
     /// A transaction block is being rolled back before its commit. `begin` would start one with its modes.
     /// If it `has_own_parsing`, it has changed a setting by which statements are parsed.
     RolledBack { begin: &'a str, has_own_parsing: bool },
@@ -126,11 +121,6 @@ pub struct HandOff<'a> {
 pub enum Writes {
     Locked,
     Unlocked,
-    /// It has arrived whole, and must come out as if it had held its locks.
-    Skipped {
-        /// Some would have kept other writers from rows that existed.
-        of_old_rows: bool,
-    },
 }
 
 /// A backend that has rolled back already, and waits for the verdict in the middle of its commit.
@@ -178,8 +168,6 @@ pub enum WriteLocks {
     /// As its mode says.
     #[default]
     ByMode,
-    /// It has arrived whole, so the gateway can run it again unseen.
-    Skipped,
     /// Even if it is optimistic, since its last try has yielded to a holder.
     Taken,
 }

@@ -114,17 +114,7 @@ impl Releases {
         self.date_of(rounds.fold(self.floor, Round::max))
     }
 
-    /// The round that a release goes into now.
-    pub fn open_round(&self) -> Round {
-        self.closed + 1
-    }
-
-    /// The round that [`record_all`](Self::record_all) was last called in, or a later one.
-    pub fn floor(&self) -> Round {
-        self.floor
-    }
-
-    pub fn date_of(&self, round: Round) -> Option<Position> {
+    fn date_of(&self, round: Round) -> Option<Position> {
         match round {
             0 => Some(Position::default()),
             round => {

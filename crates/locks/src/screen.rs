@@ -15,9 +15,6 @@ use crate::table::Party;
 /// are forgotten, and every grant waits for their entries.
 const PENDING_CLAIMS_MAX: usize = 1 << 20;
 
-/// Releases that are remembered. Past it they all count as the latest of them.
-const RELEASES_MAX: usize = 1 << 16;
-
 /// An entry of the log. Once a greater one is committed, it is either committed too or never will be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EntryId {
@@ -32,8 +29,6 @@ pub struct Unlocked {
     /// The owner of the locks that it has nevertheless, as by `SELECT ... FOR`.
     pub owner: Option<LockOwner>,
     pub claims: Vec<Claim>,
-    /// Set if it must have seen all that earlier holders did through other connections.
-    pub began_at: Option<Position>,
 }
 
 /// One member's screen. The shell shares it between the thread that appends and the manager's.
@@ -41,19 +36,11 @@ pub struct Unlocked {
 pub struct Screen {
     /// The epoch for which it stamps entries, if it does.
     pub(crate) epoch: Option<Position>,
-    /// Set while screening is off. Only a whole transaction that began before this then needs a stamp.
-    pub(crate) off_since: Option<Position>,
     /// How many locks stand for each claim, in all and for each holder.
     held: FxHashMap<Claim, u32>,
     held_by: FxHashMap<(Party, Claim), u32>,
     /// Who holds each unique value.
     values: FxHashMap<Key, Party>,
-    /// For each claim, the date of its lock's last release other than by a commit. Any lock may have
-    /// been released at `released_floor`. A date that is not known yet is [`Position::FUTURE`].
-    released: FxHashMap<Claim, Position>,
-    pub(crate) released_floor: Position,
-    /// The latest of the dates that were forgotten for lack of room.
-    released_forgotten: Position,
     /// The write sets that have passed and are not yet certified, oldest first.
     passed: VecDeque<(EntryId, Vec<Claim>)>,
     /// The last of them that has each claim.
@@ -68,10 +55,6 @@ impl Screen {
         self.epoch.is_some()
     }
 
-    pub fn off_since(&self) -> Option<Position> {
-        self.off_since
-    }
-
     /// Marks those of an entry's write sets that a lock is in the way of, and remembers the others.
     /// `member` has proposed them.
     pub fn stamp(
@@ -82,13 +65,9 @@ impl Screen {
     ) -> Option<Stamp> {
         let epoch = self.epoch.filter(|_| !sets.is_empty())?;
         let mut marks = Vec::new();
-        for Unlocked { command, owner, claims, began_at } in sets {
+        for Unlocked { command, owner, claims } in sets {
             let party = owner.map(|owner| Party { member, owner });
-            let yields = |&claim: &Claim| {
-                self.is_locked_against(party, claim)
-                    || began_at.is_some_and(|it| it < self.last_release(claim))
-            };
-            match claims.iter().position(yields) {
+            match claims.iter().position(|&claim| self.is_locked_against(party, claim)) {
                 Some(at) => marks.push(Mark { command, claim: at as u32, key: claims[at].key() }),
                 None => self.let_pass(entry, claims),
             }
@@ -107,24 +86,6 @@ impl Screen {
         };
         claim.rivals().any(|rival| self.held.get(&rival) > own(rival))
             && (!has_lock() || takes_value())
-    }
-
-    fn last_release(&self, claim: Claim) -> Position {
-        let dates = claim.rivals().filter_map(|rival| self.released.get(&rival).copied());
-        dates.fold(self.released_floor.max(self.released_forgotten), Position::max)
-    }
-
-    /// A lock that stood for this claim was last released at this date.
-    pub(crate) fn set_released(&mut self, claim: Claim, date: Position) {
-        self.released.insert(claim, date);
-    }
-
-    /// Makes room for further releases. All must have their dates.
-    pub(crate) fn trim_releases(&mut self) {
-        if self.released.len() > RELEASES_MAX {
-            let dates = self.released.drain().map(|(_, date)| date);
-            self.released_forgotten = dates.fold(self.released_forgotten, Position::max);
-        }
     }
 
     fn let_pass(&mut self, entry: EntryId, claims: Vec<Claim>) {
@@ -201,7 +162,7 @@ mod tests {
     }
 
     fn passes(screen: &mut Screen, entry: EntryId, pid: i32, claims: Vec<Claim>) -> bool {
-        let set = Unlocked { command: 0, owner: Some(party(pid).owner), claims, began_at: None };
+        let set = Unlocked { command: 0, owner: Some(party(pid).owner), claims };
         screen.stamp(entry, MemberId(1), vec![set]).unwrap().marks.is_empty()
     }
 

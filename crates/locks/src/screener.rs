@@ -1,17 +1,14 @@
 //! The manager's side of the [`Screen`]: keeps it up to date, switches screening on and off in the
 //! log, and holds each grant back until no write set without locks can overtake it.
 
-use std::collections::VecDeque;
 use std::ops::DerefMut;
 
 use interlock_certifier::ScreeningState::{self, Off, On, Suspended};
 use interlock_certifier::{Certifier, Screening, ScreeningSwitch};
 use interlock_link::{LockMode, WaitPolicy};
 use interlock_writeset::{Claim, JobId, Position};
-use rustc_hash::FxHashMap;
 
 use crate::modes::claims_of;
-use crate::releases::Round;
 use crate::screen::{EntryId, Screen};
 use crate::table::{Decision, Table};
 
@@ -53,9 +50,6 @@ pub struct Screener {
     /// For how many ticks another member has led while screening was wanted.
     unled_ticks: u32,
     state: ScreeningState,
-    /// The releases that have no date yet, oldest first, and the round of the last for each claim.
-    undated: VecDeque<(Round, Claim)>,
-    last_rounds: FxHashMap<Claim, Round>,
     /// The switch that has been proposed, and is not yet in the log.
     proposed: Option<ScreeningState>,
 }
@@ -85,8 +79,6 @@ impl Screener {
         if log.certifier.has_open_jobs() {
             skip_reserved(table, log);
         }
-        // Before those locks leave the screen, so that no whole write set passes in between.
-        self.pass_on_releases(table, &mut screen);
         let changes = table.row_changes.drain(..).flat_map(|(party, lock, is_held)| {
             claims_of(lock).map(move |claim| (party, lock.mode, claim, is_held))
         });
@@ -108,15 +100,8 @@ impl Screener {
         let switch = self.next_switch(log, table.decisions.iter().any(|it| !it.is_screened()));
 
         let mut screen = screen();
-        screen.epoch = Some(epoch);
-        screen.off_since =
-            (self.state == Off && self.proposed.is_none()).then_some(log.screening.since);
+        screen.epoch = (self.state != Off || self.proposed.is_some()).then_some(epoch);
         screen.pass_on(log.last_entry);
-        screen.released_floor =
-            table.releases.date_of(table.releases.floor()).unwrap_or(Position::FUTURE);
-        if self.undated.is_empty() {
-            screen.trim_releases();
-        }
         if self.state != Off && self.proposed.is_none_or(|to| to == Suspended) {
             // A rival that comes later is marked, so a claim that is clear stays so.
             let is_clear =
@@ -126,35 +111,6 @@ impl Screener {
             }
         }
         switch.map(|to| ScreeningSwitch { epoch, to })
-    }
-
-    /// Tells the screen of the releases that will be dated, and of the dates that have come.
-    fn pass_on_releases<S: DerefMut<Target = Screen>>(
-        &mut self,
-        table: &mut Table,
-        screen: &mut impl FnMut() -> S,
-    ) {
-        let mut dates = Vec::new();
-        for (round, lock) in table.row_releases.drain(..) {
-            for claim in claims_of(lock) {
-                self.undated.push_back((round, claim));
-                self.last_rounds.insert(claim, round);
-                dates.push((claim, Position::FUTURE));
-            }
-        }
-        while let Some(&(round, claim)) = self.undated.front()
-            && let Some(date) = table.releases.date_of(round)
-        {
-            self.undated.pop_front();
-            if self.last_rounds.get(&claim) == Some(&round) {
-                self.last_rounds.remove(&claim);
-                dates.push((claim, date));
-            }
-        }
-        for dates in dates.chunks(CHANGES_AT_ONCE) {
-            let mut screen = screen();
-            dates.iter().for_each(|&(claim, date)| screen.set_released(claim, date));
-        }
     }
 
     /// One switch is under way at a time, so the manager knows what the log says after it.

@@ -13,7 +13,7 @@ use crate::everywhere::Requests;
 use crate::folds::{FoldId, Folds, screen_locks};
 use crate::modes::{Kind, claims_of, conflicts, kind};
 use crate::protocol::{Folding, Holding};
-use crate::releases::{Releases, Round};
+use crate::releases::Releases;
 
 /// Blockers that a listing names for one waiter.
 const BLOCKERS_LISTED_MAX: usize = 16;
@@ -235,8 +235,6 @@ pub struct Table {
     pub decisions: Vec<Decision>,
     /// The locks on rows that have been granted (true) or released since the screen was last told.
     pub row_changes: Vec<(Party, Lock, bool)>,
-    /// Those of these releases that will be dated, each with its round.
-    pub row_releases: Vec<(Round, Lock)>,
     pub releases: Releases,
     pub everywhere: Requests,
     pub folds: Folds,
@@ -664,9 +662,6 @@ impl Table {
             let entry = self.entries.entry(resource(lock)).or_default();
             entry.remove_holder(party, lock.mode);
             self.row_changes.extend(is_on_rows(lock).then_some((party, lock, false)));
-            if is_barrier && is_on_rows(lock) {
-                self.row_releases.push((self.releases.open_round(), lock));
-            }
             self.everywhere.remove(party, number, lock);
             if lock.mode == LockMode::NoKeyUpdate
                 && self.folds.remove(lock.key, party, number)

@@ -17,9 +17,6 @@ use crate::state::Shared;
 /// How long it waits for all members to hold the lock, and as long again for the tables' present users.
 const PATIENCE: Duration = Duration::from_millis(500);
 
-/// How long a job that cannot commit beside those users waits for them. New writers wait meanwhile.
-const VACANCY_WAIT_MAX: Duration = Duration::from_secs(5);
-
 /// It lets only readers pass.
 const MODE: TableMode = TableMode::Exclusive;
 
@@ -44,23 +41,14 @@ impl ClosedTables {
         }
         let closed = Self(own);
         let are_visible = async {
-            closed.await_users(1, None).await;
+            let users = Lock { key: ticket(closed.0.owner, 0), mode: LockMode::TableHolders(MODE) };
+            closed.0.take(1, vec![users], None).await;
             shared.barrier().await;
         };
         let _ = tokio::time::timeout(PATIENCE, are_visible).await;
         let release = LockRelease { requests: 1..=1, ..closed.0.release() };
         shared.locks.with(|proxy| proxy.release(release));
         Some(closed)
-    }
-
-    /// Waits longer for the users who were left in, and says whether all have gone.
-    pub(crate) async fn become_vacant(&self) -> bool {
-        self.await_users(2, Some(VACANCY_WAIT_MAX)).await
-    }
-
-    async fn await_users(&self, request: u64, timeout: Option<Duration>) -> bool {
-        let users = Lock { key: ticket(self.0.owner, 0), mode: LockMode::TableHolders(MODE) };
-        self.0.take(request, vec![users], timeout).await
     }
 
     /// Lets this backend use the tables.

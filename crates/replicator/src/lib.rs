@@ -177,9 +177,8 @@ impl Replicator {
             drop(turn);
             Box::pin(self.commit_old(set, writes, locks)).await?
         } else {
-            let began_at = history::oldest_position(&set);
             drop(set);
-            self.propose(write_set.clone(), writes, began_at, turn, locks).await?
+            self.propose(write_set.clone(), writes, turn, locks).await?
         };
         if resubmission::may_follow(verdict) {
             verdict =
@@ -199,23 +198,18 @@ impl Replicator {
         &self,
         write_set: Bytes,
         writes: Writes,
-        began_at: Position,
         mut turn: Option<Turn>,
         locks: Option<KeptLocks>,
     ) -> Result<Verdict, CommitError> {
         if writes == Writes::Locked {
             return self.propose_once(Command::Write(&write_set), turn, locks).await;
         }
-        let command = match writes {
-            Writes::Skipped { .. } => Command::WholeWrite(began_at, &write_set),
-            _ => Command::UnlockedWrite(&write_set),
-        };
         let mut backoff = Backoff::FIRST;
         loop {
             let Ok(locks) = locks.as_ref().map(KeptLocks::try_clone).transpose() else {
                 return Ok(Verdict::LocksLost);
             };
-            match self.propose_once(command.clone(), turn.take(), locks).await? {
+            match self.propose_once(Command::UnlockedWrite(&write_set), turn.take(), locks).await? {
                 Verdict::Unscreened => backoff.wait().await,
                 verdict => return Ok(verdict),
             }
@@ -244,10 +238,9 @@ impl Replicator {
         writes: Writes,
         locks: Option<KeptLocks>,
     ) -> Result<Verdict, CommitError> {
-        let began_at = history::oldest_position(&set);
         match history::revalidate(&self.shared, &mut set, Listings::GiveUp).await? {
             Some(loss) => Ok(loss),
-            None => self.propose(codec::encode(&set).into(), writes, began_at, None, locks).await,
+            None => self.propose(codec::encode(&set).into(), writes, None, locks).await,
         }
     }
 

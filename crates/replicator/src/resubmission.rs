@@ -41,8 +41,7 @@ impl Replicator {
         let _user = takes_locks.then(|| shared.locks.slow_commits.enter(&set));
         // A table lock that has waited for the hand-off must find it among the slow commits.
         drop(rows);
-        let began_at = history::oldest_position(&set);
-        let _pin = shared.archive.pin(began_at);
+        let _pin = shared.archive.pin(history::oldest_position(&set));
         let (first_refused_at, mut revalidations) = (Instant::now(), 0);
         loop {
             match verdict {
@@ -67,8 +66,7 @@ impl Replicator {
             let Ok(locks) = locks.map(KeptLocks::try_clone).transpose() else {
                 return Ok(Verdict::LocksLost);
             };
-            verdict =
-                self.propose(codec::encode(&set).into(), writes, began_at, None, locks).await?;
+            verdict = self.propose(codec::encode(&set).into(), writes, None, locks).await?;
         }
     }
 }

@@ -53,13 +53,6 @@ impl Stamper for ScreenStamper {
     }
 
     fn stamp(&self, term: Term, index: Index, proposal: &Proposal) -> Option<Bytes> {
-        let off_since = self.0.lock().off_since();
-        let began_at = |bytes: &Bytes| Command::decode(bytes).ok()?.1.began_at();
-        if off_since.is_some_and(|since| {
-            proposal.commands.iter().filter_map(began_at).all(|it| it >= since)
-        }) {
-            return None;
-        }
         let commands = (0..).zip(&proposal.commands);
         let sets = commands.filter_map(|(number, bytes)| unlocked(number, bytes)).collect();
         let stamp = self.0.lock().stamp(EntryId { term, index }, proposal.member, sets)?;
@@ -69,22 +62,17 @@ impl Stamper for ScreenStamper {
 
 fn unlocked(command: u32, bytes: &[u8]) -> Option<Unlocked> {
     let (_, decoded) = Command::decode(bytes).ok()?;
-    let began_at = decoded.began_at();
     let write_set = match decoded {
-        Command::UnlockedWrite(write_set) | Command::WholeWrite(_, write_set) => write_set,
-        Command::UnlockedJob(.., JobCommand::Prepare(prepare))
-        | Command::WholeJob(.., JobCommand::Prepare(prepare))
-        | Command::PartlyLockedJob(_, _, JobCommand::Prepare(prepare)) => prepare.write_set,
-        Command::UnlockedJob(_, owner, JobCommand::Reserve(claims))
-        | Command::WholeJob(.., owner, JobCommand::Reserve(claims) | JobCommand::List(claims))
-        | Command::PartlyLockedJob(_, owner, JobCommand::Reserve(claims)) => {
-            return Some(Unlocked { command, owner, claims, began_at });
+        Command::UnlockedWrite(write_set) => write_set,
+        Command::UnlockedJob(.., JobCommand::Prepare(prepare)) => prepare.write_set,
+        Command::UnlockedJob(_, owner, JobCommand::Reserve(claims)) => {
+            return Some(Unlocked { command, owner, claims });
         }
         _ => return None,
     };
     let set: WriteSet = codec::decode(write_set).ok()?;
     let claims = set.all_claims().map(|(_, claim)| claim).collect();
-    Some(Unlocked { command, owner: set.locks.map(|held| held.owner), claims, began_at })
+    Some(Unlocked { command, owner: set.locks.map(|held| held.owner), claims })
 }
 
 /// The waits of one write set for a leader that screens.

@@ -40,7 +40,7 @@ pub enum Verdict {
     /// that it has, and its member submits it again.
     Unscreened,
     /// It has read without the locks of its writes, and nobody could tell whether it has passed a holder.
-    /// It must be run again.
+    /// Only commands of format 7 get this.
     NeedsLocks,
 }
 

@@ -45,9 +45,6 @@ unsafe extern "C-unwind" fn putmessage(kind: c_char, body: *const c_char, length
             // A portal whose client has heard of it keeps its snapshot.
             super::rerun::forgo();
         }
-        // An empty message may have no address.
-        let bytes = if length == 0 { &[] } else { std::slice::from_raw_parts(body.cast(), length) };
-        super::unlocked::note_reply(kind as u8, bytes);
         (*SOCKET.get()).putmessage.expect("every connection has one")(kind, body, length)
     }
 }

@@ -139,8 +139,7 @@ fn has_one_snapshot() -> bool {
     level() == SNAPSHOT_ISOLATION
 }
 
-/// Whether this transaction's writes take locks in the group, unless it has
-/// [arrived whole](crate::locks::unlocked).
+/// Whether this transaction's writes take locks in the group.
 pub fn is_locking() -> bool {
     is_client() && (!is_optimistic() || WRITE_LOCKS.get() == WriteLocks::Taken)
 }

@@ -246,7 +246,6 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
     batches::forget(sequence.oid());
     going_back::check(sequence, page::read(sequence), (value, is_called));
     if is_shared {
-        locks::unlocked::before_lasting_effect();
         transaction::before_immediate_effect();
         // The value may rest on a table lock, or on row locks that were never taken. Only the
         // transaction's verdict shows that nobody came between.

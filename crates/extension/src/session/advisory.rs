@@ -183,7 +183,6 @@ impl Lock {
         if SESSION_LOCKS.with(|held| held.get_mut(&claim).map(|hold| hold.count += 1).is_some()) {
             return true;
         }
-        locks::unlocked::before_lasting_effect();
         let Some((request, grant)) = locks::acquire_for_session(self.in_group(), policy) else {
             return false;
         };

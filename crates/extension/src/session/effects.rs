@@ -50,7 +50,6 @@ pub fn before_opaque_code() {
 pub fn before_acting() {
     if is_client() {
         convoy::refuse_at_once();
-        crate::locks::unlocked::before_lasting_effect();
         super::tell_gateway(&Report::Unrepeatable);
         link::flush();
     }

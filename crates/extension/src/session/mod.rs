@@ -205,16 +205,6 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
             crate::schema::claims::fresh_plans::before_utility(utility.tag());
         }
     }
-    if matches!(
-        utility.tag(),
-        T_PrepareStmt | T_DeallocateStmt | T_DiscardStmt | T_DeclareCursorStmt
-    ) {
-        locks::unlocked::before_lasting_effect();
-    }
-    // Its job may wait for readers, and meanwhile keeps nobody from the rows that it has not locked.
-    if utility.tag() == T_RefreshMatViewStmt {
-        locks::unlocked::before_lasting_effect();
-    }
     // SAFETY: the tag says which statement the node is.
     unsafe {
         match utility.tag() {

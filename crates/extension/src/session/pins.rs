@@ -80,7 +80,6 @@ pub fn declared(name: &CStr) {
 }
 
 pub fn seeded() {
-    crate::locks::unlocked::before_lasting_effect();
     PINS.with(|pins| pins.seeded = true);
 }
 

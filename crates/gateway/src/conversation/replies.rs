@@ -229,7 +229,6 @@ impl Conversation {
             }
             Report::Unrepeatable => self.show(),
             Report::Private => self.backend().is_private = true,
-            Report::SkippedLocks { .. } | Report::NeedsLocks => return Err(Violation::Format),
             Report::Locked => self.has_locked |= self.is_serving(),
             Report::RolledBack { begin, has_own_parsing } => {
                 // A deferred BEGIN that was cut short has not set all its modes.

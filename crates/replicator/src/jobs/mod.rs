@@ -17,7 +17,7 @@ use crate::state::Shared;
 pub use coordinator::{Coordinator, GroupView};
 use interlock_certifier::Bulk;
 use interlock_link::{Answer, Canceler};
-use interlock_writeset::{Claim, JobId, LockOwner, MemberId, Position, codec};
+use interlock_writeset::{Claim, JobId, LockOwner, MemberId, codec};
 pub use open_jobs::{Board, Ending, Job, Proposer, Source};
 pub use origin::run;
 pub use pacing::Pacing;
@@ -70,18 +70,13 @@ impl JobCommand<'_> {
 struct Sender {
     job: JobId,
     writes: Writes,
-    began_at: Position,
     owner: Option<LockOwner>,
 }
 
 impl Sender {
     fn address(self, command: JobCommand<'_>) -> Command<'_> {
         let makes_claims = matches!(command, JobCommand::Prepare(_) | JobCommand::Reserve(_));
-        let names_claims = makes_claims || matches!(command, JobCommand::List(_));
         match self.writes {
-            Writes::Skipped { .. } if names_claims => {
-                Command::WholeJob(self.began_at, self.job, self.owner, command)
-            }
             Writes::Unlocked if makes_claims => Command::UnlockedJob(self.job, self.owner, command),
             _ => Command::Job(self.job, command),
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use interlock_writeset::{Claim, FenceId, JobId, Position, Verdict, WriteSet, codec};
 use tokio::sync::oneshot;
 
-use super::spool::{SpoolReader, escalated_tables};
+use super::spool::SpoolReader;
 use super::upload::Upload;
 use super::vacuum::reclaim;
 use super::{Job, JobCommand, JobError, Prepare, Sender};
@@ -48,16 +48,8 @@ pub async fn run(
     let spool = set.job.as_mut().and_then(|spec| spec.spool.take());
     let spool = spool.map(|contents| SpoolReader::open(&shared.config.spool_dir, contents));
     let spool = spool.transpose().map_err(|error| JobError::unreadable(&error))?;
-    // No grant waits for a row of a table that is reserved as a whole. A second run locks all its rows.
-    if matches!(writes, Writes::Skipped { of_old_rows: true })
-        && spool.as_ref().is_some_and(|it| {
-            !escalated_tables(&it.contents.claims, shared.config.thresholds).is_empty()
-        })
-    {
-        return Ok(Verdict::NeedsLocks);
-    }
-    let (snapshot, began_at) = (set.snapshot, history::oldest_position(&set));
-    let _pin = shared.archive.pin(began_at);
+    let snapshot = set.snapshot;
+    let _pin = shared.archive.pin(history::oldest_position(&set));
     let running = set.job.as_ref().and_then(|spec| spec.running);
     let cancel = async {
         tokio::select! {
@@ -84,7 +76,7 @@ pub async fn run(
                     return Ok(Err(verdict));
                 }
             }
-            Open::prepare(shared, &set, user, writes, began_at, spool.as_ref(), snapshot).await
+            Open::prepare(shared, &set, user, writes, spool.as_ref(), snapshot).await
         };
         let job = match unless_canceled(cancel.as_mut(), prepared).await? {
             Ok(job) => job,
@@ -223,24 +215,16 @@ impl<'a> Open<'a> {
         set: &WriteSet<'_>,
         user: &SlowCommit,
         writes: Writes,
-        began_at: Position,
         spool: Option<&'a SpoolReader>,
         snapshot: Position,
     ) -> Result<Result<Self, Verdict>, CommitError> {
         // Small enough for an operator to type, and for JSON to carry exactly.
         let id = JobId(rand::random::<u64>() >> 16);
-        let sender = Sender { job: id, writes, began_at, owner: set.locks.map(|held| held.owner) };
+        let sender = Sender { job: id, writes, owner: set.locks.map(|held| held.owner) };
         let upload = match spool {
             Some(spool) => Some(Upload::plan(shared, sender, user, spool, snapshot).await?),
             None => None,
         };
-        // No grant waits for a listed row, so what the job has read under one is safe only if no other writer is left.
-        if let Some(upload) = &upload
-            && matches!(writes, Writes::Skipped { .. })
-            && !upload.keeps_all_out().await
-        {
-            return Ok(Err(Verdict::NeedsLocks));
-        }
         let (waiter, quorum) = (next_ticket(), quorum(shared));
         let prepare = Prepare {
             write_set: &codec::encode(set),

@@ -57,14 +57,6 @@ impl<'a> Upload<'a> {
         Ok(Self { shared, job, spool, snapshot, escalated, locks, exact, under_way })
     }
 
-    /// Waits until nobody is left who could lock a row that the job only lists. Returns false if somebody stays.
-    pub async fn keeps_all_out(&self) -> bool {
-        match &self.locks {
-            Some(tables) => tables.become_vacant().await,
-            None => self.escalated.is_empty(),
-        }
-    }
-
     pub fn bulk(&self) -> Bulk {
         let tables = self.escalated.iter().flat_map(|&table| keys::of_row_claimants(table));
         Bulk { claims: self.exact.len(), tables: tables.collect() }

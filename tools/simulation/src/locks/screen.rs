@@ -26,12 +26,7 @@ impl Stamper for SharedScreen {
                 return None;
             };
             let claims = set.all_claims().map(|(_, claim)| claim).collect();
-            Some(Unlocked {
-                command,
-                owner: set.locks.map(|held| held.owner),
-                claims,
-                began_at: None,
-            })
+            Some(Unlocked { command, owner: set.locks.map(|held| held.owner), claims })
         };
         let sets = (0..).zip(&proposal.commands).filter_map(unlocked).collect();
         let mut stamp = self.screen.lock().stamp(EntryId { term, index }, proposal.member, sets)?;

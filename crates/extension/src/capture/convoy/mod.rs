@@ -79,7 +79,6 @@ unsafe fn board(call: FunctionCallInfo) -> Datum {
     };
     if is_running() {
         BOARDING.during(true, finish_rider);
-        transaction::read_committed::after_rider(!is_following());
         PLACE.set(Place::Following);
         impatience::begin();
     } else {

@@ -18,7 +18,6 @@ pub mod statement;
 pub mod workers;
 
 use std::collections::BTreeSet;
-use std::iter::repeat_n;
 use std::rc::Rc;
 
 use self::spool::SpoolFile;
@@ -416,19 +415,6 @@ pub fn add_claims_from(since: Option<Position>, table: &Table, claims: &[Claim])
         it.peak_bytes = it.peak_bytes.max(size_of_val(claims));
     });
     check_size(with(|transaction| transaction.bytes()));
-}
-
-/// Has the claims so far, and that on the schema epoch, checked from `position` whatever the
-/// transaction's own comes to be. No savepoint may be open.
-fn make_claims_late(position: Position) {
-    with(|it| {
-        let names = it.tables.drain(..).flat_map(|(count, name)| repeat_n(name, count as usize));
-        let claims = it.claims.drain(..).zip(names).map(|(claim, name)| (position, claim, name));
-        it.late_claims.extend(claims);
-        if !it.late_claims.is_empty() {
-            it.late_claims.push((position, Claim::shared(keys::SCHEMA_EPOCH), "".into()));
-        }
-    });
 }
 
 /// Like [`claim_from`], with a name that need not be copied.

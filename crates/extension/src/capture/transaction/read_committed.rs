@@ -248,23 +248,6 @@ pub fn first_operation_at() -> Option<Position> {
     POSITIONS.with(|it| it.as_ref()?.tables.values().map(|used| used.first).min())
 }
 
-/// A convoy's rider has ended. The next makes its own claims, by which the gateway learns what it wrote.
-///
-/// What followers read is checked from the transaction's position. The first rider may have waited
-/// for a lock, so that position starts anew behind it, and its claims keep the old one.
-pub fn after_rider(was_first: bool) {
-    if !isolation::is_read_committed() {
-        return;
-    }
-    if was_first {
-        super::make_claims_late(position::of_transaction());
-        let first = position::of_statement();
-        with(|it| it.first = Some(first));
-    }
-    with(|it| (it.claimed.clear(), it.written.clear()));
-    start::end();
-}
-
 pub fn savepoint() {
     with(|it| it.savepoints.push([it.claimed.len(), it.recent.len(), it.written.len()]));
 }

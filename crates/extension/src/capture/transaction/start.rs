@@ -126,7 +126,7 @@ pub fn is_before(writer: TransactionId) -> bool {
     START.with(|it| it.as_ref().is_some_and(is_before))
 }
 
-/// The transaction has ended, or a convoy's rider has.
+/// The transaction has ended.
 pub fn end() {
     START.set(None);
 }
