@@ -246,3 +246,12 @@ fn a_buyer_loses_if_the_last_ticket_went_before_its_member_knew() {
     assert_eq!(sale.wait().unwrap_err().code, "40001");
     group.assert_identical();
 }
+
+#[test]
+fn the_last_free_ticket_is_found_behind_more_held_ones_than_fit_a_request() {
+    let group = Group::start(2);
+    group.run("CREATE TABLE ticket AS SELECT 1 AS train FROM generate_series(1, 1101)");
+    let [holder, buyer] = [1, 2].map(|id| group.session(id));
+    holder.run("BEGIN; SELECT FROM ticket LIMIT 1100 FOR UPDATE");
+    assert_eq!(buyer.run("TABLE ticket FOR UPDATE SKIP LOCKED"), ["1"]);
+}

@@ -3,7 +3,6 @@
 use interlock_changes::keys;
 use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock, LockMode};
 use interlock_writeset::Key;
-use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::{self, ItemPointerData, QueryDesc, Relation};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -12,13 +11,12 @@ use super::{held, local, running, twins};
 use crate::data::keys::Strength;
 use crate::data::table::{Table, Tuple, Version, place_of};
 use crate::pg::backend::Local;
-use crate::pg::error::fail;
 use crate::pg::isolation;
 
 /// Sets whose skipped rows are remembered.
 const SKIPPED_SETS_MAX: usize = 256 << 10;
 
-/// The rows that each query has skipped, by their set. One request must hold a number for each.
+/// The rows that each query has skipped, by their set.
 type Skipped = FxHashMap<(*mut QueryDesc, Key), Vec<ItemPointerData>>;
 
 static SKIPPED: Local<Skipped> = Local::new(Skipped::with_hasher(FxBuildHasher));
@@ -73,14 +71,12 @@ impl TwinSearch {
         let query = running::query();
         let mark = held::mark();
         let mut rows = SKIPPED.with(|skipped| skipped.remove(&(query, set))).unwrap_or_default();
-        if rows.len() >= LOCKS_PER_REQUEST_MAX {
-            fail(ERRCODE_T_R_SERIALIZATION_FAILURE, "could not skip so many equal rows");
-        }
         // A join or a rescan meets a row again. Only rows that came before it may stand in for it.
         let met = rows.iter().position(|&row| place_of(row) == place_of(tid));
         rows.extend(met.is_none().then_some(tid));
         let end = met.map_or(rows.len(), |at| at + 1);
-        let end = end - rows.extract_if(..end, |row| is_gone(*row)).count();
+        let gone = rows.extract_if(..end, |row| is_gone(*row)).count();
+        let end = end - gone;
 
         let has_met_twins = rows.len() > 1;
         let numbers = twins::begin_search(set, rows.len());
@@ -92,16 +88,19 @@ impl TwinSearch {
         });
         // SAFETY: as the caller promises.
         let table = unsafe { Table::of(relation) }.key;
+        // The lower numbers were held when earlier rows asked, which may have been for a row that is gone.
+        let requests = if gone > 0 { usize::MAX } else { 1 };
         let first_free = |mode| {
             let lock = |&number: &usize| Lock { key: keys::twin(set, number), mode };
-            let locks: Vec<_> = numbers.iter().map(lock).collect();
-            if locks.is_empty() { None } else { held::acquire_first_free(table, &locks) }
+            numbers.rchunks(LOCKS_PER_REQUEST_MAX).take(requests).find_map(|numbers| {
+                let locks: Vec<_> = numbers.iter().map(lock).collect();
+                held::acquire_first_free(table, &locks).map(|at| numbers[at])
+            })
         };
-        let mut free = first_free(mode_of(strength));
-        if free.is_none() && strength == Strength::KeyShare && isolation::is_locking() {
-            free = first_free(LockMode::KeyShareAtOnce);
+        let mut number = first_free(mode_of(strength));
+        if number.is_none() && strength == Strength::KeyShare && isolation::is_locking() {
+            number = first_free(LockMode::KeyShareAtOnce);
         }
-        let number = free.map(|at| numbers[at]);
         Some(Self { query, set, end, number, mark, has_met_twins })
     }
 
