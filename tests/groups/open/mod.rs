@@ -5,6 +5,7 @@ mod disks;
 mod hangs;
 mod read_committed;
 mod recovery;
+mod row_waits;
 
 use std::collections::BTreeSet;
 use std::fs;

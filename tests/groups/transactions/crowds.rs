@@ -5,7 +5,7 @@ use interlock_tests::{Group, Raw, Session, requests, wait_until};
 const SEAT: &str = "CREATE TABLE seat (id int PRIMARY KEY, n int); INSERT INTO seat VALUES (1, 0)";
 
 /// Waits until so many wait for a lock, in PostgreSQL's table or in the group's.
-fn await_waiters(observer: &Session, count: usize) {
+pub fn await_waiters(observer: &Session, count: usize) {
     let waiters = "SELECT (SELECT count(*) FROM pg_locks WHERE NOT granted)
                         + (SELECT count(*) FROM interlock.locks WHERE NOT granted)";
     wait_until("they wait", || observer.number(waiters) >= count as i64);

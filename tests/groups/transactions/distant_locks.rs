@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use interlock_dev::{Link, Rig};
-use interlock_tests::{Group, MemberId, wait_until};
+use interlock_tests::{Group, MemberId, Session, wait_until};
 
 /// A group, and one of its followers.
-fn start() -> (Group, u64) {
+pub fn start() -> (Group, u64) {
     let group = Group::start_rigged(3, &[Rig::Links]);
     group.run("CREATE TABLE seat (id int PRIMARY KEY, n int); INSERT INTO seat VALUES (1, 0)");
     let far = group.follower();
@@ -17,16 +17,21 @@ fn delay(group: &Group, member: u64, delay_ms: u32) {
     group.dev().set_link(MemberId(member), Link { delay_ms, ..Link::default() }).unwrap();
 }
 
-#[test]
-fn lock_timeout_counts_a_wait_for_a_holder_and_not_the_way_to_the_manager() {
-    let (group, far) = start();
-    let [client, holder] = [far, far].map(|id| group.session(id));
-    delay(&group, far, 40);
+/// Gives the member of `client` a round trip of 80 ms.
+pub fn move_away(group: &Group, far: u64, client: &Session) {
+    delay(group, far, 40);
     wait_until("the delay is in force", || {
         let began = Instant::now();
         client.run("SELECT");
         began.elapsed() >= Duration::from_millis(80)
     });
+}
+
+#[test]
+fn lock_timeout_counts_a_wait_for_a_holder_and_not_the_way_to_the_manager() {
+    let (group, far) = start();
+    let [client, holder] = [far, far].map(|id| group.session(id));
+    move_away(&group, far, &client);
     client.run("SET lock_timeout = 10");
     for statement in [
         "UPDATE seat SET n = 1",

@@ -1,0 +1,13 @@
+# `SKIP LOCKED` pays a round trip for each row that it skips
+
+**State:** open
+
+**Found by:** an independent benchmark of selling patterns. It is one half of K51, whose [other half](skip-locked-gives-up-among-equal-rows.md) is mended.
+
+**How it showed.** With 24 workers that each took 20 rows at REPEATABLE READ, half finished nothing in 4 s. A holder committed while they skipped its rows, so they got `40001` and began again.
+
+**Cause.** Only the lock manager knows that a row is held on another member, and a row is asked about only when the executor comes to it.
+
+**Test.** `open::row_waits::skip_locked_passes_many_rows_in_a_few_round_trips`.
+
+**Not tried.** Asking about many rows at once needs them fetched ahead, which [queries could tell](rows-fetched-ahead.md), and is work on speed.

@@ -1,0 +1,40 @@
+//! Open bugs: what it costs to skip a locked row, or to wait for one.
+
+use interlock_tests::{Group, Mode, expect_open};
+
+use crate::transactions::crowds::await_waiters;
+use crate::transactions::distant_locks::{move_away, start};
+
+#[test]
+fn skip_locked_passes_many_rows_in_a_few_round_trips() {
+    let (group, far) = start();
+    let (term, [holder, buyer]) =
+        (group.status(far).term, [group.leader(), far].map(|id| group.session(id)));
+    holder.run("INSERT INTO seat SELECT generate_series(2, 200)");
+    holder.run("BEGIN; SELECT FROM seat FOR UPDATE");
+    move_away(&group, far, &buyer);
+    buyer.run("SET statement_timeout = '2s'");
+    let error = buyer.try_run("SELECT FROM seat FOR UPDATE SKIP LOCKED").err();
+    // After an election the buyer's own member may be the manager.
+    expect_open("skip-locked-asks-for-each-row", error.is_some() || group.status(far).term != term);
+}
+
+#[test]
+fn a_query_is_answered_at_nobodys_cost_while_waiters_for_a_row_fill_the_pool() {
+    let settings = ["clients.backends_max=18", "clients.loops=1"];
+    let group = Group::found_in(Mode::Locking, 2, &settings, &[]);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY, n int); INSERT INTO seat VALUES (1, 0)");
+    let (holder, observer, reader) = (group.session(2), group.superuser(2), group.session(1));
+    let buyers: Vec<_> = (0..16).map(|_| group.session(1)).collect();
+    holder.run("BEGIN; UPDATE seat SET n = n + 1");
+    let mut sales = Vec::new();
+    for buyer in &buyers {
+        buyer.run("BEGIN; SELECT FROM seat");
+        sales.push(buyer.send("UPDATE seat SET n = n + 1; COMMIT"));
+        await_waiters(&observer, sales.len());
+    }
+    let is_refused = reader.try_run("TABLE seat").is_err();
+    holder.run("COMMIT");
+    let is_any_evicted = sales.into_iter().any(|sale| sale.wait().is_err());
+    expect_open("waiters-for-a-row-fill-the-pool", is_refused || is_any_evicted);
+}
