@@ -40,6 +40,9 @@ pub const LIB: &str = "lib";
 pub const ETC: &str = "etc";
 pub const RUN: &str = "run";
 
+/// An empty volume has this.
+pub const LOST_AND_FOUND: &str = "lost+found";
+
 /// A socket's path may have 107 bytes, and the names under the root take up to 30.
 const DIRECT_PATH_BYTES_MAX: usize = 75;
 
@@ -308,7 +311,8 @@ impl DataDir {
     /// A mistyped path must not cost someone their files.
     fn require_empty(&self) -> Result<()> {
         let mut entries = fs::read_dir(&self.root).on("read", &self.root)?.flatten();
-        match entries.find(|it| it.file_name() != "lost+found" && it.file_name() != "member.new") {
+        match entries.find(|it| it.file_name() != LOST_AND_FOUND && it.file_name() != "member.new")
+        {
             Some(entry) => Err(self.unusable(&format!(
                 "it holds \"{}\" but no {LABEL}, so it is not a member's",
                 entry.file_name().display()

@@ -6,6 +6,7 @@
 
 use interlock_link::LOCALES_IN_USE_SQL;
 use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
 
 use crate::error::{Error, Result, failed};
 use crate::member::Member;
@@ -35,12 +36,24 @@ const REBUILDS: &str = "
     WHERE indisvalid AND relkind = 'i' AND relpersistence = 'p' AND oid >= 16384
       AND relnamespace <> 'pg_toast'::regnamespace";
 
+/// The stored settings that name one of the machine's files. PostgreSQL only warns of one that it cannot apply.
+const STORED_SETTINGS: &str = "
+    SELECT DISTINCT setting
+    FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
+    WHERE (datname = current_database() OR setdatabase = 0)
+      AND setting ~* '^(lc_monetary|lc_numeric|lc_time|timezone|timezone_abbreviations)='";
+
 /// Returns an error unless this machine has the locales that the database was written under. If the
 /// operator has allowed it, rebuilds the indexes under this machine's instead. It migrates the
 /// database first, since that may lack our notes.
 pub async fn check(member: &Member) -> Result<()> {
     let client = member.postgres.connect().await.map_err(explain_missing)?;
     migrations::run(&client).await.map_err(explain_missing)?;
+    match check_stored_settings(&client).await {
+        // So that a setting which no machine can have may be taken out.
+        Err(error) if member.config.postgres.reindex_for_locales => tracing::warn!("{error}"),
+        checked => checked?,
+    }
     let changed = query(&client, &with_locales(CHANGED)).await?;
     if !changed.is_empty() {
         let changed = changed.join(", and in ");
@@ -59,6 +72,21 @@ pub async fn check(member: &Member) -> Result<()> {
         query(&client, &with_locales(NOTE_VERSIONS)).await?;
     }
     query(&client, &with_locales(NOTE)).await.map(drop)
+}
+
+async fn check_stored_settings(client: &Client) -> Result<()> {
+    for setting in query(client, STORED_SETTINGS).await? {
+        let (name, value) = setting.split_once('=').expect("it was selected by that");
+        let applied = client.execute("SELECT set_config($1, $2, true)", &[&name, &value]).await;
+        applied.map_err(|error| match error.code() {
+            Some(&SqlState::INVALID_PARAMETER_VALUE) => Error::Refused(format!(
+                "this machine lacks the locale or time zone of {setting:?}, which the database or a role \
+                 has set; install it, as with locale-gen, and the member will go on"
+            )),
+            _ => failed("check the locales")(error),
+        })?;
+    }
+    Ok(())
 }
 
 /// The statement for a database that was written without our notes. PostgreSQL's own then decide,

@@ -1,8 +1,14 @@
 //! `interlock init`: a database means what it meant before, lacks no commit, and has a superuser.
 
-use interlock_tests::{Group, Machine, MemberId, Session, State, eventually, interlock};
+use std::fs;
+use std::time::{Duration, SystemTime};
 
-use super::import::import;
+use interlock_tests::{
+    Group, Machine, MemberId, Session, State, copy, eventually, interlock, wait_until,
+};
+
+use super::import::{import, source};
+use super::operator::plain_postgres;
 
 /// Has the server run a shell command in its data directory.
 fn shell(command: &str) -> String {
@@ -145,4 +151,120 @@ fn a_backup_is_not_judged_by_the_settings_of_the_server_that_its_group_was_impor
     output.succeeds();
     start(&mut original);
     assert_eq!(restored(&original).1.value("SHOW transaction_isolation"), "read committed");
+}
+
+/// An unpacked tar backup names them only there.
+#[test]
+fn a_copy_with_a_map_of_tablespaces_is_refused() {
+    let (_scratch, plain) = source(&[], "");
+    fs::write(plain.join("tablespace_map"), format!("16400 {}/archive\n", plain.display()))
+        .unwrap();
+    Machine::bare().init(&["--from", plain.to_str().unwrap()]).fails_with("it has tablespaces");
+}
+
+#[test]
+fn an_import_keeps_what_the_settings_left_to_a_default() {
+    let (mut machine, output) = import(&format!(
+        "ALTER ROLE app SET datestyle = 'ISO'; {}",
+        shell("echo \"datestyle = 'sql, dmy'\" >postgresql.conf")
+    ));
+    output.succeeds();
+    start(&mut machine);
+    let shown = machine.session("secret").run("SHOW datestyle; SHOW default_text_search_config");
+    assert_eq!(shown, ["ISO, DMY", "pg_catalog.simple"]);
+}
+
+#[test]
+fn a_file_that_may_be_another_servers_does_not_override_the_one_in_the_copy() {
+    let (scratch, plain) = source(&[], "");
+    let outer = scratch.path().join("postgresql.conf");
+    fs::write(&outer, "timezone = 'Asia/Tokyo'").unwrap();
+    fs::write(plain.join("postgresql.conf"), "timezone = 'Europe/Berlin'").unwrap();
+    let options = format!("postgres \"-c\" \"config_file={}\"", outer.display());
+    fs::write(plain.join("postmaster.opts"), options).unwrap();
+    let init_if_written = |time| {
+        fs::File::open(&outer).unwrap().set_modified(time).unwrap();
+        Machine::bare().init(&["--from", plain.to_str().unwrap()])
+    };
+    init_if_written(SystemTime::UNIX_EPOCH).fails_with("its postgresql.conf differs from");
+    let said = init_if_written(SystemTime::now() + Duration::from_secs(60)).succeeds();
+    assert!(said.contains("Europe/Berlin"), "{said}");
+}
+
+#[test]
+fn a_member_that_lacks_the_locale_of_a_stored_setting_does_not_serve() {
+    let (mut machine, output) = import(
+        "ALTER ROLE app SET lc_monetary = 'C';
+         UPDATE pg_db_role_setting SET setconfig = '{lc_monetary=xx_XX.UTF-8}'",
+    );
+    output.succeeds();
+    machine.start();
+    wait_until("it says what it lacks", || {
+        assert!(!machine.admin().status().is_ok_and(|it| it.state == State::Online));
+        machine.log().contains("lacks the locale or time zone")
+    });
+}
+
+#[test]
+fn a_backup_is_not_refused_for_what_its_group_took() {
+    let (mut original, _) = import("ALTER ROLE app SUPERUSER");
+    start(&mut original);
+    let session = original.session("secret");
+    session.run(
+        "CREATE FUNCTION unlock() RETURNS void AS 'pg_advisory_unlock_all' LANGUAGE internal;
+         CREATE FUNCTION gap(float8, float8) RETURNS float8 AS 'float8mi' LANGUAGE internal IMMUTABLE;
+         CREATE TYPE stretch AS RANGE (subtype = float8, subtype_diff = gap)",
+    );
+    let in_sql = "CREATE OR REPLACE FUNCTION gap(float8, float8) RETURNS float8 IMMUTABLE RETURN 1";
+    restored(&original).1.fails(in_sql, "0A000");
+}
+
+#[test]
+fn the_time_zone_of_one_machine_is_not_carried_over() {
+    import(&shell("echo timezone = localtime >>postgresql.conf")).1.fails_with("is localtime");
+}
+
+/// The standby has the WAL of the new timeline, and its control file is still on the old.
+#[test]
+fn a_standby_is_imported_with_the_commits_that_followed_a_failover() {
+    let (scratch, primary) = source(&[], "SET ROLE app; CREATE TABLE booking (seat int)");
+    let standby = scratch.path().join("standby");
+    copy(&primary, &standby);
+    let single =
+        ["--single", "-F", "-c", "exit_on_error=on", "-c", "restore_command=false", "interlock"];
+    plain_postgres(&primary, "postgres", &single, &shell("touch recovery.signal"));
+    plain_postgres(&primary, "postgres", &single, "INSERT INTO booking VALUES (7)");
+    fs::remove_dir_all(standby.join("pg_wal")).unwrap();
+    fs::rename(primary.join("pg_wal"), standby.join("pg_wal")).unwrap();
+    fs::write(standby.join("standby.signal"), "").unwrap();
+    let mut machine = Machine::bare();
+    machine.init(&["--from", standby.to_str().unwrap()]).succeeds();
+    start(&mut machine);
+    assert_eq!(
+        machine.session("secret").run("INSERT INTO booking VALUES (8); TABLE booking"),
+        ["7", "8"]
+    );
+}
+
+#[test]
+fn a_backup_without_its_label_is_not_restored() {
+    let [mut original, machine] = [(); 2].map(|()| Machine::bare());
+    original.init(&[]).succeeds();
+    start(&mut original);
+    let backup = machine.path("backup");
+    original.interlock(&["backup", backup.to_str().unwrap()]).succeeds();
+    // A member that has ever fetched the database has a file of that name.
+    fs::rename(backup.join("backup_label"), backup.join("backup_label.old")).unwrap();
+    machine.init(&["--from", backup.to_str().unwrap()]).fails_with("has no backup_label");
+}
+
+#[test]
+fn an_import_onto_an_empty_volume_can_be_repeated_after_a_refusal() {
+    let ((_scratch, plain), machine) = (source(&[], "CREATE UNLOGGED TABLE t ()"), Machine::bare());
+    let kept = machine.data_dir().join("lost+found");
+    fs::create_dir_all(&kept).unwrap();
+    for _ in 0..2 {
+        machine.init(&["--from", plain.to_str().unwrap()]).fails_with("is unlogged");
+    }
+    assert!(kept.exists());
 }

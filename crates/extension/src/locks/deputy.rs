@@ -24,12 +24,12 @@ use crate::sql_function;
 
 sql_function!("interlock_hold_tables", hold_tables);
 
-// `sql/` makes two functions of these, which `migrations/6-table-locks.sql` drops before anybody can call them.
-sql_function!("interlock_watch", dropped);
-sql_function!("interlock_take_over_locks", dropped);
+// `migrations/8-retired-functions.sql` says why these exist.
+sql_function!("interlock_watch", retired);
+sql_function!("interlock_take_over_locks", retired);
 
-unsafe fn dropped(_: pg_sys::FunctionCallInfo) -> Datum {
-    Datum::null()
+fn retired(_: pg_sys::FunctionCallInfo) -> Datum {
+    crate::pg::error::refuse("cannot call a retired function", "Only members of format 5 used it.")
 }
 
 /// What the deputy does for one request.

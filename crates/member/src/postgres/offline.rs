@@ -36,6 +36,8 @@ impl Postgres {
         for settings in ["postgresql.conf", "pg_hba.conf", "pg_ident.conf", "conf.d"] {
             command.args(["--ignore", settings]);
         }
+        // An import has added this to a standby's.
+        command.args(["--ignore", "recovery.signal"]);
         run_to_end(command.arg("--quiet").arg(self.dir.shared_path(INCOMING)), "").map(drop)
     }
 
@@ -61,7 +63,8 @@ impl Postgres {
         let own = ["search_path=pg_catalog,pg_temp", "default_transaction_read_only=off"];
         // Its WAL may have segments of 1 GB, and PostgreSQL wants room for two.
         let sizes = ["shared_buffers=64MB", "min_wal_size=2GB", "max_wal_size=2GB"];
-        for setting in ["exit_on_error=on", "fsync=off"].iter().chain(&own).chain(&sizes) {
+        let modes = ["exit_on_error=on", "fsync=off", "recovery_target_timeline=latest"];
+        for setting in modes.iter().chain(&own).chain(&sizes) {
             command.args(["-c", setting]);
         }
         let output = run_to_end(command.arg("--").arg(database), script)?;

@@ -10,6 +10,7 @@ use super::found::{EXTENSION_SQL, Login, found_with};
 use super::source_settings::{AUTO_CONF, SourceSettings};
 use crate::data_dir::INCOMING;
 use crate::error::{Context, Error, Result};
+use crate::postgres::wal::CONTROL_FILE;
 use crate::postgres::{quote_literal, quote_name};
 use crate::{Config, files, locales, migrations, secret};
 
@@ -92,6 +93,11 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
         copied?;
         files::remove(&incoming.join("pg_replslot"))?;
         files::make_dir(&incoming.join("pg_replslot"), 0o700)?;
+        let is_standby = source.join("standby.signal").exists();
+        if is_standby {
+            // A crash recovery would keep to one timeline, and so end where its primary last failed over.
+            files::replace(&incoming.join("recovery.signal"), b"")?;
+        }
         dir.make_private(INCOMING)?;
         if is_untouched_backup(&incoming) {
             postgres.verify_backup().map_err(|why| refuse(&format!("it is damaged: {why}")))?;
@@ -119,7 +125,7 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
             run("CREATE EXTENSION plpgsql")?;
         }
         findings.extend(carry_settings(&settings, run)?);
-        if source.join("standby.signal").exists() {
+        if is_standby {
             findings.push("it is a standby's, and holds only what that had received".into());
         }
         let superuser = ensure_superuser(run)?;
@@ -171,7 +177,7 @@ pub(super) fn require_outside(source: &Path, data_dir: &Path) -> Result<()> {
 
 /// Differs from the moment at which a server starts on the directory, and after it has stopped again.
 fn server_state(dir: &Path) -> [Option<Vec<u8>>; 2] {
-    ["postmaster.pid", "global/pg_control"].map(|name| fs::read(dir.join(name)).ok())
+    ["postmaster.pid", CONTROL_FILE].map(|name| fs::read(dir.join(name)).ok())
 }
 
 /// A server that has run on a backup renames its label, and leaves a manifest that no longer fits.
@@ -180,8 +186,18 @@ fn is_untouched_backup(dir: &Path) -> bool {
     has("backup_manifest") && (has("backup_label") || !has("backup_label.old"))
 }
 
+fn was_shut_down(dir: &Path) -> bool {
+    // As in `pg_control.h`: the place of `state`, and its values for a primary and a standby.
+    let (at, states) = (16, [1_u32, 2].map(u32::to_ne_bytes));
+    let control = fs::read(dir.join(CONTROL_FILE)).unwrap_or_default();
+    states.iter().any(|state| control.get(at..at + 4) == Some(state))
+}
+
 fn obstacle_in_files(source: &Path, settings: &SourceSettings) -> Option<&'static str> {
     let has_entries = |name| fs::read_dir(source.join(name)).is_ok_and(|it| it.count() > 0);
+    // From this a recovery would make links to the source server's own files.
+    let has_tablespace_map =
+        fs::metadata(source.join("tablespace_map")).is_ok_and(|it| it.len() > 0);
     let has_archive = settings.get("restore_command").is_some_and(|it| !it.is_empty());
     if source.join(UNFINISHED).exists() {
         Some("it is a backup that was not finished")
@@ -196,8 +212,15 @@ fn obstacle_in_files(source: &Path, settings: &SourceSettings) -> Option<&'stati
             "it has yet to recover from an archive, and lacks the commits that are there; start \
              PostgreSQL on it, promote it once it has recovered, and shut it down",
         )
-    } else if has_entries("pg_tblspc") {
+    } else if has_entries("pg_tblspc") || has_tablespace_map {
         Some("it has tablespaces, which a state transfer cannot carry")
+    } else if !was_shut_down(source)
+        && !["backup_label", "standby.signal"].iter().any(|it| source.join(it).exists())
+    {
+        Some(
+            "it was not shut down cleanly and has no backup_label, so it may be torn; shut its server \
+             down in the fast mode, or take a new backup",
+        )
     } else if has_entries("pg_twophase") {
         Some("it has prepared transactions; commit them or roll them back")
     } else {
@@ -214,6 +237,12 @@ fn carry_settings(
     let left_behind = settings.left_behind().join(", ");
     if !left_behind.is_empty() {
         findings.push(format!("these settings of the server are not used: {left_behind}"));
+    }
+    if let Some(file) = &settings.chosen_file {
+        findings.push(format!(
+            "the server's settings were read from \"{}\"; if it ran with others, put those there and import again",
+            file.display()
+        ));
     }
     for file in &settings.absent {
         findings.push(format!(

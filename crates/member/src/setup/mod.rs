@@ -25,7 +25,7 @@ pub use invitation::Invitation;
 pub use keys::{CERTIFICATE_DAYS, Renewal, Signer};
 
 use crate::config::is_address;
-use crate::data_dir::{DataDir, LOG};
+use crate::data_dir::{DataDir, LOG, LOST_AND_FOUND};
 use crate::error::{Context, Error, Result, failed};
 use crate::postgres::{PORT, Postgres};
 use crate::{Config, Owner, files, secret};
@@ -62,7 +62,11 @@ pub fn init(
         existing::require_outside(source, &place.data_dir)?;
     }
     settle(place, &Invitation::to_found(database, address)?, |config| {
-        let was_empty = std::fs::read_dir(&config.data_dir).map_or(true, |it| it.count() == 0);
+        let contents = || {
+            let entries = std::fs::read_dir(&config.data_dir).into_iter().flatten().flatten();
+            entries.filter(|it| it.file_name() != LOST_AND_FOUND)
+        };
+        let was_empty = contents().next().is_none();
         let founded = match origin {
             Origin::Empty(founding) => {
                 found(std::slice::from_ref(config), size, founding).map(|()| Report::default())
@@ -71,8 +75,7 @@ pub fn init(
         };
         // What is left would belong to a group that never was, and block the next try.
         founded.inspect_err(|_| {
-            let left = std::fs::read_dir(&config.data_dir).into_iter().flatten().flatten();
-            left.filter(|_| was_empty).for_each(|entry| drop(files::remove(&entry.path())));
+            contents().filter(|_| was_empty).for_each(|entry| drop(files::remove(&entry.path())));
         })
     })
 }

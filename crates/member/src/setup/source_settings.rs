@@ -62,7 +62,17 @@ const CARRY: &str = "
         command text := format('ALTER DATABASE %I SET %I FROM CURRENT', current_database(), name);
         note text := format('the database now has the server''s setting %s = %L', name, value);
         is_new bool;
+        stored text;
+        whole text;
     BEGIN
+        -- A stored style may name only one of its two halves, and took the other from the server's.
+        FOR stored IN SELECT DISTINCT it FROM pg_db_role_setting, unnest(setconfig) it
+                      WHERE name = 'datestyle' AND it ~* '^datestyle=' LOOP
+            PERFORM set_config(name, before, true), set_config(name, value, true);
+            whole := 'DateStyle=' || set_config(name, split_part(stored, '=', 2), true);
+            UPDATE pg_db_role_setting SET setconfig = array_replace(setconfig, stored, whole);
+            PERFORM set_config(name, before, true);
+        END LOOP;
         IF EXISTS (SELECT FROM pg_db_role_setting s LEFT JOIN pg_database d ON d.oid = setdatabase,
                           unnest(setconfig) setting
                    WHERE setrole = 0 AND (setdatabase = 0 OR datname = current_database())
@@ -89,6 +99,10 @@ pub struct SourceSettings {
     values: BTreeMap<String, String>,
     /// Debian keeps it outside the data directory, so a base backup lacks it.
     pub has_main_file: bool,
+    /// The one that was read, if the server's command line named one.
+    pub chosen_file: Option<PathBuf>,
+    /// The directory has a main file too, which means something else.
+    is_ambiguous: bool,
     /// The files that it names with `include_if_exists`, and that are not there.
     pub absent: Vec<PathBuf>,
     /// The files and directories without which PostgreSQL would not have started.
@@ -98,12 +112,31 @@ pub struct SourceSettings {
 impl SourceSettings {
     /// Those that a server last ran with on the directory `source`.
     pub fn of_server(source: &Path) -> Self {
-        let options = options(source);
-        let main = source.join(options.get("config_file").map_or("postgresql.conf", |it| it));
+        let inner = source.join("postgresql.conf");
+        let Some(named) = options(source).get("config_file").map(|it| source.join(it)) else {
+            return Self::with_main_file(source, &inner);
+        };
+        // The directory may have come from another machine, so that this is another server's file.
+        let written = |file: &Path| fs::metadata(file).and_then(|it| it.modified()).ok();
+        let shutdown = written(&source.join("global/pg_control"));
+        let may_be_its_own = written(&named).is_some_and(|time| Some(time) <= shutdown);
+        let main = if may_be_its_own || !inner.is_file() { named } else { inner.clone() };
+        let (mut settings, rival) =
+            (Self::with_main_file(source, &main), Self::with_main_file(source, &inner));
+        settings.is_ambiguous = rival.has_main_file && !rival.carried().eq(settings.carried());
+        settings.chosen_file = settings.has_main_file.then_some(main);
+        settings
+    }
+
+    fn with_main_file(source: &Path, main: &Path) -> Self {
         let mut settings = Self { has_main_file: main.is_file(), ..Self::default() };
-        settings.read_if_present(&main, 0);
+        if settings.has_main_file {
+            // PostgreSQL's default. A member's is what `initdb` would have written.
+            settings.values.insert("default_text_search_config".into(), "pg_catalog.simple".into());
+        }
+        settings.read_if_present(main, 0);
         settings.read_if_present(&source.join(AUTO_CONF), 0);
-        settings.values.extend(options);
+        settings.values.extend(options(source));
         settings
     }
 
@@ -120,11 +153,23 @@ impl SourceSettings {
 
     /// Why a group could not mean by a statement what the server did.
     pub fn obstacle(&self) -> Option<String> {
+        if let Some(file) = self.chosen_file.as_ref().filter(|_| self.is_ambiguous) {
+            return Some(format!(
+                "its postgresql.conf differs from \"{}\", which its postmaster.opts names; if the server ran \
+                 with the first, remove postmaster.opts, and otherwise remove that postgresql.conf",
+                file.display()
+            ));
+        }
         if let Some((path, error)) = self.unread.first() {
             return Some(format!(
                 "could not read its settings in \"{}\": {error}; put there what the server had",
                 path.display()
             ));
+        }
+        if self.get("timezone") == Some("localtime") {
+            return Some(
+                "its timezone is localtime, which differs between machines; name the zone".into(),
+            );
         }
         self.get("default_transaction_isolation")?.eq_ignore_ascii_case("serializable").then(|| {
             "its settings make SERIALIZABLE the default, which a group cannot give; guard against \
@@ -243,20 +288,29 @@ fn parse_line(line: &str) -> Option<(String, String)> {
 
 /// The text up to the closing quote.
 fn unquote(quoted: &str) -> String {
-    let (mut letters, mut text) = (quoted.chars().peekable(), String::new());
-    while let Some(letter) = letters.next() {
-        match letter {
-            '\'' if letters.next_if_eq(&'\'').is_none() => break,
-            '\\' => text.extend(letters.next().map(|escaped| match escaped {
-                'n' => '\n',
-                'r' => '\r',
-                't' => '\t',
-                other => other,
+    let (mut bytes, mut text) = (quoted.bytes().peekable(), Vec::new());
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\'' if bytes.next_if_eq(&b'\'').is_none() => break,
+            b'\\' => text.extend(bytes.next().map(|escaped| {
+                match escaped {
+                    b'b' => 0x08,
+                    b'f' => 0x0c,
+                    b'n' => b'\n',
+                    b'r' => b'\r',
+                    b't' => b'\t',
+                    b'0'..=b'7' => {
+                        std::iter::from_fn(|| bytes.next_if(|it| matches!(it, b'0'..=b'7')))
+                            .take(2)
+                            .fold(escaped - b'0', |value, digit| (value << 3) + (digit - b'0'))
+                    }
+                    other => other,
+                }
             })),
             other => text.push(other),
         }
     }
-    text
+    String::from_utf8_lossy(&text).into_owned()
 }
 
 #[cfg(test)]
@@ -291,6 +345,7 @@ mod tests {
             ("DateStyle = 'iso, dmy'\t# ours", Some(("datestyle", "iso, dmy"))),
             ("  timezone Europe/Berlin#ours\r", Some(("timezone", "Europe/Berlin"))),
             (r"app.motto='it''s #1, \'ok\''", Some(("app.motto", "it's #1, 'ok'"))),
+            (r"app.city = 'M\303\274nchen'", Some(("app.city", "München"))),
             ("search_path = ''", Some(("search_path", ""))),
             ("#timezone = 'UTC'", None),
             ("# a remark", None),

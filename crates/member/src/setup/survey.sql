@@ -20,16 +20,9 @@ SELECT regexp_replace(finding, '[\n\r]', ' ', 'g') FROM (
                   tgname, tgrelid::regclass)
     FROM pg_trigger WHERE NOT tgisinternal AND tgname ~ '^(interlock_capture|RI_ConstraintTrigger)_'
   UNION ALL
-    SELECT format('!range type %s has a subtype_diff that is not written in C; define it without',
-                  rngtypid::regtype)
-    FROM pg_range JOIN pg_proc p ON p.oid = rngsubdiff JOIN pg_language l ON l.oid = prolang
-    WHERE lanname NOT IN ('internal', 'c')
-  UNION ALL
-    SELECT format('!function %s is built-in %s under another name, and would act on one member only; '
-                  'write it in SQL', p.oid::regprocedure, prosrc)
-    FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-    WHERE p.oid >= 16384 AND lanname = 'internal'
-      AND prosrc ~ '^(nextval_oid|setval3?_oid|currval_oid|lastval|pg_notify|pg_(try_)?advisory_.*)$'
+    SELECT format('!the files of tablespace %I are missing; move its tables out on the server, and drop it', spcname)
+    FROM pg_tablespace
+    WHERE spcname !~ '^pg_' AND oid IN (SELECT reltablespace FROM pg_class)
   UNION ALL
     SELECT format('!the database has setting %s, which every member would need the files for; RESET it',
                   setting)
@@ -48,6 +41,17 @@ SELECT regexp_replace(finding, '[\n\r]', ' ', 'g') FROM (
         SELECT format('!index %s is invalid, and members would finish it apart; REINDEX it or drop it', oid::regclass)
         FROM pg_index JOIN pg_class ON oid = indexrelid
         WHERE NOT indisvalid AND relkind = 'i' AND relpersistence = 'p'
+      UNION ALL
+        SELECT format('!range type %s has a subtype_diff that is not written in C; define it without',
+                      rngtypid::regtype)
+        FROM pg_range JOIN pg_proc p ON p.oid = rngsubdiff JOIN pg_language l ON l.oid = prolang
+        WHERE lanname NOT IN ('internal', 'c')
+      UNION ALL
+        SELECT format('!function %s is built-in %s under another name, and would act on one member only; '
+                      'write it in SQL', p.oid::regprocedure, prosrc)
+        FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+        WHERE p.oid >= 16384 AND lanname = 'internal'
+          AND prosrc ~ '^(nextval_oid|setval3?_oid|currval_oid|lastval|pg_notify|pg_(try_)?advisory_.*)$'
       UNION ALL
         SELECT format('!partitioned table %s is unlogged, and a group replicates no such table; '
                       'create it again without UNLOGGED, and move its partitions there', oid::regclass)

@@ -152,8 +152,9 @@ pub fn check_operator_classes(created: &[Oid]) {
 pub fn check_range(tree: Tree) {
     let sql = c"SELECT proname FROM pg_range r JOIN pg_proc p ON p.oid = rngsubdiff
                 JOIN pg_language l ON l.oid = prolang
-                WHERE age(r.xmin) <= 0 AND lanname NOT IN ('internal', 'c')";
-    if tree.tag() == NodeTag::T_CreateRangeStmt
+                WHERE least(age(r.xmin), age(p.xmin)) <= 0 AND lanname NOT IN ('internal', 'c')";
+    let replaces = tree.get::<pg_sys::CreateFunctionStmt>().is_some_and(|it| it.replace);
+    if (replaces || tree.tag() == NodeTag::T_CreateRangeStmt)
         && let Some(function) = catalog::query(sql, &[]).pop()
     {
         refuse(
