@@ -20,6 +20,8 @@
 **Options.** Comparing the stored entries with new ones passes for a table that has no `'SOLD'` yet. Rebuilding the index at the import would give other keys to a function that depends on the time zone.
 A wider path, such as `public`, would change the indexes that format 7 built, and bring back strangers' overloads.
 
+**Wrong at first.** The check took `interlock.flush()` for a built-in function, and failed on an anonymous record. Two older tests in `ddl` showed both.
+
 **Test.** `rights::key_names::a_key_is_never_computed_by_the_builtin_namesake_of_an_overload`, `the_keys_to_mend_include_those_that_fail_only_on_their_rows`,
 `operations::import::an_index_that_would_mean_something_else_in_a_group_is_not_imported`, and `operations::upgrades::a_member_that_was_down_for_the_upgrade_ends_like_the_others`, on a group that de37ec2 stored.
 

@@ -49,12 +49,20 @@ pub unsafe fn passed_over(
     };
     let is_looked_up = |it: &&Use| {
         let qualified = ["pg_catalog", "\"pg_catalog", "operator"];
-        is_founding(it.chosen) && !qualified.iter().any(|word| uses.has_at(it.location, word))
+        it.is_builtin() && !qualified.iter().any(|word| uses.has_at(it.location, word))
     };
     uses.found.iter().filter(is_looked_up).find_map(|it| it.passed_over(function))
 }
 
 impl Use {
+    /// The functions of `interlock` and `information_schema` are as old as the built-in ones.
+    fn is_builtin(&self) -> bool {
+        // SAFETY: any OID may be looked up.
+        let schema = || unsafe { pg_sys::get_func_namespace(self.chosen) }.to_u32();
+        is_founding(self.chosen)
+            && (self.kind == Kind::Operator || schema() == pg_sys::PG_CATALOG_NAMESPACE)
+    }
+
     fn passed_over(&self, function: Oid) -> Option<Lookup> {
         // SAFETY: any OID may be looked up.
         let name = word(unsafe {

@@ -284,11 +284,15 @@ impl Reader {
     fn add_parts(&mut self) {
         let mut next = 0;
         while let Some(&outer) = self.types.get(next) {
+            next += 1;
+            // An anonymous record has no fields to look up.
+            if [pg_sys::RECORDOID, pg_sys::RECORDARRAYOID].contains(&outer) {
+                continue;
+            }
             let outer = Type::of(outer);
             for part in outer.part_types().into_iter().chain([outer]) {
                 self.types.extend((!self.types.contains(&part.base)).then_some(part.base));
             }
-            next += 1;
         }
     }
 
