@@ -1,6 +1,6 @@
 # A schema change fails the COMMIT of a writer whose table it does not lock
 
-**State:** open
+**State:** mended
 
 **Found by** reading who claims the catalog, while [locks were put before fences](../locks-before-fences.md).
 
@@ -11,8 +11,6 @@ An update of an extension, an operator family or a base type does that to all wr
 
 **Considered.** Locking every such table for each change would let any role stop any other's writes.
 
-**Test.** `open::read_committed::a_writer_loses_its_commit_to_a_change_of_another_table_if_its_index_calls_a_users_function`.
+**Fix.** A writer claims only the names that it spells, a change locks the tables whose functions spell what it changes, and every other claim on the schema [has a lock](../locks-for-schema-claims.md).
 
-## What to avoid
-
-Retry after a `40001` from `COMMIT`. With knex or Lucid, pause the writers of such tables during a migration.
+**Test.** `ddl::commits`.

@@ -42,6 +42,14 @@ impl From<Name> for Subject {
 }
 
 impl Subject {
+    /// The schema of an object.
+    pub fn schema(&self) -> Option<Self> {
+        match self {
+            Self::Object { schema, .. } => Some(Self::Global(schema.clone())),
+            _ => None,
+        }
+    }
+
     /// The key of its definition.
     pub fn key(&self) -> Key {
         let (kind, first, second) = match self {
@@ -52,6 +60,11 @@ impl Subject {
             Self::Stem { schema, stem } => ("stem", &**schema, &**stem),
         };
         [kind, first, second].iter().fold(keys::DDL, |key, it| keys::within(key, it.as_bytes()))
+    }
+
+    /// Shared by a write set whose values spell its name; exclusive for a change that frees that name.
+    pub fn key_of_name(&self) -> Key {
+        keys::within(self.key(), b"name")
     }
 
     fn key_of_dependents(&self) -> Key {
@@ -92,10 +105,7 @@ impl Footprint {
             let sets = [&self.read, &self.written, &self.touched, &self.extended, &self.surveyed];
             sets.into_iter().flatten().chain([everything])
         };
-        let schemas = subjects().filter_map(|subject| match subject {
-            Subject::Object { schema, .. } => Some(Subject::Global(schema.clone()).key()),
-            _ => None,
-        });
+        let schemas = subjects().filter_map(Subject::schema).map(|it| it.key());
         let read = subjects().map(Subject::key).chain(schemas);
         let extended = self.extended.iter().chain(self.written.first().and(Some(everything)));
         let surveyed = self.surveyed.iter().chain(self.written.get(everything));

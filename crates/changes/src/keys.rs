@@ -7,9 +7,8 @@ use interlock_writeset::Key;
 /// any table, such as the update of an extension.
 pub const SCHEMA_EPOCH: Key = Key::from_hash(0x9e37_79b9_7f4a_7c14);
 
-/// Shared by a write set that depends on the catalogs at large, as when its values name database
-/// objects. A schema change that could rename or drop one aborts those in flight, but
-/// does not lose to earlier ones.
+/// Shared by a convoy, whose riders read the catalogs at large. A schema change after which a name may
+/// mean something else aborts those in flight, but does not lose to earlier ones.
 pub const CATALOG: Key = Key::from_hash(0x1656_67b1_9e37_79f8);
 
 /// The scope of the keys that only schema changes claim, so that writers cannot starve them.

@@ -666,6 +666,10 @@ unsafe extern "C-unwind" fn resources_released(
     if is_top_level && phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_LOCKS {
         position::before_locks_released();
     }
+    if phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS {
+        locks::send_releases();
+        schema::claims::fences::after_locks_released();
+    }
     if is_top_level && phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS {
         schema::record::interrupted::after_transaction(transaction::statement::is_in_utility());
         position::after_locks_released(has_committed);

@@ -61,6 +61,10 @@ pub enum LockMode {
     /// A place at the head of a row's queue, which is taken before the snapshot. It is as strong as
     /// [`NoKeyUpdate`](Self::NoKeyUpdate), and gives way to the backend that it is lent to.
     Place,
+    /// On a part of the schema that a transaction relies on. It conflicts only with the next mode.
+    SchemaRead,
+    /// On a part of the schema that a transaction changes. It does not conflict with itself.
+    SchemaWrite,
 }
 
 /// PostgreSQL's modes for a table, weakest first.
@@ -142,6 +146,8 @@ impl LockMode {
             Self::AdvisoryExclusive => "advisory exclusive",
             Self::Turn => "turn",
             Self::Place => "place",
+            Self::SchemaRead => "schema in use",
+            Self::SchemaWrite => "schema change",
             Self::Running => "running",
             Self::Completion => "completion",
             Self::StrongTable => "table lock",

@@ -16,6 +16,7 @@ pub enum Kind {
     StrongTable,
     Relation,
     Survey,
+    Schema,
 }
 
 pub fn kind(mode: LockMode) -> Kind {
@@ -29,6 +30,7 @@ pub fn kind(mode: LockMode) -> Kind {
         StrongTable => Kind::StrongTable,
         Table(_) | TableUser | TableHolders(_) => Kind::Relation,
         TableSurvey(_) => Kind::Survey,
+        SchemaRead | SchemaWrite => Kind::Schema,
     }
 }
 
@@ -46,7 +48,7 @@ pub fn conflicts(one: LockMode, other: LockMode) -> bool {
     let (one, other) = (one.without_write(), other.without_write());
     match (one.min(other), one.max(other)) {
         (KeyShare, Share | NoKeyUpdate) => false,
-        (Share, NoKeyUpdate) => true,
+        (Share, NoKeyUpdate) | (SchemaRead, SchemaWrite) => true,
         (_, _) if kind(one) != kind(other) => false,
         (_, _) => is_exclusive(one) || is_exclusive(other),
     }

@@ -83,6 +83,7 @@ fn a_row_cannot_name_the_spare_index_of_a_reindex() {
 #[test]
 fn a_row_that_names_an_index_loses_to_its_concurrent_drop() {
     let group = Group::start(3);
+    group.lose_table_locks();
     group.run(
         "CREATE TABLE booking (seat int); CREATE INDEX by_seat ON booking (seat);
          CREATE TABLE seen (index regclass)",

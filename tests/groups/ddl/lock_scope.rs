@@ -208,6 +208,25 @@ fn a_concurrent_reindex_does_not_deadlock_with_those_who_read_and_then_write() {
     });
 }
 
+/// Many cached plans and much news of the catalog make PostgreSQL slow to come to its own locks.
+#[test]
+fn a_rollback_lets_no_other_members_writer_in_before_its_own_lock_has_gone() {
+    let group = start();
+    let (owner, writer) = (client(&group, 1), client(&group, 2));
+    owner.run(
+        "DO $$ BEGIN FOR n IN 1..5000 LOOP EXECUTE format('PREPARE p%s AS TABLE ticket', n); END LOOP; END $$",
+    );
+    owner.run(
+        "BEGIN; SAVEPOINT before; LOCK train IN SHARE MODE;
+         DO $$ BEGIN FOR n IN 1..100 LOOP EXECUTE format('CREATE TEMPORARY VIEW v%s AS SELECT', n); END LOOP; END $$",
+    );
+    let write = blocked(&group, &writer, "INSERT INTO train VALUES (2)");
+    owner.run("ROLLBACK TO before");
+    write.wait().unwrap();
+    assert_eq!(owner.number("SELECT count(*) FROM train"), 2);
+    owner.run("COMMIT");
+}
+
 fn reindex_beside_readers_that_overlap(group: &Group) {
     let (operator, watcher) = (client(group, 1), group.superuser(1));
     let read = || {

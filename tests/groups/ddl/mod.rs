@@ -2,6 +2,7 @@
 
 pub mod announcements;
 mod bystanders;
+mod commits;
 mod discards;
 mod extensions;
 mod fences;

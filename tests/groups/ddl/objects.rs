@@ -61,7 +61,8 @@ fn has_vote(group: &Group, member: u64, vote: Vote) -> bool {
     jobs.iter().any(|job| job.votes.get(&MemberId(member)) == Some(&vote))
 }
 
-/// Commits `first` while `second` is open on `member`, and returns the error of the second's commit.
+/// Commits `first` while `second` is open on `member`, and returns the error of the second's commit. If the
+/// two are related, the first must not wait for the second's locks.
 fn race(group: &Group, member: u64, first: &str, second: &str) -> Option<String> {
     let (one, other) = (group.synchronized(1), group.synchronized(member));
     one.run(FIXTURE);
@@ -92,11 +93,15 @@ fn changes_to_unrelated_objects_both_commit() {
 #[test]
 fn a_change_loses_to_one_that_wrote_what_it_read() {
     let group = Group::start(3);
+    let (one, other) = (group.synchronized(1), group.synchronized(2));
+    group.lose_table_locks();
     for (first, second) in RELATED {
         assert_eq!(race(&group, 2, first, second), Some("40001".into()), "{first}; {second}");
     }
     // These two lock the same table, so one waits for the other and goes by the result.
-    let (one, other) = (group.synchronized(1), group.synchronized(2));
+    for session in [&one, &other] {
+        session.run("SET interlock.rehearse_lost_table_locks = off");
+    }
     other.run("BEGIN; ALTER TABLE s.bare ADD m int");
     let partition = one.send("CREATE TABLE s.three PARTITION OF s.bare FOR VALUES IN (3)");
     other.run("COMMIT");
@@ -122,6 +127,7 @@ fn a_statement_does_not_walk_again_what_its_transaction_has_claimed() {
     session.run("ROLLBACK");
 
     // What was only read has yet to be extended, and what was rolled back covers nothing.
+    group.lose_table_locks();
     let check = "ALTER DOMAIN pence ADD CHECK (VALUE > 0)";
     for earlier in [
         "COMMENT ON DOMAIN s.fare IS 'read'",

@@ -2,7 +2,8 @@
 
 use interlock_replicator::{JobStatus, Vote};
 use interlock_tests::{
-    Group, Load, MemberId, Pending, Session, block_on, eventually, optimistic_groups, wait_until,
+    Group, Load, MemberId, Pending, Session, SqlError, block_on, eventually, optimistic_groups,
+    wait_until,
 };
 
 const VALIDITY: &str = "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('one_each')";
@@ -209,7 +210,8 @@ fn an_index_that_looks_names_up_is_finished_by_the_statement_that_relies_on_it()
          CREATE FUNCTION shares(n int) RETURNS int[] IMMUTABLE LANGUAGE plpgsql
              AS 'BEGIN RETURN ARRAY[6 / n]; END'",
     );
-    for method in ["btree", "hash", "gin"] {
+    let cases = ["btree", "hash", "gin"].map(|method| [(method, false), (method, true)]);
+    for (method, is_reindexed) in cases.concat() {
         builder.run("TRUNCATE t; INSERT INTO t VALUES (0), (2)");
         let keys = format!("USING {method} (shares(n))");
         builder.fails(&format!("CREATE INDEX CONCURRENTLY one_each ON t {keys}"), "22012");
@@ -217,6 +219,12 @@ fn an_index_that_looks_names_up_is_finished_by_the_statement_that_relies_on_it()
         builder.run("DELETE FROM t WHERE n = 0");
         // This makes it valid on one member, once no snapshot there keeps the deleted row.
         eventually(|| builder.try_run("VACUUM FULL t"));
+        if is_reindexed {
+            let meets_deleted_row = |it: &SqlError| assert_eq!(it.code, "22012");
+            let other = group.synchronized(2);
+            eventually(|| other.try_run("REINDEX INDEX one_each").inspect_err(meets_deleted_row));
+            assert_everywhere(&group, VALIDITY, &["t"]);
+        }
         eventually(|| builder.try_run(&format!("CREATE INDEX of_all ON parts {keys}")));
         assert_everywhere(&group, VALIDITY, &["t"]);
         for reader in group.members().into_iter().map(|id| group.synchronized(id)) {

@@ -73,6 +73,7 @@ fn names_in_values_do_not_depend_on_the_rights_of_the_tables_owner() {
 #[test]
 fn a_refresh_loses_if_an_object_that_it_names_is_dropped() {
     let group = Group::start(3);
+    group.lose_table_locks();
     let (all, client) = (witnesses(&group), group.session(1));
     client.run(
         "CREATE TABLE gone ();

@@ -70,8 +70,8 @@ fn a_composite_value_in_flight_loses_only_to_a_change_that_could_reach_it() {
         ("s.class", "'first'", "ALTER TYPE s.class RENAME TO kind", true),
         ("s.class", "'first'", "DROP TYPE s.class CASCADE", false),
         ("s.other", "ROW(1)", "DROP TABLE s.other CASCADE", false),
-        ("regclass", "'s.other'", "ALTER TABLE s.other RENAME TO gone", false),
-        ("regclass[]", "'{s.other}'", "ALTER TABLE s.other RENAME TO gone", false),
+        ("regclass", "'s.other'", "ALTER TABLE s.other RENAME TO gone", true),
+        ("regclass[]", "'{s.other}'", "ALTER TABLE s.other RENAME TO gone", true),
     ] {
         changer.run(
             "DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; CREATE TABLE s.other (n int);
@@ -83,8 +83,17 @@ fn a_composite_value_in_flight_loses_only_to_a_change_that_could_reach_it() {
         changer.run(&format!("ALTER TYPE s.leg ADD ATTRIBUTE b {field}"));
         writer.run(&format!("BEGIN; INSERT INTO s.t VALUES (ROW(2, {value}))"));
         changer.run(change);
+        // Without its locks, a COMMIT does not wait for its member to learn the new name.
+        group.synchronized(1).run("TABLE s.t");
         let code = writer.try_run("COMMIT").err().map(|error| error.code);
         assert_eq!(code.as_deref(), (!commits).then_some("40001"), "{change}");
+        if field.starts_with("regclass") {
+            assert!(changer.value("SELECT (leg).b FROM s.t WHERE (leg).a = 2").contains("s.gone"));
+            // The temporary table has the rows encoded under the old name.
+            writer.run("BEGIN; INSERT INTO s.t TABLE s.t; CREATE TEMP TABLE t () ON COMMIT DROP");
+            changer.run("ALTER TABLE s.gone RENAME TO other");
+            writer.fails("COMMIT", "40001");
+        }
     }
     group.assert_identical();
 }
@@ -125,7 +134,8 @@ fn a_load_of_names_survives_what_a_parallel_restore_runs_beside_it() {
     writer.run("COMMIT");
     writer.run(load);
     changer.run("ALTER TABLE t ADD CONSTRAINT renamed UNIQUE USING INDEX i");
-    writer.fails("COMMIT", "40001");
+    writer.run("COMMIT");
+    assert_eq!(changer.run("SELECT c FROM names"), ["renamed", "renamed"]);
     group.assert_identical();
 }
 
@@ -228,7 +238,8 @@ fn writers_of_object_names_yield_to_a_schema_change_and_cannot_starve_it() {
     earlier.run("INSERT INTO names VALUES ('t')");
     later.run("BEGIN; INSERT INTO names VALUES ('t')");
     changer.run("COMMIT");
-    later.fails("COMMIT", "40001");
+    later.run("COMMIT");
+    assert_eq!(earlier.run("TABLE names"), ["u", "u"]);
     group.assert_identical();
 }
 
@@ -289,6 +300,8 @@ fn indexes_and_constraints_on_different_tables_conflict_only_over_names() {
         None
     );
     assert_eq!(race("CREATE TABLE unrelated ()", "TRUNCATE bystander"), None);
+    group.allow_lost_table_locks();
+    one.run("SET interlock.rehearse_lost_table_locks = on");
     for (first, second) in [
         ("CREATE INDEX j ON a (b_c)", "CREATE INDEX j ON a_b (c)"),
         ("CREATE INDEX ON a (b_c)", "CREATE INDEX ON a_b (c)"),
@@ -298,6 +311,7 @@ fn indexes_and_constraints_on_different_tables_conflict_only_over_names() {
     ] {
         assert_eq!(race(first, second), Some("40001".into()), "{second}");
     }
+    one.run("RESET interlock.rehearse_lost_table_locks");
     // A table without partitions has no rows, and its lock is waited for all the same.
     other.run("BEGIN; ALTER TABLE parts ADD PRIMARY KEY (n)");
     let rival = one.send("ALTER TABLE parts ADD CONSTRAINT p PRIMARY KEY (n)");
@@ -309,6 +323,7 @@ fn indexes_and_constraints_on_different_tables_conflict_only_over_names() {
 #[test]
 fn a_name_that_an_open_transaction_holds_does_not_change_a_generated_one() {
     let group = Group::start(3);
+    group.lose_table_locks();
     let (holder, neighbour) = (group.session(1), group.session(1));
     holder.run("BEGIN; CREATE TABLE t_id_seq ()");
     // On the holder's member it would be t_id_seq1, and on the others t_id_seq.

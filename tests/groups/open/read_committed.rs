@@ -47,20 +47,3 @@ fn a_new_value_under_an_unknown_comparison_waits_for_any_other() {
     let shows = waits(table, "INSERT INTO phrase VALUES ('a')", "INSERT INTO phrase VALUES ('b')");
     expect_open("unique-values-wait-needlessly", shows);
 }
-
-/// On PostgreSQL the two have nothing to do with each other.
-#[test]
-fn a_writer_loses_its_commit_to_a_change_of_another_table_if_its_index_calls_a_users_function() {
-    let group = Group::start(2);
-    group.run(
-        "CREATE FUNCTION coach(seat int) RETURNS int IMMUTABLE LANGUAGE plpgsql
-             AS 'BEGIN RETURN seat / 80; END';
-         CREATE TABLE seat (id int PRIMARY KEY); CREATE INDEX ON seat (coach(id));
-         CREATE TABLE fare (id int)",
-    );
-    let [seller, owner] = [1, 2].map(|id| group.session(id));
-    seller.run("BEGIN; INSERT INTO seat VALUES (1)");
-    owner.run("DROP TABLE fare");
-    let has_lost = seller.try_run("COMMIT").is_err_and(|it| it.code == "40001");
-    expect_open("commit-loses-to-an-unrelated-change", has_lost);
-}

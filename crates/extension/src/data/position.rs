@@ -43,8 +43,6 @@ struct Shared {
     announced: AtomicU64,
     /// How many schema changes have begun to commit since the start.
     schema_changes: AtomicU64,
-    /// One past the position that the last change to an immutable function followed, or 0.
-    function_changed: AtomicU64,
     /// The batch that is about to commit. A snapshot can see it before it is among the recent.
     committing: Mark,
     count: AtomicU64,
@@ -319,21 +317,6 @@ pub fn after_locks_released(has_committed: bool) {
         link::flush();
         // SAFETY: PostgreSQL deletes the files only after this callback.
         unsafe { crate::tuning::pacing::shrink_dropped_files() };
-    }
-}
-
-pub fn note_changed_function() {
-    shared().function_changed.store(visible().0 + 1, SeqCst);
-}
-
-/// Such a change dooms every write set in flight. Computing index entries with the new function
-/// could end one with that function's error, which its client would not retry.
-pub fn lose_to_changed_function() {
-    let changed = Position(shared().function_changed.load(SeqCst));
-    let began = crate::capture::transaction::snapshot::before_schema_change();
-    if changed <= visible() && began.unwrap_or_else(of_transaction) < changed {
-        let message = "could not serialize access due to a concurrent change to a function";
-        fail(PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE, message);
     }
 }
 

@@ -17,6 +17,7 @@ mod queues;
 pub mod rerun;
 mod rows;
 pub mod running;
+pub mod subjects;
 pub mod tables;
 mod twin_search;
 pub mod twins;
@@ -75,6 +76,8 @@ struct State {
     checked_in: pg_sys::TimestampTz,
     /// How many requests hold locks for the session.
     session_requests: usize,
+    /// The releases that wait until PostgreSQL has released its own locks.
+    due: Vec<LockRelease>,
     /// The last release, until it is known to be done.
     unconfirmed: Option<u64>,
 }
@@ -92,6 +95,7 @@ static STATE: Local<State> = Local::new(State {
     unheard_from: None,
     checked_in: 0,
     session_requests: 0,
+    due: Vec::new(),
     unconfirmed: None,
 });
 
@@ -465,7 +469,7 @@ pub fn handed_off() {
     });
 }
 
-/// Releases the locks that were taken since this subtransaction began.
+/// Forgets the locks that were taken since this subtransaction began. [`send_releases`] must follow.
 pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
     heap::roll_back_to(subtransaction);
     pages::forget();
@@ -478,17 +482,25 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
         let kept = state.first_requests.partition_point(|&(it, _)| it < subtransaction);
         if let Some(&(_, first)) = state.first_requests.get(kept) {
             state.first_requests.truncate(kept);
-            let last = state.last_ask;
-            if let Some(unheard) = state.unheard_from {
-                state.release(LockScope::Transaction, unheard.max(first)..=last, false);
-            }
-            state.release(
-                LockScope::Transaction,
-                first..=last,
-                !crate::capture::convoy::is_running(),
-            );
+            let (owner, scope, last) = (state.owner(), LockScope::Transaction, state.last_ask);
+            let from = |first, is_barrier| LockRelease {
+                owner,
+                scope,
+                requests: first..=last,
+                is_barrier,
+            };
+            state.due.extend(state.unheard_from.map(|unheard| from(unheard.max(first), false)));
+            state.due.push(from(first, !crate::capture::convoy::is_running()));
         }
         state.unheard_from = None;
+    });
+}
+
+/// Releases in the group what has ended with a transaction or a savepoint, now that PostgreSQL has released its
+/// own locks. Any sooner, the next writer's applier could find a table still locked, and have this backend rolled back.
+pub fn send_releases() {
+    STATE.with(|state| {
+        std::mem::take(&mut state.due).into_iter().for_each(|it| state.send_release(it));
     });
 }
 
@@ -575,10 +587,14 @@ impl State {
         LockOwner { pid: std::process::id() as i32, serial }
     }
 
-    /// If it cannot be sent, the connection is gone, and so are the locks.
     fn release(&mut self, scope: LockScope, requests: RangeInclusive<u64>, is_barrier: bool) {
+        let owner = self.owner();
+        self.send_release(LockRelease { owner, scope, requests, is_barrier });
+    }
+
+    /// If it cannot be sent, the connection is gone, and so are the locks.
+    fn send_release(&mut self, release: LockRelease) {
         if self.connection.is_some() {
-            let release = LockRelease { owner: self.owner(), scope, requests, is_barrier };
             self.unconfirmed = self.send(&LockAsk::Release(release)).ok();
         }
     }

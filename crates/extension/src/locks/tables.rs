@@ -189,6 +189,11 @@ pub fn have_stood_since(position: Position) -> bool {
         )
 }
 
+/// Whether every member keeps writers out of some table for the transaction.
+pub fn holds_any() -> bool {
+    EVERYWHERE.with(|all| !all.is_empty())
+}
+
 pub(super) fn held_tables() -> rustc_hash::FxHashSet<Oid> {
     EVERYWHERE.with(|all| all.iter().map(|it| it.lock.table).collect())
 }

@@ -114,6 +114,9 @@ fn run_as(kind: Kind, utility: &Utility) {
     if locks_unseen {
         named_tables::note_locked();
     }
+    if locks_unseen && table_locks::holds_any() {
+        claims::epoch::check();
+    }
 }
 
 pub fn on_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {

@@ -22,6 +22,8 @@ use crate::pg::allocation::append;
 use crate::pg::backend::Scratch;
 use crate::pg::error::{fail, refuse};
 use crate::pg::{catalog, isolation};
+use crate::schema::claims::object_names::claim_spelled_by;
+use crate::schema::claims::table_locks::lose_to_changed_function;
 
 /// `MaxHeapTupleSize` for pages of 8 kB.
 const ROW_BYTES_MAX: usize = 8160;
@@ -93,11 +95,11 @@ impl Encoder {
             let relation = pg_sys::relation_open(events[0].table, pg_sys::NoLock as _);
             let table = Table::of(relation);
             if table.indexes.iter().any(|index| index.runs_user_code) {
-                position::lose_to_changed_function();
+                lose_to_changed_function(&table);
             }
             let places = net::merge(&self.runs, &self.writes).filter_map(|it| it.new);
             two_roles::check(&table, relation, places);
-            table.as_writer(relation, || self.read_versions(relation, &table));
+            claim_spelled_by(|| table.as_writer(relation, || self.read_versions(relation, &table)));
             pg_sys::relation_close(relation, pg_sys::NoLock as _);
             table
         };
@@ -134,20 +136,13 @@ impl Encoder {
                 None => transaction::claim_on(&table, claim),
             }
         }
-        table
-            .catalog_key()
-            .into_iter()
-            .for_each(|key| transaction::claim_on(&table, Claim::shared(key)));
         if let Some(position) = transaction::snapshot::before_schema_change() {
-            let keys = [keys::values(table.key), keys::SCHEMA_EPOCH].into_iter();
-            for key in keys.chain(table.catalog_key()) {
+            for key in [keys::values(table.key), keys::SCHEMA_EPOCH] {
                 transaction::claim_from(position, Claim::shared(key), &table.name);
             }
         }
-        // Values that name objects are hashed by those names, which this transaction has changed.
-        if transaction::overturns(keys::SCHEMA_EPOCH)
-            || transaction::overturns(keys::CATALOG) && table.names_objects()
-        {
+        // This transaction may have changed how values are hashed.
+        if transaction::overturns(keys::SCHEMA_EPOCH) {
             for key in [table.key, table.row_lockers] {
                 transaction::claim_on(&table, Claim::exclusive(key));
             }
@@ -433,7 +428,7 @@ pub fn capture_all(table: Oid) {
         let own = pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot());
         let scan =
             pg_sys::table_beginscan_strat(relation, own, 0, std::ptr::null_mut(), true, false);
-        table.as_owner(relation, || {
+        let read_all = || {
             let mut indexes = OpenIndexes::new(relation, pg_sys::AccessShareLock);
             while let Some(row) =
                 pg_sys::heap_getnext(scan, pg_sys::ScanDirection::ForwardScanDirection).as_mut()
@@ -446,14 +441,12 @@ pub fn capture_all(table: Oid) {
                 rows.flush_if_full(&table, no_claims);
             }
             indexes.close();
-        });
+        };
+        claim_spelled_by(|| table.as_owner(relation, read_all));
         pg_sys::heap_endscan(scan);
         pg_sys::UnregisterSnapshot(own);
         pg_sys::relation_close(relation, pg_sys::NoLock as _);
         rows.flush(&table, no_claims);
-        if rows.continues && table.follows_catalog() {
-            transaction::claim_on(&table, Claim::shared(keys::CATALOG));
-        }
     }
     memory.free();
 }

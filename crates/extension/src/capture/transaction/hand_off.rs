@@ -104,7 +104,9 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     let (is_job, locks) = (job.is_some(), crate::locks::held());
 
     let (write_set, tables, draws) = with(|it| {
-        it.claims.push(Claim::shared(keys::SCHEMA_EPOCH));
+        // Without rows it may have locked no table, for which a move of the epoch would wait.
+        let claims_epoch = it.weight > 0 || job.is_some() || !isolation::is_locking();
+        it.claims.extend(claims_epoch.then_some(Claim::shared(keys::SCHEMA_EPOCH)));
         let set = WriteSet {
             snapshot,
             newest: position::newest(),
@@ -129,6 +131,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
         // The epoch belongs to no table, so it is blamed on the last.
         let mut tables = std::mem::take(&mut it.tables);
         match tables.last_mut() {
+            _ if !claims_epoch => {}
             Some((length, _)) => *length += 1,
             None => tables.push((1, "".into())),
         }

@@ -4,9 +4,11 @@
 //! its tokens. That only warns early: a name that it misses fails when it is reached (`session/overloads.rs`).
 //! Only the objects of the function's owner and the database's count, or any role could stop a table's writes.
 
+use std::collections::BTreeSet;
 use std::ffi::{CStr, c_void};
 use std::rc::Rc;
 
+use interlock_changes::schema::Name;
 use pgrx::pg_sys::{self, Node, NodeTag, Oid, SysCacheIdentifier};
 use pgrx::{FromDatum, pg_guard};
 
@@ -119,10 +121,7 @@ fn read(&Call { function, ref given }: &Call) -> (Lookups, Vec<Call>) {
     if let [_, Some(_body)] = trees {
         return (Lookups::Nothing, callees);
     }
-    // SAFETY: any OID may be looked up.
-    let language = word(unsafe { pg_sys::get_language_name(row.prolang, true) });
-    let body = column(sys::Anum_pg_proc_prosrc).filter(|_| ["sql", "plpgsql"].contains(&language));
-    let mentions = mentions(&body.unwrap_or_default());
+    let mentions = mentions(&text_of(&row).unwrap_or_default());
     let reader = Reader::new(row, given, &mentions);
     let mut meant = Vec::new();
     for mention in &mentions {
@@ -164,6 +163,32 @@ pub fn overloads(function: Oid, kind: Kind, name: &str, types: &[Oid]) -> Vec<(O
     reader.add_parts();
     let objects = reader.meanings(&Mention { kind, schema: None, name: name.into() });
     objects.into_iter().map(|it| (it.oid, it.schema)).collect()
+}
+
+/// The names that these functions spell with their schemas, and so on for the functions that they call so.
+pub fn qualified_names(functions: &[Oid]) -> BTreeSet<Name> {
+    let (mut names, mut unread) = (BTreeSet::new(), functions.to_vec());
+    while let Some(function) = unread.pop() {
+        let text = catalog::function(function).and_then(|row| text_of(&row)).unwrap_or_default();
+        for Mention { kind, schema, name } in mentions(&text) {
+            let Some(schema) = schema else { continue };
+            // SAFETY: the name is a C string.
+            let home = unsafe { pg_sys::get_namespace_oid(c_text(&schema), true) };
+            let objects = Object::all(kind, &name).into_iter().filter(|it| it.schema == home);
+            if names.insert(Name { schema, relation: name }) {
+                unread.extend(objects.flat_map(|it| it.code()));
+            }
+        }
+    }
+    names
+}
+
+/// A function's body, if that is in a language whose tokens are SQL's.
+fn text_of(function: &pg_sys::FormData_pg_proc) -> Option<String> {
+    // SAFETY: any OID may be looked up.
+    let language = word(unsafe { pg_sys::get_language_name(function.prolang, true) });
+    catalog::text_column(SysCacheIdentifier::PROCOID, function.oid, sys::Anum_pg_proc_prosrc)
+        .filter(|_| ["sql", "plpgsql"].contains(&language))
 }
 
 /// A function's `SET` clauses, each as `name=value`.

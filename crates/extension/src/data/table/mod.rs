@@ -204,30 +204,9 @@ impl Table {
         self.indexes.iter().enumerate().filter(move |(_, it)| is_wanted(it)).map(|(at, _)| at)
     }
 
-    /// The types of the values that its changes hold.
-    fn sent_types(&self) -> impl Iterator<Item = &Rc<Type>> {
-        let entries = self.indexes.iter().filter(|it| it.sends_entries).flat_map(|it| &it.types);
-        self.columns.iter().flatten().chain(entries)
-    }
-
-    /// Whether its changes depend on anything but the table itself: an object in a value, or a
-    /// function in an index.
-    pub fn follows_catalog(&self) -> bool {
-        self.sent_types().any(|it| it.follows_catalog)
-            || self.indexes.iter().any(|index| index.runs_user_code)
-    }
-
     /// Whether any of its values name database objects, as a `regclass` does.
     pub fn names_objects(&self) -> bool {
         self.columns.iter().flatten().any(|column| column.names_objects())
-    }
-
-    /// What its writers share, so that they lose to a schema change that could leave their rows
-    /// unreadable without locking this table.
-    pub fn catalog_key(&self) -> Option<Key> {
-        let names_objects = self.indexes.iter().any(|index| index.runs_user_code)
-            || self.sent_types().any(|it| it.names_objects());
-        names_objects.then_some(keys::CATALOG)
     }
 
     /// What its writer shares if it may have checked uniqueness against an index that was still

@@ -13,7 +13,7 @@ use crate::pg::{catalog, compat};
 
 /// PostgreSQL leaves this OID to forks, so it names nothing on any member, and a dump that holds it
 /// can be restored.
-const DROPPED: u32 = 9999;
+pub const DROPPED: u32 = 9999;
 
 type Output = unsafe fn(FunctionCallInfo) -> Datum;
 

@@ -6,7 +6,7 @@
 
 mod containers;
 pub mod dropped;
-mod names;
+pub mod names;
 pub mod oid_watch;
 mod oids;
 mod portable;

@@ -5,9 +5,13 @@ use std::ffi::{CStr, CString};
 use interlock_writeset::codec;
 use pgrx::pg_sys::{self, Datum, Oid};
 
+use super::dropped::DROPPED;
 use super::{Purpose, is_founding, mismatch, tombstones, well_formed};
+use crate::data::{last_change, position};
+use crate::pg::backend::Local;
 use crate::pg::catalog::with_settings;
 use crate::pg::error::refuse;
+use crate::pg::isolation;
 use crate::schema::{Stage, as_role};
 
 /// A name must be spelled alike in every session, since it may identify a row.
@@ -16,6 +20,10 @@ const SPELLING: [(&str, &str); 2] =
 
 /// How a reference to a dropped object starts. It reads back as 0, and yet is not spelled like a real 0.
 const NAMELESS: &str = "00";
+
+/// Is told of each object, by its catalog and its OID, before its name is looked up.
+pub static BEFORE_SPELLING: Local<Option<Observer>> = Local::new(None);
+type Observer = fn(Oid, Oid);
 
 /// # Safety
 /// `value` is of an enum type. The result lives in the current memory context.
@@ -106,11 +114,19 @@ impl Kind {
         }
     }
 
+    /// Whether another transaction may have dropped the object after this one wrote its reference.
+    fn is_newly_dropped(self, object: Oid) -> bool {
+        isolation::is_locking()
+            && last_change::of_schema() > position::of_transaction()
+            && tombstones::epitaph(self.catalog, object).is_some()
+    }
+
     /// The object's qualified name, or its OID in digits where all members share that.
     pub fn name(self, object: Oid, purpose: Purpose) -> Vec<u8> {
         if is_founding(object) {
             return object.to_u32().to_string().into();
         }
+        BEFORE_SPELLING.get().inspect(|tell| tell(self.catalog, object));
         let name = with_settings(&SPELLING, || {
             let (mut function, mut is_varlena) = (Oid::INVALID, false);
             // SAFETY: every `reg*` type has an output function, which returns a C string.
@@ -130,6 +146,9 @@ impl Kind {
                 _ => NAMELESS.into(),
             },
             Purpose::CompareHere => name.into_owned().into(),
+            Purpose::Store if is_gone && self.is_newly_dropped(object) => {
+                DROPPED.to_string().into()
+            }
             Purpose::Store => refuse(
                 format!("cannot replicate a reference to object {name}"),
                 "Temporary objects, TOAST tables, the copies that REINDEX CONCURRENTLY makes and \

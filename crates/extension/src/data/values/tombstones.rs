@@ -50,7 +50,7 @@ fn name_of(catalog: Oid, object: Oid) -> Option<Name> {
 }
 
 /// The types that tell a function or an operator, which exists, from others of its name.
-fn arguments_of(catalog: Oid, object: Oid) -> Vec<Oid> {
+pub fn arguments_of(catalog: Oid, object: Oid) -> Vec<Oid> {
     let (mut types, mut count, mut sides) = (catalog::null(), 0, [Oid::INVALID; 2]);
     // SAFETY: catalog look-ups. The first allocates `count` types.
     unsafe {

@@ -38,6 +38,9 @@ struct Fenced {
 static FENCED: Local<Option<FxHashMap<Key, Fenced>>> = Local::new(None);
 static OUTLASTS_COMMITS: Local<bool> = Local::new(false);
 
+/// The subtransaction that is being rolled back, or 0 if the transaction is ending.
+static ENDING: Local<Option<SubTransactionId>> = Local::new(None);
+
 fn fenced<R>(use_it: impl FnOnce(&mut FxHashMap<Key, Fenced>) -> R) -> R {
     FENCED.with(|fenced| use_it(fenced.get_or_insert_default()))
 }
@@ -363,10 +366,14 @@ fn pause() {
     pgrx::check_for_interrupts!();
 }
 
-/// Lowers the fence where the locks have just gone with a savepoint. Ids grow, so those from
-/// `savepoint` on belong to it or to savepoints within it.
 pub fn on_savepoint_rollback(savepoint: SubTransactionId) {
-    if FENCED.with(|fenced| fenced.is_some()) {
+    ENDING.set(fenced(|fenced| !fenced.is_empty()).then_some(savepoint));
+}
+
+/// Lowers the fence where PostgreSQL's locks have just gone with a savepoint or the transaction. Ids
+/// grow, so those from a savepoint's on belong to it or to savepoints within it.
+pub fn after_locks_released() {
+    if let Some(savepoint) = ENDING.with(Option::take) {
         lower(|fenced| fenced.savepoint >= savepoint);
     }
 }
@@ -387,7 +394,7 @@ pub fn across_commits(run: impl FnOnce()) {
 }
 
 pub fn on_transaction_end() {
-    if !OUTLASTS_COMMITS.get() && FENCED.with(Option::take).is_some_and(|it| !it.is_empty()) {
-        link::hang_up();
+    if !OUTLASTS_COMMITS.get() {
+        on_savepoint_rollback(0);
     }
 }

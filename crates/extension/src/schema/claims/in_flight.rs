@@ -3,7 +3,7 @@
 //!
 //! Where the catalogs say which tables depend on what was changed, only their writers are aborted.
 //! So the owner of a domain cannot stop those who do not use it. What the catalogs do not record is
-//! the body of a function, and tables whose indexes call one claim `keys::CATALOG` for that.
+//! the body of a function, so the tables whose indexes call one are found by its text.
 
 use interlock_changes::keys;
 use interlock_changes::schema::{Name, Schema};
@@ -11,6 +11,7 @@ use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::NodeTag::*;
 use pgrx::pg_sys::{self, ObjectType};
 
+use super::footprint::{self, Trace};
 use super::{discards, rekeying};
 use crate::capture::transaction;
 use crate::pg::catalog::{self, Class};
@@ -21,7 +22,7 @@ use crate::schema::record::targets::{self, Targets};
 use crate::schema::record::{self};
 
 /// Adds the claims for a statement that has just run.
-pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects) {
+pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects, trace: &Trace) {
     // A superuser's can change how values of any table are read or ordered. Anybody else can
     // update only a trusted extension, whose script keeps to its own objects.
     // SAFETY: a transaction is running, and the statement has just found the extension.
@@ -32,7 +33,7 @@ pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects) {
     if trusted.is_none()
         && matches!(tree.tag(), T_AlterExtensionStmt | T_AlterTypeStmt | T_AlterOpFamilyStmt)
     {
-        return claims::move_epoch();
+        return claims::epoch::move_on();
     }
     // A `DROP` can cascade to a field of a composite type, and locks no table that holds one.
     let relations = effects.changed.iter().filter(|it| it.0 == pg_sys::RelationRelationId);
@@ -40,16 +41,18 @@ pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects) {
     let drops_field = effects.dropped_any && targets::row_type_is_used(&relations);
     let rename = tree.get::<pg_sys::RenameStmt>();
     let schema_rename = rename.filter(|it| it.renameType == ObjectType::OBJECT_SCHEMA);
-    if schema_rename.is_none()
-        && !effects.changed_immutable
-        && !drops_field
-        && !reshapes_values(tree, targets)
-    {
+    let has_dependents = schema_rename.is_some()
+        || effects.changed_immutable
+        || drops_field
+        || reshapes_values(tree, targets);
+    let mut dependents = footprint::tables_computed_with(&trace.redefined);
+    if has_dependents {
+        let changed = targets.objects().into_iter().chain(effects.changed.iter().copied());
+        dependents.extend(targets::tables_depending_on(changed.chain(trusted)));
+    } else if dependents.is_empty() {
         return;
     }
-    let changed =
-        targets.objects().into_iter().chain(effects.changed.iter().copied()).chain(trusted);
-    let dependents = catalog::lockable(targets::tables_depending_on(changed));
+    let dependents = catalog::lockable(dependents);
     record::push(Schema::Redefined(dependents.iter().map(Class::name).collect()));
     // A write set has the name that its member knew when it was handed off, which may be either.
     let former = |name: &Name| {

@@ -1,21 +1,26 @@
 //! What a schema change claims.
 
 pub mod discards;
+pub mod epoch;
 pub mod fences;
 pub mod footprint;
 pub mod fresh_plans;
 pub mod in_flight;
 pub mod named_tables;
+pub mod object_names;
 pub mod outdated_plans;
 pub mod rekeying;
 pub mod renames;
 pub mod snapshots;
+pub mod subject_locks;
 pub mod table_locks;
 pub mod weak_locks;
 
+use std::time::Duration;
+
 use interlock_changes::schema::Name;
 use interlock_changes::{Change, keys};
-use interlock_link::{Answer, Ask, SessionAsk};
+use interlock_link::{Answer, Ask, Lock, SessionAsk};
 use interlock_writeset::{Claim, Key, Position, Verdict, WriteSet, codec};
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Oid};
@@ -24,13 +29,14 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::footprint::{Covered, Trace};
 use super::record::effects::Effects;
 use super::record::targets;
-use crate::capture::transaction;
+use crate::capture::{convoy, transaction};
 use crate::data::table::LockKeys;
+use crate::locks;
 use crate::locks::tables::{self, Purpose, TableLock, have_stood_since};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
-use crate::pg::link;
+use crate::pg::{isolation, link};
 
 /// What conflicts are blamed on when no table is.
 const SCHEMA: &str = "the schema";
@@ -124,19 +130,43 @@ pub fn take_covered() -> Covered {
 
 /// Adds the claims of a statement on the catalogs.
 pub fn claim_footprint(trace: &mut Trace) {
-    for (since, claim) in trace.claims() {
-        let is_new = held(|held| {
+    let mut claims = trace.claims();
+    claims.retain(|&(since, claim)| {
+        held(|held| {
             let known = held.checked_from.get(&claim).copied();
             // A claim that is checked from an earlier position covers this one.
             let is_new = known.is_none_or(|known| since < known);
             held.checked_from.extend(is_new.then_some((claim, since)));
             is_new
-        });
-        if is_new {
-            transaction::claim_from(since, claim, SCHEMA);
-        }
-    }
+        })
+    });
+    subject_locks::claim(&claims);
+    object_names::claim_freed(&trace.freed);
     held(|held| held.covered = std::mem::take(&mut trace.covered));
+}
+
+/// Takes locks on the schema whose holders may be idle. Raises `40001` rather than keep a table's writers
+/// waiting for those.
+fn lock_subjects(locks: Vec<Lock>) {
+    const PATIENCE: Duration = Duration::from_millis(500);
+    if !locks::subjects::acquire(locks, locks::tables::holds_any().then_some(PATIENCE)) {
+        lose_to_schema_change();
+    }
+}
+
+/// Waits until such locks are free, unless that would keep a table's writers waiting. Returns whether it has waited.
+fn await_subjects(locks: Vec<Lock>) -> bool {
+    !locks::tables::holds_any() && locks::subjects::await_free(locks)
+}
+
+/// Takes locks on names, whose holders are committing.
+fn lock_names(locks: Vec<Lock>) {
+    locks::subjects::acquire_at_commit(locks);
+}
+
+/// Whether the transaction has taken locks for all its writes.
+fn takes_locks() -> bool {
+    isolation::is_locking() && !convoy::is_running()
 }
 
 /// Fails a transaction that has met the result of a concurrent schema change.
@@ -147,26 +177,26 @@ pub fn lose_to_schema_change() -> ! {
     )
 }
 
-/// For a statement after which a name in a write set may lead elsewhere, or nowhere.
-pub fn claim_names() {
+/// For a statement after which a name may mean something else.
+pub fn claim_catalog() {
     transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::CATALOG), SCHEMA);
 }
 
 /// For a statement that ran against the roles as of `seen`, and set the login attributes or the
 /// settings of `role`. No other schema change depends on those, so none loses to it.
 pub fn claim_login(seen: Position, role: &str) {
-    transaction::claim_from(seen, Claim::shared(keys::ROLES), SCHEMA);
     // An administrator's change loses to no earlier commit, but must not be open beside another job
     // that writes that row. The role's own change loses to an administrator's.
     // SAFETY: a transaction is running.
     let is_administrator = unsafe { pg_sys::has_createrole_privilege(pg_sys::GetUserId()) };
     let since = if is_administrator { Position::FUTURE_RESERVED } else { seen };
-    transaction::claim_from(since, Claim::exclusive(keys::login(role)), SCHEMA);
+    let login = Claim::exclusive(keys::login(role));
+    subject_locks::claim(&[(seen, Claim::shared(keys::ROLES)), (since, login)]);
 }
 
 /// For a statement that may change which roles there are, or who may alter them.
 pub fn claim_roles() {
-    transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::ROLES), SCHEMA);
+    subject_locks::claim(&[(Position::FUTURE, Claim::exclusive(keys::ROLES))]);
 }
 
 /// For a statement that takes its name from the role called `name`.
@@ -193,8 +223,18 @@ fn against_row_claims(table: &Name) -> impl Iterator<Item = Claim> + use<> {
     LockKeys::named(table).excluded_by(pg_sys::ExclusiveLock).map(Claim::exclusive)
 }
 
-/// Adds the claims that depend on all that a transaction with a schema change has locked.
+/// Takes the locks that were left for the commit, and adds the last claims.
 pub fn before_commit() {
+    subject_locks::before_commit();
+    claim_all_locked();
+    if transaction::is_job() {
+        epoch::before_commit();
+    }
+    object_names::before_commit();
+}
+
+/// Adds the claims that depend on all that a transaction with a schema change has locked.
+fn claim_all_locked() {
     table_locks::claim_strong();
     let Some(stopped) = HELD.with(|held| held.as_mut().map(|it| std::mem::take(&mut it.stopped)))
     else {
@@ -250,13 +290,9 @@ fn stop_writers_behind_locks() {
     lock_and_stop_writers_of(&catalog::replicated(tables));
 }
 
-/// Aborts every write set in flight.
-pub fn move_epoch() {
-    transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::SCHEMA_EPOCH), SCHEMA);
-}
-
 /// Certifies one change apart from the running transaction, and waits until it is applied here.
 pub fn commit_apart(change: &Change, mut set: WriteSet) -> Verdict {
+    subject_locks::before_commit_apart(&set.late_claims);
     // The gateway does not see this commit.
     link::ask(&Ask::Sessions(SessionAsk::MayCommit(std::process::id().cast_signed())));
     set.job.iter_mut().for_each(|job| job.running = transaction::begin_wait_for_workers());
@@ -285,4 +321,6 @@ pub fn on_savepoint_rollback() {
 
 pub fn on_transaction_end() {
     HELD.set(None);
+    object_names::on_transaction_end();
+    subject_locks::on_transaction_end();
 }

@@ -93,7 +93,9 @@ pub fn note(table: Oid, mode: u32, news_before: u64) {
     let is_late = heard_in > began || count != news_before || PLANNED_AMID_NEWS.get() >= began;
     let mut known = Known { when_parsed: unless(heard_in >= began), when_planned: unless(is_late) };
     let key = (table.to_u32(), mode);
+    super::epoch::before_write(table);
     if NAMED.with(|all| !all.contains_key(&key)) {
+        super::epoch::check();
         if last_change::of_schema() > known.when_parsed
             && claims::have_stood_since(known.when_parsed)
         {

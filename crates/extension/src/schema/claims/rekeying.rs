@@ -34,6 +34,16 @@ pub fn before_new_values(tables: &[Class], former: impl Fn(&Name) -> Option<Name
     tables::lock(&locks, Purpose::Guard, true);
 }
 
+/// Has every member keep out those who would write or lock rows of these tables.
+pub fn lock_rows<'a>(tables: impl Iterator<Item = &'a Class>) {
+    let locks: Vec<_> = tables.map(|it| TableLock::on(it, ROWS_LOCK)).collect();
+    tables::lock(&locks, Purpose::Change, true);
+}
+
+pub fn has_locked_rows(table: &Class) -> bool {
+    tables::has(TableLock::on(table, ROWS_LOCK))
+}
+
 /// These tables gain or lose a unique index. Without a primary key, the columns of all of those make a row's key.
 pub fn before_new_unique_columns(tables: impl IntoIterator<Item = Oid>) {
     let mut tables = catalog::replicated(tables);

@@ -3,14 +3,15 @@
 
 use std::rc::Rc;
 
+use interlock_changes::keys;
 use interlock_writeset::{Claim, Key, Position};
 use pgrx::pg_sys::{self, Oid, SubTransactionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{fences, snapshots};
+use super::{fences, snapshots, subject_locks};
 use crate::capture::convoy;
 use crate::capture::transaction::{self, snapshot};
-use crate::data::table::LockKeys;
+use crate::data::table::{LockKeys, Table};
 use crate::data::{last_change, position};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
@@ -339,4 +340,14 @@ pub fn on_transaction_end() {
     AFTER_SNAPSHOTS.with(Vec::clear);
     ANY_UNSETTLED.set(false);
     STATEMENT_READ_STALE.set(false);
+}
+
+/// Raises `40001` if a change to a function has doomed the transaction's rows in this table. Computing their
+/// index entries could otherwise end it with the new function's error, which its client would not retry.
+pub fn lose_to_changed_function(table: &Table) {
+    let began = (transaction::snapshot::before_schema_change())
+        .or_else(|| first_use(table.oid, pg_sys::RowShareLock))
+        .or_else(|| transaction::read_committed::first_used_at(table))
+        .unwrap_or_else(position::of_transaction);
+    subject_locks::lose_to_any_rival(began, [Claim::shared(keys::values(table.key))]);
 }

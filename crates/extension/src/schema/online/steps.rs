@@ -121,7 +121,7 @@ fn claims_of(
         Enforce => Some(keys::unchecked(table_key)),
         Restart => Some(table_key),
         // A write set in flight may hold its name, as a `regclass` value.
-        Drop => Some(keys::CATALOG),
+        Drop => Some(Subject::from(index.name()).key_of_name()),
         Disable if shapes_reference_keys(index.0.oid, table.0.oid) => Some(table_key),
         _ => None,
     };

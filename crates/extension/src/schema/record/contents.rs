@@ -171,7 +171,7 @@ pub fn push_truncations(tables: &[Class]) {
 pub fn create_as(utility: &Utility) {
     let tree = Tree(utility.node());
     if let Some(name) = targets::filled_by(tree).filter(|_| !targets::creates_temporary(tree)) {
-        footprint::wait_for_related(&name, tree);
+        footprint::wait_for_related(&name, tree, &[]);
     }
     let (seen, mark) = (claims::settled_position(), Mark::now());
     record::refuse_if_nested(tree);

@@ -59,7 +59,7 @@ pub fn define(utility: &Utility) {
     let login_of = roles::whose_login_it_sets(original);
     let reads_by_snapshot = alter_table::reads_constraints_by_snapshot(original);
     let is_exempt = is_temporary || targets::creates_temporary(original) || login_of.is_some();
-    let has_waited = !is_exempt && footprint::wait_for_related(&source, original);
+    let has_waited = !is_exempt && footprint::wait_for_related(&source, original, &guess.relations);
     sequences::before_change(guess.relations.iter().copied());
     let foothold = fences::clear_the_way(original, &guess);
     if reads_by_snapshot && (has_waited || foothold.has_waited) && !snapshot::advance() {
@@ -203,7 +203,7 @@ fn push_with_rows(statement: Statement, reloaded: &[Class], effects: &Effects) {
 fn claim_against_writers(tree: Tree, targets: &Targets, effects: &Effects, trace: &Trace) {
     claims::claim_locked_as(&effects.created, &effects.former);
     if trace.changes_meanings && (effects.dropped_any || !keeps_names(tree)) {
-        claims::claim_names();
+        claims::claim_catalog();
     }
     if super::claims::rekeying::adds_unique_columns(tree) {
         super::claims::rekeying::before_new_unique_columns(
@@ -216,10 +216,10 @@ fn claim_against_writers(tree: Tree, targets: &Targets, effects: &Effects, trace
     if tree.tag() == NodeTag::T_RenameStmt {
         claims::claim_index_names(&targets.relations);
     }
-    in_flight::abort_invalidated(tree, targets, effects);
+    in_flight::abort_invalidated(tree, targets, effects, trace);
 }
 
-/// Whether every name that a write set may hold still means the same afterwards. These are what
+/// Whether every name still means the same afterwards. These are what
 /// `pg_restore --jobs` runs beside its loads.
 fn keeps_names(tree: Tree) -> bool {
     use NodeTag::*;

@@ -17,7 +17,6 @@ enum Changed {
     /// Advice, or an index that was set aside here. No transaction loses to that.
     WorkForWorker,
     Schema,
-    ImmutableFunction,
 }
 
 static CHANGED: Local<Changed> = Local::new(Changed::Nothing);
@@ -35,19 +34,13 @@ pub fn note_work_for_worker() {
 }
 
 pub fn note_change() {
-    if CHANGED.get() < Changed::Schema {
-        CHANGED.set(Changed::Schema);
-    }
-}
-
-pub fn note_changed_function() {
-    CHANGED.set(Changed::ImmutableFunction);
+    CHANGED.set(Changed::Schema);
 }
 
 /// Keeps other backends from trusting their catalog caches until this transaction is wholly over.
 /// It must be this transaction's turn to commit, at `position`.
 pub fn before_commit(position: Position) {
-    if CHANGED.get() >= Changed::Schema {
+    if CHANGED.get() == Changed::Schema {
         last_change::record_schema_change(position, &redefined::all());
         if redefined::has_changed_function() {
             last_change::record_function_change(position);
@@ -60,9 +53,6 @@ pub fn before_commit(position: Position) {
         // The worker waits for that lock. It also finds any index that is left to finish.
         CHORES.with(std::mem::take).into_iter().for_each(worker::request);
         worker::wake();
-    }
-    if CHANGED.get() == Changed::ImmutableFunction {
-        position::note_changed_function();
     }
 }
 

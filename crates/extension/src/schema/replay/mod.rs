@@ -136,9 +136,6 @@ fn run(statement: &Statement, build: Build) {
             (effects, mark)
         })
     });
-    if effects.changed_immutable {
-        self::at_commit::note_changed_function();
-    }
     crate::data::values::tombstones::record(&effects.dropped, statement.nonce);
     super::locales::verify(&statement.locales, &effects.created);
     effects.created.into_iter().for_each(rows::attach);

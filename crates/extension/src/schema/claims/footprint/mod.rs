@@ -2,6 +2,7 @@
 //! changes to those. README.md, beside this directory, has the argument.
 
 mod attached;
+mod callers;
 mod namesakes;
 mod reads;
 mod relied_on;
@@ -16,13 +17,19 @@ use interlock_changes::keys;
 use interlock_changes::schema::{Name, Outline};
 use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::{self, Oid};
+use rustc_hash::FxHashSet;
 
+pub use self::callers::tables_computed_with;
 use self::reads::{Spelling, Visited};
 pub use self::rows::Mark;
 use self::rows::{Difference, Row};
-use self::subjects::{Address, CLASS, MEMBERSHIP, NAMESPACE, PROC, ROLE, Subjects, referenced};
+use self::subjects::{
+    Address, CLASS, MEMBERSHIP, NAMESPACE, PROC, ROLE, Subjects, TYPE, referenced,
+};
 pub use self::waiting::on_transaction_end;
 use crate::data::values::is_founding;
+use crate::data::values::names::Kind;
+use crate::data::values::tombstones::arguments_of;
 use crate::pg::catalog;
 use crate::pg::tree::{Tree, all};
 use crate::schema::claims;
@@ -30,11 +37,28 @@ use crate::schema::record::alter_table;
 
 const INHERITANCE: Oid = Oid::from_u32(2611);
 
-/// Waits for the open jobs that change something which the statement spells. Returns whether there
-/// were any.
-pub fn wait_for_related(text: &str, tree: Tree) -> bool {
+/// Waits for the open jobs and migrations that change something which the statement spells, or that rely on
+/// its `targets`. Returns whether there were any.
+pub fn wait_for_related(text: &str, tree: Tree, targets: &[Oid]) -> bool {
     let subjects = Spelling::of(text, tree).candidates().unwrap_or_default();
-    waiting::wait_for(subjects.iter().chain([&Subject::Everything]).map(Subject::key))
+    let read: Vec<_> = subjects.iter().chain([&Subject::Everything]).map(Subject::key).collect();
+    let targets = catalog::lockable(targets.iter().copied());
+    let written = targets.iter().map(|it| Subject::from(it.name()).key());
+    waiting::wait_for(read.iter().copied()) | claims::subject_locks::await_related(&read, written)
+}
+
+/// The subjects whose names are part of an object's whole name. None if it has been dropped.
+pub fn parts_of_name(object @ (catalog, oid): Address) -> BTreeSet<Subject> {
+    let mut subjects = Subjects::after(&Difference::default());
+    let mut parts = subjects.of_object(object);
+    let mut types = if parts.is_empty() { Vec::new() } else { arguments_of(catalog, oid) };
+    types.extend((catalog == TYPE).then_some(oid));
+    // SAFETY: any OID may be looked up.
+    let with_element = |it| [it, unsafe { pg_sys::get_element_type(it) }];
+    let types = types.into_iter().flat_map(with_element).filter(|&it| !is_founding(it));
+    parts.extend(types.flat_map(|it| subjects.of_object((TYPE, it))));
+    parts.extend(Vec::from_iter(parts.iter().filter_map(Subject::schema)));
+    parts
 }
 
 /// Whether the transaction has added, changed or removed, since `mark`, any row of the catalogs that the
@@ -76,6 +100,10 @@ pub struct Trace {
     /// It changed or dropped something that was there before, or created a function. So a name may
     /// no longer mean what it did.
     pub changes_meanings: bool,
+    /// The subjects of those objects, other than relations, whose users hold locks.
+    pub redefined: BTreeSet<Subject>,
+    /// The subjects of the objects that have lost their names, if values can refer to such.
+    pub freed: BTreeSet<Subject>,
 }
 
 impl Trace {
@@ -120,6 +148,8 @@ impl Trace {
         }
         footprint.read.extend(candidates.into_iter().flatten());
 
+        let freed = edit.freed();
+        let redefined = edit.redefined(&freed);
         let Difference { added, removed, .. } = &edit.difference;
         let changes_meanings = !removed.is_empty()
             || added.iter().any(|row| row.catalog == PROC)
@@ -138,6 +168,8 @@ impl Trace {
             covered,
             creates_role,
             changes_meanings,
+            redefined,
+            freed,
         }
     }
 
@@ -227,6 +259,29 @@ impl Edit {
         };
         let (now, before) = (names(&self.difference.added), names(&self.difference.removed));
         [&now - &before, &before - &now]
+    }
+
+    /// For [`Trace::freed`].
+    fn freed(&mut self) -> BTreeSet<Subject> {
+        // The third column is the schema, for an object that has one.
+        fn identity(row: &Row) -> ([Oid; 3], &str) {
+            ([row.catalog, row.oid(1), row.oid(3)], &row.name)
+        }
+        let Difference { added, removed, .. } = &self.difference;
+        let has_name = |row: &&Row| Kind::is_kept_in(row.catalog);
+        let kept: FxHashSet<_> = added.iter().filter(has_name).map(identity).collect();
+        let gone = removed.iter().filter(has_name).filter(|it| !kept.contains(&identity(it)));
+        gone.flat_map(|row| self.subjects.of_row(row)).collect()
+    }
+
+    /// For [`Trace::redefined`]. A schema or a role counts only if it is among the `freed`.
+    fn redefined(&mut self, freed: &BTreeSet<Subject>) -> BTreeSet<Subject> {
+        let Difference { added, removed, .. } = &self.difference;
+        let rows = removed.iter().chain(added.iter().filter(|it| it.catalog != TYPE));
+        let rows = rows.filter(|it| subjects::is_code_or_type(it));
+        let mut all: BTreeSet<_> = rows.flat_map(|row| self.subjects.of_row(row)).collect();
+        all.extend(freed.iter().filter(|it| matches!(it, Subject::Global(_))).cloned());
+        all
     }
 
     fn add_writes(&mut self, footprint: &mut Footprint, tree: Tree, spelling: &Spelling) {

@@ -24,6 +24,7 @@ const CANDIDATES_MAX: usize = 1 << 14;
 const BY_NAME: [(Oid, u32); 4] = [(CLASS, 2663), (TYPE, 2704), (PROC, 2691), (TS_CONFIG, 3608)];
 
 /// The names by which a statement may look things up, including the schemas on its search path.
+#[derive(Default)]
 pub struct Spelling(BTreeSet<String>);
 
 impl Spelling {

@@ -84,6 +84,17 @@ fn homes(catalog: Oid) -> Option<&'static [Home]> {
     })
 }
 
+/// Whether the row defines something that a function can use without locking a relation.
+pub fn is_code_or_type(row: &Row) -> bool {
+    match row.catalog.to_u32() {
+        // pg_type, pg_proc, pg_cast, pg_collation, pg_enum, and the catalogs of text search
+        1247 | 1255 | 2605 | 3456 | 3501 | 3600 | 3602 | 3603 => true,
+        // The check of a domain
+        2606 => row.oid(9) != Oid::INVALID,
+        _ => false,
+    }
+}
+
 /// The object that a row of `pg_depend` or `pg_shdepend` says is depended on.
 pub fn referenced(row: &Row) -> Option<Address> {
     match row.catalog {
