@@ -62,6 +62,9 @@ pub enum Ask<'a> {
     AwaitProposal,
     /// Like [`Self::Synchronize`], unless a snapshot taken now is within the staleness bound.
     BeFresh,
+    /// After which position this member has been registered with the lock manager for every commit, as far as
+    /// it has read the log.
+    RegisteredAfter,
     /// Whether any of these claims on rows of `table` would lose to a commit after `since`, as far as
     /// this member has read the log.
     Rival {
@@ -129,4 +132,6 @@ pub enum Answer {
     },
     /// The key of a claim that would lose.
     Rival(Option<Key>),
+    /// None if it is not registered.
+    RegisteredAfter(Option<Position>),
 }

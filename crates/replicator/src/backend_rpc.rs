@@ -111,6 +111,15 @@ impl Backend {
             Ask::Rival { since, table, claims } => Answer::Rival(
                 history::find_rival(&self.replicator.shared, since, table, claims).await?,
             ),
+            Ask::RegisteredAfter => {
+                let shared = &self.replicator.shared;
+                let (registration, last_commit) = *shared.registered.lock();
+                let now = shared.locks.registration();
+                let after = |it: interlock_writeset::Position| {
+                    if now == registration { it.min(last_commit) } else { it }
+                };
+                Answer::RegisteredAfter(now.map(|it| after(it.0)))
+            }
             Ask::RollBack { pids, seen_at_nanos } => {
                 let preempt = &self.replicator.shared.hooks.preempt;
                 pids.into_iter().for_each(|pid| _ = preempt(pid, seen_at_nanos, None));

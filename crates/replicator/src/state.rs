@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use interlock_certifier::Fence;
 use interlock_peer::{Index, Peer, PeerStatus, Vigil};
-use interlock_writeset::{FenceId, JobId, MemberId, Position, Timeline, codec};
+use interlock_writeset::{FenceId, JobId, MemberId, Position, Registration, Timeline, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -80,6 +80,8 @@ pub struct Shared {
     pub voiding: Voiding,
     /// The timeline of the last entry that was read.
     pub timeline: Mutex<Timeline>,
+    /// This member's registration, and the last commit before that. No snapshot has the registration's own position.
+    pub registered: Mutex<(Option<Registration>, Position)>,
     /// The one that the replicator's thread keeps.
     pub vigil: Vigil,
     /// Whether the last turn had its round to itself.
@@ -130,6 +132,7 @@ impl Shared {
             locks,
             sequences: Sequences::default(),
             voiding: Voiding::default(),
+            registered: Mutex::default(),
             timeline: Mutex::default(),
             vigil: Vigil::default(),
             is_log_quiet: AtomicBool::new(false),

@@ -44,6 +44,21 @@ fn a_statement_that_waits_for_a_table_after_it_has_its_snapshot_commits() {
 }
 
 #[test]
+fn so_does_the_first_after_its_member_has_restarted() {
+    let (group, ..) = start();
+    group.stop(1);
+    group.restart(1);
+    group.wait_online(&[1, 2]);
+    let [seller, owner] = [1, 2].map(|id| group.session(id));
+    owner.run("BEGIN; CREATE INDEX ON early (paid)");
+    seller.run(BEGIN);
+    let sale = blocked(&group, &seller, "INSERT INTO sale VALUES (1, 1)");
+    owner.run("COMMIT");
+    sale.wait().unwrap();
+    seller.run("COMMIT");
+}
+
+#[test]
 fn a_row_that_is_routed_to_a_partition_does_not_get_past_a_new_check_of_its_domain() {
     let (group, seller, owner) = start();
     seller.run(BEGIN);
@@ -69,10 +84,10 @@ fn a_lock_that_was_taken_only_to_describe_a_statement_is_not_dated_back() {
 fn news_of_the_catalog_fails_no_deferred_check_of_a_table_that_has_been_altered() {
     let (group, seller, owner) = start();
     owner.run(
-        "CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql
-             AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; END';
-         CREATE CONSTRAINT TRIGGER gate AFTER INSERT ON note INITIALLY DEFERRED
-             FOR EACH ROW EXECUTE FUNCTION gate();
+        "CREATE FUNCTION gate() RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN 1; END';
+         -- The planner calls it.
+         CREATE STATISTICS gated ON (id + gate()) FROM price;
          CREATE TABLE ticket (price int REFERENCES price INITIALLY DEFERRED)",
     );
     seller.run(&format!("{BEGIN}; INSERT INTO ticket VALUES (1)"));

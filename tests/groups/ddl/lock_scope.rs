@@ -184,6 +184,22 @@ fn a_concurrent_index_waits_for_a_lone_writer_on_either_member() {
 }
 
 #[test]
+fn a_concurrent_index_waits_for_a_writer_that_came_during_its_wait() {
+    let group = start();
+    let builder = client(&group, 1);
+    for member in [1, 2] {
+        let open = begin(&group, 1, "INSERT INTO train VALUES (11)");
+        let build = blocked(&group, &builder, "CREATE INDEX CONCURRENTLY i ON train ((1 / id))");
+        let late = begin(&group, member, "INSERT INTO train VALUES (0)");
+        open.run("ROLLBACK");
+        late.run("COMMIT");
+        assert_eq!(build.wait().unwrap_err().code, "22012");
+        builder.run("DROP INDEX i; DELETE FROM train WHERE id = 0");
+    }
+    group.assert_identical();
+}
+
+#[test]
 fn a_concurrent_reindex_ends_beside_readers_that_overlap() {
     reindex_beside_readers_that_overlap(&start());
 }

@@ -1,6 +1,8 @@
 //! What a lone migration was told has happened, and it loses to nothing of its own.
 
-use interlock_tests::{Group, Raw, requests};
+use interlock_tests::{Group, Raw, requests, wait_until};
+
+use crate::transactions::row_locks::blocked;
 
 const SEAT_KEY: &str =
     "CREATE OR REPLACE FUNCTION seat_key(seat text) RETURNS text IMMUTABLE LANGUAGE sql";
@@ -112,4 +114,53 @@ fn a_column_gets_the_default_of_the_clause_that_has_added_it() {
     );
     assert_eq!(group.run("SELECT state FROM booking"), ["x", "x"]);
     group.assert_identical();
+}
+
+#[test]
+fn a_change_that_may_give_rows_other_keys_fails_no_write_of_an_untouched_row() {
+    let group = Group::start(2);
+    let [owner, seller] = [1, 2].map(|id| group.session(id));
+    for (key, change) in [
+        ("PRIMARY KEY", "ALTER TABLE seat RENAME TO spot; ALTER TABLE spot RENAME TO seat"),
+        ("PRIMARY KEY", "ALTER TABLE seat DROP CONSTRAINT seat_pkey, ADD PRIMARY KEY (id, coach)"),
+        ("", "ALTER TABLE seat ADD price int"),
+    ] {
+        owner.run(&format!(
+            "DROP TABLE IF EXISTS seat; CREATE TABLE seat (id int {key}, coach int, sold bool);
+             INSERT INTO seat VALUES (1, 1), (2, 1), (3, 1)"
+        ));
+        seller.run("BEGIN; SELECT");
+        owner.run("UPDATE seat SET sold = true WHERE id = 1");
+        owner.run(change);
+        seller.run("UPDATE seat SET sold = true WHERE id = 2; DELETE FROM seat WHERE id = 3");
+        seller.fails("SAVEPOINT s; UPDATE seat SET sold = false WHERE id = 1", "40001");
+        seller.run("ROLLBACK TO s; COMMIT");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_change_that_waits_for_a_weak_lock_ends_with_its_client() {
+    let group = with_bookings(2);
+    let [owner, holder] = [1, 2].map(|id| group.session(id));
+    holder.run("BEGIN; LOCK booking IN SHARE MODE");
+    let _change = blocked(&group, &owner, "ALTER TABLE booking SET (fillfactor = 50)");
+    drop(owner);
+    let waiters = "SELECT count(*) FROM interlock.locks WHERE NOT granted";
+    wait_until("it has left the queue", || holder.number(waiters) == 0);
+}
+
+#[test]
+fn an_analyze_in_a_pipeline_that_writes_leaves_statistics_on_its_own_member() {
+    let group = with_bookings(1);
+    let (mut owner, watcher) = (Raw::connect(&group.url(1)), group.session(1));
+    let note = "INSERT INTO migration VALUES ('x')";
+    for (table, statements) in
+        [("migration", [note, "ANALYZE migration"]), ("booking", ["ANALYZE booking", note])]
+    {
+        watcher.run(&format!("ALTER TABLE {table} SET (autovacuum_enabled = off)"));
+        owner.exchange(&[requests::pipeline(&statements), vec![requests::Sync]].concat());
+        let statistics = format!("SELECT count(*) FROM pg_stats WHERE tablename = '{table}'");
+        wait_until("it has been analyzed", || watcher.number(&statistics) > 0);
+    }
 }

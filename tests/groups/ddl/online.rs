@@ -570,6 +570,15 @@ fn a_change_from_before_a_detach_began_does_not_reach_the_partition_on_its_origi
 
 #[test]
 fn a_reindex_of_many_tables_does_not_lose_to_another_members_writer() {
+    reindex_beside_a_writer("REINDEX SCHEMA public");
+}
+
+#[test]
+fn nor_does_a_reindex_of_many_tables_with_options() {
+    reindex_beside_a_writer("REINDEX (CONCURRENTLY false, TABLESPACE pg_default) SCHEMA public");
+}
+
+fn reindex_beside_a_writer(reindex: &str) {
     let group = with_slow_member(1);
     let writer = group.synchronized(2);
     writer.run("TRUNCATE ticket");
@@ -581,7 +590,7 @@ fn a_reindex_of_many_tables_does_not_lose_to_another_members_writer() {
     let file = "SELECT pg_relation_filenode('ticket_pkey')";
     let first = owner.value(file);
 
-    let (_builder, rebuilt) = stalled(&group, 1, "REINDEX SCHEMA public");
+    let (_builder, rebuilt) = stalled(&group, 1, reindex);
     let sale = crate::transactions::row_locks::blocked(
         &group,
         &writer,
@@ -612,4 +621,38 @@ fn a_concurrent_build_has_a_snapshot_for_the_functions_that_it_calls() {
     session.run("CREATE UNIQUE INDEX CONCURRENTLY ON trip (id) WHERE status = sold()");
     let valid = "SELECT count(*) FROM pg_index WHERE indrelid = 'trip'::regclass AND indisvalid";
     assert_eq!(session.number(valid), 2);
+}
+
+#[test]
+fn a_rewrite_on_one_member_does_not_make_an_index_valid_whose_drop_was_canceled() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE ticket (seat int); CREATE INDEX one_each ON ticket (seat)");
+    let [owner, reader, watcher] = [1, 1, 1].map(|id| group.session(id));
+    reader.run("BEGIN; TABLE ticket");
+    let drop = owner.send("DROP INDEX CONCURRENTLY one_each");
+    wait_until("it is invalid", || watcher.value(VALIDITY) == "f");
+    let waits = |job: &JobStatus| job.votes.values().any(|&it| it == Vote::WaitingForLock);
+    wait_until("it waits for the reader", || jobs(&group).iter().any(waits));
+    cancel(&owner);
+    assert_eq!(drop.wait().unwrap_err().code, "57014");
+    wait_until("the job has ended", || jobs(&group).is_empty());
+    reader.run("COMMIT");
+    owner.run("VACUUM FULL ticket");
+    assert_everywhere(&group, VALIDITY, &["f"]);
+    owner.run("REINDEX INDEX one_each");
+    assert_everywhere(&group, VALIDITY, &["t"]);
+}
+
+#[test]
+fn a_build_succeeds_if_a_rewrite_of_its_table_has_finished_its_index() {
+    let group = with_slow_member(3);
+    let (_builder, build) = stalled_build(&group);
+    let changer = group.session(2);
+    changer.run("BEGIN; LOCK ticket IN ROW EXCLUSIVE MODE");
+    open_gate(&group);
+    let waiters = "SELECT count(*) FROM interlock.locks WHERE NOT granted";
+    wait_until("the next step waits", || jobs(&group).is_empty() && changer.number(waiters) > 0);
+    changer.run("ALTER TABLE ticket ALTER seat TYPE int USING seat + 0; COMMIT");
+    build.wait().unwrap();
+    assert_enforced(&group);
 }

@@ -390,6 +390,7 @@ fn a_rename_does_not_hide_the_first_writer() {
     bob.run("BEGIN; TABLE quiet");
     ann.run("UPDATE seat SET n = 1 WHERE id = 1");
     ann.run("ALTER TABLE seat RENAME TO place");
+    bob.run("UPDATE place SET n = 2 WHERE id = 2");
     bob.fails("UPDATE place SET n = 2 WHERE id = 1", "40001");
 }
 

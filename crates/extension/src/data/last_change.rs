@@ -26,6 +26,7 @@ struct Shared {
     meanings: [AtomicU64; SLOTS],
     locks: [AtomicU64; SLOTS],
     rows: [AtomicU64; SLOTS],
+    idle_updates: [AtomicU64; SLOTS],
     removals: [Removals; SLOTS],
 }
 
@@ -33,6 +34,9 @@ static SHARED: Local<*const Shared> = Local::new(std::ptr::null());
 
 /// The tables from which this applier's transaction has removed primary keys, with their keyings then.
 static REMOVED: Local<Vec<(Oid, Key)>> = Local::new(Vec::new());
+
+/// Those in which it has met an update that changed nothing.
+static IDLY_UPDATED: Local<Vec<Oid>> = Local::new(Vec::new());
 
 fn shared() -> &'static Shared {
     // SAFETY: `attach_memory` ran in the postmaster, and shared memory outlives every backend.
@@ -64,6 +68,11 @@ fn slot(relation: Oid) -> usize {
 /// The last commit that wrote rows of this table, emptied it or rewrote it.
 pub fn of_rows(table: Oid) -> Position {
     Position(shared().rows[slot(table)].load(SeqCst))
+}
+
+/// The last commit that updated a row of this table to what it was, which leaves no version.
+pub fn of_idle_update(table: Oid) -> Position {
+    Position(shared().idle_updates[slot(table)].load(SeqCst))
 }
 
 /// The last commit that removed a primary key from this table, under another keying than this.
@@ -106,13 +115,21 @@ pub fn note_removal(table: Oid, keying: Key) {
     REMOVED.with(|all| all.push((table, keying)));
 }
 
+pub fn note_idle_update(table: Oid) {
+    IDLY_UPDATED.with(|all| all.push(table));
+}
+
 pub fn at_abort() {
+    IDLY_UPDATED.with(Vec::clear);
     REMOVED.with(Vec::clear);
 }
 
 /// Records the tables whose rows this applier's transaction has written.
 pub fn record_rows(position: Position) {
     compat::written_tables(|table, _| shared().rows[slot(table)].store(position.0, SeqCst));
+    for table in IDLY_UPDATED.with(std::mem::take) {
+        shared().idle_updates[slot(table)].store(position.0, SeqCst);
+    }
     for (table, keying) in REMOVED.with(std::mem::take) {
         shared().removals[slot(table)].record(keying, position);
     }

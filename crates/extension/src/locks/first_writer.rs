@@ -61,10 +61,14 @@ pub fn check_writer(table: &Table, writer: TransactionId) {
     }
 }
 
-/// Raises `40001` if the table's rows may have got other keys since the start. An update that changed
-/// nothing has left no version, and only its claim under the former key could tell of it.
+/// Raises `40001` if the table's rows may have got other keys since the start, and only a claim under a former
+/// key could tell of a rival. That is so if its update changed nothing, or if our own rewrite may have hidden it.
 pub fn check_keying(table: &Table) {
-    if is_rekeyed_by_another(table) || start::is_left_behind() && is_rekeyed_by_itself(table) {
+    let has_idle_rival = last_change::of_idle_update(table.oid) > start::position();
+    let has_rival = has_idle_rival || last_change::of_rows(table.oid) > start::position();
+    if has_idle_rival && is_rekeyed_by_another(table)
+        || has_rival && start::is_left_behind() && is_rekeyed_by_itself(table)
+    {
         lose_because(format!(
             "Since this transaction began, the name or the key of table \"{}\" may have changed.",
             table.name

@@ -172,14 +172,18 @@ pub fn report_contention(row: impl FnOnce() -> Key) {
     crate::session::tell_gateway(&Report::Contended(row()));
 }
 
-/// Runs a wait for a strong table lock. The gateway ends that if the client has gone.
+/// Runs what may wait for a table lock. The gateway ends that if the client has gone.
 pub fn while_awaiting_table<R>(wait: impl FnOnce() -> R) -> R {
+    static HAS_TOLD: Local<bool> = Local::new(false);
+    if HAS_TOLD.get() {
+        return wait();
+    }
     let tell = |is_waiting| {
         crate::session::tell_gateway(&Report::AwaitsTable(is_waiting));
         crate::pg::link::flush();
     };
     tell(true);
-    let result = wait();
+    let result = HAS_TOLD.during(true, wait);
     tell(false);
     result
 }

@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use interlock_link::{
-    Ask, Grant, LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk, LockMode, LockRefusal, LockScope,
-    TableMode, WaitPolicy,
+    Answer, Ask, Grant, LOCKS_PER_REQUEST_MAX, Lock, LockMode, LockRefusal, LockScope, TableMode,
+    WaitPolicy,
 };
-use interlock_writeset::{Key, LockOwner, Position};
+use interlock_writeset::{Key, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, Oid, RowMarkType, SubTransactionId};
 
@@ -180,13 +180,9 @@ fn hold(
 /// Whether this member has held every strong lock of the group from when `position` was visible, as far as
 /// it has read the log. No commit that is visible has then got past a lock in its PostgreSQL.
 pub fn have_stood_since(position: Position) -> bool {
-    let owner = LockOwner { pid: std::process::id().cast_signed(), serial: 0 };
     !deputy::rehearses()
         && deputy::last_lapse() <= position
-        && matches!(
-            super::ask(&LockAsk::Registration { owner, is_exact: false }),
-            LockAnswer::Registration(Some(registration)) if registration.0 <= position
-        )
+        && matches!(link::ask(&Ask::RegisteredAfter), Answer::RegisteredAfter(Some(it)) if it <= position)
 }
 
 /// Whether every member keeps writers out of some table for the transaction.

@@ -19,7 +19,6 @@ use self::claims::{
 use self::kinds::Kind;
 pub use self::online::Stage;
 pub use self::online::index::{keep_user_code_in_process, set_aside};
-pub use self::online::reindex::before_commit as before_client_commit;
 use self::online::{index, maintenance, rebuilt, worker};
 pub use self::record::as_role;
 pub use self::record::effects::{
@@ -100,7 +99,7 @@ fn run_as(kind: Kind, utility: &Utility) {
             let copy = Tree(utility.node()).get::<pg_sys::CopyStmt>();
             crate::capture::rows::routing::around_copy(copy, || sequences::identity::copy(utility));
         }
-        Kind::Lock => contents::lock(utility),
+        Kind::Lock => fences::while_awaiting_table(|| contents::lock(utility)),
         Kind::Vacuum => maintenance::vacuum(utility),
         Kind::Reindex => online::reindex::run(utility),
         Kind::Truncate => contents::truncate(utility),
@@ -109,7 +108,10 @@ fn run_as(kind: Kind, utility: &Utility) {
         Kind::ConcurrentIndex => index::create_concurrently(utility),
         Kind::ConcurrentDrop => online::drop_index(utility),
         Kind::ConcurrentDetach => online::detach::run(utility),
-        Kind::Definition => races::as_conflicts(|| record::define(utility)),
+        // PostgreSQL does not tell when it waits. No job would outlive its client either.
+        Kind::Definition => {
+            fences::while_awaiting_table(|| races::as_conflicts(|| record::define(utility)))
+        }
     }
     if locks_unseen {
         named_tables::note_locked();
@@ -117,6 +119,17 @@ fn run_as(kind: Kind, utility: &Utility) {
     if locks_unseen && table_locks::holds_any() {
         claims::epoch::check();
     }
+}
+
+pub fn before_client_commit() {
+    online::reindex::before_commit();
+    maintenance::before_commit();
+}
+
+/// Adds to the write set the maintenance that the rollback of its transaction will undo.
+pub fn before_hand_off() {
+    rebuilt::ship();
+    maintenance::before_hand_off();
 }
 
 pub fn on_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
@@ -142,6 +155,7 @@ pub fn on_transaction_end() {
     fences::on_transaction_end();
     footprint::on_transaction_end();
     fresh_plans::on_transaction_end();
+    maintenance::on_transaction_end();
     named_tables::on_transaction_end();
     outdated_plans::on_transaction_end();
     rebuilt::roll_back_to(0);

@@ -248,7 +248,7 @@ impl Follower {
     fn certify(&mut self, entries: &[Committed]) -> Result<(), Failure> {
         let me = self.shared.peer.incarnation();
         let (mut tasks, mut passes_turn) = (0, false);
-        let (mut has_news, mut is_other) = (false, false);
+        let (mut has_news, mut is_other, mut has_new_roster) = (false, false, false);
         let term = self.ledger.lineage.term;
         for entry in entries {
             let read = self.ledger.read(entry, |Step { position, caller, effect }| {
@@ -256,6 +256,7 @@ impl Follower {
                     && !matches!(&effect.task, Some(Task::Apply(it)) if it.digest == self.found.1);
                 tasks += usize::from(effect.task.is_some());
                 if let Some(roster) = &effect.roster {
+                    has_new_roster = true;
                     self.locks.follow(roster);
                     self.sequences.follow(roster);
                 }
@@ -288,6 +289,13 @@ impl Follower {
                 }
             });
             read.map_err(|error| Failure::Log(format!("entry {}: {error}", entry.index)))?;
+            if std::mem::take(&mut has_new_roster) {
+                let registration = self.shared.locks.registration();
+                let mut registered = self.shared.registered.lock();
+                if registered.0 != registration {
+                    *registered = (registration, self.ledger.stored);
+                }
+            }
             self.entries.push_back((self.ledger.certifier.position(), entry.index));
             let commands = entry.proposal.iter().flat_map(|proposal| &proposal.commands);
             self.tally.log_bytes += commands.map(|bytes| bytes.len() as u64).sum::<u64>();

@@ -62,12 +62,14 @@ struct RowWriter {
     continues: bool,
     /// Whether every member must call a user's function to index some row of this table.
     calls_everywhere: bool,
+    /// Whether an update of this table has changed nothing, and so is not sent.
+    has_idle_update: bool,
 }
 
 impl Encoder {
     /// Adds to the transaction's write set. `events` are all that one table had since the last cut.
     pub fn encode(&mut self, events: &[Event]) {
-        self.rows.calls_everywhere = false;
+        (self.rows.calls_everywhere, self.rows.has_idle_update) = (false, false);
         self.runs.clear();
         self.writes.clear();
         self.locks.clear();
@@ -104,6 +106,11 @@ impl Encoder {
             table
         };
         self.rows.flush(&table, &mut self.claims);
+        if self.rows.has_idle_update {
+            // A stream without rows tells the appliers so.
+            let (schema, table) = (&table.schema, &table.name);
+            transaction::add_rows(Rows { schema, table, continues: false, rows: &[] }, 0);
+        }
         twins::end_table(&table);
         if self.rows.calls_everywhere {
             // A trial may need the table alone, to set that index aside. So such jobs take turns.
@@ -327,6 +334,8 @@ impl RowWriter {
             table.write(&self.new, self.changed.iter().copied(), Purpose::Store, &mut self.fields);
             let row = Row::Update { identity: &self.identity, changed: &self.fields };
             append(&row, &mut self.stream);
+        } else {
+            self.has_idle_update = true;
         }
     }
 

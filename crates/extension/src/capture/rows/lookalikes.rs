@@ -33,7 +33,7 @@ struct Group {
 impl Lookalikes {
     /// `None` for a table that cannot have any.
     pub fn of(table: &Table) -> Option<Self> {
-        (table.identity.is_none() && table.follows_catalog() && table.names_objects())
+        (table.identity.is_none() && table.names_objects())
             .then(|| Self { hasher: RandomState::new(), groups: FxHashMap::default() })
     }
 

@@ -74,7 +74,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     super::check_late_locks();
     // A procedure commits in the middle of its statement.
     crate::locks::owed::settle();
-    crate::schema::online::rebuilt::ship();
+    crate::schema::before_hand_off();
     let snapshot = position::of_transaction();
     // Names in the write set must be no older than that position.
     // SAFETY: a transaction is running.

@@ -14,8 +14,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::rekeying;
 use crate::capture::transaction;
+use crate::locks::missed_tables;
 use crate::locks::tables::{self, Guesses, Purpose, TableLock};
-use crate::locks::{missed_tables, while_awaiting_table};
+pub use crate::locks::while_awaiting_table;
 use crate::pg::backend::{Local, random};
 use crate::pg::catalog::{self, Class};
 use crate::pg::tree::Tree;
@@ -157,6 +158,11 @@ fn lower(is_released: impl Fn(&Fenced) -> bool) {
         true => link::hang_up(),
         false => link::narrow_fence(keys),
     }
+}
+
+/// Whether the user may lock this table against writers.
+pub fn may_lock(table: Oid) -> bool {
+    !lockable([table], LOCK_RIGHTS).is_empty()
 }
 
 /// Those of `tables` whose locks count on every member, and that the user owns or has one of `rights` on. Locking

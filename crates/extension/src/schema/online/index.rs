@@ -98,7 +98,8 @@ pub fn create_concurrently(utility: &Utility) {
     }
     // Every wait that may be long comes before the fence, and in a mode that lets writers pass.
     footprint::wait_for_related(&text, tree, &Targets::of(tree).relations);
-    let table = lock_table_of(tree, pg_sys::ShareUpdateExclusiveLock);
+    let table =
+        fences::while_awaiting_table(|| lock_table_of(tree, pg_sys::ShareUpdateExclusiveLock));
     if crate::schema::claims::rekeying::adds_unique_columns(tree) {
         crate::schema::claims::rekeying::before_new_unique_columns([table]);
     }

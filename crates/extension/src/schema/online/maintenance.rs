@@ -8,14 +8,23 @@ use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
 use super::worker::Chore;
+use super::{Stage, index};
 use crate::capture::transaction;
 use crate::hooks::Utility;
+use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, resolve};
 use crate::pg::settings::MEMBER_ID;
 use crate::pg::tree::{self, Tree, all, c_text, option_is_on};
 use crate::schema::claims::{self, fences, weak_locks};
 use crate::schema::record;
 use crate::schema::replay::at_commit;
+
+/// The tables of each `ANALYZE` that has passed for a transaction of its own, as one in a pipeline does.
+static ANALYZED: Local<Vec<Name>> = Local::new(Vec::new());
+
+/// The indexes that only the log may make valid, of the table that `VACUUM FULL` is rewriting.
+static UNFINISHED: Local<Vec<Oid>> = Local::new(Vec::new());
+static IS_REWRITING: Local<bool> = Local::new(false);
 
 fn this_member() -> MemberId {
     MemberId(MEMBER_ID.get() as u64)
@@ -51,7 +60,35 @@ pub fn vacuum(utility: &Utility) {
         weak_locks::note(&catalog::lockable(catalog::locked_at_least(mode)), mode);
     }
     let done_by = is_alone.then(this_member);
+    if is_alone && !vacuum {
+        ANALYZED.with(|all| all.extend(tables.iter().cloned()));
+    }
     advise(Schema::Maintain { tables, vacuum, analyze, done_by });
+}
+
+/// Called before each commit of a client's. A rewrite on this member alone must not make such an index valid.
+pub fn before_commit() {
+    if !IS_REWRITING.get() {
+        return;
+    }
+    let is_valid = |&it: &Oid| index::flags(it).is_some_and(|it| it.indisvalid);
+    UNFINISHED
+        .with(|all| all.clone())
+        .into_iter()
+        .filter(is_valid)
+        .for_each(|it| index::set_valid(it, false));
+}
+
+/// The transaction is about to be handed off, which rolls its statistics back.
+pub fn before_hand_off() {
+    let tables = ANALYZED.with(std::mem::take);
+    if !tables.is_empty() {
+        record::push(Schema::Maintain { tables, vacuum: false, analyze: true, done_by: None });
+    }
+}
+
+pub fn on_transaction_end() {
+    ANALYZED.with(Vec::clear);
 }
 
 /// Runs `VACUUM FULL` for one table at a time, while every member holds that table.
@@ -66,9 +103,13 @@ fn rewrite_one_by_one(utility: &Utility) {
         let only =
             tree::make::<pg_sys::VacuumRelation>(|it| (it.oid, it.va_cols) = (table, columns));
         tree.edit(|it: &mut pg_sys::VacuumStmt| it.rels = tree::append(catalog::null(), only));
-        fences::across_commits(|| transaction::excused(|| utility.run()));
+        let run = || fences::across_commits(|| transaction::excused(|| utility.run()));
+        let mut unfinished = index::unfinished(&[table]);
+        unfinished.retain(|&it| Stage::of(it).awaits_log());
+        UNFINISHED.set(unfinished);
+        IS_REWRITING.during(true, run);
         drop(foothold);
-        super::index::start_afresh();
+        index::start_afresh();
     }
 }
 

@@ -67,10 +67,14 @@ pub fn run(utility: &Utility) {
 /// `None` leaves the statement to PostgreSQL.
 fn tables_one_by_one(request: &pg_sys::ReindexStmt) -> Option<Vec<Oid>> {
     use pg_sys::ReindexObjectType::{REINDEX_OBJECT_DATABASE, REINDEX_OBJECT_SCHEMA};
-    let is_verbosity = |it: Tree| {
-        it.get::<pg_sys::DefElem>().is_some_and(|option| word(option.defname) == "verbose")
+    // There is no other tablespace, and any other option is an error.
+    let is_known = |it: Tree| {
+        it.get::<pg_sys::DefElem>().is_some_and(|option| match word(option.defname) {
+            "tablespace" => Tree(option.arg).string() == Some("pg_default"),
+            name => ["verbose", "concurrently"].contains(&name),
+        })
     };
-    if !each(request.params).all(is_verbosity) {
+    if !each(request.params).all(is_known) {
         return None;
     }
     // SAFETY: catalog look-ups. The name is the statement's own.

@@ -3,6 +3,7 @@
 use std::panic::AssertUnwindSafe;
 
 use interlock_changes::schema::{IndexStep, Schema};
+use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{Oid, SysCacheIdentifier, TransactionId};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
@@ -16,6 +17,26 @@ use crate::schema::replay::resend;
 
 /// Makes an index valid that awaits the log, at whichever stage it was left.
 pub fn complete(index: Oid) {
+    let name = Class::of(index).map(|it| it.name());
+    let definition = |it| catalog::query(c"SELECT coalesce(pg_get_indexdef($1[1]), '')", &[it]);
+    let wanted = definition(index);
+    // A change of a column's type builds it anew, and another session may finish it.
+    let is_finished = || {
+        let now = name.as_ref().and_then(catalog::find).filter(|&it| !Stage::of(it).awaits_log());
+        now.filter(|&it| definition(it) == wanted)
+            .and_then(index::flags)
+            .is_some_and(|it| it.indisvalid)
+    };
+    PgTryBuilder::new(|| take_steps(index))
+        .catch_when(PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE, |error| match error {
+            // One of our own, which has left nothing of PostgreSQL's half done.
+            CaughtError::ErrorReport(_) if is_finished() => {}
+            error => error.rethrow(),
+        })
+        .execute();
+}
+
+fn take_steps(index: Oid) {
     let is_disabled = || index::flags(index).is_some_and(|it| !it.indisready);
     if is_disabled() {
         steps::submit(index, IndexStep::Restart, || require(is_disabled()));
