@@ -13,7 +13,7 @@
 **Fix.** A `setval` or `RESTART` that goes back passes a barrier, and gets `40001` if a table that its transaction has read was written since. That takes a sign that the two belong together:
 another writer has drawn, or the table owns the sequence or has it in a default (`sequences/going_back.rs`). Unlike at `de37ec2`, a sequence that the transaction has altered is checked too.
 
-**Left.** A sequence that no table names, whose numbers are drawn in transactions that write nothing. Failing on the written table alone would starve every job that resets a counter of its own beside sales.
+**Left.** [A sequence that no table names](old-maximum-sets-back-an-untied-sequence.md), whose numbers are drawn in transactions that write nothing. Failing on the written table alone would starve every job that resets a counter of its own beside sales.
 
 **Cost.** A barrier for such a call. REPEATABLE READ, and reads that are not `synchronized`, get this `40001` too.
 

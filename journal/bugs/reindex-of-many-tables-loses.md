@@ -14,6 +14,6 @@
 
 **Cost.** A table's writers on other members are held while it is rebuilt, as for `REINDEX TABLE`.
 
-**What remains.** A catalog cannot be fenced, nor can a table that the role may not lock. A commit that needs one of those still wins. So does any, with an option other than `VERBOSE`.
+**What remains.** A catalog cannot be fenced, nor can a table that the role may not lock. A commit that needs one of those still wins. Options other than `VERBOSE` were [mended later](maintenance-meets-an-unfinished-index.md).
 
 **Independent attack.** `REINDEX DATABASE`, `SCHEMA` and `SYSTEM` all succeeded beside another member's writer, verbose and prepared too, and lost none of its updates. In a function, in a query string or with a wrong name they were refused.

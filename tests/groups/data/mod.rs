@@ -12,5 +12,5 @@ mod sequences;
 mod sequences_order;
 mod sequences_ranges;
 mod sequences_set;
-mod unfit_entries;
+pub mod unfit_entries;
 mod values;

@@ -130,8 +130,7 @@ fn under_load_no_reader_misses_a_row_while_indexes_are_set_aside_and_mended() {
     }
 }
 
-#[test]
-fn a_member_takes_no_rows_while_it_cannot_check_their_exclusion_constraint() {
+pub fn with_a_constraint_set_aside() -> (Group, Vec<Session>) {
     let group = Group::start(3);
     let all = sessions(&group);
     create_fussy_ops(&group);
@@ -140,6 +139,12 @@ fn a_member_takes_no_rows_while_it_cannot_check_their_exclusion_constraint() {
          CREATE TABLE t (n int, b box, CONSTRAINT i EXCLUDE USING gist (b fussy_ops WITH &&, n WITH =))",
     );
     commit_two_distant_boxes(&group, &all);
+    (group, all)
+}
+
+#[test]
+fn a_member_takes_no_rows_while_it_cannot_check_their_exclusion_constraint() {
+    let (group, all) = with_a_constraint_set_aside();
     all[2].fails("INSERT INTO t VALUES (0, box(point(1, 0)))", "0A000");
     heal(&group, &all);
     all[2].fails("INSERT INTO t VALUES (1, box(point(1, 0)))", "23P01");
@@ -187,14 +192,16 @@ fn an_index_that_one_member_cannot_build_stays_invalid_there() {
 #[test]
 fn a_concurrent_index_whose_rows_cannot_be_sent_says_what_is_left() {
     let group = Group::start(3);
+    group.lose_table_locks();
     let (all, watcher) = (sessions(&group), group.superuser(1));
     // The rows are sent by the only transaction that calls this under a share lock.
     all[0].run(
-        "SET app.shift = 1; CREATE SEQUENCE gate; CREATE TABLE t AS SELECT 1 n;
+        "SET app.shift = 1; CREATE SEQUENCE gate; CREATE TABLE rival ();
+         CREATE TABLE t AS SELECT n, 'rival'::regclass FROM generate_series(1, 2) n;
          CREATE FUNCTION shifted(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
          BEGIN
              n := n + current_setting('app.shift')::int;
-             WHILE NOT (SELECT is_called FROM public.gate) AND EXISTS (
+             WHILE n = 3 AND NOT (SELECT is_called FROM public.gate) AND EXISTS (
                  SELECT FROM pg_locks WHERE relation = 'public.t'::regclass AND mode = 'ShareLock'
                      AND pid = pg_backend_pid())
              LOOP PERFORM pg_sleep(0.01); END LOOP;
@@ -206,8 +213,7 @@ fn a_concurrent_index_whose_rows_cannot_be_sent_says_what_is_left() {
     wait_until("the rows are being sent", || {
         watcher.number("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") > 0
     });
-    // Rows for an index on a user's function lose to a change that could take a name from them.
-    all[1].run("CREATE TABLE rival ()");
+    // The first row has spelled this name, and its lock on that is lost.
     all[1].run("ALTER TABLE rival RENAME TO renamed");
     all[1].run("SELECT setval('gate', 1)");
     let error = build.wait().unwrap_err();

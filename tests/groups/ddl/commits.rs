@@ -155,3 +155,17 @@ fn a_migration_that_waits_for_an_idle_one_keeps_no_writer_out() {
     idler.run("COMMIT");
     change.wait().unwrap();
 }
+
+#[test]
+fn a_writer_commits_although_its_tables_schema_has_got_another_owner() {
+    let (group, seller, _) = start();
+    let admin = group.superuser(2);
+    admin.run("CREATE ROLE keeper; CREATE ROLE heir; GRANT USAGE ON SCHEMA archive TO PUBLIC");
+    for (level, owner) in [("READ COMMITTED", "keeper"), ("REPEATABLE READ", "heir")] {
+        seller
+            .run(&format!("BEGIN ISOLATION LEVEL {level}; INSERT INTO archive.old DEFAULT VALUES"));
+        admin.run(&format!("ALTER SCHEMA archive OWNER TO {owner}"));
+        group.session(1).run("TABLE fare");
+        seller.run("COMMIT");
+    }
+}

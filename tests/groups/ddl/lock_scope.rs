@@ -5,7 +5,7 @@ use interlock_tests::{Group, Session, block_on, wait_until};
 use crate::transactions::plain_locks::UNSEEN;
 use crate::transactions::row_locks::blocked;
 
-fn start() -> Group {
+pub fn start() -> Group {
     let group = Group::start(2);
     group.wait_until_acquainted();
     group.run(
@@ -243,7 +243,8 @@ fn a_rollback_lets_no_other_members_writer_in_before_its_own_lock_has_gone() {
     owner.run("COMMIT");
 }
 
-fn reindex_beside_readers_that_overlap(group: &Group) {
+/// Returns the last reader.
+pub fn reindex_beside_readers_that_overlap(group: &Group) -> Session {
     let (operator, watcher) = (client(group, 1), group.superuser(1));
     let read = || {
         let reader = begin(group, 1, "TABLE train");
@@ -266,6 +267,7 @@ fn reindex_beside_readers_that_overlap(group: &Group) {
         (pid, reader) = next;
     }
     reindex.wait().unwrap();
+    reader
 }
 
 fn wait_for_group_waits(group: &Group, count: i64) {

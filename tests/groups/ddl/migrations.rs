@@ -2,8 +2,6 @@
 
 use interlock_tests::{Group, Raw, requests, wait_until};
 
-use crate::transactions::row_locks::blocked;
-
 const SEAT_KEY: &str =
     "CREATE OR REPLACE FUNCTION seat_key(seat text) RETURNS text IMMUTABLE LANGUAGE sql";
 
@@ -133,8 +131,11 @@ fn a_change_that_may_give_rows_other_keys_fails_no_write_of_an_untouched_row() {
         owner.run("UPDATE seat SET sold = true WHERE id = 1");
         owner.run(change);
         seller.run("UPDATE seat SET sold = true WHERE id = 2; DELETE FROM seat WHERE id = 3");
-        seller.fails("SAVEPOINT s; UPDATE seat SET sold = false WHERE id = 1", "40001");
-        seller.run("ROLLBACK TO s; COMMIT");
+        seller.run("COMMIT; BEGIN; SELECT");
+        owner.run("UPDATE seat SET sold = false WHERE id = 1");
+        owner.run(&change.replace("price", "tax"));
+        seller.fails("UPDATE seat SET sold = true WHERE id = 1", "40001");
+        seller.run("ROLLBACK");
     }
     group.assert_identical();
 }
@@ -142,11 +143,14 @@ fn a_change_that_may_give_rows_other_keys_fails_no_write_of_an_untouched_row() {
 #[test]
 fn a_change_that_waits_for_a_weak_lock_ends_with_its_client() {
     let group = with_bookings(2);
-    let [owner, holder] = [1, 2].map(|id| group.session(id));
+    let (mut owner, holder) = (Raw::connect(&group.url(1)), group.session(2));
     holder.run("BEGIN; LOCK booking IN SHARE MODE");
-    let _change = blocked(&group, &owner, "ALTER TABLE booking SET (fillfactor = 50)");
-    drop(owner);
+    owner.send(&[requests::query("ALTER TABLE booking SET (fillfactor = 50)")]);
     let waiters = "SELECT count(*) FROM interlock.locks WHERE NOT granted";
+    wait_until("it waits", || holder.number(waiters) > 0);
+    // It says goodbye, as libpq does.
+    owner.write(b"X\0\0\0\x04");
+    drop(owner);
     wait_until("it has left the queue", || holder.number(waiters) == 0);
 }
 

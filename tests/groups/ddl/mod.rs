@@ -10,7 +10,7 @@ mod fuzzed;
 mod jobs;
 mod late_locks;
 pub mod local_state;
-mod lock_scope;
+pub mod lock_scope;
 mod migrations;
 mod nesting;
 mod objects;

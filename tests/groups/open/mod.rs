@@ -6,6 +6,7 @@ mod hangs;
 mod read_committed;
 mod recovery;
 mod row_waits;
+mod schema;
 
 use std::collections::BTreeSet;
 use std::fs;

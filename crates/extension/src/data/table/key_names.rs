@@ -71,6 +71,10 @@ impl KeyNames {
         (!functions.is_empty() || !types.is_empty()).then_some(Self { relation, functions, types })
     }
 
+    pub fn functions(&self) -> Vec<Oid> {
+        self.functions.iter().map(|it| it.function).collect()
+    }
+
     pub fn calls_user_functions(&self) -> bool {
         !self.functions.is_empty()
     }

@@ -176,7 +176,7 @@ pub fn qualified_names(functions: &[Oid]) -> BTreeSet<Name> {
             let home = unsafe { pg_sys::get_namespace_oid(c_text(&schema), true) };
             let objects = Object::all(kind, &name).into_iter().filter(|it| it.schema == home);
             if names.insert(Name { schema, relation: name }) {
-                unread.extend(objects.flat_map(|it| it.code()));
+                unread.extend(objects.flat_map(|it| it.code(&[])).map(|it| it.function));
             }
         }
     }

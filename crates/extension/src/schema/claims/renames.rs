@@ -1,8 +1,8 @@
 //! Fails a writer that may have found its table by a name which has since gone to another.
 //!
 //! A migration locks a table, copies it, and swaps two schemas. On one server a writer waits for that
-//! lock, and then looks the name up again. The replay of a schema's rename locks no table, so here a
-//! statement that was parsed before it would go on to write the old one.
+//! lock, and then looks the name up again. So it does here, unless its member has lost the group's locks.
+//! A statement that was parsed before the rename would then go on to write the old table.
 
 use std::collections::BTreeSet;
 use std::ffi::c_int;
@@ -96,7 +96,7 @@ pub fn check_statement() {
 }
 
 /// Raises `40001` if the schema of a table that was written or locked has been altered since the
-/// transaction began.
+/// transaction began, and a statement may have gone by how it was.
 pub fn check() {
     let announced = hear();
     if last_change::of_schema() <= announced && HEARD.with(|heard| heard.is_empty()) {
@@ -107,7 +107,14 @@ pub fn check() {
     let modes = [pg_sys::RowShareLock, pg_sys::RowExclusiveLock];
     let is_locked = |&table: &_| modes.iter().any(|&mode| catalog::holds_lock(table, mode));
     let mut tables = snapshot::used().into_iter().filter(is_locked).filter_map(Class::of);
-    if tables.any(|it| last_change::of_meaning(it.0.relnamespace) > since(it.0.relnamespace)) {
+    let may_be_mistaken = |table: Class| {
+        let (schema, since) = (table.0.relnamespace, since(table.0.relnamespace));
+        // One snapshot may be from before the rows were copied to the table that now has the name.
+        let is_outdated =
+            !isolation::is_read_committed() && last_change::of_meaning(table.0.oid) > since;
+        last_change::of_meaning(schema) > since && (is_outdated || !claims::have_stood_since(since))
+    };
+    if tables.any(may_be_mistaken) {
         claims::lose_to_schema_change();
     }
 }

@@ -22,7 +22,7 @@ pub fn tables_computed_with(changed: &BTreeSet<Subject>) -> Vec<Oid> {
     let sql = c"SELECT indexrelid FROM pg_index WHERE indexprs IS NOT NULL OR indpred IS NOT NULL";
     let indexes = catalog::query_oids(sql, &[]).into_iter().filter_map(KeyNames::of);
     let table_if_reached = |keys: KeyNames| {
-        let (table, reach) = (catalog::table_of(keys.relation), Reach::of(&keys.functions));
+        let (table, reach) = (catalog::table_of(keys.relation), Reach::of(&keys.functions()));
         let is_reached = !reach.named.is_disjoint(changed)
             || !reach.possible.is_disjoint(changed) && fences::may_lock(table);
         is_reached.then_some(table)

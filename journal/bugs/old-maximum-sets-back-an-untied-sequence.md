@@ -1,0 +1,13 @@
+# An old maximum sets back a sequence that nothing ties to its table
+
+**State:** open
+
+**Found by** reading [the fix of K18](optimistic-setval-sells-numbers-again.md). `de37ec2` has it too, and so has PostgreSQL at REPEATABLE READ.
+
+**How it shows.** No table owns the sequence or has it in a default. Sellers draw in transactions that write nothing, and insert in others. A transaction with one snapshot sets it to a maximum that misses a sale, whose number is sold again.
+
+**Cause.** Neither the catalogs nor the log show that the sequence belongs to that table.
+
+**Weighed, and not built.** Failing whenever a table that was read has changed would starve every job that resets a counter of its own beside sales. Logging each lone draw would miss one from before the snapshot.
+
+**Test.** `open::schema::an_old_maximum_sets_back_a_sequence_that_nothing_ties_to_its_table`.

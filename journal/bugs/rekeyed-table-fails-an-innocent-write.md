@@ -1,0 +1,13 @@
+# A table that has got other keys can still fail a write that has no rival
+
+**State:** open
+
+**Found by** reading [the fix of K67](untouched-row-loses-to-a-rename.md).
+
+**How it shows.** Within one transaction's time, a table loses a row and then gets another name or key. That transaction's insert of any key gets `40001`. So does its update or delete after another's update that changed nothing, or after a rewrite. Any write can get it after a rename of its schema.
+
+**Cause.** Those rivals have left no version to look at, and their claims are under the former keys. A schema's rename passes for a change of the table's types, which a parameter's value may be older than.
+
+**Weighed, and not built.** Keeping each table's former names and keys, and asking the certifier under each. A key whose type has changed cannot be worked out from the new row.
+
+**Test.** `open::schema::a_new_key_loses_to_the_delete_of_another_that_came_before_a_rename`.

@@ -1,0 +1,49 @@
+//! Schema changes, indexes and sequences.
+
+use interlock_tests::{Group, expect_open};
+
+use crate::data::unfit_entries::with_a_constraint_set_aside;
+use crate::ddl::lock_scope::{self, reindex_beside_readers_that_overlap};
+
+#[test]
+fn an_old_maximum_sets_back_a_sequence_that_nothing_ties_to_its_table() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE ticket (n int); CREATE SEQUENCE number");
+    let (operator, seller) = (group.optimistic(1), group.session(1));
+    let sell = || {
+        let number = seller.number("SELECT nextval('number')");
+        seller.run(&format!("INSERT INTO ticket VALUES ({number})"));
+        number
+    };
+    sell();
+    operator.run("BEGIN; TABLE ticket");
+    let sold = sell();
+    let _ = operator.try_run("SELECT setval('number', max(n)) FROM ticket; COMMIT");
+    expect_open("old-maximum-sets-back-an-untied-sequence", sell() == sold);
+}
+
+#[test]
+fn a_concurrent_reindex_rolls_back_the_last_of_readers_that_overlap() {
+    let group = lock_scope::start();
+    let reader = reindex_beside_readers_that_overlap(&group);
+    expect_open("concurrent-reindex-rolls-back-a-reader", reader.try_run("TABLE train").is_err());
+}
+
+#[test]
+fn a_table_takes_no_rows_once_the_index_of_its_constraint_has_been_set_aside() {
+    let (_group, all) = with_a_constraint_set_aside();
+    let insert = all[2].try_run("INSERT INTO t VALUES (0, box(point(1, 0)))");
+    expect_open("index-is-set-aside", insert.is_err());
+}
+
+#[test]
+fn a_new_key_loses_to_the_delete_of_another_that_came_before_a_rename() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1)");
+    let seller = group.session(1);
+    seller.run("BEGIN; SELECT");
+    group.run("DELETE FROM seat");
+    group.run("ALTER TABLE seat RENAME TO place");
+    let insert = seller.try_run("INSERT INTO place VALUES (2)");
+    expect_open("rekeyed-table-fails-an-innocent-write", insert.is_err());
+}
