@@ -263,3 +263,18 @@ fn a_check_does_not_wait_at_its_mark_for_a_schema_change() {
     reader.run("COMMIT");
     change.wait().unwrap();
 }
+
+#[test]
+fn a_check_does_not_wait_at_its_mark_for_a_clients_open_migration() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE fare (id int)");
+    let migration = group.session(1);
+    migration.run("BEGIN; ALTER TABLE fare ADD note text");
+
+    let mut checker = Command::new(executable());
+    checker.arg("check").arg("--config").arg(group.dev().config_path(MemberId(1)));
+    let mut check = checker.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the check gives up", || check.try_wait().unwrap().is_some());
+    assert!(!check.wait().unwrap().success());
+    migration.run("COMMIT");
+}

@@ -36,12 +36,12 @@ const SEQUENCES: &str = "SELECT format('SELECT %L, concat_ws('' '', last_value, 
 /// How often to look whether anybody waits for the check.
 const YIELD_POLL: Duration = Duration::from_millis(100);
 
-/// Whether anybody waits for the check, or it waits for a job's worker, which logs in as we do.
+/// Whether anybody waits for the check, or it waits for anybody but autovacuum, which gives way by itself.
 const IS_IN_THE_WAY: &str = "WITH backends AS MATERIALIZED (SELECT * FROM pg_stat_get_activity(NULL)) \
     SELECT FROM backends waiter WHERE CASE WHEN wait_event_type <> 'Lock' OR wait_event IS NULL THEN false \
         WHEN pid <> $1 THEN $1 = ANY (pg_blocking_pids(pid)) \
         ELSE EXISTS (SELECT FROM backends holder WHERE holder.pid = ANY (pg_blocking_pids($1)) \
-            AND holder.usesysid = waiter.usesysid AND holder.backend_type = 'client backend') END LIMIT 1";
+            AND holder.backend_type <> 'autovacuum worker') END LIMIT 1";
 
 /// Waits a while for the tables that are locked now, and keeps no lock itself.
 const AWAIT_TABLES: &str = "SET LOCAL statement_timeout = '5s'; \
@@ -59,7 +59,7 @@ impl Examiner {
     /// Does beforehand all that need not be done while the applier waits.
     pub async fn prepare(client: Client, watcher: Client) -> Result<Self, Error> {
         client.batch_execute(SETTINGS).await?;
-        // If a job outlasts that, it ends the check at its mark.
+        // If a lock outlasts that, it ends the check at its mark.
         let _ = client.batch_execute(AWAIT_TABLES).await;
         let pid = client.query_one("SELECT pg_backend_pid()", &[]).await?.get(0);
         let (client, (_alive, dropped)) = (Arc::new(client), oneshot::channel());
@@ -108,7 +108,7 @@ impl Examiner {
 
 /// Ends the backend of `client` as soon as anybody waits for it, or nobody wants its result. It locks
 /// every table for hours, and a schema change that waited for it would keep all writers waiting.
-/// Nor may it wait for a job's lock: that job cannot commit, nor can any sale, until it has its snapshot.
+/// Nor may it wait for a lock: nothing is applied here until it has its snapshot.
 async fn give_way(
     client: Arc<Client>,
     pid: i32,
