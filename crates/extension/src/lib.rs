@@ -47,6 +47,7 @@ pub extern "C-unwind" fn _PG_init() {
     table::insert_guard::install();
     locks::heap::install();
     locks::pings::install(session::barriers::note_passed);
+    capture::disk_reserve::install();
     values::dropped::install();
     transaction::bitmap_scans::install();
     session::query_text::install();

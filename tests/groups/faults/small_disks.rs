@@ -63,6 +63,28 @@ fn a_member_with_a_full_disk_stops_serving_and_returns_once_there_is_room() {
     load.finish(&group);
 }
 
+#[test]
+fn an_insert_that_is_larger_than_the_disk_fails_and_leaves_its_member_in_service() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE scan (page text); ALTER TABLE scan ALTER page SET STORAGE EXTERNAL");
+    group.wipe(1);
+    let _disk = SmallDisk::mount(&group.data_dir(1));
+    group.restart(1);
+    group.wait_online(&[1]);
+    let postgres = group.status(1).postgres_pid;
+
+    let load = "INSERT INTO scan SELECT repeat('x', 100000) FROM generate_series(1, 8000)";
+    for _ in 0..2 {
+        let refusal = eventually(|| match group.try_session(1)?.try_run(load).unwrap_err() {
+            error if error.code == "53100" => Ok(error),
+            error => Err(error),
+        });
+        assert!(refusal.message.contains("nearly full"), "{refusal:?}");
+    }
+    eventually(|| group.try_session(1)?.try_run("INSERT INTO scan VALUES ('small')"));
+    assert_eq!(group.status(1).postgres_pid, postgres);
+}
+
 /// `spill` makes temporary files of over 100 MB on member 1. The rest of its disk is filled before `crash`.
 fn temporary_files_have_filled_the_disk(spill: &str, crash: fn(&Group)) {
     let group = Group::start(3);

@@ -1,6 +1,7 @@
 //! Turns a client's transaction into a write set, and hands it to the member.
 
 pub mod convoy;
+pub mod disk_reserve;
 pub mod rows;
 pub mod transaction;
 pub mod undecided;
