@@ -285,6 +285,23 @@ pub fn outrun_the_log(group: &Group, members: &[u64]) {
 }
 
 #[test]
+fn a_member_keeps_its_database_if_a_followers_log_reaches_back_though_the_leaders_does_not() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE bulk (filler text)");
+    group.stop(1);
+    set(&group, 1, "replication.log_retention=1MB");
+    group.restart(1);
+    group.assert_identical();
+    group.stop(3);
+    outrun_the_log(&group, &[1]);
+    wait_until("member 1 leads", || group.operate(1, &["member", "lead", "1"]).code == Some(0));
+
+    group.restart(3);
+    group.assert_identical();
+    assert!(!was_transferred(&group, 3));
+}
+
+#[test]
 fn a_member_that_is_behind_the_log_and_has_the_last_database_says_how_to_go_on_from_it() {
     let group = Group::start_with(3, &["replication.log_retention=1MB"]);
     group.run("CREATE TABLE bulk (filler text)");

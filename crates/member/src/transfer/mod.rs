@@ -7,6 +7,7 @@ mod backup;
 mod donor;
 mod download;
 mod incoming;
+mod longer_log;
 mod pages;
 mod recipient;
 

@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::Offer;
 use super::download::{Figures, download};
 use super::incoming::{Incoming, Progress};
+use super::{Offer, longer_log};
 use crate::config::Size;
 use crate::data_dir::{CERTIFIER, PG};
 use crate::error::{Error, Result, failed};
@@ -80,6 +80,10 @@ pub async fn secure_database(
     while let Step::Fetch { donor, offer_wait_max, takes_halted } =
         search(member, peer, failure).await?
     {
+        let is_only_behind = member.recipient.lock().holds_state();
+        if is_only_behind && longer_log::find(member, peer).await {
+            continue;
+        }
         let request = if takes_halted { Request::OfferEvenIfHalted } else { Request::Offer };
         match fetch(member, peer, donor, request, offer_wait_max).await {
             Ok(true) => {}
