@@ -15,6 +15,6 @@
 
 **Cost.** None.
 
-**Limit.** Other languages that can choose an SQLSTATE, such as PL/Python, are still believed.
+**PL/Python** was still believed at first (K35). Its two routines that report a chosen SQLSTATE are now treated like `RAISE`, and the test in `replicator` has one of them. PL/Perl and PL/Tcl let no function choose. Code in C, and a language that does not come with PostgreSQL, are still believed.
 
 **Independent attack.** By reading only. In a trial a raised SQLSTATE still counts, but a raised cancel is repeated only a few times, and a raised full disk only turns the job's error into `40001`.

@@ -84,9 +84,9 @@ pub const CANNOT_RIDE_SQLSTATE: &str = "03000";
 /// text search dictionaries.
 pub const MISSING_FILE_SQLSTATE: &str = "F0000";
 
-/// Where PL/pgSQL's `RAISE` reports from. A user chooses the SQLSTATE of such an error, so it says
-/// nothing about the machine.
-pub const RAISE_ROUTINE: &str = "exec_stmt_raise";
+/// Where PL/pgSQL's `RAISE` reports from, and PL/Python's exceptions and `plpy.error`. A user chooses the
+/// SQLSTATE of such an error, so it says nothing about the machine. PL/Perl and PL/Tcl offer no choice.
+pub const RAISE_ROUTINES: [&str; 3] = ["exec_stmt_raise", "PLy_elog_impl", "PLy_output"];
 
 /// Ends a query string whose `DEALLOCATE` may name a statement that the client does not have.
 pub const DOUBTFUL_NAME_REMARK: &str = "\n-- perhaps not prepared through the protocol";

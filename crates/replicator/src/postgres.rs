@@ -8,7 +8,7 @@ use std::str::FromStr;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use fallible_iterator::FallibleIterator;
-use interlock_link::{MISSING_FILE_SQLSTATE, RAISE_ROUTINE, REPORT_MESSAGE_TYPE, SYSTEM_ROLE};
+use interlock_link::{MISSING_FILE_SQLSTATE, RAISE_ROUTINES, REPORT_MESSAGE_TYPE, SYSTEM_ROLE};
 use interlock_writeset::Position;
 use postgres_protocol::IsNull;
 use postgres_protocol::message::backend::{ErrorResponseBody, Header, Message};
@@ -95,7 +95,7 @@ impl SqlError {
     /// The failure, if this error of an applier is the machine's. A user's function may only pretend so.
     pub fn blame_machine(&self, what: &str) -> Option<Failure> {
         match what.to_owned() {
-            _ if self.routine == RAISE_ROUTINE => None,
+            _ if RAISE_ROUTINES.contains(&self.routine.as_str()) => None,
             what if self.is_corruption() => Some(Failure::Damaged(what)),
             what if self.is_disk_full() => {
                 Some(Failure::Disk(format!("could not apply a commit: {what}")))
@@ -120,7 +120,7 @@ impl SqlError {
 
     /// A user's function may only pretend so.
     pub fn has_filled_disk(&self) -> bool {
-        self.is_disk_full() && self.routine != RAISE_ROUTINE
+        self.is_disk_full() && !RAISE_ROUTINES.contains(&self.routine.as_str())
     }
 
     /// Whether a disk is full, is failing, or has damaged a file.
@@ -335,7 +335,8 @@ mod tests {
                 let (code, routine) = (code.into(), routine.into());
                 SqlError { code, routine, ..SqlError::default() }.blame_machine("")
             };
-            assert!(from("mdread").is_some() && from(RAISE_ROUTINE).is_none(), "{code}");
+            assert!(from("mdread").is_some() && from("exec_stmt_raise").is_none(), "{code}");
+            assert!(from("PLy_elog_impl").is_none(), "{code}");
         }
     }
 }

@@ -3,14 +3,14 @@
 
 use std::panic::AssertUnwindSafe;
 
-use interlock_link::RAISE_ROUTINE;
+use interlock_link::RAISE_ROUTINES;
 use pgrx::pg_sys::panic::{CaughtError, ErrorReportWithLevel};
 use pgrx::{PgSqlErrorCode, PgTryBuilder, pg_sys};
 
 /// The error's code, unless a user's function has chosen that.
 pub fn true_code(error: &ErrorReportWithLevel) -> PgSqlErrorCode {
     match error.function_name() {
-        Some(RAISE_ROUTINE) => PgSqlErrorCode::ERRCODE_RAISE_EXCEPTION,
+        Some(name) if RAISE_ROUTINES.contains(&name) => PgSqlErrorCode::ERRCODE_RAISE_EXCEPTION,
         _ => error.sql_error_code(),
     }
 }
