@@ -27,6 +27,7 @@ manager asks for the lead, and after 1.5 s prefers sales to holders.
 Those 1.5 s at first ran while no row was locked too, when the manager asks for nothing, and it never asked again afterwards. So one crashed PostgreSQL and a quiet spell let rivals fail commits for the whole outage.
 `faults::screening` showed it. Our first try of that test only hung the postmaster, and passed: that member goes on screening. What is left takes a leader out of service and a hand-over that fails, and we count it
 among the commits that a fault fails. It is not shown that a manager which is merely behind under load always gets the lead in time.
+A test then showed that loss, and [the suspension is gone](bugs/rival-passes-while-the-lead-moves.md).
 
 **Locked write sets are not screened,** although some of their claims have no lock. An insert shares its table's key, so it would have yielded to every bulk update, at its `COMMIT`.
 A tester then showed that an update of 40,000 rows, which had stopped locking, failed a holder. Such a statement now yields, and passes only a lock on a whole table.

@@ -1,6 +1,6 @@
 # A member that has too little memory for a row that it missed stays down
 
-**State:** open
+**State:** mended
 
 **Found by** an independent tester of [the mend for failed allocations](failed-allocation-crashes-a-member.md).
 
@@ -8,10 +8,8 @@
 
 **Cause.** A member that is present votes against such a commit. One that was away must apply it.
 
-**Not tried.** Fetching the database after the second failure at one position, which copies files and needs little memory.
+**Fix** (K44). After three such failures the member fetches the database, which copies files and needs little memory.
 
-**Test.** `open::recovery::a_member_that_cannot_hold_a_row_that_it_has_missed_fetches_the_database`.
+**Test.** `faults::memory::a_member_that_cannot_hold_a_row_that_it_has_missed_fetches_the_database`.
 
-## What to avoid
-
-Give all members the same memory. Give this one more, or empty its data directory.
+**Cost.** A transfer, even if more memory would soon have come free.

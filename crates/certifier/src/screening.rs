@@ -39,7 +39,7 @@ pub enum ScreeningState {
     Off,
     /// Anybody may, so a write set without locks needs a stamp.
     On,
-    /// Anybody may, but the manager cannot stamp.
+    /// Anybody may, but the manager cannot stamp. Only earlier builds have logged this.
     Suspended,
 }
 

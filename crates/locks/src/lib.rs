@@ -31,7 +31,7 @@ pub use modes::conflicts;
 pub use protocol::{LocalWait, Note};
 pub use proxy::{Proxy, Surroundings};
 pub use screen::{EntryId, Screen, Unlocked};
-pub use screener::{Log, UNLED_TICKS_MAX};
+pub use screener::Log;
 
 /// How often [`Manager::tick`] and [`Proxy::tick`] must be called. Time is counted in ticks, so a
 /// member that was frozen does not blame others for it.

@@ -26,6 +26,10 @@ const STALLED_TICKS_MAX: u32 = 100;
 /// Or this many to answer a request for tables, which takes a query of its PostgreSQL.
 const TABLES_TICKS_MAX: u32 = 60;
 
+/// Those three limits grow by twice what a majority has lately taken, since it may be the manager that
+/// is slow. But by no more than this.
+const ALLOWANCE_TICKS_MAX: u32 = 200;
+
 /// A manager that does not hear a majority may itself be at fault. It evicts a member only after
 /// this many ticks, which outlast its consensus if it is cut off.
 const DOUBT_TICKS: u32 = 50;
@@ -72,6 +76,17 @@ struct Link {
     is_evicting: bool,
 }
 
+impl Link {
+    /// For how many ticks it has owed each kind of answer, with the limit for that kind.
+    fn debts(&self) -> [(u32, u32); 3] {
+        [
+            (self.undeclared_ticks.unwrap_or(0), DECLARATION_TICKS_MAX),
+            (self.unanswered_ticks, TABLES_TICKS_MAX),
+            (self.channel.stalled_ticks(), STALLED_TICKS_MAX),
+        ]
+    }
+}
+
 pub struct Manager {
     epoch: Position,
     links: BTreeMap<MemberId, Link>,
@@ -86,6 +101,8 @@ pub struct Manager {
     commit_index: u64,
     has_opened: bool,
     ticks: u32,
+    /// What is added to the limits for answers at present.
+    allowance_ticks: u32,
     /// The table's count of waits at the last time to probe.
     waits_at_probe: u64,
     reports: Reports,
@@ -108,6 +125,7 @@ impl Manager {
             commit_index: 0,
             has_opened: false,
             ticks: 0,
+            allowance_ticks: 0,
             waits_at_probe: 0,
             reports: Reports::default(),
             has_open_jobs: false,
@@ -266,19 +284,20 @@ impl Manager {
             self.probe();
             self.tell_blockers();
         }
-        let mut evictions = Vec::new();
-        for (&member, link) in &mut self.links {
+        for link in self.links.values_mut() {
             link.channel.tick();
             link.undeclared_ticks = link.undeclared_ticks.map(|ticks| ticks + 1);
             link.must_tell = link.undeclared_ticks > Some(1);
             link.unanswered_ticks =
                 if link.tables.owes_answer() { link.unanswered_ticks + 1 } else { 0 };
+        }
+        self.update_allowance(&health);
+        let mut evictions = Vec::new();
+        for (&member, link) in &mut self.links {
             let health = health(member);
             let is_lost = health == Health::Down
                 || health == Health::Stalled && link.is_in_the_way
-                || link.undeclared_ticks > Some(DECLARATION_TICKS_MAX)
-                || link.unanswered_ticks > TABLES_TICKS_MAX
-                || link.channel.stalled_ticks() > STALLED_TICKS_MAX;
+                || link.debts().iter().any(|&(ticks, max)| ticks > max + self.allowance_ticks);
             link.lost_ticks = if is_lost { link.lost_ticks + 1 } else { 0 };
             let is_sure = link.lost_ticks > if hears_majority { 0 } else { DOUBT_TICKS };
             if is_sure && !std::mem::replace(&mut link.is_evicting, true) {
@@ -287,6 +306,17 @@ impl Manager {
             }
         }
         evictions
+    }
+
+    /// A member is slow only in comparison with most of those that are up. The allowance falls a tick
+    /// at a time, so that the first answer to a far manager does not doom those that are just behind it.
+    fn update_allowance(&mut self, health: impl Fn(MemberId) -> Health) {
+        let up = self.links.iter().filter(|(member, _)| health(**member) == Health::Up);
+        let mut owed: Vec<_> = up.filter_map(|(_, it)| Some(it.debts().iter().max()?.0)).collect();
+        owed.sort_unstable();
+        let by_majority = owed.get(owed.len() / 2).copied().unwrap_or(0);
+        let needed = by_majority.saturating_mul(2).min(ALLOWANCE_TICKS_MAX);
+        self.allowance_ticks = needed.max(self.allowance_ticks.saturating_sub(1));
     }
 
     /// Tells each member whose locks another wants, so that it steps aside sooner if it is slow.
@@ -461,11 +491,15 @@ mod tests {
     const MEMBER: MemberId = MemberId(1);
 
     /// Flushes with screening on, and no write set under way.
-    fn flush(manager: &mut Manager, certifier: &Certifier, send: impl FnMut(MemberId, Note)) {
+    fn flush(
+        manager: &mut Manager,
+        certifier: &Certifier,
+        send: impl FnMut(MemberId, Note),
+    ) -> Option<ScreeningSwitch> {
         let screening = Screening { state: ScreeningState::On, since: manager.epoch };
         let log =
             Log { certifier, screening, last_entry: <_>::default(), jobs_behind_readers: &[] };
-        SCREEN.with(|screen| manager.flush(&log, || screen.borrow_mut(), send));
+        SCREEN.with(|screen| manager.flush(&log, || screen.borrow_mut(), send))
     }
 
     thread_local!(static SCREEN: RefCell<Screen> = RefCell::default());
@@ -532,6 +566,31 @@ mod tests {
         assert_eq!(first_eviction(Health::Down, false), Some(DOUBT_TICKS));
     }
 
+    /// Members 1 to 3 declare their locks to a new manager at these ticks. When is the first evicted?
+    fn first_eviction_for_lateness(declared_at: [u32; 3]) -> Option<u32> {
+        let (mut log, members) = (Certifier::default(), [1, 2, 3].map(MemberId));
+        for member in members {
+            log.change_roster(member, RosterCommand::Register { life: 1 });
+        }
+        let mut manager = Manager::new(log.position().next(), log.roster());
+        (0..1000).find(|&tick| {
+            for (member, _) in members.into_iter().zip(declared_at).filter(|it| it.1 == tick) {
+                manager.take(member, ToManager::Declared);
+            }
+            !manager.tick(|_| Health::Up, true).is_empty()
+        })
+    }
+
+    #[test]
+    fn a_member_is_evicted_for_being_late_only_if_the_majority_is_not() {
+        for round_trip in 0..200 {
+            assert_eq!(first_eviction_for_lateness([0, round_trip, round_trip + 5]), None);
+        }
+        assert_eq!(first_eviction_for_lateness([0, 1, 36]), Some(DECLARATION_TICKS_MAX));
+        let longest = DECLARATION_TICKS_MAX + ALLOWANCE_TICKS_MAX;
+        assert_eq!(first_eviction_for_lateness([0, 999, 999]), Some(longest));
+    }
+
     #[test]
     fn a_stalled_member_keeps_locks_that_nobody_wants() {
         assert_eq!(first_eviction(Health::Stalled, true), None);
@@ -552,6 +611,16 @@ mod tests {
         let (owner, scope) = (owner(pid), LockScope::Transaction);
         let request = LockRequest::new(owner, 1, scope, policy, locks);
         manager.take(MEMBER, ToManager::Acquire(request));
+    }
+
+    #[test]
+    fn screening_stays_on_while_a_row_is_held_however_long_another_member_leads() {
+        let (mut manager, certifier) = start();
+        ask(&mut manager, 1, WaitPolicy::Block);
+        for _ in 0..1000 {
+            manager.see_lead(false);
+            assert_eq!(flush(&mut manager, &certifier, |_, _| {}), None);
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 
 use std::ops::DerefMut;
 
-use interlock_certifier::ScreeningState::{self, Off, On, Suspended};
+use interlock_certifier::ScreeningState::{self, Off, On};
 use interlock_certifier::{Certifier, Screening, ScreeningSwitch};
 use interlock_link::{LockMode, WaitPolicy};
 use interlock_writeset::{Claim, JobId, Position};
@@ -20,8 +20,8 @@ const IDLE_TICKS_MAX: u32 = 100;
 /// commits meanwhile. A leader that serves has taken over long before.
 const LEAD_WANTED_TICKS: u32 = 4;
 
-/// After so many it suspends screening, so that sales go on. Holders can then lose to optimistic ones.
-pub const UNLED_TICKS_MAX: u32 = 30;
+/// After so many it asks only this often.
+const LEAD_OVERDUE_TICKS: u32 = 30;
 
 /// Changes that are made to the screen at one go. The thread that keeps time may be waiting for it.
 const CHANGES_AT_ONCE: usize = 4096;
@@ -62,8 +62,11 @@ impl Screener {
     }
 
     pub fn wants_lead(&self) -> bool {
-        let every =
-            if self.unled_ticks > UNLED_TICKS_MAX { UNLED_TICKS_MAX } else { LEAD_WANTED_TICKS };
+        let every = if self.unled_ticks > LEAD_OVERDUE_TICKS {
+            LEAD_OVERDUE_TICKS
+        } else {
+            LEAD_WANTED_TICKS
+        };
         self.unled_ticks > 0 && self.unled_ticks.is_multiple_of(every)
     }
 
@@ -102,7 +105,7 @@ impl Screener {
         let mut screen = screen();
         screen.epoch = (self.state != Off || self.proposed.is_some()).then_some(epoch);
         screen.pass_on(log.last_entry);
-        if self.state != Off && self.proposed.is_none_or(|to| to == Suspended) {
+        if self.state == On && self.proposed.is_none() {
             // A rival that comes later is marked, so a claim that is clear stays so.
             let is_clear =
                 |claim: &mut _| !screen.has_pending_rival(*claim) && !log.is_reserved(*claim);
@@ -120,11 +123,7 @@ impl Screener {
         if self.held > 0 || has_waiting_grants || was_off && self.state != Off {
             self.lingering_ticks = IDLE_TICKS_MAX;
         }
-        let wanted = match (self.lingering_ticks, self.unled_ticks) {
-            (0, _) => Off,
-            (_, ..=UNLED_TICKS_MAX) => On,
-            _ => Suspended,
-        };
+        let wanted = if self.lingering_ticks == 0 { Off } else { On };
         (self.proposed.is_none() && wanted != self.state).then(|| *self.proposed.insert(wanted))
     }
 }

@@ -419,6 +419,8 @@ fn replicator_trouble(failure: &Failure) -> Trouble {
     match failure {
         Failure::Log(_) | Failure::Damaged(_) | Failure::Outrun => Trouble::Database(reason),
         Failure::Apply(_) | Failure::Refused(_) => Trouble::Doubtful(reason),
+        // Another member's database has the row already, and to copy it takes little memory.
+        Failure::OutOfMemory(_) => Trouble::Doubtful(reason),
         _ => Trouble::Passing(reason),
     }
 }

@@ -111,6 +111,7 @@ impl Replicator {
         shared.spawn(history::keep(shared.clone()));
         shared.spawn(flow::control(shared.clone()));
         shared.spawn(flow::watch_reach(shared.clone()));
+        shared.spawn(flow::watch_leader(shared.clone()));
         shared.spawn(voiding::log_absences(shared.clone()));
         shared.spawn(backend_rpc::serve(replicator.clone(), asks));
         shared.spawn(locks::answer_manager(shared.clone()));

@@ -150,6 +150,13 @@ impl Locks {
         self.proxy.lock().take_wanted()
     }
 
+    /// Whether this member does not register, and so cannot become the manager, because its PostgreSQL hangs.
+    pub fn stays_out(&self) -> bool {
+        let is_stuck =
+            self.unanswered_since.lock().is_some_and(|it| it.elapsed() > DEPUTY_PATIENCE);
+        is_stuck && self.registration().is_none()
+    }
+
     /// This member's registration, as far as the log has been read.
     pub fn registration(&self) -> Option<Registration> {
         self.proxy.lock().registration()
@@ -565,9 +572,14 @@ impl LockService {
             manager.see_log(shared.peer.commit_index(), shared.peer.last_index());
             let leader = shared.peer.status().borrow().leader;
             let leader_serves = leader.is_some_and(|it| health(it) == Health::Up);
-            if manager.see_lead(seen.is_leader) && seen.is_online && !leader_serves {
-                tracing::info!("asking for the lead: the leader cannot be the lock manager");
-                crate::flow::hand_over(&self.shared, Some(me));
+            if manager.see_lead(seen.is_leader)
+                && !leader_serves
+                && let Some(successor) = online_voter(shared)
+            {
+                tracing::info!(
+                    "asking that member {successor} lead: the leader cannot be the lock manager"
+                );
+                crate::flow::hand_over(&self.shared, Some(successor));
             }
             manager.tick(health, hears_majority(shared))
         });
@@ -613,14 +625,24 @@ impl LockService {
 }
 
 fn surroundings(shared: &Shared, is_manager_up: bool) -> Surroundings {
-    let is_stuck =
-        shared.locks.unanswered_since.lock().is_some_and(|it| it.elapsed() > DEPUTY_PATIENCE);
-    let stays_out = is_stuck && shared.locks.proxy.lock().registration().is_none();
     Surroundings {
-        is_online: shared.standing() == Standing::Online && !stays_out,
+        is_online: shared.standing() == Standing::Online && !shared.locks.stays_out(),
         is_leader: shared.peer.status().borrow().leader == Some(shared.config.member),
         is_manager_up,
     }
+}
+
+/// A member that could both lead and be the manager: this one, if it can.
+fn online_voter(shared: &Shared) -> Option<MemberId> {
+    let (me, voters) = (shared.config.member, shared.peer.status().borrow().voters.clone());
+    let standing = |voter| match voter == me {
+        true => Some(shared.standing()),
+        false => shared.monitor.lock().standing_of(shared.now(), voter),
+    };
+    voters
+        .into_iter()
+        .filter(|&it| standing(it) == Some(Standing::Online))
+        .max_by_key(|&it| it == me)
 }
 
 fn log_eviction(shared: &Shared, member: MemberId) {

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use interlock_tests::{Group, MemberId, Raw};
+use interlock_tests::{Group, MemberId, Raw, eventually};
 
 /// A group whose member 1 may allocate only so much in each of its processes.
 fn capped(members: u64, megabytes: u64) -> Group {
@@ -90,4 +90,15 @@ fn an_error_that_is_too_large_to_be_copied_on_its_way_through_our_hooks_crashes_
         assert!(matches!(code.as_deref(), None | Some("53200")), "{megabytes} MB: {code:?}");
     }
     assert_unharmed(&group);
+}
+
+#[test]
+fn a_member_that_cannot_hold_a_row_that_it_has_missed_fetches_the_database() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE scan (page text)");
+    group.stop(3);
+    eventually(|| group.session(1).try_run("INSERT INTO scan VALUES (repeat('x', 90000000))"));
+    group.dev().start_capped(MemberId(3), Some(256 << 20)).unwrap();
+    let sizes = "SELECT DISTINCT octet_length(page) FROM scan";
+    assert_eq!(eventually(|| group.try_session(3)?.try_run(sizes)), ["90000000"]);
 }

@@ -2,6 +2,9 @@
 //!
 //! Each fault here lasts until the test has seen that, so none of them asserts a speed.
 
+use std::thread;
+use std::time::Duration;
+
 use interlock_dev::Process;
 use interlock_dev::{Disk, Link, Rig};
 use interlock_replicator::Vote;
@@ -54,6 +57,30 @@ fn a_leader_that_loses_large_packets_is_replaced() {
         group.leader() != leader
     });
     group.dev().set_link(MemberId(leader), Link::default()).unwrap();
+    group.assert_identical();
+}
+
+/// Its pauses are too short for an election, and the sales too few for the group to count as busy.
+#[test]
+fn a_leader_that_is_starved_of_its_processor_is_replaced() {
+    let (group, follower) = start(&[]);
+    let leader = group.leader();
+    let process = group.dev().process(MemberId(leader)).unwrap();
+    thread::scope(|scope| {
+        let sales = scope.spawn(|| {
+            wait_until("another member leads", || {
+                insist(&group, follower, "INSERT INTO ticket VALUES ('')");
+                group.status(follower).leader_id.is_some_and(|it| it.0 != leader)
+            });
+        });
+        while !sales.is_finished() {
+            for (signal, ms) in [(Signal::SIGSTOP, 300), (Signal::SIGCONT, 40)] {
+                process.signal(signal);
+                thread::sleep(Duration::from_millis(ms));
+            }
+        }
+    });
+    insist(&group, follower, "INSERT INTO ticket VALUES ('')");
     group.assert_identical();
 }
 

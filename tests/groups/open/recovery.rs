@@ -1,6 +1,6 @@
 //! Open bugs: recovery.
 
-use interlock_tests::{Group, MemberId, State, eventually, expect_open, wait_until};
+use interlock_tests::{Group, State, eventually, expect_open, wait_until};
 
 use crate::faults::state_transfer::{CRAWL, outrun_the_log, set, transfer_under_way};
 use crate::faults::voiding::FAILS;
@@ -46,18 +46,4 @@ fn sales_go_on_after_a_commit_that_nobody_can_apply_while_a_member_is_dead() {
     });
     let has_sold = is_voided || run("INSERT INTO seat VALUES (2)").is_ok();
     expect_open("failing-commit-waits-for-a-dead-member", !has_sold);
-}
-
-#[test]
-fn a_member_that_cannot_hold_a_row_that_it_has_missed_fetches_the_database() {
-    let group = Group::start(3);
-    group.run("CREATE TABLE scan (page text)");
-    group.stop(3);
-    eventually(|| group.session(1).try_run("INSERT INTO scan VALUES (repeat('x', 90000000))"));
-    group.dev().start_capped(MemberId(3), Some(256 << 20)).unwrap();
-    let keeps_failing = || group.log(3).matches("too little memory").count() > 1;
-    wait_until("it is back, or has failed again", || {
-        keeps_failing() || group.state(3) == Some(State::Online)
-    });
-    expect_open("missed-wide-row-keeps-a-member-down", keeps_failing());
 }

@@ -22,6 +22,10 @@ const DISK_LAG_MAX: Duration = Duration::from_millis(30);
 /// How many more heartbeats must find the disk trailing than not, before the leader hands over.
 const SLOW_DISK_STRIKES_MAX: u32 = 8;
 
+/// Nothing is appended during a hand-over, so it is soon given up. But a slow leader's takes longer, so
+/// each that follows a failed one at once gets twice the time, up to this many times.
+const HAND_OVER_DOUBLINGS_MAX: u32 = 3;
+
 /// What the leader knows of one incarnation of a follower, from this term alone.
 #[derive(Clone, Copy)]
 pub struct Follower {
@@ -64,7 +68,8 @@ pub struct Leading {
     pub reads: Confirming,
     pub roll_call: RollCall,
     since: Duration,
-    handing_over_since: Duration,
+    /// When the last hand-over is or was to be given up, and how often its time has been doubled.
+    hand_over: Option<(Duration, u32)>,
     slow_disk_strikes: u32,
     /// The commit index at the last heartbeat. A follower that has reached it is keeping up.
     commit_at_tick: Index,
@@ -279,7 +284,10 @@ impl Node {
         if self.is_in_the_way() {
             return self.make_way();
         }
-        if self.now >= leading.handing_over_since + self.timing.silence {
+        let successor = self.raft.lead_transferee.map(|id| self.follower(MemberId(id)));
+        if leading.hand_over.is_none_or(|(until, _)| self.now >= until)
+            || successor.is_some_and(|it| !self.is_heard(it))
+        {
             self.raft.abort_leader_transfer();
         }
         if self.can_commit() {
@@ -334,7 +342,11 @@ impl Node {
         if let (Some(successor), Some(leading)) = (successor, &mut self.leading)
             && self.raft.lead_transferee.is_none()
         {
-            leading.handing_over_since = self.now;
+            let failed =
+                leading.hand_over.filter(|&(until, _)| self.now < until + self.timing.quorum_grace);
+            let doublings = failed.map_or(0, |(_, it)| HAND_OVER_DOUBLINGS_MAX.min(it + 1));
+            leading.hand_over =
+                Some((self.now + self.timing.silence * (1 << doublings), doublings));
             self.step(raft_message(Kind::MsgTransferLeader, successor, 0));
         }
     }

@@ -10,6 +10,7 @@ mod pace;
 mod quorum_rtt;
 #[cfg(test)]
 mod simulation;
+mod slow_leader;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use std::time::Duration;
 pub use cuts::Cuts;
 use interlock_writeset::{MemberId, codec};
 pub use monitor::{Monitor, Standing};
+pub use slow_leader::watch_leader;
 
 use self::backlog::Backlog;
 use self::fences::FenceWatch;
@@ -32,11 +34,12 @@ use crate::{Failure, jobs, voiding};
 /// The peer channels that gossip and probes travel on.
 pub const GOSSIP_CHANNEL: u8 = 1;
 const PROBE_CHANNEL: u8 = 2;
+const LEADER_PROBE_CHANNEL: u8 = 23;
 pub const LOAD_CHANNEL: u8 = 9;
 pub const GATEWAY_CHANNEL: u8 = 19;
 
 /// A member that lags or is stuck gives its waiting writers this long before it says their outcome is unknown.
-const LAGGING_PATIENCE: Duration = Duration::from_secs(5);
+pub const LAGGING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// How often a lagging leader tries to hand over.
 const HAND_OVER_PAUSE: Duration = Duration::from_secs(2);
@@ -262,6 +265,7 @@ impl Control {
 
     fn tick(&mut self, seen: Observation, leads: bool) {
         let shared = self.shared.clone();
+        let cannot_manage = leads && shared.locks.stays_out();
         let mut monitor = shared.monitor.lock();
         // Read under the lock, since other threads take in gossip too.
         let now = shared.now();
@@ -303,7 +307,9 @@ impl Control {
         {
             shared.abandon();
         }
-        if lagging && leads && self.handed_over_at.is_none_or(|at| now - at > HAND_OVER_PAUSE) {
+        if (lagging && leads || cannot_manage)
+            && self.handed_over_at.is_none_or(|at| now - at > HAND_OVER_PAUSE)
+        {
             self.handed_over_at = Some(now);
             hand_over(&shared, monitor.fittest());
         }

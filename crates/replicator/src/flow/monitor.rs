@@ -74,6 +74,9 @@ const STRAINED_WHEN_FAR: Duration = Duration::from_millis(500);
 /// A far member that holds others up makes those rare.
 const FAR_MEMORY: Duration = Duration::from_secs(2);
 
+/// One that has been far for this long on end is worse off than the others, however troubled they have been.
+const FAR_FOR_GOOD: Duration = Duration::from_secs(5);
+
 /// A member is remote while its round trip to most others is over this, and over twice the
 /// staleness bound. All that it hears is then too old to serve.
 const REMOTE_ROUND_TRIP: Duration = Duration::from_secs(2);
@@ -224,6 +227,7 @@ pub struct Monitor {
     occupancy: f64,
     mean_queue: f32,
     far_at: Option<Duration>,
+    far_since: Duration,
     wanted_until: Duration,
     /// It has held others up by being far, and stays aside while it is far, until this time.
     shunned_until: Duration,
@@ -258,6 +262,7 @@ impl Monitor {
             occupancy: 0.0,
             mean_queue: 0.0,
             far_at: None,
+            far_since: Duration::ZERO,
             wanted_until: Duration::ZERO,
             shunned_until: Duration::ZERO,
             troubled_until: Duration::ZERO,
@@ -294,6 +299,9 @@ impl Monitor {
     }
 
     pub fn hear_far(&mut self, now: Duration) {
+        if self.far_at.is_none_or(|at| now >= at + FAR_MEMORY) {
+            self.far_since = now;
+        }
         self.far_at = Some(now);
     }
 
@@ -380,6 +388,10 @@ impl Monitor {
         self.far_at.is_some_and(|at| self.now < at + time)
     }
 
+    fn stays_far(&self) -> bool {
+        self.was_far_within(FAR_MEMORY) && self.far_at >= Some(self.far_since + FAR_FOR_GOOD)
+    }
+
     fn is_bottleneck(&self) -> bool {
         let is_idle = |it: &Gossip| it.mean_queue * QUEUE_FACTOR < self.mean_queue;
         let idle = self.present().filter(|(_, it)| is_idle(it)).count();
@@ -445,7 +457,7 @@ impl Monitor {
             Standing::Online
                 if self.strain > STRAIN_HIGH
                     && self.majority_is_at_ease()
-                    && !self.most_are_troubled() =>
+                    && (!self.most_are_troubled() || self.stays_far()) =>
             {
                 Some((Standing::Lagging, "it is often late, and the majority is not"))
             }

@@ -111,6 +111,18 @@ impl Reach {
         self.recent(now, voters).any(|(_, answer)| answer.round_trip > FAR_ROUND_TRIP)
     }
 
+    /// Whether `member` took far longer to answer than a majority. None if it has not answered after `since`.
+    pub fn was_outrun(
+        &self,
+        now: Duration,
+        voters: &[MemberId],
+        member: MemberId,
+        since: Duration,
+    ) -> Option<bool> {
+        let answer = self.answers.get(&member).filter(|it| it.heard_at > since)?;
+        Some(answer.round_trip > REACH_TOLERATED.max(self.own(now, voters)? * ADVANTAGE_MIN))
+    }
+
     fn own(&self, now: Duration, voters: &[MemberId]) -> Option<Duration> {
         let mut round_trips: Vec<_> = self.recent(now, voters).map(|it| it.1.round_trip).collect();
         round_trips.push(Duration::ZERO);

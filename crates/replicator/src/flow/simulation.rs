@@ -385,6 +385,25 @@ fn members_that_are_late_in_turn_do_not_take_turns_at_lagging() {
     (0..3).for_each(|_| assert_eq!(round(&mut group), 0));
 }
 
+#[test]
+fn a_member_that_stays_far_steps_aside_although_most_have_lately_been_troubled() {
+    let mut group = Group::warm();
+    for at in 0..5 {
+        group.cap(at..at + 1, 0);
+        group.run(1_500);
+        group.cap(at..at + 1, 40);
+        group.run(3_000);
+    }
+    group.changes();
+    for expected in [&[][..], &[Standing::Lagging]] {
+        for _ in 0..20 {
+            group.members[0].monitor.hear_far(Duration::from_millis(group.ms));
+            group.run(200);
+        }
+        assert_eq!(group.changes(), only_first(expected));
+    }
+}
+
 /// Ticks a member of three, whose others keep saying `heard`. Returns when it steps aside.
 fn lags_after(heard: &Gossip, seen: Observation, far_every: Option<u32>) -> Option<Duration> {
     let (mut monitor, mut now) = (Monitor::new(OUTSIDER, STALENESS_MAX), Duration::ZERO);

@@ -7,9 +7,14 @@ use interlock_writeset::{JobId, MemberId};
 use rustc_hash::FxHashMap;
 
 use super::{Job, JobCommand, JobError, JobStatus, Vote};
+use crate::flow::LAGGING_PATIENCE;
 
 /// A job is aborted once its origin has not served for this long.
 const ORIGIN_ABSENCE: Duration = Duration::from_secs(2);
+
+/// Or has not been online for this long. It has then given its client up, and its own `Abort` may be
+/// stuck behind whatever makes it lag.
+const ORIGIN_LAG: Duration = LAGGING_PATIENCE.saturating_add(Duration::from_secs(1));
 
 /// And once too few members have served for this long to give it a majority of votes.
 const VOTERS_ABSENCE: Duration = Duration::from_secs(4);
@@ -50,6 +55,7 @@ pub struct GroupView {
 struct Timers {
     first_seen: Duration,
     origin_served_at: Duration,
+    origin_online_at: Duration,
     /// When a majority last was ready, or in service to become so.
     had_voters_at: Duration,
     /// Since when one more member than the quorum has been ready, the quorum has, and any has.
@@ -78,12 +84,14 @@ impl Coordinator {
             let timers = self.timers.entry(job.id()).or_insert(Timers {
                 first_seen: now,
                 origin_served_at: now,
+                origin_online_at: now,
                 had_voters_at: now,
                 ready_since: [None; 3],
                 proposed_at: None,
             });
-            if was_away || group.online.contains(&job.origin) || group.lagging.contains(&job.origin)
-            {
+            if was_away || group.online.contains(&job.origin) {
+                (timers.origin_online_at, timers.origin_served_at) = (now, now);
+            } else if group.lagging.contains(&job.origin) {
                 timers.origin_served_at = now;
             }
             let serving = group.online.iter().chain(&group.lagging);
@@ -127,7 +135,10 @@ impl Timers {
     fn decide(&self, now: Duration, job: &Job, group: &GroupView) -> Option<JobCommand<'static>> {
         let is_from_earlier_life =
             job.origin == group.me && job.waiter.incarnation != group.incarnation;
-        if is_from_earlier_life || now - self.origin_served_at > ORIGIN_ABSENCE {
+        if is_from_earlier_life
+            || now - self.origin_served_at > ORIGIN_ABSENCE
+            || now - self.origin_online_at > ORIGIN_LAG
+        {
             return Some(JobCommand::Abort(JobError::origin_lost(job.origin)));
         }
         if now - self.had_voters_at > VOTERS_ABSENCE {
@@ -172,14 +183,17 @@ mod tests {
 
     /// Looks ten times a second as member 2, and says in which second it first decides what.
     fn first_decision(log: &Log, online: &[u64]) -> Option<(u64, JobCommand<'static>)> {
+        first_decision_beside(log, online, Vec::new())
+    }
+
+    fn first_decision_beside(
+        log: &Log,
+        online: &[u64],
+        lagging: Vec<MemberId>,
+    ) -> Option<(u64, JobCommand<'static>)> {
         let online = online.iter().copied().map(MemberId).collect();
-        let group = GroupView {
-            me: MemberId(2),
-            incarnation: 2,
-            online,
-            lagging: Vec::new(),
-            is_disk_short: false,
-        };
+        let group =
+            GroupView { me: MemberId(2), incarnation: 2, online, lagging, is_disk_short: false };
         let mut coordinator = Coordinator::default();
         (0..1000).map(|tenths| Duration::from_millis(100 * tenths)).find_map(|now| {
             let (_, decision) = coordinator.due(now, log.board.open(), &group).pop()?;
@@ -242,6 +256,13 @@ mod tests {
         assert_eq!(first_decision(&log, &[1, 2, 4]), short(4));
         log.vote(1, Vote::NoRoom);
         assert_eq!(first_decision(&log, &[1, 2, 3, 4, 5]), short(1));
+    }
+
+    #[test]
+    fn a_job_does_not_outlive_the_client_that_its_lagging_origin_has_given_up() {
+        let lost = JobCommand::Abort(JobError::origin_lost(MemberId(1)));
+        let decision = first_decision_beside(&with_ready(&[]), &[2, 3, 4, 5], vec![MemberId(1)]);
+        assert_eq!(decision, Some((6, lost)));
     }
 
     #[test]

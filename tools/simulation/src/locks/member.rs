@@ -10,7 +10,6 @@ use interlock_certifier::{
 use interlock_link::{LockAnswer, LockListing, LockRelease};
 use interlock_locks::{
     EntryId, Health, LocalWait, Log, Manager, Note, Proxy, Screen, Surroundings, TICK,
-    UNLED_TICKS_MAX,
 };
 use interlock_writeset::{MemberId, Position, Verdict, WriteSet, codec};
 use serde::{Deserialize, Serialize};
@@ -50,11 +49,6 @@ pub struct Member {
     manager: Option<Manager>,
     screen: Arc<SharedScreen>,
     screening: Screening,
-    /// Where screening was last switched on, and that for each commit that it was off for.
-    switched_on_at: Position,
-    unscreened_commits: BTreeMap<Position, Position>,
-    /// For how many ticks it has been the manager and not the leader.
-    unled_ticks: u32,
     /// The manager's read index: how many commands some member had read when it was taken.
     read_index: Option<Position>,
     pub clients: Vec<Client>,
@@ -87,9 +81,6 @@ impl Member {
             manager: None,
             screen,
             screening: Screening::default(),
-            switched_on_at: Position::default(),
-            unscreened_commits: BTreeMap::new(),
-            unled_ticks: 0,
             read_index: None,
             clients: (0..CLIENTS).map(|index| Client::new(index, index + 1 < CLIENTS)).collect(),
             local_holder: None,
@@ -107,7 +98,7 @@ impl Member {
 
     /// Says whether a client was granted a lock.
     pub fn step(&mut self, world: &mut World, network: &mut Network, rules: Rules) -> bool {
-        self.read_log(world, network, rules);
+        self.read_log(world, rules);
         for (from, note) in std::mem::take(&mut self.inbox) {
             match (note, &mut self.manager) {
                 (None, _) => drop(self.silent_ticks.insert(from, 0)),
@@ -158,7 +149,7 @@ impl Member {
         has_granted
     }
 
-    fn read_log(&mut self, world: &World, network: &Network, rules: Rules) {
+    fn read_log(&mut self, world: &World, rules: Rules) {
         self.decided.clear();
         let unread = world.lock_commands(self.id).get(self.certifier.position().0 as usize..);
         for LockCommand { proposer, bytes, number, stamp } in unread.unwrap_or_default() {
@@ -170,7 +161,7 @@ impl Member {
                 }
                 Command::Write(set) => {
                     let (name, verdict) = self.certify(&set, None);
-                    self.check_holder(verdict, network.gave_up_at);
+                    self.check_holder(verdict);
                     Some((name, verdict))
                 }
                 Command::UnlockedWrite(set) => {
@@ -186,19 +177,11 @@ impl Member {
                     let is_planted = rules.bug == Some(LockBug::NoStampNeeded);
                     let objection =
                         objection.filter(|&it| !is_planted || it != Verdict::Unscreened);
-                    let decided = self.certify(&set, objection);
-                    if !self.screening.is_on() {
-                        self.unscreened_commits
-                            .insert(self.certifier.position(), self.switched_on_at);
-                    }
-                    Some(decided)
+                    Some(self.certify(&set, objection))
                 }
                 Command::Screening(switch) => {
-                    let (position, was_on) = (self.certifier.advance(), self.screening.is_on());
+                    let position = self.certifier.advance();
                     self.screening.switch(self.certifier.roster(), switch, position);
-                    if self.screening.is_on() && !was_on {
-                        self.switched_on_at = position;
-                    }
                     None
                 }
             };
@@ -214,20 +197,14 @@ impl Member {
             (Some(manager), Some(epoch)) if manager.epoch() == epoch => manager.follow(roster),
             (manager, epoch) => {
                 (*manager, self.read_index) = (epoch.map(|it| Manager::new(it, roster)), None);
-                (*self.screen.screen.lock(), self.unled_ticks) = (Screen::default(), 0);
+                *self.screen.screen.lock() = Screen::default();
             }
         }
     }
 
-    /// A holder loses to nobody, unless a manager has given up screening since that last began.
-    fn check_holder(&self, verdict: Verdict, gave_up_at: Option<Position>) {
-        let is_right = match verdict {
-            Verdict::Commit | Verdict::LocksLost => true,
-            Verdict::Conflict { winner, .. } => {
-                self.unscreened_commits.get(&winner).is_some_and(|&on| gave_up_at >= Some(on))
-            }
-            _ => false,
-        };
+    /// A holder loses to nobody.
+    fn check_holder(&self, verdict: Verdict) {
+        let is_right = matches!(verdict, Verdict::Commit | Verdict::LocksLost);
         assert!(is_right, "a holder got {verdict:?}");
     }
 
@@ -284,15 +261,10 @@ impl Member {
         let manager = self.manager.as_mut().filter(|_| is_online && status.leader.is_some());
         let evictions = manager.map(|manager| {
             let is_leader = status.leader == Some(MemberId(self.id));
-            self.unled_ticks = if is_leader { 0 } else { self.unled_ticks + 1 };
             manager.see_lead(is_leader);
             manager.tick(health, hears_majority)
         });
         let evictions = evictions.unwrap_or_default();
-        if self.unled_ticks > UNLED_TICKS_MAX {
-            network.gave_up_at = network.gave_up_at.max(Some(self.certifier.position()));
-            world.tally.add("ticks without screening for want of the lead", 1);
-        }
         let evictions = evictions.into_iter().filter(|_| rules.bug != Some(LockBug::NoEviction));
         for command in own.into_iter().chain(evictions) {
             let what = match command {

@@ -63,8 +63,6 @@ struct Rules {
 struct Network {
     notes: BTreeMap<(Duration, u64), (u64, u64, Option<Note>)>,
     sent: u64,
-    /// The furthest that a manager had read the log when it had gone without the lead for too long.
-    gave_up_at: Option<Position>,
 }
 
 impl Network {

@@ -140,6 +140,25 @@ fn a_hand_over_costs_a_few_round_trips() {
 }
 
 #[test]
+fn a_busy_leader_hands_over_although_a_round_trip_takes_longer_than_its_first_try_may() {
+    let (mut world, all) = group(0, 3, None);
+    let leader = world.leader().unwrap();
+    for step in 1..=5 {
+        world.set_delay(leader, 100 * step * MILLISECOND);
+        world.run_for(SECOND);
+    }
+    let has_handed_over = (0..1000).any(|turn| {
+        all.iter().for_each(|&member| world.write(member, 10));
+        if turn >= 200 && turn % 5 == 0 {
+            world.order(leader, |node| node.hand_over(None));
+        }
+        world.run_for(10 * MILLISECOND);
+        world.leader().is_some_and(|it| it != leader)
+    });
+    assert!(has_handed_over);
+}
+
+#[test]
 fn the_largest_minority_can_be_down_and_one_more_cannot() {
     for size in [3, 5, 9] {
         let (mut world, all) = group(size, size, None);
