@@ -95,6 +95,8 @@ pub enum Body {
         trial: bool,
         invited: bool,
         last: (Index, Term),
+        /// In a forced recovery, where its log ends without what an unfinished one has added.
+        settled: Option<(Index, Term)>,
         commit: (Index, Term),
     },
     /// `candidate` is the incarnation that asked.
@@ -102,6 +104,8 @@ pub enum Body {
         term: Term,
         trial: bool,
         candidate: u64,
+        /// What an operator has ordered on the sender, which the candidate must heed.
+        order: Option<RecoveryOrder>,
     },
     Deny {
         term: Term,
@@ -138,13 +142,15 @@ pub enum Body {
     Vouch {
         incarnation: u64,
     },
-    /// An operator says that all other members are gone for good.
+    /// An operator has said, on the sender, that all other members are gone for good.
     Recover(RecoveryOrder),
     /// Asks for the receiver's term, for a read whose quorum the sender collects itself.
     AskTerm {
         ticket: u64,
     },
     InTerm(TermAnswer),
+    /// A learner tells the leader that its database works.
+    Serving,
 }
 
 /// Answers [`Body::AskTerm`].
@@ -179,6 +185,9 @@ impl Body {
     pub(crate) fn is_well_formed(&self) -> bool {
         let is_term = |term: &Term| (1..COUNTER_MAX).contains(term);
         let is_entry = |(index, term): &(Index, Term)| *index < COUNTER_MAX && is_term(term);
+        let is_order = |RecoveryOrder { survivors, .. }: &RecoveryOrder| {
+            survivors.len() <= MEMBERS_MAX && !survivors.contains(&MemberId(0))
+        };
         let is_readable = |parcel: &Parcel| Head::is_well_formed(&parcel.head, &parcel.body);
         match self {
             Self::Append { term, after, entries, .. } => {
@@ -198,14 +207,13 @@ impl Body {
             | Self::Commit { term, .. }
             | Self::Heartbeat(Heartbeat { term, .. })
             | Self::Alive { term, .. }
-            | Self::Grant { term, .. }
             | Self::Deny { term, .. }
             | Self::InTerm(TermAnswer { term, .. })
             | Self::Invite { term } => is_term(term),
-            Self::Recover(RecoveryOrder { survivors, .. }) => {
-                survivors.len() <= MEMBERS_MAX && !survivors.contains(&MemberId(0))
-            }
-            Self::Resign { .. }
+            Self::Grant { term, order, .. } => is_term(term) && order.as_ref().is_none_or(is_order),
+            Self::Recover(order) => is_order(order),
+            Self::Serving
+            | Self::Resign { .. }
             | Self::Read { .. }
             | Self::ReadAt { .. }
             | Self::AskTerm { .. }

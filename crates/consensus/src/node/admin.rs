@@ -11,7 +11,7 @@ use super::forks::Vouched;
 use super::{Node, Waiting};
 use crate::store::Store;
 use crate::transfer::View;
-use crate::{Body, Change, Index, LogBase, Membership, RecoveryOrder, Trust};
+use crate::{Body, Change, Index, LogBase, Membership, Trust};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InstallError {
@@ -125,36 +125,6 @@ impl Node {
         }
     }
 
-    /// An operator says that all members but `survivors` are gone for good. The survivors are told,
-    /// elect the one with the longest log, and log a membership without the others.
-    pub fn recover(&mut self, order: RecoveryOrder) {
-        let is_needed = !self.membership.voters.is_subset(&order.survivors)
-            && !order.is_spent(&Membership::committed_in(self.outline()))
-            && self.recovery.as_ref().is_none_or(|held| held.recoveries <= order.recoveries);
-        if is_needed && order.survivors.contains(&self.id) && self.leader().is_none() {
-            if self.recovery.replace(order).is_none() {
-                self.count_on_order();
-            }
-            self.is_told_of_no_growth = true;
-            self.membership_index = 0;
-            self.settle();
-        }
-    }
-
-    pub(super) fn tick_recovery(&mut self) {
-        let Some(order) = self.recovery.clone() else { return };
-        for member in self.others() {
-            self.send(member, Body::Recover(order.clone()));
-        }
-    }
-
-    /// Makes a forced recovery part of the log, as soon as a survivor leads.
-    pub(super) fn log_recovery(&mut self) {
-        if self.recovery.is_some() {
-            self.log_membership(self.membership.clone());
-        }
-    }
-
     /// What the decisions of state transfer go by. The shell says which members are `connected`.
     pub fn transfer_view(&self, connected: impl IntoIterator<Item = MemberId>) -> View {
         View {
@@ -228,8 +198,23 @@ impl Node {
         next.is_valid() && 2 * working.count() > next.voters.len()
     }
 
+    /// Says whether this member's database works. It may have all the files, and yet never start.
+    pub fn set_serves(&mut self, serves: bool) {
+        self.serves = serves;
+    }
+
+    pub(super) fn tick_learner(&mut self) {
+        if let Some(leader) = self.leader()
+            && self.serves
+            && !self.membership.voters.contains(&self.id)
+        {
+            self.send(leader, Body::Serving);
+        }
+    }
+
     pub(super) fn promote_learner(&mut self) {
-        let ready = self.membership.learners().find(|&learner| self.keeps_up(learner));
+        let serves = |id| self.served_at.get(&id).is_some_and(|&at| self.now < at + self.silence());
+        let ready = self.membership.learners().find(|&it| serves(it) && self.keeps_up(it));
         if let Some(learner) = ready {
             let mut next = self.membership.clone();
             next.voters.insert(learner);
@@ -239,7 +224,7 @@ impl Node {
 
     /// One change at a time, and only once this leader has committed: then the majorities of any
     /// two memberships that can be in force at once overlap.
-    fn log_membership(&mut self, next: Membership) {
+    pub(super) fn log_membership(&mut self, next: Membership) {
         if self.leading.is_some()
             && self.raft.lead_transferee.is_none()
             && !self.has_pending_change()
@@ -260,15 +245,7 @@ impl Node {
         if index == self.membership_index {
             return false;
         }
-        let mut next = Membership::committed_in(self.outline());
-        // A leader that was elected by its order may first commit an earlier one that was cut short.
-        let is_leader = self.leading.is_some();
-        self.recovery.take_if(|order| {
-            if is_leader { next.voters.is_subset(&order.survivors) } else { order.is_spent(&next) }
-        });
-        if let Some(order) = &self.recovery {
-            next = next.reduced_to(order);
-        }
+        let next = self.override_by_orders(Membership::committed_in(self.outline()));
         self.disk.commit_matters |= self.membership_index != 0;
         self.membership_index = index;
 

@@ -202,7 +202,7 @@ impl Node {
                     self.send(from, Body::Deny { term, trial, commit: (0, 0) });
                 }
             }
-            Body::Grant { term, trial, candidate } => {
+            Body::Grant { term, trial, candidate, .. } => {
                 if candidate == self.incarnation {
                     self.count_grant(from, trust, term, trial);
                 }
@@ -260,7 +260,10 @@ impl Node {
         }
         let term = term + if trial && may_be_outgrown { self.draw_term() } else { 0 };
         for voter in mem::take(&mut self.election.grants).into_keys() {
-            self.deliver(voter, Body::Grant { term, trial, candidate: self.incarnation });
+            self.deliver(
+                voter,
+                Body::Grant { term, trial, candidate: self.incarnation, order: None },
+            );
         }
     }
 }

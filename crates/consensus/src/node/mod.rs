@@ -15,6 +15,7 @@ mod forming;
 mod leader;
 mod progress;
 mod reads;
+mod recovery;
 mod status;
 mod translate;
 
@@ -76,6 +77,9 @@ pub struct Node {
     /// Whether the disk was known to have lost data when this member started.
     is_incomplete: bool,
     holds_state: bool,
+    serves: bool,
+    /// When each learner last said that its database works.
+    served_at: BTreeMap<MemberId, Duration>,
     /// Whether something outside the disk says that there are other members.
     knows_of_others: bool,
     /// Whether the witness knew this log, so that it is no old one even beside a copied database.
@@ -96,6 +100,7 @@ pub struct Node {
     membership_index: Index,
     /// Set during a forced recovery, which overrides the logged membership.
     recovery: Option<RecoveryOrder>,
+    orders: recovery::Orders,
     contacts: BTreeMap<MemberId, Contact>,
 
     now: Duration,
@@ -149,6 +154,8 @@ impl Node {
             trusted: continuity == Continuity::Current,
             is_incomplete: continuity == Continuity::Incomplete,
             holds_state: true,
+            serves: true,
+            served_at: BTreeMap::new(),
             knows_of_others: false,
             is_witnessed: false,
             has_drawn_term: false,
@@ -160,6 +167,7 @@ impl Node {
             membership: Membership::default(),
             membership_index: 0,
             recovery: None,
+            orders: BTreeMap::new(),
             contacts: BTreeMap::new(),
             now: Duration::ZERO,
             tick_at: Duration::ZERO,
@@ -206,6 +214,13 @@ impl Node {
             self.contacts.insert(from, Contact { incarnation, trust, heard_at: self.now });
         if previous.is_some_and(|previous| previous.incarnation != incarnation) {
             self.forget_progress(from);
+            self.served_at.remove(&from);
+        }
+        if let Body::Recover(order) | Body::Grant { order: Some(order), .. } = &body {
+            self.hear_order(from, incarnation, order.clone());
+        }
+        if self.leaves_out(from) {
+            return;
         }
         match body {
             Body::Append { .. } | Body::Commit { .. } | Body::Heartbeat(_) => {
@@ -228,8 +243,9 @@ impl Node {
             Body::Change(change) => self.log_change(&change),
             Body::HandOver { term, to } if term == self.raft.term => self.start_hand_over(to),
             Body::Vouch { incarnation } if incarnation == self.incarnation => self.accept_vouch(),
-            Body::Recover(order) => self.recover(order),
-            Body::ReadAt { .. } | Body::HandOver { .. } | Body::Vouch { .. } => {}
+            Body::Serving => _ = self.served_at.insert(from, self.now),
+            Body::ReadAt { .. } | Body::HandOver { .. } | Body::Vouch { .. } | Body::Recover(_) => {
+            }
         }
         self.settle();
     }
@@ -240,6 +256,7 @@ impl Node {
             self.tick_at = self.now + self.timing.heartbeat;
             self.tick_leader();
             self.tick_follower();
+            self.tick_learner();
             self.watch_progress();
             self.tick_recovery();
             self.spend_orders();

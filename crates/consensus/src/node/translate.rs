@@ -47,14 +47,17 @@ impl Node {
                 new(Kind::MsgHeartbeat, term)
             }
             Body::Alive { term, .. } => new(Kind::MsgHeartbeatResponse, term),
-            Body::Canvass { term, trial, invited, last, commit } => eraftpb::Message {
-                index: last.0,
-                log_term: last.1,
-                commit: commit.0,
-                commit_term: commit.1,
-                context: if invited { CAMPAIGN_TRANSFER.into() } else { Default::default() },
-                ..new(if trial { Kind::MsgRequestPreVote } else { Kind::MsgRequestVote }, term)
-            },
+            Body::Canvass { term, trial, invited, last, settled, commit } => {
+                let last = self.weigh_log(last, settled);
+                eraftpb::Message {
+                    index: last.0,
+                    log_term: last.1,
+                    commit: commit.0,
+                    commit_term: commit.1,
+                    context: if invited { CAMPAIGN_TRANSFER.into() } else { Default::default() },
+                    ..new(if trial { Kind::MsgRequestPreVote } else { Kind::MsgRequestVote }, term)
+                }
+            }
             Body::Grant { term, trial, .. } => vote_reply(trial, term),
             Body::Deny { term, trial, commit: (commit, commit_term) } => {
                 eraftpb::Message { reject: true, commit, commit_term, ..vote_reply(trial, term) }
@@ -81,14 +84,16 @@ impl Node {
             }
             Kind::MsgRequestVote | Kind::MsgRequestPreVote => {
                 let invited = message.context == CAMPAIGN_TRANSFER;
-                Body::Canvass { term, trial, invited, last: (index, log_term), commit }
+                let settled = self.recovery.is_some().then(|| self.settled_end());
+                Body::Canvass { term, trial, invited, last: (index, log_term), settled, commit }
             }
             Kind::MsgRequestVoteResponse | Kind::MsgRequestPreVoteResponse if reject => {
                 Body::Deny { term, trial, commit }
             }
             Kind::MsgRequestVoteResponse | Kind::MsgRequestPreVoteResponse => {
                 self.give_candidate_time(trial);
-                Body::Grant { term, trial, candidate: self.contacts[&to].incarnation }
+                let candidate = self.contacts[&to].incarnation;
+                Body::Grant { term, trial, candidate, order: self.own_order() }
             }
             Kind::MsgTimeoutNow => return self.send(to, Body::Invite { term }),
             // Heartbeats are answered with more than raft-rs knows.

@@ -117,3 +117,71 @@ fn a_founder_whose_disk_dates_from_when_it_was_alone_heeds_the_others() {
         commit(&mut world, &[1, 2, 3]);
     }
 }
+
+/// Seven members that are all down, and three of them. Only the last of those has the last commits.
+fn two_short_logs_and_a_long_one(seed: u64) -> (World, [u64; 3]) {
+    let (mut world, all) = group(seed, 7, None);
+    all[5..].iter().for_each(|&member| world.kill(member));
+    commit(&mut world, &all[..5]);
+    all[..5].iter().for_each(|&member| world.cut_power(member));
+    (world, [all[6], all[5], all[seed as usize % 5]])
+}
+
+/// Unlike `force_recovery`, it does not let the oracle forget any commit.
+fn start_with_order(world: &mut World, id: u64, survivors: &[u64]) {
+    let survivors = survivors.iter().copied().map(MemberId).collect();
+    world.start(id);
+    world.order(id, |node| node.recover(RecoveryOrder::new(survivors, node.membership())));
+}
+
+#[test]
+fn an_earlier_order_for_a_recovery_expels_nobody_whom_a_later_one_names() {
+    for seed in 0..TELLINGS {
+        let (mut world, survivors @ [first, second, third]) = two_short_logs_and_a_long_one(seed);
+        start_with_order(&mut world, first, &[first, second]);
+        let corrected_on = if seed % 2 == 0 { second } else { third };
+        for member in [third, second] {
+            world.run_for(SECOND);
+            match member == corrected_on {
+                true => start_with_order(&mut world, member, &survivors),
+                false => world.start(member),
+            }
+        }
+        commit(&mut world, &survivors);
+        assert_eq!(world.node(first).membership().voters.len(), 3);
+    }
+}
+
+#[test]
+fn an_order_for_a_recovery_is_narrowed_on_the_member_that_was_given_it() {
+    for seed in 0..TELLINGS {
+        let (mut world, survivors @ [first, _, third]) = two_short_logs_and_a_long_one(seed);
+        start_with_order(&mut world, first, &survivors);
+        world.start(third);
+        assert_stalled(&mut world, &[first, third]);
+        world.kill(first);
+        start_with_order(&mut world, first, &[first, third]);
+        commit(&mut world, &[first, third]);
+    }
+}
+
+#[test]
+fn a_recovery_that_committed_nothing_does_not_outweigh_a_longer_log() {
+    for seed in 0..TELLINGS {
+        let (mut world, survivors @ [first, second, third]) = two_short_logs_and_a_long_one(seed);
+        world.restore(second, &Backup::default());
+        world.transfers = false;
+        start_with_order(&mut world, first, &[first, second]);
+        world.start(second);
+        let leads = |world: &World| world.status(first).leader.is_some();
+        assert!(world.run_until(20 * SECOND, leads), "{}", world.describe());
+        world.run_for(SECOND);
+        [first, second].into_iter().for_each(|member| world.kill(member));
+
+        world.transfers = true;
+        let [given_on, other] = if seed % 2 == 0 { [first, third] } else { [third, first] };
+        start_with_order(&mut world, given_on, &survivors);
+        [second, other].into_iter().for_each(|member| world.start(member));
+        commit(&mut world, &survivors);
+    }
+}

@@ -1,0 +1,21 @@
+# After a recovery that never finished, the next went on from a shorter log
+
+**State:** mended
+
+**Scripts:** `unfinished-recovery-beats-the-longest-log.py`
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** A recovery of 1 and 2 waited for a transfer. The operator stopped it, and named 3 as well. All three went online without the 20 confirmed sales that 3 held.
+
+**Cause.** Raft compares the last terms first. The first recovery's leader had logged an empty entry, 2³² terms ahead.
+
+**Fix.** In a forced recovery, logs are compared first without the uncommitted entries that lie past such a gap (`consensus/src/node/recovery.rs`).
+
+**Options.** To refuse the second order would have lost the sales too. To compare only the commit indexes would lose the last sale, whose commit no disk may know. Outside a recovery the rule would be wrong, since a majority may hold a commit past a gap without knowing it.
+
+**Test.** `a_recovery_that_committed_nothing_does_not_outweigh_a_longer_log`, in the simulation.
+
+**Cost.** A request for votes has one more field.
+
+**Not mended.** Once the first recovery has committed an entry, its history wins. It logs the expulsion a moment later, and from then on a second order cannot name the expelled.
