@@ -16,6 +16,6 @@
 
 **Cost.** It says no where the others might have got by with a relay. A link counts as down only once the status says so, after some seconds.
 
-**Not mended.** By reading, `member remove` does not look at links either. Run `can-stop` on that member first.
+**Elsewhere.** `member remove` had [the same mistake](removal-leaves-too-few-databases.md).
 
 **Independent attack.** The finder's script passes, and so do rolling restarts. Relayed links were not tried.

@@ -21,5 +21,5 @@ mod terminations;
 
 pub use config::{GatewayConfig, Limits, Tls};
 pub use pool::RESERVED_BACKENDS;
-pub use shell::{Freeze, Gateway, SAMPLE_PERIOD, StartError, Watchdog};
+pub use shell::{Draining, Freeze, Gateway, SAMPLE_PERIOD, StartError, Watchdog};
 pub use stats::{Cause, Histogram, PoolStats, Stage, Stats};

@@ -137,7 +137,7 @@ impl Join {
 pub enum MemberCommand {
     /// Add a member, and write the invitation that `interlock join` needs on its machine
     Add(Newcomer),
-    /// Remove a member for good, running or not
+    /// Remove a member for good. One that runs first finishes its transactions
     Remove {
         id: u64,
         #[command(flatten)]
@@ -236,7 +236,11 @@ impl Newcomer {
         Invitation::new(&config, &self.signing.signer(&config)?, id, &self.address)?.save(path)?;
         let change = || -> Result<()> {
             if let Some(old) = instead_of {
-                self.file.client()?.require_unused(id)?;
+                let client = self.file.client()?;
+                // Otherwise an earlier try has removed it, and may have added the new one too.
+                if client.status()?.addresses.contains_key(&old) {
+                    client.require_unused(id)?;
+                }
                 remove(&self.file, old)?;
             }
             Ok(self.file.client()?.add_member(id, &self.address)?)
@@ -348,15 +352,37 @@ impl Recover {
         println!("Expelled from the group: {}. Never start those again.", expelled.join(", "));
         println!("This member's log ends at entry {last}. Whatever was committed past the end");
         println!("of the survivors' longest log is lost. Now start every survivor.");
+        println!("If another of them runs with an order that names more, those survive too.");
         println!("The group keeps its size: add members, or run `interlock member size N`.");
         Ok(())
     }
 }
 
-pub fn accept_copy(file: &ConfigFile) -> Result<()> {
-    file.client()?.accept_copy()?;
-    println!("This member goes on with its copy. Members that need a database may take it.");
-    Ok(())
+#[derive(Args)]
+pub struct AcceptCopy {
+    // It lets a group sell again that has only copies. It is off because a torn copy lacks commits.
+    // Give it once no member will have a better one. There is no gain to measure. See
+    // `journal/bugs/accept-copy-gave-no-warning.md`.
+    /// Go ahead, though acknowledged commits may be lost
+    #[arg(long)]
+    accept_loss: bool,
+    #[command(flatten)]
+    file: ConfigFile,
+}
+
+impl AcceptCopy {
+    pub fn run(self) -> Result<()> {
+        ensure!(
+            self.accept_loss,
+            "if anything wrote to this database while it was copied, or it has lost part of its \
+             files, or it dates from before other members joined, acknowledged commits may be lost \
+             and constraints broken, on every member that takes it. Make sure that no member and \
+             no backup has a better one, and repeat this with --accept-loss"
+        );
+        self.file.client()?.accept_copy()?;
+        println!("This member goes on with its copy. Members that need a database may take it.");
+        Ok(())
+    }
 }
 
 pub fn vouch(file: &ConfigFile) -> Result<()> {

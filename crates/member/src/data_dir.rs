@@ -41,7 +41,7 @@ pub const ETC: &str = "etc";
 pub const RUN: &str = "run";
 
 /// An empty volume has this.
-pub const LOST_AND_FOUND: &str = "lost+found";
+const LOST_AND_FOUND: &str = "lost+found";
 
 /// A socket's path may have 107 bytes, and the names under the root take up to 30.
 const DIRECT_PATH_BYTES_MAX: usize = 75;
@@ -309,6 +309,23 @@ impl DataDir {
     }
 
     /// A mistyped path must not cost someone their files.
+    /// Whether it is labeled as this member's, which has never run in it.
+    pub fn is_own_and_unused(&self) -> bool {
+        let has_run = [RECEIPT, GENERATIONS].iter().any(|name| self.path(name).exists());
+        matches!(self.label(), Ok(Some(_))) && !has_run
+    }
+
+    /// Removes all that a member keeps here, and its label last.
+    pub fn empty(self) -> Result<()> {
+        let entries = fs::read_dir(&self.root).on("read", &self.root)?.flatten();
+        for entry in
+            entries.filter(|it| it.file_name() != LOST_AND_FOUND && it.file_name() != LABEL)
+        {
+            files::remove(&entry.path())?;
+        }
+        files::remove(&self.path(LABEL))
+    }
+
     fn require_empty(&self) -> Result<()> {
         let mut entries = fs::read_dir(&self.root).on("read", &self.root)?.flatten();
         match entries.find(|it| it.file_name() != LOST_AND_FOUND && it.file_name() != "member.new")

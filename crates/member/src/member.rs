@@ -185,7 +185,26 @@ impl Member {
     }
 
     pub fn state(&self) -> State {
-        self.parts.lock().state()
+        self.state_of(&self.parts.lock()).0
+    }
+
+    /// Whether its database works, and follows a group that commits.
+    pub fn could_commit(&self) -> bool {
+        matches!(self.parts.lock().state(), State::Online | State::Lagging)
+    }
+
+    /// The state of its parts, unless the member is joining or leaving. Then it comes with a reason.
+    fn state_of(&self, parts: &Parts) -> (State, Option<&'static str>) {
+        let is_learner = |peer: &Peer| peer.status().borrow().learners.contains(&self.config.id);
+        match parts.state() {
+            State::Online | State::Lagging | State::Minority if self.gateway.is_draining() => {
+                (State::Draining, Some("asked to shut down, or to leave the group"))
+            }
+            State::Online if parts.peer.as_ref().is_some_and(is_learner) => {
+                (State::Recovering, Some("waiting to be made a voter"))
+            }
+            state => (state, None),
+        }
     }
 
     /// The other members, as far as this one knows them.
@@ -210,14 +229,15 @@ impl Member {
             .chain(group.shortage())
             .chain(parts.capacity.warning())
             .collect();
+        let (state, reason) = self.state_of(&parts);
         Status {
             id: self.config.id,
             group: self.config.group.clone(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             pid: std::process::id(),
             postgres_pid: parts.postgres_pid,
-            state: parts.state(),
-            reason: parts.reason(&group),
+            state,
+            reason: reason.map(str::to_owned).or_else(|| parts.reason(&group)),
             stall: parts.stall.clone(),
             stalls: parts.stalls,
             warning: (!warnings.is_empty()).then(|| warnings.join("; ")),

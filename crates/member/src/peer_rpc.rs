@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::error::{Context, Error, Result, failed};
 use crate::member::Member;
-use crate::{check, extensions, transfer};
+use crate::{check, extensions, removal, transfer};
 
 /// The largest message is a certifier's checkpoint.
 const MESSAGE_BYTES_MAX: u32 = 1 << 30;
@@ -42,6 +42,8 @@ pub enum Request {
     /// See `extensions`.
     Extensions,
     OfferEvenIfHalted,
+    /// See `removal`.
+    Drain,
 }
 
 /// Answers other members for as long as this peer runs.
@@ -89,6 +91,7 @@ async fn answer(member: Arc<Member>, from: MemberId, mut stream: Stream) -> Resu
         }
         Request::Offer => transfer::donate(&member, from, false, stream).await,
         Request::OfferEvenIfHalted => transfer::donate(&member, from, true, stream).await,
+        Request::Drain => removal::step_aside(member, stream).await,
         Request::Digests { token } => check::take_part(&member, token, stream).await,
     }
 }

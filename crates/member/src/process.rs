@@ -13,7 +13,7 @@ use crate::member::Member;
 use crate::postgres::Postgres;
 use crate::restart::Restart;
 use crate::supervisor::Supervisor;
-use crate::{Config, Expiries, certificates, http, secret, wiring};
+use crate::{Config, Expiries, certificates, drain, http, secret, wiring};
 
 /// The gateway, the peer and the applier have threads of their own. These do everything else, and
 /// are two so that a state transfer does not hold up flow control.
@@ -89,14 +89,22 @@ async fn run_until_signalled(config: Config, restart: &Restart) -> Result<Ended>
     tokio::spawn(http::serve(member.clone(), listener, token));
     tokio::spawn(crate::stall::watch(member.clone()));
     tokio::spawn(crate::capacity::watch(member.clone()));
+    tokio::spawn(crate::enrolment::watch(member.clone()));
     tokio::spawn(certificates::keep_warning(member.clone()));
     tokio::spawn(reload_on(hang_up, member.clone()));
 
     let frozen = restart.watch(member.clone(), watchdog)?;
-    let mut supervisor = Supervisor::new(member);
+    let mut supervisor = Supervisor::new(member.clone());
+    let mut draining = None;
+    let terminated = async {
+        terminate.recv().await;
+        draining = Some(member.gateway.begin_drain());
+        tracing::info!("waiting for the transactions under way; SIGINT cuts that short");
+        drain::let_transactions_finish(&member).await
+    };
     let ended = tokio::select! {
         error = supervisor.keep_running() => Err(error),
-        _ = terminate.recv() => Ok(Ended::Signalled),
+        _ = terminated => Ok(Ended::Signalled),
         _ = interrupt.recv() => Ok(Ended::Signalled),
         _ = frozen => {
             tracing::error!("restarting, because a thread of the gateway has frozen");
@@ -105,8 +113,8 @@ async fn run_until_signalled(config: Config, restart: &Restart) -> Result<Ended>
     };
     supervisor.shut_down().await;
     // An operator who stops the member meanwhile does not want it back.
-    let is_signalled =
-        terminate.recv().now_or_never().or(interrupt.recv().now_or_never()).is_some();
+    let is_signalled = draining.is_some()
+        || terminate.recv().now_or_never().or(interrupt.recv().now_or_never()).is_some();
     ended.map(|ended| if is_signalled { Ended::Signalled } else { ended })
 }
 

@@ -50,6 +50,7 @@ pub fn peer(member: &Member, files: Files) -> Result<PeerConfig> {
             state: files.own_checkpoint(),
         },
         listen: peers.listen,
+        advertise: Some(peers.address()),
         seeds: peers.seeds.clone(),
         tls: tls.map(|((authority, certificate), key)| Tls { authority, certificate, key }),
         retention_bytes: log_retention_bytes(member),

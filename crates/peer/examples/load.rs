@@ -46,6 +46,7 @@ fn found(dir: &std::path::Path) -> Outcome<Vec<PeerConfig>> {
             holds_state: true,
             disk_trust: Default::default(),
             listen: address.parse()?,
+            advertise: None,
             seeds: Vec::new(),
             tls: (setting("tls", 0) == 1).then_some(tls),
             retention_bytes: 1 << 30,

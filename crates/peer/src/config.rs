@@ -54,10 +54,12 @@ pub struct PeerConfig {
     pub group: GroupId,
     /// If missing or empty, this is a new or wiped member, which needs state.
     pub log_dir: PathBuf,
-    /// As for [`crate::Peer::set_holds_state`], from the first moment.
+    /// As for [`crate::Peer::set_holds_state`] and [`crate::Peer::set_serves`], from the first moment.
     pub holds_state: bool,
     pub disk_trust: DiskTrust,
     pub listen: SocketAddr,
+    /// Where the others are told to call this member. Unset, where its log says.
+    pub advertise: Option<String>,
     /// Other members' `host:port`. While it has no quorum, a member asks them who is in the group.
     pub seeds: Vec<String>,
     /// May be left out only if all members are on loopback.

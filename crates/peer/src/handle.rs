@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use interlock_consensus::transfer::View;
-use interlock_consensus::{Change, MEMBERS_MAX, Node, RecoveryOrder, Stamper};
+use interlock_consensus::{Change, MEMBERS_MAX, Node, RecoveryOrder, Stamper, VouchError};
 use interlock_logstore::{Log, LogError};
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
@@ -69,6 +69,7 @@ impl Peer {
         let mut node =
             Node::new(config.id, incarnation, outline, storage.continuity, config.timing);
         node.set_holds_state(config.holds_state);
+        node.set_serves(config.holds_state);
         if !config.seeds.is_empty() && !config.disk_trust.never_rolled_back {
             node.set_knows_of_others();
         }
@@ -267,6 +268,21 @@ impl Peer {
         self.shared.submit(move |node| node.set_holds_state(holds_state));
     }
 
+    /// Says whether this member's database works. A learner is made a voter only while it does.
+    pub fn set_serves(&self, serves: bool) {
+        self.shared.submit(move |node| node.set_serves(serves));
+    }
+
+    /// Asks the leader, once, to log another address for this member.
+    pub fn ask_to_move(&self, address: String) {
+        let id = self.shared.network.id;
+        self.shared.submit(move |node| {
+            if node.membership().addresses.contains_key(&id) {
+                node.change(Change::Add(id, address));
+            }
+        });
+    }
+
     /// Makes the log go on after `base`, durably. The leader then sends what follows.
     pub async fn install(&self, base: LogBase) -> Result<(), PeerError> {
         let index = base.index;
@@ -343,8 +359,16 @@ impl Peer {
     }
 
     /// An operator says that neither this disk nor that of any member in touch is an old copy.
+    /// It succeeds only once there is a leader, since those that were heard may have died since.
     pub async fn vouch(&self) -> Result<(), PeerError> {
-        Ok(self.call(Node::vouch).await??)
+        self.call(Node::vouch).await??;
+        let elected = async {
+            while self.call(|node| node.status().leader).await?.is_none() {
+                tokio::time::sleep(REPEAT_EVERY).await;
+            }
+            Ok(())
+        };
+        timeout(CHANGE_WAIT_MAX, elected).await.unwrap_or(Err(VouchError::TooFew.into()))
     }
 
     /// An operator says that the copy on this disk is the best that any member will have. That holds

@@ -398,7 +398,7 @@ fn a_source_that_is_started_while_it_is_copied_is_not_imported() {
             &["--single", "-F", "interlock"],
             "CREATE TABLE late ()",
         );
-        let group = Config::load(&machine.path("interlock.toml")).unwrap().group;
+        let group = Config::load(&machine.path("interlock.unfinished-init")).unwrap().group;
         let text = format!("format = 5\ngroup = '{group}'\nid = 1\n");
         fs::remove_file(&label).unwrap();
         fs::write(&label, &text).unwrap();

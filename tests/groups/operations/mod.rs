@@ -4,6 +4,7 @@ mod alerts;
 mod backups;
 mod capacity;
 mod certificates;
+mod changes;
 mod checkpoints;
 mod haproxy;
 pub mod import;

@@ -45,10 +45,14 @@ impl DevGroup {
         Ok(processes)
     }
 
-    /// SIGTERM, as from an operator. Waits for the member to exit.
+    /// SIGTERM, as from an operator, and SIGINT if a transaction stays open. Waits for the member to exit.
     pub fn stop(&self, id: MemberId) -> Result<()> {
         let process = self.running(id)?;
         process.signal(Signal::SIGTERM);
+        if crate::wait_until(std::time::Duration::from_secs(2), || Ok(!process.is_alive())).is_err()
+        {
+            process.signal(Signal::SIGINT);
+        }
         process.wait_for_exit()
     }
 

@@ -296,6 +296,14 @@ pub async fn cancel(shared: &Shared, key: CancelKey) {
     }
 }
 
+/// Ends every client of this member, as `pg_terminate_backend` would.
+pub async fn terminate_all(shared: &Shared) {
+    let pids: Vec<_> = shared.directory.entries.lock().keys().copied().collect();
+    for pid in pids {
+        deliver(shared, Signal { pid, kind: ClientSignal::Terminate, secret: None }).await;
+    }
+}
+
 /// Signals a client of this member, and returns whether it was there.
 pub async fn deliver(shared: &Shared, signal: Signal) -> bool {
     let entry = shared.directory.entries.lock().get(&signal.pid).cloned();

@@ -12,6 +12,7 @@ mod census;
 mod client;
 mod convoy;
 mod directory;
+mod drain;
 mod event_loop;
 mod identity;
 mod job;
@@ -40,6 +41,7 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, mpsc};
 
+pub use self::drain::Draining;
 use self::event_loop::Command;
 use self::identity::Identity;
 use self::roles::Roles;
@@ -47,16 +49,6 @@ pub use self::watchdog::{Freeze, SAMPLE_PERIOD, Watchdog};
 use crate::conversation::Drain;
 use crate::pool::RoleId;
 use crate::{GatewayConfig, Stats};
-
-/// While draining, how long an idle client is given to speak. If it does, it is told that its
-/// statement did not run; if it is closed just as it speaks, its driver cannot tell.
-const DRAIN_GRACE: Duration = Duration::from_millis(300);
-
-/// While draining, how often idle clients look whether their time has come.
-const DRAIN_ROUSE_PERIOD: Duration = Duration::from_millis(100);
-
-/// How long transactions in flight are given to finish before they are rolled back.
-const DRAIN_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// How long those who are midway through connecting are given to hear that they must go elsewhere.
 const CLOSE_TIME_MAX: Duration = Duration::from_secs(3);
@@ -91,6 +83,8 @@ struct Shared {
     attachment: RwLock<Option<Arc<Attachment>>>,
     attachments: AtomicU64,
     drain: AtomicU8,
+    /// How many [`Draining`] there are.
+    drains: Mutex<usize>,
     stop_listening: Notify,
     /// The pooled backends, by their process ids.
     backends: Mutex<FxHashMap<i32, BackendHandle>>,
@@ -155,6 +149,7 @@ impl Gateway {
             attachment: RwLock::default(),
             attachments: AtomicU64::new(0),
             drain: AtomicU8::new(Drain::No as u8),
+            drains: Mutex::default(),
             stop_listening: Notify::new(),
             backends: Mutex::default(),
             doubted: Mutex::default(),
@@ -235,22 +230,6 @@ impl Gateway {
         true
     }
 
-    /// Turns new clients away, lets transactions in flight finish, and closes every client with
-    /// 57P01. It cannot be undone.
-    pub async fn drain(&self) {
-        for (drain, patience) in [(Drain::Refusing, DRAIN_GRACE), (Drain::Closing, DRAIN_TIME_MAX)]
-        {
-            self.shared.drain.fetch_max(drain as u8, SeqCst);
-            let deadline = now() + patience;
-            while self.shared.clients.load(Relaxed) > 0 && now() < deadline {
-                self.shared.rouse();
-                self.wait_for_no_clients(DRAIN_ROUSE_PERIOD).await;
-            }
-        }
-        self.detach();
-        self.wait_for_no_clients(DRAIN_GRACE).await;
-    }
-
     /// Stops listening, and lets the logins under way be refused. libpq tries its next host after
     /// a refusal, but gives up if the connection just ends.
     pub async fn close(&self) {
@@ -262,13 +241,6 @@ impl Gateway {
             if self.shared.loops.iter().all(is_empty) || now() >= deadline {
                 return;
             }
-        }
-    }
-
-    async fn wait_for_no_clients(&self, patience: Duration) {
-        let deadline = now() + patience;
-        while self.shared.clients.load(Relaxed) > 0 && now() < deadline {
-            tokio::time::sleep(Duration::from_millis(5)).await;
         }
     }
 

@@ -1,14 +1,16 @@
 //! Carries out administrative calls.
 
+use std::sync::Arc;
+
 use serde_json::Value;
 
 use crate::admin::Call;
 use crate::config::is_address;
 use crate::error::{Error, Result, failed};
 use crate::member::Member;
-use crate::{State, certificates, check, stop_hazard, transfer};
+use crate::{certificates, check, removal, stop_hazard, transfer};
 
-pub async fn carry_out(member: &Member, call: Call) -> Result<Value> {
+pub async fn carry_out(member: &Arc<Member>, call: Call) -> Result<Value> {
     tracing::info!("administrative call: {}", serde_json::json!(call));
     let limit = call.wait_max();
     tokio::time::timeout(limit, answer(member, call)).await.map_err(|_| {
@@ -16,7 +18,7 @@ pub async fn carry_out(member: &Member, call: Call) -> Result<Value> {
     })?
 }
 
-async fn answer(member: &Member, call: Call) -> Result<Value> {
+async fn answer(member: &Arc<Member>, call: Call) -> Result<Value> {
     match call {
         Call::Slow { apply_rate } => member.slow(apply_rate),
         Call::Block { members } => member.block(members),
@@ -39,18 +41,7 @@ async fn answer(member: &Member, call: Call) -> Result<Value> {
                 )));
             }
         }
-        Call::RemoveMember { id } => {
-            if !member.peer()?.status().borrow().addresses.contains_key(&id) {
-                return Err(Error::Refused(format!("there is no member {id}")));
-            }
-            // A member whose log is sound votes even while it fetches the data, perhaps for hours.
-            let mut others = member.group().await.into_iter().filter_map(|listing| listing.status);
-            if !others.any(|other| other.id != id && other.state == State::Online) {
-                let refusal = format!("cannot remove member {id} while no other is online");
-                return Err(Error::Refused(refusal));
-            }
-            member.peer()?.remove_member(id).await.map_err(failed("remove the member"))?;
-        }
+        Call::RemoveMember { id } => removal::remove(member, id).await?,
         Call::Resize { size } => {
             member.peer()?.resize(size).await.map_err(failed("change the size"))?;
         }

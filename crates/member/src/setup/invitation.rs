@@ -8,7 +8,17 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::{self, AUTHORITY_CERTIFICATE, AUTHORITY_KEY, CERTIFICATE_DAYS, Keys, Signer};
 use crate::error::{Error, Result, failed};
-use crate::{Config, admin, secret};
+use crate::{Config, admin, files, secret};
+
+/// The files that every member has beside its settings.
+pub(super) const CREDENTIALS: [&str; 6] = [
+    AUTHORITY_CERTIFICATE,
+    "member.crt",
+    "member.key",
+    "clients.crt",
+    "clients.key",
+    "admin.token",
+];
 
 /// It lets its holder be this one member, and no other.
 #[derive(Serialize, Deserialize)]
@@ -55,7 +65,18 @@ impl Invitation {
         })
     }
 
+    /// Overwrites only what an earlier try to invite the same member has left.
     pub fn save(&self, path: &Path) -> Result<()> {
+        let is_same = |old: Self| {
+            (&old.keys.group, old.keys.id, &old.address)
+                == (&self.keys.group, self.keys.id, &self.address)
+        };
+        let is_left_over = |file: std::fs::Metadata| {
+            file.is_file() && (file.len() == 0 || Self::load(path).is_ok_and(is_same))
+        };
+        if path.symlink_metadata().is_ok_and(is_left_over) {
+            files::remove(path)?;
+        }
         keys::save(self, path)
     }
 
@@ -63,17 +84,22 @@ impl Invitation {
         keys::load(path, "an invitation")
     }
 
+    pub(super) fn is_to_found(&self) -> bool {
+        self.authority_key.is_some()
+    }
+
     /// The new member's credentials, by the names that the template gives their files.
     pub(super) fn credentials(&self) -> impl Iterator<Item = (&'static str, String)> {
         let Keys { authority, member, clients, .. } = &self.keys;
-        let files = [
-            (AUTHORITY_CERTIFICATE, authority.clone()),
-            ("member.crt", member.certificate.clone()),
-            ("member.key", member.key.clone()),
-            ("clients.crt", clients.certificate.clone()),
-            ("clients.key", clients.key.clone()),
-            ("admin.token", secret::draw()),
+        let texts = [
+            authority,
+            &member.certificate,
+            &member.key,
+            &clients.certificate,
+            &clients.key,
+            &secret::draw(),
         ];
-        files.into_iter().chain(self.authority_key.clone().map(|key| (AUTHORITY_KEY, key)))
+        let files = CREDENTIALS.into_iter().zip(texts.map(String::clone));
+        files.chain(self.authority_key.clone().map(|key| (AUTHORITY_KEY, key)))
     }
 }

@@ -7,6 +7,7 @@ mod found;
 mod invitation;
 mod keys;
 mod source_settings;
+mod unfinished;
 
 use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -24,8 +25,9 @@ use interlock_writeset::MemberId;
 pub use invitation::Invitation;
 pub use keys::{CERTIFICATE_DAYS, Renewal, Signer};
 
+use self::unfinished::Unfinished;
 use crate::config::is_address;
-use crate::data_dir::{DataDir, LOG, LOST_AND_FOUND};
+use crate::data_dir::{DataDir, LOG};
 use crate::error::{Context, Error, Result, failed};
 use crate::postgres::{PORT, Postgres};
 use crate::{Config, Owner, files, secret};
@@ -61,22 +63,11 @@ pub fn init(
     if let Origin::Existing(source) = origin {
         existing::require_outside(source, &place.data_dir)?;
     }
-    settle(place, &Invitation::to_found(database, address)?, |config| {
-        let contents = || {
-            let entries = std::fs::read_dir(&config.data_dir).into_iter().flatten().flatten();
-            entries.filter(|it| it.file_name() != LOST_AND_FOUND)
-        };
-        let was_empty = contents().next().is_none();
-        let founded = match origin {
-            Origin::Empty(founding) => {
-                found(std::slice::from_ref(config), size, founding).map(|()| Report::default())
-            }
-            Origin::Existing(source) => found_on(config, size, source),
-        };
-        // What is left would belong to a group that never was, and block the next try.
-        founded.inspect_err(|_| {
-            contents().filter(|_| was_empty).for_each(|entry| drop(files::remove(&entry.path())));
-        })
+    settle(place, &Invitation::to_found(database, address)?, |config| match origin {
+        Origin::Empty(founding) => {
+            found(std::slice::from_ref(config), size, founding).map(|()| Report::default())
+        }
+        Origin::Existing(source) => found_on(config, size, source),
     })
 }
 
@@ -85,8 +76,8 @@ pub fn join(place: &Place, invitation: &Invitation) -> Result<()> {
     settle(place, invitation, |config| DataDir::claim(config).map(drop))
 }
 
-/// Writes a member's settings and credentials, and takes them back if `prepare` fails. The
-/// member belongs to whoever owns the directory of its settings.
+/// Writes a member's settings and credentials, and takes them back if `prepare` fails, or at
+/// the next try if it is interrupted. The member belongs to whoever owns the directory of its settings.
 fn settle<T>(
     place: &Place,
     invitation: &Invitation,
@@ -94,28 +85,34 @@ fn settle<T>(
 ) -> Result<T> {
     let file = std::path::absolute(&place.config_file).on("resolve", &place.config_file)?;
     let dir = file.parent().unwrap_or(&file);
-    let contents = invitation.credentials().map(|(name, text)| (dir.join(name), text));
-    let contents: Vec<_> = contents.chain([(file.clone(), settings(place, invitation)?)]).collect();
-    if let Some((path, _)) = contents.iter().find(|(path, _)| path.exists()) {
+    let settings = settings(place, invitation)?;
+    std::fs::create_dir_all(dir).on("create the directory", dir)?;
+    let unfinished = Unfinished::lock(&file)?;
+    unfinished.take_back()?;
+    let credentials: Vec<_> =
+        invitation.credentials().map(|(name, text)| (dir.join(name), text)).collect();
+    let paths = || credentials.iter().map(|(path, _)| path);
+    if let Some(path) = paths().chain([&file]).find(|path| path.exists()) {
         let path = path.display();
         return Err(Error::Refused(format!("cannot set up a member here: \"{path}\" exists")));
     }
 
-    std::fs::create_dir_all(dir).on("create the directory", dir)?;
+    let draft = unfinished.draft(invitation.is_to_found());
     let write = |(path, text): &(PathBuf, String)| match path.extension() {
         Some(kind) if kind == "key" || kind == "token" => secret::write(path, text),
         _ => files::replace(path, text.as_bytes()),
     };
-    let settled = contents.iter().try_for_each(write).and_then(|()| {
-        let config = Config::load(&file)?;
+    let settled = files::replace(&draft, settings.as_bytes()).and_then(|()| {
+        credentials.iter().try_for_each(write)?;
+        let config = Config::load(&draft)?;
         let prepared = prepare(&config)?;
         if let Some(owner) = Owner::of(dir) {
             owner.give(&config.data_dir.canonicalize().on("resolve", &config.data_dir)?)?;
-            contents.iter().try_for_each(|(path, _)| owner.give(path))?;
+            paths().chain([&draft]).try_for_each(|path| owner.give(path))?;
         }
-        Ok(prepared)
+        files::rename(&draft, &file).map(|()| prepared)
     });
-    settled.inspect_err(|_| contents.iter().for_each(|(path, _)| drop(files::remove(path))))
+    settled.inspect_err(|_| drop(unfinished.take_back()))
 }
 
 fn settings(place: &Place, invitation: &Invitation) -> Result<String> {

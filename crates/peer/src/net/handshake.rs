@@ -175,7 +175,7 @@ impl Network {
         };
         let (group, from, incarnation) = (self.group, self.id, self.incarnation);
         let (roster, generations) =
-            (self.state.lock().membership.clone(), self.generations.known());
+            (self.state.lock().introduction(from), self.generations.known());
         let hello = Hello { group, from, incarnation, to, purpose, roster, generations };
         send(&mut stream, &hello).await?;
         let roster = receive::<Answer>(&mut stream).await?.map_err(DialError::Refused)?;

@@ -55,6 +55,7 @@ struct State {
     membership: Membership,
     /// The group as another member described it. It stands in for an empty or old log.
     hearsay: Membership,
+    advertised: Option<String>,
     links: BTreeMap<MemberId, Arc<Link>>,
     callers: BTreeMap<MemberId, inbound::Caller>,
     /// By address, for those of the members and seeds that have been slow.
@@ -67,6 +68,15 @@ struct State {
 }
 
 impl State {
+    /// What the member `id` greets others with. Its own address may be newer than its log.
+    fn introduction(&self, id: MemberId) -> Membership {
+        let mut roster = self.membership.clone();
+        if roster.voters.is_empty() || roster.addresses.contains_key(&id) {
+            roster.addresses.extend(self.advertised.clone().map(|address| (id, address)));
+        }
+        roster
+    }
+
     fn roster(&self) -> &Membership {
         if self.membership.voters.is_empty() { &self.hearsay } else { &self.membership }
     }
@@ -102,7 +112,11 @@ impl Network {
         runtime: &Handle,
         events: mpsc::Sender<Event>,
     ) -> Arc<Self> {
-        let state = Mutex::new(State { blocked: config.blocked.clone(), ..State::default() });
+        let state = Mutex::new(State {
+            blocked: config.blocked.clone(),
+            advertised: config.advertise.clone(),
+            ..State::default()
+        });
         let (id, group, runtime) = (config.id, config.group, runtime.clone());
         let sent_bytes = 0.into();
         Arc::new(Self {
