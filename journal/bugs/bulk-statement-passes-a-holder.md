@@ -18,3 +18,8 @@ Locks are [owed](../../crates/extension/src/locks/README.md#bulk-statements) onl
 **Test.** In `transactions::bulk`: `a_bulk_update_and_an_optimistic_row_lock_wait_for_each_other`, `a_long_upsert_waits_for_the_deleter_of_its_last_row`.
 
 **Cost.** A round trip for each row that `DO NOTHING` skips, that has an exclusion constraint, or that a loop or a trigger writes by a query of its own. One more search of each unique index for a row whose locks are owed.
+
+**The same mistake elsewhere.** A row that was written under the lock on all rows owed nothing, and so was not checked either. With `interlock.locking` on, one who had only locked it earlier failed that `COMMIT`.
+`a_row_that_another_has_only_locked_does_not_fail_the_commit_of_a_later_bulk_update` shows it. Debug builds now assert at the hand-off that each claim on a row has a lock that is old enough, or was checked.
+That assertion found one more under random load with low thresholds: past 8,192 updated rows without a key, the cut claimed the earlier ones' references from before their locks.
+We saw no `COMMIT` fail by it. It now takes 262,144 such rows, which is as many as a backend remembers.

@@ -6,7 +6,7 @@
 
 **How it showed.** With locking on, an `UPDATE` and `FOR KEY SHARE` wait for each other. And of two equal rows, the second cannot be locked while the first is, unless by `SKIP LOCKED`.
 Such a wait can close a cycle, and then one transaction gets `40P01`. No data is lost.
-So it is for a row whose unique columns are null.
+So it is for a row whose unique columns are null. And `SKIP LOCKED` may grant the last few of many equal rows to too many, of whom some get `40001` (K68).
 
 **Cause.** Such a row is known to other members only by its values. An update gives it another identity, and equal rows have none of their own.
 

@@ -20,3 +20,6 @@ Speculative inserts are kept on a stack, each with its subtransaction and with a
 **Test.** In `transactions::unkeyed_rows`: `a_value_that_another_has_deleted_*` and `rows_that_are_written_back_*`. `transactions::commits::an_upsert_keeps_its_claims_although_an_index_catches_an_error`.
 
 **Cost.** Under a primary key of a wholly unknown comparison, such as `tsvector`, an insert loses to the delete of any row since its start. A transaction that reads a busy table and then truncates it must lock it first.
+
+**Found afterwards,** by the assertion at the hand-off: an insert that was taken back released a lock on which a write by its index's function relied. It now keeps its locks if any operation came in between.
+`ddl::nesting::an_insert_that_on_conflict_takes_back_is_no_uncaptured_write` fails without that.

@@ -25,5 +25,5 @@ Two uncommitted values of an unknown comparison lie on different members, where 
 
 **What to avoid.** Retry after `40P01`. Defer a constraint only if you need to, and choose keys of common types.
 
-**Independent attack.** Two more cases came from random schedules, and are open. Under an unknown comparison, the commit of any update waits for those who have written a new value, and can get `40P01` there.
+**Independent attack.** Two more cases came from random schedules, and [are mended](commit-loses-over-a-unique-value.md). Under an unknown comparison, the commit of any update waits for those who have written a new value, and can get `40P01` there.
 And a transaction that wrote a duplicate of a deferrable value and took it back gets `40001`, if another has updated that value's row meanwhile.

@@ -6,6 +6,7 @@ mod hangs;
 mod read_committed;
 mod recovery;
 mod row_waits;
+mod rows;
 mod schema;
 
 use std::collections::BTreeSet;

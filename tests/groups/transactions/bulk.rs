@@ -12,7 +12,7 @@ pub const SMALL: &[&str] = &["replication.threshold_halvings=8"];
 /// Rows that pass the first of those thresholds, the second, and all.
 const BULK: u32 = 40;
 const FOLDED: u32 = 1_100;
-const COARSE: u32 = 24_000;
+pub const COARSE: u32 = 24_000;
 
 const GATE: &str = "pg_advisory_xact_lock_shared(1)";
 
@@ -41,18 +41,21 @@ fn a_large_statement_overwrites_no_sale() {
 
 #[test]
 fn a_sale_overwrites_no_row_of_a_load_that_reserves_its_table() {
-    on_both_with(SMALL, &seats(0), |stage @ Stage { bob, is_group, .. }| {
-        bob.run(&load(COARSE, 1));
-        let sale = format!(
-            "DO $$ BEGIN IF (SELECT buyer FROM seat WHERE id = {COARSE}) IS NULL THEN
-                 PERFORM {GATE}; UPDATE seat SET buyer = 'kiosk' WHERE id = {COARSE};
+    on_both_with(SMALL, &seats(0), |stage @ Stage { ann, bob, is_group, .. }| {
+        let seat = COARSE / 2;
+        bob.run(&load(seat, 1));
+        bob.run(&format!(
+            "CREATE FUNCTION sell() RETURNS void LANGUAGE plpgsql AS $$
+             BEGIN IF (SELECT buyer FROM seat WHERE id = {seat}) IS NULL THEN
+                 UPDATE seat SET buyer = 'kiosk' WHERE id = {seat};
              END IF; END $$"
-        );
+        ));
         let upsert = format!("{} ON CONFLICT (id) DO UPDATE SET buyer = 'agency'", load(1, COARSE));
-        stage.interrupt(&sale, || {
-            bob.run(&format!("BEGIN; LOCK seat IN EXCLUSIVE MODE; {upsert}; COMMIT"))
-        });
-        let buyer = bob.value(&format!("SELECT buyer FROM seat WHERE id = {COARSE}"));
+        ann.run(&format!("BEGIN; LOCK seat IN EXCLUSIVE MODE; {upsert}"));
+        let selling = stage.blocked(bob, "SELECT sell()");
+        ann.run("COMMIT");
+        let _ = selling.wait().inspect_err(|it| assert_eq!(it.code, "40001"));
+        let buyer = bob.value(&format!("SELECT buyer FROM seat WHERE id = {seat}"));
         assert_eq!(buyer, if *is_group { "agency" } else { "kiosk" });
     });
 }
@@ -79,7 +82,10 @@ fn a_large_transaction_that_moves_a_recent_row_breaks_no_exclusion_constraint() 
             EXCLUDE USING gist (seat WITH =, legs WITH &&, days WITH &&))";
     let group = Group::start_with(2, SMALL);
     group.run(tables);
-    let (agency, kiosk) = (group.session(1), group.superuser(2));
+    let kiosk = group.superuser(2);
+    // Otherwise the agency would lose as the second writer of the row that it moves.
+    super::snapshots::set_locking(&group, "on");
+    let agency = group.session(1);
     let days = |month| format!("'[2027-{month}-01,2027-{month}-02)'");
     agency.run(&format!(
         "BEGIN; INSERT INTO booking SELECT n, n, '[3,4)', {} FROM generate_series(1, {BULK}) n",
@@ -163,6 +169,19 @@ fn folded_locks_hold_up_no_sale_and_no_other_load() {
         ann.run("COMMIT");
         bob.run("COMMIT");
     });
+}
+
+#[test]
+fn a_row_that_another_has_only_locked_does_not_fail_the_commit_of_a_later_bulk_update() {
+    let group = Group::found_in(interlock_tests::Mode::Locking, 2, SMALL, &[]);
+    group.run(&seats(2 * BULK));
+    let [ann, bob] = [1, 2].map(|id| group.session(id));
+    ann.run(&format!("BEGIN; {}", load(2 * BULK + 1, BULK)));
+    bob.run(&format!("SELECT FROM seat WHERE id = {} FOR UPDATE", 2 * BULK));
+    let _ = ann
+        .try_run("UPDATE seat SET buyer = 'agency'")
+        .inspect_err(|it| assert_eq!(it.code, "40001"));
+    ann.run("COMMIT");
 }
 
 #[test]

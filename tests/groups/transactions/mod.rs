@@ -2,7 +2,7 @@
 
 mod advisory_locks;
 mod as_postgresql;
-mod bulk;
+pub mod bulk;
 mod cancels;
 mod caught_errors;
 mod commits;

@@ -134,23 +134,22 @@ pub fn defer_reference(claim: Claim) {
 
 /// Whether the cut can wait for `FOR KEY SHARE` on behalf of one more update.
 pub fn has_room_for_origin() -> bool {
-    with(|it| it.origins.len() < threshold(NUMBERED_MAX) && !it.has_lost_track)
+    with(|it| !it.has_lost_track)
 }
 
 /// No lock may tell `FOR KEY SHARE` that a renamed row has gone. So the commit must lose to
 /// whoever has passed an update, where it would have waited for them.
 pub fn lose_track() {
+    super::audit::give_up();
     with(|it| it.has_lost_track = true);
 }
 
 /// An update of the row that is locked as `origin` has put its new version at `place`.
 pub fn note_origin(table: &Table, place: Place, origin: Key) {
-    with(|it| {
-        if it.origins.len() < SELECTED_MAX {
-            it.origins.insert((table.key, place), origin);
-            it.renamed.insert(origin);
-        }
-    });
+    if with(|it| it.origins.len() >= SELECTED_MAX) {
+        return lose_track();
+    }
+    with(|it| (it.origins.insert((table.key, place), origin), it.renamed.insert(origin)));
 }
 
 /// Whether that has been noted of the row that is locked as `key`.
@@ -166,7 +165,7 @@ pub fn origin(table: &Table, place: Place) -> Option<Key> {
 /// The version at `place` is about to be locked `FOR KEY SHARE` under the key of that at `newest`.
 pub fn note_stand_in(table: &Table, place: Place, newest: Place) {
     with(|it| {
-        if newest != place && it.stand_ins.len() < threshold(NUMBERED_MAX) {
+        if newest != place && it.stand_ins.len() < SELECTED_MAX {
             it.stand_ins.insert((table.key, place), newest);
         }
     });
