@@ -1,6 +1,6 @@
 # A table's file that is written over while PostgreSQL runs is not always noticed
 
-**State:** a limit
+**State:** open
 
 **Scripts:** none.
 
@@ -33,7 +33,7 @@ may miss it too. Only `interlock check` finds those cases.
 where it reads a page, and would need the LSN of every page to refuse one.
 
 **Test.** `faults::damaged_databases`: `a_file_that_is_put_back_while_postgres_runs_…`, the two of `a_file_that_is_written_over_while_postgres_runs_…`, the three with `unseen` in their names, and the three of `a_file_that_a_tool_…`. Against false
-alarms there are `files_that_postgres_shortens_or_empties_…` and `a_table_that_a_vacuum_empties_…`. What stays is in `faults::unnoticed::a_file_that_is_written_over_while_postgres_runs_is_served`. It now restarts the member
+alarms there are `files_that_postgres_shortens_or_empties_…` and `a_table_that_a_vacuum_empties_…`. What stays is in `open::unnoticed::a_file_that_is_written_over_while_postgres_runs_is_served`. It now restarts the member
 before the write, since its earlier cases are noticed and have become ordinary tests. For the floors there are `…_unseen_and_in_place_…`, `a_page_of_zeros_…`, `an_old_copy_in_place_…` and the two of `an_old_page_that_postgres_has_written_again_…`,
 which all failed before, and against false alarms `pages_that_postgres_throws_away_unwritten_…`.
 

@@ -1,6 +1,6 @@
 # A machine that goes back in time with its memory can vote with an old log, and a sale can be lost
 
-**State:** a limit
+**State:** open
 
 **Scripts:** none.
 
@@ -24,7 +24,7 @@ B and C have the same memory, disks, clocks and messages in both runs, so they a
 [the list](../../docs/promises.md)). So they sell in the second too. Only a hypervisor could tell the runs apart, by a VM generation ID. Linux reports a change of it after the
 member is already running again, and we have no such machine to test on.
 
-**Test.** `faults::unnoticed::a_machine_that_goes_back_with_its_memory_loses_a_sale`. It moves the member by copying, and so carries the last generation that C can know back with the disk.
+**Test.** `open::unnoticed::a_machine_that_goes_back_with_its_memory_loses_a_sale`. It moves the member by copying, and so carries the last generation that C can know back with the disk.
 
 **Independent attack.** The argument holds. Distrusting every member that was paused would stop sales in the first run, and a resumed machine's clock need not show a pause.
 No member heard falsely of its own future under [kills and power cuts](crash-during-a-rewrite-discards-the-database.md). By reading, no commit waits for the new flushes.

@@ -34,7 +34,7 @@ that may have given up commits, unless the verdict is on record. It took more th
 | `accept-copy`, or incomplete logs on a majority, who elect without an order | Nothing skipped | The candidate skips |
 | `void --accept-loss` | It recorded `aborted` | It records `unknown`. A void without an order still says `aborted`, since no client can have seen that commit |
 
-**Test.** `faults::unnoticed::a_commit_that_a_wrong_vouch_lost_is_not_called_aborted`, and `losses` in the simulation. Three tests of forced voids in `faults::voiding` now expect `unknown`.
+**Test.** `open::unnoticed::a_commit_that_a_wrong_vouch_lost_is_not_called_aborted`, and `losses` in the simulation. Three tests of forced voids in `faults::voiding` now expect `unknown`.
 
 **Cost.** Clients whose commits were cut off by the outage before a `vouch` get `unknown`, where `aborted` was mostly true. No format changes: old logs have their gaps where they had them.
 

@@ -17,5 +17,4 @@ mod slow_members;
 mod small_disks;
 pub mod state_transfer;
 mod supervision;
-mod unnoticed;
 pub mod voiding;

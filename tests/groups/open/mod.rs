@@ -3,11 +3,14 @@
 
 mod disks;
 mod hangs;
+mod local_numbers;
+mod modes;
 mod read_committed;
 mod recovery;
 mod row_waits;
 mod rows;
 mod schema;
+mod unnoticed;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -1,11 +1,9 @@
-//! Losses that no member can notice. The README states them as limits, and these tests show that it is right to.
+//! Losses that no member can notice.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-use interlock_tests::{Group, MemberId, eventually, wait_until};
-
-const NO_LIMIT: &str = "this is no longer a limit, so take it off the README";
+use interlock_tests::{Group, MemberId, eventually, expect_open, wait_until};
 
 fn railway(members: u64) -> Group {
     let group = Group::start(members);
@@ -48,7 +46,7 @@ fn a_machine_that_goes_back_with_its_memory_loses_a_sale() {
     });
     let is_lost = group.is_online_before_saying(3, "all members (no word from 1)")
         && group.synchronized(3).number("SELECT count(*) FROM booking") == 0;
-    assert!(is_lost, "{NO_LIMIT}");
+    expect_open("machine-goes-back-with-its-memory", is_lost);
 }
 
 #[test]
@@ -70,6 +68,8 @@ fn a_commit_that_a_wrong_vouch_lost_is_not_called_aborted() {
         session.run("ROLLBACK");
         session.value(&format!("SELECT interlock.outcome('{name}')")) == "aborted"
     });
+    let is_lost = session.run("SELECT FROM booking WHERE seat = 1").is_empty();
+    expect_open("order-gives-up-commits", is_lost);
 }
 
 /// The page has not changed since PostgreSQL started, and is not the newest of its file.
@@ -93,5 +93,5 @@ fn a_file_that_is_written_over_while_postgres_runs_is_served() {
     group.stop(3);
     group.restart(3);
     let seats = group.synchronized(3).run("SELECT seat::text || '' FROM booking");
-    assert!(seats.len() < 1000, "{NO_LIMIT}");
+    expect_open("file-written-while-postgres-runs", seats.len() < 1000);
 }

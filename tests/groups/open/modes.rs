@@ -1,0 +1,54 @@
+//! What is lost by a mode that gives up a promise, and by a fault at a `COMMIT`.
+
+use interlock_tests::{Group, State, expect_open};
+
+use crate::transactions::snapshots::{PATIENT, set_locking};
+
+const COUNT: &str = "UPDATE train SET sold = sold + 1 RETURNING sold";
+
+fn railway() -> Group {
+    let group = Group::start_with(3, &[PATIENT]);
+    group.run("CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0)");
+    group.assert_identical();
+    group
+}
+
+#[test]
+fn a_commit_outlasts_its_members_loss_of_the_majority() {
+    let group = railway();
+    let ann = group.session(3);
+    ann.run(&format!("BEGIN; {COUNT}"));
+    group.partition(&[3]);
+    group.wait_for_state(3, State::Minority);
+    expect_open("failed-commit-passes-for-a-sale", ann.try_run("COMMIT").is_err());
+}
+
+#[test]
+fn an_optimistic_write_keeps_others_from_its_row() {
+    let group = railway();
+    let ann = group.optimistic(1);
+    ann.run(&format!("BEGIN; {COUNT}"));
+    let free = group.session(2).run("SELECT id FROM train FOR UPDATE SKIP LOCKED");
+    expect_open("optimistic-write-guards-nothing", free == ["1"]);
+}
+
+#[test]
+fn with_locking_on_a_stale_save_overwrites_no_sale() {
+    let group = railway();
+    set_locking(&group, "on");
+    let (ann, bob) = (group.session(1), group.session(2));
+    let sold = ann.number("BEGIN; SELECT sold FROM train");
+    bob.run(COUNT);
+    let saved = ann.try_run(&format!("UPDATE train SET sold = {}; COMMIT", sold + 1));
+    expect_open("locking-mode-overwrites-a-sale", saved.is_ok());
+}
+
+#[test]
+fn a_local_reader_does_not_go_back_in_time_when_it_fails_over() {
+    let group = railway();
+    let elsewhere = group.local(3);
+    group.partition(&[3]);
+    group.wait_for_state(3, State::Minority);
+    interlock_tests::eventually(|| group.try_session(1)?.try_run(COUNT));
+    expect_open("stale-reader-misses-a-sale", elsewhere.number("SELECT sold FROM train") == 0);
+}
