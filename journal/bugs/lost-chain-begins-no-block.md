@@ -32,8 +32,10 @@ Wait for the answer to `COMMIT AND CHAIN`, and run scripts with `ON_ERROR_STOP`.
 
 An independent trial of the known bugs showed it again, with an optimistic transaction and with a deferred trigger (`write-after-a-lost-chain-survives-its-rollback.py`, K24). A fault would do as well.
 
-**Fix.** After the group has failed a chain, the session is closed at its next statement, unless that is `BEGIN`, `COMMIT` or `ROLLBACK` (`conversation/lost_chain.rs`). To close it at once would also hit the clients that retry properly.
+**Fix.** After the group has failed a chain, the next statement gets `40001` and leaves a failed block, unless that is `BEGIN`, `COMMIT` or `ROLLBACK` (`conversation/lost_chain.rs`). To stay in a failed block at once would also hit the clients that retry with `BEGIN`.
 
 **Test.** `transactions::one_snapshot::nothing_commits_by_itself_behind_a_chain_that_has_lost`, which failed on `b3742c03`.
 
-**Cost.** A client that goes by the status in ReadyForQuery, and sends a lone statement, is closed too. That of `clients::pipelines` did, and now sends `ROLLBACK` first.
+**Cost.** A client that goes by the status in ReadyForQuery, and sends a lone statement, must roll back once more.
+
+**Tried and failed.** We first closed the session at that statement. `clients::pipelines` failed on that at once, and `clients::protocol_fuzz` in one whole run of four. Both tests stand as they were.

@@ -143,9 +143,9 @@ pub fn out_of_step() -> Diagnostic {
 }
 
 pub fn lost_chain() -> Diagnostic {
-    Diagnostic::new("08006", "terminating connection because COMMIT AND CHAIN has failed")
-        .detail("No transaction block has begun, so this statement would commit by itself.")
-        .hint("After that error, send BEGIN or ROLLBACK first.")
+    Diagnostic::new("40001", "could not begin the chained transaction")
+        .detail("The COMMIT AND CHAIN before this statement has failed.")
+        .hint("Send ROLLBACK, and retry both transactions.")
 }
 
 pub fn canceled() -> Diagnostic {

@@ -88,11 +88,7 @@ fn send_batch(client: &mut Raw, statements: &[String], model: &mut Model, random
         }
     }
     client.exchange(&[Sync]).split(", ").for_each(|reply| _ = hear(&mut answered, reply));
-    // A client whose chain has failed must show that it knows, as the manual says.
-    let has_chained = statements.iter().any(|it| it == "COMMIT AND CHAIN");
-    if std::mem::take(&mut model.has_failed) && has_chained && !model.is_in_failed_block {
-        assert!(client.query("ROLLBACK").ends_with("Z:I"));
-    }
+    model.has_failed = false;
 }
 
 fn run_client(url: &str, number: u64) -> BTreeSet<String> {

@@ -88,8 +88,10 @@ fn nothing_commits_by_itself_behind_a_chain_that_has_lost() {
         ann
     };
     for is_extended in [false, true] {
-        let answer = lose_a_chain(is_extended).query("INSERT INTO sale VALUES (1)");
-        assert!(answer.contains("08006"), "{answer}");
+        let mut unaware = lose_a_chain(is_extended);
+        assert_eq!(unaware.query("INSERT INTO sale VALUES (1)"), "E:40001, Z:E");
+        assert_eq!(unaware.query("INSERT INTO sale VALUES (2)"), "E:25P02, Z:E");
+        assert_eq!(unaware.query("ROLLBACK"), "C:ROLLBACK, Z:I");
         for awareness in ["ROLLBACK", "BEGIN"] {
             let mut ann = lose_a_chain(is_extended);
             ann.query(awareness);

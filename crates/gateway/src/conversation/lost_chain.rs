@@ -5,7 +5,8 @@
 
 use interlock_wire::frontend::Request;
 
-use super::requests::Message;
+use super::Conversation;
+use super::requests::{Message, Step};
 use crate::errors;
 use crate::sql::{Control, Head};
 
@@ -60,5 +61,20 @@ impl Chain {
     pub fn on_ready(&mut self, is_idle: bool) {
         let is_lost = is_idle && matches!(self, Self::Failed | Self::Lost);
         *self = if is_lost { Self::Lost } else { Self::None };
+    }
+}
+
+impl Conversation {
+    /// Fails the message at `at`, and leaves its client in a failed block.
+    pub(super) fn fail_chained_block(&mut self, at: u64) -> Step {
+        if !self.expected.is_empty() {
+            return self.stall();
+        }
+        self.chain = Chain::None;
+        match self.is_running() {
+            true => self.abort(Some(at), None, errors::lost_chain(), true),
+            false => self.fail(at, errors::lost_chain(), true),
+        }
+        Step::Again
     }
 }

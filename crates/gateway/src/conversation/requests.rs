@@ -136,7 +136,7 @@ impl Conversation {
             return step;
         }
         if !self.chain.admits(message) {
-            return self.close_in_turn(Some(errors::lost_chain()));
+            return self.fail_chained_block(message.at);
         }
         if let Some(step) = self.send_away(message, conditions) {
             return step;
