@@ -42,3 +42,5 @@ So the suite of the work that was set aside was run on a build whose appliers sl
 | `a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales` | The test, by reading. Its job was slow only after a restart of PostgreSQL. A member that noticed its lost trial before it had read the commit tried the job again without one. | A file on that member makes the job slow, in either order. |
 | `a_check_meets_a_row_that_an_applier_has_half_written` | The test. In 1 of 30 runs its check waited for the deputy, which still held the table that had just been made anew. The deputy lets go after a barrier, and that waited for the applier which the test had stopped. | It stops the applier only once the deputy has let go. |
 | A run of `interlock verify` that met an unexpected `08007` | [The system](bugs/reader-shares-an-unknown-outcome.md), most likely. | The checker is unchanged. |
+| `a_member_that_lacks_a_file_names_it_…`, `a_copy_from_the_same_run_is_a_suspect_…` (K102) | A saturated disk, most likely. Both start PostgreSQL many times after a crash, and it then flushes its 981 files one by one. With 0, 15 and 50 ms added to each flush, a start took 2, 18 and 55 s. The failures had starts of 16 s and of a minute. | None. The first keeps its data in memory. The second can still fail if flushes take tens of milliseconds. `syncfs` would wait for every other program's writes instead. |
+| The three of the first table (K101) | No more is known. Each passed 30 of 30 at a load average of over 200. | None. |
