@@ -44,3 +44,5 @@ So the suite of the work that was set aside was run on a build whose appliers sl
 | A run of `interlock verify` that met an unexpected `08007` | [The system](bugs/reader-shares-an-unknown-outcome.md), most likely. | The checker is unchanged. |
 | `a_member_that_lacks_a_file_names_it_…`, `a_copy_from_the_same_run_is_a_suspect_…` (K102) | A saturated disk, most likely. Both start PostgreSQL many times after a crash, and it then flushes its 981 files one by one. With 0, 15 and 50 ms added to each flush, a start took 2, 18 and 55 s. The failures had starts of 16 s and of a minute. | None. The first keeps its data in memory. The second can still fail if flushes take tens of milliseconds. `syncfs` would wait for every other program's writes instead. |
 | The three of the first table (K101) | No more is known. Each passed 30 of 30 at a load average of over 200. | None. |
+| `a_group_survives_random_statements_in_a_mixture_of_modes` | [The system](bugs/chain-in-a-do-block-closes-the-session.md). | The test is unchanged. |
+| `under_conflicts_and_cancels_a_transaction_commits_exactly_if_it_got_no_error` | Its random scripts go on behind a `COMMIT AND CHAIN` that has lost, and [a mend](bugs/lost-chain-begins-no-block.md) closed such sessions. It failed 11 of 30. | Such a session is now left in a failed block. The test is unchanged. |

@@ -193,6 +193,21 @@ pub fn deallocated_names(text: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     })
 }
 
+/// The last COMMIT or ROLLBACK of a string. One in a literal or in the body of a `DO` block does not count.
+pub fn last_ending(text: &[u8]) -> Option<Control> {
+    let (mut words, mut last) = (Words(text), None);
+    loop {
+        last = Head::of(words.0).kind.ending().or(last);
+        if words.is_last() {
+            return last;
+        }
+        while !words.at_end() {
+            words.skip_token();
+        }
+        words.skip_empty_statements();
+    }
+}
+
 /// The text that is still to be read.
 #[derive(Clone, Copy)]
 struct Words<'a>(&'a [u8]);
@@ -281,6 +296,29 @@ impl<'a> Words<'a> {
             (!token.contains(&b'\\')).then(|| self.0 = rest)?;
         }
         Some(())
+    }
+
+    /// Skips a word, a sign or a quoted text. A quote or a comment that is never closed takes all the rest.
+    fn skip_token(&mut self) {
+        let length = match self.0 {
+            [b'e' | b'E', b'\'', rest @ ..] => escaped_length(rest).map(|it| it + 2),
+            [quote @ (b'\'' | b'"'), rest @ ..] => {
+                rest.iter().position(|it| it == quote).map(|it| it + 2)
+            }
+            [b'/', b'*', ..] => None,
+            [b'$', rest @ ..] => {
+                let in_tag = |it: &&u8| it.is_ascii_alphanumeric() || matches!(it, b'_' | 128..);
+                match self.0.split_at_checked(rest.iter().take_while(in_tag).count() + 2) {
+                    Some((tag @ [.., b'$'], body)) => {
+                        let ends = |it: &[u8]| it[0] == b'$' && it == tag;
+                        body.windows(tag.len()).position(ends).map(|it| it + 2 * tag.len())
+                    }
+                    _ => Some(1),
+                }
+            }
+            _ => Some({ *self }.word().len().max(1)),
+        };
+        self.0 = &self.0[length.unwrap_or(self.0.len())..];
     }
 
     fn name_or_all(&mut self) -> Option<Option<Vec<u8>>> {
@@ -400,6 +438,18 @@ impl<'a> Words<'a> {
     }
 }
 
+/// The length of what follows `E'`, with the closing quote.
+fn escaped_length(text: &[u8]) -> Option<usize> {
+    let mut at = 0;
+    loop {
+        at += match text.get(at..)? {
+            [b'\\', ..] | [b'\'', b'\'', ..] => 2,
+            [b'\'', ..] => return Some(at + 1),
+            _ => 1,
+        };
+    }
+}
+
 fn comment_length(text: &[u8]) -> Option<usize> {
     let (mut depth, mut at) = (1, 2);
     while depth > 0 {
@@ -487,5 +537,16 @@ mod tests {
         ];
         resets.iter().for_each(|it| assert!(only_resets(it.as_bytes()), "{it}"));
         others.iter().for_each(|it| assert!(!only_resets(it.as_bytes()), "{it}"));
+    }
+
+    #[test]
+    fn an_ending_counts_only_outside_quotes_and_comments() {
+        for quoted in ["'#'", "\"#\"", r"E'a''\'#'", "$$#$$", "$a$ $$ # $a$", "/*#*/", "--#\n"] {
+            let sql = format!("SELECT a$b$, $1, {}", quoted.replace('#', "; ROLLBACK;"));
+            assert_eq!(last_ending(sql.as_bytes()), None, "{sql}");
+            let sql = format!("{sql}; COMMIT AND CHAIN; {sql}; SELECT $");
+            assert_eq!(last_ending(sql.as_bytes()), Some(Control::Commit { chain: true }), "{sql}");
+            (0..sql.len()).for_each(|end| _ = last_ending(&sql.as_bytes()[..end]));
+        }
     }
 }

@@ -85,6 +85,18 @@ fn a_conflict_at_a_chain_stores_no_part_of_the_next_transaction() {
 }
 
 #[test]
+fn a_session_outlives_a_do_block_that_loses_before_its_own_chain() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE sale (id int)");
+    let session = group.synchronized(1);
+    session.run("TABLE sale; SET interlock.consistency = local");
+    group.partition(&[1]);
+    group.wait_for_state(1, interlock_tests::State::Minority);
+    session.fails("DO $$ BEGIN INSERT INTO sale VALUES (1); COMMIT AND CHAIN; END $$", "25006");
+    session.run("SELECT 1");
+}
+
+#[test]
 fn a_copy_that_commits_before_the_truncation_has_every_acknowledged_sale() {
     let group = Group::start_with(3, &[PATIENT]);
     group.run("CREATE TABLE sale (id int); CREATE TABLE archive (ids int[])");

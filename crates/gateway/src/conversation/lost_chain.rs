@@ -8,7 +8,7 @@ use interlock_wire::frontend::Request;
 use super::Conversation;
 use super::requests::{Message, Step};
 use crate::errors;
-use crate::sql::{Control, Head};
+use crate::sql::{self, Control};
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Chain {
@@ -38,9 +38,7 @@ impl Chain {
             }
         }
         let ending = match message.request {
-            Request::Query { text } => {
-                text.rsplit(|&byte| byte == b';').find_map(|it| Head::of(it).kind.ending())
-            }
+            Request::Query { text } => sql::last_ending(text),
             Request::Bind { .. } => kind.ending(),
             _ => None,
         };
