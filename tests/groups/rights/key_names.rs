@@ -265,6 +265,48 @@ fn a_key_is_never_computed_by_the_builtin_namesake_of_an_overload() {
     }
 }
 
+#[test]
+fn the_operators_of_intarray_that_agree_with_builtin_ones_stop_no_key() {
+    let group = Group::in_mode(Mode::Default, 1);
+    let session = group.session(1);
+    session.run(
+        "CREATE SCHEMA reports; CREATE EXTENSION intarray SCHEMA reports;
+         CREATE FUNCTION is_live(status int) RETURNS bool IMMUTABLE LANGUAGE sql
+             AS 'SELECT ARRAY[$1] <@ ARRAY[1, 2] AND ARRAY[1, 2] @> ARRAY[$1] AND ARRAY[$1] && ARRAY[1, 2]';
+         CREATE FUNCTION rest(int[]) RETURNS int[] IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 - $1; END';
+         CREATE TABLE booking (seat int, status int);
+         CREATE UNIQUE INDEX ON booking (seat) WHERE is_live(status)",
+    );
+    session.run("INSERT INTO booking VALUES (1, 1), (1, 3)");
+    session.fails("INSERT INTO booking VALUES (1, 2)", "23505");
+    session.run("ANALYZE booking");
+    assert_eq!(session.value("SELECT status FROM booking WHERE NOT is_live(status)"), "3");
+    session.fails("CREATE TABLE t (it int[]); CREATE INDEX ON t (rest(it))", "0A000");
+}
+
+#[test]
+fn a_polymorphic_helper_is_judged_by_the_types_that_it_gets() {
+    let group = Group::in_mode(Mode::Default, 1);
+    let session = group.session(1);
+    let define = |argument: &str| {
+        session.run(&format!(
+            "CREATE OR REPLACE FUNCTION fold(citext) RETURNS text IMMUTABLE LANGUAGE sql
+             AS 'SELECT public.unless_blank({argument})::text'"
+        ))
+    };
+    session.run(
+        "CREATE EXTENSION citext; CREATE TABLE customer (email citext);
+         CREATE FUNCTION unless_blank(anyelement) RETURNS anyelement IMMUTABLE LANGUAGE sql
+             AS $$SELECT CASE WHEN $1 = '' THEN NULL ELSE $1 END$$",
+    );
+    define("lower($1::text)");
+    session.run("CREATE UNIQUE INDEX ON customer (fold(email))");
+    session.run("INSERT INTO customer VALUES ('A@b')");
+    session.fails("INSERT INTO customer VALUES ('a@B')", "23505");
+    define("$1");
+    session.fails("INSERT INTO customer VALUES ('a@B')", "0A000");
+}
+
 /// The function is changed behind the index, which leaves it as an upgrade does.
 #[test]
 fn the_keys_to_mend_include_those_that_fail_only_on_their_rows() {

@@ -128,9 +128,7 @@ fn read(&Call { function, ref given }: &Call) -> (Lookups, Vec<Call>) {
         let objects = reader.meanings(mention);
         match (&mention.schema, mention.kind) {
             (None, _) => meant.extend(objects.iter().map(|it| (mention, it.schema))),
-            (_, Kind::Call | Kind::Type) => {
-                callees.extend(objects.iter().flat_map(|it| it.code(&reader.types)))
-            }
+            (_, Kind::Call | Kind::Type) => callees.extend(objects.iter().flat_map(Object::code)),
             _ => {}
         }
     }
@@ -176,7 +174,7 @@ pub fn qualified_names(functions: &[Oid]) -> BTreeSet<Name> {
             let home = unsafe { pg_sys::get_namespace_oid(c_text(&schema), true) };
             let objects = Object::all(kind, &name).into_iter().filter(|it| it.schema == home);
             if names.insert(Name { schema, relation: name }) {
-                unread.extend(objects.flat_map(|it| it.code(&[])).map(|it| it.function));
+                unread.extend(objects.flat_map(|it| it.code()).map(|it| it.function));
             }
         }
     }
@@ -275,11 +273,23 @@ impl Object {
         self.schema.to_u32() == pg_sys::PG_CATALOG_NAMESPACE
     }
 
-    /// The users' functions that run when it is used by a function that has values of these types.
-    fn code(&self, types: &[Oid]) -> Vec<Call> {
+    /// Whether it is `@>`, `<@` or `&&` of `intarray`. Whatever they answer, the built-in ones answer too.
+    fn agrees_with_builtin(&self) -> bool {
+        let symbol = || {
+            // SAFETY: any OID may be looked up.
+            let function = unsafe { pg_sys::get_opcode(self.oid) };
+            catalog::text_column(SysCacheIdentifier::PROCOID, function, sys::Anum_pg_proc_prosrc)
+        };
+        let agreeing = ["_int_contains", "_int_contained", "_int_overlap"];
+        self.catalog == sys::OperatorRelationId
+            && symbol().is_some_and(|it| agreeing.contains(&it.as_str()))
+    }
+
+    /// The users' functions that run when it is used. A text does not show what types they are given.
+    fn code(&self) -> Vec<Call> {
         match self.catalog == sys::TypeRelationId {
             true => checks_of(self.oid),
-            false => Vec::from_iter(is_user_code(self.oid).then(|| Call::new(self.oid, types))),
+            false => Vec::from_iter(is_user_code(self.oid).then(|| Call::new(self.oid, &[]))),
         }
     }
 }
@@ -338,7 +348,7 @@ impl Reader {
             match &mention.schema {
                 _ if it.is_builtin() || is_temporary || !is_trusted => false,
                 Some(named) => named == schema,
-                None if has_builtin => self.may_prefer(it),
+                None if has_builtin => self.may_prefer(it) && !it.agrees_with_builtin(),
                 None => !is_parameter,
             }
         });
