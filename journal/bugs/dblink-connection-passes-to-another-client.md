@@ -18,3 +18,6 @@ An open `dblink` connection also pins its session, until it is closed.
 **Test.** `clients::caches::a_dblink_connection_stays_with_its_client_until_that_closes_it`, which failed on `b3742c03`.
 
 **Cost.** On a busy member, a transaction that runs such code usually costs the start of a backend.
+
+**Independent attack.** `isn_weak(true)` reached other clients, since it is declared immutable (`isn-weak-reaches-other-clients.py`). It now makes its backend private. Another library that lies so would still leak.
+The test is `clients::caches::a_client_does_not_get_anothers_tolerance_of_wrong_check_digits`.

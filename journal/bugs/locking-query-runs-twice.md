@@ -21,3 +21,6 @@
 **Cost.** A query that would now pick other rows keeps its transaction's start. A write of the holder's row then gets `40001`, where it used to commit.
 
 **Tried and failed.** On paper, giving the first run's rows back. A lock in the heap ends only with its subtransaction. And letting the second run add rows takes them out of order, which deadlocks sorted queries.
+
+**Independent attack.** The fix let a second run skip a free seat, if a subquery or an aggregate kept the number of rows the same (`second-run-skips-a-free-seat.py`). Such a run now counts only if it has taken all that the first did.
+The test is `transactions::reruns::a_subquery_that_skips_locked_rows_returns_the_one_that_it_holds`.

@@ -22,3 +22,6 @@ If a function left the sandbox, the rows travel with their entries. One that has
 **Cost.** Such a transaction is a job, and every member builds the index. The change is new in format 8.
 
 **Test.** `ddl::migrations::a_reindex_…`, three tests.
+
+**Independent attack.** The replay failed on a member whose `VACUUM FULL` had dropped the TOAST table (`reindex-migration-fails-after-a-vacuum-full.py`). That member now has nothing to rebuild.
+The test is `ddl::migrations::a_reindex_is_replayed_on_a_member_that_has_no_toast_table`.

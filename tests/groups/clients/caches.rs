@@ -156,3 +156,10 @@ fn a_statement_that_was_prepared_under_a_local_setting_is_not_anothers() {
     ann.query(begin);
     assert_eq!(row(&ann.exchange(&[bind("it"), EXECUTE, Sync])), "0");
 }
+
+#[test]
+fn a_client_does_not_get_anothers_tolerance_of_wrong_check_digits() {
+    let group = one_loop("CREATE EXTENSION isn");
+    group.session(1).run("SELECT isn_weak(true)");
+    group.session(1).fails("SELECT '4006381333932'::ean13", "22P02");
+}

@@ -168,3 +168,13 @@ fn an_analyze_in_a_pipeline_that_writes_leaves_statistics_on_its_own_member() {
         wait_until("it has been analyzed", || watcher.number(&statistics) > 0);
     }
 }
+
+#[test]
+fn a_reindex_is_replayed_on_a_member_that_has_no_toast_table() {
+    let group = Group::start(2);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY, note text)");
+    group.run("ALTER TABLE seat DROP note");
+    group.session(2).run("VACUUM FULL seat");
+    group.session(1).run("BEGIN; REINDEX TABLE seat; INSERT INTO seat VALUES (1); COMMIT");
+    group.assert_identical();
+}

@@ -60,3 +60,17 @@ fn a_locking_cursor_that_has_waited_keeps_its_snapshot() {
     );
     assert_eq!(after_wait(&group, &buyer, "FETCH ALL seats", "SELECT charge(1)"), ["1|0", "2|0"]);
 }
+
+#[test]
+fn a_subquery_that_skips_locked_rows_returns_the_one_that_it_holds() {
+    let (group, buyer) = start();
+    group.run(
+        "CREATE TABLE berth (id int PRIMARY KEY); INSERT INTO berth VALUES (1), (2);
+         INSERT INTO ledger VALUES (1)",
+    );
+    let open = "SELECT id FROM berth WHERE id = (TABLE ledger) FOR UPDATE SKIP LOCKED";
+    let query = format!("SELECT ({open}) FROM seat WHERE id = 2 FOR UPDATE");
+    buyer.run("BEGIN");
+    assert_eq!(after_wait(&group, &buyer, &query, "UPDATE ledger SET seat = 2"), ["1"]);
+    assert_eq!(group.run("SELECT id FROM berth FOR UPDATE SKIP LOCKED"), ["2"]);
+}

@@ -14,14 +14,15 @@ use std::ptr::null_mut;
 use interlock_changes::net::Place;
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::{self, DestReceiver, ItemPointerData, Oid, QueryDesc, ScanDirection};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::held;
 use crate::capture::transaction::{snapshot, start};
 use crate::data::table::place_of;
-use crate::pg::backend::Local;
+use crate::pg::backend::{Local, cells};
 use crate::pg::error::fail;
 use crate::pg::sys::unguarded::{ExecutorStart, SetTuplestoreDestReceiverParams};
+use crate::pg::tree::Tree;
 use crate::pg::{catalog, compat, isolation, rethrow};
 
 const FORWARD: ScanDirection::Type = ScanDirection::ForwardScanDirection;
@@ -29,8 +30,8 @@ const FORWARD: ScanDirection::Type = ScanDirection::ForwardScanDirection;
 /// The query that was started last, if it locks rows, with how many relations had been used before.
 static STARTED: Local<Option<(*mut QueryDesc, usize)>> = Local::new(None);
 
-/// Row versions, each with its table.
-type Versions = FxHashSet<(Oid, Place)>;
+/// Row versions, each with its table, and whether the second run has taken it too.
+type Versions = FxHashMap<(Oid, Place), bool>;
 
 /// What is seen of one run of a query, and of all that it calls.
 #[derive(Clone, Copy, Default)]
@@ -42,6 +43,7 @@ struct Run {
     /// A lock came after a commit that its snapshot lacks.
     is_late: bool,
     wants_other_row: bool,
+    has_skipped: bool,
     /// It has called a volatile function, or run a statement that does more than read.
     has_effects: bool,
 }
@@ -115,7 +117,7 @@ fn own_run() -> Option<Run> {
 pub fn note_locked(table: Oid, tid: ItemPointerData) {
     if let Some(run) = own_run() {
         // SAFETY: the set outlives the run.
-        unsafe { (*run.locked).insert((table, place_of(tid))) };
+        unsafe { (*run.locked).insert((table, place_of(tid)), run.is_second) };
     }
 }
 
@@ -124,8 +126,9 @@ pub fn note_locked(table: Oid, tid: ItemPointerData) {
 pub fn has_first_run_locked(table: Oid, tid: ItemPointerData, skips: bool) -> Option<bool> {
     let run = own_run().filter(|it| it.is_second)?;
     // SAFETY: the set outlives the run.
-    let has_locked = unsafe { (*run.locked).contains(&(table, place_of(tid))) };
-    RUN.set(Some(Run { wants_other_row: run.wants_other_row || !(has_locked || skips), ..run }));
+    let has_locked = unsafe { (*run.locked).contains_key(&(table, place_of(tid))) };
+    let wants_other_row = run.wants_other_row || !(has_locked || skips);
+    RUN.set(Some(Run { wants_other_row, has_skipped: run.has_skipped || !has_locked, ..run }));
     Some(has_locked)
 }
 
@@ -182,7 +185,10 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
         {
             let (second, mut other_rows, other_count) = run_once(again, true);
             end(again);
-            let is_same = !second.wants_other_row && other_count == count;
+            let may_lack_row = second.has_skipped
+                && !returns_locked_rows(&*(*query).plannedstmt)
+                && (*locked).values().any(|&is_taken| !is_taken);
+            let is_same = !second.wants_other_row && !may_lack_row && other_count == count;
             if is_same && start::move_to(pg_sys::GetActiveSnapshot(), used_before) {
                 std::mem::swap(&mut rows, &mut other_rows);
             } else if second.has_effects {
@@ -195,6 +201,17 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
         pg_sys::tuplestore_end(rows);
         pg_sys::MemoryContextSwitchTo(outer_memory);
     }
+}
+
+/// Whether all its locks are taken at its top, so that a row which it lacks shows in its count.
+fn returns_locked_rows(planned: &pg_sys::PlannedStmt) -> bool {
+    let top = Tree(planned.planTree.cast());
+    let top = top.get::<pg_sys::Limit>().map_or(top, |it| Tree(it.plan.lefttree.cast()));
+    // SAFETY: both are lists of the plan.
+    let has_all = |it: &pg_sys::LockRows| unsafe {
+        cells(it.rowMarks).len() == cells(planned.rowMarks).len()
+    };
+    top.get().is_some_and(has_all)
 }
 
 /// Moves the snapshot and starts a second executor for `query`, unless anybody could tell.

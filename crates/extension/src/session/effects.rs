@@ -28,7 +28,9 @@ pub fn before_call(function: Oid) {
     }
     let Some(about) = catalog::function(function) else { return };
     let acts_outside = acts_outside(&about);
-    if acts_outside || has_opaque_interpreter(about.prolang) {
+    // It claims to be immutable, and sets a variable of its library.
+    let is_isn_switch = about.pronargs == 1 && pgrx::name_data_to_str(&about.proname) == "isn_weak";
+    if acts_outside || is_isn_switch || has_opaque_interpreter(about.prolang) {
         before_opaque_code();
     }
     if acts_outside {

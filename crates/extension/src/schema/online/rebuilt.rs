@@ -98,7 +98,10 @@ pub fn apply(name: &Name, attempt: Attempt) {
     let table = catalog::open(catalog::table_of(named), pg_sys::ShareLock);
     if table.oid() == named {
         let toast = Class::of(named).expect("it is locked").0.reltoastrelid;
-        compat::reindex(toast, 0, &mut pg_sys::ReindexParams::default());
+        // A `VACUUM FULL` on this member may have found that it needs none.
+        if toast != Oid::INVALID {
+            compat::reindex(toast, 0, &mut pg_sys::ReindexParams::default());
+        }
         return;
     }
     // A copy from before would take the new file's place.
