@@ -20,3 +20,6 @@ and `lock_holders::a_holder_learns_within_a_query_string_that_its_lock_is_gone`.
 **Cost.** A round trip to a majority for each such statement, so for each row of a trigger that reads a table. Transactions that are pipelined behind each other pay one each, optimistic ones too.
 
 **Tried and failed.** On paper, having the gateway hold each statement back. It cannot see into a function or a query string.
+
+**Independent attack.** A statement that read only through a `STABLE` function passed no barrier (`stable-function-misses-a-confirmed-commit.py`). Now any plan that calls a user's function does, and the test has that case.
+By reading, a simple expression of PL/pgSQL still passes none. A trigger that reads a table pays a round trip for each row, so 10,000 rows took over 15 s on a link of 1 ms.

@@ -23,3 +23,6 @@ No request is refused any more, so the paths that went on without a lock are gon
 
 **Cost.** A round trip for each 1,024 locks, and up to 80 MB in the manager. Past 4 million locks, or past 131,072 if the manager changes, a load holds up its table's other writers until it ends,
 and one who then deadlocks with it gets `40P01`. Optimistic writers of a table yield to any fold in it. A rollback to a savepoint keeps the keys that went into an older fold. Requests name their table, in format 8.
+
+**Independent attack.** `lock_timeout` did not end a wait behind a coarse fold, since the last try was queued too (`lock-timeout-is-ignored-behind-a-fold.py`). It is now refused.
+The test is `the_last_try_after_a_timeout_does_not_wait_for_a_coarse_fold`.

@@ -247,6 +247,15 @@ mod tests {
     }
 
     #[test]
+    fn the_last_try_after_a_timeout_does_not_wait_for_a_coarse_fold() {
+        let table = &mut table();
+        load(table, 1, Update, &[1, 2, 3, 4, 5]);
+        fold(table, 1, Update);
+        ask(table, 3, WaitPolicy::AllOrNone, Update, &[6, 7]);
+        assert_eq!(answers(table), [(3, Some(0))]);
+    }
+
+    #[test]
     fn a_coarse_fold_has_no_free_row_skipped() {
         let table = &mut table();
         load(table, 1, Update, &[1, 2, 3, 4, 5]);

@@ -371,7 +371,10 @@ impl Table {
             self.folds.closes(request.table, party, lock.mode) && self.admits(party, lock)
         };
         if let Some(at) = request.locks.iter().position(is_in_doubt) {
-            return self.advance(party, request, at, None);
+            return match request.policy {
+                WaitPolicy::AllOrNone => self.decide(party, request, false, Ok(Vec::new())),
+                _ => self.advance(party, request, at, None),
+            };
         }
         let mut granted = Vec::new();
         for (index, &lock) in (0..).zip(&request.locks) {

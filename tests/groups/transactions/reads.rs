@@ -165,7 +165,8 @@ fn each_statement_of_a_function_a_query_string_or_a_pipeline_is_synchronized() {
     let group = Group::start(3);
     group.run(&format!(
         "{COUNTER}; CREATE TABLE child (id int REFERENCES counter);
-         CREATE FUNCTION read_later() RETURNS int LANGUAGE sql AS $${GATE}; {READ}$$"
+         CREATE FUNCTION read_later() RETURNS int LANGUAGE sql AS $${GATE}; {READ}$$;
+         CREATE FUNCTION newest() RETURNS int STABLE LANGUAGE sql AS '{READ}'"
     ));
     let slow = group.follower();
     let (writer, gate) = (group.session(group.leader()), group.backdoor(slow));
@@ -181,6 +182,7 @@ fn each_statement_of_a_function_a_query_string_or_a_pipeline_is_synchronized() {
         ([pipeline(&[GATE, READ]), vec![Sync]].concat(), 1),
         ([pipeline(&one_snapshot), vec![Sync]].concat(), 1),
         (vec![query(GATE), query(READ)], 2),
+        ([pipeline(&[GATE, "SELECT newest()"]), vec![Sync]].concat(), 1),
     ];
     group.slow(slow, 10);
     for (last, (requests, answers)) in (4..).step_by(3).zip(ways) {

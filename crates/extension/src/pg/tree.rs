@@ -69,6 +69,8 @@ tagged! {
     GrantRoleStmt T_GrantRoleStmt
     GrantStmt T_GrantStmt
     IndexStmt T_IndexStmt
+    Limit T_Limit
+    LockRows T_LockRows
     LockStmt T_LockStmt
     MinMaxExpr T_MinMaxExpr
     NamedArgExpr T_NamedArgExpr

@@ -6,7 +6,7 @@
 use pgrx::pg_sys;
 
 use crate::capture::transaction::{snapshot, statement};
-use crate::pg::backend::Local;
+use crate::pg::backend::{Local, pointers};
 use crate::pg::catalog::{self, Class};
 use crate::pg::isolation;
 use crate::pg::tree::all;
@@ -28,6 +28,14 @@ pub enum Reads {
 
 impl Reads {
     pub fn of(plan: &pg_sys::PlannedStmt) -> Self {
+        // A stable function reads with its caller's snapshot. Only users' functions are listed.
+        let functions = pg_sys::SysCacheIdentifier::PROCOID as i32;
+        // SAFETY: that is what the list holds.
+        if unsafe {
+            pointers::<pg_sys::PlanInvalItem>(plan.invalItems).any(|it| (*it).cacheId == functions)
+        } {
+            return Self::Tables;
+        }
         let of_entry = |entry: &pg_sys::RangeTblEntry| match Class::of(entry.relid) {
             None => Self::Nothing,
             Some(table) if table.is_temporary() => Self::Nothing,
