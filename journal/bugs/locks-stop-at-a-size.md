@@ -26,3 +26,6 @@ and one who then deadlocks with it gets `40P01`. Optimistic writers of a table y
 
 **Independent attack.** `lock_timeout` did not end a wait behind a coarse fold, since the last try was queued too (`lock-timeout-is-ignored-behind-a-fold.py`). It is now refused.
 The test is `the_last_try_after_a_timeout_does_not_wait_for_a_coarse_fold`.
+
+The same test found that a function could catch the `lock_timeout` of a lock that its caller owed, and commit its fallback (`function-catches-its-callers-lock-timeout.py`). A plan that calls a user's function now owes nothing, and so pays
+a round trip for each row. That also covers `insert-without-a-rival-misses-a-holder.py`. By reading, a trigger that queries only for some rows can still catch one. The test is `transactions::bulk::a_function_does_not_catch_its_callers_lock_timeout`.

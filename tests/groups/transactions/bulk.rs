@@ -223,3 +223,17 @@ fn folded_locks_outlast_their_manager() {
         assert!(!insert.is_answered() || insert.wait().is_err());
     }
 }
+
+#[test]
+fn a_function_does_not_catch_its_callers_lock_timeout() {
+    let group = Group::start(2);
+    group.run(
+        "CREATE TABLE fare (pence int); CREATE TABLE ticket (id serial PRIMARY KEY, pence int);
+         CREATE FUNCTION fare() RETURNS int LANGUAGE plpgsql
+             AS 'BEGIN RETURN (TABLE fare); EXCEPTION WHEN others THEN RAISE division_by_zero; END'",
+    );
+    let (holder, seller) = (group.session(1), group.session(2));
+    holder.run("BEGIN; INSERT INTO ticket VALUES (2)");
+    seller.run("SET lock_timeout = 100");
+    seller.fails("INSERT INTO ticket (pence) VALUES (100), (100), (fare())", "55P03");
+}

@@ -993,3 +993,18 @@ fn a_connection_that_has_given_its_batch_up_keeps_nobody_from_the_table() {
     office.run("BEGIN; SELECT");
     kiosk.run(&format!("SET lock_timeout = 100; {sell}"));
 }
+
+#[test]
+fn a_session_that_has_set_itself_optimistic_rides_in_convoys() {
+    let group = start("");
+    let sell = |_, member, goes_on: &dyn Fn() -> bool| {
+        let (session, mut sales) = (group.session(member), Vec::new());
+        session.run("SET interlock.optimistic = on");
+        while goes_on() {
+            sales.extend(session.try_run("UPDATE train SET sold = sold + 1 WHERE id = 1").ok());
+        }
+        sales
+    };
+    let sales = crowd(sell, || wait_for_followers(&group, 1));
+    assert_eq!(group.session(1).number("SELECT sold FROM train"), sales.len() as i64);
+}

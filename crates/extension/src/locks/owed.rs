@@ -42,9 +42,14 @@ pub fn note_operation() {
     STREAK.with(|streak| *streak += 1);
 }
 
-/// Whether the running query has done so many operations by itself, and calls nothing that can act outside.
+/// Whether the running query has done so many operations by itself, and calls nothing that can act outside,
+/// or catch the error of a wait for its locks.
 pub fn may_follow(operations: usize) -> bool {
-    STREAK.get() >= operations && !super::has_reached_out()
+    // SAFETY: a running query has its plan.
+    let plan = || unsafe { super::running::query().as_ref().map(|it| &*it.plannedstmt) };
+    STREAK.get() >= operations
+        && !super::has_reached_out()
+        && !plan().is_some_and(super::running::calls_users_function)
 }
 
 /// Notes the locks that an operation has gone ahead without, and takes them if that fills a batch.

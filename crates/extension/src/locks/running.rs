@@ -2,7 +2,7 @@
 
 use pgrx::pg_sys::{self, QueryDesc, SubTransactionId};
 
-use crate::pg::backend::Local;
+use crate::pg::backend::{Local, pointers};
 
 /// Innermost last, each with the subtransaction in which it runs, and whether all its rows are wanted.
 static QUERIES: Local<Vec<(*mut QueryDesc, SubTransactionId, bool)>> = Local::new(Vec::new());
@@ -29,4 +29,13 @@ pub fn exhaustive_query() -> Option<*mut QueryDesc> {
 /// Forgets the queries that have failed with this subtransaction, or with the transaction if it is 0.
 pub fn roll_back_to(subtransaction: SubTransactionId) {
     QUERIES.with(|queries| queries.retain(|it| it.1 < subtransaction));
+}
+
+/// Whether a plan calls a function that is not built in.
+pub fn calls_users_function(plan: &pg_sys::PlannedStmt) -> bool {
+    const FUNCTIONS: i32 = pg_sys::SysCacheIdentifier::PROCOID as i32;
+    // SAFETY: that is what the list holds. Only such functions are among a plan's dependencies.
+    unsafe {
+        pointers::<pg_sys::PlanInvalItem>(plan.invalItems).any(|it| (*it).cacheId == FUNCTIONS)
+    }
 }

@@ -6,7 +6,8 @@
 use pgrx::pg_sys;
 
 use crate::capture::transaction::{snapshot, statement};
-use crate::pg::backend::{Local, pointers};
+use crate::locks::running;
+use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::isolation;
 use crate::pg::tree::all;
@@ -28,12 +29,8 @@ pub enum Reads {
 
 impl Reads {
     pub fn of(plan: &pg_sys::PlannedStmt) -> Self {
-        // A stable function reads with its caller's snapshot. Only users' functions are listed.
-        let functions = pg_sys::SysCacheIdentifier::PROCOID as i32;
-        // SAFETY: that is what the list holds.
-        if unsafe {
-            pointers::<pg_sys::PlanInvalItem>(plan.invalItems).any(|it| (*it).cacheId == functions)
-        } {
+        // A stable function reads with its caller's snapshot.
+        if running::calls_users_function(plan) {
             return Self::Tables;
         }
         let of_entry = |entry: &pg_sys::RangeTblEntry| match Class::of(entry.relid) {

@@ -477,7 +477,7 @@ fn describe(settings: Settings, sequences: Memory) -> Session {
         consistency: consistency::of(&settings),
         locking: isolation::is_locking_on(),
         optimistic: !isolation::is_locking_on()
-            && *settings.get(isolation::OPTIMISTIC_NAME) == *c"on",
+            && matches!(settings.get(isolation::OPTIMISTIC_NAME).to_bytes(), b"on" | b"true"),
         retries: consistency::retries_of(&settings),
         idle_timeout_ms: timeout::idle_ms_of(&settings),
         idle_in_block_timeout_ms: timeout::idle_in_block_ms_of(&settings),
