@@ -10,7 +10,9 @@
 
 **Cause.** Only the guide had the warning.
 
-**Fix.** It says what may be lost, and acts only with `--accept-loss`.
+**Fix.** It first says what may be lost.
+
+**Tried and failed.** We also made it need `--accept-loss`. Scripts that follow the earlier guide then left the group down, as the independent recorder's did in four runs.
 
 **Options.** A warning that comes with the deed would have kept scripts working, and come too late.
 

@@ -49,7 +49,7 @@ enum Command {
     /// Declare that no running member's disk is an old copy, so that they may vote again
     Vouch(ConfigFile),
     /// Declare that the copied database of the member on this machine is whole, so that it is used
-    AcceptCopy(operator::AcceptCopy),
+    AcceptCopy(ConfigFile),
     /// Go on from the survivors, when a majority is gone for good
     Recover(operator::Recover),
     /// Give up a commit that no member can apply
@@ -111,7 +111,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Check(check) => check.run(),
         Command::Backup(backup) => backup.run(),
         Command::CanStop(file) => status::can_stop(&file),
-        Command::AcceptCopy(accept) => accept.run(),
+        Command::AcceptCopy(file) => operator::accept_copy(&file),
         Command::Vouch(file) => operator::vouch(&file),
         Command::Recover(recover) => recover.run(),
         Command::Void(void) => void.run(),

@@ -358,31 +358,15 @@ impl Recover {
     }
 }
 
-#[derive(Args)]
-pub struct AcceptCopy {
-    // It lets a group sell again that has only copies. It is off because a torn copy lacks commits.
-    // Give it once no member will have a better one. There is no gain to measure. See
-    // `journal/bugs/accept-copy-gave-no-warning.md`.
-    /// Go ahead, though acknowledged commits may be lost
-    #[arg(long)]
-    accept_loss: bool,
-    #[command(flatten)]
-    file: ConfigFile,
-}
-
-impl AcceptCopy {
-    pub fn run(self) -> Result<()> {
-        ensure!(
-            self.accept_loss,
-            "if anything wrote to this database while it was copied, or it has lost part of its \
-             files, or it dates from before other members joined, acknowledged commits may be lost \
-             and constraints broken, on every member that takes it. Make sure that no member and \
-             no backup has a better one, and repeat this with --accept-loss"
-        );
-        self.file.client()?.accept_copy()?;
-        println!("This member goes on with its copy. Members that need a database may take it.");
-        Ok(())
-    }
+pub fn accept_copy(file: &ConfigFile) -> Result<()> {
+    println!(
+        "If anything wrote to this database while it was copied, or it has lost part of its files, \
+         or it dates from before other members joined, acknowledged commits may be lost and \
+         constraints broken, on every member that takes it."
+    );
+    file.client()?.accept_copy()?;
+    println!("This member goes on with its copy. Members that need a database may take it.");
+    Ok(())
 }
 
 pub fn vouch(file: &ConfigFile) -> Result<()> {

@@ -714,7 +714,7 @@ fn a_wal_that_ends_before_the_first_page_of_an_index_in_use_is_noticed() {
     group.restart(1);
     assert!(!group.is_online_before_saying(1, TORN));
     assert!(group.log(1).contains("the file of public.booking_pkey does not fit"));
-    group.operate(1, &["accept-copy", "--accept-loss"]).succeeds();
+    group.operate(1, &["accept-copy"]).succeeds();
     group.wait_online(&[1]);
 }
 

@@ -160,7 +160,7 @@ fn wait_for_reason(group: &Group, id: u64, words: &str) {
 fn a_group_whose_disks_were_all_moved_after_a_crash_goes_on_when_an_operator_accepts_one() {
     let group = Group::start(3);
     let config = group.dev().config_path(MemberId(2)).display().to_string();
-    let accept = || interlock(&["accept-copy", "--accept-loss", "--config", &config]);
+    let accept = || interlock(&["accept-copy", "--config", &config]);
     accept().fails_with("not holding back a copy");
     let load = Load::start(&group);
     load.wait_for_commits(100);
@@ -170,7 +170,6 @@ fn a_group_whose_disks_were_all_moved_after_a_crash_goes_on_when_an_operator_acc
 
     group.members().into_iter().for_each(|id| wait_for_reason(&group, id, "interlock accept-copy"));
     assert!(group.log(2).contains("interlock accept-copy"));
-    group.operate(2, &["accept-copy"]).fails_with("acknowledged commits may be lost");
     accept().succeeds();
     load.wait_for_commits_on(&group.members(), 20);
     assert!(was_transferred(&group, 1) && !was_transferred(&group, 2));
@@ -188,7 +187,8 @@ fn a_copy_that_an_operator_has_accepted_stays_so_across_a_power_cut() {
     [1, 2].into_iter().for_each(|id| group.restart(id));
     wait_for_reason(&group, 2, "waiting for a donor");
     let config = group.dev().config_path(MemberId(2)).display().to_string();
-    interlock(&["accept-copy", "--accept-loss", "--config", &config]).succeeds();
+    let said = interlock(&["accept-copy", "--config", &config]).succeeds();
+    assert!(said.contains("acknowledged commits may be lost"));
     let is_in_use = || group.status(2).postgres_pid.is_some();
     wait_until("its PostgreSQL runs", is_in_use);
 
@@ -212,7 +212,7 @@ fn an_accepted_copy_whose_log_is_then_damaged_says_that_data_is_missing() {
     move_disk_after_a_crash(&group, 2);
     group.restart(2);
     wait_for_reason(&group, 2, "waiting for a donor");
-    group.operate(2, &["accept-copy", "--accept-loss"]).succeeds();
+    group.operate(2, &["accept-copy"]).succeeds();
     wait_until("its PostgreSQL runs", || group.status(2).postgres_pid.is_some());
 
     group.cut_power(2);
@@ -240,7 +240,7 @@ fn a_copy_of_an_accepted_copy_is_not_accepted() {
     move_disk_after_a_crash(&group, 2);
     group.restart(2);
     wait_for_reason(&group, 2, "waiting for a donor");
-    group.operate(2, &["accept-copy", "--accept-loss"]).succeeds();
+    group.operate(2, &["accept-copy"]).succeeds();
     assert!(is_accepted(&group, 2));
 
     move_disk_after_a_crash(&group, 2);

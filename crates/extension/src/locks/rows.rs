@@ -13,7 +13,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub use super::held::Outcome;
 use super::held::{self, Mark, lock_for};
-use super::{audit, first_writer, owed, twins, values};
+use super::{first_writer, owed, twins, values};
 use crate::capture::transaction::{self, read_committed, start, statement};
 use crate::data::keys::{Claimant, Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
@@ -383,7 +383,6 @@ impl Attempt {
                         twins::note_origin(table, place_of(unsafe { (*slot).tts_tid }), origin);
                     }
                     needs.claim(table, self);
-                    needs.tell_audit(table);
                     if needs.timing == Timing::Later {
                         needs.owe(table, self);
                     } else if !needs.past_duplicate.is_empty() {
@@ -592,7 +591,6 @@ impl Needs {
     /// Has the statement find out whether these claims of the operation would lose. Their grants
     /// mostly show that they would not. But a row that has no row key is claimed by more keys than it is locked by.
     fn check_later(&self, table: &Rc<Table>, claims: &[Claim]) {
-        audit::note_check(claims.iter().copied());
         let has_grants = self.timing == Timing::First && table.row_index().is_some();
         let last_rival = if has_grants { held::last_conflict() } else { position::newest() };
         if last_rival > start::position() && !claims.is_empty() {
@@ -675,27 +673,6 @@ impl Needs {
             true => first_writer::check_granted(table, self.dated_claims(table, attempt)),
             false => owed::add(table, &self.locks, self.dated_claims(table, attempt)),
         }
-    }
-
-    /// Names the claims that have no lock of their own: a row's other keys, and a value that it keeps, if that is deferrable
-    /// or the locks are owed.
-    fn tell_audit(&self, table: &Table) {
-        if self.timing == Timing::Never {
-            return audit::give_up();
-        }
-        let follows_row = |&(at, claim): &(usize, &Claim)| {
-            let has_such_keys = || {
-                table.row_index().is_none()
-                    || self.timing == Timing::Later
-                    || (0..table.indexes.len()).any(|at| values::is_deferrable(table, at))
-            };
-            at < self.row_claims || claim.mode() == Mode::Shared && has_such_keys()
-        };
-        let claims = self.claims.iter().enumerate().filter(follows_row).map(|it| it.1.key());
-        let reference = self.row_lock.iter().map(|it| keys::reference(it.key));
-        let lock = self.row_lock.or(self.values.first().copied().filter(|_| !self.is_own));
-        let replaced = self.written[..self.replaced].iter().copied();
-        audit::note_guard(claims.chain(reference).chain(replaced), lock.map(|it| it.key));
     }
 
     /// Works out the operation's claims and, if they come first, takes its locks.

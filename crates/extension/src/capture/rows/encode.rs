@@ -249,8 +249,6 @@ impl Encoder {
                 if old.is_some() {
                     let changed = new.is_some().then_some(rows.changed.as_slice());
                     let trace = memory.run(|| claimant.trace(&rows.old, changed));
-                    // Its rivals are those of the row's own claim.
-                    crate::locks::audit::note_guard(trace.into_iter().map(Claim::key), None);
                     if is_locking { &mut from_cut } else { &mut *claimant.claims }.extend(trace);
                 }
                 if from_cut.len() >= transaction::CLAIMS_MAX {
