@@ -9,6 +9,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [cost-of-the-fixes](cost-of-the-fixes.md): speed, availability, formats and protocols, all fixes together.
 - [search-at-b3742c03](search-at-b3742c03.md) and [tests-of-the-fixes](tests-of-the-fixes.md): what independent tests found, and their leads.
 - [cost-of-taking-every-lock](cost-of-taking-every-lock.md): sales, a hot row and a load, before and after those fixes.
+- [leads-from-the-fixes](leads-from-the-fixes.md): what to try next.
 - [strict-checks](strict-checks.md): checks that could not fail, and what they demand now.
 - [set-aside-work](set-aside-work.md): features that were built and did not land, and the fixes that came from them.
 

@@ -1,0 +1,91 @@
+# Leads from the fixes after `b3742c03`
+
+What their authors saw and did not follow. Most come of reading.
+
+## Whole transactions and barriers
+
+- rerun.rs: second runs with FOR KEY SHARE, keyless tables, partitions, SKIP LOCKED; more 40001 for `ORDER BY load LIMIT 1 FOR UPDATE`.
+- barriers.rs: barriers inside DDL, event triggers, row triggers of big loads, stable functions called from PL/pgSQL expressions.
+- ROLLBACK and COMMIT now wait without a timer for the manager: look for hangs with a frozen or lagging manager.
+- A later statement is PARSED before its own barrier, so in one string or pipeline it may not find a table whose creation was acknowledged meanwhile.
+- Queries of BEFORE triggers under a cascade, and in parallel mode, pass no barrier of their own.
+- A cut-off member answers ROLLBACK before its eviction frees the rows.
+- A writer can wait 2 s behind an unused place. The fence on ROWS after a batch's first loss is raised whatever its connection does next (optimistic only, 2 s).
+- The gateway's reruns each restart statement_timeout, and burn sequence numbers.
+
+## Large transactions
+
+`dev up --set replication.threshold_halvings=N` (8 to 16), or `INTERLOCK_SET=... scripts/test`.
+- Folds (crates/locks/src/folds.rs): hand-over or crash of the leader with two large loads open; savepoints; session advisory locks across several large transactions; optimistic writers. The simulation does not fold.
+- Owed locks (locks/owed.rs): a function or trigger that runs its first query late in a bulk statement; EXCEPTION blocks; cascades; writing CTEs.
+- jsonb / interval / tsvector unique values beside busy updaters: a locking inserter now trusts its own look-up instead of the kept-value claim.
+- A bulk insert that owes a lock, and a true rival on the same member, can deadlock (40P01 at a statement; PostgreSQL gives one 23505). Set-aside's fallback-deadlocks-... is otherwise about lanes only.
+- K65: deferrable unique without a primary key might be put off now that own versions claim nothing. Not tried. K64 not tried.
+- An OPTIMISTIC job of over 4 million claims can still fail a holder's COMMIT (its list is not screened). In known-defects.md; no open test.
+- FOR KEY SHARE SKIP LOCKED of a keyless row past an updater's 8,192nd can fail the locker's COMMIT. After LOCK TABLE late in a large transaction, claims are not checked at the statement. Both by reading.
+- Optimistic transactions with over 131,072 selected rows pass another's fold in the screen.
+- A rollback to a savepoint keeps keys that went into an older fold.
+
+## Schema changes and sequences
+
+- `have_stood_since` (locks/tables.rs) switches the early-dated claims of table_locks.rs, named_tables.rs, outdated_plans.rs and renames.rs off unless the member registered anew or its deputy lapsed.
+  No test forces a lapse (deputy killed, PostgreSQL's lock table full, a cut without an eviction) between a statement's Bind and its Execute.
+- Schema locks (subject_locks.rs): parallel restores, idle migrations, an extension's update under sales.
+- A REINDEX with writes: large tables, TOAST, readers on other members, a function that fails on a member that was away (untested fallback).
+- A migration that moves the epoch can be a deadlock's victim at COMMIT (set-aside's `is_at_commit` was not carried over).
+- At REPEATABLE READ a weak LOCK TABLE, and a table that was only prepared, are still claimed from the snapshot, and can fail a COMMIT.
+- `VERDICTS_PATIENCE` (replicator/deputy.rs) lets a table lock pass hand-offs after 500 ms: a timer, not a confirmation.
+- ANALYZE, VACUUM, REINDEX CONCURRENTLY and DETACH CONCURRENTLY whose client has gone may still stay queued for a weak lock.
+
+## One member's faults
+
+- K125: screening is never suspended, so look for a state in which the lead never moves and optimistic writers wait for good. Untested: a manager that lags or is a learner; an unregistered leader whose deputy hangs.
+- A hand-over to a successor that is heard but cannot win now holds commits for up to 4 s at a time, where it was 0.5 s.
+- K194: other duty cycles; two starved members; flapping on an overloaded machine (grep "slow to answer").
+- K198: the member with the longer log is far or lagging, so the lead moves straight back.
+- K195's check covers heap writes by clients only. The spool at a statement's end, index builds, CLUSTER, temporary files and a job's worker (failed tries after `NoRoom` leave dead rows) can still fill a disk.
+- K56 is not mended, and has no open test. `wal::remove_leftovers` could take every unknown file number, listed before PostgreSQL starts; but a full disk keeps PostgreSQL from starting at all.
+- A wait for a reservation does not make its origin wanted, so the find's hung-disk variant (15 s, where D177 says about 5) should be unchanged. No open test.
+- Seen 5 times: with a wrong MTU, a locking load's origin goes `minority`, not `lagging`, so its status probably does not blame the MTU.
+
+## Commands that change a group
+
+- Removal: of the leader under load, two at once, a transaction open past 90 s (that path, `end_sessions`, has no test), the asker killed or cut off, a frozen target.
+- `recover`: orders on several members whose union is all voters; left-out members that run while a recovery is pending (they may now connect, and could be donors, until it is logged).
+- Two members moving at once; a wrong `peers.advertise`; `init` and `join` killed at each step (`join` has no test); stopping all members under load.
+- `accept-copy` does not refuse while another member could give a database later. `vouch` still warns only afterwards (both K13).
+- A member that the asker cannot reach, but the leader can, is removed without a drain.
+- A first recovery that has committed its empty entry still beats a longer log.
+- Three survivors (uncommitted tail past two gaps; longer old log; commit past one gap) can outvote each other in a circle and elect nobody.
+- A member that removes itself may never hear of it, and report a timeout (as before).
+
+## Upgrades and imports
+
+- A member that stays down through TWO upgrades (5 to 7 to 8) may get other rights on `hold_tables` and `keys_to_mend`: logs of 5 to 7 name no format.
+- A format-5 CREATE INDEX CONCURRENTLY on a function whose text hides its need of a path leaves the index invalid on a member that was down, with a log line, until a restart or REINDEX.
+  Mend: `worker::retry_indexes()` in `at_commit::before_commit` for `ImmutableFunction`; mind `rights::paths`, which races with it.
+- `EXCEPTION WHEN OTHERS` in an index's function can swallow the error for a name that is simply missing under the fixed path.
+- Damage that b3742c03 has done is not repaired: mixed entries of K182 (the CHANGELOG says to create the index again), an imported UNLOGGED partitioned table or tablespace,
+  and backups that lack our settings. A donor still passes over links in silence.
+- Bare CR line ends in postgresql.conf are misread. Leads not tried: format 6 with a member down; power cuts and full disks during a backup or an upgrade.
+- `session/overloads.rs`: false refusals matter most (two were found and mended). Try PostGIS, intarray, pg_trgm, hstore, named and variadic arguments, parallel workers, partition keys.
+- `keys_to_mend()` now scans tables for their owner: inside transactions, beside migrations.
+- `_renamed_by_upgrade` (a user's function in schema `interlock`) has no test.
+- `init` as root and the first start as the service's user, under systemd (the token in /dev/shm). Standbys, also from `pg_basebackup -R`.
+
+## Unsteady tests
+
+- K100: not done. Timed checkpoints would strike only slow runs, and so add unsteadiness. Stated in docs/known-defects.md.
+- K101: each of the three passed 30 of 30 at a load over 200. No new cause. K117: the unnamed tests are still unknown.
+- K102: a start after a crash flushes 981 files in turn (2, 18, 55 s with 0, 15, 50 ms added). Not mended.
+- K109: readers did ride in convoys (shown, mended). That this was verify's 08007 is only likely: six runs did not reproduce it.
+- K204: the sender of the SIGTERM is unknown.
+- an_index_that_looks_names_up…: the step that failed exists only in set-aside. Unchanged.
+- K110: a short leader, two short members, and a WAL that fills first (still 40001). Does a member that voted no_room always come back? With K195's mend too.
+- VACUUM FULL and REINDEX SYSTEM beside sales and schema changes: that member's appliers now wait.
+- `sql::last_ending` under standard_conforming_strings = off.
+- A job that comes before the deputy's next look (20 ms) may still deadlock with maintenance.
+
+## Not begun
+
+The five failing scripts of `day-two/`, K32, K37 to K43, K45, K56, K64, K65, K78 to K80, K83 to K92, K94, K99, K100, K104 to K106 and K127. `docs/promises.md` still has 85 promises of 206.
