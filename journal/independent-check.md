@@ -910,3 +910,39 @@ That was so only in the default mode; `de37ec2` gave `40001`. PostgreSQL allows 
 
 The same six runs, in the default mode and with modes mixed, were repeated on the release build that has all of these mends, by one of their authors: 124 faults, 141,921 acknowledged commits, and no violation.
 They include no power cut on all members. A data directory of `de37ec2` opened whole.
+
+## The independent check at `91e54cb6`
+
+The shared checker's standard set ran once, unchanged, on the release build of `91c32fd5`, from which `91e54cb6` differs only in documents.
+It took 16 minutes in seven lanes, on 32 cores that were busy with other work (load up to 283). No run was skipped, cut short or repeated.
+
+**It exited 1: 20 runs passed, and 8 failed.** There were 682,031 transactions, 290,700 acknowledged commits that were checked, 435 faults and 45 violations.
+89 promises held. B17, D46, D47, D52, D53 and D72 are reported as broken, and D43 was not put to the test.
+
+| Seed | Members and mode | Violations | Cause |
+|---|---|---|---|
+| 25 | 3, default, poison | `not recovered`, `stalled`, `broken` | **New:** a bare `accept-copy` is refused |
+| 4 | 5, locking | The same | The same |
+| 5 | 5, optimistic, long faults | The same | The same |
+| 6 | 3, locking, real disks | The same | The same |
+| 7 | 5, optimistic, real disks | The same | The same |
+| 14 | 3, optimistic, old disks | The same | The same |
+| 28 | 3, default, hazards | `rival failed a COMMIT`, 26 times | Open, K3: [a deferred trigger](bugs/deferred-trigger-fails-a-commit.md) |
+| 110 | 3, default | `stalled`, until `vouch` | Open, K37: [one dead server after a power cut](bugs/one-dead-server-after-a-power-cut.md) |
+
+No failure is put down to the load. K16 and K17, which used to fail every optimistic or mixed run, did not appear. Nor did K1 or K2.
+
+### The new failure
+
+Since `f25b1de5`, `interlock accept-copy` [acts only with `--accept-loss`](bugs/accept-copy-gave-no-warning.md). That is deliberate, and in the guide and the changelog.
+But the checker gives the bare command after its fault `move_disks`, as a member's status still advises. All six records have the refusal, after which the group stayed down
+until the checker gave up. D164 asks only that the command say that commits can be lost.
+
+### What this does not show
+
+Those six runs gave no final state, so **their 82,920 transactions and 70 faults were not checked for safety,** and their commits are not in the total.
+Their logs raised no alarm. Recovery through `accept-copy` was never exercised, and only three of the six runs on five members were checked in full.
+
+In the other 22 runs the checker found no lost commit, no wrong answer, and no members that differed.
+
+`77a9bb44` took that option out again.
