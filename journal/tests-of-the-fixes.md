@@ -2,7 +2,7 @@
 
 Four tests had about half an hour each. Of the 97 reproductions of `b3742c03`, 92 passed at `91e54cb6`. The other five are open bugs: K3, both halves of K21, K22 and K23.
 Data that `de37ec2` and `b3742c03` had stored opened whole. A find below that has since been mended has a paragraph in its bug's file, and the others are in the README or `docs/known-defects.md`.
-Those last mends have had no independent test of their own.
+[A fifth](#the-last-mends) had ten minutes for most of those mends.
 
 ## Independent test of locks, barriers and reruns
 
@@ -168,3 +168,17 @@ Keep the edit. The reasons and its one flaw are in `member-that-skips-format-7-k
 - By reading: systemd's `RemoveIPC` deletes the founder's token if the ordinary user who ran `init` logs out.
 - Seen once each: an open sale got `0A000` after another client's `GRANT` made an overload trusted, and after another client created an overload.
 - Loads of 100 MB got `08007` on both builds, on a saturated machine. That was not followed up.
+
+## The last mends
+
+On a debug build of `77a9bb44`. It saw no lost data. None of its five finds is mended.
+
+| Find | Cause, by reading |
+|---|---|
+| `REINDEX TABLE interlock.applied` stalls its member for 16 s. A regression. | Since `0040b9f9` appliers wait for that rebuild. |
+| 2,000 rows through an inlined immutable function took 25 s on a link of 1 ms, against 0.11 s. A regression. | `owed::may_follow` counts every function, and not only those that can catch an error. |
+| A `CHECK`'s stable function misses a confirmed fare. | Constraints are not among a plan's dependencies. |
+| A `CHECK`'s function catches its caller's `lock_timeout`. | The same |
+| A second `AND CHAIN` disarms the guard behind a lost chain. | `Chain::admits` takes any ending for awareness. |
+
+`7a8c1e15` has had no independent test. `094a04ad`, which is in the history but not in the tree, is an untested mend of the role that holds off its lock-out and of the stall beside an idle migration.
