@@ -43,3 +43,18 @@ Only the chosen options were built, and no rate was measured. A sale pays two lo
 - Every word of a statement counts as read. So an idle migration now holds up changes to the objects and roles that it has spelled, where it used to lose to them. It holds up no writer.
 - If an index's function calls a stranger's by a name without a schema, or by one that it computes, a change to that locks no table. An open writer's entries are then computed by the new version, and its error would be the `COMMIT`'s.
 - A migration that moves the epoch can be a deadlock's victim at its `COMMIT`, if a writer waits for one of its rows.
+
+## Independent attack
+
+An independent test found that these locks had brought two bugs, whose tests are in `tests/groups/ddl/commits.rs`.
+
+**Any role could hold off its own lock-out**, by idling after `BEGIN; ALTER ROLE itself SET ...`. Its readers' locks made the intended loser hold up the winner.
+Now only a role that may create roles takes them. The cost is that any other's `COMMIT` of such a change can get `40001`, as it could before these locks.
+Test: `a_lock_out_is_not_left_waiting_for_an_idler_that_has_altered_its_own_role`.
+
+**A lone change beside an idle migration stalled sales for 14 s.** It closed its tables, waited half a second, lost, and was run again by the gateway.
+`CREATE OR REPLACE VIEW` and `ALTER DOMAIN` now wait before they close anything. Any change that still runs out of patience is not run again, so it stalls writers once, and its client gets `40001`.
+To have the rerun wait for those very locks would be kinder, but it may get another backend, which does not know them.
+Tests: `a_view_or_a_domain_stays_open_while_its_change_waits_for_an_idler` and `a_change_that_closed_a_table_is_not_run_again_after_waiting_for_an_idler`.
+
+Not mended: a lone statement's wait at its commit ignores `statement_timeout`. An idle migration that has spelled a role, or an idle change of a login by one who may create roles, still holds up changes to roles.

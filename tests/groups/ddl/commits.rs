@@ -157,6 +157,63 @@ fn a_migration_that_waits_for_an_idle_one_keeps_no_writer_out() {
 }
 
 #[test]
+fn a_view_or_a_domain_stays_open_while_its_change_waits_for_an_idler() {
+    let (group, idler, owner) = start();
+    owner.run(
+        "CREATE DOMAIN pence AS int; CREATE TABLE sale (paid pence); CREATE VIEW cost AS SELECT 1 n",
+    );
+    for (idle, change) in [
+        ("CREATE TABLE offer (cost int)", "CREATE OR REPLACE VIEW cost AS SELECT 2 n"),
+        ("CREATE TABLE refund (paid pence)", "ALTER DOMAIN pence ADD CHECK (VALUE > 0)"),
+    ] {
+        idler.run(&format!("BEGIN; {idle}"));
+        // One that had closed a table would give up sooner, with another error.
+        owner.run("SET lock_timeout = '600ms'");
+        owner.fails(change, "55P03");
+        owner.run("RESET lock_timeout");
+        let change = blocked(&group, &owner, change);
+        group.session(1).run("INSERT INTO sale TABLE cost");
+        idler.run("COMMIT");
+        change.wait().unwrap();
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_change_that_closed_a_table_is_not_run_again_after_waiting_for_an_idler() {
+    let (_group, idler, owner) = start();
+    owner.run("CREATE SEQUENCE attempt");
+    idler.run("BEGIN; CREATE TABLE note (fare int)");
+    let change =
+        "SELECT nextval('attempt'); ALTER TABLE seat ADD price int; ALTER TABLE fare ADD cost int";
+    owner.fails(change, "40001");
+    assert_eq!(owner.number("SELECT nextval('attempt')"), 2);
+    idler.run("COMMIT");
+    owner.run(change);
+}
+
+#[test]
+fn a_lock_out_is_not_left_waiting_for_an_idler_that_has_altered_its_own_role() {
+    let group = Group::start(2);
+    let admin = group.superuser(2);
+    admin.run("CREATE ROLE sellers; CREATE ROLE other; CREATE ROLE partner LOGIN IN ROLE sellers");
+    let partner = group.superuser(1);
+    eventually(|| partner.try_run("SET ROLE partner"));
+    admin.run("SET lock_timeout = '10s'");
+    for order in [
+        "ALTER ROLE partner PASSWORD 'another'",
+        "ALTER ROLE partner NOLOGIN",
+        "REVOKE sellers FROM partner",
+        "DROP ROLE other",
+    ] {
+        partner.run("BEGIN; ALTER ROLE partner SET work_mem = '4MB'");
+        admin.run(order);
+        partner.fails("COMMIT", "40001");
+    }
+    group.assert_identical();
+}
+
+#[test]
 fn a_writer_commits_although_its_tables_schema_has_got_another_owner() {
     let (group, seller, _) = start();
     let admin = group.superuser(2);

@@ -8,14 +8,20 @@ use super::held;
 use crate::data::position;
 use crate::pg::deputy;
 
+/// Why [`acquire`] did not get its locks.
+pub enum GaveUp {
+    Deadlock,
+    OutOfPatience,
+}
+
 /// Takes locks, unless that takes longer than `patience` or would deadlock. What their earlier holders have
 /// committed is then visible, and announced to the caches.
-pub fn acquire(locks: Vec<Lock>, patience: Option<Duration>) -> bool {
+pub fn acquire(locks: Vec<Lock>, patience: Option<Duration>) -> Result<(), GaveUp> {
     let timeout = super::timeout().filter(|&it| patience.is_none_or(|patience| it <= patience));
     match request(locks, timeout.or(patience)) {
-        Ok(_) => true,
-        Err(LockRefusal::Deadlock(_)) => false,
-        Err(LockRefusal::TimedOut) if timeout.is_none() => false,
+        Ok(_) => Ok(()),
+        Err(LockRefusal::Deadlock(_)) => Err(GaveUp::Deadlock),
+        Err(LockRefusal::TimedOut) if timeout.is_none() => Err(GaveUp::OutOfPatience),
         Err(refusal) => super::raise_refusal(refusal),
     }
 }
