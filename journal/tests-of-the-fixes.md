@@ -181,4 +181,4 @@ On a debug build of `77a9bb44`. It saw no lost data. None of its five finds is m
 | A `CHECK`'s function catches its caller's `lock_timeout`. | The same |
 | A second `AND CHAIN` disarms the guard behind a lost chain. | `Chain::admits` takes any ending for awareness. |
 
-`7a8c1e15` has had no independent test. `094a04ad`, which is in the history but not in the tree, is an untested mend of the role that holds off its lock-out and of the stall beside an idle migration.
+`7a8c1e15` has had no independent test. `094a04ad`, which is in the history but not in the tree, is an unbuilt draft of a mend of the role that holds off its lock-out and of the stall beside an idle migration.

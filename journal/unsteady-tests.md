@@ -46,3 +46,8 @@ So the suite of the work that was set aside was run on a build whose appliers sl
 | The three of the first table (K101) | No more is known. Each passed 30 of 30 at a load average of over 200. | None. |
 | `a_group_survives_random_statements_in_a_mixture_of_modes` | [The system](bugs/chain-in-a-do-block-closes-the-session.md). | The test is unchanged. |
 | `under_conflicts_and_cancels_a_transaction_commits_exactly_if_it_got_no_error` | Its random scripts go on behind a `COMMIT AND CHAIN` that has lost, and [a mend](bugs/lost-chain-begins-no-block.md) closed such sessions. It failed 11 of 30. | Such a session is now left in a failed block. The test is unchanged. |
+
+## A backfill that locked out of order
+
+`a_primary_key_is_moved_to_a_wider_column_under_load` gave a writer `40P01` in one whole run. Its backfill locked five rows in the heap's order, and the writers lock by id. That deadlocks on PostgreSQL too, and was hidden
+while a statement that arrived whole took no locks. The backfill now locks by id. No assertion has changed.

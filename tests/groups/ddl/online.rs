@@ -455,8 +455,10 @@ fn a_primary_key_is_moved_to_a_wider_column_under_load() {
          CREATE TRIGGER widen BEFORE INSERT OR UPDATE ON load_account
              FOR EACH ROW EXECUTE FUNCTION widen()",
     );
-    let batch = "UPDATE load_account SET wide = id
-                 WHERE id IN (SELECT id FROM load_account WHERE wide IS NULL LIMIT 5) RETURNING id";
+    // In the writers' order, or it would deadlock with them, as on PostgreSQL.
+    let batch = "UPDATE load_account SET wide = id WHERE id = ANY (ARRAY(
+                     SELECT id FROM load_account WHERE wide IS NULL ORDER BY id LIMIT 5 FOR NO KEY UPDATE
+                 )) RETURNING id";
     while !eventually(|| session.try_run(batch)).is_empty() {}
     step("CREATE UNIQUE INDEX CONCURRENTLY wide_key ON load_account (wide)");
     step("ALTER TABLE load_account ADD CONSTRAINT filled CHECK (wide IS NOT NULL) NOT VALID");
