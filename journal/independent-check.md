@@ -946,3 +946,15 @@ Their logs raised no alarm. Recovery through `accept-copy` was never exercised, 
 In the other 22 runs the checker found no lost commit, no wrong answer, and no members that differed.
 
 `77a9bb44` took that option out again.
+
+## The independent check at `416475a6`
+
+The standard set ran once more, unchanged, beside the test suite: 28 runs, 469 faults, 734,511 transactions and 361,632 acknowledged commits. None was lost, no seat was sold twice, and members ended identical. **22 runs passed, and 6 failed.**
+
+| Seed | Violations | Cause |
+|---|---|---|
+| 3 | `not recovered`, and 355 missed notifications | **Not traced.** Member 5 was cut from 2, 3 and 4 while 1 was replaced by 6. It stayed `minority` for the last two minutes, and still waited for the old members. |
+| 7 | `stalled` for 24 s | **Not traced.** It followed `move_disks` on all five. |
+| 4, 25 | `no outcome` | Labelled K69 |
+| 28 | `rival failed a COMMIT` | Labelled K3 |
+| 110 | `stalled` | Labelled K37 |
