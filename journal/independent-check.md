@@ -953,8 +953,8 @@ The standard set ran once more, unchanged, beside the test suite: 28 runs, 469 f
 
 | Seed | Violations | Cause |
 |---|---|---|
-| 3 | `not recovered`, and 355 missed notifications | **Not traced.** Member 5 was cut from 2, 3 and 4 while 1 was replaced by 6. It stayed `minority` for the last two minutes, and still waited for the old members. |
-| 7 | `stalled` for 24 s | **Not traced.** It followed `move_disks` on all five. |
+| 3 | `not recovered`, and 355 missed notifications | `dev heal` failed with ENOENT, probably in a race over its `.new` file, and left member 5 cut off. Its listener was not told. |
+| 7 | `stalled` for 24 s | It followed `move_disks` and `accept-copy`. By reading, K38 and slow starts under load. |
 | 4, 25 | `no outcome` | Labelled K69 |
 | 28 | `rival failed a COMMIT` | Labelled K3 |
 | 110 | `stalled` | Labelled K37 |
