@@ -177,7 +177,7 @@ fn decode(bytes: &[u8]) -> Result<Ledger, Failure> {
     }
     let parts = content.strip_prefix(MAGIC).and_then(<[u8]>::split_first);
     match parts.map(|(&format, body)| (format.into(), body)) {
-        Some((7 | FORMAT, body)) => codec::decode(body).map_err(|_| damaged()),
+        Some((7..=FORMAT, body)) => codec::decode(body).map_err(|_| damaged()),
         Some((6, body)) => codec::decode(body).map(Ledger6::into).map_err(|_| damaged()),
         Some((FORMAT_5, body)) => codec::decode(body).map(Ledger5::into).map_err(|_| damaged()),
         _ => Err(Failure::Disk("the certifier's checkpoint was written by another version".into())),

@@ -3,7 +3,7 @@
 //! docs/upgrading.md says what a format covers, and how to add one.
 
 /// The format that this build writes and speaks.
-pub const FORMAT: u32 = 8;
+pub const FORMAT: u32 = 9;
 
 /// The oldest format whose data directories this build opens in place. It must never be raised.
 pub const FORMAT_OLDEST: u32 = 5;
