@@ -17,6 +17,15 @@
 
 **What to avoid.** Send `SET CONSTRAINTS ALL IMMEDIATE` before the `COMMIT`, or turn `interlock.locking` on.
 
+**An independent reading checked this, and found no fix.** Once Bob is acknowledged and only Ann's `COMMIT` is left, [B3](../../docs/promises.md) forbids it to succeed, and B4 forbids it to succeed without the trigger's write.
+So a fix must stop one of the two sooner, before the row is known. A trigger is any program, and may choose its row by what has committed since. The reader tried three more ways:
+
+| Way | Why not |
+|---|---|
+| Transactions that will fire one trigger take turns, from the statement that queues it | It would mend the script. But bookings of different trains would wait, deadlock and get `40001`, and a plain `UPDATE` of the train would still win. |
+| They lock every table that the trigger may write | With dynamic SQL that is all tables, so one open booking would stop all sales. |
+| Ann counts as having begun later if she has not read that table, or if a second run gives the same replies | It would lose no update that she had read. But both writers commit, so it narrows promise 2 again. |
+
 **Test.** `open::rows::a_deferred_trigger_that_is_a_rows_second_writer_fails_the_commit`.
 
 **Cost.** None.

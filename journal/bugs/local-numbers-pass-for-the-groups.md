@@ -12,4 +12,10 @@
 
 **Considered.** To check each comparison of two `tid`s, and not only those with a `ctid`, is not built.
 
+**An independent reading refuted that transaction ids have no fix.** A number need not be recognised if it is right when it leaves. Neither of these has been tried:
+
+- `txid_current()` and `pg_current_xact_id()` could draw once in each transaction from [a counter of the group](../../crates/extension/src/sequences/README.md), whose values rise and never repeat. [The earlier argument](../local-ids.md#xmin-ctid-and-transaction-ids) weighed only a member's prefix.
+  `pg_current_snapshot()` must then list the group's open ids too, or an outbox that compares the two would get a new wrong answer. A member that is cut off could give no id.
+- They could be refused in transactions that only read, as they are in those that write. That would break monitoring which works today.
+
 **Test.** `open::local_numbers`.

@@ -12,4 +12,17 @@
 
 **Considered.** A barrier for each is the default. [Statements that copy rows](stale-copy-commits-before-a-truncate.md) pass one.
 
+**Why no whole fix is possible.** An independent reading completed and checked this. A member that is cut off cannot tell a group that has sold, or granted a table lock, from one that has not. A stock driver tells it nothing of what its client saw elsewhere.
+So it answers from old rows or not at all, and `local` asks for the answer. To stop the majority until it is heard would break [B17](../../docs/promises.md).
+With `auto`, a `SELECT` is answered before anybody knows that a `TRUNCATE` will follow. Within one transaction that gets `40001`. A session could remember its stale reads for longer, which is not built, but a pool's next connection could not.
+
+**Who is affected,** on a group of three at `101aaba1`: only those who asked. Default, `auto` and `local` clients took turns on one member, and read after each sale on another. Three of the four default ones had left `local` by `COMMIT`, `RESET ALL` or `DISCARD ALL`.
+
+| Stale reads | Default | `auto` | `local` | A new `local` connection |
+|---|---|---|---|---|
+| Behind a link of 15 ms | 0 of 48 | 45 of 48 | 45 of 48 | 0 of 12 |
+| Cut off | 0 of 8: all got `57P03` | 1 of 8, and then `57P03` | 8 of 8 | 2 of 2 |
+
+An open `local` reader on the member that was cut off held up no `LOCK TABLE`, and its own write got `25006`.
+
 **Test.** `open::modes::a_local_reader_does_not_go_back_in_time_when_it_fails_over`.
