@@ -10,6 +10,8 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [search-at-b3742c03](search-at-b3742c03.md) and [tests-of-the-fixes](tests-of-the-fixes.md): what independent tests found, and their leads.
 - [cost-of-taking-every-lock](cost-of-taking-every-lock.md): sales, a hot row and a load, before and after those fixes.
 - [leads-from-the-fixes](leads-from-the-fixes.md): what to try next.
+- [suspicions](suspicions.md): what was seen once or only read, and what came of trying it.
+- [contradictions](contradictions.md): where the documents disagreed, and which was right.
 - [strict-checks](strict-checks.md): checks that could not fail, and what they demand now.
 - [set-aside-work](set-aside-work.md): features that were built and did not land, and the fixes that came from them.
 
