@@ -88,4 +88,4 @@ What their authors saw and did not follow. Most come of reading.
 
 ## Not begun
 
-The five failing scripts of `day-two/`, K32, K37 to K43, K45, K56, K64, K65, K78 to K80, K83 to K92, K94, K99, K100, K104 to K106 and K127. `docs/promises.md` still has 85 promises of 206.
+The five failing scripts of `day-two/`, K32, K37 to K43, K45, K56, K64, K65, K79, K80, K87 to K89, K91, K94, K99, K100, K104 and K105. [The other suspicions](suspicions.md) have been tried since.
