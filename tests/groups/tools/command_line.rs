@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 
-use interlock_dev::Reservation;
+use interlock_dev::{Reservation, Rig};
 use interlock_tests::{Group, Output, Session, executable, interlock, scratch_dir, wait_until};
 use serde_json::Value;
 
@@ -183,4 +183,24 @@ fn a_wrong_password_is_refused() {
     let error = Session::connect(&group.url(1).replacen('@', "x@", 1)).err().unwrap();
     assert_eq!(error.code, "28P01");
     assert_eq!(group.session(1).number("SELECT 1"), 1);
+}
+
+/// Runs these verbs side by side. Each must succeed.
+fn at_once(group: &Group, verbs: &[&str]) {
+    interlock_dev::map_in_parallel(verbs, verbs.len(), |verb| dev(group.dir(), verb).succeeds());
+}
+
+#[test]
+fn commands_that_come_at_once_all_take_effect() {
+    let group = Group::start_rigged(3, &[Rig::Links]);
+    for _ in 0..10 {
+        at_once(&group, &["partition 1", "partition 2", "link 3", "link 3"].repeat(2));
+        for id in group.dev().members() {
+            assert_eq!(group.dev().config(id).unwrap().peers.blocked.len(), 2);
+        }
+        at_once(&group, &["heal"; 4]);
+    }
+    group.kill(3);
+    at_once(&group, &["start 3"; 4]);
+    group.assert_identical();
 }

@@ -52,7 +52,7 @@ enum Verb {
         #[arg(long)]
         reboot: bool,
     },
-    /// Stop a member as an operator would, with SIGTERM
+    /// Stop a member as an operator would: with SIGTERM, and SIGINT after 2 s
     Stop(Member),
     /// Start a member again, and return once its process runs
     Start(Member),

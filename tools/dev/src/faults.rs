@@ -66,6 +66,8 @@ impl DevGroup {
     pub fn resume(&self, id: MemberId) -> Result<()> {
         self.running(id)?;
         self.family(id).resume();
+        // Whoever has just found it paused may not have left the note yet.
+        let _lock = self.lock(id)?;
         if fs::remove_file(self.missed_news(id)).is_ok() {
             self.tell_blocked(id)?;
         }
@@ -127,6 +129,7 @@ impl DevGroup {
 
     fn change_blocked(&self, change: impl Fn(MemberId, &mut Vec<MemberId>)) -> Result<()> {
         for id in self.members() {
+            let _lock = self.lock(id)?;
             let mut config = self.config(id)?;
             let before = config.peers.blocked.clone();
             change(id, &mut config.peers.blocked);

@@ -1,6 +1,6 @@
 //! One group: who its members are, where they listen, and how they are.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -112,12 +112,20 @@ impl DevGroup {
 
     /// Changes a member's settings file, which it reads when it next starts.
     pub fn set(&self, id: MemberId, setting: &Setting) -> Result<()> {
+        let _lock = self.lock(id)?;
         let mut config = self.config(id)?;
         setting.apply_to(&mut config)?;
         self.save(&config)
     }
 
-    /// Replaces the file in one step, because the member may be reading it.
+    /// Keeps other commands from changing a member's files or starting it, until the result is dropped.
+    pub(crate) fn lock(&self, id: MemberId) -> Result<File> {
+        self.config(id)?;
+        lock_dir(&self.member_dir(id))
+    }
+
+    /// Replaces the file in one step, because the member may be reading it. Unless the member is new,
+    /// the caller holds its [lock](Self::lock).
     pub(crate) fn save(&self, config: &Config) -> Result<()> {
         let path = self.config_path(config.id);
         config.save(&path.with_extension("new"))?;
@@ -214,7 +222,7 @@ impl DevGroup {
 
     /// Like [`Self::start`]. No process of the member can allocate more than `bytes`, as after `ulimit -d`.
     pub fn start_capped(&self, id: MemberId, bytes: Option<u64>) -> Result<()> {
-        self.config(id)?;
+        let _lock = self.lock(id)?;
         if self.process(id).is_none() {
             let mut command = Command::new(&self.site.manifest.executable);
             command.args(["run", "--config"]).arg(self.config_path(id)).current_dir("/");
@@ -229,6 +237,8 @@ impl DevGroup {
 
     /// Adds a member with an empty disk to the running group, and starts it.
     pub fn add_member(&self) -> Result<MemberId> {
+        // Two newcomers would draw the same id.
+        let _lock = lock_dir(&self.dir)?;
         let sponsor = self.online_member(None)?;
         let id = MemberId(self.members_ever().len() as u64 + 1);
         let mut config = Config { id, data_dir: self.data_dir(id), ..self.config(sponsor)? };
@@ -244,6 +254,7 @@ impl DevGroup {
 
         self.admin(sponsor)?.add_member(id, &config.peers.address())?;
         for other in self.members() {
+            let _lock = self.lock(other)?;
             let mut other = self.config(other)?;
             other.peers.seeds.push(config.peers.address());
             self.save(&other)?;
@@ -315,6 +326,11 @@ impl DevGroup {
     pub(crate) fn family(&self, id: MemberId) -> Family {
         Family { head: self.process(id), data_dir: self.data_dir(id) }
     }
+}
+
+fn lock_dir(dir: &Path) -> Result<File> {
+    let locked = File::open(dir).and_then(|file| file.lock().map(|()| file));
+    locked.with_context(|| format!("could not lock \"{}\"", dir.display()))
 }
 
 fn url(config: &Config, role: &str, password: &str) -> String {

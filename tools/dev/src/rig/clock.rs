@@ -18,7 +18,7 @@ impl DevGroup {
     /// Steps the member's clock, so that it is this far ahead of the machine's. Holds until the next
     /// call, also across restarts.
     pub fn set_clock(&self, id: MemberId, offset_s: i64) -> Result<()> {
-        self.config(id)?;
+        let _lock = self.lock(id)?;
         ensure!(self.has_rig(Rig::Clocks), "this needs a group started with \"--rig clocks\"");
         let path = self.member_dir(id).join("clock");
         let free = fs::read(&path)?.chunks(STEP_BYTES).position(|step| step == [0; STEP_BYTES]);

@@ -39,7 +39,7 @@ impl DevGroup {
             self.config(id)?.peers.advertise.is_some() && self.relay().is_some(),
             "this needs a founding member of a group started with \"--rig links\""
         );
-        let path = self.link_path(id);
+        let (_lock, path) = (self.lock(id)?, self.link_path(id));
         fs::write(path.with_extension("new"), serde_json::to_vec(&link)?)?;
         Ok(fs::rename(path.with_extension("new"), path)?)
     }
