@@ -209,6 +209,24 @@ fn it_catches_a_sequence_that_leases_ranges() {
     assert_finds(&trial.finish(), &[SequenceOutOfOrder]);
 }
 
+/// A machine that is too busy explains these too, so the record is made to look like one of a fast machine.
+#[test]
+fn it_catches_conflicts_that_have_no_rival() {
+    let group = Group::start(1);
+    let trial = Trial::on(group.dev(), 1, RATE).unwrap();
+    let session = group.session(1);
+    let sabotage = "CREATE SEQUENCE raised;
+         CREATE FUNCTION lose() RETURNS trigger LANGUAGE plpgsql
+             AS $$ BEGIN PERFORM nextval('raised'); RAISE serialization_failure; END $$;
+         CREATE TRIGGER lose BEFORE INSERT ON verify.stamps EXECUTE FUNCTION lose()";
+    eventually(|| session.try_run(sabotage));
+    wait_until("stamps have failed", || session.number("SELECT last_value FROM raised") > 10);
+    let mut history = trial.finish();
+    history.transactions.retain(|it| it.error().is_none_or(|error| error.code == "40001"));
+    history.transactions.iter_mut().for_each(|it| it.ended = it.began + 1);
+    assert_finds(&history, &[UnexplainedError]);
+}
+
 #[track_caller]
 fn assert_finds(history: &History, expected: &[Anomaly]) {
     let findings = check(history);

@@ -10,7 +10,7 @@ use crate::history::{Member, Serial, Shape, Statement};
 /// Fought over by everyone.
 const HOT: Range<u32> = 0..2;
 /// One for each member, written only there, so that its writer never conflicts.
-const PULSES: Range<u32> = 2..18;
+pub const PULSES: Range<u32> = 2..18;
 /// Few enough that transactions often meet.
 pub const WARM: Range<u32> = 18..66;
 pub const CELLS: u32 = WARM.end;

@@ -5,6 +5,7 @@
 
 mod answers;
 mod bookings;
+mod causes;
 mod commits;
 mod constraints;
 mod first_writer;
@@ -57,6 +58,7 @@ pub enum Anomaly {
     RepeatedSequenceValue,
     SequenceOutOfOrder,
     WrongError,
+    UnexplainedError,
     MemberBroke,
     NoProgress,
 }
@@ -93,6 +95,7 @@ impl fmt::Display for Anomaly {
             Self::RepeatedSequenceValue => "repeated sequence value",
             Self::SequenceOutOfOrder => "sequence values against the order of the calls",
             Self::WrongError => "wrong error",
+            Self::UnexplainedError => "an error that no fault or rival explains",
             Self::MemberBroke => "a member diverged or crashed by itself",
             Self::NoProgress => "too little progress",
         })
@@ -147,6 +150,7 @@ pub fn check(history: &History) -> Findings {
     }
     answers::check_error_codes(history, &mut findings);
     answers::check_minority_writes(history, &mut findings);
+    causes::check(history, &mut findings);
     commits::check(history, &mut findings);
 
     // If members differ, the content that most of them hold is taken for the truth.

@@ -105,6 +105,9 @@ impl Story {
     #[track_caller]
     pub fn tampered_shows(self, tamper: impl FnOnce(&mut Tables), anomalies: &[Anomaly]) {
         let findings = check(&self.finish(tamper));
-        assert_eq!(findings.anomalies(), anomalies, "{findings}");
+        // Only the stories of `causes.rs` give their errors a cause.
+        let mut found = findings.anomalies();
+        found.retain(|&it| it != Anomaly::UnexplainedError);
+        assert_eq!(found, anomalies, "{findings}");
     }
 }
