@@ -24,8 +24,8 @@ const CONFLICTS_SHOWN_MAX: usize = 30;
 
 /// A slow statement that is taken for blocked overlaps the next one, as none does in the reference.
 /// Such a run is played again with far more patience, to show that this is what happened.
-const PROBABLY_BLOCKED: Blocked = Blocked::After(Duration::from_millis(100));
-const SURELY_BLOCKED: Blocked = Blocked::After(Duration::from_millis(1500));
+const PROBABLY_BLOCKED: Blocked = Blocked::After(Duration::from_millis(500));
+const SURELY_BLOCKED: Blocked = Blocked::After(Duration::from_secs(5));
 
 /// How a client runs its transactions on the group, and at which level PostgreSQL is to do the same.
 #[derive(Clone, Copy)]
@@ -88,6 +88,8 @@ subjects! {
 struct Tally {
     runs: usize,
     without_conflict: usize,
+    /// Runs in which a statement was only guessed to be blocked. No other is ever excused.
+    guessed: usize,
     /// Runs that prove nothing, because a statement that was only slow was taken for blocked.
     misplayed: usize,
     wrong: Vec<String>,
@@ -122,9 +124,9 @@ fn check(text: &str, mode: Mode, styles: [Style; 2], percent_without_conflict_mi
             });
         }
     });
-    let Tally { runs, without_conflict, misplayed, wrong, conflicts } = tally.into_inner();
+    let Tally { runs, without_conflict, guessed, misplayed, wrong, conflicts } = tally.into_inner();
     let counts = format!("{runs} runs, {without_conflict} without a conflict");
-    println!("{counts}, {} wrong, {misplayed} misplayed", wrong.len());
+    println!("{counts}, {} wrong, {guessed} with a guess, {misplayed} misplayed", wrong.len());
     assert!(wrong.is_empty(), "{}", wrong.join("\n\n"));
     let is_enough = 100 * without_conflict >= percent_without_conflict_min * runs;
     assert!(is_enough, "only {counts}. Among the others:\n\n{}", conflicts.join("\n\n"));
@@ -179,6 +181,7 @@ impl Checker<'_> {
             {
                 let mut tally = tally.lock();
                 tally.runs += 1;
+                tally.guessed += usize::from(run.guesses.iter().any(|it| !it.is_empty()));
                 tally.without_conflict += usize::from(!has_conflict);
                 if has_conflict && tally.conflicts.len() < CONFLICTS_SHOWN_MAX {
                     tally.conflicts.push(describe(pair, is_apart, &run, []));

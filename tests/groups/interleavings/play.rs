@@ -10,6 +10,9 @@ use super::subject::{Program, Statement, Subject};
 /// How often a transaction may lose before it counts as one that can never commit.
 const ATTEMPTS_MAX: usize = 50;
 
+/// A group is asked only about a statement that has taken this long, since a lock's release may be on its way.
+const ASK_PERIOD: Duration = Duration::from_millis(100);
+
 const CONFLICTS: [&str; 2] = ["40001", "40P01"];
 
 /// The columns and the rows of each table.
@@ -37,15 +40,17 @@ pub struct Run {
     pub deadlocks: usize,
     /// For each client, the places in the story at which it was taken for blocked.
     pub waits: [Vec<usize>; 2],
+    /// Those of them at which the server did not say that the other client blocked it.
+    pub guesses: [Vec<usize>; 2],
     /// The statements and their answers, in the order in which they came.
     pub story: Vec<String>,
 }
 
 impl Run {
-    /// Whether a statement was taken for blocked that `patient` did not wait for at that place.
+    /// Whether a statement was only guessed to be blocked, and `patient` did not wait for it at that place.
     pub fn was_impatient_beside(&self, patient: &Self) -> bool {
-        let mut clients = self.waits.iter().zip(&patient.waits);
-        clients.any(|(waits, real)| waits.iter().any(|place| !real.contains(place)))
+        let mut clients = self.guesses.iter().zip(&patient.waits);
+        clients.any(|(guesses, real)| guesses.iter().any(|place| !real.contains(place)))
     }
 }
 
@@ -54,6 +59,8 @@ impl Run {
 pub enum Blocked {
     /// One PostgreSQL knows.
     Ask,
+    /// A group knows of waits for locks, but not of those for a fence or a vote. So after this long
+    /// a statement is guessed to be blocked.
     After(Duration),
 }
 
@@ -61,6 +68,7 @@ pub enum Blocked {
 pub struct Lane {
     number: usize,
     clients: [Session; 2],
+    pids: [i64; 2],
     /// One beside each client.
     keepers: [Session; 2],
     /// Empties the tables, as long as they are those of the subject.
@@ -74,7 +82,16 @@ impl Lane {
             session.run(&format!("SET search_path = lane{number}"));
             session
         };
-        Self { number, clients: [0, 1].map(connect), keepers: [0, 1].map(connect), clearing: None }
+        let clients = [0, 1].map(connect);
+        let pids = clients.each_ref().map(|it| it.number("SELECT pg_backend_pid()"));
+        Self { number, clients, pids, keepers: [0, 1].map(connect), clearing: None }
+    }
+
+    /// Whether the server says that the other client blocks this one.
+    fn is_blocked(&self, client: usize) -> bool {
+        let [own, other] = [client, 1 - client].map(|it| self.pids[it]);
+        let question = format!("SELECT {other} = ANY (pg_blocking_pids({own}))");
+        self.keepers[client].try_run(&question).is_ok_and(|it| it == ["t"])
     }
 
     fn reset(&mut self, subject: &Subject) {
@@ -115,6 +132,7 @@ impl Lane {
         let conflicts = clients.iter().map(|it| it.conflicts).sum();
         let deadlocks = clients.iter().map(|it| it.retries - it.conflicts).sum();
         let waits = clients.each_ref().map(|it| it.waits.clone());
+        let guesses = clients.each_ref().map(|it| it.guesses.clone());
         let answers = clients.map(Client::into_answers);
         let contents = eventually(|| self.keepers[1].try_run(CONTENTS));
         let without_markup = |table: &String| {
@@ -122,7 +140,7 @@ impl Lane {
             texts.collect::<String>()
         };
         let contents = contents.iter().map(without_markup).collect();
-        Run { outcome: Outcome { answers, contents }, conflicts, deadlocks, waits, story }
+        Run { outcome: Outcome { answers, contents }, conflicts, deadlocks, waits, guesses, story }
     }
 }
 
@@ -134,8 +152,7 @@ struct Client<'a> {
     session: &'a Session,
     program: &'a Program,
     blocked: Blocked,
-    /// The backend, where that says anything.
-    pid: Option<i64>,
+    number: usize,
     transaction: usize,
     next: usize,
     running: Option<(&'a Statement, String, Pending)>,
@@ -145,6 +162,7 @@ struct Client<'a> {
     conflicts: usize,
     retries: usize,
     waits: Vec<usize>,
+    guesses: Vec<usize>,
     /// The transactions that have taken the session's advisory lock, or tried to.
     lockers: BTreeSet<usize>,
 }
@@ -158,7 +176,7 @@ impl<'a> Client<'a> {
             session,
             program,
             blocked,
-            pid: matches!(blocked, Blocked::Ask).then(|| session.number("SELECT pg_backend_pid()")),
+            number,
             transaction: 0,
             next: 0,
             running: None,
@@ -167,6 +185,7 @@ impl<'a> Client<'a> {
             conflicts: 0,
             retries: 0,
             waits: Vec::new(),
+            guesses: Vec::new(),
             lockers: BTreeSet::new(),
         }
     }
@@ -222,14 +241,19 @@ impl<'a> Client<'a> {
 
     /// Waits until the running statement, if there is one, ends or is blocked.
     fn finish_statement(&mut self, story: &mut Vec<String>) {
-        let began = Instant::now();
+        let (began, mut asked) = (Instant::now(), Instant::now());
         while self.running.as_ref().is_some_and(|(_, _, pending)| !pending.is_answered()) {
             std::thread::sleep(Duration::from_micros(200));
-            let is_blocked = match (self.blocked, self.pid) {
-                (Blocked::After(patience), _) => began.elapsed() > patience,
-                (Blocked::Ask, pid) => pid.is_some_and(|pid| {
-                    self.lane.keepers[0].value(&format!("SELECT pg_blocking_pids({pid})")) != "{}"
-                }),
+            let is_blocked = match self.blocked {
+                Blocked::Ask => self.lane.is_blocked(self.number),
+                Blocked::After(_) if asked.elapsed() < ASK_PERIOD => false,
+                Blocked::After(_) if self.lane.is_blocked(self.number) => true,
+                Blocked::After(patience) => {
+                    asked = Instant::now();
+                    let is_guessed = began.elapsed() > patience;
+                    self.guesses.extend(is_guessed.then_some(story.len()));
+                    is_guessed
+                }
             };
             if is_blocked {
                 return self.waits.push(story.len());
