@@ -35,6 +35,8 @@ class Record:
         self.transactions = sorted(of_kind["transaction"], key=lambda t: t["began"])
         self.outcomes, self.cuts, self.finals = of_kind["outcome"], of_kind["cut"], of_kind["final"]
         self.majorities, self.shortages = of_kind["majority"], of_kind["shortage"]
+        self.calms = of_kind["calm"]
+        self.in_default_mode = [t for t in self.transactions if t["consistency"] == "default"]
         self.snapshots = with_snapshots(self.transactions)
         self.writes = [t for t in self.transactions if t["keys"]]
         self.acknowledged = [t for t in self.writes if t["answer"] == "ok"]
@@ -160,6 +162,18 @@ def synchronized_reads_are_current(record):
     return missed(readers, record.acknowledged)
 
 
+def default_reads_are_current(record):
+    return missed(with_snapshots(record.in_default_mode), record.acknowledged)
+
+
+def no_rival_fails_a_default_commit(record):
+    """A fault may, and so may a machine that is too busy, whose errors name no rival."""
+    for t in record.in_default_mode:
+        if t.get("at_commit") and t["answer"] == "40001" and "concurrent" in t["error"]:
+            if any(calm["from"] < t["began"] and t["ended"] < calm["to"] for calm in record.calms):
+                yield f"{t['id']} on member {t['member']} ({t['act']}) got {t['error']}"
+
+
 def reads_show_only_commits(record):
     began = {t["id"]: t["began"] for t in record.writes}
     for t in record.snapshots:
@@ -184,7 +198,7 @@ def a_minority_refuses(record):
     for cut in record.cuts:
         for t in record.transactions:
             is_inside = cut["from"] < t["began"] and t["ended"] < cut["to"]
-            needs_majority = t["keys"] or "booking" in t or t["consistency"] == "synchronized"
+            needs_majority = t["keys"] or "booking" in t or t["consistency"] in ("synchronized", "default")
             needs_majority = needs_majority or t.get("entries") or "lasts" in t
             if is_inside and needs_majority and t["member"] in cut["members"] and t["answer"] == "ok":
                 yield f"member {t['member']} served {t['id']} while it was cut off"
@@ -469,7 +483,8 @@ def every_member_served(record):
 
 
 def every_act_succeeded(record):
-    for transactions in grouped(record.transactions, "act"):
+    others = [t for t in record.transactions if t["consistency"] != "default"]
+    for transactions in [*grouped(others, "act"), *grouped(record.in_default_mode, "act")]:
         if all(t["answer"] != "ok" for t in transactions):
             yield f"{transactions[0]['act']} never did"
 
@@ -479,10 +494,12 @@ CHECKS = {
     commits_need_a_majority_of_databases: "promise 1",
     no_two_writers_of_a_version: "promise 2",
     aborts_leave_no_trace: "promise 2",
+    no_rival_fails_a_default_commit: "promise 2",
     snapshots_fit_one_order: "promise 3",
     commits_appear_whole: "promise 3",
     members_end_identical: "promise 3",
     synchronized_reads_are_current: "promise 4",
+    default_reads_are_current: "promise 4",
     reads_show_only_commits: "promise 4",
     connections_never_go_back: "promise 4",
     a_minority_refuses: "promise 5",
@@ -506,7 +523,7 @@ CHECKS = {
     one_holder_commits_at_a_time: "promise 8",
     no_increment_is_lost: "promise 8",
     entries_match_their_answers: "interface",
-    statements_are_current: "locking",
+    statements_are_current: "promise 8",
     sessions_move_between_transactions: "interface",
     no_lock_outlives_its_client: "progress",
     a_trusted_majority_commits: "progress",
@@ -573,6 +590,10 @@ def shortage(text):
     return majority(text) | {"kind": "shortage"}
 
 
+def calm(text):
+    return majority(text) | {"kind": "calm"}
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record")
@@ -588,8 +609,12 @@ def main():
         "--shortage", type=shortage, action="append", default=[], metavar="FROM:TO",
         help="no majority with a database was up between these Unix times, so nothing may commit",
     )
+    parser.add_argument(
+        "--calm", type=calm, action="append", default=[], metavar="FROM:TO",
+        help="all members were online and no fault was in force between these Unix times",
+    )
     arguments = parser.parse_args()
-    events = load(arguments.record) + arguments.cut + arguments.majority + arguments.shortage
+    events = load(arguments.record) + arguments.cut + arguments.majority + arguments.shortage + arguments.calm
     sys.exit(0 if report(Record(events)) else 1)
 
 

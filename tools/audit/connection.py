@@ -31,8 +31,11 @@ class Connection:
     serials = itertools.count(1)
 
     def __init__(self, url, consistency="auto", settings=(), statements=None):
-        # With locking on, interlock.optimistic has no effect.
-        common = ["client_min_messages=error", "interlock.optimistic=on", f"interlock.consistency={consistency}"]
+        """With the consistency "default" it asks for nothing, and so is in the default mode."""
+        common = ["client_min_messages=error"]
+        if consistency != "default":
+            # With locking on, interlock.optimistic has no effect.
+            common += ["interlock.optimistic=on", f"interlock.consistency={consistency}"]
         options = "connect_timeout=2&options=" + quote(" ".join(f"-c {it}" for it in [*common, *settings]))
         self.libpq = pq.PGconn.connect(f"{url}{'&' if '?' in url else '?'}{options}".encode())
         if self.libpq.status != pq.ConnStatus.OK:
@@ -42,6 +45,7 @@ class Connection:
         self.statements = statements
         self.prepared = set()
         self.last_error = None
+        self.has_failed_at_commit = False
         # What its client will try again on this connection.
         self.unfinished = None
         # It may hold a session's lock, and must be closed.
@@ -75,6 +79,7 @@ class Connection:
             raise Failed("closed") from None
         rows, error = self.answer(now() + seconds)
         if error:
+            self.has_failed_at_commit = texts == ("COMMIT",)
             raise Failed(error)
         return rows
 

@@ -18,6 +18,18 @@ def stale(record, **wanted):
     reads[-1]["saw"] = record.snapshots[0]["saw"]
 
 
+def read_the_past_by_default(record):
+    """A record with locking on has no such client, so this adds its read."""
+    read = next(t for t in reversed(record.snapshots) if not t["keys"])
+    return {**read, "id": -1, "consistency": "default", "saw": record.snapshots[0]["saw"]}
+
+
+def fail_a_default_commit(record):
+    write = record.acknowledged[0]
+    write.update(consistency="default", answer="40001", at_commit=True, error="concurrent update")
+    return {"kind": "calm", "from": write["began"] - 1, "to": write["ended"] + 1}
+
+
 def lose_a_commit(record):
     lost = record.acknowledged[-1]["id"]
     for final in record.finals:
@@ -190,6 +202,8 @@ LIES = {
     check.commits_appear_whole: tear_a_commit,
     check.members_end_identical: diverge,
     check.synchronized_reads_are_current: lambda r: stale(r, consistency="synchronized"),
+    check.default_reads_are_current: read_the_past_by_default,
+    check.no_rival_fails_a_default_commit: fail_a_default_commit,
     check.reads_show_only_commits: show_an_abort,
     check.connections_never_go_back: lambda r: stale(r, consistency="local", first=False),
     check.a_minority_refuses: cut_a_member_that_wrote,

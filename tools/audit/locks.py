@@ -114,7 +114,7 @@ def count_at_once(connection, event):
 
 
 def look_again(connection, event):
-    """With locking on, a transaction's second statement sees what was committed since its first."""
+    """At READ COMMITTED, a transaction's second statement sees what was committed since its first."""
     event["keys"] = []
     connection.run(f"BEGIN; {last_of(0)}")
     time.sleep(0.05)

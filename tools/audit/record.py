@@ -55,6 +55,10 @@ CROWD_SIZE = 24
 READ_COMMITTED_ACTS = {
     write_blindly, *seats.ACTS, seats.book_apart, *locks.ACTS, locks.look_again, locks.crowd_in,
 }
+# Without locking, each member has a client in the default mode for each of these lists.
+DEFAULT_MODE_ACTS = [
+    PLAIN_ACTS + PREPARED_ACTS, IN_PLACE_ACTS, [jobs.nudge], seats.ACTS, locks.ACTS, [locks.look_again],
+]
 
 
 class Recorder:
@@ -118,7 +122,7 @@ class Recorder:
         # Half of the writes, and all blind ones, go to three registers, so that those count as hot.
         among = range(3 if act is write_blindly else random.choice([3, REGISTERS]))
         event["keys"] = [] if act in READS else sorted(random.sample(among, random.choice([1, 2])))
-        connection.last_error = None
+        connection.last_error, connection.has_failed_at_commit = None, False
         event["began"] = now()
         # Some are asked about while they commit.
         is_watched = act in jobs.WRITES and random.random() < 0.1
@@ -129,7 +133,8 @@ class Recorder:
             event["answer"] = "ok"
         except Failed as failure:
             event["answer"] = str(failure)
-            if act in (seats.book_apart, *locks.ACTS) or event["answer"] != "40001":
+            at_commit = event["at_commit"] = connection.has_failed_at_commit
+            if at_commit or act in (seats.book_apart, *locks.ACTS) or event["answer"] != "40001":
                 event["error"] = connection.last_error
         event["ended"] = now()
         self.note(event)
@@ -229,6 +234,9 @@ class Recorder:
         for home in self.urls:
             kinds += [(home, "auto", locks.ACTS)] * 2
             kinds += [(home, "auto", [locks.look_again])] * self.is_locking
+        if not self.is_locking:
+            kinds += [(None, "default", acts) for acts in (PLAIN_ACTS, [change_schema], [jobs.rewrite])]
+            kinds += [(home, "default", acts) for home in self.urls for acts in DEFAULT_MODE_ACTS]
         threads = [threading.Thread(target=self.inquirer)] + [
             threading.Thread(target=self.client, args=(client, *kind))
             for client, kind in enumerate(kinds)
