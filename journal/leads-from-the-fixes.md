@@ -75,7 +75,7 @@ What their authors saw and did not follow. Most come of reading.
 
 ## Unsteady tests
 
-- K100: not done. Timed checkpoints would strike only slow runs, and so add unsteadiness. Stated in docs/known-defects.md.
+- K100: [done since](restored-checks.md#checkpoints). Timed checkpoints strike only slow runs.
 - K101: each of the three passed 30 of 30 at a load over 200. No new cause. K117: the unnamed tests are still unknown.
 - K102: a start after a crash flushes 981 files in turn (2, 18, 55 s with 0, 15, 50 ms added). Not mended.
 - K109: readers did ride in convoys (shown, mended). That this was verify's 08007 is only likely: six runs did not reproduce it.

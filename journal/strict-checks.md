@@ -17,6 +17,8 @@
 
 ## Checks that were judged, and left
 
+Some were [made stricter later](restored-checks.md).
+
 | Check | Verdict |
 |---|---|
 | `verify`'s tests pass `--pause-max=60` | As strict as before, when 60 s was the only limit, and it now covers pauses in the middle of a fault and under a mutex. So no test holds the default of 8 s; tests share their machine. |

@@ -25,6 +25,7 @@ B and C have the same memory, disks, clocks and messages in both runs, so they a
 member is already running again, and we have no such machine to test on.
 
 **Test.** `open::unnoticed::a_machine_that_goes_back_with_its_memory_loses_a_sale`. It moves the member by copying, and so carries the last generation that C can know back with the disk.
+`two_snapshots_from_before_a_group_outgrew_its_size_serve_together` shows the same loss for disks alone, in a group that has grown beyond its size.
 
 **Independent attack.** The argument holds. Distrusting every member that was paused would stop sales in the first run, and a resumed machine's clock need not show a pause.
 No member heard falsely of its own future under [kills and power cuts](crash-during-a-rewrite-discards-the-database.md). By reading, no commit waits for the new flushes.

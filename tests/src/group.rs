@@ -35,6 +35,13 @@ pub enum Mode {
 thread_local! {
     /// The mode of this test's groups, unless they name one.
     static UNNAMED_MODE: Cell<Mode> = const { Cell::new(Mode::Default) };
+    static IS_UNTIMED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Has the groups that this test starts make no checkpoint by the clock for five minutes. It is for
+/// a test that stages its damage between checkpoints of its own, which another would mend or reveal.
+pub fn untimed_checkpoints() {
+    IS_UNTIMED.set(true);
 }
 
 /// Has the groups that this test starts run in [`Mode::Optimistic`]. It is for a test whose set-up
@@ -116,8 +123,7 @@ impl Group {
             "postgres.settings.interlock.consistency=auto",
         ];
         let optimistic = optimistic.iter().filter(|_| mode == Mode::Optimistic);
-        // Tests that damage the WAL make their own checkpoints. One by the clock would mend the damage.
-        let untimed = ["postgres.settings.checkpoint_timeout=5min"];
+        let untimed = IS_UNTIMED.get().then_some("postgres.settings.checkpoint_timeout=5min");
         let for_all = std::env::var("INTERLOCK_SET").unwrap_or_default();
         let for_all: Vec<_> = for_all.split_whitespace().collect();
         let settings =

@@ -38,7 +38,7 @@ use std::time::Duration;
 
 pub use defects::{expect_open, script_shows_bug};
 pub use disks::{LeftBehind, WAL_LANDMARK, copy, find_in_files};
-pub use group::{Death, Group, Mode, optimistic_groups};
+pub use group::{Death, Group, Mode, optimistic_groups, untimed_checkpoints};
 pub use interlock_dev::MemberId;
 pub use interlock_member::{StallCause, State, Status};
 pub use load::{Load, LoadReport};

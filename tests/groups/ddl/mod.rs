@@ -15,6 +15,7 @@ mod migrations;
 mod nesting;
 mod objects;
 mod online;
+mod rivals;
 mod roles;
 mod sabotage;
 mod schema;

@@ -3,7 +3,7 @@
 use interlock_replicator::Vote;
 use interlock_tests::{Group, MemberId, optimistic_groups, wait_until};
 
-const FIXTURE: &str = "
+pub const FIXTURE: &str = "
     DROP SCHEMA IF EXISTS s, first, other, moved CASCADE; CREATE SCHEMA s; CREATE SCHEMA first;
     CREATE SCHEMA other; CREATE TABLE s.t (id serial PRIMARY KEY, n int); CREATE TABLE other.t (n int);
     CREATE TABLE s.u (id int GENERATED ALWAYS AS IDENTITY, n int); CREATE INDEX u_n ON s.u (n);
@@ -31,7 +31,7 @@ const UNRELATED: [(&str, &str); 10] = [
 ];
 
 /// Run after the first, the second would fail, or have another result than it had before.
-const RELATED: [(&str, &str); 15] = [
+pub const RELATED: [(&str, &str); 15] = [
     ("CREATE TABLE first.u (n int)", "CREATE VIEW s.v AS SELECT n FROM u"),
     ("CREATE TABLE first.u (n int)", "CREATE VIEW s.v AS SELECT 'u'::regclass"),
     ("CREATE FUNCTION g(int) RETURNS int RETURN 2", "CREATE VIEW v AS SELECT g(1)"),

@@ -5,7 +5,9 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use interlock_dev::Rig;
-use interlock_tests::{Death, Group, MemberId, Stopped, wait_until, with_and_without_a_reboot};
+use interlock_tests::{
+    Death, Group, MemberId, Stopped, untimed_checkpoints, wait_until, with_and_without_a_reboot,
+};
 
 use super::damaged_databases::TORN;
 
@@ -119,6 +121,7 @@ fn a_file_that_is_put_back_after_the_clock_was_set_back_is_noticed() {
 /// The page is written after the checkpoint, and has an earlier time.
 #[test]
 fn wal_that_is_lost_after_the_clock_was_set_back_is_noticed() {
+    untimed_checkpoints();
     let group = lone_railway();
     sell_and_write(&group);
     let table = group.table_file(1, "booking");

@@ -2,12 +2,13 @@
 
 use std::fs;
 
-use interlock_tests::{Death, Group, WAL_LANDMARK, find_in_files};
+use interlock_tests::{Death, Group, WAL_LANDMARK, find_in_files, untimed_checkpoints};
 
 const SMALL_BUFFERS: &str = "postgres.settings.shared_buffers=1MB";
 
 #[test]
 fn only_a_start_after_a_reboot_reads_the_tables() {
+    untimed_checkpoints();
     const TABLE_BYTES: u64 = 512 << 20;
     let group = Group::start_with(1, &[SMALL_BUFFERS]);
     group.run("CREATE TABLE booking (buyer text) WITH (autovacuum_enabled = off)");
@@ -31,6 +32,7 @@ fn only_a_start_after_a_reboot_reads_the_tables() {
 /// Nothing but the pages shows it: the disk has also lost the notes of its flushes, and nothing committed.
 #[test]
 fn pages_past_the_wal_are_noticed_on_a_machine_that_stayed_up() {
+    untimed_checkpoints();
     let group = Group::start_with(1, &[SMALL_BUFFERS, "postgres.settings.wal_compression=off"]);
     group.run("CREATE TABLE booking (buyer text)");
     let session = group.backdoor(1);

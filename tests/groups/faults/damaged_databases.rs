@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use interlock_tests::{
-    Death, Group, MemberId, Session, WAL_LANDMARK, copy, eventually, find_in_files, run, wait_until,
+    Death, Group, MemberId, Session, WAL_LANDMARK, copy, eventually, find_in_files, run,
+    untimed_checkpoints, wait_until,
 };
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -147,6 +148,7 @@ fn hold_still(pid: Pid) {
 /// Member 3's own process stands still meanwhile, so it never sees a page that the copy lacks. It is
 /// asked to stop before it runs again.
 fn a_file_is_written_over_unseen(name: impl Fn(&Group) -> PathBuf, put_back: fn(&Path, Vec<u8>)) {
+    untimed_checkpoints();
     let group = railway(&[]);
     let (pid, direct) = (Pid::from_raw(group.status(3).pid.cast_signed()), group.backdoor(3));
     sell(&group, 1, 1);
@@ -231,6 +233,7 @@ fn an_old_copy_in_place_is_noticed_though_the_newest_pages_lie_past_its_end() {
 
 /// No page on disk is old by the time that the member runs again.
 fn postgres_reads_an_old_page_and_writes_it_again(compression: &str) {
+    untimed_checkpoints();
     let compression = format!("postgres.settings.wal_compression={compression}");
     let group = railway(&["postgres.settings.shared_buffers=1MB", &compression]);
     let (pid, direct) = (Pid::from_raw(group.status(3).pid.cast_signed()), group.backdoor(3));
@@ -309,6 +312,7 @@ fn a_file_that_a_tool_deletes_while_postgres_runs_is_noticed() {
 
 #[test]
 fn a_file_that_a_tool_shortens_just_before_a_checkpoint_is_noticed() {
+    untimed_checkpoints();
     let group = railway(&[]);
     // So that the checkpoint removes no WAL that the member needs.
     group.backdoor(3).run("SELECT pg_switch_wal()");
@@ -429,6 +433,7 @@ fn a_change_of_mode_after_a_power_cut_makes_no_copy() {
 
 /// `damage` is given the segment of the WAL that holds an early sale, and the sale's place in it.
 fn the_wal_is_damaged(damage: fn(fs::File, u64), is_noted: bool) {
+    untimed_checkpoints();
     let settings =
         ["postgres.settings.shared_buffers=1MB", "postgres.settings.wal_compression=off"];
     let group = railway(&settings);
@@ -580,6 +585,7 @@ fn a_power_cut_in_the_middle_of_a_rewrite_makes_no_copy() {
 /// those leave: the files of a table whose drop recovery does not replay.
 #[test]
 fn the_files_of_a_drop_that_a_crash_has_interrupted_are_deleted() {
+    untimed_checkpoints();
     let group = lone_railway();
     let mark = |file: &Path| {
         let number = file.file_name().unwrap().display();
@@ -610,6 +616,7 @@ fn the_files_of_a_drop_that_a_crash_has_interrupted_are_deleted() {
 /// The commit has emptied the old file, to which recovery would go back.
 #[test]
 fn a_wal_that_has_lost_a_finished_rewrite_is_noticed() {
+    untimed_checkpoints();
     let group = lone_railway();
     group.superuser(1).run("CHECKPOINT");
     group.backdoor(1).run(WAL_LANDMARK);
@@ -622,6 +629,7 @@ fn a_wal_that_has_lost_a_finished_rewrite_is_noticed() {
 /// A checkpoint writes `pg_xact` before any page, and the power fails between the two.
 #[test]
 fn a_wal_that_has_lost_a_commit_which_only_pg_xact_knows_is_noticed() {
+    untimed_checkpoints();
     let group = lone_railway();
     group.superuser(1).run("CHECKPOINT");
     let session = group.backdoor(1);
@@ -637,6 +645,7 @@ fn a_wal_that_has_lost_a_commit_which_only_pg_xact_knows_is_noticed() {
 
 #[test]
 fn a_wal_that_has_lost_the_commit_of_a_transaction_from_before_the_checkpoint_is_noticed() {
+    untimed_checkpoints();
     let group = lone_railway();
     // So that it all lies in one segment.
     group.backdoor(1).run("SELECT pg_switch_wal()");
@@ -669,6 +678,7 @@ fn a_power_cut_after_subtransactions_have_committed_makes_no_copy() {
 /// The disk loses the commit's WAL and the notes of flushes, and keeps the commit's status.
 #[test]
 fn a_lost_commit_of_a_transaction_from_before_the_checkpoints_segment_is_noticed() {
+    untimed_checkpoints();
     let group = Group::start_with(1, &["postgres.settings.wal_compression=off"]);
     group.run("CREATE TABLE booking (seat int)");
     let session = group.backdoor(1);
@@ -706,6 +716,7 @@ fn a_power_cut_after_transactions_have_outlasted_a_checkpoint_makes_no_copy() {
 /// The index's first page is the newest that the disk has kept, as in one that has just been built.
 #[test]
 fn a_wal_that_ends_before_the_first_page_of_an_index_in_use_is_noticed() {
+    untimed_checkpoints();
     let group = lone_railway();
     group.superuser(1).run("CHECKPOINT");
     let index = group.table_file(1, "booking_pkey");
@@ -756,6 +767,7 @@ fn shorten(session: &Session, table: &Path) {
 
 /// `shrink` is lost from the WAL, and all that the disk keeps of it is that the table's file is shorter.
 fn a_wal_has_lost_what_shrank_a_file(shrink: fn(&Session, &Path)) {
+    untimed_checkpoints();
     let group = lone_railway();
     let (table, session) = (group.table_file(1, "booking"), group.backdoor(1));
     await_extents(&group, &session);
@@ -792,6 +804,7 @@ fn a_power_cut_after_tables_were_shortened_and_dropped_makes_no_copy() {
 
 #[test]
 fn a_wal_that_ends_before_a_visibility_map_is_noticed() {
+    untimed_checkpoints();
     let group = lone_railway();
     group.backdoor(1).run("VACUUM booking");
     group.superuser(1).run("CHECKPOINT");

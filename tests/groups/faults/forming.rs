@@ -48,9 +48,8 @@ fn a_founder_that_goes_back_with_its_settings_waits_for_the_others() {
     assert_eq!(bookings(&group, 1), 1);
 }
 
-#[test]
-fn two_snapshots_from_when_the_group_had_two_members_wait_for_the_others() {
-    let group = forming(2, "3");
+/// A third member joins, sells a seat and dies. The first two start on their disks from before it came.
+pub fn go_back_to_before_a_third_sold(group: &Group) {
     let left = [1, 2].map(|id| group.leave_disk_behind(id));
     [1, 2].into_iter().for_each(|id| group.restart(id));
     if !group.is_online_before_saying(1, "vouch") {
@@ -63,6 +62,12 @@ fn two_snapshots_from_when_the_group_had_two_members_wait_for_the_others() {
     group.kill(3);
     left.iter().for_each(|left| group.go_back_to(left));
     [1, 2].into_iter().for_each(|id| group.restart(id));
+}
+
+#[test]
+fn two_snapshots_from_when_the_group_had_two_members_wait_for_the_others() {
+    let group = forming(2, "3");
+    go_back_to_before_a_third_sold(&group);
     assert!([1, 2].into_iter().all(|id| !group.is_online_before_saying(id, IS_SHORT)));
     group.restart(3);
     group.assert_identical();

@@ -11,12 +11,12 @@ use interlock_tests::{Group, MemberId, State, eventually, executable, wait_until
 use super::state_transfer::{CRAWL, outrun_the_log, set, transfer_under_way};
 use super::voiding::{FAILS, command, wait_for_silence, wait_stuck};
 
-const SHORT_LOG: &str = "replication.log_retention=1MB";
-const TABLES: &str = "CREATE TABLE bulk (filler text); CREATE TABLE poison (n int)";
-const POISON: &str = "INSERT INTO poison VALUES (1)";
+pub const SHORT_LOG: &str = "replication.log_retention=1MB";
+pub const TABLES: &str = "CREATE TABLE bulk (filler text); CREATE TABLE poison (n int)";
+pub const POISON: &str = "INSERT INTO poison VALUES (1)";
 
 /// Stops member 3, and writes until it is behind the log.
-fn leave_one_behind(group: &Group) {
+pub fn leave_one_behind(group: &Group) {
     group.stop(3);
     outrun_the_log(group, &[1, 2]);
 }
@@ -55,7 +55,7 @@ fn a_member_that_once_reported_a_commit_gives_its_database_after_a_restart() {
     eventually(|| group.session(3).try_run("INSERT INTO bulk VALUES ('sold')"));
 }
 
-fn void_without_member_2(group: &Group) {
+pub fn void_without_member_2(group: &Group) {
     group.wait_for_state(3, State::Stuck);
     wait_for_silence(group, &[1], 2);
     let stuck = || group.status(3).replication?.stuck;

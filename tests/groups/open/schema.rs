@@ -47,3 +47,16 @@ fn a_new_key_loses_to_the_delete_of_another_that_came_before_a_rename() {
     let insert = seller.try_run("INSERT INTO place VALUES (2)");
     expect_open("rekeyed-table-fails-an-innocent-write", insert.is_err());
 }
+
+#[test]
+fn a_table_is_created_beside_an_open_transaction_that_holds_the_name_of_its_sequence() {
+    let group = Group::start(3);
+    let [holder, neighbour] = [1, 1].map(|id| group.session(id));
+    let create = "CREATE TABLE t (id serial)";
+    holder.run("BEGIN; CREATE TABLE t_id_seq ()");
+    let waiting =
+        crate::transactions::row_locks::blocked(&group, &neighbour, &format!("BEGIN; {create}"));
+    holder.run("ROLLBACK");
+    waiting.wait().unwrap();
+    expect_open("made-up-name-steps-around-an-open-one", neighbour.try_run("COMMIT").is_err());
+}

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-use interlock_tests::{Group, MemberId, eventually, expect_open, wait_until};
+use interlock_tests::{Group, MemberId, eventually, expect_open, untimed_checkpoints, wait_until};
 
 fn railway(members: u64) -> Group {
     let group = Group::start(members);
@@ -50,6 +50,15 @@ fn a_machine_that_goes_back_with_its_memory_loses_a_sale() {
 }
 
 #[test]
+fn two_snapshots_from_before_a_group_outgrew_its_size_serve_together() {
+    let group = railway(2);
+    crate::faults::forming::go_back_to_before_a_third_sold(&group);
+    let is_lost = group.is_online_before_saying(1, "before they joined")
+        && group.synchronized(1).number("SELECT count(*) FROM booking") == 0;
+    expect_open("machine-goes-back-with-its-memory", is_lost);
+}
+
+#[test]
 fn a_commit_that_a_wrong_vouch_lost_is_not_called_aborted() {
     let group = railway(3);
     let name = forget_a_sale(&group, Group::go_back_to);
@@ -75,6 +84,7 @@ fn a_commit_that_a_wrong_vouch_lost_is_not_called_aborted() {
 /// The page has not changed since PostgreSQL started, and is not the newest of its file.
 #[test]
 fn a_file_that_is_written_over_while_postgres_runs_is_served() {
+    untimed_checkpoints();
     let group = railway(3);
     group.run("ALTER TABLE booking SET (autovacuum_enabled = off)");
     group.run("INSERT INTO booking VALUES (1)");

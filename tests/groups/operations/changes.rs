@@ -4,7 +4,7 @@ use std::fs;
 use std::process::{Child, Command, Stdio};
 
 use interlock_tests::{
-    Group, Machine, MemberId, Session, State, eventually, executable, wait_until,
+    Group, Load, Machine, MemberId, Session, State, eventually, executable, wait_until,
 };
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -93,6 +93,36 @@ fn a_transaction_outlasts_sigterm_by_more_than_ten_seconds() {
         group.log(3).contains(" shut down\n") && group.state(3).is_none()
     });
     assert_eq!(eventually(|| group.session(1).try_run("TABLE sale")), ["1"]);
+}
+
+#[test]
+fn sigterm_alone_stops_a_member_whose_client_never_ends_its_transaction() {
+    let group = Group::start(3);
+    let (sale, process) = (open_sale(&group, 3), group.dev().process(MemberId(3)).unwrap());
+    process.signal(Signal::SIGTERM);
+    // Half of the 90 s that it has.
+    sale.run("SELECT pg_sleep(45)");
+    wait_until("it has exited", || !process.is_alive());
+    assert!(group.log(3).contains(" shut down\n"));
+    assert!(sale.try_run("COMMIT").is_err());
+    assert!(eventually(|| group.session(1).try_run("TABLE sale")).is_empty());
+}
+
+#[test]
+fn sigterm_alone_stops_a_busy_follower_and_a_busy_leader() {
+    let group = Group::start(3);
+    let load = Load::start(&group);
+    for choose in [Group::follower, Group::leader] {
+        load.wait_for_commits_on(&group.members(), 20);
+        let id = choose(&group);
+        let process = group.dev().process(MemberId(id)).unwrap();
+        process.signal(Signal::SIGTERM);
+        // This gives up before the member would end its clients' transactions.
+        process.wait_for_exit().unwrap();
+        assert!(group.log(id).contains(" shut down\n"));
+        group.restart(id);
+    }
+    load.finish(&group);
 }
 
 #[test]

@@ -8,9 +8,7 @@ fn checkpoints_come_by_the_clock_and_no_setting_is_reloaded_for_them() {
     let group = Group::start_with(1, &["machine.memory=3GB"]);
     group.stop(1);
     let mut config = group.dev().config(MemberId(1)).unwrap();
-    for name in ["checkpoint_timeout", "max_wal_size"] {
-        config.postgres.settings.remove(name);
-    }
+    config.postgres.settings.remove("max_wal_size");
     config.save(&group.dev().config_path(MemberId(1))).unwrap();
     group.restart(1);
     group.wait_online(&[1]);

@@ -1,6 +1,6 @@
 //! No lock and no check stops at a size. Each story is told to a plain PostgreSQL too.
 
-use interlock_tests::{Group, wait_until};
+use interlock_tests::{Group, Mode, wait_until};
 
 use super::commits::{Stage, on_both_with};
 use super::row_locks::blocked;
@@ -61,6 +61,24 @@ fn a_sale_overwrites_no_row_of_a_load_that_reserves_its_table() {
 }
 
 #[test]
+fn a_sale_overwrites_no_row_of_such_a_load_that_came_between_its_read_and_its_write() {
+    on_both_with(SMALL, &seats(0), |stage @ Stage { bob, is_group, .. }| {
+        bob.run(&load(COARSE, 1));
+        let sale = format!(
+            "DO $$ BEGIN IF (SELECT buyer FROM seat WHERE id = {COARSE}) IS NULL THEN
+                 PERFORM {GATE}; UPDATE seat SET buyer = 'kiosk' WHERE id = {COARSE};
+             END IF; END $$"
+        );
+        let upsert = format!("{} ON CONFLICT (id) DO UPDATE SET buyer = 'agency'", load(1, COARSE));
+        stage.interrupt(&sale, || {
+            bob.run(&format!("BEGIN; LOCK seat IN EXCLUSIVE MODE; {upsert}; COMMIT"))
+        });
+        let buyer = bob.value(&format!("SELECT buyer FROM seat WHERE id = {COARSE}"));
+        assert_eq!(buyer, if *is_group { "agency" } else { "kiosk" });
+    });
+}
+
+#[test]
 fn a_transaction_with_very_many_locks_overwrites_no_sale() {
     on_both_with(SMALL, &seats(FOLDED), |Stage { ann, bob, is_group, .. }| {
         ann.run(&format!(
@@ -76,6 +94,11 @@ fn a_transaction_with_very_many_locks_overwrites_no_sale() {
 
 #[test]
 fn a_large_transaction_that_moves_a_recent_row_breaks_no_exclusion_constraint() {
+    // By default it is also the second writer of the row that it moves. With locking only the constraint stops it.
+    [Mode::Default, Mode::Locking].into_iter().for_each(move_a_recent_row);
+}
+
+fn move_a_recent_row(mode: Mode) {
     let tables = "
         CREATE EXTENSION btree_gist;
         CREATE TABLE booking (id int PRIMARY KEY, seat int, legs int4range, days daterange,
@@ -83,8 +106,9 @@ fn a_large_transaction_that_moves_a_recent_row_breaks_no_exclusion_constraint() 
     let group = Group::start_with(2, SMALL);
     group.run(tables);
     let kiosk = group.superuser(2);
-    // Otherwise the agency would lose as the second writer of the row that it moves.
-    super::snapshots::set_locking(&group, "on");
+    if mode == Mode::Locking {
+        super::snapshots::set_locking(&group, "on");
+    }
     let agency = group.session(1);
     let days = |month| format!("'[2027-{month}-01,2027-{month}-02)'");
     agency.run(&format!(
@@ -120,7 +144,7 @@ fn a_bulk_update_and_an_optimistic_row_lock_wait_for_each_other() {
 
 #[test]
 fn a_long_upsert_waits_for_the_deleter_of_its_last_row() {
-    let group = Group::found_in(interlock_tests::Mode::Locking, 2, SMALL, &[]);
+    let group = Group::found_in(Mode::Locking, 2, SMALL, &[]);
     group.run(&seats(0));
     let [loader, deleter] = [1, 2].map(|id| group.session(id));
     for on_conflict in ["ON CONFLICT DO NOTHING", ""] {
@@ -173,7 +197,7 @@ fn folded_locks_hold_up_no_sale_and_no_other_load() {
 
 #[test]
 fn a_row_that_another_has_only_locked_does_not_fail_the_commit_of_a_later_bulk_update() {
-    let group = Group::found_in(interlock_tests::Mode::Locking, 2, SMALL, &[]);
+    let group = Group::found_in(Mode::Locking, 2, SMALL, &[]);
     group.run(&seats(2 * BULK));
     let [ann, bob] = [1, 2].map(|id| group.session(id));
     ann.run(&format!("BEGIN; {}", load(2 * BULK + 1, BULK)));

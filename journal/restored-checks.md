@@ -1,0 +1,36 @@
+# Checks that got their strictness back
+
+Each row was weaker than it had been, or than it should be. Their author made these changes, and nobody else has judged them yet.
+
+| What was weak | Now |
+|---|---|
+| A sale beside a load that reserves its table had lost its old order. | That order is a test of its own, as it was. |
+| A large transaction that moves a recent row ran only with locking. | It runs in both modes. |
+| The random pipelines sent `ROLLBACK` after a failed chain. | That had already been taken out. |
+| Seven tests of schema changes drop the group's locks. | `ddl::rivals` tells six of them with the locks: the rival must wait, and the holder must commit. That found [a bug](bugs/made-up-name-steps-around-an-open-one.md). The concurrent index whose rows cannot be sent has no twin. |
+| `dev stop` follows SIGTERM with SIGINT. | Two tests send SIGTERM alone: under load, and to a member whose client never ends its transaction. |
+| K95 to K98 | By reading, they were settled: the `REINDEX` through another member, the untouched row and the late writer are back, and no failed write is excused. |
+| K99, stubborn backends and jobs without a twin in the default mode | `faults::open_jobs` has all four jobs. `faults::stubborn_holders` has holders on all members, on a majority, and one that its member gets rid of. The backend that spins has no twin. |
+| K99, expected failures that became narrower tests | The old memory and the overwritten file were open again. So now are two snapshots of a group that has outgrown its size. The lone founder's case has the same cause, and no test. |
+| K100 | [Below](#checkpoints) |
+| K103 | Settled. The tests fail without a mount, and `scripts/test` says so if it skips them. |
+| K104 | [Below](#errors-need-a-cause) |
+| K105, `tools/audit` | 33 clients ask for nothing. Their reads must be current, and no rival may fail their `COMMIT` between faults. One whole run passed, with 133,929 transactions, and all 40 planted lies were noticed. |
+
+## Checkpoints
+
+Groups in tests make checkpoints as members ship. Sixteen set-ups keep five minutes, since they stage damage between checkpoints of their own.
+
+Most tests end before their first timed checkpoint, so the setting alone proves little. The tests of `faults` and `open` were therefore run once with a checkpoint every second, by a library that
+set PostgreSQL's variable below its limit. That showed no bug. Four failed because parallel workers refuse the value.
+
+## Errors need a cause
+
+`interlock verify` [asks what explains](../tools/verify/README.md#what-explains-an-error) each `40001`, `25006`, `53000` and `57P03`. Fifteen runs without faults, in all modes, had a rival
+or a question for each `40001`, also with the excuse of a stall taken away.
+
+**Still tolerant.** A member steps aside if its ticks are often 15 ms late, so a busy machine explains nearly any refusal. The tests still pass `--pause-max=60`, and those of `bench` `--any-speed`:
+anything less would assert a speed.
+
+The interleavings now ask the group who is blocked. A run is excused only for a wait that the group did not confirm, and that takes 500 ms where it took 100. At a load average of about 170,
+only the migrations had such runs, a tenth of theirs.

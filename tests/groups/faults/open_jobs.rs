@@ -1,0 +1,154 @@
+//! Faults strike a schema change that holds its table's lock in the group, while members are trying it.
+
+use std::fs;
+
+use interlock_dev::Process;
+use interlock_replicator::Vote;
+use interlock_tests::{Group, MemberId, Stopped, eventually, wait_until};
+use nix::sys::signal::Signal;
+
+use super::recovery::{POISON, SHORT_LOG, TABLES, leave_one_behind, void_without_member_2};
+use super::voiding::{FAILS, wait_stuck};
+
+/// Lasts for as long as its member has the file `gate`, as a large one takes hours.
+const REWRITE: &str = "ALTER TABLE fare ALTER id TYPE bigint USING slow(id)";
+
+/// Creates what [`REWRITE`] needs.
+pub fn create_gated_fares(group: &Group) {
+    group.superuser(1).run(
+        "CREATE FUNCTION read(text, int8, int8, bool) RETURNS text IMMUTABLE LANGUAGE internal AS 'pg_read_file_v2';
+         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'",
+    );
+    group.run(
+        "CREATE TABLE fare AS SELECT 1 id;
+         CREATE FUNCTION slow(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+             WHILE public.read('gate', 0, id, true) IS NOT NULL LOOP PERFORM public.nap(id * 0.1); END LOOP;
+             RETURN id;
+         END $$",
+    );
+    group.wait_until_acquainted();
+}
+
+fn close_gates(group: &Group, members: &[u64]) {
+    members.iter().for_each(|&id| fs::write(group.data_dir(id).join("pg/gate"), "").unwrap());
+}
+
+fn open_gates(group: &Group, members: &[u64]) {
+    members.iter().for_each(|&id| fs::remove_file(group.data_dir(id).join("pg/gate")).unwrap());
+}
+
+fn has_job(group: &Group, id: u64) -> bool {
+    group.status(id).replication.is_some_and(|it| !it.jobs.is_empty())
+}
+
+fn wait_until_ready(group: &Group, id: u64) {
+    wait_until(&format!("member {id} is ready"), || {
+        let jobs = group.status(id).replication.map(|it| it.jobs).unwrap_or_default();
+        jobs.iter().any(|it| it.votes.get(&MemberId(id)) == Some(&Vote::Ready))
+    });
+}
+
+/// Waits until a backend of this member tries the rewrite.
+fn worker(group: &Group, id: u64) -> Process {
+    let holder = "SELECT DISTINCT pid FROM pg_locks JOIN pg_stat_activity USING (pid)
+                  WHERE relation = 'fare'::regclass AND granted AND query LIKE '%replay%'";
+    let operator = group.operator(id);
+    let pid = eventually(|| operator.run(holder).pop().ok_or("its trial has not begun"));
+    Process::with_id(pid.parse().unwrap()).unwrap()
+}
+
+#[test]
+fn a_job_outlasts_a_cut_between_two_followers() {
+    let group = Group::start(3);
+    create_gated_fares(&group);
+    let leader = group.leader();
+    let [origin, deaf] = group.others(&[leader]).try_into().unwrap();
+    let term = group.status(leader).term;
+    close_gates(&group, &[leader, deaf]);
+    let author = group.session(origin);
+    let change = author.send(REWRITE);
+    wait_until("the job is open", || has_job(&group, deaf));
+    group.dev().cut(&[(MemberId(origin), MemberId(deaf))]).unwrap();
+    wait_until("the cut has outlasted the wait for an absent origin", || {
+        let others = group.status(deaf).replication.unwrap().others;
+        others.iter().any(|it| it.member.0 == origin && it.silent_for.as_secs() >= 4)
+    });
+    open_gates(&group, &[leader, deaf]);
+    // A follower that has taken the lead meanwhile is out of the other's reach.
+    let outcome = change.wait();
+    let has_kept_the_lead = group.leader() == leader && group.status(leader).term == term;
+    assert!(outcome.is_ok() || !has_kept_the_lead, "{outcome:?}");
+    group.heal();
+    group.assert_identical();
+}
+
+#[test]
+fn sales_go_on_while_a_majority_does_a_job_again_whose_trials_it_has_lost() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE ticket ()");
+    create_gated_fares(&group);
+    let [seller, changer] = [1, 2].map(|id| group.session(id));
+    let sell = || eventually(|| seller.try_run("INSERT INTO ticket DEFAULT VALUES"));
+    close_gates(&group, &[1, 3]);
+    let _change = changer.send(REWRITE);
+    wait_until_ready(&group, 2);
+    let workers = [2, 3].map(|id| worker(&group, id));
+    close_gates(&group, &[2]);
+
+    // The job's turn does not come there until that sale is applied.
+    let stopped = Stopped::appliers(&group, &[2, 3]);
+    sell();
+    open_gates(&group, &[1]);
+    wait_until("the job has committed", || !has_job(&group, 1));
+    for worker in workers {
+        [Signal::SIGTERM, Signal::SIGCONT].into_iter().for_each(|signal| worker.signal(signal));
+        worker.wait_for_exit().unwrap();
+    }
+    drop(stopped);
+    // More than may be answered ahead of the majority.
+    (0..1200).for_each(|_| drop(sell()));
+    assert!([2, 3].iter().all(|&id| group.status(id).applied < group.status(1).applied));
+    open_gates(&group, &[2, 3]);
+    group.assert_identical();
+    assert_eq!(group.run("SELECT pg_typeof(id) FROM fare"), ["bigint"]);
+}
+
+/// The recipient needs the log from where the job began, and must be able to finish it.
+#[test]
+fn a_stuck_member_gives_its_database_while_a_large_job_is_open() {
+    let group = Group::start_with(3, &[SHORT_LOG, FAILS]);
+    group.run(TABLES);
+    create_gated_fares(&group);
+    leave_one_behind(&group);
+    close_gates(&group, &[2]);
+    let [changer, client] = [1, 1].map(|id| group.session(id));
+    let _change = changer.send(&format!(
+        "{REWRITE}, ADD note text;
+         INSERT INTO fare SELECT n, repeat('x', 1000) FROM generate_series(1, 1500) n"
+    ));
+    wait_until_ready(&group, 1);
+    let _commit = client.send(POISON);
+    wait_stuck(&group, &[1, 2]);
+    group.kill(2);
+    group.restart(3);
+    void_without_member_2(&group);
+    wait_until("the job has ended", || !has_job(&group, 1) && !has_job(&group, 3));
+    group.assert_identical_on(&[1, 3]);
+    assert!([1, 1501].contains(&group.session(3).number("SELECT count(*) FROM fare")));
+    assert_eq!(group.log(3).matches(" MB from member 1").count(), 1);
+}
+
+/// The appliers stand still while a check takes its locks.
+#[test]
+fn a_check_does_not_wait_at_its_mark_for_a_schema_change() {
+    let group = Group::start(3);
+    create_gated_fares(&group);
+    close_gates(&group, &[2, 3]);
+    let changer = group.session(1);
+    let change = changer.send(REWRITE);
+    wait_until_ready(&group, 1);
+    [2, 3].into_iter().for_each(|id| _ = worker(&group, id));
+    assert_ne!(group.operate(3, &["check"]).code, Some(0));
+    open_gates(&group, &[2, 3]);
+    change.wait().unwrap();
+}
