@@ -22,6 +22,6 @@ Locks are [owed](../../crates/extension/src/locks/README.md#bulk-statements) onl
 **The same mistake elsewhere.** A row that was written under the lock on all rows owed nothing, and so was not checked either. With `interlock.locking` on, one who had only locked it earlier failed that `COMMIT`.
 `a_row_that_another_has_only_locked_does_not_fail_the_commit_of_a_later_bulk_update` shows it. `b8c851d8` asserted at the hand-off, in debug builds, that each claim on a row has a lock that is old enough, or was checked.
 Its first whole run found two more claims without a lock, which failed an import's test and the fuzzer's: any row of a table whose OID is below 16,384, as from single-user mode, and
-`INSERT; ANALYZE; UPDATE` of one's own row without a key. Neither is mended. We took the assertion out, and it should come back with their mends.
+`INSERT; ANALYZE; UPDATE` of one's own row without a key. We took the assertion out, and it came back with the mends of [the first](imported-table-passes-for-built-in.md) and [the second](own-row-is-claimed-after-a-cut.md).
 That assertion found one more under random load with low thresholds: past 8,192 updated rows without a key, the cut claimed the earlier ones' references from before their locks.
 We saw no `COMMIT` fail by it. It now takes 262,144 such rows, which is as many as a backend remembers.

@@ -117,12 +117,6 @@ pub fn reference(row: Key) -> Key {
     within(row, b"reference")
 }
 
-/// Shared by an update that leaves this row as it was, and so makes no new version of it; exclusive for a
-/// writer that tells its other rivals by their versions.
-pub fn unchanged(row: Key) -> Key {
-    within(row, b"unchanged")
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

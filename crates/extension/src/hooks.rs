@@ -247,7 +247,7 @@ unsafe extern "C-unwind" fn process_utility(
         let utility = if read_only_tree { utility.with_own_tree() } else { utility };
         transaction::statement::around_utility(&utility, || {
             sandbox::before_utility();
-            locks::owed::before_utility();
+            locks::owed::end_streak();
             session::around_utility(&utility, || schema::run(&utility));
             locks::owed::settle();
             locks::first_writer::check();
@@ -448,6 +448,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             let mut outset = schema::claims::fresh_plans::outset(&*query);
             let news = schema::claims::outdated_plans::news_count();
             sandbox::before_plan(&*(*query).plannedstmt);
+            locks::owed::at_edge_of(&*query, flags);
             session::copies::before_start(&*query);
             session::before_settings_are_used();
             session::before_query((*query).plannedstmt.as_ref());
@@ -474,9 +475,9 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             }
             if is_client() {
                 schema::claims::snapshots::check_query(&*query);
-                locks::owed::at_edge_of(&*query, false);
                 schema::claims::fresh_plans::check_since(&*query, outset);
                 system_columns::before_run(&*(*query).plannedstmt);
+                addresses::check_caller(&*(*query).plannedstmt);
                 crate::capture::rows::routing::omit_detaching(&*query);
             }
             if transaction::is_capturing() {
@@ -521,7 +522,7 @@ unsafe extern "C-unwind" fn executor_run(
                 execute(query);
             }
         });
-        rethrow::hook(|| locks::owed::at_edge_of(&*query, true));
+        rethrow::hook(|| locks::owed::at_edge_of(&*query, (*(*query).estate).es_top_eflags));
         rethrow::hook(|| locks::late_holder::check(&*(*query).plannedstmt, last_release));
         // The portal of a query that only locks is not finished until it is dropped, perhaps by the COMMIT.
         let plan = &*(*query).plannedstmt;
@@ -540,7 +541,7 @@ unsafe extern "C-unwind" fn executor_finish(query: *mut pg_sys::QueryDesc) {
     // SAFETY: likewise.
     unsafe {
         rethrow::hook(|| {
-            locks::owed::at_edge_of(&*query, true);
+            locks::owed::at_edge_of(&*query, (*(*query).estate).es_top_eflags);
             locks::first_writer::check();
             after_statement_work();
         });

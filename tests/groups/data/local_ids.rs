@@ -369,3 +369,24 @@ fn a_wal_position_is_refused_although_a_parallel_worker_could_read_it() {
     session.run("BEGIN; SELECT pg_current_wal_lsn() FROM fare");
     refused(&session, "INSERT INTO fare VALUES (10, 0); COMMIT");
 }
+
+#[test]
+fn a_ctid_that_a_function_returns_is_not_compared_with_one_from_outside() {
+    let group = Group::start(1);
+    group.run(
+        "CREATE TABLE booking (who text PRIMARY KEY); INSERT INTO booking VALUES ('Ann');
+         CREATE FUNCTION places() RETURNS SETOF tid LANGUAGE plpgsql
+             AS 'BEGIN RETURN QUERY SELECT ctid FROM booking; END'",
+    );
+    let session = group.session(1);
+    session.run("PREPARE find (tid) AS SELECT count(*) FROM places() it WHERE it = $1");
+    let place = session.value("SELECT places()");
+    for find in [
+        format!("SELECT count(*) FROM places() it WHERE it = '{place}'"),
+        format!("SELECT count(*) FROM places() it WHERE it = ANY ('{{\"{place}\"}}')"),
+        format!("EXECUTE find ('{place}')"),
+    ] {
+        session.fails(&find, "0A000");
+        assert_eq!(session.run(&format!("BEGIN; SELECT places(); {find}; COMMIT")), [&place, "1"]);
+    }
+}

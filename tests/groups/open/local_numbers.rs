@@ -3,7 +3,7 @@
 use interlock_tests::{Group, expect_open};
 
 #[test]
-fn a_ctid_that_a_function_returns_is_not_compared_with_one_from_outside() {
+fn the_text_of_a_ctid_that_a_function_returns_is_not_compared_with_one_from_outside() {
     let group = Group::start(1);
     group.run(
         "CREATE TABLE booking (who text PRIMARY KEY); INSERT INTO booking VALUES ('Ann');
@@ -11,7 +11,8 @@ fn a_ctid_that_a_function_returns_is_not_compared_with_one_from_outside() {
              AS 'BEGIN RETURN QUERY SELECT ctid FROM booking; END'",
     );
     let place = group.session(1).value("SELECT places()");
-    let found = group.session(1).try_run(&format!("SELECT FROM places() it WHERE it = '{place}'"));
+    let found =
+        group.session(1).try_run(&format!("SELECT FROM places() it WHERE it::text = '{place}'"));
     expect_open("local-numbers-pass-for-the-groups", found.is_ok());
 }
 

@@ -1,6 +1,6 @@
 //! Open bugs: what it costs to skip a locked row, or to wait for one.
 
-use interlock_tests::{Group, Mode, expect_open};
+use interlock_tests::{Group, Mode, expect_open, wait_until};
 
 use crate::transactions::crowds::await_waiters;
 use crate::transactions::distant_locks::{move_away, start};
@@ -37,4 +37,22 @@ fn a_query_is_answered_at_nobodys_cost_while_waiters_for_a_row_fill_the_pool() {
     holder.run("COMMIT");
     let is_any_evicted = sales.into_iter().any(|sale| sale.wait().is_err());
     expect_open("waiters-for-a-row-fill-the-pool", is_refused || is_any_evicted);
+}
+
+#[test]
+fn a_waiter_for_an_advisory_lock_passes_another_of_its_member_to_avoid_a_deadlock() {
+    let group = Group::start(2);
+    let [ann, bob, carl] = [2, 1, 1].map(|id| group.session(id));
+    let observer = group.backdoor(1);
+    ann.run("BEGIN; SELECT pg_advisory_xact_lock_shared(2)");
+    bob.run("BEGIN; SELECT");
+    carl.run("BEGIN; SELECT pg_advisory_xact_lock(3)");
+    let first = bob.send("SELECT pg_advisory_xact_lock(2); COMMIT");
+    await_waiters(&group.superuser(2), 1);
+    let second = carl.send("SELECT pg_advisory_xact_lock_shared(2); COMMIT");
+    wait_until("he waits", || !observer.run("SELECT FROM pg_locks WHERE NOT granted").is_empty());
+    let third = ann.send("SELECT pg_advisory_xact_lock(3); COMMIT");
+    let answers = [first, second, third].map(|it| it.wait());
+    let has_victim = answers.into_iter().any(|it| it.is_err_and(|error| error.code == "40P01"));
+    expect_open("advisory-queue-is-not-reordered", has_victim);
 }

@@ -272,6 +272,9 @@ fn a_plain_postgres_becomes_the_first_member_once_its_obstacles_are_gone() {
         "postgres",
         "CREATE ROLE app LOGIN PASSWORD 'secret';\n\nCREATE DATABASE interlock OWNER app",
     );
+    // Until a server has run, single-user mode gives out the OIDs of built-in objects.
+    sql("interlock", "CREATE TABLE early ()");
+    plain_postgres(&plain, "pg_resetwal", &["-o", "16384", plain.to_str().unwrap()], "");
     sql(
         "interlock",
         "SET ROLE app; SELECT lo_create(0); CREATE UNLOGGED TABLE cache (id int);
@@ -283,6 +286,8 @@ fn a_plain_postgres_becomes_the_first_member_once_its_obstacles_are_gone() {
     let from = ["--from", plain.to_str().unwrap()];
     first.init(&from).fails_with("table public.cache is unlogged");
     sql("interlock", "ALTER TABLE cache SET LOGGED");
+    first.init(&from).fails_with("table public.early was made in single-user mode");
+    sql("interlock", "DROP TABLE early");
     assert!(first.init(&from).succeeds().contains("1 large objects can be read"));
     first.start();
     first.wait_for_state(State::Online);

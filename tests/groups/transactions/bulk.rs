@@ -261,3 +261,26 @@ fn a_function_does_not_catch_its_callers_lock_timeout() {
     seller.run("SET lock_timeout = 100");
     seller.fails("INSERT INTO ticket (pence) VALUES (100), (100), (fare())", "55P03");
 }
+
+#[test]
+fn a_constraint_or_a_trigger_does_not_catch_its_statements_lock_timeout() {
+    let group = Group::start(2);
+    group.run(
+        "CREATE TABLE fare (pence int);
+         CREATE FUNCTION is_fair(pence int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+             IF pence = 100 THEN RETURN true; END IF;
+             BEGIN RETURN NOT EXISTS (TABLE fare); EXCEPTION WHEN others THEN RAISE division_by_zero; END;
+         END $$;
+         CREATE TABLE checked (id serial PRIMARY KEY, pence int CHECK (is_fair(pence)));
+         CREATE TABLE triggered (id serial PRIMARY KEY, pence int);
+         CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN ASSERT is_fair(NEW.pence); RETURN NEW; END';
+         CREATE TRIGGER look BEFORE INSERT ON triggered FOR EACH ROW EXECUTE FUNCTION look()",
+    );
+    for table in ["checked", "triggered"] {
+        let (holder, seller) = (group.session(1), group.session(2));
+        holder.run(&format!("BEGIN; INSERT INTO {table} VALUES (2, 100)"));
+        seller.run("SET lock_timeout = 100");
+        seller.fails(&format!("INSERT INTO {table} (pence) VALUES (100), (100), (200)"), "55P03");
+    }
+}

@@ -291,3 +291,29 @@ fn an_upsert_keeps_its_claims_although_an_index_catches_an_error() {
         assert_eq!(stage.meet("DELETE FROM seat WHERE id = 2", &upsert(2)), error);
     });
 }
+
+#[test]
+fn a_waiter_checks_its_row_again_after_an_update_that_changed_nothing() {
+    let tables = "CREATE TABLE train (id int PRIMARY KEY); INSERT INTO train VALUES (1); CREATE TABLE booking ();
+                  CREATE FUNCTION sold(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN count(*) FROM booking; END'";
+    on_both(tables, |stage @ Stage { ann, bob, .. }| {
+        ann.run("BEGIN; UPDATE train SET id = id; INSERT INTO booking DEFAULT VALUES");
+        let search = stage.blocked(bob, "SELECT id FROM train WHERE sold(id) = 0 FOR UPDATE");
+        ann.run("COMMIT");
+        assert_eq!(search.wait().unwrap(), [""; 0]);
+    });
+}
+
+#[test]
+fn a_waiter_raises_no_error_of_a_state_that_never_was() {
+    let tables =
+        "CREATE TABLE fare (id int PRIMARY KEY, pence int); INSERT INTO fare VALUES (1), (2);
+                  CREATE TABLE in_force AS SELECT 1 AS id";
+    let share = "SELECT 100 / count(*) FROM (SELECT FROM fare JOIN in_force USING (id) FOR UPDATE OF fare) _";
+    on_both(tables, |stage @ Stage { ann, bob, .. }| {
+        ann.run("BEGIN; UPDATE fare SET pence = 5 WHERE id = 1; UPDATE in_force SET id = 2");
+        let share = stage.blocked(bob, share);
+        ann.run("COMMIT");
+        assert_eq!(share.wait().unwrap(), ["100"]);
+    });
+}

@@ -57,12 +57,19 @@ fn values_are_not_discarded_by_a_change_of_type_after_a_copy_that_has_missed_one
 fn a_copy_has_every_acknowledged_sale_although_reads_may_be_stale() {
     let group = box_office();
     let (seller, admin) = (group.session(1), group.session(2));
-    admin.run("TABLE sale");
+    admin.run(
+        "CREATE FUNCTION sales() RETURNS SETOF sale STABLE LANGUAGE plpgsql AS 'BEGIN RETURN QUERY TABLE sale; END';
+         CREATE FUNCTION keep() RETURNS void LANGUAGE sql AS 'INSERT INTO archive SELECT count(*) FROM sale'",
+    );
     group.slow(2, 10);
+    let optimistic = "auto; SET interlock.optimistic = on";
     let copies = [
         ("auto", "INSERT INTO archive SELECT count(*) FROM sale WHERE place > 0", "archive"),
         ("local", "INSERT INTO archive SELECT count(*) FROM sale", "archive"),
         ("auto", "CREATE TEMP TABLE kept AS SELECT count(*) AS place FROM sale", "kept"),
+        ("auto", "INSERT INTO archive SELECT count(*) FROM sales()", "archive"),
+        (optimistic, "DO 'BEGIN INSERT INTO archive SELECT count(*) FROM sale; END'", "archive"),
+        (optimistic, "SELECT keep()", "archive"),
     ];
     for ((consistency, copy, target), round) in copies.into_iter().zip(1..) {
         admin.run(&format!("SET interlock.consistency = {consistency}"));

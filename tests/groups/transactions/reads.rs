@@ -166,7 +166,10 @@ fn each_statement_of_a_function_a_query_string_or_a_pipeline_is_synchronized() {
     group.run(&format!(
         "{COUNTER}; CREATE TABLE child (id int REFERENCES counter);
          CREATE FUNCTION read_later() RETURNS int LANGUAGE sql AS $${GATE}; {READ}$$;
-         CREATE FUNCTION newest() RETURNS int STABLE LANGUAGE sql AS '{READ}'"
+         CREATE FUNCTION newest() RETURNS int STABLE LANGUAGE sql AS '{READ}';
+         CREATE TABLE checked (id int CHECK (id = newest()));
+         CREATE FUNCTION assign_later() RETURNS int LANGUAGE plpgsql
+             AS $$ DECLARE it int; BEGIN {GATE} INTO it; it := newest(); RETURN it; END $$"
     ));
     let slow = group.follower();
     let (writer, gate) = (group.session(group.leader()), group.backdoor(slow));
@@ -183,6 +186,12 @@ fn each_statement_of_a_function_a_query_string_or_a_pipeline_is_synchronized() {
         ([pipeline(&one_snapshot), vec![Sync]].concat(), 1),
         (vec![query(GATE), query(READ)], 2),
         ([pipeline(&[GATE, "SELECT newest()"]), vec![Sync]].concat(), 1),
+        (vec![query("SELECT assign_later()")], 1),
+        (
+            [pipeline(&[GATE, "INSERT INTO checked VALUES (28)", "SELECT 28"]), vec![Sync]]
+                .concat(),
+            1,
+        ),
     ];
     group.slow(slow, 10);
     for (last, (requests, answers)) in (4..).step_by(3).zip(ways) {
@@ -194,6 +203,64 @@ fn each_statement_of_a_function_a_query_string_or_a_pipeline_is_synchronized() {
         gate.run("ROLLBACK");
         let replies: String = (0..answers).map(|_| reader.replies_through("Z")).collect();
         assert!(replies.contains(&format!("D:{last},")), "{last} is not in {replies}");
+    }
+}
+
+#[test]
+fn a_later_insert_gets_a_value_that_has_been_given_up() {
+    let group = Group::start(3);
+    group.run(&format!(
+        "{COUNTER}; CREATE TABLE booking (id int PRIMARY KEY, seat int UNIQUE); INSERT INTO booking VALUES (1, 7)"
+    ));
+    let slow = group.follower();
+    let (writer, gate, seller) =
+        (group.session(group.leader()), group.backdoor(slow), group.session(slow));
+    seller.run("TABLE booking");
+    group.slow(slow, 10);
+    gate.run("BEGIN; LOCK pg_seclabel");
+    let sale =
+        seller.send("SELECT pg_relation_size('pg_seclabel'); INSERT INTO booking VALUES (2, 7)");
+    wait_until("it waits", || !gate.run("SELECT FROM pg_locks WHERE NOT granted").is_empty());
+    (2..6).for_each(|id| drop(writer.run(&format!("INSERT INTO counter VALUES ({id})"))));
+    writer.run("DELETE FROM booking");
+    gate.run("ROLLBACK");
+    sale.wait().unwrap();
+}
+
+/// The reader's member cannot apply the migration until the reader has its plan.
+#[test]
+fn a_later_statement_does_not_miss_a_row_that_has_moved_to_a_new_partition() {
+    const GATE: &str = "SELECT pg_relation_size('pg_publication')";
+    const COUNT: &str = "SELECT count(*) FROM booking";
+    let group = Group::start(3);
+    group.run(&format!(
+        "CREATE TABLE booking (day int PRIMARY KEY) PARTITION BY LIST (day);
+         CREATE TABLE day_0 PARTITION OF booking FOR VALUES IN (0); INSERT INTO booking VALUES (0);
+         CREATE TABLE day_1 (day int PRIMARY KEY); CREATE TABLE day_2 (day int PRIMARY KEY);
+         CREATE FUNCTION count_later() RETURNS int LANGUAGE plpgsql
+             AS $$ DECLARE n int; BEGIN {GATE} INTO n; {COUNT} INTO n; RETURN n; END $$"
+    ));
+    let behind = group.follower();
+    let (admin, reader) = (group.session(group.leader()), group.session(behind));
+    let [gate, dam] = [(); 2].map(|()| group.backdoor(behind));
+    let has_lock =
+        |which: &str| !gate.run(&format!("SELECT FROM pg_locks WHERE {which}")).is_empty();
+    for (day, read) in [(1, format!("{GATE}; {COUNT}")), (2, "SELECT count_later()".into())] {
+        reader.run(COUNT);
+        gate.run("BEGIN; LOCK pg_publication");
+        dam.run("BEGIN; LOCK pg_inherits IN SHARE MODE");
+        let count = reader.send(&read);
+        wait_until("it waits", || {
+            has_lock("relation = 'pg_publication'::regclass AND NOT granted")
+        });
+        admin.run(&format!(
+            "ALTER TABLE booking ATTACH PARTITION day_{day} FOR VALUES IN ({day}); UPDATE booking SET day = {day}"
+        ));
+        gate.run("ROLLBACK");
+        let former = format!("relation = 'day_{}'::regclass AND mode = 'AccessShareLock'", day - 1);
+        wait_until("it has its plan", || has_lock(&former));
+        dam.run("ROLLBACK");
+        assert_eq!(count.wait().unwrap().last().unwrap(), "1", "{read}");
     }
 }
 

@@ -60,17 +60,29 @@ fn rows_that_are_written_back_after_a_truncate_overwrite_no_update() {
 }
 
 #[test]
+fn a_table_that_was_never_read_is_refilled_twice() {
+    with_each_key(|stage, insert, _| {
+        stage.ann.run("BEGIN; SELECT");
+        stage.bob.run(insert);
+        assert!(!loses(stage, &format!("TRUNCATE seat; {insert};").repeat(2)));
+    });
+}
+
+#[test]
 fn buyers_who_update_their_own_equal_rows_do_not_meet() {
-    on_both("CREATE TABLE sale (train int, buyer text)", |Stage { ann, bob, .. }| {
-        for lock in ["", "SELECT FROM sale WHERE buyer IS NULL FOR UPDATE"] {
+    let schema =
+        "CREATE TABLE sale (train int, buyer text); CREATE TABLE ann (); CREATE TABLE bob ()";
+    on_both(schema, |Stage { ann, bob, .. }| {
+        for lock in ["", "SELECT FROM sale WHERE buyer IS NULL FOR UPDATE", "ANALYZE own_table"] {
             for (session, name) in [(ann, "Ann"), (bob, "Bob")] {
+                let lock = lock.replace("own_table", name);
                 session.run(&format!("BEGIN; INSERT INTO sale VALUES (1); {lock}"));
                 session.run(&format!("UPDATE sale SET buyer = '{name}' WHERE buyer IS NULL"));
             }
             bob.run("COMMIT");
             ann.run("COMMIT");
         }
-        assert_eq!(bob.run("SELECT buyer FROM sale ORDER BY 1"), ["Ann", "Ann", "Bob", "Bob"]);
+        assert_eq!(bob.run("SELECT buyer FROM sale ORDER BY 1"), [["Ann"; 3], ["Bob"; 3]].concat());
     });
 }
 

@@ -95,9 +95,6 @@ impl Target {
     /// `snapshot` is the applier's own copy, and lasts until [`Self::close_finder`].
     pub unsafe fn apply(&mut self, rows: Rows, snapshot: Snapshot, memory: &Scratch) {
         let table = self.table.clone();
-        if rows.rows.is_empty() {
-            crate::data::last_change::note_idle_update(table.oid);
-        }
         // SAFETY: as the caller promises.
         unsafe {
             if self.written_by == Some(pg_sys::GetCurrentCommandId(false)) {

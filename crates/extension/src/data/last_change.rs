@@ -25,8 +25,8 @@ struct Shared {
     definitions: [AtomicU64; SLOTS],
     meanings: [AtomicU64; SLOTS],
     locks: [AtomicU64; SLOTS],
+    children: [AtomicU64; SLOTS],
     rows: [AtomicU64; SLOTS],
-    idle_updates: [AtomicU64; SLOTS],
     removals: [Removals; SLOTS],
 }
 
@@ -34,9 +34,6 @@ static SHARED: Local<*const Shared> = Local::new(std::ptr::null());
 
 /// The tables from which this applier's transaction has removed primary keys, with their keyings then.
 static REMOVED: Local<Vec<(Oid, Key)>> = Local::new(Vec::new());
-
-/// Those in which it has met an update that changed nothing.
-static IDLY_UPDATED: Local<Vec<Oid>> = Local::new(Vec::new());
 
 fn shared() -> &'static Shared {
     // SAFETY: `attach_memory` ran in the postmaster, and shared memory outlives every backend.
@@ -70,11 +67,6 @@ pub fn of_rows(table: Oid) -> Position {
     Position(shared().rows[slot(table)].load(SeqCst))
 }
 
-/// The last commit that updated a row of this table to what it was, which leaves no version.
-pub fn of_idle_update(table: Oid) -> Position {
-    Position(shared().idle_updates[slot(table)].load(SeqCst))
-}
-
 /// The last commit that removed a primary key from this table, under another keying than this.
 pub fn of_removal_not_under(table: Oid, keying: Key) -> Position {
     shared().removals[slot(table)].last_not_under(keying)
@@ -96,6 +88,11 @@ pub fn of_lock(relation: Oid) -> Position {
     Position(shared().locks[slot(relation)].load(SeqCst))
 }
 
+/// The last schema change that may have given this table a partition or a child, which holds up none of its users.
+pub fn of_children(table: Oid) -> Position {
+    Position(shared().children[slot(table)].load(SeqCst))
+}
+
 /// The last schema change of any kind.
 pub fn of_schema() -> Position {
     Position(shared().schema.load(SeqCst))
@@ -115,21 +112,13 @@ pub fn note_removal(table: Oid, keying: Key) {
     REMOVED.with(|all| all.push((table, keying)));
 }
 
-pub fn note_idle_update(table: Oid) {
-    IDLY_UPDATED.with(|all| all.push(table));
-}
-
 pub fn at_abort() {
-    IDLY_UPDATED.with(Vec::clear);
     REMOVED.with(Vec::clear);
 }
 
 /// Records the tables whose rows this applier's transaction has written.
 pub fn record_rows(position: Position) {
     compat::written_tables(|table, _| shared().rows[slot(table)].store(position.0, SeqCst));
-    for table in IDLY_UPDATED.with(std::mem::take) {
-        shared().idle_updates[slot(table)].store(position.0, SeqCst);
-    }
     for (table, keying) in REMOVED.with(std::mem::take) {
         shared().removals[slot(table)].record(keying, position);
     }
@@ -143,6 +132,11 @@ pub fn record_schema_change(position: Position, redefined: &[(Oid, Position)]) {
     for &(object, at) in redefined {
         shared().locks[slot(object)].store(position.0, SeqCst);
         shared().meanings[slot(object)].fetch_max(at.min(position).0, SeqCst);
+    }
+    let locked = catalog::lockable(catalog::locked_at_least(pg_sys::ShareUpdateExclusiveLock));
+    let is_in_use = |it: Oid| !catalog::holds_lock(it, pg_sys::AccessExclusiveLock);
+    for parent in locked.iter().filter(|it| it.0.relhassubclass && is_in_use(it.0.oid)) {
+        shared().children[slot(parent.0.oid)].store(position.0, SeqCst);
     }
     for class in catalog::lockable(catalog::locked_against_writers()) {
         shared().locks[slot(class.0.oid)].store(position.0, SeqCst);

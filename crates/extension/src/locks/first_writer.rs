@@ -33,23 +33,27 @@ struct Batch {
 
 static UNCHECKED: Local<Option<Batch>> = Local::new(None);
 
-/// The tables that the transaction has used and then emptied, with rows that others had committed since its start.
-static WIPED: Local<Vec<(Oid, SubTransactionId)>> = Local::new(Vec::new());
+/// The tables that the transaction has emptied, each with whether it had used it and others had written it since its start.
+static WIPED: Local<Vec<(Oid, SubTransactionId, bool)>> = Local::new(Vec::new());
 
 pub fn note_truncation(table: Oid) {
-    if isolation::first_writer_wins()
-        && snapshot::has_planned(table)
-        && last_change::of_rows(table) > start::position()
-    {
-        // SAFETY: a transaction is running.
-        let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
-        WIPED.with(|all| all.push((table, subtransaction)));
+    // After the first, it can have seen only its own rows.
+    if WIPED.with(|all| all.iter().any(|it| it.0 == table)) {
+        return;
     }
+    let has_missed_rows = isolation::first_writer_wins()
+        && snapshot::has_planned(table)
+        && last_change::of_rows(table) > start::position();
+    // SAFETY: a transaction is running.
+    let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    WIPED.with(|all| all.push((table, subtransaction, has_missed_rows)));
 }
 
 /// Raises `40001` if a new row may be the stale copy of one of those. A row key would tell whether it is.
 pub fn check_refill(table: &Table) {
-    if WIPED.with(|all| all.iter().any(|it| it.0 == table.oid)) && table.row_index().is_none() {
+    if WIPED.with(|all| all.iter().any(|it| it.0 == table.oid && it.2))
+        && table.row_index().is_none()
+    {
         lose(table);
     }
 }
@@ -62,28 +66,15 @@ pub fn check_writer(table: &Table, writer: TransactionId) {
 }
 
 /// Raises `40001` if the table's rows may have got other keys since the start, and only a claim under a former
-/// key could tell of a rival. That is so if its update changed nothing, or if our own rewrite may have hidden it.
+/// key could tell of a rival. That is so if our own rewrite may have hidden it.
 pub fn check_keying(table: &Table) {
-    let has_idle_rival = last_change::of_idle_update(table.oid) > start::position();
-    let has_rival = has_idle_rival || last_change::of_rows(table.oid) > start::position();
-    if has_idle_rival && is_rekeyed_by_another(table)
-        || has_rival && start::is_left_behind() && is_rekeyed_by_itself(table)
-    {
+    let has_rival = last_change::of_rows(table.oid) > start::position();
+    if has_rival && start::is_left_behind() && is_rekeyed_by_itself(table) {
         lose_because(format!(
             "Since this transaction began, the name or the key of table \"{}\" may have changed.",
             table.name
         ));
     }
-}
-
-fn is_rekeyed_by_another(table: &Table) -> bool {
-    let is_recent = |change: fn(Oid) -> Position| change(table.oid) > start::position();
-    let change = || Change {
-        is_author: start::is_before,
-        is_exclusive: is_recent(last_change::of_definition),
-        may_redefine_types: is_recent(last_change::of_meaning),
-    };
-    is_recent(last_change::of_lock) && change().may_rekey(table)
 }
 
 fn is_rekeyed_by_itself(table: &Table) -> bool {
@@ -104,6 +95,7 @@ pub fn check_later(table: &Rc<Table>, claims: impl Iterator<Item = Claim>) {
 
 /// Like [`check_later`], for claims that have their locks, each from a position of its own.
 pub fn check_granted(table: &Rc<Table>, mut claims: Vec<(Position, Claim)>) {
+    super::audit::note_check(claims.iter().map(|it| it.1));
     claims.retain(|&(since, _)| since < held::last_conflict());
     claims.sort_unstable();
     for run in claims.chunk_by(|one, other| one.0 == other.0) {

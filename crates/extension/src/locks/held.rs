@@ -7,7 +7,7 @@ use interlock_link::{Grant, LOCKS_PER_REQUEST_MAX, Lock, LockMode, WaitPolicy};
 use interlock_writeset::{Claim, Key, Mode, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, SubTransactionId};
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::twins;
 use crate::capture::convoy;
@@ -24,6 +24,8 @@ struct Granted {
     asker: SubTransactionId,
     /// How many locks the transaction held before it.
     ordinal: usize,
+    /// What was visible then.
+    at: Position,
 }
 
 /// Past this many, row locks are forgotten here. The transaction keeps them, and at worst asks for one again.
@@ -76,8 +78,8 @@ pub fn forget_some() {
     let (limit, count) = (threshold(REMEMBERED_MAX), count());
     HELD.with(|held| {
         if held.len() > limit {
+            super::audit::give_up();
             let middle = limit / 4 + 1..count - limit / 4 - 1;
-            let is_on_row = |lock: &Lock| lock.mode.without_write() <= LockMode::Update;
             held.retain(|lock, it| !(is_on_row(lock) && middle.contains(&it.ordinal)));
         }
     });
@@ -106,6 +108,18 @@ pub fn has_guards() -> bool {
         matches!(mode, KeyShare | Share | NoKeyUpdate | Update | Table(_))
     };
     HELD.with(|held| held.keys().any(is_guard)) || super::tables::has_guards()
+}
+
+/// What was visible when it first locked each row or value, or all rows of each table.
+pub fn dates() -> FxHashMap<Key, Position> {
+    let counts = |lock: &Lock| is_on_row(lock) || lock.mode == LockMode::TableExclusive;
+    HELD.with(|held| {
+        held.iter().rev().filter(|it| counts(it.0)).map(|(lock, it)| (lock.key, it.at)).collect()
+    })
+}
+
+fn is_on_row(lock: &Lock) -> bool {
+    lock.mode.without_write() <= LockMode::Update
 }
 
 /// Keeps only the first locks.
@@ -219,6 +233,7 @@ pub fn add(locks: &[Lock], grant: &Grant) {
         for &at in &grant.granted {
             held.entry(locks[at as usize]).or_insert_with(|| Granted {
                 asker,
+                at: position::visible(),
                 ordinal: COUNT.with(|it| std::mem::replace(it, *it + 1)),
             });
         }

@@ -3,6 +3,7 @@
 //! Callers only [`acquire`]. A transaction's locks end by themselves: with the savepoint or the
 //! transaction that took them or, after a hand-off, with the verdict on its write set.
 
+pub mod audit;
 mod deputy;
 pub mod first_writer;
 pub mod heap;
@@ -478,6 +479,7 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
     heap::roll_back_to(subtransaction);
     pages::forget();
     first_writer::roll_back_to(subtransaction);
+    audit::roll_back_to(subtransaction);
     owed::roll_back_to(subtransaction);
     held::roll_back_to(subtransaction);
     tables::roll_back_to(subtransaction);

@@ -10,12 +10,12 @@ use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock};
 use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::{self, SubTransactionId};
 
-use super::{Unused, first_writer, held};
-use crate::capture::transaction;
-use crate::data::position;
+use super::{first_writer, held};
+use crate::capture::transaction::snapshot;
 use crate::data::table::Table;
 use crate::pg::backend::Local;
 use crate::pg::{catalog, isolation};
+use crate::session::effects;
 
 /// What the operations of one subtransaction in one table have gone ahead without.
 #[derive(Clone)]
@@ -25,8 +25,6 @@ struct Debt {
     locks: Vec<Lock>,
     /// Each with the position from which it will be certified.
     claims: Vec<(Position, Claim)>,
-    /// The snapshot of another query, which was taken while these were owed.
-    read_at: Option<Position>,
 }
 
 /// Those of the running subtransaction, and of the ones within it, come last.
@@ -43,13 +41,9 @@ pub fn note_operation() {
 }
 
 /// Whether the running query has done so many operations by itself, and calls nothing that can act outside,
-/// or catch the error of a wait for its locks.
+/// or catch an error unseen.
 pub fn may_follow(operations: usize) -> bool {
-    // SAFETY: a running query has its plan.
-    let plan = || unsafe { super::running::query().as_ref().map(|it| &*it.plannedstmt) };
-    STREAK.get() >= operations
-        && !super::has_reached_out()
-        && !plan().is_some_and(super::running::calls_users_function)
+    STREAK.get() >= operations && !super::has_reached_out() && !effects::has_met_opaque_code()
 }
 
 /// Notes the locks that an operation has gone ahead without, and takes them if that fills a batch.
@@ -65,13 +59,7 @@ pub fn add(table: &Rc<Table>, locks: &[Lock], claims: Vec<(Position, Claim)>) {
             debt.locks.extend(locks);
             debt.claims.extend(claims);
         } else {
-            debts.push(Debt {
-                table: table.clone(),
-                subtransaction,
-                locks: locks.into(),
-                claims,
-                read_at: None,
-            });
+            debts.push(Debt { table: table.clone(), subtransaction, locks: locks.into(), claims });
         }
     });
 }
@@ -80,49 +68,43 @@ pub fn add(table: &Rc<Table>, locks: &[Lock], claims: Vec<(Position, Claim)>) {
 /// subtransactions also stay owed, since a rollback of this one would release them.
 pub fn settle() {
     for at in 0..DEBTS.with(|debts| debts.len()) {
-        let Debt { table, mut locks, claims, read_at, .. } = DEBTS.with(|debts| debts[at].clone());
+        let Debt { table, mut locks, claims, .. } = DEBTS.with(|debts| debts[at].clone());
         held::acquire(table.key, &mut locks, true);
         held::keep_all();
-        if read_at.is_some_and(|at| at < held::last_release()) {
-            super::note_unheard(Unused::Last);
-            transaction::raise_missed_holder();
-        }
         first_writer::check_granted(&table, claims);
         first_writer::check();
     }
     roll_back_to(running_subtransaction());
 }
 
-/// A query is about to read, or has done so. If it is within another, that one must not owe any lock meanwhile.
+/// A query is about to start with these executor flags, or has run. If it is within another, that one must not owe
+/// any lock meanwhile.
 ///
 /// # Safety
-/// The executor has started `query`.
-pub unsafe fn at_edge_of(query: &pg_sys::QueryDesc, has_run: bool) {
+/// `query` has a destination.
+pub unsafe fn at_edge_of(query: &pg_sys::QueryDesc, flags: i32) {
     // SAFETY: as the caller promises. PostgreSQL runs the queries behind a foreign key in this way, and no others.
     let is_for_foreign_key = unsafe {
         pg_sys::InNoForceRLSOperation()
-            && (*query.estate).es_top_eflags & pg_sys::EXEC_FLAG_SKIP_TRIGGERS as i32 != 0
+            && flags & pg_sys::EXEC_FLAG_SKIP_TRIGGERS as i32 != 0
             && (*query.dest).mydest != pg_sys::CommandDest::DestSQLFunction
     };
     if !is_for_foreign_key && !catalog::is_querying() {
-        // SAFETY: as the caller promises.
-        end_streak(|| (!has_run).then(|| unsafe { position::of_snapshot(query.snapshot) }));
+        end_streak();
     }
 }
 
-/// Likewise before a utility statement.
-pub fn before_utility() {
-    end_streak(|| Some(position::of_statement()));
-}
-
-/// A snapshot that was taken before the locks may miss what their last holder did through another connection. At
-/// REPEATABLE READ it would on PostgreSQL too.
-fn end_streak(snapshot: impl FnOnce() -> Option<Position>) {
+/// Likewise before a utility statement, and before a block that would catch the error of a wait.
+///
+/// A snapshot that is yet to be read with moves, so as to see what the locks' last holder did through another
+/// connection. Any other would miss that on PostgreSQL too.
+pub fn end_streak() {
     STREAK.set(0);
     if COUNT.get() > 0 {
-        let read_at = snapshot().filter(|_| isolation::is_read_committed());
-        DEBTS.with(|debts| debts.iter_mut().for_each(|it| it.read_at = it.read_at.or(read_at)));
         settle();
+        if isolation::is_read_committed() {
+            let _ = snapshot::advance();
+        }
     }
 }
 

@@ -9,10 +9,13 @@
 //! had effects, the client gets the first one's rows, and its transaction keeps its start.
 
 use std::ffi::c_int;
+use std::panic::AssertUnwindSafe;
 use std::ptr::null_mut;
 
 use interlock_changes::net::Place;
-use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
+use pgrx::PgSqlErrorCode::{ERRCODE_QUERY_CANCELED, ERRCODE_T_R_SERIALIZATION_FAILURE};
+use pgrx::PgTryBuilder;
+use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, DestReceiver, ItemPointerData, Oid, QueryDesc, ScanDirection};
 use rustc_hash::FxHashMap;
 
@@ -24,6 +27,7 @@ use crate::pg::error::fail;
 use crate::pg::sys::unguarded::{ExecutorStart, SetTuplestoreDestReceiverParams};
 use crate::pg::tree::Tree;
 use crate::pg::{catalog, compat, isolation, rethrow};
+use crate::schema::claims::fresh_plans::may_lack_partition;
 
 const FORWARD: ScanDirection::Type = ScanDirection::ForwardScanDirection;
 
@@ -173,7 +177,7 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
             SetTuplestoreDestReceiverParams(store, rows, memory, false, null_mut(), null_mut());
             let destination = (&raw mut (*query).dest).replace(store);
             let run = Run { query, locked, is_second, ..Run::default() };
-            let run = watch(run, || rethrow::call(|| execute(query)));
+            let run = watch(run, || disown_errors(|| rethrow::call(|| execute(query))));
             (*query).dest = destination;
             (run, rows, (*(*query).estate).es_processed)
         };
@@ -181,6 +185,7 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
         let (first, mut rows, count) = run_once(query, false);
         if first.is_late
             && !first.has_effects
+            && !may_lack_partition(&*(*query).plannedstmt, snapshot::position())
             && let Some(again) = start_again(query)
         {
             let (second, mut other_rows, other_count) = run_once(again, true);
@@ -192,8 +197,7 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
             if is_same && start::move_to(pg_sys::GetActiveSnapshot(), used_before) {
                 std::mem::swap(&mut rows, &mut other_rows);
             } else if second.has_effects {
-                let message = "could not serialize access due to concurrent update";
-                fail(ERRCODE_T_R_SERIALIZATION_FAILURE, message);
+                lose();
             }
             pg_sys::tuplestore_end(other_rows);
         }
@@ -201,6 +205,25 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
         pg_sys::tuplestore_end(rows);
         pg_sys::MemoryContextSwitchTo(outer_memory);
     }
+}
+
+/// A run that has passed over a row computes with a state that never was, so its errors mean nothing.
+fn disown_errors(run: impl FnOnce()) {
+    PgTryBuilder::new(AssertUnwindSafe(run))
+        .catch_others(|error| match &error {
+            CaughtError::PostgresError(it)
+                if it.sql_error_code() != ERRCODE_QUERY_CANCELED
+                    && RUN.get().is_some_and(|it| it.has_skipped) =>
+            {
+                lose()
+            }
+            _ => error.rethrow(),
+        })
+        .execute();
+}
+
+fn lose() {
+    fail(ERRCODE_T_R_SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
 }
 
 /// Whether all its locks are taken at its top, so that a row which it lacks shows in its count.

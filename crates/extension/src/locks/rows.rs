@@ -13,7 +13,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub use super::held::Outcome;
 use super::held::{self, Mark, lock_for};
-use super::{first_writer, owed, twins, values};
+use super::{audit, first_writer, owed, twins, values};
 use crate::capture::transaction::{self, read_committed, start, statement};
 use crate::data::keys::{Claimant, Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
@@ -22,6 +22,7 @@ use crate::pg::backend::{Local, Scratch};
 use crate::pg::settings::threshold;
 use crate::pg::{compat, isolation};
 use crate::sequences::currval::is_current_value;
+use crate::session::consistency;
 
 /// A statement that has locked this many rows of one table is a bulk statement. If it changes rows
 /// there, it locks the whole table instead. Its further locks on new values, and on the rows that its
@@ -261,6 +262,7 @@ unsafe fn begin_if(
     let mut needs = NEEDS.with(Option::take).unwrap_or_default();
     if operation.row().is_none() {
         first_writer::check_refill(&table);
+        consistency::before_insert(&table);
     }
     held::forget_some();
     needs.timing = timing(&table);
@@ -383,6 +385,7 @@ impl Attempt {
                         twins::note_origin(table, place_of(unsafe { (*slot).tts_tid }), origin);
                     }
                     needs.claim(table, self);
+                    needs.tell_audit(table);
                     if needs.timing == Timing::Later {
                         needs.owe(table, self);
                     } else if !needs.past_duplicate.is_empty() {
@@ -591,6 +594,7 @@ impl Needs {
     /// Has the statement find out whether these claims of the operation would lose. Their grants
     /// mostly show that they would not. But a row that has no row key is claimed by more keys than it is locked by.
     fn check_later(&self, table: &Rc<Table>, claims: &[Claim]) {
+        audit::note_check(claims.iter().copied());
         let has_grants = self.timing == Timing::First && table.row_index().is_some();
         let last_rival = if has_grants { held::last_conflict() } else { position::newest() };
         if last_rival > start::position() && !claims.is_empty() {
@@ -611,10 +615,6 @@ impl Needs {
         } else if !isolation::is_read_committed() && isolation::is_locking() && !self.is_reference {
             let from_grant = if attempt.is_recent { self.row_claims } else { 0 };
             self.check_later(table, &self.claims[from_grant..]);
-            if let Some(&unchanged) = self.written.first().filter(|_| self.is_deferred) {
-                transaction::claim_on(table, Claim::exclusive(unchanged));
-                self.check_later(table, &[Claim::exclusive(unchanged)]);
-            }
         }
         let has_new_key = self.written.len() > self.replaced;
         if has_new_key && (isolation::first_writer_wins() || !isolation::is_read_committed()) {
@@ -673,6 +673,27 @@ impl Needs {
             true => first_writer::check_granted(table, self.dated_claims(table, attempt)),
             false => owed::add(table, &self.locks, self.dated_claims(table, attempt)),
         }
+    }
+
+    /// Names the claims that have no lock of their own: a row's other keys, and a value that it keeps, if that is deferrable
+    /// or the locks are owed.
+    fn tell_audit(&self, table: &Table) {
+        if self.timing == Timing::Never {
+            return audit::give_up();
+        }
+        let follows_row = |&(at, claim): &(usize, &Claim)| {
+            let has_such_keys = || {
+                table.row_index().is_none()
+                    || self.timing == Timing::Later
+                    || (0..table.indexes.len()).any(|at| values::is_deferrable(table, at))
+            };
+            at < self.row_claims || claim.mode() == Mode::Shared && has_such_keys()
+        };
+        let claims = self.claims.iter().enumerate().filter(follows_row).map(|it| it.1.key());
+        let reference = self.row_lock.iter().map(|it| keys::reference(it.key));
+        let lock = self.row_lock.or(self.values.first().copied().filter(|_| !self.is_own));
+        let replaced = self.written[..self.replaced].iter().copied();
+        audit::note_guard(claims.chain(reference).chain(replaced), lock.map(|it| it.key));
     }
 
     /// Works out the operation's claims and, if they come first, takes its locks.
@@ -933,8 +954,7 @@ impl Needs {
             twins::number_selected(claimant.row_key(old), place_of(newest));
         }
         (self.is_twin, self.is_own) = (table.may_have_twins(old), version.is_own());
-        let lock = if self.is_own { Claimant::lock_own } else { Claimant::lock };
-        let row = lock(&mut claimant, old, place_of(newest), strength);
+        let row = claimant.lock(old, &version, strength);
         self.row_claims = claimant.claims.len();
         // An equal row that has no number claims its set at once, and the cut does not lock that.
         values.extend(
@@ -942,9 +962,7 @@ impl Needs {
         );
         let has_row_key = table.row_index().is_some();
         let replaces = (has_row_key || !self.is_own) && !matches!(operation, Operation::Lock(..));
-        if replaces && self.is_deferred {
-            written.push(keys::unchanged(claimant.row_key(old)));
-        } else if replaces {
+        if replaces && !self.is_deferred {
             written.push(row.key);
             // Whoever made this version has claimed it by all its values, and not by that key.
             if !has_row_key && !self.is_twin {

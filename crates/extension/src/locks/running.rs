@@ -21,6 +21,11 @@ pub fn query() -> *mut QueryDesc {
     QUERIES.with(|queries| queries.last().map(|it| it.0).unwrap_or_default())
 }
 
+/// The outermost query, or null.
+pub fn outermost_query() -> *mut QueryDesc {
+    QUERIES.with(|queries| queries.first().map(|it| it.0).unwrap_or_default())
+}
+
 /// The innermost query, if it is run to its end.
 pub fn exhaustive_query() -> Option<*mut QueryDesc> {
     QUERIES.with(|queries| queries.last().filter(|it| it.2).map(|it| it.0))

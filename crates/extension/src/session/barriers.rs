@@ -6,6 +6,7 @@
 use pgrx::pg_sys;
 
 use crate::capture::transaction::{snapshot, statement};
+use crate::data::sandbox;
 use crate::locks::running;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
@@ -15,14 +16,14 @@ use crate::pg::tree::all;
 /// No statement has run since the last barrier.
 static HAS_JUST_PASSED: Local<bool> = Local::new(true);
 
-/// An insert has begun since, and has left its barrier to the checks of its foreign keys.
+/// An insert has begun since, and has left its barrier to the checks of its constraints.
 static IS_OWED: Local<bool> = Local::new(false);
 
 /// What a statement may see of other clients' commits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reads {
     Nothing,
-    /// It only inserts. A unique value's lock brings the commits that its check must see.
+    /// It only inserts, and so sees them only through its constraints and triggers.
     References,
     Tables,
 }
@@ -58,6 +59,16 @@ pub fn has_just_passed() -> bool {
     HAS_JUST_PASSED.get()
 }
 
+pub fn is_owed() -> bool {
+    IS_OWED.get()
+}
+
+/// Whether a query that has just started has left its barrier to the first that reads with its snapshot. That may
+/// be a stable function's, as in a constraint or a trigger.
+pub fn is_left_by(plan: &pg_sys::PlannedStmt) -> bool {
+    !has_just_passed() && Reads::of(plan) < Reads::Tables
+}
+
 /// Whether a synchronized statement that is about to start needs a barrier.
 pub fn is_due(reads: impl FnOnce() -> Reads) -> bool {
     // SAFETY: these only read globals. The queries behind a foreign key set the second.
@@ -65,7 +76,8 @@ pub fn is_due(reads: impl FnOnce() -> Reads) -> bool {
         unsafe { (pg_sys::IsInParallelMode(), pg_sys::InNoForceRLSOperation()) };
     // A query without a portal is part of a commit or a fast-path call, whose work has begun unseen.
     let is_first = has_just_passed() && !statement::is_at_commit();
-    if is_first || is_parallel || catalog::is_querying() || !snapshot::is_new() {
+    let is_ours = catalog::is_querying() || sandbox::is_inside();
+    if is_first || is_parallel || is_ours || !snapshot::is_new() {
         return false;
     }
     if !isolation::is_read_committed() {

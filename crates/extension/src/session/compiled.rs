@@ -217,14 +217,22 @@ unsafe extern "C-unwind" fn before_function(
     }
 }
 
-/// Raises no error, and so needs no guard.
+/// Guards only what can raise an error, since it is called for every statement.
 unsafe extern "C-unwind" fn on_statement<const IS_DONE: bool>(
     _: *mut PLpgSQL_execstate,
     statement: *mut pg_sys::PLpgSQL_stmt,
 ) {
-    use pg_sys::PLpgSQL_stmt_type::{PLPGSQL_STMT_COMMIT, PLPGSQL_STMT_ROLLBACK};
-    // SAFETY: its function is running, and the type says what the statement is.
+    use pg_sys::PLpgSQL_stmt_type::{
+        PLPGSQL_STMT_BLOCK, PLPGSQL_STMT_COMMIT, PLPGSQL_STMT_ROLLBACK,
+    };
+    // SAFETY: its function is running, and the type says what the statement is. This frame owns nothing.
     let chains = unsafe {
+        if !IS_DONE
+            && (*statement).cmd_type == PLPGSQL_STMT_BLOCK
+            && !(*statement.cast::<pg_sys::PLpgSQL_stmt_block>()).exceptions.is_null()
+        {
+            crate::pg::rethrow::hook(crate::locks::owed::end_streak);
+        }
         match (*statement).cmd_type {
             PLPGSQL_STMT_COMMIT => (*statement.cast::<pg_sys::PLpgSQL_stmt_commit>()).chain,
             PLPGSQL_STMT_ROLLBACK => (*statement.cast::<pg_sys::PLpgSQL_stmt_rollback>()).chain,

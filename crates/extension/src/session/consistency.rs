@@ -16,6 +16,7 @@ use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_gua
 use super::barriers::{self, Reads};
 use super::settings::Settings;
 use crate::capture::transaction::{in_place, snapshot, statement};
+use crate::data::table::Table;
 use crate::locks;
 use crate::pg::backend::Local;
 use crate::pg::error::{fail, raise};
@@ -172,6 +173,18 @@ pub fn before_statement(reads: impl FnOnce() -> Reads) {
     locks::before_statement(is_each_statement_synchronized() && barriers::has_just_passed());
 }
 
+/// A row is about to be inserted. The lock on its primary key brings the commit that gave that value up, but
+/// those on its other constrained values do not.
+pub fn before_insert(table: &Table) {
+    let mut indexes = table.indexes.iter().enumerate();
+    if barriers::is_owed()
+        && indexes.any(|(at, it)| it.constraint.is_some() && table.row_index() != Some(at))
+    {
+        pass_barrier();
+        barriers::note_work();
+    }
+}
+
 /// Spares the later statements of a block their barriers, if they will take no snapshot.
 fn tell_of_one_snapshot() {
     // SAFETY: these only read the transaction's state.
@@ -277,7 +290,8 @@ pub fn before_next_transaction() {
 pub fn may_take_stale_snapshot() -> bool {
     // SAFETY: a plain global.
     let is_synchronized = unsafe { LEVEL == SYNCHRONIZED } || is_each_statement_synchronized();
-    !is_synchronized && (isolation::is_read_committed() || !snapshot::has_run())
+    !is_synchronized
+        && (isolation::is_read_committed() || !snapshot::has_run() || snapshot::is_unused())
 }
 
 /// Such a statement copies rows. A `local` one must work on a member that is cut off, unless it
@@ -286,7 +300,7 @@ pub fn before_copy(needs_group: bool) {
     if needs_group || !is_local() {
         crate::capture::convoy::refuse_at_once();
         pass_barrier();
-        let _ = snapshot::advance();
+        let _ = snapshot::advance() || snapshot::advance_in_first_statement();
     }
 }
 

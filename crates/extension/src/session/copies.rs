@@ -2,9 +2,10 @@
 //!
 //! A later transaction may discard the source, and with it whatever the copy has missed.
 
-use pgrx::pg_sys::{CommandDest, Oid, QueryDesc, RangeTblEntry};
+use pgrx::pg_sys::{CommandDest, Oid, QueryDesc, RTEKind, RangeTblEntry};
 
 use super::consistency;
+use crate::locks::running;
 use crate::pg::backend::{cells, pointers};
 use crate::pg::catalog;
 use crate::pg::settings::is_client;
@@ -16,13 +17,16 @@ pub unsafe fn before_start(query: &QueryDesc) {
         return;
     }
     // SAFETY: a query has a plan and a destination. Result relations count from 1.
-    let (named, results, destination) = unsafe {
+    let (named, results, destination, scans_function) = unsafe {
         let plan = &*query.plannedstmt;
         let named: Vec<Oid> =
             pointers::<RangeTblEntry>(plan.rtable).map(|it| (*it).relid).collect();
         let results = cells(plan.resultRelations).iter().map(|it| named[it.int_value as usize - 1]);
         let results: Vec<Oid> = results.collect();
-        (named, results, query.dest.as_ref().map(|it| it.mydest))
+        let scans_function = running::calls_users_function(plan)
+            && pointers::<RangeTblEntry>(plan.rtable)
+                .any(|it| (*it).rtekind == RTEKind::RTE_FUNCTION);
+        (named, results, query.dest.as_ref().map(|it| it.mydest), scans_function)
     };
     let is_exported =
         matches!(destination, Some(CommandDest::DestIntoRel | CommandDest::DestCopyOut));
@@ -30,7 +34,7 @@ pub unsafe fn before_start(query: &QueryDesc) {
         return;
     }
     let sources = named.into_iter().filter(|it| *it != Oid::INVALID && !results.contains(it));
-    if !catalog::replicated(sources).is_empty() {
+    if scans_function || !catalog::replicated(sources).is_empty() {
         consistency::before_copy(!catalog::replicated(results).is_empty());
     }
 }

@@ -42,6 +42,12 @@ SELECT regexp_replace(finding, '[\n\r]', ' ', 'g') FROM (
         FROM pg_index JOIN pg_class ON oid = indexrelid
         WHERE NOT indisvalid AND relkind = 'i' AND relpersistence = 'p'
       UNION ALL
+        SELECT format('!%s was made in single-user mode, and would pass for built in; '
+                      'dump the database and restore it', pg_describe_object(catalog, oid, 0))
+        FROM (SELECT tableoid, oid, relnamespace FROM pg_class WHERE relkind <> 'i'
+              UNION ALL SELECT tableoid, oid, pronamespace FROM pg_proc) _ (catalog, oid, schema)
+        WHERE oid < 16384 AND schema::regnamespace::text !~ '^(pg_|information_schema$)'
+      UNION ALL
         SELECT format('!range type %s has a subtype_diff that is not written in C; define it without',
                       rngtypid::regtype)
         FROM pg_range JOIN pg_proc p ON p.oid = rngsubdiff JOIN pg_language l ON l.oid = prolang

@@ -62,14 +62,12 @@ struct RowWriter {
     continues: bool,
     /// Whether every member must call a user's function to index some row of this table.
     calls_everywhere: bool,
-    /// Whether an update of this table has changed nothing, and so is not sent.
-    has_idle_update: bool,
 }
 
 impl Encoder {
     /// Adds to the transaction's write set. `events` are all that one table had since the last cut.
     pub fn encode(&mut self, events: &[Event]) {
-        (self.rows.calls_everywhere, self.rows.has_idle_update) = (false, false);
+        self.rows.calls_everywhere = false;
         self.runs.clear();
         self.writes.clear();
         self.locks.clear();
@@ -106,11 +104,6 @@ impl Encoder {
             table
         };
         self.rows.flush(&table, &mut self.claims);
-        if self.rows.has_idle_update {
-            // A stream without rows tells the appliers so.
-            let (schema, table) = (&table.schema, &table.name);
-            transaction::add_rows(Rows { schema, table, continues: false, rows: &[] }, 0);
-        }
         twins::end_table(&table);
         if self.rows.calls_everywhere {
             // A trial may need the table alone, to set that index aside. So such jobs take turns.
@@ -188,8 +181,7 @@ impl Encoder {
                     let place = if is_weak { twins::stand_in(table, place) } else { place };
                     let version = Version::read(relation, place, &mut rows.old);
                     let before = claimant.claims.len();
-                    let lock = if version.is_own() { Claimant::lock_own } else { Claimant::lock };
-                    memory.run(|| lock(&mut claimant, &rows.old, place, strength));
+                    memory.run(|| claimant.lock(&rows.old, &version, strength));
                     if is_weak && is_locking && !table.may_have_twins(&rows.old) {
                         from_cut.extend(claimant.claims.drain(before..));
                     }
@@ -210,13 +202,11 @@ impl Encoder {
                 let changed = old.is_some().then_some(rows.changed.as_slice());
                 // A key that is changed and changed back has held its row `FOR UPDATE` all the same.
                 // So does any update of a row without a key, and its net effect claims that.
-                if let Some((place, changed)) = write.old.zip(changed)
+                if let Some((version, changed)) = old.as_ref().zip(changed)
                     && !table.may_have_twins(&rows.old)
                     && table.strength_of_update(&rows.old, changed) == Strength::Update
                 {
-                    let is_own = old.as_ref().is_some_and(Version::is_own);
-                    let lock = if is_own { Claimant::lock_own } else { Claimant::lock };
-                    memory.run(|| lock(&mut claimant, &rows.old, place, Strength::Update));
+                    memory.run(|| claimant.lock(&rows.old, version, Strength::Update));
                 }
                 memory.run(|| claimant.superseded(&rows.new, changed));
                 old.into_iter().chain(new).for_each(Version::release);
@@ -227,28 +217,30 @@ impl Encoder {
             for write in net::merge(runs, writes) {
                 let old = write.old.map(|place| Version::read(relation, place, &mut rows.old));
                 let new = write.new.map(|place| Version::read(relation, place, &mut rows.new));
-                memory.run(|| match (old.as_ref().zip(write.old), &new) {
+                memory.run(|| match (&old, &new) {
                     (None, _) => {
                         rows.insert(table, claimant.indexes);
                         rows.check_size(relation, table, |_| true);
                         claimant.insert(&rows.new);
                     }
-                    (Some((old, place)), None) => {
+                    (Some(old), None) => {
                         rows.delete(table, old.has_moved(relation));
-                        claimant.delete(&rows.old, place);
+                        claimant.delete(&rows.old, old);
                     }
-                    (Some((old, place)), Some(new)) => {
+                    (Some(old), Some(new)) => {
                         let was_held = old.was_held_for_update(relation, place_of(new.tid));
                         rows.update(table, claimant.indexes, was_held);
                         let changed = std::mem::take(&mut rows.changed);
                         rows.check_size(relation, table, |column| changed.contains(&column));
                         rows.changed = changed;
-                        claimant.update(&rows.old, place, &rows.new, &rows.changed);
+                        claimant.update(&rows.old, old, &rows.new, &rows.changed);
                     }
                 });
                 if old.is_some() {
                     let changed = new.is_some().then_some(rows.changed.as_slice());
                     let trace = memory.run(|| claimant.trace(&rows.old, changed));
+                    // Its rivals are those of the row's own claim.
+                    crate::locks::audit::note_guard(trace.into_iter().map(Claim::key), None);
                     if is_locking { &mut from_cut } else { &mut *claimant.claims }.extend(trace);
                 }
                 if from_cut.len() >= transaction::CLAIMS_MAX {
@@ -319,24 +311,19 @@ impl RowWriter {
         append(&Row::Insert(&self.fields), &mut self.stream);
     }
 
-    /// An update that changed nothing still claims its row, but is not sent, unless it is to
-    /// move `FOR KEY SHARE` on to the newest version.
+    /// An update that changed nothing is sent too. Only a new version makes the row's waiters check it again.
     fn update(&mut self, table: &Table, indexes: &mut OpenIndexes, was_held: bool) {
         table.compare(&self.old, &self.new, &mut self.changed);
-        if !self.changed.is_empty() || was_held && isolation::is_locking() {
-            let is_update = true;
-            self.entries(table, indexes, is_update);
-            if was_held {
-                append(&Row::Held, &mut self.stream);
-            }
-            self.identify(table);
-            self.fields.clear();
-            table.write(&self.new, self.changed.iter().copied(), Purpose::Store, &mut self.fields);
-            let row = Row::Update { identity: &self.identity, changed: &self.fields };
-            append(&row, &mut self.stream);
-        } else {
-            self.has_idle_update = true;
+        let is_update = true;
+        self.entries(table, indexes, is_update);
+        if was_held {
+            append(&Row::Held, &mut self.stream);
         }
+        self.identify(table);
+        self.fields.clear();
+        table.write(&self.new, self.changed.iter().copied(), Purpose::Store, &mut self.fields);
+        let row = Row::Update { identity: &self.identity, changed: &self.fields };
+        append(&row, &mut self.stream);
     }
 
     fn delete(&mut self, table: &Table, has_moved: bool) {

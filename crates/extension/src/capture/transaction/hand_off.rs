@@ -80,6 +80,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     // SAFETY: a transaction is running.
     unsafe { pg_sys::AcceptInvalidationMessages() };
     encode_events();
+    crate::locks::audit::at_hand_off();
     let snapshot = with(|it| it.encoded_at).map_or(snapshot, |it| it.min(snapshot));
     crate::schema::claims::renames::check();
     crate::schema::claims::outdated_plans::claim();

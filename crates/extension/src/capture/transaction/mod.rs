@@ -403,6 +403,7 @@ pub fn add_claims_from(since: Option<Position>, table: &Table, claims: &[Claim])
     if claims.is_empty() {
         return;
     }
+    crate::locks::audit::note_claims(table, since, claims);
     with(|it| {
         if it.claims.len() + it.late_claims.len() + claims.len() > threshold(CLAIMS_MAX) {
             it.spool.get_or_insert_with(SpoolFile::create).add_claims(table, claims, since);
@@ -419,6 +420,7 @@ pub fn add_claims_from(since: Option<Position>, table: &Table, claims: &[Claim])
 
 /// Like [`claim_from`], with a name that need not be copied.
 fn claim_on_from(table: &Table, position: Position, claim: Claim) {
+    crate::locks::audit::note_claims(table, Some(position), &[claim]);
     with(|transaction| transaction.late_claims.push((position, claim, table.name.clone())));
 }
 

@@ -179,6 +179,13 @@ pub fn advance_in_first_statement() -> bool {
     has_moved
 }
 
+/// Whether no table has been read with the snapshot, and no earlier message has fixed it.
+pub fn is_unused() -> bool {
+    // SAFETY: it only reads a global.
+    let message = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };
+    STATE.with(|it| it.used.is_empty() && (!it.is_fixed || it.fixed_in == Some(message)))
+}
+
 /// How many relations the transaction has used so far.
 pub fn used_count() -> usize {
     STATE.with(|it| it.used.len())

@@ -6,13 +6,13 @@ mod equality;
 mod ranges;
 
 use crate::capture::transaction::read_committed;
-use crate::data::table::{OpenIndexes, Table, Tuple};
+use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
 use crate::data::values::Purpose;
 use crate::locks::{twins, values};
 use crate::pg::isolation;
 use constraint::Origin;
 pub use constraint::{BTREE_COMPARISON, Constraint, Precision};
-use interlock_changes::keys::{reference, removals, twin, unchanged, vacated, within};
+use interlock_changes::keys::{reference, removals, twin, vacated, within};
 use interlock_changes::net::Place;
 use interlock_writeset::{Claim, Key};
 use pgrx::pg_sys::LockTupleMode;
@@ -62,8 +62,8 @@ impl Claimant<'_> {
     }
 
     /// `changed` are the columns that differ.
-    pub fn update(&mut self, old: &Tuple, place: Place, new: &Tuple, changed: &[usize]) {
-        let row = self.lock(old, place, self.table.strength_of_update(old, changed));
+    pub fn update(&mut self, old: &Tuple, version: &Version, new: &Tuple, changed: &[usize]) {
+        let row = self.lock(old, version, self.table.strength_of_update(old, changed));
         self.appear(new, Some(changed), row.is_numbered);
         self.vacate(old, Some(changed));
     }
@@ -71,11 +71,7 @@ impl Claimant<'_> {
     /// What a write leaves for others to find, who ask whether they are its row's second writer. It is no
     /// reason for the write itself to lose. `changed` is `None` for a delete.
     pub fn trace(&mut self, old: &Tuple, changed: Option<&[usize]>) -> Option<Claim> {
-        let key = match changed {
-            Some([]) => Some(unchanged(self.row_key(old))),
-            _ => self.vacancy(old, changed),
-        };
-        key.map(Claim::shared)
+        self.vacancy(old, changed).map(Claim::shared)
     }
 
     /// What stands for the removal of a version's primary key, if that is no row key and is among the `changed` columns.
@@ -88,8 +84,8 @@ impl Claimant<'_> {
         self.index_key(at, version).map(vacated)
     }
 
-    pub fn delete(&mut self, old: &Tuple, place: Place) {
-        self.lock(old, place, Strength::Update);
+    pub fn delete(&mut self, old: &Tuple, version: &Version) {
+        self.lock(old, version, Strength::Update);
         self.vacate(old, None);
     }
 
@@ -128,8 +124,16 @@ impl Claimant<'_> {
         self.claim_value(at, version, Origin::Kept);
     }
 
-    /// Claims the version at `place`, which `tuple` holds.
-    pub fn lock(&mut self, tuple: &Tuple, place: Place, strength: Strength) -> LockedRow {
+    /// Claims a version, which `tuple` holds.
+    pub fn lock(&mut self, tuple: &Tuple, version: &Version, strength: Strength) -> LockedRow {
+        match self.table.row_index().is_none() && version.is_own() {
+            true => self.lock_own(tuple, strength),
+            false => self.lock_known(tuple, place_of(version.tid), strength),
+        }
+    }
+
+    /// Claims a version that others can name.
+    fn lock_known(&mut self, tuple: &Tuple, place: Place, strength: Strength) -> LockedRow {
         let (row, before) = (self.row_key(tuple), self.claims.len());
         let claim = if strength > Strength::Share { Claim::exclusive } else { Claim::shared };
         let (mut key, mut is_numbered) = (row, false);
@@ -156,12 +160,10 @@ impl Claimant<'_> {
         LockedRow { key, is_numbered }
     }
 
-    /// Like [`Self::lock`], for a version that the transaction has written. No other can name that by all its
+    /// Claims a version without a row key that the transaction has written. No other can name that by all its
     /// values, and its first write has claimed what others do know the row by, short of removing it.
-    pub fn lock_own(&mut self, tuple: &Tuple, place: Place, strength: Strength) -> LockedRow {
-        if self.table.row_index().is_some() {
-            return self.lock(tuple, place, strength);
-        } else if self.table.may_have_twins(tuple) {
+    fn lock_own(&mut self, tuple: &Tuple, strength: Strength) -> LockedRow {
+        if self.table.may_have_twins(tuple) {
             return LockedRow { key: self.row_key(tuple), is_numbered: true };
         }
         let (key, before) =

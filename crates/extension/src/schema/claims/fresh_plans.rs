@@ -5,6 +5,7 @@
 //! So once a statement has its snapshot, its backend hears of every change to a function which that
 //! sees. If the plan may have an older body built in, the client's statement is planned again.
 //! If the snapshot moves past such a change when it is too late for that, the statement gets `40001`.
+//! The same goes for a snapshot that moves past a new partition of one of the plan's tables.
 
 use std::collections::BTreeMap;
 use std::ffi::{CStr, c_int};
@@ -49,6 +50,8 @@ static FIRST_PART_READ: Local<u64> = Local::new(0);
 pub struct Outset {
     /// Its plan may predate any later news.
     news_count: u64,
+    /// It may lack the partitions that were attached after this.
+    announced: Position,
     snapshot: Option<Bounds>,
 }
 
@@ -140,7 +143,11 @@ pub unsafe fn outset(query: &QueryDesc) -> Outset {
     // SAFETY: its snapshot is null or live.
     let snapshot = unsafe { query.snapshot.as_ref() }.map(bounds);
     let since = PLANNING_SINCE.with(Option::take).filter(|_| statement::is_in_utility());
-    Outset { news_count: since.unwrap_or(NEWS_COUNT.get()), snapshot }
+    Outset {
+        news_count: since.unwrap_or(NEWS_COUNT.get()),
+        announced: position::announced(),
+        snapshot,
+    }
 }
 
 /// Returns the point from which the plan has still to be checked.
@@ -153,9 +160,16 @@ pub unsafe fn before_start(query: &mut QueryDesc, began: Outset) -> Outset {
     unsafe {
         catch_up_for(query);
         note_part(query);
+        let lacks_partition = outset(query).snapshot != began.snapshot
+            && may_lack_partition(&*query.plannedstmt, began.announced);
+        if lacks_partition {
+            position::wait_until_announced(position::of_snapshot(query.snapshot));
+            pg_sys::AcceptInvalidationMessages();
+        }
         // The portal of a `DECLARE` has the client's text, but not its statement's place in that.
         if let Some(portal) = pg_sys::ActivePortal.as_ref().filter(|_| !statement::is_in_utility())
-            && has_news(&*query.plannedstmt, |news| news.concerns >= portal.creation_time)
+            && (lacks_partition
+                || has_news(&*query.plannedstmt, |news| news.concerns >= portal.creation_time))
             && let Some(nth) = place_in(portal, query.plannedstmt)
             && let Some(statement) = clients_statement(portal)
         {
@@ -165,7 +179,7 @@ pub unsafe fn before_start(query: &mut QueryDesc, began: Outset) -> Outset {
             return anew;
         }
         check_since(query, began);
-        Outset { news_count: began.news_count, ..outset(query) }
+        Outset { snapshot: outset(query).snapshot, ..began }
     }
 }
 
@@ -195,11 +209,20 @@ pub unsafe fn check_since(query: &QueryDesc, began: Outset) {
     unsafe {
         if outset(query).snapshot != began.snapshot {
             catch_up_for(query);
-            if has_news(&*query.plannedstmt, |news| news.number > began.news_count) {
+            if has_news(&*query.plannedstmt, |news| news.number > began.news_count)
+                || may_lack_partition(&*query.plannedstmt, began.announced)
+            {
                 claims::lose_to_schema_change();
             }
         }
     }
+}
+
+/// Whether one of the plan's tables may have got a partition after this position.
+pub fn may_lack_partition(plan: &PlannedStmt, since: Position) -> bool {
+    // SAFETY: it is a list of OIDs.
+    let mut tables = unsafe { cells(plan.relationOids).iter().map(|it| it.oid_value) };
+    last_change::of_schema() > since && tables.any(|it| last_change::of_children(it) > since)
 }
 
 /// # Safety

@@ -67,7 +67,7 @@ pub unsafe fn check_query(query: &pg_sys::QueryDesc) {
         };
         // The check of a foreign key may read the newest rows, and compare them with ours.
         let own = Some(query.crosscheck_snapshot).filter(|it| !it.is_null());
-        check(relations, own.unwrap_or(query.snapshot));
+        check(relations, own.unwrap_or(query.snapshot), query.plannedstmt.as_ref());
     }
 }
 
@@ -84,7 +84,7 @@ pub fn check_copy(tree: Tree) {
         if copy.is_from {
             super::outdated_plans::note(table, lock as u32, super::outdated_plans::news_count());
         }
-        check(|| std::iter::once(table), pg_sys::GetActiveSnapshot());
+        check(|| std::iter::once(table), pg_sys::GetActiveSnapshot(), None);
         if copy.is_from {
             crate::schema::replay::widened_types::before_writing(table);
         }
@@ -93,12 +93,19 @@ pub fn check_copy(tree: Tree) {
 
 /// # Safety
 /// The relations are locked, and `reads_with` is the active or registered snapshot of their reader.
-unsafe fn check<I: Iterator<Item = Oid>>(relations: impl Fn() -> I, reads_with: Snapshot) {
+unsafe fn check<I: Iterator<Item = Oid>>(
+    relations: impl Fn() -> I,
+    reads_with: Snapshot,
+    plan: Option<&pg_sys::PlannedStmt>,
+) {
     if isolation::is_read_committed() {
         check_own_snapshot(&relations);
         named_tables::before_use(relations);
-        // SAFETY: as the caller promises.
-        return unsafe { snapshot::note_read_with(reads_with) };
+        if !plan.is_some_and(crate::session::barriers::is_left_by) {
+            // SAFETY: as the caller promises.
+            unsafe { snapshot::note_read_with(reads_with) };
+        }
+        return;
     }
     named_tables::before_use(&relations);
     let seen = snapshot::position();

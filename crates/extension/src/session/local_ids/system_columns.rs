@@ -11,7 +11,7 @@ use std::ffi::c_void;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Node, NodeTag, Oid, PlanInvalItem};
 
-use super::addresses::probes;
+use super::addresses::{Address, addresses_in, is_address_type, probes};
 use super::transaction_ids::{ONLY_COMPARED, is_own_id};
 use crate::pg::backend::{Local, pointers};
 use crate::pg::catalog::{self, Class, SQL_LANGUAGE};
@@ -28,6 +28,9 @@ const STAMPS: [(i16, &str); 4] = [(XMIN, "xmin"), (-3, "cmin"), (-4, "xmax"), (-
 /// negative, so that nothing invalidates it, and its hash is the table. The cache is a stamp's column number, or
 /// counts down from this one for the columns of the result that hold addresses.
 const FIRST_RESULT_COLUMN: i32 = -100;
+
+/// For an address among the statement's constants, it counts down from this one by the offset. The hash is the block.
+const FIRST_CONSTANT: i32 = -10_000;
 
 /// An error may leave it set until the transaction ends, which costs only speed.
 static FORBIDS_INLINING: Local<bool> = Local::new(false);
@@ -48,6 +51,7 @@ struct Examination {
     is_in_returning: bool,
     stamps: Vec<(i16, Oid)>,
     addressed: Vec<Oid>,
+    constants: Vec<Address>,
     may_inline: bool,
 }
 
@@ -66,7 +70,9 @@ pub unsafe fn examine(query: *mut pg_sys::Query) -> Findings {
     let columns = probed.into_iter().flat_map(|it| probes::add(it, &walk.addressed));
     let columns = columns.map(|(at, table)| (FIRST_RESULT_COLUMN - at as i32, table));
     let stamps = walk.stamps.iter().map(|&(column, table)| (i32::from(column), table));
-    let items = stamps.chain(columns).fold(std::ptr::null_mut(), add_finding);
+    let constants = walk.constants.iter().filter(|_| walk.addressed.is_empty());
+    let constants = constants.map(|it| (FIRST_CONSTANT - i32::from(it.offset), it.block.into()));
+    let items = stamps.chain(columns).chain(constants).fold(std::ptr::null_mut(), add_finding);
     Findings { items, spare: walk.may_inline.then(|| Tree::of(query).copy()) }
 }
 
@@ -137,8 +143,20 @@ fn is_copied(entry: &pg_sys::RangeTblEntry) -> bool {
 
 /// The columns of a plan's result that may hold addresses, from 0, each with its table.
 pub(super) fn address_columns(plan: &pg_sys::PlannedStmt) -> impl Iterator<Item = (usize, Oid)> {
+    all::<PlanInvalItem>(plan.invalItems).filter(|it| it.cacheId > FIRST_CONSTANT).filter_map(
+        |it| {
+            Some((usize::try_from(FIRST_RESULT_COLUMN - it.cacheId).ok()?, Oid::from(it.hashValue)))
+        },
+    )
+}
+
+/// The addresses among the constants of a plan that has no probes.
+pub(super) fn constant_addresses(plan: &pg_sys::PlannedStmt) -> impl Iterator<Item = Address> {
     all::<PlanInvalItem>(plan.invalItems).filter_map(|it| {
-        Some((usize::try_from(FIRST_RESULT_COLUMN - it.cacheId).ok()?, Oid::from(it.hashValue)))
+        Some(Address {
+            block: it.hashValue,
+            offset: (FIRST_CONSTANT - it.cacheId).try_into().ok()?,
+        })
     })
 }
 
@@ -217,6 +235,12 @@ impl Examination {
             }
         } else if let Some(call) = node.get::<pg_sys::FuncExpr>() {
             self.may_inline |= call.funcretset && may_bring_tables(call.funcid);
+        } else if let Some(it) = node.get::<pg_sys::Const>()
+            && !it.constisnull
+            && is_address_type(it.consttype)
+        {
+            // SAFETY: a constant is of its type.
+            self.constants.extend(unsafe { addresses_in(it.constvalue, it.consttype) });
         }
     }
 

@@ -14,11 +14,13 @@ use pgrx::pg_sys::{self, Datum, DestReceiver, FunctionCallInfo, Oid, QueryDesc, 
 use pgrx::{PgMemoryContexts, pg_getarg, pg_guard};
 use rustc_hash::FxHashMap;
 
-use self::given::{Address, Given, StatementId};
+pub(super) use self::given::Address;
+use self::given::{Given, StatementId};
 use self::probes::{CARRIER, Probe};
 use super::{Builtin, system_columns};
 use crate::capture::transaction::in_place;
 use crate::data::table::{Version, place_of};
+use crate::locks::running;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::refuse;
@@ -100,13 +102,44 @@ fn check(address: Address, tables: &[Oid], statement: StatementId) {
         || owners.iter().any(is_related)
         || may_be_of_trigger(address, tables);
     if !is_given {
-        let name = Class::of(tables[0]).map(|it| it.name().relation).unwrap_or_default();
-        refuse(
-            format!("cannot find rows of table \"{name}\" by a ctid from outside this transaction"),
-            "A row has another ctid on each member. Use its primary key, \
-             or read its ctid in the same transaction.",
-        );
+        refuse_address(tables[0]);
     }
+}
+
+/// A plan is about to run. If it returns addresses to a function, the query that has called that may compare them
+/// with its own constants and parameters. So those must have been given already.
+pub fn check_caller(plan: &pg_sys::PlannedStmt) {
+    let Some((_, table)) = system_columns::address_columns(plan).next() else { return };
+    let is_due = |_: &_| super::are_hidden() && !SHARES_SNAPSHOT.get();
+    // SAFETY: a running query is live.
+    let Some(caller) = unsafe { running::outermost_query().as_ref() }.filter(is_due) else {
+        return;
+    };
+    // SAFETY: so are its plan and its parameters, which are all there unless they have a hook.
+    let mut brought = unsafe {
+        let list = caller.params.as_ref().filter(|it| it.paramFetch.is_none());
+        let parameters = list.into_iter().flat_map(|it| it.params.as_slice(it.numParams as usize));
+        parameters
+            .filter(|it| !it.isnull && is_address_type(it.ptype))
+            .flat_map(|it| addresses_in(it.value, it.ptype))
+            .chain(system_columns::constant_addresses(&*caller.plannedstmt))
+    };
+    if brought.any(|address| GIVEN.with(|it| it.tables_with(address, StatementId(0)).is_empty())) {
+        refuse_address(table);
+    }
+}
+
+fn refuse_address(table: Oid) {
+    let name = Class::of(table).map(|it| it.name().relation).unwrap_or_default();
+    refuse(
+        format!("cannot find rows of table \"{name}\" by a ctid from outside this transaction"),
+        "A row has another ctid on each member. Use its primary key, \
+         or read its ctid in the same transaction.",
+    );
+}
+
+pub(super) fn is_address_type(of_type: Oid) -> bool {
+    [pg_sys::TIDOID, pg_sys::TIDARRAYOID].contains(&of_type)
 }
 
 /// A trigger has its row's address without a query. This transaction has written or locked that row,
@@ -151,7 +184,7 @@ fn has_version(table: Oid, address: Address, test: fn(&Version) -> bool) -> bool
 ///
 /// # Safety
 /// `value` is of that type, and not null.
-unsafe fn addresses_in(value: Datum, of_type: Oid) -> Vec<Address> {
+pub(super) unsafe fn addresses_in(value: Datum, of_type: Oid) -> Vec<Address> {
     // SAFETY: as the caller promises.
     unsafe {
         if of_type == pg_sys::TIDOID {

@@ -1,0 +1,17 @@
+# A function catches the error of a lock that its statement owes
+
+**State:** mended
+
+**Scripts:** `check-catches-its-callers-lock-timeout.py`, `load-with-a-function-crawls.py`, `insert-without-a-rival-misses-a-holder.py`
+
+**Found by** an independent test of [an earlier mend](locks-stop-at-a-size.md).
+
+**How it showed.** A `CHECK`'s function caught the `lock_timeout` of an earlier row, and returned its fallback. And 2,000 rows through an inlined function took 25 s, against 0.11 s.
+
+**Cause.** Owed locks were waited for when the next query began, which could be within an `EXCEPTION` block. The first mend looked for functions in the plan. That missed constraints and triggers, and counted harmless functions.
+
+**Fix.** Debts are settled before an `EXCEPTION` block begins, and a backend that has run another interpreter owes nothing. They are also settled before a query's snapshot is fixed, which then moves where it used to give `40001`.
+
+**Test.** `transactions::bulk::a_constraint_or_a_trigger_does_not_catch_its_statements_lock_timeout`.
+
+**Cost.** A load that enters such a block for each row pays a round trip for each.

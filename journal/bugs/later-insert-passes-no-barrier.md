@@ -1,0 +1,21 @@
+# A later `INSERT` of a query string misses a confirmed commit
+
+**State:** mended
+
+**Scripts:** `check-misses-a-confirmed-commit.py`, `later-insert-misses-a-confirmed-commit.py`
+
+**Found by** two independent tests of [the barriers of later statements](later-statement-shares-a-barrier.md).
+
+**How it showed.** On a member that was a little behind, a `CHECK` or a stable trigger read an old fare, and that was stored. A seat that had been canceled got `23505`.
+
+**Cause.** A statement that only inserts left its barrier to its foreign keys. But its snapshot counted as used, so no stable function passed one. And only the lock on a primary key brings the commit that gave that value up.
+
+**Fix.** A snapshot counts as used only once a barrier has been passed for it, so the first query that reads a table with it passes one. An insert passes it before the first row that has any other constrained value.
+
+**Test.** `transactions::reads::each_statement_of_a_function_a_query_string_or_a_pipeline_is_synchronized` and `a_later_insert_gets_a_value_that_has_been_given_up`.
+
+**Cost.** A round trip for such a statement.
+
+**Considered.** A barrier for every insert is simpler, but each row of a `COPY` with an audit trigger would pay it.
+
+**A wrong guess.** We had listed a simple expression of PL/pgSQL as passing no barrier. Its case in the first test passed before this fix too.
