@@ -227,14 +227,14 @@ fn a_later_insert_gets_a_value_that_has_been_given_up() {
     sale.wait().unwrap();
 }
 
-/// The reader's member cannot apply the migration until the reader has its plan.
+/// The reader's member has a backlog, and so applies the migration after the reader has its plan.
 #[test]
 fn a_later_statement_does_not_miss_a_row_that_has_moved_to_a_new_partition() {
     const GATE: &str = "SELECT pg_relation_size('pg_publication')";
     const COUNT: &str = "SELECT count(*) FROM booking";
-    let group = Group::start(3);
+    let group = Group::start_with(3, &[super::snapshots::PATIENT]);
     group.run(&format!(
-        "CREATE TABLE booking (day int PRIMARY KEY) PARTITION BY LIST (day);
+        "CREATE TABLE backlog (); CREATE TABLE booking (day int PRIMARY KEY) PARTITION BY LIST (day);
          CREATE TABLE day_0 PARTITION OF booking FOR VALUES IN (0); INSERT INTO booking VALUES (0);
          CREATE TABLE day_1 (day int PRIMARY KEY); CREATE TABLE day_2 (day int PRIMARY KEY);
          CREATE FUNCTION count_later() RETURNS int LANGUAGE plpgsql
@@ -242,24 +242,25 @@ fn a_later_statement_does_not_miss_a_row_that_has_moved_to_a_new_partition() {
     ));
     let behind = group.follower();
     let (admin, reader) = (group.session(group.leader()), group.session(behind));
-    let [gate, dam] = [(); 2].map(|()| group.backdoor(behind));
+    let gate = group.backdoor(behind);
     let has_lock =
         |which: &str| !gate.run(&format!("SELECT FROM pg_locks WHERE {which}")).is_empty();
     for (day, read) in [(1, format!("{GATE}; {COUNT}")), (2, "SELECT count_later()".into())] {
         reader.run(COUNT);
         gate.run("BEGIN; LOCK pg_publication");
-        dam.run("BEGIN; LOCK pg_inherits IN SHARE MODE");
         let count = reader.send(&read);
         wait_until("it waits", || {
             has_lock("relation = 'pg_publication'::regclass AND NOT granted")
         });
+        group.slow(behind, 1);
+        (0..30).for_each(|_| drop(admin.run("INSERT INTO backlog DEFAULT VALUES")));
         admin.run(&format!(
             "ALTER TABLE booking ATTACH PARTITION day_{day} FOR VALUES IN ({day}); UPDATE booking SET day = {day}"
         ));
         gate.run("ROLLBACK");
         let former = format!("relation = 'day_{}'::regclass AND mode = 'AccessShareLock'", day - 1);
-        wait_until("it has its plan", || has_lock(&former));
-        dam.run("ROLLBACK");
+        wait_until("it has its plan", || has_lock(&former) || count.is_answered());
+        group.slow(behind, 0);
         assert_eq!(count.wait().unwrap().last().unwrap(), "1", "{read}");
     }
 }
