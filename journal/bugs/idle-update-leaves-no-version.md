@@ -2,7 +2,7 @@
 
 **State:** mended
 
-**Scripts:** `waiter-is-not-rechecked-after-an-update-that-changed-nothing.py`
+**Scripts:** `waiter-is-not-rechecked-after-an-update-that-changed-nothing.py`, `deferred-lock-at-repeatable-read-misses-an-update-that-changed-nothing.py`
 
 **Found by** an independent test of locks and barriers. `b3742c03` has it too.
 

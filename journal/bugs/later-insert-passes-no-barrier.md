@@ -10,7 +10,7 @@
 
 **Cause.** A statement that only inserts left its barrier to its foreign keys. But its snapshot counted as used, so no stable function passed one. And only the lock on a primary key brings the commit that gave that value up.
 
-**Fix.** A snapshot counts as used only once a barrier has been passed for it, so the first query that reads a table with it passes one. An insert passes it before the first row that has any other constrained value.
+**Fix.** A snapshot counts as used only once a barrier has been passed for it, so the first query that reads a table with it passes one. An insert passes it at once if its table is partitioned, or has any other unique or exclusion constraint.
 
 **Test.** `transactions::reads::each_statement_of_a_function_a_query_string_or_a_pipeline_is_synchronized` and `a_later_insert_gets_a_value_that_has_been_given_up`.
 

@@ -10,7 +10,8 @@
 
 **Cause.** Each member has its own, and a number that has left the server cannot be recognised.
 
-**Considered.** To check each comparison of two `tid`s, and not only those with a `ctid`, is not built.
+**Mended in part.** When a function's query returns addresses, the `tid` constants and parameters of the client's statement must have been given to its transaction. K23's script passes, and so does
+`data::local_ids::a_ctid_that_a_function_returns_is_not_compared_with_one_from_outside`. An address that is compared as text, or comes from a table, is still not recognised.
 
 **An independent reading refuted that transaction ids have no fix.** A number need not be recognised if it is right when it leaves. Neither of these has been tried:
 

@@ -474,7 +474,8 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
                 return;
             }
             if is_client() {
-                schema::claims::snapshots::check_query(&*query);
+                let is_final = !session::barriers::is_left_by(&*(*query).plannedstmt);
+                schema::claims::snapshots::check_query(&*query, is_final);
                 schema::claims::fresh_plans::check_since(&*query, outset);
                 system_columns::before_run(&*(*query).plannedstmt);
                 addresses::check_caller(&*(*query).plannedstmt);

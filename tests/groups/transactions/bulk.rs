@@ -284,3 +284,19 @@ fn a_constraint_or_a_trigger_does_not_catch_its_statements_lock_timeout() {
         seller.fails(&format!("INSERT INTO {table} (pence) VALUES (100), (100), (200)"), "55P03");
     }
 }
+
+#[test]
+fn an_insert_waits_for_a_value_that_a_bulk_statement_gives_up() {
+    let tables = "CREATE TABLE booking (id int PRIMARY KEY, seat int UNIQUE)";
+    on_both_with(SMALL, tables, |stage @ Stage { ann, bob, .. }| {
+        for release in ["DELETE FROM booking", "UPDATE booking SET seat = NULL"] {
+            ann.run(
+                "TRUNCATE booking; INSERT INTO booking SELECT n, n FROM generate_series(1, 60) n",
+            );
+            ann.run(&format!("BEGIN; {release}"));
+            let sale = stage.blocked(bob, "INSERT INTO booking VALUES (0, 59)");
+            ann.run("COMMIT");
+            sale.wait().unwrap();
+        }
+    });
+}

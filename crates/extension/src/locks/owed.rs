@@ -15,7 +15,6 @@ use crate::capture::transaction::snapshot;
 use crate::data::table::Table;
 use crate::pg::backend::Local;
 use crate::pg::{catalog, isolation};
-use crate::session::effects;
 
 /// What the operations of one subtransaction in one table have gone ahead without.
 #[derive(Clone)]
@@ -36,6 +35,13 @@ static COUNT: Local<usize> = Local::new(0);
 /// Operations on rows since a query last began or ended, other than one behind a foreign key.
 static STREAK: Local<usize> = Local::new(0);
 
+static IS_FORBIDDEN: Local<bool> = Local::new(false);
+
+/// From now on this backend may run code that catches errors unseen.
+pub fn forbid() {
+    IS_FORBIDDEN.set(true);
+}
+
 pub fn note_operation() {
     STREAK.with(|streak| *streak += 1);
 }
@@ -43,7 +49,7 @@ pub fn note_operation() {
 /// Whether the running query has done so many operations by itself, and calls nothing that can act outside,
 /// or catch an error unseen.
 pub fn may_follow(operations: usize) -> bool {
-    STREAK.get() >= operations && !super::has_reached_out() && !effects::has_met_opaque_code()
+    STREAK.get() >= operations && !super::has_reached_out() && !IS_FORBIDDEN.get()
 }
 
 /// Notes the locks that an operation has gone ahead without, and takes them if that fills a batch.

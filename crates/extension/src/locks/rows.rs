@@ -22,7 +22,6 @@ use crate::pg::backend::{Local, Scratch};
 use crate::pg::settings::threshold;
 use crate::pg::{compat, isolation};
 use crate::sequences::currval::is_current_value;
-use crate::session::consistency;
 
 /// A statement that has locked this many rows of one table is a bulk statement. If it changes rows
 /// there, it locks the whole table instead. Its further locks on new values, and on the rows that its
@@ -262,7 +261,6 @@ unsafe fn begin_if(
     let mut needs = NEEDS.with(Option::take).unwrap_or_default();
     if operation.row().is_none() {
         first_writer::check_refill(&table);
-        consistency::before_insert(&table);
     }
     held::forget_some();
     needs.timing = timing(&table);
@@ -653,19 +651,9 @@ impl Needs {
     fn owe(&mut self, table: &Rc<Table>, attempt: Attempt) {
         // A lock on all rows keeps out neither `FOR KEY SHARE` nor an insert.
         let has_row = self.strength < Some(Strength::Update) && held::covers(all_rows(table));
-        // Whoever wants a unique value that was there before finds it taken, and fails no commit.
-        let is_contested = |lock: &Lock| {
-            self.claims.iter().any(|it| {
-                it.key() == lock.key
-                    && (it.mode() == Mode::Exclusive || lock.mode != LockMode::UniqueValue)
-            })
-        };
         self.locks.retain(|lock| match Some(*lock) == self.row_lock {
             true => !has_row,
-            false => {
-                !attempt.replaces
-                    || self.row_lock.is_none_or(|it| it.key != lock.key) && is_contested(lock)
-            }
+            false => !attempt.replaces || self.row_lock.is_none_or(|it| it.key != lock.key),
         });
         self.locks.extend(self.rivals.deferrable.drain(..));
         self.locks.retain(|&lock| !held::covers(lock));
@@ -1009,8 +997,10 @@ impl Needs {
                     } else if index.has_exact_keys()
                         && !values::is_deferrable(table, at)
                         && table.row_index() != Some(at)
+                        && self.timing != Timing::Later
                     {
-                        // A duplicate would take this lock and then wait for us in the heap.
+                        // A duplicate would take this lock and then wait for us in the heap. A bulk
+                        // statement lets it, since it finds the value taken either way.
                         lock_value(&mut claimant, at, old, values);
                     }
                 }

@@ -7,6 +7,7 @@ use pgrx::pg_sys;
 
 use crate::capture::transaction::{snapshot, statement};
 use crate::data::sandbox;
+use crate::data::table::Table;
 use crate::locks::running;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
@@ -16,14 +17,14 @@ use crate::pg::tree::all;
 /// No statement has run since the last barrier.
 static HAS_JUST_PASSED: Local<bool> = Local::new(true);
 
-/// An insert has begun since, and has left its barrier to the checks of its constraints.
+/// An insert has begun since, and has left its barrier to the checks of its foreign keys.
 static IS_OWED: Local<bool> = Local::new(false);
 
 /// What a statement may see of other clients' commits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reads {
     Nothing,
-    /// It only inserts, and so sees them only through its constraints and triggers.
+    /// It only inserts, into a table whose locks bring the commits that it must see.
     References,
     Tables,
 }
@@ -37,10 +38,26 @@ impl Reads {
         let of_entry = |entry: &pg_sys::RangeTblEntry| match Class::of(entry.relid) {
             None => Self::Nothing,
             Some(table) if table.is_temporary() => Self::Nothing,
-            _ if entry.requiredPerms == pg_sys::ACL_INSERT as pg_sys::AclMode => Self::References,
+            Some(table)
+                if entry.requiredPerms == pg_sys::ACL_INSERT as pg_sys::AclMode
+                    && has_only_row_key(&table) =>
+            {
+                Self::References
+            }
             _ => Self::Tables,
         };
         all(plan.rtable).map(of_entry).max().unwrap_or(Self::Nothing)
+    }
+}
+
+/// The lock on a primary key brings the commit that gave that value up. Those on other constrained values do not.
+fn has_only_row_key(class: &Class) -> bool {
+    class.is(pg_sys::RELKIND_RELATION) && class.is_replicated() && {
+        let relation = catalog::open(class.0.oid, pg_sys::NoLock);
+        // SAFETY: it is open, and the plan has its lock.
+        let table = unsafe { Table::of(relation.as_ptr()) };
+        let mut indexes = table.indexes.iter().enumerate();
+        indexes.all(|(at, it)| it.constraint.is_none() || table.row_index() == Some(at))
     }
 }
 
@@ -59,14 +76,13 @@ pub fn has_just_passed() -> bool {
     HAS_JUST_PASSED.get()
 }
 
-pub fn is_owed() -> bool {
-    IS_OWED.get()
-}
-
 /// Whether a query that has just started has left its barrier to the first that reads with its snapshot. That may
 /// be a stable function's, as in a constraint or a trigger.
 pub fn is_left_by(plan: &pg_sys::PlannedStmt) -> bool {
-    !has_just_passed() && Reads::of(plan) < Reads::Tables
+    !has_just_passed()
+        && isolation::is_read_committed()
+        && snapshot::is_new()
+        && Reads::of(plan) < Reads::Tables
 }
 
 /// Whether a synchronized statement that is about to start needs a barrier.

@@ -16,7 +16,6 @@ use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_gua
 use super::barriers::{self, Reads};
 use super::settings::Settings;
 use crate::capture::transaction::{in_place, snapshot, statement};
-use crate::data::table::Table;
 use crate::locks;
 use crate::pg::backend::Local;
 use crate::pg::error::{fail, raise};
@@ -171,18 +170,6 @@ pub fn before_statement(reads: impl FnOnce() -> Reads) {
     tell_of_one_snapshot();
     snapshot::before_statement();
     locks::before_statement(is_each_statement_synchronized() && barriers::has_just_passed());
-}
-
-/// A row is about to be inserted. The lock on its primary key brings the commit that gave that value up, but
-/// those on its other constrained values do not.
-pub fn before_insert(table: &Table) {
-    let mut indexes = table.indexes.iter().enumerate();
-    if barriers::is_owed()
-        && indexes.any(|(at, it)| it.constraint.is_some() && table.row_index() != Some(at))
-    {
-        pass_barrier();
-        barriers::note_work();
-    }
 }
 
 /// Spares the later statements of a block their barriers, if they will take no snapshot.

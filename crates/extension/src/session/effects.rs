@@ -21,8 +21,6 @@ const HARMLESS_LIBRARIES: &str = "_int amcheck autoinc bloom btree_gin btree_gis
     pg_visibility pgcrypto pgrowlocks pgstattuple plpgsql postgis-3 postgis_topology-3 refint seg \
     sslinfo tablefunc tcn tsm_system_rows tsm_system_time unaccent uuid-ossp vector";
 
-static IS_PRIVATE: Local<bool> = Local::new(false);
-
 /// This function may be about to be called: by an expression, as a trigger, or to run a `DO` block.
 pub fn before_call(function: Oid) {
     if function.to_u32() < pg_sys::FirstNormalObjectId || !is_client() {
@@ -42,16 +40,13 @@ pub fn before_call(function: Oid) {
 
 /// Code is about to run that may keep anything in the backend's memory.
 pub fn before_opaque_code() {
+    static IS_PRIVATE: Local<bool> = Local::new(false);
+    crate::locks::owed::forbid();
     convoy::refuse_at_once();
     if !IS_PRIVATE.get() {
         super::tell_gateway(&Report::Private);
         IS_PRIVATE.set(true);
     }
-}
-
-/// Whether this backend may have run such code.
-pub fn has_met_opaque_code() -> bool {
-    IS_PRIVATE.get()
 }
 
 /// Something is about to be done that no rollback undoes.

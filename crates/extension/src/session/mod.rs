@@ -7,7 +7,7 @@
 mod advisory;
 pub mod barriers;
 pub mod compiled;
-pub mod consistency;
+mod consistency;
 pub mod copies;
 pub mod dblink;
 mod deallocate;

@@ -42,9 +42,11 @@ pub fn on_transaction_end() {
     ADOPTED.with(Vec::clear);
 }
 
+/// Unless its snapshot `is_final`, a query that it calls may still move that.
+///
 /// # Safety
 /// The executor has started `query`, and has not yet run it.
-pub unsafe fn check_query(query: &pg_sys::QueryDesc) {
+pub unsafe fn check_query(query: &pg_sys::QueryDesc, is_final: bool) {
     if catalog::is_querying() {
         return;
     }
@@ -67,7 +69,7 @@ pub unsafe fn check_query(query: &pg_sys::QueryDesc) {
         };
         // The check of a foreign key may read the newest rows, and compare them with ours.
         let own = Some(query.crosscheck_snapshot).filter(|it| !it.is_null());
-        check(relations, own.unwrap_or(query.snapshot), query.plannedstmt.as_ref());
+        check(relations, own.unwrap_or(query.snapshot), is_final);
     }
 }
 
@@ -84,7 +86,7 @@ pub fn check_copy(tree: Tree) {
         if copy.is_from {
             super::outdated_plans::note(table, lock as u32, super::outdated_plans::news_count());
         }
-        check(|| std::iter::once(table), pg_sys::GetActiveSnapshot(), None);
+        check(|| std::iter::once(table), pg_sys::GetActiveSnapshot(), true);
         if copy.is_from {
             crate::schema::replay::widened_types::before_writing(table);
         }
@@ -96,12 +98,12 @@ pub fn check_copy(tree: Tree) {
 unsafe fn check<I: Iterator<Item = Oid>>(
     relations: impl Fn() -> I,
     reads_with: Snapshot,
-    plan: Option<&pg_sys::PlannedStmt>,
+    is_final: bool,
 ) {
     if isolation::is_read_committed() {
         check_own_snapshot(&relations);
         named_tables::before_use(relations);
-        if !plan.is_some_and(crate::session::barriers::is_left_by) {
+        if is_final {
             // SAFETY: as the caller promises.
             unsafe { snapshot::note_read_with(reads_with) };
         }

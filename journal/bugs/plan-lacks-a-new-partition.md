@@ -1,0 +1,17 @@
+# A later statement misses the rows of a new partition
+
+**State:** mended
+
+**Scripts:** `later-statement-misses-the-rows-of-a-new-partition.py`
+
+**Found by** an independent test of locks and barriers. It came with `2c99bdbf`.
+
+**How it showed.** A transaction attached a partition and moved a booking into it. A function on a member that was a little behind then counted no booking, and sold the seat again.
+
+**Cause.** A later statement passes its barrier when it starts, and so after it has its plan. Its snapshot then moved past the `ATTACH`, which holds up no reader.
+
+**Fix.** Appliers record which tables may have got a child. If a snapshot moves past that, the client's statement is planned again, and a function's gets `40001`. A `SELECT ... FOR` is not run a second time past it either.
+
+**Test.** `transactions::reads::a_later_statement_does_not_miss_a_row_that_has_moved_to_a_new_partition`.
+
+**Cost.** That `40001`, also after any other weak schema change of a parent table that arrives during the barrier.
