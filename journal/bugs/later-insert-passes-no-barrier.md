@@ -19,3 +19,5 @@
 **Considered.** A barrier for every insert is simpler, but each row of a `COPY` with an audit trigger would pay it.
 
 **A wrong guess.** We had listed a simple expression of PL/pgSQL as passing no barrier. Its case in the first test passed before this fix too.
+
+**The same mistake elsewhere.** The queries of a `BEFORE` trigger under a cascade were taken for the foreign key's own, and passed no barrier. The test is `each_statement_of_a_trigger_that_a_cascade_fires_is_synchronized`.

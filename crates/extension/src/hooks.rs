@@ -451,7 +451,10 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             locks::owed::at_edge_of(&*query, flags);
             session::copies::before_start(&*query);
             session::before_settings_are_used();
-            session::before_query((*query).plannedstmt.as_ref());
+            session::before_query(
+                (*query).plannedstmt.as_ref(),
+                running::is_for_foreign_key(&*query, flags),
+            );
             transaction::read_committed::before_statement();
             schema::replay::widened_types::before_plan(&*(*query).plannedstmt);
             rerun::before_start(query);

@@ -60,3 +60,9 @@ fn a_table_is_created_beside_an_open_transaction_that_holds_the_name_of_its_sequ
     waiting.wait().unwrap();
     expect_open("made-up-name-steps-around-an-open-one", neighbour.try_run("COMMIT").is_err());
 }
+
+#[test]
+fn a_later_statement_of_a_query_string_finds_a_table_that_has_just_been_created() {
+    let answer = crate::transactions::reads::run_behind("", "CREATE TABLE fare ()", "TABLE fare");
+    expect_open("later-statement-misses-a-new-name", answer.is_err_and(|it| it.code == "42P01"));
+}

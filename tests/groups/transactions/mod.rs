@@ -31,7 +31,7 @@ mod outside_effects;
 mod pages;
 pub mod plain_locks;
 mod procedures;
-mod reads;
+pub mod reads;
 mod reruns;
 pub mod row_locks;
 pub mod snapshots;

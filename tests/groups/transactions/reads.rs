@@ -1,7 +1,7 @@
 //! Promises 4 and 7: what a read may and may not miss.
 
 use interlock_tests::requests::{CopyData, CopyDone, Sync, pipeline, query};
-use interlock_tests::{Group, Load, Mode, Raw, wait_until};
+use interlock_tests::{Group, Load, Mode, Raw, SqlError, wait_until};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -206,25 +206,55 @@ fn each_statement_of_a_function_a_query_string_or_a_pipeline_is_synchronized() {
     }
 }
 
+/// Runs `later` as the second statement of a query string, on a member that has yet to apply `change`. That is
+/// acknowledged while the first statement runs.
+pub fn run_behind(schema: &str, change: &str, later: &str) -> Result<Vec<String>, SqlError> {
+    let group = Group::start_with(3, &[super::snapshots::PATIENT]);
+    group.run(&format!("CREATE TABLE backlog (); {schema}"));
+    let behind = group.follower();
+    let (writer, gate, client) =
+        (group.session(group.leader()), group.backdoor(behind), group.session(behind));
+    client.run("TABLE backlog");
+    gate.run("BEGIN; LOCK pg_publication");
+    let answer = client.send(&format!("SELECT FROM pg_relation_size('pg_publication'); {later}"));
+    wait_until("it waits", || !gate.run("SELECT FROM pg_locks WHERE NOT granted").is_empty());
+    group.slow(behind, 1);
+    (0..100).for_each(|_| drop(writer.run("INSERT INTO backlog DEFAULT VALUES")));
+    writer.run(change);
+    gate.run("ROLLBACK");
+    let at_barrier = "SELECT FROM pg_stat_activity WHERE query ^@ 'SELECT FROM pg_relation_size' AND wait_event_type = 'Extension'";
+    wait_until("it ends or waits", || answer.is_answered() || !gate.run(at_barrier).is_empty());
+    group.slow(behind, 0);
+    answer.wait()
+}
+
 #[test]
 fn a_later_insert_gets_a_value_that_has_been_given_up() {
+    let schema = "CREATE TABLE booking (id int PRIMARY KEY, seat int UNIQUE); INSERT INTO booking VALUES (1, 7)";
+    run_behind(schema, "DELETE FROM booking", "INSERT INTO booking VALUES (2, 7)").unwrap();
+}
+
+#[test]
+fn each_statement_of_a_trigger_that_a_cascade_fires_is_synchronized() {
     let group = Group::start(3);
     group.run(&format!(
-        "{COUNTER}; CREATE TABLE booking (id int PRIMARY KEY, seat int UNIQUE); INSERT INTO booking VALUES (1, 7)"
+        "{COUNTER}; CREATE TABLE train (id int PRIMARY KEY); INSERT INTO train VALUES (1);
+         CREATE TABLE seat (train int REFERENCES train ON DELETE CASCADE); INSERT INTO seat VALUES (1);
+         CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+             PERFORM pg_relation_size('pg_seclabel'); ASSERT max(id) = 9 FROM counter; RETURN OLD; END $$;
+         CREATE TRIGGER look BEFORE DELETE ON seat FOR EACH ROW EXECUTE FUNCTION look()"
     ));
     let slow = group.follower();
-    let (writer, gate, seller) =
+    let (writer, gate, admin) =
         (group.session(group.leader()), group.backdoor(slow), group.session(slow));
-    seller.run("TABLE booking");
+    admin.run("TABLE seat");
     group.slow(slow, 10);
     gate.run("BEGIN; LOCK pg_seclabel");
-    let sale =
-        seller.send("SELECT pg_relation_size('pg_seclabel'); INSERT INTO booking VALUES (2, 7)");
+    let delete = admin.send("DELETE FROM train");
     wait_until("it waits", || !gate.run("SELECT FROM pg_locks WHERE NOT granted").is_empty());
-    (2..6).for_each(|id| drop(writer.run(&format!("INSERT INTO counter VALUES ({id})"))));
-    writer.run("DELETE FROM booking");
+    (2..=9).for_each(|id| drop(writer.run(&format!("INSERT INTO counter VALUES ({id})"))));
     gate.run("ROLLBACK");
-    sale.wait().unwrap();
+    delete.wait().unwrap();
 }
 
 /// The reader's member has a backlog, and so applies the migration after the reader has its plan.

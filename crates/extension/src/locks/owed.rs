@@ -89,13 +89,8 @@ pub fn settle() {
 /// # Safety
 /// `query` has a destination.
 pub unsafe fn at_edge_of(query: &pg_sys::QueryDesc, flags: i32) {
-    // SAFETY: as the caller promises. PostgreSQL runs the queries behind a foreign key in this way, and no others.
-    let is_for_foreign_key = unsafe {
-        pg_sys::InNoForceRLSOperation()
-            && flags & pg_sys::EXEC_FLAG_SKIP_TRIGGERS as i32 != 0
-            && (*query.dest).mydest != pg_sys::CommandDest::DestSQLFunction
-    };
-    if !is_for_foreign_key && !catalog::is_querying() {
+    // SAFETY: as the caller promises.
+    if !unsafe { super::running::is_for_foreign_key(query, flags) } && !catalog::is_querying() {
         end_streak();
     }
 }

@@ -36,6 +36,20 @@ pub fn roll_back_to(subtransaction: SubTransactionId) {
     QUERIES.with(|queries| queries.retain(|it| it.1 < subtransaction));
 }
 
+/// Whether a query with these executor flags is the check or the action of a foreign key, and not a part of a trigger
+/// that the action fires.
+///
+/// # Safety
+/// `query` has a destination.
+pub unsafe fn is_for_foreign_key(query: &QueryDesc, flags: i32) -> bool {
+    // SAFETY: as the caller promises. PostgreSQL runs those queries in this way, and no others.
+    unsafe {
+        pg_sys::InNoForceRLSOperation()
+            && flags & pg_sys::EXEC_FLAG_SKIP_TRIGGERS as i32 != 0
+            && (*query.dest).mydest != pg_sys::CommandDest::DestSQLFunction
+    }
+}
+
 /// Whether a plan calls a function that is not built in.
 pub fn calls_users_function(plan: &pg_sys::PlannedStmt) -> bool {
     const FUNCTIONS: i32 = pg_sys::SysCacheIdentifier::PROCOID as i32;

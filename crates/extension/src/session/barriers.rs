@@ -27,6 +27,8 @@ pub enum Reads {
     /// It only inserts, into a table whose locks bring the commits that it must see.
     References,
     Tables,
+    /// It is run for a foreign key, and shares the barrier of the statement that has caused it.
+    ForeignKey,
 }
 
 impl Reads {
@@ -87,9 +89,8 @@ pub fn is_left_by(plan: &pg_sys::PlannedStmt) -> bool {
 
 /// Whether a synchronized statement that is about to start needs a barrier.
 pub fn is_due(reads: impl FnOnce() -> Reads) -> bool {
-    // SAFETY: these only read globals. The queries behind a foreign key set the second.
-    let (is_parallel, is_check) =
-        unsafe { (pg_sys::IsInParallelMode(), pg_sys::InNoForceRLSOperation()) };
+    // SAFETY: it only reads a global.
+    let is_parallel = unsafe { pg_sys::IsInParallelMode() };
     // A query without a portal is part of a commit or a fast-path call, whose work has begun unseen.
     let is_first = has_just_passed() && !statement::is_at_commit();
     let is_ours = catalog::is_querying() || sandbox::is_inside();
@@ -99,10 +100,7 @@ pub fn is_due(reads: impl FnOnce() -> Reads) -> bool {
     if !isolation::is_read_committed() {
         return true;
     }
-    if is_check {
-        return IS_OWED.get();
-    }
     let reads = reads();
     IS_OWED.with(|it| *it |= reads == Reads::References);
-    reads == Reads::Tables
+    reads == Reads::Tables || reads == Reads::ForeignKey && IS_OWED.get()
 }

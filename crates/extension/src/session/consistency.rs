@@ -228,10 +228,13 @@ fn fail_to_catch_up() {
 }
 
 /// A query is about to start, or else a `COPY`, which has no plan.
-pub fn before_query(plan: Option<&pg_sys::PlannedStmt>) {
+pub fn before_query(plan: Option<&pg_sys::PlannedStmt>, is_for_foreign_key: bool) {
     before_late_query();
     if is_client() {
-        before_statement(|| plan.map_or(Reads::Tables, Reads::of));
+        before_statement(|| match is_for_foreign_key {
+            true => Reads::ForeignKey,
+            false => plan.map_or(Reads::Tables, Reads::of),
+        });
     }
     if BARRIER_FAILED.get() {
         fail_to_catch_up();

@@ -243,7 +243,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                 if !copy.is_from && consistency::may_take_stale_snapshot() {
                     consistency::before_copy(false);
                 }
-                before_query(None);
+                before_query(None, false);
                 barriers::note_work();
                 if copy.is_program {
                     effects::before_acting();

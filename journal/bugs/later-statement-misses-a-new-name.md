@@ -1,0 +1,17 @@
+# A later statement of a query string misses a table that has just been created
+
+**State:** open
+
+**Scripts:** none.
+
+**Found by** reading [the barriers of later statements](later-statement-shares-a-barrier.md).
+
+**How it showed.** On a member that is behind, it gets `42P01` for a table whose creation was acknowledged while the statement before it ran. `pg_sequence_last_value()` missed a `setval` likewise.
+
+**Cause.** PostgreSQL looks its names up before any hook of that statement. One that names no table and calls only built-in functions passes no barrier at all.
+
+**Fix.** None, and nothing was built. A barrier at the end of each statement would do for query strings, but not for a pipeline, whose next message is not known yet.
+
+**Test.** `open::schema::a_later_statement_of_a_query_string_finds_a_table_that_has_just_been_created`.
+
+**Cost.** None.
