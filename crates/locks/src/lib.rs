@@ -11,6 +11,7 @@ mod deadlock;
 mod everywhere;
 mod folds;
 mod lookout;
+mod lost;
 mod manager;
 mod modes;
 mod protocol;
@@ -26,6 +27,7 @@ use std::time::Duration;
 
 pub use everywhere::{Duties, Findings};
 pub use lookout::Lookout;
+pub use lost::{Loss, Losses};
 pub use manager::{Health, Manager};
 pub use modes::conflicts;
 pub use protocol::{LocalWait, Note};

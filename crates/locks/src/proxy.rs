@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::channel::Channel;
 use crate::everywhere::{Duties, Findings};
 use crate::folds::fold_half;
+use crate::lost::Losses;
 use crate::protocol::{Body, Holding, LocalWait, Note, ToManager, ToProxy};
 
 /// Locks of one owner, and of one member, past which an owner's row locks are [folded](crate::folds). Other
@@ -77,6 +78,13 @@ impl<W> Default for Account<W> {
     }
 }
 
+impl<W> Account<W> {
+    /// Whether it has locks, and all that its owner believes it has.
+    fn is_whole(&self) -> bool {
+        !self.holdings.is_empty() && self.given_up.is_none()
+    }
+}
+
 /// A grant that waits for a position to be visible.
 struct Pending<W> {
     after: Position,
@@ -110,6 +118,7 @@ pub struct Proxy<W> {
     victim: Option<Key>,
     /// The table locks that this member is to hold for the group.
     pub duties: Duties,
+    pub losses: Losses,
     answers: Vec<(W, LockAnswer)>,
     thresholds: Thresholds,
 }
@@ -136,6 +145,7 @@ impl<W> Proxy<W> {
             passes: Vec::new(),
             victim: None,
             duties: Duties::default(),
+            losses: Losses::default(),
             answers: Vec::new(),
             thresholds: Thresholds::default(),
         }
@@ -210,6 +220,9 @@ impl<W> Proxy<W> {
 
     /// Forgets all holdings and their keepers. A request of an owner that had neither is simply made again.
     fn lose_all(&mut self) {
+        for (&owner, account) in self.accounts.iter().filter(|(_, it)| it.is_whole()) {
+            self.losses.record((owner, self.registration), &account.holdings, None);
+        }
         let lost = self
             .accounts
             .extract_if(|_, it| !it.holdings.is_empty() || it.keepers > 0 || it.given_up.is_some());
@@ -243,6 +256,7 @@ impl<W> Proxy<W> {
         }
         self.channel.send(ToManager::Acquire(request.clone()));
         let owner = request.owner;
+        self.losses.forget(owner);
         self.accounts.entry(owner).or_default().open = Some((request, waiter));
     }
 
@@ -292,20 +306,25 @@ impl<W> Proxy<W> {
     /// Releases the row locks of all running transactions, which fail at their next statement.
     /// For a member that refuses their commits anyway, and whose backends may be frozen.
     pub fn give_up_row_locks(&mut self) {
-        let mut releases = Vec::new();
-        for (&owner, account) in self.accounts.iter().filter(|(_, it)| it.keepers == 0) {
-            // Runs of requests, so that a bulk statement's need not be released one by one.
-            let runs = account.holdings.split(|it| !it.is_on_rows());
-            let ends = runs.filter_map(|run| Some(run.first()?.number..=run.last()?.number));
-            releases.extend(ends.map(|requests| LockRelease {
-                owner,
-                scope: LockScope::Transaction,
-                requests,
-                is_barrier: true,
-            }));
+        let running = self.accounts.iter().filter(|(_, it)| it.keepers == 0);
+        let owners: Vec<_> = running.map(|(&owner, _)| owner).collect();
+        owners.into_iter().for_each(|owner| self.give_up_rows_of(owner));
+    }
+
+    /// Likewise for one owner. If that has a write set, it must not be on its way into the log.
+    pub fn give_up_rows_of(&mut self, owner: LockOwner) {
+        let Some(account) = self.accounts.get(&owner) else { return };
+        // Runs of requests, so that a bulk statement's need not be released one by one.
+        let runs = account.holdings.split(|it| !it.is_on_rows());
+        let ends = runs.filter_map(|run| Some(run.first()?.number..=run.last()?.number));
+        let scope = LockScope::Transaction;
+        let releases: Vec<_> =
+            ends.map(|requests| LockRelease { owner, scope, requests, is_barrier: true }).collect();
+        if account.is_whole() && !releases.is_empty() {
+            self.losses.record((owner, self.registration), &account.holdings, Some(self.applied));
         }
         for release in releases {
-            let (owner, first) = (release.owner, *release.requests.start());
+            let first = *release.requests.start();
             let earlier = self.accounts.get(&owner).and_then(|it| it.given_up);
             self.release(release);
             self.accounts.entry(owner).or_default().given_up = earlier.or(Some(first));
@@ -338,6 +357,11 @@ impl<W> Proxy<W> {
 
     /// Keeps a write set's locks until [`let_go`](Self::let_go), unless they are lost.
     pub fn keep(&mut self, held: &HeldLocks) -> bool {
+        if self.registration == Some(held.registration) && self.has_given_up(held.owner) {
+            // Its backend has left the rest of them to the write set.
+            self.release(LockRelease::of_write_set(held, false));
+            return false;
+        }
         // It may have given back all that it was granted. Otherwise they must still be there.
         let has_holdings = self.accounts.get(&held.owner).is_some_and(|it| !it.holdings.is_empty());
         if self.registration != Some(held.registration) || held.guards_work && !has_holdings {

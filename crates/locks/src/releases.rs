@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use interlock_link::LockMode::{self, *};
 use interlock_link::{Lock, TableMode};
-use interlock_writeset::Position;
+use interlock_writeset::{Key, Position};
 use rustc_hash::FxHashMap;
 
 use crate::modes::conflicts;
@@ -35,6 +35,9 @@ const GUARDS: [LockMode; 9] = [
 fn guards() -> impl Iterator<Item = LockMode> {
     GUARDS.into_iter().chain(TableMode::ALL.map(Table))
 }
+
+/// Stands for whichever table has been closed to writers. Nobody holds it in a strong mode.
+pub const ANY_TABLE: Key = Key::from_hash(0);
 
 /// Rounds count from 1. Zero stands for never.
 pub type Round = u64;
@@ -68,6 +71,9 @@ impl Releases {
         let lock = Lock { mode: lock.mode.without_write(), ..lock };
         if !guards().any(|it| it == lock.mode) {
             return;
+        }
+        if lock.key != ANY_TABLE && matches!(lock.mode, Table(it) if it >= TableMode::Share) {
+            self.record(by, Lock { key: ANY_TABLE, ..lock });
         }
         let last = self.find(lock);
         let other_round = last.map_or(0, |it| if it.by == by { it.other_round } else { it.round });
@@ -131,7 +137,7 @@ impl Releases {
 
 #[cfg(test)]
 mod tests {
-    use interlock_writeset::{Key, LockOwner, MemberId};
+    use interlock_writeset::{LockOwner, MemberId};
 
     use super::*;
 

@@ -29,6 +29,7 @@ mod jobs;
 mod locks;
 pub mod memory;
 mod own_locks;
+mod patient_commit;
 mod places;
 mod postgres;
 mod resubmission;
@@ -85,6 +86,13 @@ const FENCE_PATIENCE: Duration = Duration::from_secs(1);
 /// What one command may hold. A large transaction's rows and their claims travel apart from it.
 const WRITE_SET_BYTES_MAX: usize = 64 << 20;
 
+/// How a write set is submitted.
+#[derive(Clone, Copy)]
+struct Manner {
+    writes: Writes,
+    patient_until: Duration,
+}
+
 #[derive(Clone)]
 pub struct Replicator {
     shared: Arc<Shared>,
@@ -120,6 +128,11 @@ impl Replicator {
 
     pub fn standing(&self) -> Standing {
         self.shared.standing()
+    }
+
+    /// Waits until the member is not online, and says what it is instead.
+    pub async fn out_of_service(&self) -> Standing {
+        self.shared.out_of_service().await
     }
 
     /// Whether clients that asked for local reads may read here: this PostgreSQL has passed
@@ -163,6 +176,19 @@ impl Replicator {
         turn: Option<Turn>,
         rows: Option<Undecided>,
     ) -> Result<Verdict, CommitError> {
+        self.commit_until(write_set, writes, turn, rows, Duration::ZERO).await
+    }
+
+    /// Until `patient_until`, a write set in flight waits for its verdict even if the member is cut off.
+    async fn commit_until(
+        &self,
+        write_set: Bytes,
+        writes: Writes,
+        turn: Option<Turn>,
+        rows: Option<Undecided>,
+        patient_until: Duration,
+    ) -> Result<Verdict, CommitError> {
+        let manner = Manner { writes, patient_until };
         let set = decode(&write_set)?;
         if set.job.is_some() {
             drop(turn);
@@ -176,14 +202,14 @@ impl Replicator {
         };
         let mut verdict = if history::is_too_old(&self.shared, &set) {
             drop(turn);
-            Box::pin(self.commit_old(set, writes, locks)).await?
+            Box::pin(self.commit_old(set, manner, locks)).await?
         } else {
             drop(set);
-            self.propose(write_set.clone(), writes, turn, locks).await?
+            self.propose(write_set.clone(), manner, turn, locks).await?
         };
         if resubmission::may_follow(verdict) {
             verdict =
-                Box::pin(self.resubmit(&write_set, writes, spare.as_ref(), rows, verdict)).await?;
+                Box::pin(self.resubmit(&write_set, manner, spare.as_ref(), rows, verdict)).await?;
         } else {
             drop(rows);
         }
@@ -198,19 +224,20 @@ impl Replicator {
     async fn propose(
         &self,
         write_set: Bytes,
-        writes: Writes,
+        Manner { writes, patient_until }: Manner,
         mut turn: Option<Turn>,
         locks: Option<KeptLocks>,
     ) -> Result<Verdict, CommitError> {
         if writes == Writes::Locked {
-            return self.propose_once(Command::Write(&write_set), turn, locks).await;
+            return self.propose_once(Command::Write(&write_set), turn, locks, patient_until).await;
         }
         let mut backoff = Backoff::FIRST;
         loop {
             let Ok(locks) = locks.as_ref().map(KeptLocks::try_clone).transpose() else {
                 return Ok(Verdict::LocksLost);
             };
-            match self.propose_once(Command::UnlockedWrite(&write_set), turn.take(), locks).await? {
+            let command = Command::UnlockedWrite(&write_set);
+            match self.propose_once(command, turn.take(), locks, patient_until).await? {
                 Verdict::Unscreened => backoff.wait().await,
                 verdict => return Ok(verdict),
             }
@@ -222,8 +249,10 @@ impl Replicator {
         command: Command<'_>,
         turn: Option<Turn>,
         locks: Option<KeptLocks>,
+        patient_until: Duration,
     ) -> Result<Verdict, CommitError> {
-        let (command, reply) = self.shared.enroll(next_ticket(), command, locks).await?;
+        let (command, reply) =
+            self.shared.enroll_until(next_ticket(), command, locks, patient_until).await?;
         let end_of_turn = turn.as_ref().and_then(Turn::end_in_log);
         self.shared.peer.propose_together([command].into_iter().chain(end_of_turn));
         let proposed_at = Instant::now();
@@ -236,12 +265,12 @@ impl Replicator {
     async fn commit_old(
         &self,
         mut set: WriteSet<'_>,
-        writes: Writes,
+        manner: Manner,
         locks: Option<KeptLocks>,
     ) -> Result<Verdict, CommitError> {
         match history::revalidate(&self.shared, &mut set, Listings::GiveUp).await? {
             Some(loss) => Ok(loss),
-            None => self.propose(codec::encode(&set).into(), writes, None, locks).await,
+            None => self.propose(codec::encode(&set).into(), manner, None, locks).await,
         }
     }
 

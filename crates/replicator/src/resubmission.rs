@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::history::{self, Listings};
 use crate::state::Shared;
-use crate::{CommitError, KeptLocks, Replicator, Undecided, Writes, decode};
+use crate::{CommitError, KeptLocks, Manner, Replicator, Undecided, Writes, decode};
 
 /// How long a write set waits for a fence to fall. A batch's stands for two seconds.
 pub const FENCE_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -31,13 +31,13 @@ impl Replicator {
     pub(crate) async fn resubmit(
         &self,
         write_set: &[u8],
-        writes: Writes,
+        manner: Manner,
         locks: Option<&KeptLocks>,
         rows: Option<Undecided>,
         mut verdict: Verdict,
     ) -> Result<Verdict, CommitError> {
         let (shared, mut set) = (&self.shared, decode(write_set)?);
-        let takes_locks = writes == Writes::Locked;
+        let takes_locks = manner.writes == Writes::Locked;
         let _user = takes_locks.then(|| shared.locks.slow_commits.enter(&set));
         // A table lock that has waited for the hand-off must find it among the slow commits.
         drop(rows);
@@ -66,7 +66,7 @@ impl Replicator {
             let Ok(locks) = locks.map(KeptLocks::try_clone).transpose() else {
                 return Ok(Verdict::LocksLost);
             };
-            verdict = self.propose(codec::encode(&set).into(), writes, None, locks).await?;
+            verdict = self.propose(codec::encode(&set).into(), manner, None, locks).await?;
         }
     }
 }

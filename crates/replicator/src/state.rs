@@ -51,6 +51,8 @@ struct InFlight {
     room: Option<OwnedSemaphorePermit>,
     /// A write set's locks, which are kept for as long.
     locks: Option<KeptLocks>,
+    /// Until then its waiter is not told that the outcome is unknown, unless the replicator stops.
+    patient_until: Duration,
 }
 
 pub fn next_ticket() -> Ticket {
@@ -240,6 +242,17 @@ impl Shared {
         command: Command<'_>,
         locks: Option<KeptLocks>,
     ) -> Result<(Bytes, oneshot::Receiver<Reply>), CommitError> {
+        self.enroll_until(ticket, command, locks, Duration::ZERO).await
+    }
+
+    /// Like [`enroll`](Self::enroll). Before `patient_until`, only a stop fails the receiver.
+    pub async fn enroll_until(
+        &self,
+        ticket: Ticket,
+        command: Command<'_>,
+        locks: Option<KeptLocks>,
+        patient_until: Duration,
+    ) -> Result<(Bytes, oneshot::Receiver<Reply>), CommitError> {
         let bytes = command.encode(ticket);
         let room = self.admit(bytes.len()).await.map_err(CommitError::Refused)?;
         let (waiter, reply) = oneshot::channel();
@@ -251,7 +264,7 @@ impl Shared {
                 standing => return Err(CommitError::Refused(standing)),
             }
             let (waiter, room) = (Some(waiter), Some(room));
-            in_flight.insert(ticket, InFlight { waiter, room, locks });
+            in_flight.insert(ticket, InFlight { waiter, room, locks, patient_until });
         }
         Ok((bytes, reply))
     }
@@ -267,7 +280,8 @@ impl Shared {
         let (waiter, reply) = oneshot::channel();
         let mut in_flight = self.in_flight.lock();
         let waiter = (self.standing() == Standing::Online).then_some(waiter);
-        in_flight.insert(ticket, InFlight { waiter, room: None, locks });
+        in_flight
+            .insert(ticket, InFlight { waiter, room: None, locks, patient_until: Duration::ZERO });
         reply
     }
 
@@ -313,7 +327,9 @@ impl Shared {
 
     /// Tells everyone who waits for a verdict that it is unknown.
     pub fn abandon(&self) {
-        self.in_flight.lock().values_mut().for_each(|command| command.waiter = None);
+        let now = if self.standing() == Standing::Stopped { Duration::MAX } else { self.now() };
+        let mut in_flight = self.in_flight.lock();
+        in_flight.values_mut().filter(|it| it.patient_until <= now).for_each(|it| it.waiter = None);
     }
 
     pub fn in_flight(&self) -> usize {

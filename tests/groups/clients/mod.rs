@@ -4,6 +4,7 @@ mod applications;
 pub mod balance;
 mod caches;
 mod fairness;
+mod faulty_commits;
 mod leftovers;
 mod limits;
 mod logins;

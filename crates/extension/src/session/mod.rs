@@ -369,8 +369,8 @@ pub fn on_uncaught_error(code: i32) {
 pub fn before_commit() {
     advisory::claim_held();
     local_ids::addresses::before_commit();
-    // The certifier has the last word on the locks of a write set.
-    if transaction::has_changes() || transaction::has_held_advisory_lock() {
+    // The member checks the locks of a write set, and may get them back. A session's cannot be.
+    if transaction::has_held_advisory_lock() {
         locks::check_not_lost(!transaction::has_changes());
     }
     notify::add_to_write_set();

@@ -86,13 +86,6 @@ impl Conversation {
         self.close(Some(&error));
     }
 
-    /// psycopg 3 takes an error that answers a Sync alone for that Sync's result. It would take the
-    /// ReadyForQuery for the next statement's, and so report each success for the statement after it.
-    /// No order of replies keeps it in step, so its session is closed after that error.
-    pub(super) fn is_misled_by_failed_sync(&self) -> bool {
-        self.follows_flush && self.statements.are_of_psycopg
-    }
-
     /// The client will send no more. It may still be listening, so what it has sent is served.
     pub fn end_input(&mut self) {
         self.has_input_ended = true;

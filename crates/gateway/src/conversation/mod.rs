@@ -20,6 +20,7 @@ mod fuzz;
 mod hand_off;
 mod housekeeping;
 mod in_place;
+mod libraries;
 mod local;
 mod lost_chain;
 mod postponing;
@@ -163,8 +164,7 @@ pub struct Conversation {
     is_error_due: bool,
     /// No message has been looked at since the last ReadyForQuery.
     is_ready: bool,
-    /// Since the last ReadyForQuery there has been a Flush, and after it at most Closes and a Sync.
-    follows_flush: bool,
+    habits: libraries::Habits,
     chain: lost_chain::Chain,
     closures: Closures,
     unit: Option<Unit>,
@@ -253,7 +253,7 @@ impl Conversation {
             has_own_parsing: false,
             is_error_due: false,
             is_ready: true,
-            follows_flush: false,
+            habits: <_>::default(),
             chain: <_>::default(),
             closures: Closures::default(),
             unit: None,
@@ -512,7 +512,7 @@ impl Conversation {
         // What has arrived already begins only now, so it needs a barrier of its own.
         self.synchronized_before = 0;
         self.follows_commit = std::mem::take(&mut self.may_have_committed);
-        (self.is_canceled, self.is_ready, self.follows_flush) = (false, true, false);
+        (self.is_canceled, self.is_ready) = (false, true);
         if self.parameters != self.parameters_told {
             self.parameters.put_news(&self.parameters_told, &mut self.output.bytes);
             self.parameters_told = self.parameters.clone();
@@ -527,6 +527,7 @@ impl Conversation {
             self.forget_block();
             self.begin = None;
         }
+        self.habits.on_ready(status == Status::Idle);
         self.chain.on_ready(status == Status::Idle);
         put_ready_for_query(&mut self.output.bytes, status);
         self.show();

@@ -592,7 +592,8 @@ impl Conversation {
             self.describe_parameters(at);
         }
         // PostgreSQL itself sends the tag before the error of a deferred constraint.
-        match conflict || field(b'R') == Some(b"interlock") {
+        let is_ours = conflict || field(b'R') == Some(b"interlock");
+        match is_ours {
             true => {
                 self.output.withdraw();
                 self.chain.on_error(field(b'C').unwrap_or_default());
@@ -605,7 +606,7 @@ impl Conversation {
         }
         self.show();
         (self.running().errored, self.running().executed) = (true, true);
-        if was_sync && self.is_misled_by_failed_sync() {
+        if was_sync && self.is_misled_by_failed_sync(is_ours) {
             return self.close(Some(&errors::out_of_step()));
         }
         if skipped {

@@ -126,9 +126,7 @@ impl Conversation {
             return Step::Wait(Need::Nothing);
         }
         self.is_ready = false;
-        if !matches!(message.request, Request::Sync | Request::Close(_)) {
-            self.follows_flush = message.request == Request::Flush;
-        }
+        self.habits.observe(message.request);
         if !message.is_sync() && !matches!(message.request, Request::Close(_)) {
             self.output.release();
         }
@@ -288,7 +286,7 @@ impl Conversation {
         }
         match (self.skip, message.request) {
             (_, Terminate) => return Some(self.close_in_turn(None)),
-            (Skip::Failed, Sync) if self.is_misled_by_failed_sync() => {
+            (Skip::Failed, Sync) if self.is_misled_by_failed_sync(true) => {
                 self.close(Some(&errors::out_of_step()));
             }
             (Skip::Answered | Skip::Failed, Query { .. } | FunctionCall { .. } | Sync) => {

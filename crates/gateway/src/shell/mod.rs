@@ -21,6 +21,7 @@ mod listener;
 mod lock_waits;
 mod login;
 mod meter;
+mod patient_commit;
 mod pending_logins;
 mod process;
 mod questions;

@@ -386,6 +386,8 @@ impl Client<'_> {
         let outcome = if self.conversation.is_job() {
             drop((turn, place));
             Box::pin(self.commit_job(&write_set)).await?
+        } else if self.conversation.is_deaf_to_failed_commit() {
+            Box::pin(self.commit_patiently(write_set.clone(), turn)).await?
         } else {
             let (writes, rows) = (self.conversation.writes(), self.rows.take());
             let commit = timed_commit(attachment, write_set.clone(), writes, turn, rows);

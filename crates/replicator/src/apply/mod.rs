@@ -290,6 +290,7 @@ impl Follower {
             });
             read.map_err(|error| Failure::Log(format!("entry {}: {error}", entry.index)))?;
             if std::mem::take(&mut has_new_roster) {
+                self.shared.locks.with(|proxy| proxy.losses.date(self.ledger.stored));
                 let registration = self.shared.locks.registration();
                 let mut registered = self.shared.registered.lock();
                 if registered.0 != registration {

@@ -1,0 +1,163 @@
+//! knex takes any answer to its `COMMIT` for success, so that must outlast a fault of its member.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
+
+use interlock_tests::requests::*;
+use interlock_tests::{
+    Group, Raw, Session, State, Stopped, eventually, optimistic_groups, wait_until,
+};
+use interlock_wire::frontend::Target;
+
+use super::applications::node;
+use super::losers::{TAKE_SEAT, box_office, lose_the_seat};
+
+/// A block that lacks only its `COMMIT`. A busy machine can evict a member at any time.
+fn sale(group: &Group, member: u64, sql: &str) -> Session {
+    eventually(|| {
+        let knex = group.try_session(member)?;
+        knex.run("BEGIN;");
+        knex.try_run(sql).map(|_| knex)
+    })
+}
+
+fn await_loss_of_locks(group: &Group, member: u64) {
+    let observer = group.superuser(group.others(&[member])[0]);
+    let count = || observer.try_run("SELECT count(*) FROM interlock.locks");
+    wait_until("its locks are gone", || count().is_ok_and(|it| it == ["0"]));
+}
+
+fn run_on(group: &Group, member: u64, sql: &str) -> Vec<String> {
+    eventually(|| group.try_session(member)?.try_run(sql))
+}
+
+#[test]
+fn a_sale_that_knex_or_lucid_confirms_after_a_pause_of_its_member_is_stored() {
+    let group = box_office();
+    let member = group.follower();
+    let mut program = node("hesitate.js");
+    program.arg(group.url(member)).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut program = program.spawn().unwrap();
+    let mut lines = BufReader::new(program.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(lines.next().unwrap(), "ready");
+    group.pause(member);
+    await_loss_of_locks(&group, member);
+    writeln!(program.stdin.take().unwrap()).unwrap();
+    group.resume(member);
+    assert_eq!(lines.next().unwrap(), "confirmed");
+    program.wait().unwrap();
+    assert_eq!(
+        run_on(&group, member, "SELECT buyer FROM seat WHERE id > 1 ORDER BY id"),
+        ["knex", "lucid"]
+    );
+}
+
+#[test]
+fn a_commit_of_knex_outlasts_a_cut_whenever_it_is_sent() {
+    let group = box_office();
+    let (member, leader) = (group.follower(), group.leader());
+    let [in_flight, meanwhile, afterwards] =
+        [TAKE_SEAT, "INSERT INTO seat VALUES (2, 'bob')", "INSERT INTO seat VALUES (3, 'cy')"]
+            .map(|sql| sale(&group, member, sql));
+    group.partition(&[member]);
+    let in_flight = in_flight.send("COMMIT;");
+    group.wait_for_state(member, State::Minority);
+    let meanwhile = meanwhile.send("COMMIT;");
+    await_loss_of_locks(&group, member);
+    run_on(&group, leader, "SELECT");
+    group.heal();
+    in_flight.wait().unwrap();
+    meanwhile.wait().unwrap();
+    afterwards.run("COMMIT;");
+    assert_eq!(run_on(&group, leader, "SELECT buyer FROM seat ORDER BY id"), ["ann", "bob", "cy"]);
+    await_loss_of_locks(&group, member);
+    group.assert_identical();
+}
+
+#[test]
+fn a_commit_of_knex_outlasts_its_members_lag() {
+    let group = box_office();
+    let (member, leader) = (group.follower(), group.leader());
+    let term = group.status(leader).term;
+    let knex = sale(&group, member, TAKE_SEAT);
+    let appliers = Stopped::appliers(&group, &[member]);
+    let seller = group.session(leader);
+    wait_until("it lags", || {
+        (0..20).for_each(|_| _ = seller.try_run("INSERT INTO booking VALUES (1)"));
+        group.state(member) == Some(State::Lagging)
+    });
+    await_loss_of_locks(&group, member);
+    let commit = knex.send("COMMIT;");
+    drop(appliers);
+    let has_committed = commit.wait().is_ok();
+    // A new manager cannot tell who has had the row.
+    assert!(has_committed || group.status(leader).term != term);
+    assert_eq!(run_on(&group, leader, "SELECT buyer FROM seat") == ["ann"], has_committed);
+    await_loss_of_locks(&group, member);
+}
+
+#[test]
+fn a_commit_of_knex_fails_if_another_has_used_its_lock_meanwhile() {
+    let group = box_office();
+    group.run("INSERT INTO seat SELECT generate_series(2, 5)");
+    let (member, leader) = (group.follower(), group.leader());
+    let lock = |id| format!("SELECT FROM seat WHERE id = {id} FOR UPDATE");
+    let sales: Vec<_> = (1..=5)
+        .map(|id| sale(&group, member, &format!("{}; INSERT INTO seat VALUES (-{id})", lock(id))))
+        .collect();
+    group.partition(&[member]);
+    await_loss_of_locks(&group, member);
+
+    run_on(&group, leader, "UPDATE seat SET buyer = 'bob' WHERE id = 1");
+    run_on(&group, leader, &format!("{}; INSERT INTO booking VALUES (2)", lock(2)));
+    for (lock, ending) in [(lock(3), "COMMIT"), (lock(4), "ROLLBACK")] {
+        eventually(|| {
+            let keeper = sale(&group, leader, &lock);
+            run_on(&group, leader, "INSERT INTO booking VALUES (3)");
+            keeper.try_run(ending)
+        });
+    }
+    let _holder = sale(&group, leader, &lock(5));
+    run_on(&group, leader, "INSERT INTO booking VALUES (5)");
+    group.heal();
+    let codes: Vec<_> =
+        sales.iter().map(|it| it.try_run("COMMIT;").map_err(|it| it.code)).collect();
+    assert_eq!(codes, vec![Err("40001".to_owned()); sales.len()]);
+    assert!(run_on(&group, leader, "SELECT id FROM seat WHERE id < 0").is_empty());
+}
+
+#[test]
+fn a_commit_of_knex_fails_if_its_table_has_been_locked_meanwhile() {
+    let group = box_office();
+    let (member, leader) = (group.follower(), group.leader());
+    for ending in ["ROLLBACK", "SELECT"] {
+        let knex = sale(&group, member, TAKE_SEAT);
+        group.partition(&[member]);
+        await_loss_of_locks(&group, member);
+        let _keeper = eventually(|| {
+            let keeper = sale(&group, leader, "LOCK seat IN SHARE MODE");
+            run_on(&group, leader, "INSERT INTO booking VALUES (1)");
+            keeper.try_run(ending).map(|_| keeper)
+        });
+        group.heal();
+        knex.fails("COMMIT;", "40001");
+    }
+}
+
+#[test]
+fn psycopg_that_has_prepared_nothing_is_closed_when_it_loses_at_its_sync() {
+    optimistic_groups();
+    let group = box_office();
+    group.run("CREATE TABLE payment (id int UNIQUE DEFERRABLE INITIALLY DEFERRED)");
+    let mut client = Raw::connect(&group.url(1));
+    let fetch = |client: &mut Raw, sql| {
+        let describe = Request::Describe(Target::Portal(b""));
+        client.send(&[parse("", sql), bind(""), describe, EXECUTE, Flush]);
+        client.replies_through("C");
+    };
+    fetch(&mut client, "INSERT INTO payment VALUES (1), (1)");
+    assert_eq!(client.exchange(&[Sync]), "E:23505, Z:I");
+    fetch(&mut client, TAKE_SEAT);
+    lose_the_seat(&group);
+    assert_eq!(client.exchange(&[Sync]), "E:40001, E:08006, closed");
+}
