@@ -152,6 +152,10 @@ pub fn canceled() -> Diagnostic {
     Diagnostic::new("57014", "canceling statement due to user request")
 }
 
+pub fn timed_out() -> Diagnostic {
+    Diagnostic::new("57014", "canceling statement due to statement timeout")
+}
+
 pub fn is_cancel(error: &Diagnostic) -> bool {
     &*error.sqlstate == "57014"
 }
@@ -246,6 +250,12 @@ pub fn moved() -> Diagnostic {
 /// Drivers with several hosts go on to the next after this code.
 pub fn redirected(cause: &Diagnostic) -> Diagnostic {
     Diagnostic::new("57P03", cause.message.clone()).hint("Connect to another member.")
+}
+
+pub fn deaf() -> Diagnostic {
+    Diagnostic::new("57P01", "terminating connection because this member hears no notifications")
+        .detail("It is out of service, and has long applied no commit.")
+        .hint("Connect to another member, and LISTEN again.")
 }
 
 pub fn terminated() -> Diagnostic {

@@ -141,6 +141,20 @@ pub fn may_end_block(text: &[u8]) -> bool {
     words.any(|word| endings.iter().any(|it| word.eq_ignore_ascii_case(it)))
 }
 
+/// Whether a string may change `statement_timeout` other than within a function. It errs towards yes.
+pub fn may_set_timeout(text: &[u8]) -> bool {
+    let mut words = text.split(|&byte| !byte.is_ascii_alphabetic() && byte != b'_');
+    words.any(|it| {
+        it.eq_ignore_ascii_case(b"statement_timeout") || it.eq_ignore_ascii_case(b"reset")
+    })
+}
+
+/// At least as many as a string has of statements that neither begin nor end a block.
+pub fn most_statements(text: &[u8]) -> u32 {
+    let pieces = text.split(|&byte| byte == b';');
+    pieces.filter(|it| !matches!(Head::of(it).kind, Kind::Control(_) | Kind::Empty)).count() as u32
+}
+
 pub fn is_one_statement(text: &[u8]) -> bool {
     Words(text).is_last()
 }
@@ -194,7 +208,8 @@ pub fn deallocated_names(text: &[u8]) -> impl Iterator<Item = Vec<u8>> {
 }
 
 /// The last COMMIT or ROLLBACK of a string. One in a literal or in the body of a `DO` block does not count.
-pub fn last_ending(text: &[u8]) -> Option<Control> {
+/// With `has_escapes`, a backslash escapes in every literal, as when `standard_conforming_strings` is off.
+pub fn last_ending(text: &[u8], has_escapes: bool) -> Option<Control> {
     let (mut words, mut last) = (Words(text), None);
     loop {
         last = Head::of(words.0).kind.ending().or(last);
@@ -202,7 +217,7 @@ pub fn last_ending(text: &[u8]) -> Option<Control> {
             return last;
         }
         while !words.at_end() {
-            words.skip_token();
+            words.skip_token(has_escapes);
         }
         words.skip_empty_statements();
     }
@@ -299,9 +314,10 @@ impl<'a> Words<'a> {
     }
 
     /// Skips a word, a sign or a quoted text. A quote or a comment that is never closed takes all the rest.
-    fn skip_token(&mut self) {
+    fn skip_token(&mut self, has_escapes: bool) {
         let length = match self.0 {
             [b'e' | b'E', b'\'', rest @ ..] => escaped_length(rest).map(|it| it + 2),
+            [b'\'', rest @ ..] if has_escapes => escaped_length(rest).map(|it| it + 1),
             [quote @ (b'\'' | b'"'), rest @ ..] => {
                 rest.iter().position(|it| it == quote).map(|it| it + 2)
             }
@@ -543,10 +559,14 @@ mod tests {
     fn an_ending_counts_only_outside_quotes_and_comments() {
         for quoted in ["'#'", "\"#\"", r"E'a''\'#'", "$$#$$", "$a$ $$ # $a$", "/*#*/", "--#\n"] {
             let sql = format!("SELECT a$b$, $1, {}", quoted.replace('#', "; ROLLBACK;"));
-            assert_eq!(last_ending(sql.as_bytes()), None, "{sql}");
+            assert_eq!(last_ending(sql.as_bytes(), false), None, "{sql}");
             let sql = format!("{sql}; COMMIT AND CHAIN; {sql}; SELECT $");
-            assert_eq!(last_ending(sql.as_bytes()), Some(Control::Commit { chain: true }), "{sql}");
-            (0..sql.len()).for_each(|end| _ = last_ending(&sql.as_bytes()[..end]));
+            assert_eq!(
+                last_ending(sql.as_bytes(), false),
+                Some(Control::Commit { chain: true }),
+                "{sql}"
+            );
+            (0..sql.len()).for_each(|end| _ = last_ending(&sql.as_bytes()[..end], true));
         }
     }
 }

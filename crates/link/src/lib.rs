@@ -45,8 +45,9 @@ pub use lock::{
     LockMode, LockRefusal, LockRelease, LockRequest, LockScope, TableMode, WaitPolicy,
 };
 pub use report::{
-    Abandoned, Adoption, Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Reading,
-    Report, Resume, Session, UNKNOWN_STATEMENT_SQLSTATE, Waiter, WriteLocks, Writes,
+    Abandoned, Adoption, Begun, Consistency, HAND_OFF_SQLSTATE, HandOff, KeptInBackend,
+    REPORT_MESSAGE_TYPE, Reading, Report, Resume, Session, UNKNOWN_STATEMENT_SQLSTATE, Waiter,
+    WriteLocks, Writes,
 };
 pub use thresholds::Thresholds;
 

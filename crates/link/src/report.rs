@@ -1,5 +1,7 @@
 //! What a backend tells the holder of its connection.
 
+use std::time::Duration;
+
 use interlock_writeset::{FenceId, HeldLocks, Key, codec};
 use serde::{Deserialize, Serialize};
 
@@ -180,6 +182,23 @@ pub struct Adoption<'a> {
     pub is_another_client: bool,
     /// The [`Session::state`] to go on with, if that changes. An empty one is a new backend's.
     pub state: Option<&'a [u8]>,
+    pub begun: Option<Begun>,
+}
+
+/// A transaction block whose `BEGIN` the gateway has answered, and sends next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Begun {
+    /// On `CLOCK_MONOTONIC`.
+    pub at: Duration,
+    pub is_chained: bool,
+}
+
+/// What the gateway must know of the things for which a session keeps its backend.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeptInBackend {
+    pub is_listening: bool,
+    /// The names that SQL has prepared.
+    pub statements: Vec<Vec<u8>>,
 }
 
 /// What must follow a client from one pooled backend to the next.
@@ -203,12 +222,15 @@ pub struct Session {
     pub optimistic: bool,
     /// `interlock.retries`.
     pub retries: u32,
+    /// `statement_timeout`, or zero.
+    pub statement_timeout_ms: u32,
     /// `idle_session_timeout`, or zero.
     pub idle_timeout_ms: u32,
     /// `idle_in_transaction_session_timeout`, or zero.
     pub idle_in_block_timeout_ms: u32,
     /// The backend holds something that cannot move, such as a temporary table.
     pub pinned: bool,
+    pub kept: KeptInBackend,
 }
 
 impl Session {
@@ -223,7 +245,12 @@ impl Session {
     /// This session, as if nothing had run since `before` that a rollback does not take back.
     pub fn without_traces_since(&self, before: &Self) -> Self {
         let state = [self.values(), &before.state[before.values_bytes..]].concat();
-        Self { settings_bytes: state.len() - before.sequence_memory().len(), state, ..*self }
+        Self {
+            settings_bytes: state.len() - before.sequence_memory().len(),
+            state,
+            kept: self.kept.clone(),
+            ..*self
+        }
     }
 
     pub fn sequence_memory(&self) -> &[u8] {
@@ -231,7 +258,7 @@ impl Session {
     }
 
     pub fn with_sequence_memory(&self, memory: &[u8]) -> Self {
-        Self { state: [self.settings(), memory].concat(), ..*self }
+        Self { state: [self.settings(), memory].concat(), kept: self.kept.clone(), ..*self }
     }
 }
 

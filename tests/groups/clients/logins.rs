@@ -157,3 +157,24 @@ fn a_login_is_bound_to_the_certificate_however_that_is_signed() {
         log_in("disable").succeeds();
     }
 }
+
+#[test]
+fn a_wrong_password_is_logged_with_its_address() {
+    let group = Group::start(1);
+    assert_eq!(refusal(&group.url_as(1, "app", "guess"), &[]), "E:28P01");
+    let line = "password authentication failed for user \"app\" from 127.0.0.1";
+    wait_until("it is logged", || group.log(1).contains(line));
+    assert!(!group.log(1).contains("guess"));
+}
+
+/// JDBC 42.5 sends this.
+#[test]
+fn a_partial_date_style_takes_the_rest_from_the_server_and_not_from_the_role() {
+    let group = Group::start(1);
+    group.run("ALTER ROLE current_user SET DateStyle = 'ISO, DMY'");
+    for (pairs, date) in [(&[("DateStyle", "ISO")][..], "2027-01-02"), (&[], "2027-02-01")] {
+        let mut client = Raw::try_connect(&group.url(1), pairs).unwrap();
+        let answer = client.query("RESET DateStyle; SELECT '01/02/2027'::date");
+        assert!(answer.contains(date), "{answer}");
+    }
+}

@@ -183,11 +183,15 @@ fn a_failed_block_lacks_the_statements_that_postgresql_lacks() {
     let replies = |url: &str, fail: &dyn Fn(&mut Raw)| {
         let (mut client, mut replies) = (Raw::connect(url), Vec::new());
         client.exchange(&[parse("known", "SELECT 1"), Sync]);
-        for refused in [&[parse("", "SELECT 2"), Sync][..], &[query("SELECT 2")]] {
+        let refusals = [&[parse("", "SELECT 2"), Sync][..], &[query("SELECT 2")], &[query(";")]];
+        for (round, refused) in refusals.into_iter().chain(refusals).enumerate() {
+            if round == refusals.len() {
+                client.query("PREPARE by_sql AS SELECT 1");
+            }
             fail(&mut client);
             assert_eq!(client.exchange(&[parse("", "ROLLBACK"), Sync]), "1, Z:E");
             replies.push(client.exchange(refused));
-            for name in ["", "known", "unknown"] {
+            for name in ["", "known", "unknown", "by_sql"] {
                 replies.push(client.exchange(&[bind(name), Sync]));
                 replies.push(client.exchange(&[describe(name), Sync]));
             }

@@ -3,6 +3,7 @@
 mod applications;
 pub mod balance;
 mod caches;
+mod clocks;
 mod fairness;
 mod faulty_commits;
 mod leftovers;

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
-use interlock_tests::{Group, Load, Session, optimistic_groups, wait_until};
+use interlock_tests::{Group, Load, Raw, Session, eventually, optimistic_groups, wait_until};
 
 /// All that `listener` hears up to a last notification sent now.
 fn heard(listener: &Session) -> Vec<String> {
@@ -176,4 +176,48 @@ fn a_listener_that_lets_notifications_pile_up_is_ended_and_the_others_miss_none(
         wait_until("it has been heard", || eager.notifications().len() == count);
     }
     wait_until("the other is ended", || stuck.client().is_closed());
+}
+
+#[test]
+fn a_listener_on_a_member_that_stays_cut_off_is_told() {
+    let group = Group::start(3);
+    let [mut listener, mut former] = [(); 2].map(|()| Raw::connect(&group.url(1)));
+    listener.query("PREPARE p AS SELECT");
+    listener.query("LISTEN news");
+    former.query("LISTEN news; PREPARE p AS SELECT; SET interlock.consistency = local");
+    former.query("UNLISTEN news");
+    group.partition(&[1]);
+    assert_eq!(listener.replies_through("closed"), "E:57P01, closed");
+    assert!(former.query("EXECUTE p").ends_with("C:SELECT 1, Z:I"));
+    group.heal();
+    let listener = eventually(|| {
+        let listener = group.try_session(1)?;
+        listener.try_run("LISTEN news; NOTIFY news, 'end'").map(|_| listener)
+    });
+    assert!(heard(&listener).is_empty());
+}
+
+#[test]
+fn a_listener_whose_member_fetches_the_database_is_told() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1)");
+    let mut listener = Raw::connect(&group.url(3));
+    listener.query("LISTEN news");
+    group.backdoor(3).run("DELETE FROM seat");
+    group.run("UPDATE seat SET id = 2; NOTIFY news");
+    let told = listener.replies_through("closed");
+    assert!(told.contains("E:") && told.ends_with("closed"), "{told}");
+    group.wait_online(&[3]);
+}
+
+#[test]
+fn no_notification_arrives_within_a_block() {
+    let group = Group::start(1);
+    let (mut listener, observer) = (Raw::connect(&group.url(1)), group.superuser(1));
+    listener.query("LISTEN news");
+    assert_eq!(listener.query("BEGIN"), "C:BEGIN, Z:T");
+    observer.run("NOTIFY news");
+    assert_eq!(listener.query("SELECT"), "T:, D:, C:SELECT 1, Z:T");
+    let ending = listener.query("COMMIT");
+    assert!(ending.starts_with("C:COMMIT, A") && ending.ends_with("Z:I"), "{ending}");
 }

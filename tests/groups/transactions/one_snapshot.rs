@@ -99,12 +99,30 @@ fn nothing_commits_by_itself_behind_a_chain_that_has_lost() {
         assert_eq!(unaware.query("INSERT INTO sale VALUES (1)"), "E:40001, Z:E");
         assert_eq!(unaware.query("INSERT INTO sale VALUES (2)"), "E:25P02, Z:E");
         assert_eq!(unaware.query("ROLLBACK"), "C:ROLLBACK, Z:I");
+        for second in ["COMMIT AND CHAIN", "ROLLBACK AND CHAIN"] {
+            let mut unaware = lose_a_chain(is_extended);
+            unaware.exchange(&[parse("later", "ROLLBACK"), Sync]);
+            assert_eq!(unaware.query(second), "E:40001, Z:E");
+            assert_eq!(unaware.query("INSERT INTO sale VALUES (3)"), "E:40001, Z:E");
+        }
         for awareness in ["ROLLBACK", "BEGIN"] {
             let mut ann = lose_a_chain(is_extended);
             ann.query(awareness);
             assert!(ann.query("SELECT count(*) FROM sale").contains("D:0"));
         }
     }
+}
+
+#[test]
+fn a_lost_chain_is_noticed_behind_a_literal_with_an_escaped_quote() {
+    let group = box_office();
+    let mut ann = Raw::connect(&group.url(1));
+    ann.query("SET standard_conforming_strings = off; SET escape_string_warning = off");
+    let named = ann.query(&format!("BEGIN; {COUNT} RETURNING interlock.transaction_id()"));
+    let id = named.split(", ").find_map(|it| it.strip_prefix("D:")).unwrap();
+    group.run(&format!("SELECT interlock.outcome('{id}')"));
+    assert!(ann.query(r"SELECT 'it\'s'; COMMIT AND CHAIN").ends_with("E:40001, Z:I"));
+    assert_eq!(ann.query("INSERT INTO sale VALUES (1)"), "E:40001, Z:E");
 }
 
 #[test]

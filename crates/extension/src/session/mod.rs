@@ -11,6 +11,7 @@ mod consistency;
 pub mod copies;
 pub mod dblink;
 mod deallocate;
+mod deferred_begin;
 pub mod effects;
 pub mod fixed_path;
 mod functions;
@@ -35,7 +36,7 @@ mod timeout;
 
 use std::ffi::CStr;
 
-use interlock_link::{Adoption, Report, Session};
+use interlock_link::{Adoption, KeptInBackend, Report, Session};
 use interlock_writeset::codec;
 use pgrx::{PgSqlErrorCode, pg_sys};
 use serde::{Deserialize, Serialize};
@@ -80,16 +81,12 @@ struct Backend {
     settings: Option<Settings>,
     /// The settings that the committing transaction leaves.
     pending: Option<Settings>,
-    /// What the gateway believes: the state's bytes, and whether we are pinned.
-    known: (Vec<u8>, bool),
+    /// What the gateway believes: the state's bytes, and what pins us, if anything does.
+    known: (Vec<u8>, Option<KeptInBackend>),
 }
 
-static BACKEND: Local<Backend> = Local::new(Backend {
-    pooled: false,
-    settings: None,
-    pending: None,
-    known: (Vec::new(), false),
-});
+static BACKEND: Local<Backend> =
+    Local::new(Backend { pooled: false, settings: None, pending: None, known: (Vec::new(), None) });
 
 /// Whether the running transaction may have changed a setting for good. This and its like in the
 /// other modules keep everything here off the path of an ordinary transaction.
@@ -136,9 +133,10 @@ fn adopt(argument: &[u8]) {
     let malformed = |error: codec::Malformed| -> ! {
         fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
     };
-    let Adoption { write_locks, is_another_client, state } =
+    let Adoption { write_locks, is_another_client, state, begun } =
         codec::decode(argument).unwrap_or_else(|it| malformed(it));
     isolation::WRITE_LOCKS.set(write_locks);
+    deferred_begin::NEXT.set(begun);
     if is_another_client {
         compiled::changed_client();
         inlined::changed_reading();
@@ -155,7 +153,7 @@ fn adopt(argument: &[u8]) {
     }
     let has_role_by_name = state.settings.has_role_by_name();
     settle(if has_role_by_name { state.settings.read_again() } else { state.settings });
-    BACKEND.with(|backend| backend.known = (bytes.to_vec(), pins::any()));
+    BACKEND.with(|backend| backend.known = (bytes.to_vec(), pins::summary()));
     if has_role_by_name {
         report_if_changed();
     }
@@ -231,6 +229,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                     true => isolation::around_chain(kind == TRANS_STMT_COMMIT, run),
                     false => run(),
                 }
+                deferred_begin::after_transaction_statement(chain);
                 if matches!(kind, TRANS_STMT_COMMIT | TRANS_STMT_ROLLBACK) && utility.is_top_level()
                 {
                     consistency::expect_another(statement::rest_at(utility).is_some());
@@ -412,6 +411,9 @@ pub fn after_transaction(committed: bool) {
     if !transaction::in_place::is_under_way() {
         isolation::follow_chain(committed);
     }
+    if !committed {
+        deferred_begin::NEXT.set(None);
+    }
     notify::clear();
     advisory::after_transaction();
     identity::after_transaction();
@@ -451,7 +453,7 @@ fn report_if_stale() {
     if currval::take_changed()
         || has_new_names
         || crate::capture::convoy::is_running()
-        || BACKEND.with(|backend| backend.known.1) != pins::any()
+        || BACKEND.with(|backend| backend.known.1.clone()) != pins::summary()
     {
         report_if_changed();
     }
@@ -464,7 +466,7 @@ fn pooled_settings() -> Option<Settings> {
 fn report_if_changed() {
     let Some(settings) = pooled_settings() else { return };
     let session = describe(settings, currval::saved());
-    let now = (session.state.clone(), session.pinned);
+    let now = (session.state.clone(), session.pinned.then(|| session.kept.clone()));
     if BACKEND.with(|backend| std::mem::replace(&mut backend.known, now) != backend.known) {
         link::report(&Report::Session(session));
     }
@@ -472,6 +474,7 @@ fn report_if_changed() {
 
 fn describe(settings: Settings, sequences: Memory) -> Session {
     let settings_bytes = codec::encode(&settings).len();
+    let kept = pins::summary();
     Session {
         parsing: settings.parsing(),
         consistency: consistency::of(&settings),
@@ -481,7 +484,9 @@ fn describe(settings: Settings, sequences: Memory) -> Session {
         retries: consistency::retries_of(&settings),
         idle_timeout_ms: timeout::idle_ms_of(&settings),
         idle_in_block_timeout_ms: timeout::idle_in_block_ms_of(&settings),
-        pinned: pins::any(),
+        statement_timeout_ms: timeout::statement_ms_of(&settings),
+        pinned: kept.is_some(),
+        kept: kept.unwrap_or_default(),
         settings_bytes,
         values_bytes: settings_bytes - codec::encode(&settings.placeholders).len(),
         state: codec::encode(&State { settings, sequences }),

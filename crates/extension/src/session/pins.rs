@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ffi::{CStr, CString, c_char};
 
+use interlock_link::KeptInBackend;
 use pgrx::pg_sys;
 
 use super::{advisory, dblink, temporary};
@@ -48,6 +49,15 @@ pub fn any() -> bool {
         pins.seeded || !empty || !pins.channels.is_empty()
     });
     pinned || temporary::any() || advisory::any_for_session() || dblink::has_connection()
+}
+
+/// What the gateway is told, if the backend is pinned.
+pub fn summary() -> Option<KeptInBackend> {
+    let summarize = |pins: &mut Pins| KeptInBackend {
+        is_listening: !pins.channels.is_empty(),
+        statements: pins.statements.iter().map(|name| name.to_bytes().to_vec()).collect(),
+    };
+    any().then(|| PINS.with(summarize))
 }
 
 pub fn is_prepared(name: &CStr) -> bool {

@@ -19,7 +19,6 @@ const NOT_SETTINGS: [&[u8]; 4] = [b"user", b"database", b"replication", b"option
 pub fn apply(packet: &[u8]) {
     Settings::NONE.install();
     settings::remember_configuration();
-    apply_catalog();
 
     let pairs = pairs_of(packet);
     let options = pairs.iter().filter(|(name, _)| *name == c"options");
@@ -30,6 +29,8 @@ pub fn apply(packet: &[u8]) {
     for (name, value) in options.iter().map(|(name, value)| (&**name, &**value)).chain(plain) {
         apply_from_client(name, value);
     }
+    // In PostgreSQL's order, since a `DateStyle` takes what it leaves out from the one in force.
+    apply_catalog();
 }
 
 /// `ALTER ROLE ... SET` and `ALTER DATABASE ... SET`, as they stand now.

@@ -39,6 +39,10 @@ pub fn leave_idle_sessions_to_gateway() {
     }
 }
 
+pub fn statement_ms_of(settings: &Settings) -> u32 {
+    ms_of(settings, c"statement_timeout")
+}
+
 pub fn idle_ms_of(settings: &Settings) -> u32 {
     ms_of(settings, IDLE_TIMEOUT)
 }

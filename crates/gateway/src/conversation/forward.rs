@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use interlock_link::{Adoption, WriteLocks, resumed};
+use interlock_link::{Adoption, Begun, WriteLocks, resumed};
 use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target};
 use interlock_wire::{Diagnostic, put_message};
 
@@ -114,7 +114,11 @@ impl Conversation {
         let deferred = matches!(self.transaction, Transaction::Deferred);
         self.transaction =
             Transaction::Running(Running { began: now, deferred, ..Running::default() });
-        self.adopt();
+        self.unit.iter_mut().for_each(|unit| _ = unit.began.get_or_insert(now));
+        let is_chained = self.begin.as_ref().is_some_and(|it| it.chained);
+        let is_late =
+            deferred && self.begun_at < now && self.postponed.is_none() && !self.is_convoy;
+        self.adopt(is_late.then_some(Begun { at: self.begun_at, is_chained }));
         self.send_closures();
         match self.begin.take() {
             _ if !deferred => {}
@@ -149,17 +153,22 @@ impl Conversation {
         self.send(Request::Execute { portal: b"", rows_max: 0 }, Reply::Begin { plain });
     }
 
-    /// Makes the backend this client's session, and tells it about the locks of its next
-    /// transaction. It sends nothing if the backend knows both.
-    pub(super) fn adopt(&mut self) {
+    /// Makes the backend this client's session, and tells it about the locks and the start of its next
+    /// transaction. It sends nothing if the backend knows all that.
+    pub(super) fn adopt(&mut self, begun: Option<Begun>) {
         let write_locks = if self.has_yielded { WriteLocks::Taken } else { WriteLocks::ByMode };
         let backend = self.backend.as_mut().expect("a session is adopted by a backend");
         let same = |it: &Rc<_>| Rc::ptr_eq(it, &self.session) || it.state == self.session.state;
         let state = (!backend.session.as_ref().is_some_and(same)).then_some(&*self.session.state);
         let is_another_client = std::mem::replace(&mut backend.client, self.client) != self.client;
-        if state.is_some() || is_another_client || backend.write_locks != write_locks {
+        if state.is_some()
+            || is_another_client
+            || backend.write_locks != write_locks
+            || begun.is_some()
+        {
             let mut out = std::mem::take(&mut backend.outgoing.bytes);
-            backend.put_adoption(&mut out, Adoption { write_locks, is_another_client, state });
+            backend
+                .put_adoption(&mut out, Adoption { write_locks, is_another_client, state, begun });
             backend.outgoing.bytes = out;
             backend.session = Some(self.session.clone());
             self.expected.push_back(Expected { at: self.cursor.at, reply: Reply::Adopt });

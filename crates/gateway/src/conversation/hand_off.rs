@@ -262,10 +262,10 @@ impl Conversation {
         }
         if let Some(chain) = resume.chain {
             self.begin = Some(Begin { text: chain.as_bytes().into(), chained: true });
-            self.transaction = Transaction::Deferred;
+            (self.transaction, self.begun_at) = (Transaction::Deferred, now);
         } else if self.backend.is_some() && self.session.pinned {
             // A LISTEN must take effect now, and not when the client next speaks.
-            self.adopt();
+            self.adopt(None);
             if !self.expected.is_empty() {
                 let running = Running { began: now, stalled: true, ..Running::default() };
                 self.transaction = Transaction::Running(running);

@@ -60,6 +60,7 @@ impl Conversation {
             }
             Request::Query { .. } if has_failed && message.head.kind == Kind::Empty => {
                 self.reply(backend::EMPTY_QUERY_RESPONSE);
+                self.statements.set(message.at, b"", None);
                 self.ready();
             }
             _ => {
@@ -204,6 +205,7 @@ impl Conversation {
             begin.chained = !matches!(control, Control::Begin { .. });
         }
         self.forget_block();
+        self.begun_at = self.now;
         self.has_begin_portal =
             matches!((control, message.request), (Control::Begin { .. }, Request::Bind { .. }));
         self.transaction = if in_block { Transaction::Deferred } else { Transaction::None };
@@ -230,13 +232,12 @@ impl Conversation {
         Step::Again
     }
 
-    /// PostgreSQL looks for a statement before it looks at the block. One that SQL has prepared is known
-    /// only to the backend that it pins.
+    /// PostgreSQL looks for a statement before it looks at the block.
     fn error_in_failed_block(&self, request: Request) -> Diagnostic {
         match request {
             Request::Bind { statement: name, .. } | Request::Describe(Target::Statement(name))
                 if self.statements.get(name).is_none()
-                    && (name.is_empty() || !self.session.pinned) =>
+                    && !self.session.kept.statements.iter().any(|it| it == name) =>
             {
                 errors::unknown_statement(name)
             }

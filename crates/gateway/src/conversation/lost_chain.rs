@@ -5,8 +5,8 @@
 
 use interlock_wire::frontend::Request;
 
-use super::Conversation;
 use super::requests::{Message, Step};
+use super::{Conversation, Parameters};
 use crate::errors;
 use crate::sql::{self, Control};
 
@@ -24,21 +24,28 @@ pub enum Chain {
 
 impl Chain {
     /// Returns false if the message may have been meant for the block that never began.
-    pub fn admits(&mut self, message: Message) -> bool {
+    pub fn admits(&mut self, message: Message, parameters: &Parameters) -> bool {
+        use Request::{Bind, FunctionCall, Query};
         let kind = message.head.kind;
-        if *self == Self::Lost {
-            if kind.begins_block() || kind.ends_block() {
-                *self = Self::None;
-            } else {
-                use Request::{Bind, FunctionCall, Query};
-                return !matches!(
-                    message.request,
-                    Query { .. } | Bind { .. } | FunctionCall { .. }
+        if *self == Self::Lost
+            && matches!(message.request, Query { .. } | Bind { .. } | FunctionCall { .. })
+        {
+            // One who chains again believes that there is a block.
+            let knows = kind.begins_block()
+                || matches!(
+                    kind.ending(),
+                    Some(Control::Commit { chain: false } | Control::Rollback { chain: false })
                 );
+            if !knows {
+                return false;
             }
+            *self = Self::None;
         }
+        let has_escapes = || parameters.get(b"standard_conforming_strings") == Some(b"off");
         let ending = match message.request {
-            Request::Query { text } => sql::last_ending(text),
+            Request::Query { text } => {
+                sql::last_ending(text, text.contains(&b'\\') && has_escapes())
+            }
             Request::Bind { .. } => kind.ending(),
             _ => None,
         };

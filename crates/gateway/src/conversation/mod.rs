@@ -23,6 +23,7 @@ mod in_place;
 mod libraries;
 mod local;
 mod lost_chain;
+mod notifications;
 mod postponing;
 mod preparing;
 mod preview;
@@ -35,6 +36,7 @@ mod statements;
 mod step_limit;
 #[cfg(test)]
 mod tests;
+mod time_limit;
 mod transaction;
 
 use std::collections::VecDeque;
@@ -148,6 +150,14 @@ pub struct Conversation {
     transaction: Transaction,
     /// The BEGIN to send for a deferred transaction, unless it is a plain one.
     begin: Option<Begin>,
+    /// When that transaction began.
+    begun_at: Duration,
+    /// As of the last [`Self::advance`].
+    now: Duration,
+    /// What the last ReadyForQuery has said.
+    is_in_block: bool,
+    /// Those that wait for the end of that block.
+    notifications: Vec<u8>,
     /// The client ran that BEGIN in the unnamed portal, and has not closed it.
     has_begin_portal: bool,
     bound_ending: Option<BoundEnding>,
@@ -244,6 +254,10 @@ impl Conversation {
             phase: Phase::Serving,
             transaction: Transaction::None,
             begin: None,
+            begun_at: Duration::ZERO,
+            now: Duration::ZERO,
+            is_in_block: false,
+            notifications: Vec::new(),
             has_begin_portal: false,
             bound_ending: None,
             bound_housekeeping: None,
@@ -299,6 +313,7 @@ impl Conversation {
     /// Does all that can be done without the shell. Call it after every input.
     pub fn advance(&mut self, conditions: &Conditions) -> Need {
         let mut steps = StepLimit::default();
+        self.now = conditions.now;
         if self.may_have_committed {
             self.committed_at = Some(conditions.now);
         }
@@ -526,7 +541,9 @@ impl Conversation {
         if status == Status::Idle {
             self.forget_block();
             self.begin = None;
+            self.pass_on_notifications();
         }
+        self.is_in_block = status != Status::Idle;
         self.habits.on_ready(status == Status::Idle);
         self.chain.on_ready(status == Status::Idle);
         put_ready_for_query(&mut self.output.bytes, status);

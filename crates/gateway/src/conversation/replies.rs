@@ -152,7 +152,7 @@ impl Conversation {
                     self.backend().parameters.update(frame)?;
                     self.unsettle();
                 }
-                NOTIFICATION_RESPONSE => self.output.bytes.extend_from_slice(frame.bytes()),
+                NOTIFICATION_RESPONSE => self.on_notification(frame.bytes()),
                 NOTICE_RESPONSE => self.on_notice(frame),
                 ERROR_RESPONSE => self.on_error(frame),
                 READY_FOR_QUERY => self.on_ready(frame)?,

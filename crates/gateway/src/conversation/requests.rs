@@ -133,7 +133,7 @@ impl Conversation {
         if let Some(step) = self.pass_over(message).or_else(|| self.postpone(message)) {
             return step;
         }
-        if !self.chain.admits(message) {
+        if !self.chain.admits(message, &self.parameters) {
             return self.fail_chained_block(message.at);
         }
         if let Some(step) = self.send_away(message, conditions) {

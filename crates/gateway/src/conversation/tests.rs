@@ -45,6 +45,8 @@ impl Script {
             retries: 1,
             idle_timeout_ms: 0,
             idle_in_block_timeout_ms: 0,
+            statement_timeout_ms: 0,
+            kept: <_>::default(),
             pinned: false,
         });
         let mut backend = Box::new(Backend::new());

@@ -144,6 +144,10 @@ pub struct Unit {
     /// names of custom settings.
     pub session: Option<Rc<Session>>,
     pub retries: u32,
+    /// When its first attempt got a backend.
+    pub began: Option<Duration>,
+    /// How many times `statement_timeout` it may take, once that has been worked out. Zero is no limit.
+    pub timed_statements: Option<u32>,
     /// It has been put off a convoy.
     pub runs_alone: bool,
     /// A long statement's notices report its progress, so they are not held back.

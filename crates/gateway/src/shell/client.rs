@@ -130,6 +130,8 @@ pub(super) struct Client<'a> {
     grace: Option<Pin<Box<Sleep>>>,
     /// Runs while the session is idle, if it has a timeout. The number stands for that spell.
     idle_timer: Option<(u64, Pin<Box<Sleep>>)>,
+    /// Runs while a unit is run again, if it has a time limit.
+    rerun_timer: Option<(Duration, Pin<Box<Sleep>>)>,
     /// TLS may be holding on to bytes that it took.
     unflushed: bool,
     logged_in_at: Duration,
@@ -169,6 +171,7 @@ impl<'a> Client<'a> {
             next_probe: None,
             grace: None,
             idle_timer: None,
+            rerun_timer: None,
             unflushed: false,
             logged_in_at: now(),
             shed_at: None,
@@ -329,7 +332,8 @@ impl<'a> Client<'a> {
             let with_backend = self.write_backend(cx) | self.read_backend(cx);
             progressed |= with_backend;
             let with_client = self.write_client(cx) | self.read_client(cx);
-            if !(with_backend | with_client | self.check_pin() || self.check_idle_time(cx)) {
+            let has_moved = with_backend | with_client | self.check_pin();
+            if !(has_moved || self.check_idle_time(cx) || self.check_rerun_time(cx)) {
                 break need;
             }
         };
@@ -439,6 +443,10 @@ impl<'a> Client<'a> {
         if self.attachment.ended.load(SeqCst) {
             conversation.terminate(&errors::shutting_down());
         }
+        let Attachment { is_deaf, replicator, .. } = &**self.attachment;
+        if is_deaf.load(SeqCst) && replicator.standing() != Standing::Online {
+            conversation.close_if_listening();
+        }
         let token = conversation.termination_token();
         if mailbox.presence.is_terminated(&self.attachment.terminations, token) {
             conversation.dismiss();
@@ -518,6 +526,19 @@ impl<'a> Client<'a> {
         let has_expired = timer.1.as_mut().poll(cx).is_ready();
         if has_expired {
             self.conversation.close_for_idleness();
+        }
+        has_expired
+    }
+
+    /// Returns true if the unit has run out of time.
+    fn check_rerun_time(&mut self, cx: &mut Context) -> bool {
+        let deadline = self.conversation.rerun_deadline();
+        self.rerun_timer.take_if(|timer| deadline != Some(timer.0));
+        let Some(deadline) = deadline else { return false };
+        let start = || (deadline, Box::pin(sleep(deadline.saturating_sub(now()))));
+        let has_expired = self.rerun_timer.get_or_insert_with(start).1.as_mut().poll(cx).is_ready();
+        if has_expired {
+            self.conversation.time_out();
         }
         has_expired
     }

@@ -11,6 +11,7 @@ mod budget;
 mod census;
 mod client;
 mod convoy;
+mod deafness;
 mod directory;
 mod drain;
 mod event_loop;
@@ -97,6 +98,7 @@ struct Shared {
     census: census::Census,
     directory: directory::Directory,
     questions: questions::OpenQuestions,
+    wrong_passwords: Mutex<login::WrongPasswords>,
 }
 
 struct BackendHandle {
@@ -124,6 +126,7 @@ struct Attachment {
     terminations: sessions::SharedTerminations,
     number: u64,
     ended: AtomicBool,
+    is_deaf: AtomicBool,
 }
 
 impl Gateway {
@@ -158,6 +161,7 @@ impl Gateway {
             census: census::Census::default(),
             directory: directory::Directory::default(),
             questions: questions::OpenQuestions::default(),
+            wrong_passwords: Mutex::default(),
         });
         let mut heartbeats = Vec::new();
         for (index, inbox) in inboxes.into_iter().enumerate() {
@@ -189,7 +193,7 @@ impl Gateway {
     pub fn attach(&self, replicator: Replicator) {
         let roles = Roles::start(&self.control, self.shared.config.clone(), replicator.clone());
         let number = self.shared.attachments.fetch_add(1, Relaxed);
-        let (hot, terminations, lock_probe, ended) = Default::default();
+        let (hot, terminations, lock_probe, ended, is_deaf) = Default::default();
         let attachment = Arc::new(Attachment {
             replicator,
             roles,
@@ -198,7 +202,9 @@ impl Gateway {
             lock_probe,
             number,
             ended,
+            is_deaf,
         });
+        self.control.spawn(deafness::watch(self.shared.clone(), attachment.clone()));
         self.control.spawn(balance::exchange_reports(self.shared.clone(), attachment.clone()));
         self.control.spawn(questions::serve(self.shared.clone(), attachment.clone()));
         self.replace_attachment(Some(attachment));

@@ -105,6 +105,8 @@ impl Client {
             retries: random.random_range(0..3),
             idle_timeout_ms: 0,
             idle_in_block_timeout_ms: 0,
+            statement_timeout_ms: 0,
+            kept: <_>::default(),
             pinned: random.random_ratio(1, 8),
         };
         let (name, parameters) = (format!("client{number}"), Parameters::default());

@@ -4,6 +4,7 @@ mod doubt;
 mod encryption;
 mod password;
 mod session;
+mod wrong_passwords;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
@@ -26,6 +27,7 @@ use self::encryption::negotiate;
 use self::password::authenticate;
 pub use self::session::Openings;
 use self::session::{Opened, open_session};
+pub use self::wrong_passwords::WrongPasswords;
 use super::balance::Placement;
 use super::census::RolePlace;
 use super::directory::{self, Listed};
@@ -110,7 +112,13 @@ pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
             return None;
         }
         Ok(Opening::Startup(startup)) => {
-            admit(seat, &mut stream, channel, &startup, &mut greeting).await
+            let outcome = admit(seat, &mut stream, channel, &startup, &mut greeting).await;
+            if matches!(&outcome, Err(Failure::Refused(error)) if &*error.sqlstate == "28P01") {
+                let user = truncate(startup.get("user").unwrap_or_default());
+                let line = seat.home.shared.wrong_passwords.lock().line(&user, address, now());
+                line.inspect(|line| tracing::warn!("{line}"));
+            }
+            outcome
         }
         Ok(Opening::Unsupported { major, minor }) => Err(refuse(
             "0A000",

@@ -59,7 +59,12 @@ pub(super) async fn open_session(
         return Ok(opened);
     }
     let mut calls = Vec::new();
-    let blank = Adoption { write_locks: <_>::default(), is_another_client: true, state: Some(&[]) };
+    let blank = Adoption {
+        write_locks: <_>::default(),
+        is_another_client: true,
+        state: Some(&[]),
+        begun: None,
+    };
     backend.put_adoption(&mut calls, blank);
     put_function_call(&mut calls, OPEN_SESSION_OID, startup.encoded_pairs());
     backend.session = None;

@@ -1,0 +1,20 @@
+//! Dates a block from when the gateway answered its `BEGIN`, which reaches us only with the first statement.
+
+use interlock_link::Begun;
+use pgrx::pg_sys;
+
+use crate::pg::backend::{Local, now};
+use crate::pg::compat;
+
+/// What the last adoption has said of the next block.
+pub static NEXT: Local<Option<Begun>> = Local::new(None);
+
+/// A `BEGIN` has run, or the `COMMIT AND CHAIN` that the gateway sends behind it for a chained block.
+pub fn after_transaction_statement(chains: bool) {
+    let Some(begun) = NEXT.with(|next| next.take_if(|it| it.is_chained == chains)) else { return };
+    let age_us = now().saturating_sub(begun.at).as_micros() as i64;
+    // SAFETY: it only reads the clock.
+    let at = unsafe { pg_sys::GetCurrentTimestamp() } - age_us;
+    // A chained transaction takes its start from the statement's.
+    compat::set_start_times(at, at);
+}

@@ -1,0 +1,69 @@
+//! Holds all attempts of a unit together to the session's `statement_timeout`.
+//!
+//! A backend starts that timer anew for each attempt. The gateway cannot tell how long each statement
+//! of a batch has taken, so a unit has as long as all of its statements may take together.
+
+use std::time::Duration;
+
+use interlock_wire::frontend::Request;
+
+use super::{Conversation, Need, Phase};
+use crate::sql::{self, Kind};
+use crate::{Cause, errors};
+
+impl Conversation {
+    /// When the unit has run out of time, if it is being run again.
+    pub fn rerun_deadline(&mut self) -> Option<Duration> {
+        let timeout = Duration::from_millis(self.session.statement_timeout_ms.into());
+        let is_timed = !timeout.is_zero() && matches!(self.phase, Phase::Serving);
+        let unit = self.unit.as_ref().filter(|it| it.retries > 0 && is_timed)?;
+        let began = unit.began?;
+        let count = unit.timed_statements.or_else(|| self.count_timed_statements())?;
+        self.unit.as_mut()?.timed_statements = Some(count);
+        (count > 0).then(|| began + timeout * count)
+    }
+
+    /// Fails the unit whose [`Self::rerun_deadline`] has passed.
+    pub fn time_out(&mut self) {
+        self.show();
+        match self.need {
+            Need::Barrier | Need::Backend => self.refuse(None, |_| errors::timed_out()),
+            _ if self.is_running() => self.roll_back(Cause::LocalConflict, errors::timed_out()),
+            _ => {}
+        }
+    }
+
+    /// At least as many as the unit has, once it has arrived whole. Zero if it may change the timeout.
+    fn count_timed_statements(&self) -> Option<u32> {
+        let mut unread = self.input.from(self.unit.as_ref()?.start.at);
+        let (mut count, mut bound, mut parsed) = (0, Kind::Other, None);
+        loop {
+            let (request, length) = Request::first(unread, self.message_bytes_max).ok()??;
+            unread = &unread[length..];
+            match request {
+                Request::Query { text } | Request::Parse { text, .. }
+                    if sql::may_set_timeout(text) =>
+                {
+                    return Some(0);
+                }
+                Request::Query { text } => return Some(count + sql::most_statements(text)),
+                Request::Parse { name, text, .. } => parsed = Some((name, text)),
+                Request::Bind { statement, .. } => {
+                    let known = || self.statements.get(statement).map(|it| &*it.text);
+                    let text = parsed.filter(|it| it.0 == statement).map(|it| it.1).or_else(known);
+                    if text.is_some_and(sql::may_set_timeout) {
+                        return Some(0);
+                    }
+                    bound = text.map_or(Kind::Other, |it| sql::Head::of(it).alone());
+                }
+                Request::Execute { .. } => {
+                    let kind = std::mem::replace(&mut bound, Kind::Other);
+                    count += u32::from(!matches!(kind, Kind::Control(_)));
+                }
+                Request::FunctionCall { .. } => return Some(count + 1),
+                Request::Sync | Request::Flush => return Some(count),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! A block's start and a statement's timeout count from when the client sent them.
+
+use interlock_tests::Group;
+
+#[test]
+fn a_block_dates_from_its_begin() {
+    let group = Group::start(1);
+    let (ann, clock) = (group.session(1), group.session(1));
+    ann.run("CREATE TABLE sale (id int)");
+    let openings = [
+        ("", "BEGIN"),
+        ("", "BEGIN READ ONLY"),
+        ("BEGIN READ ONLY", "ROLLBACK AND CHAIN"),
+        ("BEGIN; INSERT INTO sale VALUES (1)", "COMMIT AND CHAIN"),
+    ];
+    for (earlier, opening) in openings {
+        ann.run(earlier);
+        let before = clock.value("SELECT now()");
+        ann.run(opening);
+        let after = clock.value("SELECT now()");
+        assert_eq!(ann.value(&format!("SELECT now() BETWEEN '{before}' AND '{after}'")), "t");
+        ann.run("COMMIT");
+        assert_eq!(ann.value(&format!("SELECT now() > '{after}'")), "t");
+    }
+}
+
+/// One attempt fits into the timeout, and two do not.
+#[test]
+fn all_attempts_at_a_statement_share_its_timeout() {
+    let group = Group::start(1);
+    let (ann, rival) = (group.session(1), group.session(1));
+    ann.run("CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0)");
+    ann.run("SET interlock.retries = 3; SET statement_timeout = '3s'");
+    let observer = group.superuser(1);
+    let sale = ann.send("UPDATE train SET sold = sold + 1 WHERE (SELECT pg_sleep(2)) IS NOT NULL");
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    interlock_tests::wait_until("it sleeps", || {
+        sale.is_answered() || observer.number(sleepers) > 0
+    });
+    let was_first = rival.number("UPDATE train SET sold = sold + 1 RETURNING sold") == 1;
+    assert_eq!(sale.wait().err().map(|it| it.code), was_first.then(|| "57014".into()));
+}
