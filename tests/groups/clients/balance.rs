@@ -1,13 +1,12 @@
 //! Clients are spread over the members, and one that lists a healthy member gets in.
 
 use std::collections::BTreeSet;
-use std::net::TcpListener;
-use std::process::Command;
+use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
 use interlock_tests::requests::query;
-use interlock_tests::{Group, Plain, Raw, Session, State, eventually, wait_until};
+use interlock_tests::{Group, Raw, Session, State, eventually, wait_until};
 use interlock_wire::startup::Startup;
 
 use super::pools::has_answer;
@@ -141,34 +140,31 @@ fn clients_that_crowded_onto_a_survivor_move_on_and_lose_no_transaction() {
     assert_eq!(group.synchronized(1).number("SELECT count(*) FROM sale"), sold.load(Relaxed));
 }
 
-/// Whether one login of asyncpg gets in. If not, it must have been turned away.
-fn asyncpg_gets_in(url: &str) -> bool {
-    let program =
-        "import asyncio, asyncpg, sys; asyncio.run(asyncpg.connect(sys.argv[1], timeout=120))";
-    let said = interlock_tests::run(Command::new("/usr/bin/python3").args(["-c", program, url]));
-    assert!(said.code == Some(0) || said.stderr.contains("CannotConnectNowError"), "{said:?}");
-    said.code == Some(0)
-}
-
-/// Version 0.27 stops at the first `57P03`, and later ones move on.
 #[test]
-fn asyncpg_gets_past_a_member_that_is_cut_off_if_it_gets_past_a_postgresql_that_refuses() {
-    let (closing, open) = (Plain::start(), Plain::start());
-    let _stays = Session::connect(&closing.url).unwrap();
-    closing.begin_shutdown();
-    wait_until("it refuses", || {
-        Raw::try_connect(&closing.url, &[]).is_err_and(|it| it == "E:57P03")
-    });
-    let hosts =
-        [&closing.url, &open.url].map(|url| url.split(['@', '/']).nth(3).unwrap()).join(",");
-    let on_postgresql = asyncpg_gets_in(&format!("postgresql://plain@{hosts}/postgres"));
-    assert!(asyncpg_gets_in(&open.url));
-
+fn old_asyncpg_gets_past_a_member_that_is_cut_off_when_it_tries_again() {
+    const PROGRAM: &str = "
+import asyncio, asyncpg, sys, time
+for _ in range(600):
+    try:
+        asyncio.run(asyncpg.connect(sys.argv[1], timeout=120))
+        break
+    except (asyncpg.CannotConnectNowError, OSError):
+        time.sleep(0.1)
+else:
+    sys.exit('it was always turned away')";
     let group = Group::start(3);
+    let local = [("interlock.consistency", "local")];
+    let mut reader = Raw::try_connect(&group.url(1), &local).unwrap();
     group.partition(&[1]);
     group.wait_for_state(1, State::Minority);
-    group.wait_online(&[2, 3]);
-    assert_eq!(asyncpg_gets_in(&url_of_all(&group, "sslmode=prefer")), on_postgresql);
+    let url = url_of_all(&group, "sslmode=prefer");
+    let mut python = std::process::Command::new("/usr/bin/python3");
+    interlock_tests::run(python.args(["-c", PROGRAM, &url])).succeeds();
+
+    // Local readers stay, and new ones get in again although the member is still cut off.
+    assert_eq!(reader.query("SELECT"), "T:, D:, C:SELECT 1, Z:I");
+    let url = url_of(&group, &[1], "options=-c%20interlock.consistency%3Dlocal");
+    assert_eq!(member_given(&url), "1");
 }
 
 /// Begins to log in as asyncpg does. Fails with the reply that refused.
@@ -193,20 +189,25 @@ fn a_stranger_cannot_shut_local_readers_out_of_a_member_that_is_cut_off() {
 }
 
 #[test]
-fn a_member_that_is_cut_off_takes_local_readers_beside_asyncpg() {
+fn a_member_keeps_its_port_while_it_does_not_listen() {
     let group = Group::start(3);
-    let local = [("interlock.consistency", "local")];
-    let mut reader = Raw::try_connect(&group.url(1), &local).unwrap();
     group.partition(&[1]);
     group.wait_for_state(1, State::Minority);
     let url = group.url(1);
-    for _ in 0..3 {
-        assert!(!asyncpg_gets_in(&url));
-        Raw::try_connect(&url, &local).unwrap();
-    }
-    assert_eq!(reader.query("SELECT"), "T:, D:, C:SELECT 1, Z:I");
     let address = url.split(['@', '/']).nth(3).unwrap();
+    let mut python = std::process::Command::new("/usr/bin/python3");
+    python.args([
+        "-c",
+        "import asyncio, asyncpg, sys; asyncio.run(asyncpg.connect(sys.argv[1]))",
+        &url,
+    ]);
+    wait_until("it stays away", || {
+        interlock_tests::run(&mut python);
+        TcpStream::connect(address).is_err()
+    });
     assert!(TcpListener::bind(address).is_err(), "another process could take the port");
+    group.heal();
+    assert_eq!(member_given(&url), "1");
 }
 
 #[test]

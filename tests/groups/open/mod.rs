@@ -2,6 +2,7 @@
 //! ends in `expect_open`, which fails it once its bug no longer shows. The README lists them.
 
 mod disks;
+mod gateway;
 mod hangs;
 mod local_numbers;
 mod modes;

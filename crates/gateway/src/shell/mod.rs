@@ -37,7 +37,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use interlock_replicator::Replicator;
+use interlock_replicator::{Replicator, Standing};
 use nix::time::ClockId;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -88,6 +88,8 @@ struct Shared {
     /// How many [`Draining`] there are.
     drains: Mutex<usize>,
     stop_listening: Notify,
+    /// Tells the listener to refuse all connections for a while.
+    stay_away: Notify,
     /// The pooled backends, by their process ids.
     backends: Mutex<FxHashMap<i32, BackendHandle>>,
     /// The pids of the backends that serve a login which is in doubt.
@@ -155,6 +157,7 @@ impl Gateway {
             drain: AtomicU8::new(Drain::No as u8),
             drains: Mutex::default(),
             stop_listening: Notify::new(),
+            stay_away: Notify::new(),
             backends: Mutex::default(),
             doubted: Mutex::default(),
             clients: AtomicUsize::new(0),
@@ -262,6 +265,18 @@ impl Gateway {
 impl Shared {
     fn drain(&self) -> Drain {
         [Drain::No, Drain::Refusing, Drain::Closing][usize::from(self.drain.load(SeqCst))]
+    }
+
+    /// Whether this member is out of service. One that is stuck does not count: no other is of more
+    /// use, and its operator must be able to log in.
+    fn may_stay_away(&self) -> bool {
+        let standing = self.attachment.read().as_ref().map(|it| it.replicator.standing());
+        self.drain() != Drain::No || !matches!(standing, Some(Standing::Online | Standing::Stuck))
+    }
+
+    /// Without one, nobody can log in, not even for local reads.
+    fn readable_attachment(&self) -> Option<Arc<Attachment>> {
+        self.attachment.read().clone().filter(|it| it.replicator.readable())
     }
 
     /// How many connections each loop may have that are not logged in yet.

@@ -1,5 +1,6 @@
 //! From a new connection to a session: TLS, the startup packet, SCRAM, and the session's settings.
 
+mod asyncpg;
 mod doubt;
 mod encryption;
 mod password;
@@ -21,6 +22,7 @@ use ring::digest::Digest;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
+use self::asyncpg::{is_asyncpg, make_way, may_ask_for_way};
 pub use self::doubt::Doubt;
 pub use self::encryption::Stream;
 use self::encryption::negotiate;
@@ -194,7 +196,14 @@ async fn admit<'a>(
     // Only the extension reads settings, so this is a guess that keeps most refusals cheap.
     let may_be_local = mentions(startup, "local");
     let attachment = serving_attachment(shared, may_be_local)
-        .inspect_err(|_| shared.balance.balancer.lock().note_fault(now()))?;
+        .inspect_err(|_| shared.balance.balancer.lock().note_fault(now()));
+    if attachment.is_err()
+        && is_asyncpg(startup)
+        && may_ask_for_way(shared, stream, channel, &user, out).await
+    {
+        make_way(shared, startup);
+    }
+    let attachment = attachment?;
     let placement = Placement::new(shared, startup);
     pass_door(&seat.home, &user).await?;
 
@@ -230,7 +239,8 @@ async fn admit<'a>(
     let role = PoolRole::new(user, role.oid, hasher.finish(), role.is_superuser);
     let mut opened = open_session(seat, &role, startup, !changes_role).await?;
     let local = opened.session.consistency == Some(Consistency::Local);
-    let standing = check_standing(shared, &attachment, local)?;
+    let standing =
+        check_standing(shared, &attachment, local).inspect_err(|_| make_way(shared, startup))?;
     if doubt.is_some() && !local {
         return Err(not_now("stalled"));
     }

@@ -1,0 +1,93 @@
+//! Open bugs: logins, and what a member that is cut off or slow does to its clients.
+
+use std::process::Command;
+
+use interlock_dev::{Disk, Rig};
+use interlock_tests::{Group, Raw, State, Stopped, eventually, expect_open, run, wait_until};
+use interlock_writeset::MemberId;
+
+use crate::clients::balance::url_of_all;
+use crate::transactions::snapshots::PATIENT;
+
+/// Whether one login of asyncpg is turned away.
+fn refuses_asyncpg(url: &str) -> bool {
+    let program =
+        "import asyncio, asyncpg, sys; asyncio.run(asyncpg.connect(sys.argv[1], timeout=120))";
+    let said = run(Command::new("/usr/bin/python3").args(["-c", program, url]));
+    let is_refused = said.stderr.contains("CannotConnectNowError");
+    assert!(is_refused || said.code == Some(0), "{said:?}");
+    is_refused
+}
+
+fn with_first_cut_off() -> Group {
+    let group = Group::start(3);
+    group.partition(&[1]);
+    group.wait_for_state(1, State::Minority);
+    group.wait_online(&[2, 3]);
+    group
+}
+
+#[test]
+fn old_asyncpg_gets_past_a_member_that_is_cut_off() {
+    let group = with_first_cut_off();
+    let is_refused = refuses_asyncpg(&url_of_all(&group, "sslmode=prefer"));
+    expect_open("old-drivers-stop-at-a-refusal", is_refused);
+}
+
+#[test]
+fn a_member_that_is_cut_off_takes_local_readers_beside_asyncpg() {
+    let group = with_first_cut_off();
+    let (url, all) = (group.url(1), url_of_all(&group, "sslmode=prefer"));
+    let address = url.split(['@', '/']).nth(3).unwrap();
+    let is_shut = |_| {
+        refuses_asyncpg(&all);
+        std::net::TcpStream::connect(address).is_err()
+    };
+    expect_open("old-drivers-stop-at-a-refusal", (0..20).any(is_shut));
+}
+
+#[test]
+fn a_tool_that_lists_the_databases_can_log_in() {
+    let group = Group::start(1);
+    let url = format!("{}/postgres", group.url(1).rsplit_once('/').unwrap().0);
+    let refusal = Raw::try_connect(&url, &[]).err();
+    expect_open("tools-for-a-whole-server-fail", refusal.is_some_and(|it| it == "E:3D000"));
+}
+
+/// The others' disks are slow, so they take long to log its eviction.
+#[test]
+fn a_row_is_free_once_a_member_that_is_cut_off_has_rolled_back() {
+    let group = Group::start_rigged(3, &[Rig::Disks]);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1)");
+    let (member, leader) = (group.follower(), group.leader());
+    let (term, observer) = (group.status(leader).term, group.operator(leader));
+    let holder = eventually(|| {
+        let holder = group.try_session(member)?;
+        holder.try_run("BEGIN; SELECT FROM seat FOR UPDATE").map(|_| holder)
+    });
+    for other in group.others(&[member]) {
+        group.dev().set_disk(MemberId(other), Disk::HUNG).unwrap();
+    }
+    group.partition(&[member]);
+    holder.run("ROLLBACK");
+    observer.run("SET statement_timeout = '10s'");
+    let is_free = observer.try_run("TABLE interlock.locks").is_ok_and(|it| it.is_empty());
+    expect_open(
+        "rollback-is-answered-before-rows-are-free",
+        !is_free || group.status(leader).term != term,
+    );
+}
+
+#[test]
+fn a_member_that_applies_slowly_keeps_no_row_from_the_others() {
+    let group = Group::start_with(3, &[PATIENT]);
+    group.run("CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0)");
+    let (slow, sell) = (group.follower(), "UPDATE train SET sold = sold + 1");
+    let (ann, bob) = (group.superuser(group.leader()), group.local(slow));
+    let _appliers = Stopped::appliers(&group, &[slow]);
+    ann.run(sell);
+    let _sale = bob.send(sell);
+    wait_until("it has the lock", || !ann.run("TABLE interlock.locks").is_empty());
+    let free = ann.run("SELECT FROM train FOR UPDATE SKIP LOCKED");
+    expect_open("slow-member-slows-its-lock-queues", free.is_empty());
+}
