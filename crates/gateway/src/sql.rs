@@ -143,10 +143,13 @@ pub fn may_end_block(text: &[u8]) -> bool {
 
 /// Whether a string may change `statement_timeout` other than within a function. It errs towards yes.
 pub fn may_set_timeout(text: &[u8]) -> bool {
+    mentions(text, &["statement_timeout", "reset"])
+}
+
+/// Whether any of these names stands in a string, even in a literal.
+pub fn mentions(text: &[u8], names: &[&str]) -> bool {
     let mut words = text.split(|&byte| !byte.is_ascii_alphabetic() && byte != b'_');
-    words.any(|it| {
-        it.eq_ignore_ascii_case(b"statement_timeout") || it.eq_ignore_ascii_case(b"reset")
-    })
+    words.any(|word| names.iter().any(|name| word.eq_ignore_ascii_case(name.as_bytes())))
 }
 
 /// At least as many as a string has of statements that neither begin nor end a block.

@@ -42,6 +42,9 @@ const OWN_NOTES_MAX: usize = 1024;
 /// Each request for a table would only have to wait for its next eviction.
 const DEPUTY_PATIENCE: Duration = Duration::from_secs(1);
 
+/// How long a member that is out of service, but not cut off from all, still waits for its releases.
+const RELAY_PATIENCE: Duration = Duration::from_secs(10);
+
 /// Three numbers for each wait in PostgreSQL's lock manager. See `extension/src/locks/queues.rs`.
 /// Reading them holds that up, so it is done only if somebody waits there.
 const LOCAL_WAITS_SQL: &str = "
@@ -330,14 +333,32 @@ pub async fn release_decided(shared: &Shared, held: Option<HeldLocks>, has_commi
 }
 
 /// Waits for the manager's word, since the client may next tell another that these locks are free.
-/// None can come to a member that is cut off, whose locks end with its eviction.
+/// None can come to a member that is cut off from all, whose locks end with its eviction.
 async fn release_and_confirm(shared: &Shared, release: LockRelease) {
     shared.locks.with(|proxy| proxy.release(release));
     tokio::select! {
         biased;
-        () = out_of_touch(shared) => {}
+        () = beyond_reach(shared) => {}
         // Asked only now, or with no manager in reach these would pile up in the proxy.
         _ = async { shared.locks.ask(Proxy::confirm).await } => {}
+    }
+}
+
+/// A member that still hears one that serves is not silent, and so keeps its locks until the others learn that it
+/// has no leader. It soon gets a relay, and with it the manager's word or the news of its eviction.
+async fn beyond_reach(shared: &Shared) {
+    let may_get_word = || {
+        let monitor = shared.monitor.lock();
+        shared.standing() != Standing::Stopped
+            && shared.now() < monitor.standing_since() + RELAY_PATIENCE
+            && monitor.hears_one_that_serves()
+    };
+    loop {
+        out_of_touch(shared).await;
+        if !may_get_word() {
+            return;
+        }
+        tokio::time::sleep(interlock_locks::TICK).await;
     }
 }
 

@@ -163,3 +163,51 @@ fn a_client_does_not_get_anothers_tolerance_of_wrong_check_digits() {
     group.session(1).run("SELECT isn_weak(true)");
     group.session(1).fails("SELECT '4006381333932'::ean13", "22P02");
 }
+
+#[test]
+fn a_local_role_does_not_use_a_statement_that_another_has_analyzed() {
+    let group = one_loop(OFFICE);
+    let admin = group.superuser(1);
+    let [mut guest, mut staff] = [(); 2].map(|()| Raw::connect(&group.url_as(1, "web", "secret")));
+    let run = |client: &mut Raw, setting: &str, requests: &[Request]| {
+        client.query(&format!("BEGIN; {setting}"));
+        let answer = client.exchange(requests);
+        client.query("COMMIT");
+        answer
+    };
+    for (name, as_staff) in [("a", "SET LOCAL ROLE staff"), ("b", "")] {
+        let (prepare, call) =
+            ([parse(name, "SELECT office.phone()"), Sync], [bind(name), EXECUTE, Sync]);
+        let as_guest = "SELECT set_config('role', 'guest', true)";
+        admin.run("GRANT USAGE ON SCHEMA office TO guest");
+        run(&mut guest, as_guest, &prepare);
+        run(&mut staff, as_staff, &prepare);
+        assert!(run(&mut guest, as_guest, &call).contains("555"));
+        admin.run("REVOKE USAGE ON SCHEMA office FROM guest");
+        assert!(run(&mut staff, as_staff, &call).contains("555"));
+        assert_eq!(run(&mut guest, as_guest, &call), "E:42501, Z:E");
+    }
+}
+
+#[test]
+fn a_pipelined_statement_reads_its_literal_in_its_own_local_time_zone() {
+    const DEPARTURE: &str = "SELECT extract(epoch FROM timestamptz '1970-01-01 09:00')::int";
+    let group = one_loop("");
+    for zone in
+        ["SET LOCAL TIME ZONE 'Asia/Tokyo'", "SELECT set_config('TimeZone', 'Asia/Tokyo', true)"]
+    {
+        let [mut tokyo, mut london] = [(); 2].map(|()| Raw::connect(&group.url(1)));
+        let call = [bind("s"), EXECUTE];
+        let mut in_tokyo = |first: &[Request]| {
+            let (opening, ending) = (pipeline(&["BEGIN", zone]), pipeline(&["COMMIT"]));
+            let answer = tokyo.exchange(&[&opening[..], first, &call, &ending, &[Sync]].concat());
+            assert!(answer.contains("D:0,"), "{answer}");
+        };
+        in_tokyo(&[parse("s", DEPARTURE)]);
+        london.exchange(&[parse("s", DEPARTURE), Sync]);
+        for _ in 0..2 {
+            assert!(!london.exchange(&[bind("s"), EXECUTE, Sync]).contains("D:0,"));
+            in_tokyo(&[]);
+        }
+    }
+}

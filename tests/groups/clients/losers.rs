@@ -402,3 +402,28 @@ fn a_lost_block_prepares_nothing_by_another_search_path_than_its_own() {
     lose_the_seat(&group);
     assert_eq!(client.exchange(&prepare), "1, Z:T");
 }
+
+#[test]
+fn a_member_that_is_cut_off_fails_no_reset_that_comes_by_the_extended_protocol() {
+    let group = box_office();
+    let mut pooled = Raw::connect(&group.url(1));
+    group.partition(&[1]);
+    for reset in ["DISCARD ALL", "RESET ALL", "UNLISTEN *", "SET interlock.consistency = local"] {
+        let answer = extended(&mut pooled, &[reset]);
+        assert!(answer.contains("C:") && !answer.contains("E:"), "{reset}: {answer}");
+    }
+}
+
+#[test]
+fn a_row_is_free_once_a_member_that_is_cut_off_from_the_leader_alone_has_rolled_back() {
+    let group = box_office();
+    let (member, leader) = (group.follower(), group.leader());
+    let observer = group.operator(leader);
+    let holder = eventually(|| {
+        let holder = group.try_session(member)?;
+        holder.try_run(&format!("BEGIN; {TAKE_SEAT}")).map(|_| holder)
+    });
+    group.dev().cut(&[[member, leader].map(interlock_writeset::MemberId).into()]).unwrap();
+    holder.run("ROLLBACK");
+    assert_eq!(eventually(|| observer.try_run("TABLE interlock.locks")), [""; 0]);
+}

@@ -92,6 +92,9 @@ static BACKEND: Local<Backend> =
 /// other modules keep everything here off the path of an ordinary transaction.
 static SETTINGS_TOUCHED: Local<bool> = Local::new(false);
 
+/// Whether the running transaction installs another session's settings.
+static IS_CHANGING_CLIENT: Local<bool> = Local::new(false);
+
 pub fn define() {
     compiled::watch_settings();
     consistency::define();
@@ -160,12 +163,14 @@ fn adopt(argument: &[u8]) {
 }
 
 fn forget() -> Option<Settings> {
+    IS_CHANGING_CLIENT.set(true);
     isolation::begin_session();
     timeout::disarm();
     placeholders::changed_client();
     if !BACKEND.with(|backend| backend.pooled) {
         timeout::shield_adoptions();
         plans::watch_names();
+        plans::watch_roles();
     }
     BACKEND.with(|backend| {
         backend.pooled = true;
@@ -408,6 +413,7 @@ pub fn before_hand_off() -> Option<Session> {
 /// The transaction has committed here, or has been rolled back.
 pub fn after_transaction(committed: bool) {
     SETTINGS_TOUCHED.set(false);
+    IS_CHANGING_CLIENT.set(false);
     if !transaction::in_place::is_under_way() {
         isolation::follow_chain(committed);
     }

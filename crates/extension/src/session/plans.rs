@@ -9,7 +9,7 @@
 //! result of a user's function. And so they are when a new name may hide what one refers to, or a
 //! change of roles may have taken away the right to a schema that it names.
 
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{CStr, c_char, c_int, c_void};
 
 use interlock_link::{Reading, Report, may_have_literal, may_read_the_clock};
 use pgrx::pg_guard;
@@ -71,6 +71,27 @@ pub fn watch_names() {
         // SAFETY: the callback lives as long as the process.
         unsafe { pg_sys::CacheRegisterSyscacheCallback(cache as _, Some(on_name), 0.into()) };
     }
+}
+
+/// The right to a schema is checked only at analysis. Clients whose sessions have one role share statements, so
+/// one that takes another role for a transaction must neither use their analysis nor leave them its own.
+pub fn watch_roles() {
+    static THEIRS: Local<[pg_sys::GucStringAssignHook; 2]> = Local::new([None; 2]);
+    unsafe extern "C-unwind" fn assign<const AT: usize>(value: *const c_char, extra: *mut c_void) {
+        if !super::IS_CHANGING_CLIENT.get() {
+            invalidate();
+        }
+        // SAFETY: it is the hook that we replaced, and this frame owns nothing.
+        THEIRS.get()[AT].into_iter().for_each(|theirs| unsafe { theirs(value, extra) });
+    }
+    let record = |name| builtin(name).cast::<pg_sys::config_string>();
+    // SAFETY: both settings are strings, and their records live as long as the process.
+    THEIRS.set(unsafe {
+        [
+            (*record(c"role")).assign_hook.replace(assign::<0>),
+            (*record(c"session_authorization")).assign_hook.replace(assign::<1>),
+        ]
+    });
 }
 
 /// The planner folds a call into the plan if the function claims to be immutable. Many that do read a

@@ -238,6 +238,7 @@ impl Conversation {
             let running = self.running();
             running.ending_portal.take_if(|it| **it == *portal);
             running.earlier_ending_portal.take_if(|it| **it == *portal);
+            running.setting_portal = (message.head.kind == Kind::Setting).then(|| portal.into());
             if message.head.kind.ends_block() {
                 running.earlier_ending_portal = running.ending_portal.replace(portal.into());
                 running.has_other_ending |= running.earlier_ending_portal.is_some();
@@ -245,9 +246,15 @@ impl Conversation {
             self.running().copy_bound |= message.head.kind == Kind::Copy;
             let statement = self.statements.get(statement).cloned();
             self.running().may_deallocate |= statement.as_ref().is_some_and(|it| it.deallocates);
+            let sets_config = statement.as_ref().is_some_and(|it| it.sets_config);
             let housekeeping = statement.clone().filter(|it| it.housekeeping.is_some());
             let source = statement.zip(slot).map(|(statement, slot)| Source { statement, slot });
-            let reply = Reply::Bind { ending: message.head.kind.ending(), housekeeping, source };
+            let reply = Reply::Bind {
+                ending: message.head.kind.ending(),
+                housekeeping,
+                source,
+                sets_config,
+            };
             self.send(Request::Bind { portal, statement: name, values }, reply);
         } else {
             self.send(Request::Describe(Target::Statement(name)), Reply::Describe);
@@ -259,6 +266,7 @@ impl Conversation {
         let alone = closing && !self.is_executing();
         let running = self.running();
         running.executed = true;
+        running.setting_portal = None;
         running.has_begun |= kind.begins_block();
         // Outside a block, a procedure commits as it goes, whatever is sent behind it.
         let may_commit = kind == Kind::Other && !running.deferred && !running.has_begun;

@@ -173,7 +173,10 @@ impl Conversation {
 
     /// Where a statement belongs if it is parsed now.
     pub(super) fn slot_key(&mut self, form: &Form) -> SlotKey {
-        let unsettled = self.running().unsettled.filter(|_| form.has_literal);
+        // What set the settings of its first Parse may be on its way again, unanswered.
+        let of_transaction = self.client ^ self.running().began.as_nanos() as u64;
+        let unsettled = self.running().unsettled.or(form.is_unsettled.then_some(of_transaction));
+        let unsettled = unsettled.filter(|_| form.has_literal);
         (form.digest, unsettled.unwrap_or(self.session.parsing))
     }
 

@@ -42,6 +42,7 @@ pub enum Reply {
         ending: Option<Control>,
         housekeeping: Option<Rc<Statement>>,
         source: Option<Source>,
+        sets_config: bool,
     },
     Describe,
     Execute,
@@ -329,7 +330,10 @@ impl Conversation {
         if ended {
             let at = self.expected[0].at;
             match self.pop_expected() {
-                Reply::Bind { ending, housekeeping, .. } if serving => {
+                Reply::Bind { ending, housekeeping, sets_config, .. } if serving => {
+                    if sets_config {
+                        self.running().unsettled = Some(self.draw_unique());
+                    }
                     self.on_bound(at, ending, housekeeping);
                 }
                 Reply::Prepare(preparation) => self.on_prepared(*preparation, frame.body()),

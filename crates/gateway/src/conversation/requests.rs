@@ -217,6 +217,12 @@ impl Conversation {
                     statement_bytes = statement.bytes();
                 }
             }
+            Request::Execute { portal, .. }
+                if let Transaction::Running(it) = &self.transaction
+                    && it.setting_portal.as_deref() == Some(portal) =>
+            {
+                head.kind = Kind::Setting;
+            }
             _ => {}
         }
         Ok(Some(Message {
@@ -393,6 +399,10 @@ impl Conversation {
         let message = self.message(&self.input).ok().flatten();
         if message.is_some_and(|it| self.may_go_unsynchronized(it)) {
             self.barrier_waived_at = Some(self.cursor.at);
+            return;
+        }
+        // A member that is out of service lets it pass.
+        if message.is_some_and(|it| it.head.alone() == Kind::Setting) {
             return;
         }
         let error = |kind| errors::unavailable(standing, kind == Kind::Select);

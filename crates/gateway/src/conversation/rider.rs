@@ -14,6 +14,7 @@ use interlock_writeset::codec;
 
 use super::buffers::Place;
 use super::local::is_empty_bind;
+use super::lost_chain::Chain;
 use super::statements::{Description, Form, Statement};
 use super::{Conversation, Need, Phase, Skip, Transaction};
 use crate::sql::{self, Control, Head, Kind};
@@ -89,6 +90,10 @@ impl Conversation {
         let unit = self.unit.as_ref().filter(|it| it.start == self.cursor && !it.runs_alone)?;
         // So that a convoy's loss is never the one that its client is told of.
         if unit.retries >= RIDES_MAX.min(self.session.retries) || self.cursor.skip > 0 {
+            return None;
+        }
+        // Its Bind has yet to be refused.
+        if self.chain == Chain::Lost {
             return None;
         }
         // A follower can wait for no lock and pass no barrier, so it must need neither.

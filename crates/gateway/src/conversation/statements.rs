@@ -37,6 +37,8 @@ pub struct Statement {
     pub housekeeping: Option<Housekeeping>,
     /// Whether running it may remove prepared statements.
     pub deallocates: bool,
+    /// Whether it calls `set_config`, of which the backend tells only at its next ReadyForQuery.
+    pub sets_config: bool,
     /// Set for a named statement once PostgreSQL has described it.
     pub form: OnceCell<Form>,
     /// Set for the unnamed statement once PostgreSQL has described it.
@@ -95,6 +97,7 @@ impl Statement {
             kind,
             housekeeping: Housekeeping::alone(text).filter(|_| declared == NO_TYPES),
             deallocates: sql::deallocates(text),
+            sets_config: sql::mentions(text, &["set_config"]),
             form: OnceCell::new(),
             description: OnceCell::new(),
             reading: OnceCell::new(),

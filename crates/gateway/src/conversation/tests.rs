@@ -763,3 +763,18 @@ fn a_cancel_at_a_barrier_leaves_the_savepoints_of_a_block() {
     it.backend_says("E34000 ZE");
     assert_eq!((it.client_gets().as_str(), it.backend_gets().as_str()), ("E57014 ZE", ""));
 }
+
+#[test]
+fn a_statement_behind_a_lost_chain_rides_in_no_convoy() {
+    let mut it = Script::in_block();
+    it.query("COMMIT AND CHAIN");
+    it.backend_gets();
+    it.backend_says("i ZI");
+    it.decide(Ok(Verdict::Disowned));
+    assert_eq!(it.client_gets(), "E40001 ZI");
+    let mut bytes = Vec::new();
+    STATEMENT.iter().chain(&[Request::Sync]).for_each(|request| request.put(&mut bytes));
+    it.conversation.receive_from_client(&bytes);
+    assert_eq!(it.conversation.advance(&it.conditions), Need::Backend);
+    assert!(it.conversation.board().is_none());
+}

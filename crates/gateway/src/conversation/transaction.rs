@@ -93,6 +93,8 @@ pub struct Running {
     pub has_other_ending: bool,
     /// The last such portal.
     pub earlier_ending_portal: Option<Box<[u8]>>,
+    /// The portal of the last statement, if that is a [`crate::sql::Kind::Setting`].
+    pub setting_portal: Option<Box<[u8]>>,
     /// Of the Query that was sent last.
     pub query: Option<QueryProgress>,
     /// That Query only resets the session, and may have passed no barrier.

@@ -549,6 +549,10 @@ impl Monitor {
         heard.map(|(&id, (_, it))| (id, it.heard.iter().map(|it| it.member).collect())).collect()
     }
 
+    pub fn hears_one_that_serves(&self) -> bool {
+        self.present().any(|(_, it)| it.standing == Standing::Online)
+    }
+
     pub fn is_at_ease(&self, member: MemberId) -> bool {
         self.present().any(|(id, it)| id == member && it.at_ease)
     }
