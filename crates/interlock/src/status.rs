@@ -118,7 +118,9 @@ fn note(status: &Status) -> String {
         );
     }
     let donating = status.donating_to.map(|id| format!("sending the database to member {id}"));
-    let notes = [status.reason.clone().or(donating), status.warning.clone()];
+    let cap = status.replication.as_ref().map(|it| it.apply_rate_cap).filter(|&it| it > 0);
+    let cap = cap.map(|rate| format!("applying is capped at {rate} transactions a second"));
+    let notes = [status.reason.clone().or(donating), status.warning.clone(), cap];
     let jobs = status.replication.iter().flat_map(|it| &it.jobs).map(|job| job.describe(status.id));
     notes.into_iter().flatten().chain(jobs).collect::<Vec<_>>().join("; ")
 }

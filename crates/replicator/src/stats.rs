@@ -1,5 +1,6 @@
 //! What the replicator can tell about itself and the other members.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use interlock_writeset::{MemberId, Position, Verdict};
@@ -34,6 +35,9 @@ pub struct Stats {
     /// The members that others are in touch with, and this one has long not been.
     #[serde(default)]
     pub cut_off_from: Vec<MemberId>,
+    /// The transactions a second to which an operator has capped applying, or zero.
+    #[serde(default)]
+    pub apply_rate_cap: u64,
 }
 
 /// The whole group's log as this replicator has read it, since it started.
@@ -164,6 +168,7 @@ impl Stats {
             tally: *shared.tally.lock(),
             others,
             cut_off_from,
+            apply_rate_cap: shared.apply_rate.load(Relaxed),
         }
     }
 }

@@ -147,3 +147,13 @@ fn a_member_applies_its_backlog_when_its_cap_is_lifted() {
         wait_until("it has applied the log", || stats().applied >= last);
     }
 }
+
+#[test]
+fn the_status_shows_a_cap_on_applying() {
+    let group = Group::start(1);
+    for (rate, shows) in [(40, true), (0, false)] {
+        group.slow(1, rate);
+        let table = command(&group, 1, "status", &[]).succeeds();
+        assert_eq!(table.contains("applying is capped at"), shows, "{table}");
+    }
+}

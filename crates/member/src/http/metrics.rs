@@ -94,6 +94,11 @@ fn replication(page: &mut Page, stats: &ReplicationStats) {
     page.one("log_read_bytes_total", "Log that was certified.", tally.log_bytes);
     page.one("history_entries", "Claims and outcomes that the certifier holds.", tally.history);
     page.one("lag_seconds", "The age of what is still to apply.", stats.staleness.as_secs_f64());
+    page.one(
+        "apply_rate_cap",
+        "The cap on transactions applied a second, or 0.",
+        stats.apply_rate_cap,
+    );
     page.one("paced", "Whether writers are held back for a slow majority.", u8::from(stats.paced));
     page.one("fences", "Schema changes and batches that keep other writers out.", stats.fences);
 }

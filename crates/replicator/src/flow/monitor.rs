@@ -77,6 +77,9 @@ const FAR_MEMORY: Duration = Duration::from_secs(2);
 /// One that has been far for this long on end is worse off than the others, however troubled they have been.
 const FAR_FOR_GOOD: Duration = Duration::from_secs(5);
 
+/// So is one that has been too often late for this long on end, while the majority was not.
+const LATE_FOR_GOOD: Duration = Duration::from_secs(8);
+
 /// A member is remote while its round trip to most others is over this, and over twice the
 /// staleness bound. All that it hears is then too old to serve.
 const REMOTE_ROUND_TRIP: Duration = Duration::from_secs(2);
@@ -224,6 +227,7 @@ pub struct Monitor {
     busy: bool,
     contended_until: Duration,
     strain: f64,
+    late_alone_since: Option<Duration>,
     occupancy: f64,
     mean_queue: f32,
     far_at: Option<Duration>,
@@ -259,6 +263,7 @@ impl Monitor {
             busy: false,
             contended_until: Duration::ZERO,
             strain: 0.0,
+            late_alone_since: None,
             occupancy: 0.0,
             mean_queue: 0.0,
             far_at: None,
@@ -350,6 +355,8 @@ impl Monitor {
         {
             self.strain = 0.0;
         }
+        let is_late_alone = self.strain > STRAIN_HIGH && self.majority_is_at_ease();
+        self.late_alone_since = is_late_alone.then(|| self.late_alone_since.unwrap_or(now));
         self.judge_rate(front);
         self.note_trouble();
 
@@ -455,9 +462,10 @@ impl Monitor {
                 Some((Standing::Lagging, "it is further behind than the staleness bound allows"))
             }
             Standing::Online
-                if self.strain > STRAIN_HIGH
-                    && self.majority_is_at_ease()
-                    && (!self.most_are_troubled() || self.stays_far()) =>
+                if let Some(since) = self.late_alone_since
+                    && (!self.most_are_troubled()
+                        || self.stays_far()
+                        || self.now - since >= LATE_FOR_GOOD) =>
             {
                 Some((Standing::Lagging, "it is often late, and the majority is not"))
             }

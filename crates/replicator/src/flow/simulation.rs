@@ -385,8 +385,7 @@ fn members_that_are_late_in_turn_do_not_take_turns_at_lagging() {
     (0..3).for_each(|_| assert_eq!(round(&mut group), 0));
 }
 
-#[test]
-fn a_member_that_stays_far_steps_aside_although_most_have_lately_been_troubled() {
+fn troubled() -> Group {
     let mut group = Group::warm();
     for at in 0..5 {
         group.cap(at..at + 1, 0);
@@ -395,6 +394,12 @@ fn a_member_that_stays_far_steps_aside_although_most_have_lately_been_troubled()
         group.run(3_000);
     }
     group.changes();
+    group
+}
+
+#[test]
+fn a_member_that_stays_far_steps_aside_although_most_have_lately_been_troubled() {
+    let mut group = troubled();
     for expected in [&[][..], &[Standing::Lagging]] {
         for _ in 0..20 {
             group.members[0].monitor.hear_far(Duration::from_millis(group.ms));
@@ -402,6 +407,14 @@ fn a_member_that_stays_far_steps_aside_although_most_have_lately_been_troubled()
         }
         assert_eq!(group.changes(), only_first(expected));
     }
+}
+
+#[test]
+fn a_member_that_stays_late_steps_aside_although_most_have_lately_been_troubled() {
+    let mut group = troubled();
+    group.members[0].runs = |ms| ms % 100 < 20;
+    group.run(15_000);
+    assert_eq!(group.changes(), only_first(&[Standing::Lagging]));
 }
 
 /// Ticks a member of three, whose others keep saying `heard`. Returns when it steps aside.
