@@ -10,6 +10,26 @@
 
 **Cause.** A member that has lost the majority or its locks cannot commit, and those libraries ignore or mishandle the answer.
 
-**Considered.** No answer is known to reach knex, so we have only made the other causes rarer. Closing the session after any Sync that fails behind a Flush would help psycopg, and is not built.
+**Mended in part.** Only silence keeps knex from confirming, so its `COMMIT` now tries not to fail. It is known by the texts `BEGIN;` and `COMMIT;` (`conversation/libraries.rs`).
 
-**Test.** `open::modes::a_commit_outlasts_its_members_loss_of_the_majority`.
+- It waits for up to a minute while its member is cut off or lags, whether or not it is in flight (`replicator/src/patient_commit.rs`).
+- If its locks were lost, it [takes them again](../../crates/locks/README.md#taking-lost-locks-again), and commits if nobody has used them.
+- psycopg that has prepared nothing is now closed when the group fails a Sync behind a Flush, and so confirms nothing. It is known by libpq's Describe of the unnamed portal.
+
+**Cost.** Such a `COMMIT` keeps its connection for up to a minute, where it got an error within two seconds. A cancel, a drain or the client's leaving ends that with `08007`.
+Table locks wait for it on a member that lags. Other users of libpq's pipelines must connect again after such a Sync.
+
+**What remains.** knex still confirms a `COMMIT` that fails because its member dies or restarts PostgreSQL, as on PostgreSQL. So it does if the fault lasts over a minute, or a rival has used one of its locks meanwhile,
+or any table was locked or changed meanwhile, or a new lock manager began after a later commit, or it had an advisory lock, a table lock or over 256 locks. And any rival can fail an optimistic one. Prisma 6 and pg-cursor are as before.
+
+**Tried and failed.** These come of reading knex 3.1.0, Lucid 21.8.0, pg-cursor and psycopg 3.1.7. Only the last was built.
+
+- **Another answer.** knex catches every rejection of that query, and Lucid awaits only that. pg-cursor ignores every error once it has the tag, and takes ReadyForQuery for success.
+- **No answer, for good.** knex's callback form sends the same bytes and handles errors rightly. It would lose a connection of its pool each time.
+- **A malformed message,** in the hope that node-postgres throws. That would end the program, with all its other sales.
+- **To have knex take locks although it is optimistic.** Its commits would then not fail, but its user has asked for the opposite. It would also change the waits of any script that sends `BEGIN;`.
+- **To evict a silent member only once it is in the way.** Under load it always is, and `SKIP LOCKED` would hide a dead member's seats for longer.
+- **To submit the write set without locks.** A holder in between may have worked through another connection, and left no claim.
+- **To take only the row locks again.** Our own test showed that commit passing a `LOCK TABLE` that had been rolled back.
+
+**Test.** `clients::faulty_commits`. What remains has `open::modes::a_commit_outlasts_its_members_loss_of_the_majority`.

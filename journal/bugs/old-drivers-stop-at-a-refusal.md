@@ -1,6 +1,6 @@
 # A login of asyncpg 0.27 or Postgres.js 3.4.7 fails if their first host is out of service
 
-**State:** mended, as far as it was ours. The rest is a limit of those drivers, which do the same on PostgreSQL. See [the end](#the-port-stays-open).
+**State:** open
 
 **Scripts:** `asyncpg-never-gets-past-a-member-that-is-cut-off.py`
 
@@ -39,6 +39,8 @@ whenever it is out of service. Nor can it pass the connection on to a healthy me
 
 ## The port stays open
 
+This was [undone](#the-port-closes-again).
+
 The closing of the port was taken out again, with the fingerprint that triggered it (quotes round `'utf-8'` in the startup packet). It helped one version of one driver at its second try, and
 broke a promise to everybody else. And the failure is not ours. Given two plain PostgreSQL 15 servers, of which the first was in a smart shutdown and so answered `57P03`:
 
@@ -51,3 +53,11 @@ broke a promise to everybody else. And the failure is not ours. Given two plain 
 The first replaces `old_asyncpg_gets_past_a_member_that_is_cut_off` and `..._when_it_tries_again`, whose subject has gone.
 
 **Cost.** asyncpg 0.27 needs a load balancer on `/ready`. asyncpg 0.32 and Postgres.js 4.4 move on by themselves.
+
+## The port closes again
+
+With the port open, asyncpg 0.27 never failed over: 20 logins of 20 were refused (K60), and two tests had become one weaker one (K94). Sales come before stale reads, so the mend of `de37ec2` is back, with its cost.
+We read `connect_utils.py` again for a way to spare local readers, and found none: after the startup packet no answer is an `OSError`.
+
+**Tests.** `clients::balance::old_asyncpg_gets_past_a_member_that_is_cut_off_when_it_tries_again`. The first login and the local readers have their expected failures again:
+`open::gateway::old_asyncpg_gets_past_a_member_that_is_cut_off` and `a_member_that_is_cut_off_takes_local_readers_beside_asyncpg`.

@@ -11,7 +11,6 @@
 **Fix.** A member that can serve local reads asks for the password before it refuses asyncpg, and stays away only if that is right. The answer is `57P03` either way. One that lets nobody in stays away
 as before, but no longer than until it does. The socket is without `SO_REUSEADDR` while it does not listen.
 
-**Tests.** `clients::balance::a_stranger_cannot_shut_local_readers_out_of_a_member_that_is_cut_off`. A member [no longer stops listening](old-drivers-stop-at-a-refusal.md#the-port-stays-open), so the check that it keeps its port
-is now part of `a_member_that_is_cut_off_takes_local_readers_beside_asyncpg`.
+**Tests.** `clients::balance::a_stranger_cannot_shut_local_readers_out_of_a_member_that_is_cut_off` and `a_member_keeps_its_port_while_it_does_not_listen`.
 
 **Cost.** A password exchange for that refusal. Old asyncpg does not get past the member with a password that it has not learned yet, or while it takes over a second to look up a role.

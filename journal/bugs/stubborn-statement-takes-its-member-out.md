@@ -33,3 +33,11 @@ The new test passed 22 times, ten of them with 25 tests on two busy cores.
 ## What to avoid
 
 Do slow work in C or in an untrusted language before a transaction writes, or in a transaction of its own. Give clients the addresses of all members.
+
+## Bugs of the same cause
+
+These come of the one order of applying too, and share this test. None has a fix.
+
+- Its bystanders get `25006` once the member steps aside (K41). Their barriers need that commit, so they could only wait longer, where they can now go elsewhere.
+- A role can stall all writes for as long as its session lasts (K31).
+- An applier that computes without end is never ended (K57). It cannot be told from a long commit, and would do the same after a restart.

@@ -17,3 +17,6 @@
 **Test.** `flow::simulation::a_member_that_stays_far_steps_aside_although_most_have_lately_been_troubled`. The rate was not measured again.
 
 **Cost.** None. A member that is late for any other reason keeps that excuse.
+
+**Lateness of any other cause** still kept a member online for that minute. One that has been too often late for 8 s on end, while the majority was at ease, now steps aside too
+(`a_member_that_stays_late_steps_aside_although_most_have_lately_been_troubled`, in the simulation of flow control).

@@ -249,7 +249,7 @@ impl Conversation {
         (self.transaction, self.interrupt) = (Transaction::None, false);
         match *ending {
             Ending::Submit(mut handed_off) => {
-                handed_off.parameters = parameters;
+                (handed_off.parameters, handed_off.since) = (parameters, self.now);
                 self.phase = Phase::Certifying(handed_off);
             }
             Ending::Abort(abort) => {

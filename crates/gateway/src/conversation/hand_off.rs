@@ -26,6 +26,8 @@ pub struct HandedOff {
     /// The message during which the transaction reached its commit.
     at: u64,
     cut_short: CutShort,
+    /// When it began to wait for its verdict.
+    pub since: Duration,
     /// By how much the backend's offsets into that message exceed the client's.
     shift: usize,
     /// If it commits, the session will need this very backend.
@@ -94,6 +96,7 @@ impl Conversation {
                 write_set,
                 at,
                 cut_short,
+                since: self.now,
                 shift,
                 pins,
                 parameters,
@@ -175,6 +178,9 @@ impl Conversation {
             unreachable!("a verdict comes only while it is needed");
         };
         let hand_off = handed_off.report();
+        if let Some(began) = self.unit.as_mut().and_then(|it| it.began.as_mut()) {
+            *began += now.saturating_sub(handed_off.since);
+        }
         self.may_have_committed |=
             matches!(outcome, Ok(Verdict::Commit) | Err(CommitError::Unknown));
         self.has_yielded &= outcome != Ok(Verdict::Commit);

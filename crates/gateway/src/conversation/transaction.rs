@@ -146,7 +146,7 @@ pub struct Unit {
     /// names of custom settings.
     pub session: Option<Rc<Session>>,
     pub retries: u32,
-    /// When its first attempt got a backend.
+    /// When its first attempt got a backend, moved on by its waits for verdicts.
     pub began: Option<Duration>,
     /// How many times `statement_timeout` it may take, once that has been worked out. Zero is no limit.
     pub timed_statements: Option<u32>,

@@ -77,7 +77,7 @@ const FAR_MEMORY: Duration = Duration::from_secs(2);
 /// One that has been far for this long on end is worse off than the others, however troubled they have been.
 const FAR_FOR_GOOD: Duration = Duration::from_secs(5);
 
-/// So is one that has been too often late for this long on end, while the majority was not.
+/// So is one that has been too far behind or too often late for this long on end, while the majority was not.
 const LATE_FOR_GOOD: Duration = Duration::from_secs(8);
 
 /// A member is remote while its round trip to most others is over this, and over twice the
@@ -355,8 +355,6 @@ impl Monitor {
         {
             self.strain = 0.0;
         }
-        let is_late_alone = self.strain > STRAIN_HIGH && self.majority_is_at_ease();
-        self.late_alone_since = is_late_alone.then(|| self.late_alone_since.unwrap_or(now));
         self.judge_rate(front);
         self.note_trouble();
 
@@ -424,6 +422,8 @@ impl Monitor {
     fn note_trouble(&mut self) {
         let is_behind = self.is_behind() && self.is_behind_by_many();
         let is_strained = self.strain > STRAIN_HIGH;
+        let is_alone = (is_behind || is_strained) && self.majority_is_at_ease();
+        self.late_alone_since = is_alone.then(|| self.late_alone_since.unwrap_or(self.now));
         if matches!(self.standing, Standing::Online | Standing::Lagging)
             && (is_behind || is_strained)
         {

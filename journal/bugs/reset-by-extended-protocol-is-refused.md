@@ -1,0 +1,17 @@
+# A pool's reset got `25006` if it came by the extended protocol
+
+**State:** mended
+
+**Scripts:** `reset-by-extended-protocol-is-refused.py`
+
+**Found by** an independent test of clients.
+
+**How it showed.** On a member that was cut off, `DISCARD ALL` failed at its Execute, which pools raise for the sale before it.
+
+**Cause.** Since `68bc85e9` an Execute needs a barrier, and it lacked the exemption of its Bind.
+
+**Fix.** The Execute of a portal that holds a setting passes as its Bind does.
+
+**Test.** `clients::losers::a_member_that_is_cut_off_fails_no_reset_that_comes_by_the_extended_protocol`.
+
+**Cost.** None.

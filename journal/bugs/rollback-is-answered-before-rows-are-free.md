@@ -1,0 +1,19 @@
+# A member that is cut off answers `ROLLBACK` before its rows are free
+
+**State:** open
+
+**Scripts:** none
+
+**Found by** its authors, by reading.
+
+**How it showed.** After that answer, `NOWAIT` or `SKIP LOCKED` on another member can still find the row taken. In six cuts from all, two held the answer for 1.45 s and the row was free each time.
+
+**Cause.** No word can come from the lock manager. The locks end with the member's eviction, of which it cannot hear.
+
+**Mended in part.** A member that has lost only its leader is not silent, so it was evicted only after it had answered. It now waits, for up to 10 s, while it hears any member that serves (`clients::losers::a_row_is_free_once_a_member_that_is_cut_off_from_the_leader_alone_has_rolled_back`).
+
+**Cost.** Behind such a cut, a holder's `ROLLBACK` or error comes that much later.
+
+**Considered.** To wait without end would keep its clients from failing over. A longer timer would delay them all, and prove nothing.
+
+**Test.** `open::gateway::a_row_is_free_once_a_member_that_is_cut_off_has_rolled_back`, in which the others' disks hold up the eviction.
