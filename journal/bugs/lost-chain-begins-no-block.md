@@ -40,12 +40,13 @@ An independent trial of the known bugs showed it again, with an optimistic trans
 
 **Tried and failed.** We first closed the session at that statement. `clients::pipelines` failed on that at once, and `clients::protocol_fuzz` in one whole run of four. Both tests stand as they were.
 
-## Three more ways past the guard
+## Four more ways past the guard
 
-Independent tests of that mend and of clients found the first two, and its authors the third. In each, a write behind the lost chain survived its `ROLLBACK`.
+Independent tests of that mend and of clients found three, and its authors the third. In each, a write behind the lost chain would survive its `ROLLBACK`.
 
 | Way | Fix | Test |
 |---|---|---|
 | A second `AND CHAIN`, or a mere Parse of `ROLLBACK`, counted as knowing (`second-chain-disarms-the-guard.py`). | Only running `BEGIN`, or an ending without a chain, does. | The one above |
 | The statement boarded a convoy at its Parse (`write-behind-a-lost-chain-rides-a-convoy.py`). | It boards none. | `a_statement_behind_a_lost_chain_rides_in_no_convoy` |
 | With `standard_conforming_strings` off, an escaped quote hid the chain. | `sql::last_ending` reads literals by that setting. | `a_lost_chain_is_noticed_behind_a_literal_with_an_escaped_quote` |
+| The chain failed with another code of ours, such as `54000` or `40P01`. | Each arms the guard. | `a_chain_is_guarded_whatever_error_of_ours_has_failed_it` |

@@ -15,3 +15,8 @@
 **Test.** `clients::losers::a_member_that_is_cut_off_fails_no_reset_that_comes_by_the_extended_protocol`.
 
 **Cost.** None.
+
+**Two more resets denied a sale,** as the same test found.
+
+- One that brought back `synchronized` failed at its barrier (`reset-of-an-auto-session-is-refused.py`). Now only what reads a table behind it fails (`clients::losers::a_member_that_is_cut_off_fails_no_reset_that_brings_back_synchronized_reads`).
+- A session that ended during a reset by the extended protocol got `57P01`. It now gets `08007` (`a_session_that_ends_in_a_reset_by_the_extended_protocol_does_not_deny_its_commit`).

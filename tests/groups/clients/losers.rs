@@ -427,3 +427,20 @@ fn a_row_is_free_once_a_member_that_is_cut_off_from_the_leader_alone_has_rolled_
     holder.run("ROLLBACK");
     assert_eq!(eventually(|| observer.try_run("TABLE interlock.locks")), [""; 0]);
 }
+
+#[test]
+fn a_member_that_is_cut_off_fails_no_reset_that_brings_back_synchronized_reads() {
+    let group = box_office();
+    let resets =
+        ["RESET ALL; SELECT pg_advisory_unlock_all()", "DISCARD ALL", "RESET ALL; TABLE seat"];
+    let clients = resets.map(|reset| {
+        let mut client = Raw::connect(&group.url(1));
+        client.query("SET interlock.consistency = local");
+        (client, reset)
+    });
+    group.partition(&[1]);
+    for (mut client, reset) in clients {
+        let answer = client.query(reset);
+        assert_eq!(answer.contains("E:"), reset.contains("seat"), "{reset}: {answer}");
+    }
+}

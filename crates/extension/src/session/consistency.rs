@@ -144,10 +144,22 @@ fn message_start() -> pg_sys::TimestampTz {
 }
 
 /// PostgreSQL reads the catalogs before any hook of the next statement, so the wait comes now.
-pub fn after_set() {
+/// A pool raises the error of its reset for the sale before it, so that fails only what it reads afterwards.
+pub fn after_set(is_reset: bool) {
     if is_barrier_due() && (isolation::is_read_committed() || !snapshot::has_run()) {
         super::tell_gateway(&Report::Synchronized);
-        pass_barrier();
+        if !is_reset {
+            pass_barrier();
+        } else if matches!(
+            link::ask_until_canceled(&Ask::Synchronize, BARRIER_PATIENCE),
+            Ok(Answer::Done)
+        ) {
+            barriers::note_passed();
+            BARRIER_DUE.set(false);
+        } else {
+            BARRIER_DUE.set(false);
+            return STALE.set(Some(Stale::Snapshot));
+        }
         SET_IN.set(Some(message_start()));
     }
 }

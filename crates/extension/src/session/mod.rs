@@ -225,7 +225,8 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                     transaction::snapshot::note_imported();
                 }
                 run();
-                consistency::after_set();
+                use pg_sys::VariableSetKind::{VAR_RESET, VAR_RESET_ALL};
+                consistency::after_set(matches!(set.kind, VAR_RESET | VAR_RESET_ALL));
             }
             T_TransactionStmt => {
                 use pg_sys::TransactionStmtKind::{TRANS_STMT_COMMIT, TRANS_STMT_ROLLBACK};
@@ -310,7 +311,7 @@ fn discarded(target: pg_sys::DiscardMode::Type) {
         currval::discard();
     }
     temporary::touch();
-    consistency::after_set();
+    consistency::after_set(true);
 }
 
 fn is_pooled() -> bool {

@@ -359,7 +359,7 @@ impl Conversation {
     pub(super) fn fail(&mut self, at: u64, error: Diagnostic, in_block: bool) {
         self.rewind(Place::start_of(at));
         self.skip = Skip::Failed;
-        self.chain.on_error(error.sqlstate.as_bytes());
+        self.chain.on_error();
         (self.bound_ending, self.bound_housekeeping) = (None, None);
         self.output.withdraw();
         // 40001 would have the client run again what it has just asked to stop.

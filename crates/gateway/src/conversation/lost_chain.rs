@@ -57,8 +57,9 @@ impl Chain {
         true
     }
 
-    pub fn on_error(&mut self, sqlstate: &[u8]) {
-        if *self == Self::Asked && (errors::is_of_group(sqlstate) || sqlstate == b"08007") {
+    /// The client is told an error of the gateway's or the extension's.
+    pub fn on_error(&mut self) {
+        if *self == Self::Asked {
             *self = Self::Failed;
         }
     }

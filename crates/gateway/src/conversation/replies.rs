@@ -600,7 +600,7 @@ impl Conversation {
         match is_ours {
             true => {
                 self.output.withdraw();
-                self.chain.on_error(field(b'C').unwrap_or_default());
+                self.chain.on_error();
             }
             false => self.output.release(),
         }

@@ -422,6 +422,10 @@ impl Conversation {
         let message = self.message(&self.input).ok().flatten();
         let Message { request, at, length, .. } =
             message.expect("a need comes from a whole message");
+        // It was meant for an earlier statement. Drivers would ignore the error, and confirm the block.
+        if matches!(self.housekeeping_in(request), Some((_, None))) {
+            return;
+        }
         let ends_in_ready = matches!(request, Request::Query { .. } | Request::FunctionCall { .. });
         self.send_refusal(errors::canceled());
         if ends_in_ready {

@@ -778,3 +778,41 @@ fn a_statement_behind_a_lost_chain_rides_in_no_convoy() {
     assert_eq!(it.conversation.advance(&it.conditions), Need::Backend);
     assert!(it.conversation.board().is_none());
 }
+
+#[test]
+fn a_cancel_at_a_barrier_fails_no_housekeeping() {
+    let mut it = Script::new(Some(Consistency::Synchronized));
+    it.query("BEGIN; UPDATE; SAVEPOINT s");
+    it.pass_barrier();
+    it.backend_gets();
+    it.backend_says("CBEGIN CUPDATE CSAVEPOINT ZT");
+    assert_eq!(it.query("DEALLOCATE pdo_stmt_00000001"), Need::Barrier);
+    it.conversation.cancel();
+    it.pass_barrier();
+    assert_eq!(it.backend_gets(), "Q");
+}
+
+#[test]
+fn a_chain_is_guarded_whatever_error_of_ours_has_failed_it() {
+    let mut it = Script::in_block();
+    it.query("COMMIT AND CHAIN");
+    it.backend_gets();
+    it.backend_says("i ZI");
+    it.decide(Err(CommitError::TooLarge));
+    it.query("UPDATE");
+    assert_eq!(it.client_gets(), "E54000 ZI E40001 ZE");
+}
+
+#[test]
+fn a_session_that_ends_in_a_reset_by_the_extended_protocol_does_not_deny_its_commit() {
+    let mut it = Script::local();
+    it.query("UPDATE");
+    it.backend_gets();
+    it.backend_says("i ZI");
+    it.decide(Ok(Verdict::Commit));
+    assert_eq!(it.client_gets(), "C ZI");
+    let parse = Request::Parse { name: b"", text: b"RESET ALL", types: NO_TYPES };
+    it.client_sends(&[parse, STATEMENT[1], STATEMENT[2], Request::Sync]);
+    it.conversation.terminate(&errors::terminated());
+    assert_eq!(it.client_gets(), "E08007");
+}

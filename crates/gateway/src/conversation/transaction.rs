@@ -97,7 +97,7 @@ pub struct Running {
     pub setting_portal: Option<Box<[u8]>>,
     /// Of the Query that was sent last.
     pub query: Option<QueryProgress>,
-    /// That Query only resets the session, and may have passed no barrier.
+    /// That Query, or all that has been bound, only resets the session, and may have passed no barrier.
     pub only_resets: bool,
     /// It has been interrupted, and the backend has yet to show where that stopped it.
     pub doom: Option<Box<Doom>>,
