@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_link::{LockAnswer, LockAsk};
+use interlock_link::{LockAnswer, LockAsk, LockRelease};
 use interlock_locks::{Loss, TICK};
-use interlock_writeset::{HeldLocks, Position, Verdict, WriteSet, codec};
+use interlock_writeset::{HeldLocks, Position, Registration, Verdict, WriteSet, codec};
 use tokio::time::{sleep, timeout};
 
 use crate::{CommitError, KeptLocks, Replicator, Standing, Turn, Undecided, Writes, decode, locks};
@@ -78,31 +78,55 @@ impl Replicator {
     /// Takes a write set's lost locks again, and has it name those.
     async fn retake_locks(&self, set: &mut WriteSet<'_>, lost: HeldLocks) -> Option<KeptLocks> {
         let locks = &self.shared.locks;
-        let Loss { requests, stood_until } = locks.with(|proxy| proxy.losses.take(&lost))?;
-        // A table lock that stands now may not have waited for it. The grants tell of earlier ones.
-        if locks.with(|proxy| proxy.duties.requests().any(|it| !it.is_survey)) {
-            return None;
+        let loss = locks.with(|proxy| proxy.losses.take(&lost))?;
+        loop {
+            let registration = locks.registration().unwrap_or(lost.registration);
+            let held = HeldLocks { registration, ..lost };
+            if let Ok(kept) = locks.keep(HeldLocks { guards_work: false, ..held }) {
+                match self.ask_again(&loss, registration).await {
+                    Retaking::Granted => {
+                        set.locks = Some(held);
+                        check_claims_from(set, loss.stood_until);
+                        return Some(kept);
+                    }
+                    Retaking::TooLate => return None,
+                    Retaking::Interrupted => {
+                        locks.with(|proxy| proxy.release(LockRelease::of_write_set(&held, false)));
+                    }
+                }
+            }
+            self.await_service(None).await?;
         }
-        let held = HeldLocks { registration: locks.registration()?, ..lost };
-        let kept = locks.keep(HeldLocks { guards_work: false, ..held }).ok()?;
-        for request in requests {
-            match locks::answer(
-                &self.shared,
-                LockAsk::Acquire { request: request.clone(), timeout: None },
-            )
-            .await
-            {
-                LockAnswer::Granted(grant)
-                    if grant.granted.len() == request.locks.len()
-                        && grant.registration == held.registration
-                        && grant.released <= stood_until => {}
-                _ => return None,
+    }
+
+    async fn ask_again(&self, loss: &Loss, registration: Registration) -> Retaking {
+        // A table lock that stands now may not have waited for it. The grants tell of earlier ones.
+        if self.shared.locks.with(|proxy| proxy.duties.requests().any(|it| !it.is_survey)) {
+            return Retaking::TooLate;
+        }
+        for request in &loss.requests {
+            let ask = LockAsk::Acquire { request: request.clone(), timeout: None };
+            match locks::answer(&self.shared, ask).await {
+                LockAnswer::Granted(grant) if grant.registration == registration => {
+                    if grant.granted.len() < request.locks.len()
+                        || grant.released > loss.stood_until
+                    {
+                        return Retaking::TooLate;
+                    }
+                }
+                _ => return Retaking::Interrupted,
             }
         }
-        set.locks = Some(held);
-        check_claims_from(set, stood_until);
-        Some(kept)
+        Retaking::Granted
     }
+}
+
+enum Retaking {
+    Granted,
+    /// Another may have used one of the locks.
+    TooLate,
+    /// The member is out of service again.
+    Interrupted,
 }
 
 /// No claim may count on a lock for the time after `position`.
