@@ -38,7 +38,7 @@ That was with locking on. All 21 were stored and confirmed.
 To put a ticket into a cart, pretix takes an advisory lock, counts orders, and then counts carts, in separate statements. A checkout turns a cart into an order, and takes no lock unless the cart is about to expire.
 If it commits between the two counts, neither has it.
 
-We forced that order on **plain PostgreSQL**, by pausing pretix before its second count: it sold 2 of a quota of 1. So that outcome is one of READ COMMITTED. We have no trace to prove that our run took this very path.
+We forced that order on **plain PostgreSQL**, by pausing pretix before its second count: it sold 2 of a quota of 1. So that outcome is one of READ COMMITTED. We have no trace to prove that our run took this very path. [Later runs were traced](suspicions.md#pretix-traced), and did.
 The default mode cannot prevent it either, since the two write no common row. A barrier for each statement probably widens the window.
 
 ## The other checks

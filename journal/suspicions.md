@@ -12,10 +12,44 @@ It found [one false error](#deadlock-specs), and no lost commit or wrong answer 
 | The checkout takes no lock, as pretix's | 5 | 13 |
 | It takes the lock | 0 | 0 |
 
-So the race is the program's, and came more often on a group. Nothing can prove that the first run took it.
+So the race is the program's, and came more often on a group. Nothing can prove that the first run took it, but [every oversale that was traced later](#pretix-traced) did.
 
 **K84, a double booking by a function that unlocks before its commit.** Three clients called such a function at once, for 150 seats. PostgreSQL sold 149 of them more than once, and the group 135. With the unlock after the commit, neither sold any twice.
 The interleavings of session locks with other advisory locks, 162 in nine pairs, had none wrong, hung or unrepeated. The two other outcomes of `a68a482` are not named in its record, and were not tried.
+
+## pretix, traced
+
+pretix sold 21 of 20 again, in the default mode, so another check recorded it. **The oversale is pretix's own. Every answer in the five oversold runs on a group is one that a single PostgreSQL gives, and plain PostgreSQL oversold too, with no forced pause.**
+
+**The record.** pretix 2026.8.0 ran unchanged, with twelve buyers for 20 tickets, in the default mode and with no faults. The machine's load was about 140. Its load balancer noted each statement, the rows, tags, error and transaction state
+of its answer, and on one clock when it was sent and answered.
+
+**The check.** Each record was run again on one PostgreSQL 15, from a dump taken before it, with a connection for each of pretix's. Every statement had to run between its two times, and give the recorded answer.
+So a stale read fails, and so does a lock that was granted while another held it. The ids that an `INSERT` drew were given, and rows without `ORDER BY` could come in any order.
+
+| | Runs | Sold 21 | Statements | Answers that differ in oversold runs | In the others |
+|---|--:|--:|--:|--:|--:|
+| Three members, release build of `416475a6` | 10 | 4 | 169,841 | 0 | 2 |
+| Three members, debug build of `76a4574b` | 7 | 1 | 117,995 | 0 | 0 |
+| Plain PostgreSQL | 8 | 2 | 135,301 | 0 | 0 |
+
+The check can fail. It refused three altered records: with a stale count, with a count that came too early, and with a lock that was granted before its holder's commit.
+
+**What happened.** This is the 21st cart of one run, in milliseconds since it got its lock:
+
+| Sent | Answered | Member | Statement | Answer |
+|--:|--:|--:|---|---|
+| -6 | 0 | 3 | The cart takes the quota's advisory lock | |
+| 86 | 89 | 3 | It counts orders | 19 |
+| 131 | 148 | 1 | A checkout, which took no advisory lock, commits: the 20th cart becomes an order | |
+| 237 | 242 | 3 | The cart counts carts | 0 |
+| 485 | 499 | 3 | It commits the 21st | |
+
+All seven oversales went that way: a checkout committed between the two counts, and they added up to 19. In one, the `COMMIT` overlapped the first count. These runs are too few to say whether a group makes it likelier.
+The two earlier oversales have no record, and locking mode was not traced.
+
+**The two answers that differ** are a `40001` each, by the rule that the first writer wins. Both were [the known `update_or_create`](applications-by-default.md) of a payment setting. The replay was told to fail those statements, and all that followed agreed.
+Each failed one checkout, and one of those runs sold 19. Two other requests failed because gunicorn ended workers that were still setting up their URLs.
 
 ## Deadlock specs
 
