@@ -32,8 +32,7 @@ What their authors saw and did not follow. Most come of reading.
   No test forces a lapse (deputy killed, PostgreSQL's lock table full, a cut without an eviction) between a statement's Bind and its Execute.
 - Schema locks (subject_locks.rs): parallel restores, idle migrations, an extension's update under sales.
 - A REINDEX with writes: large tables, TOAST, readers on other members, a function that fails on a member that was away (untested fallback).
-- A migration that moves the epoch can be a deadlock's victim at COMMIT (set-aside's `is_at_commit` was not carried over).
-- At REPEATABLE READ a weak LOCK TABLE, and a table that was only prepared, are still claimed from the snapshot, and can fail a COMMIT.
+- A migration that moves the epoch may be a deadlock's victim at COMMIT. With a writer on another member that waits for its row, the writer was the victim each time, so a change for it was dropped.
 - `VERDICTS_PATIENCE` (replicator/deputy.rs) lets a table lock pass hand-offs after 500 ms: a timer, not a confirmation.
 - ANALYZE, VACUUM, REINDEX CONCURRENTLY and DETACH CONCURRENTLY whose client has gone may still stay queued for a weak lock.
 
@@ -64,7 +63,6 @@ What their authors saw and did not follow. Most come of reading.
 - A member that stays down through TWO upgrades (5 to 7 to 8) may get other rights on `hold_tables` and `keys_to_mend`: logs of 5 to 7 name no format.
 - A format-5 CREATE INDEX CONCURRENTLY on a function whose text hides its need of a path leaves the index invalid on a member that was down, with a log line, until a restart or REINDEX.
   Mend: `worker::retry_indexes()` in `at_commit::before_commit` for `ImmutableFunction`; mind `rights::paths`, which races with it.
-- `EXCEPTION WHEN OTHERS` in an index's function can swallow the error for a name that is simply missing under the fixed path.
 - Damage that b3742c03 has done is not repaired: mixed entries of K182 (the CHANGELOG says to create the index again), an imported UNLOGGED partitioned table or tablespace,
   and backups that lack our settings. A donor still passes over links in silence.
 - Bare CR line ends in postgresql.conf are misread. Leads not tried: format 6 with a member down; power cuts and full disks during a backup or an upgrade.

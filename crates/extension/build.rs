@@ -33,7 +33,9 @@ const GUARDED: &str = "
     format_procedure_qualified
     get_partition_parent
     get_relation_constraint_oid
+    get_timeout_active
     get_timeout_indicator
+    MatViewIncrementalMaintenanceIsEnabled
     LocalExecuteInvalidationMessage
     make_multirange
     map_partition_varattnos

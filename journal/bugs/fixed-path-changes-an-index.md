@@ -26,7 +26,7 @@ A wider path, such as `public`, would change the indexes that format 7 built, an
 `operations::import::an_index_that_would_mean_something_else_in_a_group_is_not_imported`, and `operations::upgrades::a_member_that_was_down_for_the_upgrade_ends_like_the_others`, on a group that de37ec2 stored.
 
 **Cost.** A look at the catalogs for each operator and call, whenever such a function's body is analyzed. Its callees are no longer inlined. Neither was measured. An import reads each table once for each such index.
-An index that format 6 or 7 has written under the wrong meaning must be created again. A name that is simply missing still raises PostgreSQL's own error, which a function's handler can swallow.
+An index that format 6 or 7 has written under the wrong meaning must be created again. A name that is simply missing raises PostgreSQL's own error, which a function's handler [could swallow](index-function-hides-a-missing-name.md).
 
 **Independent attack.** A test of upgrades found two indexes that worked on b3742c03 and now got `0A000`.
 

@@ -10,4 +10,8 @@
 
 **Weighed, and not built.** Failing whenever a table that was read has changed would starve every job that resets a counter of its own beside sales. Logging each lone draw would miss one from before the snapshot.
 
+**Why no exact fix is possible.** Take two transactions that each read a table, miss a sale in it, and then set a sequence back to a constant. One client worked that constant out from the table, and the other resets a daily counter.
+The server sees the same messages from both. It must fail both or neither, and PostgreSQL fails neither at REPEATABLE READ, which is what both were promised.
+A search of the new rows for the numbers given up would be a guess: it misses `'T-5'`, and takes a quantity for a number. Nobody else has checked this argument.
+
 **Test.** `open::schema::an_old_maximum_sets_back_a_sequence_that_nothing_ties_to_its_table`.

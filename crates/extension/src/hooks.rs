@@ -358,6 +358,8 @@ unsafe extern "C-unwind" fn call_hook(
         // This comes last, since PostgreSQL reports no end of a call whose start has failed.
         if starts {
             session::fixed_path::enter(path);
+        } else if event == pg_sys::FmgrHookEventType::FHET_END {
+            session::fixed_path::refuse_if_name_was_missed();
         }
     }
 }

@@ -81,6 +81,11 @@ pub const CLIENTS_BOARD_SQL: &str = "SELECT interlock.board($1)";
 /// defines this code and never raises it. One of our own would not survive pgrx's error handling.
 pub const CANNOT_RIDE_SQLSTATE: &str = "03000";
 
+/// The message of a `40001` after which the gateway runs nothing again. The schema change kept a table's
+/// writers out while it waited for a transaction that may be idle, and so would each further attempt.
+pub const OPEN_MIGRATION_MESSAGE: &str =
+    "could not serialize access due to concurrent schema change that is still open";
+
 /// An applier's error for a file that only the operator can supply. PostgreSQL uses it too, for
 /// text search dictionaries.
 pub const MISSING_FILE_SQLSTATE: &str = "F0000";

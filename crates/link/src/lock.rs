@@ -67,7 +67,7 @@ pub enum LockMode {
     SchemaWrite,
 }
 
-/// PostgreSQL's modes for a table, weakest first.
+/// PostgreSQL's modes for a table, weakest first, and then one of ours.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum TableMode {
     AccessShare,
@@ -78,10 +78,12 @@ pub enum TableMode {
     ShareRowExclusive,
     Exclusive,
     AccessExclusive,
+    /// `Exclusive`, but it does not wait for `ShareUpdateExclusive`.
+    AllRows,
 }
 
 impl TableMode {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::AccessShare,
         Self::RowShare,
         Self::RowExclusive,
@@ -90,6 +92,7 @@ impl TableMode {
         Self::ShareRowExclusive,
         Self::Exclusive,
         Self::AccessExclusive,
+        Self::AllRows,
     ];
 
     fn name(self) -> &'static str {
@@ -100,7 +103,7 @@ impl TableMode {
             Self::ShareUpdateExclusive => "SHARE UPDATE EXCLUSIVE",
             Self::Share => "SHARE",
             Self::ShareRowExclusive => "SHARE ROW EXCLUSIVE",
-            Self::Exclusive => "EXCLUSIVE",
+            Self::Exclusive | Self::AllRows => "EXCLUSIVE",
             Self::AccessExclusive => "ACCESS EXCLUSIVE",
         }
     }

@@ -76,6 +76,7 @@ fn table_modes_conflict(one: TableMode, other: TableMode) -> bool {
         TableMode::AccessShare => stronger == TableMode::AccessExclusive,
         TableMode::RowShare => stronger >= TableMode::Exclusive,
         TableMode::RowExclusive => stronger >= TableMode::Share,
+        TableMode::ShareUpdateExclusive => stronger != TableMode::AllRows,
         TableMode::Share => stronger > TableMode::Share,
         _ => true,
     }
@@ -104,7 +105,9 @@ mod tests {
     #[test]
     fn the_table_modes_conflict_as_in_postgres() {
         let mark = |one, other| if conflicts(Table(one), Table(other)) { "X" } else { "." };
-        let rows = TableMode::ALL.map(|one| TableMode::ALL.map(|other| mark(one, other)).concat());
+        let [modes @ .., ours] = TableMode::ALL;
+        assert_eq!(TableMode::ALL.map(|other| mark(ours, other)).concat(), ".XX.XXXXX");
+        let rows = modes.map(|one| modes.map(|other| mark(one, other)).concat());
         let weak = [".......X", "......XX", "....XXXX", "...XXXXX"];
         let strong = ["..XX.XXX", "..XXXXXX", ".XXXXXXX", "XXXXXXXX"];
         assert_eq!(rows[..], [weak, strong].concat());

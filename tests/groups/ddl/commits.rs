@@ -157,6 +157,63 @@ fn a_migration_that_waits_for_an_idle_one_keeps_no_writer_out() {
 }
 
 #[test]
+fn a_view_or_a_domain_stays_open_while_its_change_waits_for_an_idler() {
+    let (group, idler, owner) = start();
+    owner.run(
+        "CREATE DOMAIN pence AS int; CREATE TABLE sale (paid pence); CREATE VIEW cost AS SELECT 1 n",
+    );
+    for (idle, change) in [
+        ("CREATE TABLE offer (cost int)", "CREATE OR REPLACE VIEW cost AS SELECT 2 n"),
+        ("CREATE TABLE refund (paid pence)", "ALTER DOMAIN pence ADD CHECK (VALUE > 0)"),
+    ] {
+        idler.run(&format!("BEGIN; {idle}"));
+        // One that had closed a table would give up sooner, with another error.
+        owner.run("SET lock_timeout = '600ms'");
+        owner.fails(change, "55P03");
+        owner.run("RESET lock_timeout");
+        let change = blocked(&group, &owner, change);
+        group.session(1).run("INSERT INTO sale TABLE cost");
+        idler.run("COMMIT");
+        change.wait().unwrap();
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_change_that_closed_a_table_is_not_run_again_after_waiting_for_an_idler() {
+    let (_group, idler, owner) = start();
+    owner.run("CREATE SEQUENCE attempt");
+    idler.run("BEGIN; CREATE TABLE note (fare int)");
+    let change =
+        "SELECT nextval('attempt'); ALTER TABLE seat ADD price int; ALTER TABLE fare ADD cost int";
+    owner.fails(change, "40001");
+    assert_eq!(owner.number("SELECT nextval('attempt')"), 2);
+    idler.run("COMMIT");
+    owner.run(change);
+}
+
+#[test]
+fn a_lock_out_is_not_left_waiting_for_an_idler_that_has_altered_its_own_role() {
+    let group = Group::start(2);
+    let admin = group.superuser(2);
+    admin.run("CREATE ROLE sellers; CREATE ROLE other; CREATE ROLE partner LOGIN IN ROLE sellers");
+    let partner = group.superuser(1);
+    eventually(|| partner.try_run("SET ROLE partner"));
+    admin.run("SET lock_timeout = '10s'");
+    for order in [
+        "ALTER ROLE partner PASSWORD 'another'",
+        "ALTER ROLE partner NOLOGIN",
+        "REVOKE sellers FROM partner",
+        "DROP ROLE other",
+    ] {
+        partner.run("BEGIN; ALTER ROLE partner SET work_mem = '4MB'");
+        admin.run(order);
+        partner.fails("COMMIT", "40001");
+    }
+    group.assert_identical();
+}
+
+#[test]
 fn a_writer_commits_although_its_tables_schema_has_got_another_owner() {
     let (group, seller, _) = start();
     let admin = group.superuser(2);
@@ -168,4 +225,73 @@ fn a_writer_commits_although_its_tables_schema_has_got_another_owner() {
         group.session(1).run("TABLE fare");
         seller.run("COMMIT");
     }
+}
+
+#[test]
+fn a_lone_change_that_waits_as_it_commits_heeds_its_statement_timeout() {
+    let (group, idler, _) = start();
+    let admin = group.superuser(2);
+    admin.run("CREATE EXTENSION citext VERSION '1.4'");
+    admin.run("SET lock_timeout = '20s'; SET statement_timeout = '1s'");
+    for (idle, change) in [
+        ("CREATE TABLE archive.new ()", "GRANT USAGE ON SCHEMA archive TO PUBLIC"),
+        ("INSERT INTO fare VALUES (1)", "ALTER EXTENSION citext UPDATE"),
+    ] {
+        idler.run(&format!("BEGIN; {idle}"));
+        admin.fails(change, "57014");
+        idler.run("COMMIT");
+    }
+}
+
+#[test]
+fn an_update_of_an_extension_passes_its_migration_tools_lock() {
+    let (group, _, seller) = start();
+    let admin = group.superuser(2);
+    admin.run("CREATE EXTENSION citext VERSION '1.4'");
+    for (member, version) in [(1, "1.5"), (2, "1.6")] {
+        let tool = group.session(member);
+        tool.run("BEGIN; LOCK fare, seat IN SHARE UPDATE EXCLUSIVE MODE; TABLE fare");
+        admin.run("BEGIN; SET LOCAL lock_timeout = '20s'");
+        admin.run(&format!("ALTER EXTENSION citext UPDATE TO '{version}'"));
+        admin.run("INSERT INTO fare VALUES (1)");
+        seller.run("BEGIN; INSERT INTO seat DEFAULT VALUES");
+        let commit = blocked(&group, &admin, "COMMIT");
+        seller.run("COMMIT");
+        commit.wait().unwrap();
+        tool.run("COMMIT");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_sale_that_is_encoded_early_meets_only_a_change_that_frees_a_name_in_it() {
+    let (group, seller, owner) = start();
+    owner.run("BEGIN; GRANT SELECT ON archive.old TO PUBLIC");
+    seller.run("SET lock_timeout = '10s'");
+    seller.run(&format!("{SALE}; CREATE TEMP TABLE basket () ON COMMIT DROP"));
+    owner.run("COMMIT");
+    let rename = blocked(&group, &owner, "ALTER TABLE archive.old RENAME TO older");
+    seller.run("COMMIT");
+    rename.wait().unwrap();
+    assert_eq!(owner.value("SELECT of FROM audit"), "archive.older");
+    group.assert_identical();
+}
+
+#[test]
+fn a_weak_lock_whose_last_holder_the_snapshot_misses_fails_its_own_statement() {
+    let (_group, seller, owner) = start();
+    for (access, code) in [("READ WRITE", Some("40001")), ("READ ONLY", None)] {
+        seller.run(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ, {access}; TABLE seat"));
+        owner.run("BEGIN; LOCK fare; INSERT INTO seat DEFAULT VALUES; COMMIT");
+        let error = seller.try_run("LOCK fare IN ACCESS SHARE MODE").err();
+        assert_eq!(error.map(|it| it.code).as_deref(), code);
+        seller.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_reindex_of_the_table_of_positions_does_not_wait_for_its_own_applier() {
+    let (group, seller, _) = start();
+    group.superuser(1).run("REINDEX TABLE interlock.applied");
+    seller.run("INSERT INTO fare VALUES (1)");
 }

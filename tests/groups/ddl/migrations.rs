@@ -143,15 +143,18 @@ fn a_change_that_may_give_rows_other_keys_fails_no_write_of_an_untouched_row() {
 #[test]
 fn a_change_that_waits_for_a_weak_lock_ends_with_its_client() {
     let group = with_bookings(2);
-    let (mut owner, holder) = (Raw::connect(&group.url(1)), group.session(2));
+    let holder = group.session(2);
     holder.run("BEGIN; LOCK booking IN SHARE MODE");
-    owner.send(&[requests::query("ALTER TABLE booking SET (fillfactor = 50)")]);
-    let waiters = "SELECT count(*) FROM interlock.locks WHERE NOT granted";
-    wait_until("it waits", || holder.number(waiters) > 0);
-    // It says goodbye, as libpq does.
-    owner.write(b"X\0\0\0\x04");
-    drop(owner);
-    wait_until("it has left the queue", || holder.number(waiters) == 0);
+    // One says goodbye, as libpq does, and one just disappears.
+    for goodbye in [&b"X\0\0\0\x04"[..], b""] {
+        let mut owner = Raw::connect(&group.url(1));
+        owner.send(&[requests::query("ALTER TABLE booking SET (fillfactor = 50)")]);
+        let waiters = "SELECT count(*) FROM interlock.locks WHERE NOT granted";
+        wait_until("it waits", || holder.number(waiters) > 0);
+        owner.write(goodbye);
+        drop(owner);
+        wait_until("it has left the queue", || holder.number(waiters) == 0);
+    }
 }
 
 #[test]
@@ -177,4 +180,16 @@ fn a_reindex_is_replayed_on_a_member_that_has_no_toast_table() {
     group.session(2).run("VACUUM FULL seat");
     group.session(1).run("BEGIN; REINDEX TABLE seat; INSERT INTO seat VALUES (1); COMMIT");
     group.assert_identical();
+}
+
+#[test]
+fn a_concurrent_refresh_removes_more_rows_than_a_transaction_keeps_addresses_of() {
+    let group = Group::start_with(1, &["replication.threshold_halvings=16"]);
+    group.run(
+        "CREATE TABLE seat AS SELECT generate_series(1, 2000) id;
+         CREATE MATERIALIZED VIEW free AS TABLE seat; CREATE UNIQUE INDEX ON free (id)",
+    );
+    group.run("TRUNCATE seat");
+    group.run("REFRESH MATERIALIZED VIEW CONCURRENTLY free");
+    assert_eq!(group.session(1).number("SELECT count(*) FROM free"), 0);
 }

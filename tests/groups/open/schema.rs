@@ -66,3 +66,30 @@ fn a_later_statement_of_a_query_string_finds_a_table_that_has_just_been_created(
     let answer = crate::transactions::reads::run_behind("", "CREATE TABLE fare ()", "TABLE fare");
     expect_open("later-statement-misses-a-new-name", answer.is_err_and(|it| it.code == "42P01"));
 }
+
+#[test]
+fn a_table_that_was_only_prepared_fails_no_commit_at_repeatable_read() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE seat (); CREATE TABLE fare ()");
+    let seller = group.session(1);
+    seller.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE seat");
+    group.run("BEGIN; LOCK fare; INSERT INTO seat DEFAULT VALUES; COMMIT");
+    let sale = seller.try_run("PREPARE unused AS TABLE fare; INSERT INTO seat DEFAULT VALUES");
+    expect_open("prepared-table-fails-a-commit", sale.is_ok() && seller.try_run("COMMIT").is_err());
+}
+
+#[test]
+fn a_table_lock_passes_a_user_that_has_rolled_back_to_a_savepoint() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE seat ()");
+    let (seller, owner, watcher) = (group.session(1), group.session(1), group.backdoor(1));
+    seller.run("BEGIN; SAVEPOINT before; INSERT INTO seat DEFAULT VALUES");
+    let lock = owner.send("BEGIN; LOCK seat");
+    let waits = || !watcher.run("SELECT pid FROM pg_locks WHERE NOT granted").is_empty();
+    interlock_tests::wait_until("it waits", waits);
+    seller.run("ROLLBACK TO before");
+    let still_waits = waits();
+    seller.run("COMMIT");
+    lock.wait().unwrap();
+    expect_open("table-lock-outwaits-a-savepoint", still_waits);
+}

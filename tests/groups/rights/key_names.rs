@@ -322,3 +322,24 @@ fn the_keys_to_mend_include_those_that_fail_only_on_their_rows() {
     session.run("ALTER FUNCTION words RESET search_path");
     assert!(session.value(list).contains("public.by_words"));
 }
+
+#[test]
+fn a_function_cannot_hide_that_the_fixed_path_lacks_one_of_its_names() {
+    let group = Group::in_mode(Mode::Default, 1);
+    let session = group.session(1);
+    session.run(
+        "CREATE FUNCTION fold(text) RETURNS text IMMUTABLE RETURN lower($1); CREATE DOMAIN code AS text;
+         CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = fold);
+         CREATE FUNCTION key_of(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$DECLARE it text;
+             BEGIN EXECUTE 'SELECT ' || $1 INTO it; RETURN it; EXCEPTION WHEN OTHERS THEN RETURN NULL; END$$;
+         CREATE TABLE booking (seat text); CREATE UNIQUE INDEX ON booking (key_of(seat))",
+    );
+    let sell_twice = |seat| format!("INSERT INTO booking VALUES ($${seat}$$), ($${seat}$$)");
+    for seat in ["fold('A')", "'A'::code", "### 'A'::text"] {
+        session.fails(&sell_twice(seat), "0A000");
+    }
+    session.fails(&sell_twice("public.fold('A')"), "23505");
+    for seat in ["absent('A')", "'A'::absent", "public.fold(1)", "1 / 0"] {
+        session.run(&sell_twice(seat));
+    }
+}

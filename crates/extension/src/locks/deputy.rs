@@ -38,6 +38,8 @@ struct Duty {
     /// The key and the mode of each relation that it has found. It holds them, unless it surveys.
     tables: FxHashMap<Oid, (Key, LOCKMODE)>,
     is_survey: bool,
+    /// The mask of the modes whose holders it does not wait for.
+    passed_modes: i32,
     has_unknown_table: bool,
     /// PostgreSQL's lock table had no room for one of its locks.
     lacks_lock: bool,
@@ -116,7 +118,12 @@ impl Duty {
         (self.is_survey, self.has_unknown_table, self.lacks_lock) =
             (request.is_survey, false, false);
         for &(key, mode) in &request.tables {
-            let mode = mode as u32 + 1;
+            let mode = if mode == TableMode::AllRows {
+                self.passed_modes = 1 << pg_sys::ShareUpdateExclusiveLock;
+                pg_sys::ExclusiveLock
+            } else {
+                mode as u32 + 1
+            };
             let Some(&table) = names.relations.get(&key) else {
                 self.has_unknown_table = true;
                 continue;
@@ -169,7 +176,8 @@ fn look(duties: &mut BTreeMap<Key, Duty>, orders: &DeputyOrders) -> DeputyReport
         let duty = duties.get_mut(&request.ticket).expect("it has been taken on");
         let is_own = request.member.0 == MEMBER_ID.get() as u64;
         let is_user = |lock: &&LockInstanceData| {
-            duty.mode_on(lock).is_some_and(|mode| holds_against(lock, mode))
+            let held = LockInstanceData { holdMask: lock.holdMask & !duty.passed_modes, ..**lock };
+            duty.mode_on(lock).is_some_and(|mode| holds_against(&held, mode))
                 && !(is_own && lock.pid == request.owner.pid)
                 && !deputy::is_rehearsing(lock.backend, lock.pid)
                 && (is_clients(lock.pid) || orders.workers.contains(&lock.pid))

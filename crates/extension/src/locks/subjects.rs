@@ -5,17 +5,24 @@ use std::time::Duration;
 use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock, LockRefusal, LockScope, WaitPolicy};
 
 use super::held;
+use crate::capture::transaction;
 use crate::data::position;
-use crate::pg::deputy;
+use crate::pg::{commit_timer, deputy};
+
+/// Why [`acquire`] did not get its locks.
+pub enum GaveUp {
+    Deadlock,
+    OutOfPatience,
+}
 
 /// Takes locks, unless that takes longer than `patience` or would deadlock. What their earlier holders have
 /// committed is then visible, and announced to the caches.
-pub fn acquire(locks: Vec<Lock>, patience: Option<Duration>) -> bool {
+pub fn acquire(locks: Vec<Lock>, patience: Option<Duration>) -> Result<(), GaveUp> {
     let timeout = super::timeout().filter(|&it| patience.is_none_or(|patience| it <= patience));
     match request(locks, timeout.or(patience)) {
-        Ok(_) => true,
-        Err(LockRefusal::Deadlock(_)) => false,
-        Err(LockRefusal::TimedOut) if timeout.is_none() => false,
+        Ok(_) => Ok(()),
+        Err(LockRefusal::Deadlock(_)) => Err(GaveUp::Deadlock),
+        Err(LockRefusal::TimedOut) if timeout.is_none() => Err(GaveUp::OutOfPatience),
         Err(refusal) => super::raise_refusal(refusal),
     }
 }
@@ -37,6 +44,16 @@ pub fn await_free(locks: Vec<Lock>) -> bool {
     has_waited
 }
 
+/// Lets a timeout end a wait, or the leaving of a migration's client. Neither fails the `COMMIT` of a sale.
+fn heed_client<R>(wait: impl FnOnce() -> R) -> R {
+    // SAFETY: it only reads the transaction's state.
+    match (transaction::is_job(), unsafe { pgrx::pg_sys::IsTransactionBlock() }) {
+        (true, _) => super::while_awaiting_table(|| commit_timer::limit(wait)),
+        (false, false) => commit_timer::limit(wait),
+        (false, true) => wait(),
+    }
+}
+
 /// Returns whether it had to wait.
 fn request(mut locks: Vec<Lock>, timeout: Option<Duration>) -> Result<bool, LockRefusal> {
     locks.retain(|&it| !held::covers(it) && !deputy::rehearses());
@@ -50,7 +67,7 @@ fn request(mut locks: Vec<Lock>, timeout: Option<Duration>) -> Result<bool, Lock
         let answer = match ask(WaitPolicy::AllOrNone, None) {
             Ok((_, grant)) if grant.granted.is_empty() => {
                 has_waited = true;
-                ask(WaitPolicy::Block, timeout)
+                heed_client(|| ask(WaitPolicy::Block, timeout))
             }
             answer => answer,
         };

@@ -14,7 +14,7 @@ use super::held;
 use crate::pg::backend::{Local, pointers};
 use crate::pg::catalog::Class;
 use crate::pg::error::fail;
-use crate::pg::{deputy, isolation, link};
+use crate::pg::{commit_timer, deputy, isolation, link};
 
 /// How long a lock's first try may keep newcomers waiting for the sake of a transaction that has not
 /// ended, or of a slow member. Each further try takes twice as long, so that the lock does not starve.
@@ -27,11 +27,13 @@ pub struct TableLock {
     /// That of the name by which the other members know the table.
     pub key: Key,
     pub mode: u32,
+    /// It is `EXCLUSIVE`, but passes those who hold only `SHARE UPDATE EXCLUSIVE`.
+    pub is_for_rows: bool,
 }
 
 impl TableLock {
     pub fn on(table: &Class, mode: u32) -> Self {
-        Self { table: table.0.oid, key: table.name().key(), mode }
+        Self { table: table.0.oid, key: table.name().key(), mode, is_for_rows: false }
     }
 
     fn in_group(self, kind: fn(TableMode) -> LockMode) -> Lock {
@@ -40,12 +42,15 @@ impl TableLock {
         let stops_draws = (pg_sys::ShareLock..pg_sys::ExclusiveLock).contains(&self.mode)
             && Class::of(self.table).is_some_and(|it| it.is(pg_sys::RELKIND_SEQUENCE));
         let mode = if stops_draws { pg_sys::ExclusiveLock } else { self.mode };
-        Lock { key: self.key, mode: kind(table_mode(mode)) }
+        let mode = if self.is_for_rows { TableMode::AllRows } else { table_mode(mode) };
+        Lock { key: self.key, mode: kind(mode) }
     }
 
     fn covers(self, other: Self) -> bool {
         let least = other.mode.max(pg_sys::ShareRowExclusiveLock);
-        self.table == other.table && (self.mode == other.mode || self.mode >= least)
+        self.table == other.table
+            && (self.mode == other.mode || self.mode >= least)
+            && (other.is_for_rows || !self.is_for_rows)
     }
 }
 
@@ -101,7 +106,7 @@ pub fn lock(locks: &[TableLock], purpose: Purpose, may_wait: bool) -> bool {
     });
     let has_waited = !strong.is_empty()
         && super::while_awaiting_table(|| {
-            lock_everywhere(&strong, purpose, Awaited::All, may_wait)
+            commit_timer::limit(|| lock_everywhere(&strong, purpose, Awaited::All, may_wait))
         });
     take(&weak, LockMode::Table, may_wait) || has_waited
 }
@@ -278,6 +283,7 @@ fn policy(may_wait: bool) -> WaitPolicy {
 /// had to wait.
 pub fn queue(locks: &[TableLock], may_wait: bool) -> bool {
     let mut locks = locks.to_vec();
+    locks.retain(|it| !it.is_for_rows);
     locks.sort_unstable_by_key(|it| it.key);
     take(&locks, |_| LockMode::StrongTable, may_wait)
 }

@@ -3,6 +3,7 @@
 pub mod allocation;
 pub mod backend;
 pub mod catalog;
+pub mod commit_timer;
 pub mod compat;
 pub mod constant;
 pub mod deadline;

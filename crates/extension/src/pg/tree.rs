@@ -101,6 +101,7 @@ tagged! {
     VacuumStmt T_VacuumStmt
     Var T_Var
     VariableSetStmt T_VariableSetStmt
+    ViewStmt T_ViewStmt
 }
 
 impl Tree {

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use interlock_link::{REPORT_MESSAGE_TYPE, Report};
+use interlock_link::{OPEN_MIGRATION_MESSAGE, REPORT_MESSAGE_TYPE, Report};
 use interlock_wire::backend::*;
 use interlock_wire::frontend::{Request, Target};
 use interlock_wire::{
@@ -578,7 +578,8 @@ impl Conversation {
             && (self.was_keeping_house(at)
                 || field(b'R') == Some(b"interlock") && self.was_inquiring(at))
             && self.backend().status != Status::Idle;
-        if was_begin || is_unheard || conflict && self.can_retry() {
+        let would_stall = field(b'M') == Some(OPEN_MIGRATION_MESSAGE.as_bytes());
+        if was_begin || is_unheard || conflict && !would_stall && self.can_retry() {
             let mut error = Diagnostic::decode(frame.body());
             error.table = field(b't').map(|table| String::from_utf8_lossy(table).into_owned());
             return self.abort(

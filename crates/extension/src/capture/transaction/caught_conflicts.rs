@@ -32,6 +32,9 @@ static CAUGHT: Local<u32> = Local::new(0);
 /// The running statement has caught a `40001`, of which its client knows nothing.
 static IS_UNTOLD: Local<bool> = Local::new(false);
 
+/// Who else is told of each error within a subtransaction, while it is being reported.
+pub static ON_CATCHABLE_ERROR: Local<unsafe fn()> = Local::new(|| ());
+
 static mut LISTENER: ErrorContextCallback =
     ErrorContextCallback { previous: null_mut(), callback: Some(on_error), arg: null_mut() };
 
@@ -64,7 +67,12 @@ pub fn listen() {
 #[pg_guard]
 unsafe extern "C-unwind" fn on_error(_argument: *mut c_void) {
     // SAFETY: an error is being reported.
-    let is_conflict = unsafe { pg_sys::IsSubTransaction() && is_unexpected() };
+    let is_conflict = unsafe {
+        pg_sys::IsSubTransaction() && {
+            ON_CATCHABLE_ERROR.get()();
+            is_unexpected()
+        }
+    };
     if is_conflict {
         CAUGHT.with(|count| *count += 1);
         // SAFETY: likewise.

@@ -163,6 +163,14 @@ pub fn overloads(function: Oid, kind: Kind, name: &str, types: &[Oid]) -> Vec<(O
     objects.into_iter().map(|it| (it.oid, it.schema)).collect()
 }
 
+/// The path under which `function` may have found a name that it has missed.
+pub fn elsewhere(function: Oid, kind: Kind, name: &str) -> Option<Lookup> {
+    let types = Vec::from_iter(Object::all(kind, name).into_iter().flat_map(|it| it.takes));
+    let path = path_of(overloads(function, kind, name, &types).into_iter().map(|it| it.1));
+    let fault = format!("looks \"{name}\" up by the search path");
+    (!path.is_empty()).then_some(Lookup { function, fault, path })
+}
+
 /// The names that these functions spell with their schemas, and so on for the functions that they call so.
 pub fn qualified_names(functions: &[Oid]) -> BTreeSet<Name> {
     let (mut names, mut unread) = (BTreeSet::new(), functions.to_vec());

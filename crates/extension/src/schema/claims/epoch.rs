@@ -7,8 +7,7 @@ use interlock_changes::keys;
 use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::{self, Oid};
 
-use super::rekeying;
-use super::subject_locks;
+use super::{Purpose, rekeying, subject_locks};
 use crate::capture::transaction::{self, snapshot};
 use crate::data::position;
 use crate::pg::{catalog, isolation};
@@ -37,7 +36,7 @@ pub fn before_write(table: Oid) {
     {
         let mut tables = catalog::replicated(catalog::family(table));
         tables.retain(|it| !rekeying::has_locked_rows(it));
-        rekeying::before_new_values(&tables, |_| None);
+        rekeying::lock_rows(tables.iter(), Purpose::Guard);
         let claims: Vec<_> =
             tables.iter().flat_map(|it| super::against_row_claims(&it.name())).collect();
         if !claims.is_empty() && transaction::has_rival_after(position::of_transaction(), claims) {
@@ -51,6 +50,6 @@ pub fn before_commit() {
         let all = catalog::lockable(catalog::query_oids(c"SELECT oid FROM pg_class", &[]));
         let kinds = [pg_sys::RELKIND_SEQUENCE, pg_sys::RELKIND_VIEW];
         let all = all.iter().filter(|it| !kinds.iter().any(|&kind| it.is(kind)));
-        rekeying::lock_rows(all);
+        rekeying::lock_rows(all, Purpose::Change);
     }
 }

@@ -232,8 +232,9 @@ pub fn confirm_locks(former: &[(Oid, Name)]) {
     let mut tables: FxHashMap<_, _> = locked.map(|it| (it.0.oid, it.name().key())).collect();
     tables.extend(former.iter().rev().map(|(table, name)| (*table, name.key())));
     tables.retain(|&table, _| !super::table_locks::has_created(table));
-    let strongest =
-        |(table, key)| Some(TableLock { table, key, mode: catalog::strongest_lock(table)? });
+    let strongest = |(table, key)| {
+        Some(TableLock { table, key, mode: catalog::strongest_lock(table)?, is_for_rows: false })
+    };
     let mut locks: Vec<_> = tables.into_iter().filter_map(strongest).collect();
     locks.sort_unstable_by_key(|it| it.key);
     missed_tables::while_taking(&locks, || tables::lock(&locks, Purpose::Change, true));

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use interlock_changes::schema::Name;
 use interlock_changes::{Change, keys};
-use interlock_link::{Answer, Ask, Lock, SessionAsk};
+use interlock_link::{Answer, Ask, Lock, OPEN_MIGRATION_MESSAGE, SessionAsk};
 use interlock_writeset::{Claim, Key, Position, Verdict, WriteSet, codec};
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Oid};
@@ -32,6 +32,7 @@ use super::record::targets;
 use crate::capture::{convoy, transaction};
 use crate::data::table::LockKeys;
 use crate::locks;
+use crate::locks::subjects::GaveUp;
 use crate::locks::tables::{self, Purpose, TableLock, have_stood_since};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
@@ -149,8 +150,12 @@ pub fn claim_footprint(trace: &mut Trace) {
 /// waiting for those.
 fn lock_subjects(locks: Vec<Lock>) {
     const PATIENCE: Duration = Duration::from_millis(500);
-    if !locks::subjects::acquire(locks, locks::tables::holds_any().then_some(PATIENCE)) {
-        lose_to_schema_change();
+    match locks::subjects::acquire(locks, locks::tables::holds_any().then_some(PATIENCE)) {
+        Ok(()) => {}
+        Err(GaveUp::Deadlock) => lose_to_schema_change(),
+        Err(GaveUp::OutOfPatience) => {
+            fail(PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE, OPEN_MIGRATION_MESSAGE)
+        }
     }
 }
 
@@ -191,12 +196,12 @@ pub fn claim_login(seen: Position, role: &str) {
     let is_administrator = unsafe { pg_sys::has_createrole_privilege(pg_sys::GetUserId()) };
     let since = if is_administrator { Position::FUTURE_RESERVED } else { seen };
     let login = Claim::exclusive(keys::login(role));
-    subject_locks::claim(&[(seen, Claim::shared(keys::ROLES)), (since, login)]);
+    subject_locks::claim_by_rank(&[(seen, Claim::shared(keys::ROLES)), (since, login)]);
 }
 
 /// For a statement that may change which roles there are, or who may alter them.
 pub fn claim_roles() {
-    subject_locks::claim(&[(Position::FUTURE, Claim::exclusive(keys::ROLES))]);
+    subject_locks::claim_by_rank(&[(Position::FUTURE, Claim::exclusive(keys::ROLES))]);
 }
 
 /// For a statement that takes its name from the role called `name`.

@@ -6,11 +6,12 @@
 use std::collections::BTreeSet;
 
 use interlock_changes::footprint::Subject;
+use interlock_changes::keys;
 use interlock_link::Lock;
-use interlock_writeset::{Claim, Position};
+use interlock_writeset::{Claim, Key, Position};
 use pgrx::pg_sys::Oid;
 
-use super::subject_locks::{reader, writer};
+use super::subject_locks::{lock_as_writer, reader, writer};
 use super::{SCHEMA, footprint, lock_names, lock_subjects, renames};
 use crate::capture::transaction;
 use crate::data::values::names;
@@ -45,15 +46,21 @@ fn claim(catalog: Oid, object: Oid) {
         }
         // It may yet be idle, so a change must meet it at a statement.
         if !IS_COMMITTING.get() {
-            lock_subjects(parts.iter().map(|it| reader(it.key())).collect());
+            lock_subjects(parts.iter().map(|it| reader(key_of_early_use(it))).collect());
         }
         lock_names(parts.iter().map(|it| reader(it.key_of_name())).collect());
         locked = parts;
     }
 }
 
+/// What a writer locks who has looked this name up before its commit. It keeps out only those who free the name.
+pub fn key_of_early_use(subject: &Subject) -> Key {
+    keys::within(subject.key_of_name(), b"early")
+}
+
 /// For a statement after which the names of these subjects may lead elsewhere, or nowhere.
 pub fn claim_freed(freed: &BTreeSet<Subject>) {
+    lock_as_writer(freed.iter().map(|it| writer(key_of_early_use(it))));
     for key in freed.iter().map(Subject::key_of_name) {
         transaction::claim_from(Position::FUTURE, Claim::exclusive(key), SCHEMA);
         FREED.with(|all| all.push(writer(key)));

@@ -34,14 +34,19 @@ pub fn before_new_values(tables: &[Class], former: impl Fn(&Name) -> Option<Name
     tables::lock(&locks, Purpose::Guard, true);
 }
 
-/// Has every member keep out those who would write or lock rows of these tables.
-pub fn lock_rows<'a>(tables: impl Iterator<Item = &'a Class>) {
-    let locks: Vec<_> = tables.map(|it| TableLock::on(it, ROWS_LOCK)).collect();
-    tables::lock(&locks, Purpose::Change, true);
+/// Has every member keep out those who would write or lock rows of these tables. A migration tool may be
+/// holding one in `SHARE UPDATE EXCLUSIVE` mode, through another connection.
+pub fn lock_rows<'a>(tables: impl Iterator<Item = &'a Class>, purpose: Purpose) {
+    let shared = tables.filter(|it| !table_locks::has_created(it.0.oid));
+    tables::lock(&shared.map(lock_on_rows).collect::<Vec<_>>(), purpose, true);
+}
+
+fn lock_on_rows(table: &Class) -> TableLock {
+    TableLock { is_for_rows: true, ..TableLock::on(table, ROWS_LOCK) }
 }
 
 pub fn has_locked_rows(table: &Class) -> bool {
-    tables::has(TableLock::on(table, ROWS_LOCK))
+    tables::has(lock_on_rows(table))
 }
 
 /// These tables gain or lose a unique index. Without a primary key, the columns of all of those make a row's key.

@@ -50,18 +50,47 @@ fn writers_for(claims: &[(Position, Claim)]) -> impl Iterator<Item = Lock> {
 /// Adds a statement's claims on the schema, each with the position to check it from. Raises `40001` if the
 /// transaction would otherwise learn of its loss from its `COMMIT`.
 pub fn claim(claims: &[(Position, Claim)]) {
+    claim_with(claims, |lock| [lock]);
+}
+
+/// Like [`claim`], for claims on roles. A writer passes the readers who have less power over roles than it has,
+/// and they lose at their commits. Otherwise any role could hold off its own lock-out.
+pub fn claim_by_rank(claims: &[(Position, Claim)]) {
+    const SUPERUSER: u8 = 2;
+    // SAFETY: a transaction is running. A superuser has both.
+    let own = unsafe {
+        u8::from(pg_sys::has_createrole_privilege(pg_sys::GetUserId()))
+            + u8::from(pg_sys::superuser())
+    };
+    claim_with(claims, |Lock { key, mode }| {
+        let highest = if mode == LockMode::SchemaWrite { SUPERUSER } else { own };
+        (own..=highest).map(move |rank| Lock { key: keys::within(key, &[rank]), mode })
+    });
+}
+
+fn claim_with<L: IntoIterator<Item = Lock>>(
+    claims: &[(Position, Claim)],
+    stand_for: impl Fn(Lock) -> L,
+) {
     claims.iter().for_each(|&(since, claim)| transaction::claim_from(since, claim, SCHEMA));
     if !is_protected() {
-        return DEFERRED.with(|all| all.extend(writers_for(claims)));
+        return lock_as_writer(writers_for(claims).flat_map(stand_for));
     }
     let exposed: Vec<_> = claims.iter().filter(can_lose).collect();
     let readers = exposed.iter().flat_map(|it| it.1.rivals()).map(key_of);
-    lock_subjects(
-        readers.chain([keys::SCHEMA_EPOCH]).map(reader).chain(writers_for(claims)).collect(),
-    );
+    let locks = readers.map(reader).chain(writers_for(claims)).flat_map(stand_for);
+    lock_subjects(locks.chain([reader(keys::SCHEMA_EPOCH)]).collect());
     epoch::check();
     for run in exposed.chunk_by(|one, other| one.0 == other.0) {
         lose_to_any_rival(run[0].0, run.iter().map(|it| it.1));
+    }
+}
+
+/// Takes writers' locks, now or as the transaction commits.
+pub fn lock_as_writer(locks: impl Iterator<Item = Lock>) {
+    match is_protected() {
+        true => lock_subjects(locks.collect()),
+        false => DEFERRED.with(|all| all.extend(locks)),
     }
 }
 

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use interlock_changes::keys;
+use interlock_changes::schema::Name;
 use interlock_writeset::Claim;
 use pgrx::pg_sys::{self, Oid};
 
@@ -14,6 +15,7 @@ use crate::capture::transaction;
 use crate::data::table::LockKeys;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
+use crate::pg::isolation;
 
 /// Each lock's table and mode. The rollback to a savepoint may have released it.
 static TAKEN: Local<BTreeSet<(u32, u32)>> = Local::new(BTreeSet::new());
@@ -22,6 +24,27 @@ static TAKEN: Local<BTreeSet<(u32, u32)>> = Local::new(BTreeSet::new());
 pub fn note(tables: &[Class], mode: u32) {
     TAKEN.with(|all| all.extend(tables.iter().map(|it| (it.0.oid.to_u32(), mode))));
     table_locks::note_weakly_locked(tables, mode);
+    // SAFETY: plain globals. One that cannot write cannot lose at its commit.
+    let may_lose = unsafe { pg_sys::FirstSnapshotSet && !pg_sys::XactReadOnly };
+    if may_lose && super::takes_locks() && !isolation::is_read_committed() {
+        tables.iter().for_each(|it| lose_to_missed_holder(&it.name(), mode));
+    }
+}
+
+/// Raises `40001` if the snapshot misses an earlier holder, so that the `COMMIT` is not the first to tell.
+fn lose_to_missed_holder(table: &Name, mode: u32) {
+    let claims = claims_for(table, mode).collect();
+    if transaction::known_rival(transaction::snapshot::position(), table.key(), claims).is_some() {
+        transaction::raise_missed_holder();
+    }
+}
+
+fn claims_for(table: &Name, mode: u32) -> impl Iterator<Item = Claim> {
+    // The only weak mode that conflicts with itself.
+    let own = (mode == pg_sys::ShareUpdateExclusiveLock).then(|| keys::maintenance(table.key()));
+    [Claim::shared(LockKeys::named(table).shared_by(mode))]
+        .into_iter()
+        .chain(own.map(Claim::exclusive))
 }
 
 /// Claims the locks that are still held, unless the transaction only reads, as `pg_dump` does.
@@ -36,11 +59,7 @@ pub fn claim() {
         };
         let name = class.name();
         let claim = |it| table_locks::claim_weak(table, mode, it, &name.relation);
-        claim(Claim::shared(LockKeys::named(&name).shared_by(mode)));
-        // The only weak mode that conflicts with itself.
-        if mode == pg_sys::ShareUpdateExclusiveLock {
-            claim(Claim::exclusive(keys::maintenance(name.key())));
-        }
+        claims_for(&name, mode).for_each(claim);
     }
 }
 

@@ -58,7 +58,9 @@ pub fn run(utility: &Utility) {
             fences::confirm_locks(&[]);
         }
     }
-    if !is_temporary {
+    // The advice is awaited, and its applier may need a founding table that is still locked.
+    let target = resolve(Tree::of(request.relation)).map(catalog::table_of);
+    if !is_temporary && !target.is_some_and(is_founding) {
         maintenance::advise(Schema::Reindexed);
     }
 }

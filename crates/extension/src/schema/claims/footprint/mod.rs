@@ -34,6 +34,7 @@ use crate::pg::catalog;
 use crate::pg::tree::{Tree, all};
 use crate::schema::claims;
 use crate::schema::record::alter_table;
+use crate::schema::record::targets::Targets;
 
 const INHERITANCE: Oid = Oid::from_u32(2611);
 
@@ -43,8 +44,32 @@ pub fn wait_for_related(text: &str, tree: Tree, targets: &[Oid]) -> bool {
     let subjects = Spelling::of(text, tree).candidates().unwrap_or_default();
     let read: Vec<_> = subjects.iter().chain([&Subject::Everything]).map(Subject::key).collect();
     let targets = catalog::lockable(targets.iter().copied());
-    let written = targets.iter().map(|it| Subject::from(it.name()).key());
+    let written = targets.iter().map(|it| Subject::from(it.name()));
+    let freed = written.clone().filter(|_| frees_its_targets(tree));
+    let freed = freed.map(|it| claims::object_names::key_of_early_use(&it));
+    let written = written.chain(redefined_by(tree)).map(|it| it.key()).chain(freed);
     waiting::wait_for(read.iter().copied()) | claims::subject_locks::await_related(&read, written)
+}
+
+/// Whether the relations that the statement names lose those names.
+fn frees_its_targets(tree: Tree) -> bool {
+    use pg_sys::ObjectType::*;
+    let kind = (tree.get::<pg_sys::DropStmt>().map(|it| it.removeType))
+        .or(tree.get::<pg_sys::RenameStmt>().map(|it| it.renameType));
+    matches!(kind, Some(OBJECT_TABLE | OBJECT_VIEW | OBJECT_MATVIEW | OBJECT_SEQUENCE))
+        || tree.tag() == pg_sys::NodeTag::T_AlterObjectSchemaStmt
+}
+
+/// The view that the statement replaces, or the domain that it alters. Either keeps writers out.
+fn redefined_by(tree: Tree) -> Vec<Subject> {
+    let mut objects: Vec<Address> = Vec::new();
+    if let Some(view) = tree.get::<pg_sys::ViewStmt>().filter(|it| it.replace) {
+        objects.extend(catalog::resolve(Tree::of(view.view)).map(|it| (CLASS, it)));
+    } else if tree.tag() == pg_sys::NodeTag::T_AlterDomainStmt {
+        objects.extend(Targets::of(tree).objects());
+    }
+    let subjects = |it| Subjects::after(&Difference::default()).of_object(it);
+    objects.into_iter().flat_map(subjects).collect()
 }
 
 /// The subjects whose names are part of an object's whole name. None if it has been dropped.

@@ -62,7 +62,7 @@ impl Given {
     }
 
     pub fn add(&mut self, table: Oid, address: Address, lender: Option<StatementId>) {
-        if self.newer.len() == RUNS_MAX {
+        if self.newer.len() >= crate::pg::settings::threshold(RUNS_MAX) {
             self.older = std::mem::take(&mut self.newer);
             self.recent.retain(|run| self.older.contains_key(run));
         }

@@ -100,7 +100,9 @@ fn check(address: Address, tables: &[Oid], statement: StatementId) {
     let is_given = SHARES_SNAPSHOT.get()
         || owners.iter().any(|it| tables.contains(it))
         || owners.iter().any(is_related)
-        || may_be_of_trigger(address, tables);
+        || may_be_of_trigger(address, tables)
+        // SAFETY: it only reads a global. `REFRESH ... CONCURRENTLY` has just found these addresses itself.
+        || unsafe { crate::pg::sys::MatViewIncrementalMaintenanceIsEnabled() };
     if !is_given {
         refuse_address(tables[0]);
     }
