@@ -1,7 +1,7 @@
-//! Fails a client's large write before it fills the disk.
+//! Fails a client's large write, or a job's trial, before it fills the disk.
 //!
 //! PostgreSQL crashes when its WAL finds no room. The aborted rows would then keep the disk full, and only
-//! a PostgreSQL that runs can vacuum them. Small transactions, appliers and the workers of jobs are never refused.
+//! a PostgreSQL that runs can vacuum them. Small transactions, appliers and jobs that have committed are never refused.
 
 use std::ffi::c_int;
 use std::mem::MaybeUninit;
@@ -33,6 +33,18 @@ static LAST_LOOK: Local<u64> = Local::new(0);
 /// The start of the transaction that took that look, and how much WAL had been written at its first.
 static FIRST_LOOK: Local<(TimestampTz, u64)> = Local::new((0, 0));
 
+/// The start of the last transaction in which this backend tried a job.
+static TRIAL: Local<TimestampTz> = Local::new(0);
+
+/// Call before each piece of a job's trial. Its rows do not pass the wrappers, though its statements do.
+pub fn before_trying_piece() {
+    // SAFETY: it reads a plain global.
+    TRIAL.set(unsafe { pg_sys::GetCurrentTransactionStartTimestamp() });
+    if is_look_due() {
+        look();
+    }
+}
+
 /// Wraps the methods by which a heap grows. The wrappers own nothing, so errors pass through them.
 pub fn install() {
     macro_rules! wrap {
@@ -40,7 +52,7 @@ pub fn install() {
             unsafe extern "C-unwind" fn $method($($name: $kind),*) $(-> $result)? {
                 // SAFETY: these are the caller's arguments.
                 unsafe {
-                    if written_bytes().abs_diff(LAST_LOOK.get()) >= LOOK_EVERY_BYTES {
+                    if is_look_due() {
                         guarded(look);
                     }
                     (*HEAP.get()).$method.expect("the heap has every method")($($name),*)
@@ -86,6 +98,10 @@ fn written_bytes() -> u64 {
     }
 }
 
+fn is_look_due() -> bool {
+    written_bytes().abs_diff(LAST_LOOK.get()) >= LOOK_EVERY_BYTES
+}
+
 fn look() {
     LAST_LOOK.set(written_bytes());
     // SAFETY: it runs within a transaction, and reads plain globals.
@@ -102,7 +118,7 @@ fn look() {
     }
     // A vacuum logs the same pages once more.
     let for_vacuum = logged.saturating_sub(at_first).min((wal_mb_max as u64) << 20);
-    if transaction::is_capturing()
+    if (transaction::is_capturing() || TRIAL.get() == began_at)
         && let Some(free) = free_bytes().filter(|&free| free < RESERVE_BYTES + for_vacuum)
     {
         let message = "could not write more rows because the disk is nearly full";

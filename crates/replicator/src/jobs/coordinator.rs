@@ -41,6 +41,10 @@ const LOOK_GAP_MAX: Duration = Duration::from_secs(1);
 /// A decision that has not ended its job is proposed again after this long.
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
+/// What a log needs beside the changes of the open jobs. A job that is smaller than this is not
+/// what fills it.
+const LOG_SPARE_BYTES: u64 = 16 << 20;
+
 /// What this member knows of the group now.
 pub struct GroupView {
     pub me: MemberId,
@@ -70,17 +74,24 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// The decisions to propose now.
+    /// The decisions to propose now. This member's log could grow to `log_room_bytes`.
     pub fn due(
         &mut self,
         now: Duration,
         jobs: &[Job],
         group: &GroupView,
+        log_room_bytes: Option<u64>,
     ) -> Vec<(JobId, JobCommand<'static>)> {
         let was_away = now - std::mem::replace(&mut self.looked_at, now) > LOOK_GAP_MAX;
         self.timers.retain(|id, _| jobs.iter().any(|job| job.id() == *id));
-        let mut due = Vec::new();
+        let (mut due, mut open_bytes) = (Vec::new(), 0);
         for job in jobs {
+            // A log that open jobs have filled could never take their end, and so never be trimmed.
+            let overflows = job.source.fragments.zip(log_room_bytes).is_some_and(|(it, room)| {
+                open_bytes += it.bytes;
+                it.bytes > LOG_SPARE_BYTES && open_bytes + LOG_SPARE_BYTES > room
+            });
+            let overflow = overflows.then(|| JobCommand::Abort(JobError::disk_short(group.me)));
             let timers = self.timers.entry(job.id()).or_insert(Timers {
                 first_seen: now,
                 origin_served_at: now,
@@ -109,7 +120,7 @@ impl Coordinator {
                 timers.ready_since[2] = None;
             }
             if timers.proposed_at.is_none_or(|at| now - at >= REPEAT_AFTER)
-                && let Some(decision) = timers.decide(now, job, group)
+                && let Some(decision) = overflow.or_else(|| timers.decide(now, job, group))
             {
                 timers.proposed_at = Some(now);
                 due.push((job.id(), decision));
@@ -196,7 +207,7 @@ mod tests {
             GroupView { me: MemberId(2), incarnation: 2, online, lagging, is_disk_short: false };
         let mut coordinator = Coordinator::default();
         (0..1000).map(|tenths| Duration::from_millis(100 * tenths)).find_map(|now| {
-            let (_, decision) = coordinator.due(now, log.board.open(), &group).pop()?;
+            let (_, decision) = coordinator.due(now, log.board.open(), &group, None).pop()?;
             Some((now.as_secs(), decision))
         })
     }
