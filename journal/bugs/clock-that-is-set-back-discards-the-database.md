@@ -19,7 +19,10 @@
 **Rejected.** *A heartbeat that never goes back* is simpler, but would excuse whatever a tool writes until the clock has caught up.
 
 **What stays.** These still cost a transfer, and lose nothing: a `chown -R` after a crash, if some file was born before a step back and last written after it; and a crash within half a second of a step *forward*.
-By reading, one check is still weaker after a step back. Once the clock has passed the last checkpoint's time again, that time counts, and files last written in between are not searched for pages ahead of the WAL. That matters only if the disk also loses WAL that it had flushed.
+[Both are open](clock-step-passes-for-a-tools-write.md).
+
+**Mended later (K79).** Once the clock had passed the last checkpoint's time again, that time counted, and files written in between were not searched for lost WAL. `times-ahead` now also holds the times of the checkpoint and of the note of a flush, and a time
+that is there never counts. `wal_that_is_lost_is_noticed_after_a_clock_that_was_set_back_has_caught_up` failed before.
 
 **Cost.** One `stat` for each heartbeat. `times-ahead` has the inventory's encoding, and a directory without it opens as before.
 

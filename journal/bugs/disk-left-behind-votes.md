@@ -15,6 +15,10 @@ hears of a higher generation of itself listens to nothing from that caller, mark
 
 **Cost.** The protocol between members is of version 8. A small file, `generations`, is flushed whenever a member has started as a suspect.
 
-**Limit.** It takes one member of the old disk's quorum that has been greeted since the move, by the moved member or by one that knew of it. [The rest is open](machine-goes-back-with-its-memory.md).
+**Mended later (K10).** It took one member of the old disk's quorum that had been greeted since the move. With one link down, the moved member was cleared and sold a seat while the third knew nothing, until the leader next called it. That is normally within half a second. Now a suspect is cleared only once
+most other voters have said that they have stored its generation (`peer/src/arrival.rs`), and every majority with the old disk has one of those. The leader passes the question on, so a link that is down delays nobody.
+The peers' test `a_member_that_has_moved_counts_only_once_…` failed before. Its twin with whole members, in `faults::forks`, did not, since a rehearsed cut lets greetings through. It costs a note of format 9, and up to 100 ms and a flush before a suspect is cleared.
+
+**Limit.** A `vouch` for the moved member does without that, as it does without the absent members' commits.
 
 **Independent attack.** By reading only: a missing file, a clock that is behind, and a caller that hears only its own connections. Nothing was found beyond the limit above.

@@ -62,3 +62,9 @@ The log had no warning, `verify_heapam` found nothing, and `pg_checksums` found 
 ## What to avoid
 
 Stop a member before any tool writes in its data directory. If one has, run `interlock check`, or empty the directory so that the member fetches the database.
+
+## A later look (K12)
+
+One more way was thought through, and not built: to suspect any file whose time advances though the WAL has no record for it. That would pass the open test, whose table is idle. But it would miss the same old page in any file that sales
+also write, which is the case that matters. Nor can any look at intervals be whole, since a backend can read the page before the next one. A whole fix must know the LSN of every page at each read, exactly, also after a crash. That is a second
+durable copy of part of each page, in a directory that the same tool can write.

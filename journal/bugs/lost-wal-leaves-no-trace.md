@@ -25,7 +25,7 @@ checkpoints, while members were killed, stopped or paused (54 times) and their e
 
 **Cost.** A flag in each commit. After each checkpoint, a few page headers of each file are read, and one small file, `extents`, is flushed. After a crash, at most one query of the catalog.
 
-**Limits.** A shorter file shows only if the disk has kept the note of the last checkpoint, and the noted page is among those that are gone. At most 16,384 files are noted.
+**Limits.** A shorter file shows only if the disk has kept the note of the last checkpoint, and the noted page is among those that are gone. [That is open](disk-drops-the-evidence.md). At first only 16,384 files were noted (K80). Now all are, at the cost of reading a page header of each after every checkpoint: `every_file_is_noted_however_many_there_are`.
 No local check can be whole against a disk that drops any flushed write it likes, since it may drop the evidence too. PostgreSQL clears our flag in a commit that empties a temporary table.
 If that backend stood still for a whole checkpoint, just after its commit, a crash in the next seconds would cost that member a needless transfer.
 

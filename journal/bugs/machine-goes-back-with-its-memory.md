@@ -42,4 +42,13 @@ The test still loses the sale, and now asserts that it does.
 
 ## What to avoid
 
-Never resume a saved machine with its memory; boot it. When a member moves, empty its old data directory, or reboot the old machine.
+Never resume a saved machine with its memory; boot it.
+
+## A later look (K9, K10, K11)
+
+A disk that stays behind (K10) differs from a resumed machine, since its member *starts* elsewhere before it sells, and can be made to wait there. [That is mended](disk-left-behind-votes.md).
+The same cure for K9 would have each commit wait until most *other* voters know that B has run on. With three members that is all three, so one dead server would stop sales.
+
+**A group that outgrows its size (K11) has no fix either.** Take snapshots of a whole group of N, and two runs. In one the power fails at that moment, and all boot later. In the other the group grows and sells, and the snapshots boot at that
+same time, out of reach of the newcomers. Disks, settings, clocks and messages are equal, since all that growth writes comes after the snapshots. The first run must resume, because all its members are up. So the second does.
+Only a ban on growing beyond the size would end it, and groups that follow the guide do grow.

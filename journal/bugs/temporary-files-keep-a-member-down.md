@@ -17,6 +17,6 @@ The inventory no longer lists any of those.
 - *Starting PostgreSQL on the full disk.* The log is opened first, and may need room too.
 - *A default `temp_file_limit`.* It counts for each process and not for temporary tables, and would refuse queries that fit.
 
-**What stays.** The files of a table that an unfinished transaction had created stay after a crash, as on PostgreSQL. If they fill the disk, an operator must make room.
+**What stays.** The files of a table that an unfinished transaction had created are [deleted once PostgreSQL has started](crash-leaves-the-files-of-a-new-table.md). If they fill the disk, an operator must make room.
 
 **Tests.** `faults::small_disks::a_member_that_restarts_frees_a_disk_that_a_querys_temporary_files_have_filled` and the one after it fill a real file system, where the user may mount one.

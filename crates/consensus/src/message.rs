@@ -106,6 +106,8 @@ pub enum Body {
         candidate: u64,
         /// What an operator has ordered on the sender, which the candidate must heed.
         order: Option<RecoveryOrder>,
+        /// All whom the orders that the sender has heard of name.
+        survivors: BTreeSet<MemberId>,
     },
     Deny {
         term: Term,
@@ -143,7 +145,10 @@ pub enum Body {
         incarnation: u64,
     },
     /// An operator has said, on the sender, that all other members are gone for good.
-    Recover(RecoveryOrder),
+    Recover {
+        order: RecoveryOrder,
+        age_ms: u64,
+    },
     /// Asks for the receiver's term, for a read whose quorum the sender collects itself.
     AskTerm {
         ticket: u64,
@@ -211,7 +216,7 @@ impl Body {
             | Self::InTerm(TermAnswer { term, .. })
             | Self::Invite { term } => is_term(term),
             Self::Grant { term, order, .. } => is_term(term) && order.as_ref().is_none_or(is_order),
-            Self::Recover(order) => is_order(order),
+            Self::Recover { order, .. } => is_order(order),
             Self::Serving
             | Self::Resign { .. }
             | Self::Read { .. }

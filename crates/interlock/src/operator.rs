@@ -340,12 +340,14 @@ pub struct Recover {
 
 impl Recover {
     pub fn run(self) -> Result<()> {
+        let loss = "commits that reached none of the survivors may be lost: normally those of the \
+                    last moment, but all since the survivors were cut off or fell behind, if they did";
         ensure!(
             self.accept_loss,
-            "acknowledged commits that reached none of the survivors may be lost: normally those of \
-             the last moment, but all since the survivors were cut off or fell behind, if they did. \
-             Make sure that the other members stay down, and repeat this with --accept-loss"
+            "acknowledged {loss}. Make sure that the other members stay down, and repeat this with \
+             --accept-loss"
         );
+        println!("Acknowledged {loss}.");
         let survivors: Vec<_> = self.survivors.into_iter().map(MemberId).collect();
         let Recovery { last, expelled } = setup::recover(&self.file.load_as_owner()?, &survivors)?;
         let expelled: Vec<_> = expelled.iter().map(MemberId::to_string).collect();
@@ -370,8 +372,11 @@ pub fn accept_copy(file: &ConfigFile) -> Result<()> {
 }
 
 pub fn vouch(file: &ConfigFile) -> Result<()> {
-    file.client()?.vouch()?;
-    println!("Vouched for this member and those in touch with it. If one of their disks is an");
-    println!("old copy, the commits that it lacks may be lost, on the members that return too.");
+    println!("If a disk that is vouched for is an old copy, acknowledged commits that only absent");
+    println!("members have may be lost, on those members too when they return.");
+    match file.client()?.vouch()? {
+        true => println!("Vouched for this member and those in touch with it."),
+        false => println!("The group has a leader without that, so nothing was vouched for."),
+    }
     Ok(())
 }

@@ -154,7 +154,8 @@ impl Client {
     }
 
     /// Declares that neither this member's disk nor that of any in touch with it is an old copy.
-    pub fn vouch(&self) -> Result<()> {
+    /// Returns false if the group does without that word.
+    pub fn vouch(&self) -> Result<bool> {
         self.call(&Call::Vouch)
     }
 

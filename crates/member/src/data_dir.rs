@@ -63,6 +63,11 @@ struct Label {
     provenance: Option<Provenance>,
 }
 
+fn free_bytes(path: &Path) -> u64 {
+    let disk = nix::sys::statvfs::statvfs(path);
+    disk.map_or(u64::MAX, |disk| disk.blocks_available() * disk.fragment_size())
+}
+
 pub struct DataDir {
     root: PathBuf,
     log_dir: Option<PathBuf>,
@@ -255,11 +260,7 @@ impl DataDir {
 
     /// On the fuller of the database's volume and the log's.
     pub fn free_bytes(&self) -> u64 {
-        let free = |path: &Path| {
-            let disk = nix::sys::statvfs::statvfs(path);
-            disk.map_or(u64::MAX, |disk| disk.blocks_available() * disk.fragment_size())
-        };
-        free(&self.root).min(free(&self.path(LOG)))
+        free_bytes(&self.root).min(free_bytes(&self.path(LOG)))
     }
 
     /// How much log to keep for others: `wanted_bytes`, if its volume is large enough.
@@ -272,6 +273,10 @@ impl DataDir {
 
     pub fn is_full(&self) -> bool {
         self.free_bytes() < FREE_BYTES_MIN
+    }
+
+    pub fn has_room_for_database(&self) -> bool {
+        free_bytes(&self.root) >= FREE_BYTES_MIN
     }
 
     fn label(&self) -> Result<Option<Label>> {

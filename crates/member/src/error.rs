@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use tokio_postgres::error::DbError;
+use tokio_postgres::error::{DbError, SqlState};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -78,5 +78,9 @@ pub(crate) fn failed<E: std::error::Error>(action: &str) -> impl FnOnce(E) -> Er
 fn blames_database(error: &DbError) -> bool {
     let is_library = error.routine().is_some_and(|routine| routine.contains("load_"));
     let classes = ["28", "3D", "42", "58", "XX"];
-    !is_library && classes.iter().any(|class| error.code().code().starts_with(class))
+    // The name comes from the settings. A database that has lost its directory gets a detail.
+    let is_misspelt = *error.code() == SqlState::INVALID_CATALOG_NAME && error.detail().is_none();
+    !is_library
+        && !is_misspelt
+        && classes.iter().any(|class| error.code().code().starts_with(class))
 }

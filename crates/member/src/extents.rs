@@ -18,12 +18,8 @@ use crate::error::{Context, Result};
 use crate::files;
 use crate::landmarks::{UNLOGGED_LSN_MAX, lsn_at};
 use crate::postgres::wal::{self, Control, PAGE_BYTES};
-use crate::provenance::mtime;
 
 const EXTENTS: &str = "extents";
-
-/// Past this many files, those that were written last are noted.
-const FILES_MAX: usize = 16_384;
 
 /// This many pages are tried from the end of a file. Then the steps double.
 const TAIL_PAGES: u64 = 16;
@@ -38,12 +34,8 @@ struct Extents {
 
 /// `control` must have been read before this call, from a PostgreSQL that has recovered.
 pub fn note(root: &Path, control: &Control, files: &BTreeMap<PathBuf, Metadata>) -> Result<()> {
-    let mut files: Vec<_> = files
-        .iter()
-        .filter(|(path, file)| file.len() > 0 && wal::holds_logged_pages(path))
-        .collect();
-    files.sort_by_key(|(_, file)| std::cmp::Reverse(mtime(file)));
-    let pages = files.into_iter().take(FILES_MAX).filter_map(|(path, _)| {
+    let files = files.iter().filter(|(path, file)| file.len() > 0 && wal::holds_logged_pages(path));
+    let pages = files.filter_map(|(path, _)| {
         Some((path.clone(), last_page_before(&root.join(PG).join(path), control.redo).ok()??))
     });
     let extents = Extents { checkpoint: (control.redo, control.mtime), pages: pages.collect() };
@@ -95,6 +87,28 @@ fn load(root: &Path) -> Option<Extents> {
     let bytes = fs::read(root.join(EXTENTS)).ok()?;
     let (checksum, bytes) = bytes.split_first_chunk()?;
     (crc32c::crc32c(bytes).to_le_bytes() == *checksum).then(|| codec::decode(bytes).ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_file_is_noted_however_many_there_are() {
+        let root = tempfile::tempdir().unwrap();
+        let (database, page) = (root.path().join(PG), root.path().join("page"));
+        fs::create_dir_all(database.join("base/5")).unwrap();
+        fs::write(&page, [1; PAGE_BYTES as usize]).unwrap();
+        for number in 0..17_000 {
+            fs::hard_link(&page, database.join(format!("base/5/{number}"))).unwrap();
+        }
+        let mut control = Control::default();
+        control.redo = u64::MAX;
+        let files = crate::inventory::watched(&database).unwrap();
+        note(root.path(), &control, &files).unwrap();
+        fs::write(&page, []).unwrap();
+        assert_eq!(shrunk(root.path(), &control).unwrap().len(), 17_000);
+    }
 }
 
 #[cfg(test)]

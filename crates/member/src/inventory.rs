@@ -29,7 +29,7 @@ use crate::error::{Context, Result};
 use crate::floors::Auditor;
 use crate::landmarks::{Landmarks, number_of};
 use crate::postgres::temporary_files::is_temporary;
-use crate::postgres::wal::{self, CONTROL_FILE, Control};
+use crate::postgres::wal::{self, CONTROL_FILE, Control, FLUSHED_FILE};
 use crate::provenance::{birth, is_touched, mtime};
 use crate::tripwires::Tripwires;
 use crate::{extents, files};
@@ -313,13 +313,19 @@ fn beat(root: &Path) -> io::Result<i64> {
     Ok(now)
 }
 
-/// Notes the files whose times lie after `now`, if there are any, and flushes that.
+/// Notes the files whose times lie after `now`, if there are any, and flushes that. One stays noted
+/// until it is written again.
 fn note_times_ahead(root: &Path, now: i64) -> io::Result<()> {
-    let times = watched(&root.join(PG))?.into_iter().map(|(path, file)| (path, mtime(&file)));
-    let ahead = Inventory { mtimes: times.filter(|it| it.1 > now).collect(), ..<_>::default() };
-    if ahead.mtimes.is_empty() {
+    let database = root.join(PG);
+    let times = watched(&database)?.into_iter().map(|(path, file)| (path, mtime(&file)));
+    let marks = [CONTROL_FILE, FLUSHED_FILE].map(|it| Some((it.into(), time_of(&database, it)?)));
+    let mut ahead =
+        Inventory { mtimes: times.chain(marks.into_iter().flatten()).collect(), ..<_>::default() };
+    if ahead.mtimes.values().all(|&time| time <= now) {
         return Ok(());
     }
+    let noted = Inventory::load(root, TIMES_AHEAD).unwrap_or_default().mtimes;
+    ahead.mtimes.retain(|path, time| *time > now || noted.get(path) == Some(time));
     files::replace(&root.join(TIMES_AHEAD), &codec::encode(&ahead)).map_err(io::Error::other)
 }
 
@@ -383,9 +389,11 @@ pub fn written_since(root: &Path, was_shut_down: bool) -> Result<Option<PathBuf>
     Ok(None)
 }
 
-/// Whether `time` lies after PostgreSQL's end, as one may from before the clock was set back.
+/// Whether the clock has been set back past this `time` of a file, even if it has caught up since.
 pub fn is_ahead(root: &Path, time: i64) -> bool {
     last_seen(root).is_some_and(|seen| time > seen + SLACK_NANOS)
+        || Inventory::load(root, TIMES_AHEAD)
+            .is_some_and(|it| it.mtimes.values().any(|&it| it == time))
 }
 
 /// When PostgreSQL was last known to run.

@@ -1,6 +1,7 @@
 //! The parts of a running member as they stand now. The supervisor changes them; others look.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
@@ -13,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::check::Marks;
 use crate::data_dir::DataDir;
-use crate::error::{Error, Result, failed};
+use crate::error::{Error, Result};
 use crate::peer_rpc::{self, Request};
 use crate::postgres::Postgres;
 use crate::transfer::Donations;
@@ -33,6 +34,8 @@ pub struct Member {
     pub recipient: Mutex<Recipient>,
     /// Held by whoever writes in the directory `incoming`.
     pub incoming: Arc<tokio::sync::Mutex<()>>,
+    /// The commit index when another member last took the lead to give this one its longer log.
+    pub longer_log_sought_at: AtomicU64,
     pub marks: Marks,
     pub crashes: Arc<Mutex<Crashes>>,
     pub expiries: Mutex<Expiries>,
@@ -83,6 +86,7 @@ impl Member {
             donations,
             recipient,
             incoming,
+            longer_log_sought_at: 0.into(),
             marks,
             crashes,
             expiries,
@@ -270,9 +274,8 @@ impl Member {
     /// Asks every member for its status.
     pub async fn group(&self) -> Vec<Listing> {
         let ask = async |id| {
-            let mut stream = peer_rpc::begin(&self.peer()?, id, Request::Status).await?;
-            let json: String = peer_rpc::receive(&mut stream).await?;
-            serde_json::from_str(&json).map_err(failed("understand it"))
+            peer_rpc::receive_status(peer_rpc::begin(&self.peer()?, id, Request::Status).await?)
+                .await
         };
         let listing = async |id| Listing {
             id,

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::error::{Context, Error, Result, failed};
 use crate::member::Member;
-use crate::{check, extensions, removal, transfer};
+use crate::{Status, check, extensions, removal, transfer};
 
 /// The largest message is a certifier's checkpoint.
 const MESSAGE_BYTES_MAX: u32 = 1 << 30;
@@ -24,8 +24,11 @@ const MESSAGE_BYTES_MAX: u32 = 1 << 30;
 /// Further visitors wait in the peer's queue.
 const VISITS_MAX: usize = 64;
 
-/// How long the other end may take to open a stream, or to say what it wants.
+/// How long the other end may take to open a stream.
 pub const GREETING_WAIT_MAX: Duration = Duration::from_secs(3);
+
+/// For the few round trips without which a member behind a slow link would get no database.
+pub const SLOW_LINK_WAIT_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -83,7 +86,7 @@ async fn while_a_member(
 }
 
 async fn answer(member: Arc<Member>, from: MemberId, mut stream: Stream) -> Result<()> {
-    match within(GREETING_WAIT_MAX, receive(&mut stream)).await? {
+    match within(SLOW_LINK_WAIT_MAX, receive(&mut stream)).await? {
         Request::Status => send(&mut stream, &member.status_json()).await,
         Request::Extensions => send(&mut stream, &extensions::offered_here(&member).await?).await,
         Request::Willingness => {
@@ -97,10 +100,19 @@ async fn answer(member: Arc<Member>, from: MemberId, mut stream: Stream) -> Resu
 }
 
 pub async fn begin(peer: &Peer, to: MemberId, request: Request) -> Result<Stream> {
-    let open = async { peer.open_stream(to).await.map_err(failed("reach it")) };
-    let mut stream = within(GREETING_WAIT_MAX, open).await?;
+    within(GREETING_WAIT_MAX, begin_patiently(peer, to, request)).await
+}
+
+/// The caller bounds the wait.
+pub async fn begin_patiently(peer: &Peer, to: MemberId, request: Request) -> Result<Stream> {
+    let mut stream = peer.open_stream(to).await.map_err(failed("reach it"))?;
     send(&mut stream, &request).await?;
     Ok(stream)
+}
+
+/// The answer to [`Request::Status`].
+pub async fn receive_status(mut stream: Stream) -> Result<Status> {
+    serde_json::from_str(&receive::<String>(&mut stream).await?).map_err(failed("understand it"))
 }
 
 pub async fn send<T: Serialize>(stream: &mut (impl AsyncWrite + Unpin), message: &T) -> Result<()> {

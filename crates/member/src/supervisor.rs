@@ -18,6 +18,7 @@ use crate::data_dir::PG;
 use crate::error::{Error, Result, failed, is_out_of_space, may_pass};
 use crate::files::in_background;
 use crate::member::Member;
+use crate::postgres::orphans::OldFiles;
 use crate::postgres::{Cause, Hangs, Server, temporary_files, wal, watch_for_hang};
 use crate::relapses::{Relapses, STEADY_AFTER};
 use crate::{State, peer_rpc, stop_hazard, transfer, wiring};
@@ -131,11 +132,17 @@ impl Supervisor {
             }
             sleep(pause).await;
             pause = (pause * 2).min(PAUSE_MAX);
-            while self.member.dir.is_full() {
+            while self.lacks_room() {
                 self.member.enter(State::Stopped, &format!("the disk is full ({reason})"));
                 sleep(Duration::from_millis(500)).await;
             }
         }
+    }
+
+    /// A log that is open would only grow during a wait. It is trimmed once the database gets on.
+    fn lacks_room(&self) -> bool {
+        let dir = &self.member.dir;
+        if self.member.peer().is_ok() { !dir.has_room_for_database() } else { dir.is_full() }
     }
 
     /// Blames the database for a doubtful trouble that keeps coming back.
@@ -314,6 +321,7 @@ impl Supervisor {
     async fn start_postgres(&mut self) -> Result<(), Trouble> {
         let member = &self.member;
         member.enter(State::Starting, "waiting for PostgreSQL");
+        let old_files = OldFiles::list(&member.postgres).await;
         let server = Server::spawn(&member.postgres).await;
         let server = server.map_err(|error| self.undiagnosed(error.to_string()))?;
         let server = self.server.insert(server);
@@ -326,7 +334,7 @@ impl Supervisor {
             });
         }
         self.postgres_has_started = true;
-        check_recovery(member).await.map_err(|error| Trouble::Passing(error.to_string()))
+        check_recovery(member, old_files).await.map_err(|error| Trouble::Passing(error.to_string()))
     }
 
     /// What to make of it when PostgreSQL does not start, and its files are not to blame.
@@ -377,11 +385,11 @@ impl Supervisor {
 }
 
 /// Settles what only the catalog can tell about lost WAL, and about files that a crash has left.
-async fn check_recovery(member: &Member) -> Result<()> {
+async fn check_recovery(member: &Member, old_files: Result<OldFiles>) -> Result<()> {
     let doubted = wal::doubted_relation(&member.postgres).await?;
     // They only take room, which is no reason to stay down.
     if doubted.is_none()
-        && let Err(error) = wal::remove_leftovers(&member.postgres).await
+        && let Err(error) = async { old_files?.remove_orphans(&member.postgres).await }.await
     {
         tracing::warn!("files that a crash has left may stay: {error}");
     }

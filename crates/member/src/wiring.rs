@@ -11,7 +11,7 @@ use interlock_writeset::Spool;
 use nix::sys::resource::{Resource, getrlimit};
 
 use crate::config::{Config, Size, Sizing};
-use crate::data_dir::{CERTIFIER, GENERATIONS, LOG, PG, RECEIPT};
+use crate::data_dir::{CERTIFIER, DataDir, GENERATIONS, LOG, PG, RECEIPT};
 use crate::error::Result;
 use crate::member::Member;
 use crate::postgres::{PORT, Postgres};
@@ -31,7 +31,10 @@ pub fn group_id(config: &Config) -> GroupId {
 }
 
 pub fn peer(member: &Member, files: Files) -> Result<PeerConfig> {
-    let Member { config, dir, .. } = member;
+    Ok(PeerConfig { blocked: member.blocked(), ..peer_in(&member.dir, &member.config, files)? })
+}
+
+pub fn peer_in(dir: &DataDir, config: &Config, files: Files) -> Result<PeerConfig> {
     let peers = &config.peers;
     peers.key.as_deref().map(secret::read).transpose()?;
     let tls = peers.authority.clone().zip(peers.certificate.clone()).zip(peers.key.clone());
@@ -53,17 +56,17 @@ pub fn peer(member: &Member, files: Files) -> Result<PeerConfig> {
         advertise: Some(peers.address()),
         seeds: peers.seeds.clone(),
         tls: tls.map(|((authority, certificate), key)| Tls { authority, certificate, key }),
-        retention_bytes: log_retention_bytes(member),
+        retention_bytes: log_retention_bytes(dir, config),
         retention_follows_room: config.replication.log_retention.is_none(),
         timing: Timing::default(),
         real_time_cores: Sizing::of(config).real_time_cores,
-        blocked: member.blocked(),
+        blocked: Vec::new(),
     })
 }
 
-fn log_retention_bytes(member: &Member) -> u64 {
-    let wanted = member.config.replication.log_retention.unwrap_or(NOMINAL_RETENTION);
-    member.dir.log_retention_bytes(wanted.0)
+fn log_retention_bytes(dir: &DataDir, config: &Config) -> u64 {
+    let wanted = config.replication.log_retention.unwrap_or(NOMINAL_RETENTION);
+    dir.log_retention_bytes(wanted.0)
 }
 
 pub fn replicator(member: &Member) -> ReplicatorConfig {
@@ -83,7 +86,7 @@ pub fn replicator(member: &Member) -> ReplicatorConfig {
         thresholds: interlock_link::Thresholds {
             halvings: member.config.replication.threshold_halvings.unwrap_or(0).into(),
         },
-        log_retention_bytes: log_retention_bytes(member),
+        log_retention_bytes: log_retention_bytes(&member.dir, &member.config),
         staleness_max: Duration::from_millis(replication.staleness_max_ms),
         fence_age_max: match replication.fence_max_ms {
             0 => Duration::MAX,

@@ -42,6 +42,8 @@ pub struct Generations {
     successor: Mutex<Option<u64>>,
     /// Held while the file is written. `known` is not, so that a slow disk delays no greeting.
     saving: Mutex<()>,
+    /// What this process last wrote there.
+    saved: Mutex<Known>,
 }
 
 /// What another member's greeting has shown.
@@ -59,7 +61,14 @@ impl Generations {
     pub fn load(id: MemberId, path: Option<PathBuf>) -> Self {
         let known = path.as_ref().and_then(|path| codec::decode(&fs::read(path).ok()?).ok());
         let known = Mutex::new(known.unwrap_or_default());
-        Self { id, path, known, successor: Mutex::default(), saving: Mutex::default() }
+        Self {
+            id,
+            path,
+            known,
+            successor: Mutex::default(),
+            saving: Mutex::default(),
+            saved: Mutex::default(),
+        }
     }
 
     /// Call when the member starts as a suspect, before it says anything. The clock only spares
@@ -116,9 +125,15 @@ impl Generations {
         self.save()
     }
 
+    pub fn has_saved(&self, member: MemberId, generation: u64) -> bool {
+        self.saved.lock().get(&member) >= Some(&generation)
+    }
+
     pub fn save(&self) -> io::Result<()> {
         let _saving = self.saving.lock();
-        self.write(&self.known())
+        let known = self.known();
+        let is_saved = *self.saved.lock() == known;
+        if is_saved { Ok(()) } else { self.write(&known) }
     }
 
     fn write(&self, known: &Known) -> io::Result<()> {
@@ -128,7 +143,9 @@ impl Generations {
         file.write_all(&bytes)?;
         file.sync_all()?;
         fs::rename(draft, path)?;
-        path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+        path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())?;
+        self.saved.lock().clone_from(known);
+        Ok(())
     }
 }
 

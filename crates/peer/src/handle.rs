@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use interlock_consensus::transfer::View;
-use interlock_consensus::{Change, MEMBERS_MAX, Node, RecoveryOrder, Stamper, VouchError};
+use interlock_consensus::{Change, MEMBERS_MAX, Node, RecoveryOrder, Stamper};
 use interlock_logstore::{Log, LogError};
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
@@ -31,6 +31,9 @@ const REPEAT_EVERY: Duration = Duration::from_millis(50);
 /// After these the caller is told that its request failed, though it may yet take effect.
 const HAND_OVER_WAIT_MAX: Duration = Duration::from_secs(3);
 const CHANGE_WAIT_MAX: Duration = Duration::from_secs(20);
+
+/// Before a `vouch`, members that have just started get this long to show their logs, or to elect.
+const UNAIDED_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// A running peer. Its futures work on any tokio runtime. It stops once every clone is dropped.
 #[derive(Clone)]
@@ -79,7 +82,12 @@ impl Peer {
         if storage.is_accepted {
             node.accept_copy();
         }
-        order.iter().for_each(|order| node.recover(order.clone()));
+        let generation = storage.generations.known().get(&config.id).copied();
+        if generation.is_some() {
+            node.set_informed([].into());
+        }
+        let age = offline::age_of_order(&config.log_dir);
+        order.iter().for_each(|order| node.recover(order.clone(), age));
 
         let runtime = runtime::Builder::new_current_thread()
             .enable_all()
@@ -109,6 +117,7 @@ impl Peer {
         runtime.spawn(storage::scrub_log(shared.clone()));
         runtime.spawn(crate::generations::announce(shared.clone()));
         runtime.spawn(crate::generations::listen(shared.clone()));
+        runtime.spawn(crate::arrival::exchange(shared.clone(), generation));
         let vigil = Vigil::default();
         runtime.spawn(vigil.keep());
 
@@ -360,15 +369,24 @@ impl Peer {
 
     /// An operator says that neither this disk nor that of any member in touch is an old copy.
     /// It succeeds only once there is a leader, since those that were heard may have died since.
-    pub async fn vouch(&self) -> Result<(), PeerError> {
+    /// Returns false, and has changed nothing, if the group finds a leader without that word.
+    pub async fn vouch(&self) -> Result<bool, PeerError> {
+        if timeout(UNAIDED_WAIT_MAX, self.read_index()).await.is_ok()
+            || self.call(|node| node.status().leader).await?.is_some()
+        {
+            return Ok(false);
+        }
         self.call(Node::vouch).await??;
         let elected = async {
             while self.call(|node| node.status().leader).await?.is_none() {
                 tokio::time::sleep(REPEAT_EVERY).await;
             }
-            Ok(())
+            Ok(true)
         };
-        timeout(CHANGE_WAIT_MAX, elected).await.unwrap_or(Err(VouchError::TooFew.into()))
+        match timeout(CHANGE_WAIT_MAX, elected).await {
+            Ok(elected) => elected,
+            Err(_) => Err(self.call(|node| node.vouch_obstacle()).await?.into()),
+        }
     }
 
     /// An operator says that the copy on this disk is the best that any member will have. That holds

@@ -7,6 +7,7 @@
 
 #![deny(unsafe_code)]
 
+mod arrival;
 mod busy_poll;
 mod config;
 mod credentials;
@@ -22,6 +23,7 @@ mod scheduling;
 mod shared;
 mod status;
 mod storage;
+mod visitor;
 mod witness;
 
 pub use busy_poll::Vigil;
@@ -39,3 +41,4 @@ pub use offline::{Recovery, check_size, force_recover, found};
 pub use reader::Reader;
 pub use scheduling::{Priority, make_real_time};
 pub use status::{LogFigures, PeerStatus};
+pub use visitor::Visitor;

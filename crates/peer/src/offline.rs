@@ -145,6 +145,12 @@ pub(crate) fn doubt_of_order(
         .then_some("it is over an hour old")
 }
 
+/// How long ago the order in this directory was given, or the most that can be.
+pub(crate) fn age_of_order(log_dir: &Path) -> Duration {
+    let given = fs::metadata(log_dir.join(STAMP)).and_then(|it| it.modified());
+    given.ok().and_then(|it| it.elapsed().ok()).unwrap_or(ORDER_AGE_MAX)
+}
+
 /// The order for a forced recovery, which is dropped if there is a `doubt` of it.
 pub(crate) fn read_order(
     disk: &dyn Disk,

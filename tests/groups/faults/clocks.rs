@@ -151,3 +151,24 @@ fn a_member_that_stalls_before_it_dies_keeps_what_postgres_wrote_meanwhile(die: 
     assert_comes_back_with(&group, 1);
 }
 with_and_without_a_reboot!(a_member_that_stalls_before_it_dies_keeps_what_postgres_wrote_meanwhile);
+
+/// The page's time lies before the checkpoint's, which the clock has passed again by the last heartbeat.
+#[test]
+fn wal_that_is_lost_is_noticed_after_a_clock_that_was_set_back_has_caught_up() {
+    untimed_checkpoints();
+    let group = lone_railway();
+    sell_and_write(&group);
+    let table = group.table_file(1, "booking");
+    set_clock(&group, 1, -HOUR);
+    await_heartbeats(&group);
+    group.cut_power(1);
+    super::damaged_databases::move_first_page_past_the_wal(&group, &table);
+    set_clock(&group, 1, 0);
+    let (now, heartbeat) = (SystemTime::now(), group.data_dir(1).join("heartbeat"));
+    wait_until("it has run on", || {
+        fs::File::create(&heartbeat).is_ok() && written_at(&heartbeat) > now
+    });
+    group.restart(1);
+    assert!(!group.is_online_before_saying(1, TORN));
+    assert!(group.log(1).contains("WAL cannot be read past"));
+}

@@ -756,7 +756,7 @@ fn the_note_of_a_checkpoint_is_written_without_a_draft() {
     assert_eq!(first.metadata().unwrap().ino(), path.metadata().unwrap().ino());
 }
 
-fn shorten(session: &Session, table: &Path) {
+pub fn shorten(session: &Session, table: &Path) {
     let bytes = table.metadata().unwrap().len();
     session.run("DELETE FROM booking WHERE seat > 100");
     wait_until("the table is shorter", || {
@@ -767,6 +767,11 @@ fn shorten(session: &Session, table: &Path) {
 
 /// `shrink` is lost from the WAL, and all that the disk keeps of it is that the table's file is shorter.
 fn a_wal_has_lost_what_shrank_a_file(shrink: fn(&Session, &Path)) {
+    assert!(!serves_after_losing(shrink, &[]));
+}
+
+/// The disk also loses these `files` of the data directory.
+pub fn serves_after_losing(shrink: fn(&Session, &Path), files: &[&str]) -> bool {
     untimed_checkpoints();
     let group = lone_railway();
     let (table, session) = (group.table_file(1, "booking"), group.backdoor(1));
@@ -774,9 +779,10 @@ fn a_wal_has_lost_what_shrank_a_file(shrink: fn(&Session, &Path)) {
     session.run(WAL_LANDMARK);
     shrink(&session, &table);
     group.lose_the_wal_from_the_landmark(1);
+    files.iter().for_each(|name| fs::remove_file(group.data_dir(1).join(name)).unwrap());
     fs::File::create(group.data_dir(1).join("heartbeat")).unwrap();
     group.restart(1);
-    assert!(!group.is_online_before_saying(1, TORN));
+    group.is_online_before_saying(1, TORN)
 }
 
 #[test]

@@ -490,3 +490,28 @@ fn vouch_fails_where_only_a_forced_recovery_helps() {
         group.operate(id, &["vouch"]).fails_with("interlock recover");
     }
 }
+
+/// The leader must pass on that member 3 knows of the move.
+#[test]
+fn a_disk_that_stayed_behind_does_not_vote_though_a_link_was_down_during_the_move() {
+    let group = railway(3, &[]);
+    wait_until("they count", || !group.status(2).suspect && !group.status(3).suspect);
+    let left = group.leave_disk_behind(2);
+    wait_until("member 1 leads", || group.operate(1, &["member", "lead", "1"]).code == Some(0));
+    group.dev().cut(&[(MemberId(2), MemberId(3))]).unwrap();
+    group.restart(2);
+    wait_until("it counts again", || {
+        let status = group.status(2);
+        status.leader_id.is_some() && !status.suspect
+    });
+    group.kill(3);
+    let sale = "INSERT INTO booking VALUES (1) ON CONFLICT DO NOTHING";
+    eventually(|| group.try_session(1)?.try_run(sale));
+    group.kill(1);
+    group.go_back_with_memory_to(&left);
+    group.heal();
+    [2, 3].into_iter().for_each(|id| group.restart(id));
+    assert!(!group.is_online_before_saying(3, "all members (no word from 1)"));
+    group.restart(1);
+    assert_eq!(bookings(&group, 3), 1);
+}

@@ -1,8 +1,8 @@
 //! The promises hold while members die, forget, come and go.
 
 mod clocks;
-mod crash_starts;
-mod damaged_databases;
+pub mod crash_starts;
+pub mod damaged_databases;
 mod failing_disks;
 mod failover;
 mod forks;

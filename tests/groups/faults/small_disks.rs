@@ -194,22 +194,55 @@ fn a_member_that_starts_on_a_full_disk_says_so_and_goes_on_once_there_is_room() 
     group.wait_for_state(id, State::Online);
 }
 
-/// The log cannot be trimmed while the load is open, and takes over half of member 3's volume.
-#[test]
-fn a_load_commits_though_another_members_log_is_short_of_room() {
+const MAP: &str = "CREATE TABLE map (seats text); ALTER TABLE map ALTER seats SET STORAGE EXTERNAL";
+
+fn load_of(megabytes: u32) -> String {
+    format!("INSERT INTO map SELECT repeat('x', 100000) FROM generate_series(1, {megabytes} * 10)")
+}
+
+/// Member 3 has 100 MB for its log, which cannot be trimmed while a load is open.
+fn beside_a_short_log(test: fn(&Group)) {
     let volume = interlock_tests::scratch_dir();
-    let disk = SmallDisk::mount_with("size=100m", volume.path());
+    let _disk = SmallDisk::mount_with("size=100m", volume.path());
     let group = Group::start_with(3, &["replication.log_retention=1MB"]);
-    group.run("CREATE TABLE map (seats text); ALTER TABLE map ALTER seats SET STORAGE EXTERNAL");
+    group.run(MAP);
     group.wipe(3);
     let setting = format!("log_dir={}", volume.path().display());
     group.dev().set(MemberId(3), &setting.parse().unwrap()).unwrap();
     group.restart(3);
     group.wait_until_acquainted();
-
-    group.run("INSERT INTO map SELECT repeat('x', 100000) FROM generate_series(1, 750)");
-    disk.resize("2g");
+    test(&group);
     group.assert_identical();
+}
+
+#[test]
+fn a_load_commits_though_another_members_log_is_short_of_room() {
+    beside_a_short_log(|group| drop(group.run(&load_of(75))));
+}
+
+#[test]
+fn a_load_that_would_fill_a_members_log_fails_and_leaves_it_in_service() {
+    beside_a_short_log(|group| drop(group.session(1).fails(&load_of(110), "53100")));
+}
+
+#[test]
+fn the_trial_of_a_load_leaves_a_majority_that_is_short_of_room_in_service() {
+    let group = Group::start(3);
+    group.run(MAP);
+    let _disks = [2, 3].map(|id| {
+        group.wipe(id);
+        let disk = SmallDisk::mount_with("size=300m", &group.data_dir(id));
+        group.restart(id);
+        group.wait_until_acquainted();
+        disk
+    });
+    let postmasters = || [2, 3].map(|id| group.status(id).postgres_pid);
+    let before = postmasters();
+    group.session(1).fails(&load_of(90), "53100");
+    assert!([2, 3].iter().any(|&id| group.log(id).contains("nearly full")));
+    eventually(|| group.try_session(2)?.try_run("INSERT INTO map VALUES ('small')"));
+    group.assert_identical();
+    assert_eq!(postmasters(), before);
 }
 
 /// The WAL has room in the segment that it is in, so it is the index that meets the end of the disk.
@@ -234,6 +267,11 @@ fn an_index_is_built_though_another_members_disk_has_no_room_for_it() {
     let _ = (8..pieces).try_for_each(|_| filler.write_all(&[1; 1 << 16]));
 
     group.run("CREATE INDEX ON seat (n, note)");
+    wait_until("it says that its disk is full", || {
+        group.status(3).reason.is_some_and(|reason| reason.contains("the disk is full"))
+    });
+    eventually(|| group.try_session(2)?.try_run("INSERT INTO seat VALUES (0)"));
+    group.assert_identical_on(&[1, 2]);
     disk.resize("2g");
     group.assert_identical();
 }

@@ -141,7 +141,7 @@ fn a_copy_taken_file_by_file_from_a_busy_member_can_be_put_back(die: Death) {
 with_and_without_a_reboot!(a_copy_taken_file_by_file_from_a_busy_member_can_be_put_back);
 
 /// Cuts the power, and moves the files to another disk. The member cannot know that they are whole.
-fn move_disk_after_a_crash(group: &Group, id: u64) {
+pub fn move_disk_after_a_crash(group: &Group, id: u64) {
     group.cut_power(id);
     let (data, old) = (group.data_dir(id), group.dir().join("old"));
     fs::rename(&data, &old).unwrap();
@@ -149,7 +149,7 @@ fn move_disk_after_a_crash(group: &Group, id: u64) {
     fs::remove_dir_all(&old).unwrap();
 }
 
-fn wait_for_reason(group: &Group, id: u64, words: &str) {
+pub fn wait_for_reason(group: &Group, id: u64, words: &str) {
     eventually(|| match group.status(id).reason {
         Some(reason) if reason.contains(words) => Ok(()),
         other => Err(other),
@@ -550,4 +550,51 @@ fn a_page_that_fails_its_checksum_is_not_passed_on() {
     group.restart(wiped);
     group.assert_identical_on(&[leader, wiped]);
     assert!(group.log(wiped).contains("fails its checksum"), "{}", group.log(wiped));
+}
+
+/// It takes two round trips to open a stream, and one to be answered.
+#[test]
+fn a_member_behind_a_link_of_seconds_finds_a_donor() {
+    let group = Group::start_rigged(3, &[Rig::Links]);
+    let delay = |delay_ms| group.dev().set_link(MemberId(3), Link { delay_ms, ..Link::default() });
+    group.wipe(3);
+    delay(1700).unwrap();
+    group.restart(3);
+    wait_until("it has an offer", || group.log(3).contains("receiving the database"));
+    delay(0).unwrap();
+    group.assert_identical();
+}
+
+#[test]
+fn a_member_whose_settings_misspell_the_database_keeps_it() {
+    let group = Group::start(3);
+    group.stop(3);
+    set(&group, 3, "database=Interlock");
+    group.restart(3);
+    wait_for_reason(&group, 3, "\"Interlock\" does not exist");
+    wait_until("it has tried often", || group.status(3).failures >= 6);
+    assert!(!group.log(3).contains("transferring"), "{}", group.log(3));
+}
+
+/// It would hand over again at once.
+#[test]
+fn a_member_that_lags_is_not_asked_to_lead_for_its_longer_log() {
+    let group = Group::start_with(5, &["replication.log_retention=1MB"]);
+    group.run("CREATE TABLE bulk (filler text)");
+    group.stop(4);
+    set(&group, 4, "replication.log_retention=1GB");
+    group.restart(4);
+    group.assert_identical();
+    group.stop(5);
+    group.slow(4, 1);
+    let session = group.session(1);
+    wait_until("it is minutes behind", || {
+        (0..50).for_each(|_| drop(session.try_run("INSERT INTO bulk VALUES ('')")));
+        let status = group.status(4);
+        status.state == State::Lagging && status.lag > 300
+    });
+    outrun_the_log(&group, &[1, 2, 3]);
+    group.restart(5);
+    wait_until("it has chosen", || group.log(5).contains("to lead") || was_transferred(&group, 5));
+    assert!(!group.log(5).contains("asking member 4 to lead"));
 }

@@ -240,3 +240,24 @@ fn a_member_gets_rid_of_a_backend_that_hangs_in_the_way_of_a_commit() {
     group.wait_online(&[sick]);
     group.assert_identical();
 }
+
+/// The first postmaster ends as one does that gets SIGINT during its recovery.
+#[test]
+fn a_postgres_that_is_shut_down_during_its_first_start_is_started_again() {
+    let group = Group::start(1);
+    let real =
+        fs::read_link(format!("/proc/{}/exe", group.status(1).postgres_pid.unwrap())).unwrap();
+    group.stop(1);
+    let bin_dir = group.data_dir(1).with_file_name("bin");
+    let program = bin_dir.join("postgres");
+    fs::create_dir(&bin_dir).unwrap();
+    let script = format!("#!/bin/sh\nmkdir \"$0.ran\" 2>/dev/null || exec {real:?} \"$@\"\n");
+    fs::write(&program, script).unwrap();
+    for path in [&bin_dir, &program] {
+        fs::set_permissions(path, fs::Permissions::from_mode(0o777)).unwrap();
+    }
+    super::state_transfer::set(&group, 1, &format!("postgres.bin_dir={}", bin_dir.display()));
+    group.restart(1);
+    group.wait_online(&[1]);
+    assert!(group.log(1).contains("exit status: 0"));
+}

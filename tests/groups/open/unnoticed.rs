@@ -5,6 +5,9 @@ use std::os::unix::fs::FileExt;
 
 use interlock_tests::{Group, MemberId, eventually, expect_open, untimed_checkpoints, wait_until};
 
+use crate::faults::damaged_databases::{serves_after_losing, shorten};
+use crate::faults::state_transfer::set;
+
 fn railway(members: u64) -> Group {
     let group = Group::start(members);
     group.run("CREATE TABLE booking (seat int PRIMARY KEY)");
@@ -34,6 +37,11 @@ fn forget_a_sale(group: &Group, go_back: fn(&Group, &interlock_tests::LeftBehind
     name
 }
 
+fn resumes_without_the_sale(group: &Group) -> bool {
+    group.is_online_before_saying(3, "all members (no word from 1)")
+        && group.synchronized(3).number("SELECT count(*) FROM booking") == 0
+}
+
 #[test]
 fn a_machine_that_goes_back_with_its_memory_loses_a_sale() {
     let group = railway(3);
@@ -44,9 +52,21 @@ fn a_machine_that_goes_back_with_its_memory_loses_a_sale() {
         group.go_back_with_memory_to(left);
         fs::write(path, generations).unwrap();
     });
-    let is_lost = group.is_online_before_saying(3, "all members (no word from 1)")
-        && group.synchronized(3).number("SELECT count(*) FROM booking") == 0;
-    expect_open("machine-goes-back-with-its-memory", is_lost);
+    expect_open("machine-goes-back-with-its-memory", resumes_without_the_sale(&group));
+}
+
+#[test]
+fn a_disk_that_is_rolled_back_against_its_setting_loses_a_sale() {
+    let group = railway(3);
+    forget_a_sale(&group, |group, left| {
+        let path = group.data_dir(2).join("generations");
+        let generations = fs::read(&path).unwrap();
+        group.go_back_to(left);
+        // The snapshot is from after member 3 last heard of it.
+        fs::write(path, generations).unwrap();
+        set(group, 2, "replication.disk_never_rolled_back=true");
+    });
+    expect_open("order-gives-up-commits", resumes_without_the_sale(&group));
 }
 
 #[test]
@@ -104,4 +124,9 @@ fn a_file_that_is_written_over_while_postgres_runs_is_served() {
     group.restart(3);
     let seats = group.synchronized(3).run("SELECT seat::text || '' FROM booking");
     expect_open("file-written-while-postgres-runs", seats.len() < 1000);
+}
+
+#[test]
+fn a_disk_that_loses_the_wal_of_a_truncation_and_the_note_of_the_files_is_noticed() {
+    expect_open("disk-drops-the-evidence", serves_after_losing(shorten, &["extents"]));
 }

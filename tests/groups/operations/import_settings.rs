@@ -256,6 +256,9 @@ fn a_backup_without_its_label_is_not_restored() {
     // A member that has ever fetched the database has a file of that name.
     fs::rename(backup.join("backup_label"), backup.join("backup_label.old")).unwrap();
     machine.init(&["--from", backup.to_str().unwrap()]).fails_with("has no backup_label");
+    // As in a copy of a standby that was running.
+    fs::write(backup.join("standby.signal"), "").unwrap();
+    machine.init(&["--from", backup.to_str().unwrap()]).fails_with("has no backup_label");
 }
 
 #[test]
@@ -267,4 +270,29 @@ fn an_import_onto_an_empty_volume_can_be_repeated_after_a_refusal() {
         machine.init(&["--from", plain.to_str().unwrap()]).fails_with("is unlogged");
     }
     assert!(kept.exists());
+}
+
+#[test]
+fn an_import_keeps_settings_that_are_spelled_in_rare_ways() {
+    let day_first = shell(r#"echo 'postgres "-e"' >postmaster.opts"#);
+    for (setup, query, expected) in [
+        (
+            format!("{day_first};\n\nALTER SYSTEM SET search_path = pg_catalog"),
+            "SELECT date '1/2/2020', current_schema",
+            "2020-02-01|pg_catalog",
+        ),
+        (
+            format!(
+                "CREATE TEXT SEARCH CONFIGURATION public.mine (COPY = german); {}",
+                shell("echo default_text_search_config = mine >>postgresql.conf")
+            ),
+            "SELECT to_tsvector('Karten')",
+            "'kart':1",
+        ),
+    ] {
+        let (mut machine, output) = import(&setup);
+        output.succeeds();
+        start(&mut machine);
+        assert_eq!(machine.session("secret").value(query), expected);
+    }
 }

@@ -10,6 +10,7 @@ mod haproxy;
 pub mod import;
 mod import_settings;
 mod locales;
+mod needless_losses;
 mod operator;
 mod stalls;
 mod status_page;

@@ -235,6 +235,7 @@ fn what_root_does_for_a_member_belongs_to_the_owner_of_its_settings() {
     doomed.start();
     wait_until("both vote", || machine.admin().status().unwrap().voters.len() == 2);
     machine.end(Signal::SIGTERM);
+    drop(doomed);
     machine.interlock(&["recover", "--survivors", "1", "--accept-loss"]).succeeds();
     fs::remove_file(machine.path("log")).unwrap();
     assert_eq!(strays(&machine.path("")).succeeds(), "");
@@ -324,4 +325,15 @@ fn anyone_may_look_but_orders_need_the_token() {
     group.partition(&[1]);
     group.wait_for_state(1, State::Minority);
     assert!(group.admin(1).get("/ready").is_err() && group.admin(1).get("/health").is_ok());
+}
+
+#[test]
+fn the_log_has_the_warnings_of_postgres_but_not_those_for_clients() {
+    let archives =
+        ["postgres.settings.archive_mode=on", "postgres.settings.archive_command=/bin/false"];
+    let group = Group::start_with(1, &archives);
+    group.run("DO $$BEGIN RAISE WARNING 'for the client'; END$$");
+    group.backdoor(1).run("SELECT pg_switch_wal()");
+    wait_until("the archiver gives up", || group.log(1).contains("failed too many times"));
+    assert!(!group.log(1).contains("for the client"));
 }

@@ -69,8 +69,8 @@ fn a_member_that_was_down_for_the_upgrade_ends_like_the_others() {
     for session in &sessions {
         assert_eq!(session.run(OUR_OBJECTS), sessions[0].run(OUR_OBJECTS));
         let rights = "SELECT has_function_privilege('monitor', it::regproc, 'EXECUTE')
-                      FROM unnest('{interlock.flush,interlock.hold_tables}'::text[]) it";
-        assert_eq!(session.run(rights), ["t", "f"]);
+                      FROM unnest('{interlock.flush,interlock.hold_tables,interlock.watch}'::text[]) it";
+        assert_eq!(session.run(rights), ["t", "f", "f"]);
         assert_eq!(session.number("SELECT count(*) FROM pg_index WHERE NOT indisvalid"), 0);
         session.run("INSERT INTO sale VALUES (3, 'free')");
         session.fails("INSERT INTO sale VALUES (1, 'sold')", "23505");

@@ -40,6 +40,11 @@ pub enum VouchError {
          if they are gone for good, run `interlock recover`"
     )]
     TooFew,
+    #[error(
+        "member {0} may have commits that this one lacks, but reaches too few to be elected; mend \
+         its links, or stop it to go on without those commits"
+    )]
+    LongerLog(MemberId),
 }
 
 impl Node {
@@ -90,6 +95,11 @@ impl Node {
             || lacks_only_this
             || 2 * voters.iter().filter(counts).count() > voters.len();
         if suffices { Ok(()) } else { Err(VouchError::TooFew) }
+    }
+
+    /// Why nobody has been elected since a `vouch`.
+    pub fn vouch_obstacle(&self) -> VouchError {
+        self.voter_ahead_of(self.last_entry()).map_or(VouchError::TooFew, VouchError::LongerLog)
     }
 
     /// An operator says that the copy here is the best that any member will have. So it does not date from

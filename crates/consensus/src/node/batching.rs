@@ -64,6 +64,10 @@ impl Node {
         if !has_work || self.raft.lead_transferee.is_some() || self.disk.is_backed_up() {
             return None;
         }
+        // So an entry that is not the first of its term shows that its leader has committed.
+        if !self.is_of_this_term(self.commit()) {
+            return None;
+        }
         let overlap =
             if self.commit() < self.last_index() { OVERLAP_AFTER } else { Duration::ZERO };
         Some(rounds.started_at + overlap)

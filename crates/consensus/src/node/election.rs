@@ -172,6 +172,12 @@ impl Node {
     }
 
     pub(super) fn hear_election(&mut self, from: MemberId, trust: Trust, body: Body) {
+        if let Body::Canvass { last, .. } = body {
+            self.shown_logs.insert(from, (last, self.now));
+            if self.voter_ahead_of(last).is_some() {
+                return;
+            }
+        }
         if let Body::Canvass { term, last, trial, .. } = body
             && self.counts_on_order
         {
@@ -202,8 +208,9 @@ impl Node {
                     self.send(from, Body::Deny { term, trial, commit: (0, 0) });
                 }
             }
-            Body::Grant { term, trial, candidate, .. } => {
-                if candidate == self.incarnation {
+            Body::Grant { term, trial, candidate, survivors, .. } => {
+                if candidate == self.incarnation && !survivors.iter().any(|&it| self.leaves_out(it))
+                {
                     self.count_grant(from, trust, term, trial);
                 }
             }
@@ -243,6 +250,7 @@ impl Node {
         let ceiling = if self.recovery.is_some() { Trust::Suspect } else { Trust::Trusted };
         if !is_quorum(voters.len(), present.clone().map(|trust| trust.min(ceiling)))
             || !self.may_act(present.clone())
+            || self.voter_ahead_of(self.last_entry()).is_some()
         {
             return;
         }
@@ -251,8 +259,7 @@ impl Node {
         // A commit is lost if a majority held it, and each of them has lost data.
         let sound = present.filter(|&trust| trust >= Trust::Suspect).count();
         let may_lack_commits = self.counts_on_order || 2 * sound < voters.len();
-        let last_term = self.outline().term(self.last_index()).unwrap_or(0);
-        if may_lack_commits && self.skip_terms_unless_past(term, last_term) {
+        if may_lack_commits && self.skip_terms_unless_past(term, self.last_entry().1) {
             return;
         }
         if !trial {
@@ -262,7 +269,13 @@ impl Node {
         for voter in mem::take(&mut self.election.grants).into_keys() {
             self.deliver(
                 voter,
-                Body::Grant { term, trial, candidate: self.incarnation, order: None },
+                Body::Grant {
+                    term,
+                    trial,
+                    candidate: self.incarnation,
+                    order: None,
+                    survivors: [].into(),
+                },
             );
         }
     }

@@ -102,9 +102,10 @@ impl Node {
         }
     }
 
-    /// Once the log has reached the leader's term, it shows which proposals need sending again.
+    /// Once the log has reached the leader's term, it shows which proposals need sending again. The
+    /// leader logs none before it has committed.
     fn forward_target(&self) -> Option<MemberId> {
-        let ready = self.proposer.has_unsent() && self.is_of_this_term(self.last_index());
+        let ready = self.proposer.has_unsent() && self.is_of_this_term(self.commit());
         self.leader().filter(|&leader| ready && leader != self.id)
     }
 

@@ -1,5 +1,10 @@
 //! Histories that part. README.md, "When an operator gives up commits", has the argument.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use interlock_writeset::MemberId;
+
 use super::Node;
 use crate::{Body, Index, Term};
 
@@ -14,6 +19,9 @@ const SKIPPED_TERMS_MAX: Term = 1 << 24;
 /// A candidate whose voters may all be old disks skips up to this many terms. That is far too few to be
 /// taken for a loss.
 const DRAWN_TERMS_MAX: Term = 1 << 20;
+
+/// A member without a leader stands more often than this.
+const SHOWN_LOG_MEMORY: Duration = Duration::from_secs(5);
 
 /// Whether a member is trusted only on an operator's word. Its disk says nothing of that, so after a
 /// restart it is a suspect again, and cannot count without its duty to leave a gap.
@@ -30,6 +38,18 @@ impl Node {
     pub(super) fn count_on_order(&mut self) {
         self.counts_on_order = true;
         self.skip_terms(self.term());
+    }
+
+    /// A voter in touch whose log goes further than `last`, if this member counts on a `vouch`. It then
+    /// helps no such log to win: should its disk be old, the other may alone have a commit.
+    pub(super) fn voter_ahead_of(&self, last: (Index, Term)) -> Option<MemberId> {
+        let is_ahead = |voter: &MemberId| {
+            self.shown_logs.get(voter).is_some_and(|&((index, term), at)| {
+                (term, index) > (last.1, last.0) && self.now < at + SHOWN_LOG_MEMORY
+            })
+        };
+        let applies = self.counts_on_order && self.recovery.is_none();
+        self.membership.voters.iter().copied().find(is_ahead).filter(|_| applies)
     }
 
     /// Makes sure that an election for `term` leaves a gap after the candidate's `last_term`, and says
@@ -72,6 +92,20 @@ impl Node {
         let skipped = if has_drawn { 0 } else { self.incarnation % DRAWN_TERMS_MAX };
         self.raft.term += skipped;
         skipped
+    }
+
+    /// Says which members have stored that this one runs here now.
+    pub fn set_informed(&mut self, informed: BTreeSet<MemberId>) {
+        self.informed = Some(informed);
+    }
+
+    /// Whether any majority that an earlier disk of this member could join has an informed member.
+    pub(super) fn has_shut_out_old_disks(&self) -> bool {
+        let others = || self.membership.voters.iter().filter(|&&voter| voter != self.id);
+        self.informed.as_ref().is_none_or(|informed| {
+            let unaware = others().filter(|voter| !informed.contains(voter)).count();
+            unaware == 0 || 2 * unaware < others().count()
+        })
     }
 
     /// Whether a leader that holds this entry has another history than the committed one here.

@@ -19,7 +19,7 @@ mod recovery;
 mod status;
 mod translate;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -77,6 +77,8 @@ pub struct Node {
     /// Whether the disk was known to have lost data when this member started.
     is_incomplete: bool,
     holds_state: bool,
+    /// The members that have stored that this one runs here now, if the shell tells of that.
+    informed: Option<BTreeSet<MemberId>>,
     serves: bool,
     /// When each learner last said that its database works.
     served_at: BTreeMap<MemberId, Duration>,
@@ -101,7 +103,11 @@ pub struct Node {
     /// Set during a forced recovery, which overrides the logged membership.
     recovery: Option<RecoveryOrder>,
     orders: recovery::Orders,
+    /// How old the order that was given here was, and when.
+    own_order_age: (Duration, Duration),
     contacts: BTreeMap<MemberId, Contact>,
+    /// Where each member's log ended when it last stood, and when that was.
+    shown_logs: BTreeMap<MemberId, ((Index, Term), Duration)>,
 
     now: Duration,
     tick_at: Duration,
@@ -154,6 +160,7 @@ impl Node {
             trusted: continuity == Continuity::Current,
             is_incomplete: continuity == Continuity::Incomplete,
             holds_state: true,
+            informed: None,
             serves: true,
             served_at: BTreeMap::new(),
             knows_of_others: false,
@@ -168,7 +175,9 @@ impl Node {
             membership_index: 0,
             recovery: None,
             orders: BTreeMap::new(),
+            own_order_age: Default::default(),
             contacts: BTreeMap::new(),
+            shown_logs: BTreeMap::new(),
             now: Duration::ZERO,
             tick_at: Duration::ZERO,
             patient_until: Duration::ZERO,
@@ -216,7 +225,10 @@ impl Node {
             self.forget_progress(from);
             self.served_at.remove(&from);
         }
-        if let Body::Recover(order) | Body::Grant { order: Some(order), .. } = &body {
+        if let Body::Recover { order, age_ms } = &body {
+            self.supersede_orders(order, Duration::from_millis(*age_ms));
+        }
+        if let Body::Recover { order, .. } | Body::Grant { order: Some(order), .. } = &body {
             self.hear_order(from, incarnation, order.clone());
         }
         if self.leaves_out(from) {
@@ -244,8 +256,10 @@ impl Node {
             Body::HandOver { term, to } if term == self.raft.term => self.start_hand_over(to),
             Body::Vouch { incarnation } if incarnation == self.incarnation => self.accept_vouch(),
             Body::Serving => _ = self.served_at.insert(from, self.now),
-            Body::ReadAt { .. } | Body::HandOver { .. } | Body::Vouch { .. } | Body::Recover(_) => {
-            }
+            Body::ReadAt { .. }
+            | Body::HandOver { .. }
+            | Body::Vouch { .. }
+            | Body::Recover { .. } => {}
         }
         self.settle();
     }
@@ -301,6 +315,10 @@ impl Node {
 
     pub fn last_index(&self) -> Index {
         self.outline().last()
+    }
+
+    fn last_entry(&self) -> (Index, Term) {
+        (self.last_index(), self.outline().term(self.last_index()).unwrap_or(0))
     }
 
     fn outline(&self) -> &Outline {
@@ -360,7 +378,9 @@ impl Node {
                 // raft-rs counts suspects too, so its opinion is overruled before anyone sees it.
                 self.raft.raft_log.committed = self.commit();
                 let (index, term) = (self.index_on_quorum(), self.term());
-                self.raft.raft_log.maybe_commit(index, term);
+                if !self.lacks_recovery(index) {
+                    self.raft.raft_log.maybe_commit(index, term);
+                }
             }
             let commit = self.raft.raft_log.committed;
             self.raft.raft_log.applied = commit;

@@ -1,10 +1,11 @@
 //! Going on without a majority, on an operator's order. README.md, "A forced recovery", has the argument.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use interlock_writeset::MemberId;
 
-use super::{Node, TERMS_SKIPPED_AFTER_LOSS};
+use super::Node;
 use crate::{Body, Index, MEMBERS_MAX, Membership, RecoveryOrder, Term};
 
 /// The orders that stand, by the member on which each was given, with that member's incarnation.
@@ -12,9 +13,21 @@ pub type Orders = BTreeMap<MemberId, (u64, RecoveryOrder)>;
 
 impl Node {
     /// An operator says that all members but the survivors are gone for good. Those are told, elect
-    /// the one with the longest log, and log a membership without the others.
-    pub fn recover(&mut self, order: RecoveryOrder) {
+    /// the one with the longest log, and log a membership without the others. The order was given `age` ago.
+    pub fn recover(&mut self, order: RecoveryOrder, age: Duration) {
+        self.own_order_age = (age, self.now);
         self.hear_order(self.id, self.incarnation, order);
+    }
+
+    /// Drops the orders of the members that `order` gives up, if they were silent before it was given.
+    /// It is then the later one.
+    pub(super) fn supersede_orders(&mut self, order: &RecoveryOrder, age: Duration) {
+        let (contacts, now) = (&self.contacts, self.now);
+        let since = age.saturating_add(self.timing.silence);
+        let is_gone = |id: &MemberId| contacts.get(id).is_some_and(|it| now - it.heard_at > since);
+        self.orders.retain(|id, (_, earlier)| {
+            earlier.recoveries != order.recoveries || order.survivors.contains(id) || !is_gone(id)
+        });
     }
 
     pub(super) fn hear_order(&mut self, giver: MemberId, incarnation: u64, order: RecoveryOrder) {
@@ -59,20 +72,18 @@ impl Node {
 
     pub(super) fn tick_recovery(&mut self) {
         let Some(order) = self.own_order() else { return };
+        let age = self.own_order_age.0 + (self.now - self.own_order_age.1);
         for member in self.others() {
-            self.send(member, Body::Recover(order.clone()));
+            self.send(
+                member,
+                Body::Recover { order: order.clone(), age_ms: age.as_millis() as u64 },
+            );
         }
     }
 
     /// Drops the orders that `committed` has carried out, and gives the membership that the rest leave.
     pub(super) fn override_by_orders(&mut self, committed: Membership) -> Membership {
-        // A leader that was elected by its order may first commit an earlier one that was cut short.
-        if self.leading.is_none() {
-            self.orders.retain(|_, (_, order)| !order.is_spent(&committed));
-        } else if self.recovery.as_ref().is_some_and(|it| committed.voters.is_subset(&it.survivors))
-        {
-            self.orders.clear();
-        }
+        self.orders.retain(|_, (_, order)| !order.is_spent(&committed));
         self.recovery = self.joint_order();
         let Some(order) = &self.recovery else { return committed };
         // Until it is logged, another order may yet name those that this one leaves out.
@@ -81,19 +92,42 @@ impl Node {
         reduced
     }
 
-    /// Makes a forced recovery part of the log, as soon as a survivor leads.
+    /// Makes a forced recovery part of the log, as soon as a survivor leads. It replaces the membership
+    /// of any that was cut short.
     pub(super) fn log_recovery(&mut self) {
-        if let Some(order) = self.recovery.as_ref().filter(|_| self.leading.is_some()) {
-            self.log_membership(Membership::committed_in(self.outline()).reduced_to(order));
+        let Some(order) = self.recovery.as_ref().filter(|_| self.leading.is_some()) else { return };
+        let base = self.logged_memberships().find(|(_, it)| !order.is_spent(it));
+        if let Some((_, base)) = base.filter(|_| self.lacks_recovery(Index::MAX)) {
+            self.append(vec![base.reduced_to(order).entry()]);
         }
     }
 
-    /// The last entry, but for those past a gap in the terms after which nothing is known to be committed.
+    /// Whether this leader's log up to `index` lacks the recovery that elected it. It commits no such
+    /// part, so an order is carried out at one stroke, and can be corrected until then.
+    pub(super) fn lacks_recovery(&self, index: Index) -> bool {
+        self.recovery.is_some()
+            && self.outline().pin(index).is_none_or(|pin| !self.is_of_this_term(pin.0))
+    }
+
+    /// The last comes first.
+    fn logged_memberships(&self) -> impl Iterator<Item = (Index, Membership)> {
+        let outline = self.outline();
+        std::iter::successors(outline.pin(Index::MAX), |pin| outline.pin(pin.0 - 1))
+            .filter_map(|pin| Some((pin.0, Membership::decode(&pin.1)?)))
+    }
+
+    /// The last entry, but for those that a leader logs before it has committed: its empty one, and
+    /// the membership of a recovery.
     pub(super) fn settled_end(&self) -> (Index, Term) {
-        let entry = |index| (index, self.outline().term(index).unwrap_or(0));
-        let committed = entry(self.commit());
-        let mut entries = (committed.0..=self.last_index()).rev().map(entry);
-        entries.find(|it| it.1 < committed.1 + TERMS_SKIPPED_AFTER_LOSS).unwrap_or(committed)
+        let term = |index| self.outline().term(index).unwrap_or(0);
+        let is_recovery =
+            |it: &Membership| self.recovery.as_ref().is_some_and(|order| order.is_spent(it));
+        let recoveries = self.logged_memberships().filter(|it| is_recovery(&it.1));
+        let recoveries = Vec::from_iter(recoveries.map(|it| it.0));
+        let mut unsure = self.commit() + 1..=self.last_index();
+        let settled = unsure.rfind(|it| term(*it) == term(it - 1) && !recoveries.contains(it));
+        let index = settled.unwrap_or(self.commit());
+        (index, term(index))
     }
 
     /// What to show raft-rs as the end of a candidate's log. It goes by the last term, so it would
@@ -105,10 +139,7 @@ impl Node {
     ) -> (Index, Term) {
         let Some(settled) = settled else { return last };
         let own_settled = self.settled_end();
-        if settled.1.abs_diff(own_settled.1) >= TERMS_SKIPPED_AFTER_LOSS {
-            return last;
-        }
-        let own_last = (self.last_index(), self.outline().term(self.last_index()).unwrap_or(0));
+        let own_last = self.last_entry();
         let rank = |ends: [(Index, Term); 2]| ends.map(|(index, term)| (term, index));
         if rank([settled, last]) >= rank([own_settled, own_last]) { own_last } else { (0, 0) }
     }

@@ -93,7 +93,8 @@ impl Node {
             Kind::MsgRequestVoteResponse | Kind::MsgRequestPreVoteResponse => {
                 self.give_candidate_time(trial);
                 let candidate = self.contacts[&to].incarnation;
-                Body::Grant { term, trial, candidate, order: self.own_order() }
+                let survivors = self.recovery.clone().map(|it| it.survivors).unwrap_or_default();
+                Body::Grant { term, trial, candidate, order: self.own_order(), survivors }
             }
             Kind::MsgTimeoutNow => return self.send(to, Body::Invite { term }),
             // Heartbeats are answered with more than raft-rs knows.

@@ -45,7 +45,9 @@ async fn answer(member: &Arc<Member>, call: Call) -> Result<Value> {
         Call::Resize { size } => {
             member.peer()?.resize(size).await.map_err(failed("change the size"))?;
         }
-        Call::Vouch => member.peer()?.vouch().await.map_err(failed("vouch for this disk"))?,
+        Call::Vouch => {
+            return Ok(member.peer()?.vouch().await.map_err(failed("vouch for this disk"))?.into());
+        }
         Call::AcceptCopy => transfer::accept_copy(member).await?,
         Call::Void { position } => {
             let voided = member.replicator()?.void(position).await;

@@ -65,10 +65,11 @@ pub async fn serve(member: Arc<Member>, listener: TcpListener, token: Option<Str
             continue;
         };
         let site = site.clone();
+        let is_local = socket.local_addr().is_ok_and(|to| is_within_machine(from, to));
         let (connection, evicted) = connections.add();
         tokio::spawn(async move {
             let answer = |request| async {
-                Ok::<_, Infallible>(site.answer(request, from, &connection).await)
+                Ok::<_, Infallible>(site.answer(request, is_local, &connection).await)
             };
             let served = http1::Builder::new()
                 .timer(TokioTimer::new())
@@ -87,11 +88,16 @@ pub async fn serve(member: Arc<Member>, listener: TcpListener, token: Option<Str
     }
 }
 
+/// A call to one of the machine's own addresses comes from that address.
+fn is_within_machine(from: SocketAddr, to: SocketAddr) -> bool {
+    from.ip().to_canonical().is_loopback() || from.ip() == to.ip()
+}
+
 impl Site {
     async fn answer(
         &self,
         request: Request<Incoming>,
-        from: SocketAddr,
+        is_local: bool,
         connection: &Connection,
     ) -> Response {
         let member = &self.member;
@@ -106,7 +112,7 @@ impl Site {
             ("GET", "/metrics") => {
                 respond(StatusCode::OK, metrics::CONTENT_TYPE, metrics::render(&member.status()))
             }
-            ("POST", "/admin") => self.admin(request, from, connection).await,
+            ("POST", "/admin") => self.admin(request, is_local, connection).await,
             ("GET", path) if let Some((content_type, body)) = page::file(path) => {
                 respond(StatusCode::OK, content_type, body)
             }
@@ -138,11 +144,11 @@ impl Site {
     async fn admin(
         &self,
         request: Request<Incoming>,
-        from: SocketAddr,
+        is_local: bool,
         connection: &Connection,
     ) -> Response {
         // From anywhere else, the token would have crossed the network in the clear.
-        if !from.ip().to_canonical().is_loopback() {
+        if !is_local {
             let refusal = "administrative calls must come from the member's own machine\n";
             return respond(StatusCode::FORBIDDEN, TEXT, refusal);
         }
@@ -174,4 +180,16 @@ fn respond(code: StatusCode, content_type: &'static str, body: impl Into<Bytes>)
     let response = response.header(CONTENT_SECURITY_POLICY, page::SECURITY_POLICY);
     let response = response.header(CACHE_CONTROL, "no-store").body(Full::new(body.into()));
     response.expect("the headers are constants")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_to_a_private_address_is_local_only_if_it_comes_from_there() {
+        let is_local =
+            |from: [u8; 4]| is_within_machine((from, 50_000).into(), ([10, 9, 9, 1], 8432).into());
+        assert!(is_local([10, 9, 9, 1]) && is_local([127, 0, 0, 1]) && !is_local([10, 9, 9, 2]));
+    }
 }

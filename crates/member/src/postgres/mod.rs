@@ -4,6 +4,7 @@ mod account;
 mod hangs;
 mod high_water;
 mod offline;
+pub mod orphans;
 mod output;
 pub mod records;
 mod server;

@@ -180,7 +180,12 @@ impl<'a> Line<'a> {
         let clients_error = self.text.starts_with("ERROR")
             && self.process == "client backend"
             && !["53", "58", "XX"].iter().any(|class| self.sqlstate.starts_with(class));
+        // The warning of a wraparound goes to whichever session draws an id.
+        let clients_warning = self.text.starts_with("WARNING")
+            && ["client backend", "parallel worker"].contains(&self.process)
+            && !self.text.contains("must be vacuumed");
         clients_error
+            || clients_warning
             || self.process == "postmaster"
             || SESSION_CLASSES.iter().any(|class| self.sqlstate.starts_with(class))
             || self.text.contains("to client")

@@ -34,7 +34,7 @@ const FIXED: &[(&str, &str)] = &[
     // The member reads PostgreSQL's output; see `output.rs`.
     ("log_destination", "stderr"),
     ("logging_collector", "off"),
-    ("log_min_messages", "error"),
+    ("log_min_messages", "warning"),
     ("log_error_verbosity", "terse"),
     ("lc_messages", "C"),
 ];

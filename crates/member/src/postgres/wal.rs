@@ -26,7 +26,7 @@ use crate::{extents, files, inventory};
 pub const CONTROL_FILE: &str = "global/pg_control";
 
 /// Holds an LSN that PostgreSQL has flushed. Its name keeps it out of base backups.
-const FLUSHED_FILE: &str = "pgsql_tmp_interlock_flushed";
+pub const FLUSHED_FILE: &str = "pgsql_tmp_interlock_flushed";
 const NOTE_EVERY: Duration = Duration::from_millis(200);
 
 /// With a relation's path, marks a file that does not fit the WAL if it is still in use after recovery.
@@ -56,6 +56,7 @@ pub(super) fn u64_at(bytes: &[u8], at: usize) -> u64 {
 }
 
 /// The start of the control file, which is laid out alike in all versions that we support.
+#[cfg_attr(test, derive(Default))]
 pub struct Control {
     /// Where recovery begins.
     pub redo: u64,
@@ -195,33 +196,6 @@ pub async fn doubted_relation(postgres: &Postgres) -> Result<Option<String>> {
     }
     let rows = postgres.connect().await?.query(IN_USE, &[&names]).await;
     Ok(rows.map_err(failed("read the catalog"))?.first().map(|row| row.get(0)))
-}
-
-/// Deletes what a crash has left of a slow drop or of an unfinished rewrite: the files with a mark whose
-/// number the catalog does not know. Call it once PostgreSQL has recovered, and before it has clients.
-pub async fn remove_leftovers(postgres: &Postgres) -> Result<()> {
-    const UNUSED: &str = "
-        SELECT 'base/' || oid, ARRAY(SELECT unnest($1::text[]) EXCEPT SELECT pg_relation_filenode(oid)::text FROM pg_class)
-        FROM pg_database WHERE datname = current_database()";
-    let database = postgres.dir.path(PG);
-    let mut numbers = marked(&database, REWRITE_MARK_PREFIX)?;
-    numbers.retain(|it| it.parse::<u32>().is_ok());
-    if numbers.is_empty() {
-        return Ok(());
-    }
-    // Listed first, since a new relation may take a number that no file has.
-    let listed = database.clone();
-    let listed =
-        files::in_background(move || inventory::watched(&listed).on("read", &listed)).await?;
-    let row = postgres.connect().await?.query_one(UNUSED, &[&numbers]).await;
-    let row = row.map_err(failed("read the catalog"))?;
-    let (dir, unused): (&str, Vec<&str>) = (row.get(0), row.get(1));
-    let is_left = |path: &PathBuf| {
-        let name = path.strip_prefix(dir).ok().and_then(Path::to_str);
-        name.and_then(|it| it.split(['.', '_']).next()).is_some_and(|it| unused.contains(&it))
-    };
-    let left: Vec<_> = listed.into_keys().filter(is_left).map(|it| database.join(it)).collect();
-    files::in_background(move || left.iter().try_for_each(|path| files::remove(path))).await
 }
 
 /// The transactions that were open when the last checkpoint began, as far as its segment shows them.

@@ -214,9 +214,7 @@ fn obstacle_in_files(source: &Path, settings: &SourceSettings) -> Option<&'stati
         )
     } else if has_entries("pg_tblspc") || has_tablespace_map {
         Some("it has tablespaces, which a state transfer cannot carry")
-    } else if !was_shut_down(source)
-        && !["backup_label", "standby.signal"].iter().any(|it| source.join(it).exists())
-    {
+    } else if !was_shut_down(source) && !source.join("backup_label").exists() {
         Some(
             "it was not shut down cleanly and has no backup_label, so it may be torn; shut its server \
              down in the fast mode, or take a new backup",

@@ -6,6 +6,7 @@ mod existing;
 mod found;
 mod invitation;
 mod keys;
+mod recovery;
 mod source_settings;
 mod unfinished;
 
@@ -21,13 +22,13 @@ pub use existing::{Finding, Report, found_on};
 pub use found::{Founding, Login, found};
 use interlock_link::SYSTEM_ROLE;
 pub use interlock_peer::Recovery;
-use interlock_writeset::MemberId;
 pub use invitation::Invitation;
 pub use keys::{CERTIFICATE_DAYS, Renewal, Signer};
+pub use recovery::recover;
 
 use self::unfinished::Unfinished;
 use crate::config::is_address;
-use crate::data_dir::{DataDir, LOG};
+use crate::data_dir::DataDir;
 use crate::error::{Context, Error, Result, failed};
 use crate::postgres::{PORT, Postgres};
 use crate::{Config, Owner, files, secret};
@@ -164,15 +165,6 @@ pub fn inspect(config: &Config, arguments: &[String]) -> Result<Infallible> {
     psql.arg("--host").arg(postgres.socket_dir()).arg(format!("--port={PORT}"));
     psql.args(["--username", SYSTEM_ROLE, "--dbname", &config.database]).args(arguments);
     Err(psql.exec()).map_err(failed("run psql"))
-}
-
-/// Makes `survivors` the whole group in the log of this member, which must be stopped.
-pub fn recover(config: &Config, survivors: &[MemberId]) -> Result<Recovery> {
-    if !survivors.contains(&config.id) {
-        return Err(Error::Refused("this member must be among the survivors".into()));
-    }
-    let dir = DataDir::claim(config)?;
-    interlock_peer::force_recover(&dir.path(LOG), survivors).map_err(failed("recover"))
 }
 
 /// Makes `address` the seed in settings that name none. It is how a founder knows, whatever becomes

@@ -53,11 +53,12 @@ const CARRIED: &[&str] = &[
 /// Makes `value` the database's setting `name`, unless that is the value already or the database has its
 /// own. `FROM CURRENT` quotes a list as PostgreSQL wants it.
 const CARRY: &str = "
-    CREATE FUNCTION pg_temp.carry(name text, value text) RETURNS SETOF text LANGUAGE plpgsql
+    CREATE FUNCTION pg_temp.carry(name text, value text, path text) RETURNS SETOF text LANGUAGE plpgsql
     SET search_path = pg_catalog AS $$
     DECLARE
-        -- The member's own sessions have another level than clients get.
+        -- The member's own sessions have another level and path than clients get.
         before text := CASE name WHEN 'default_transaction_isolation' THEN 'read committed'
+                       WHEN 'search_path' THEN '\"$user\", public'
                        ELSE current_setting(name, true) END;
         command text := format('ALTER DATABASE %I SET %I FROM CURRENT', current_database(), name);
         note text := format('the database now has the server''s setting %s = %L', name, value);
@@ -86,6 +87,9 @@ const CARRY: &str = "
             RETURN;
         END IF;
         -- From here on the value may be a search path, so no name is left to it.
+        IF name = 'default_text_search_config' THEN
+            PERFORM set_config('search_path', path, true);
+        END IF;
         is_new := coalesce(pg_catalog.set_config(name, value, true) OPERATOR(pg_catalog.<>) before, true);
         IF is_new THEN
             EXECUTE command;
@@ -180,8 +184,13 @@ impl SourceSettings {
 
     /// The script that carries them over. It selects a note for each that has changed the database.
     pub fn carrying_script(&self) -> String {
+        let path = quote_literal(self.get("search_path").unwrap_or("public"));
         let calls = self.carried().map(|(name, value)| {
-            format!("SELECT pg_temp.carry({}, {});\n\n", quote_literal(name), quote_literal(value))
+            format!(
+                "SELECT pg_temp.carry({}, {}, {path});\n\n",
+                quote_literal(name),
+                quote_literal(value)
+            )
         });
         CARRY.to_owned() + &calls.collect::<String>()
     }
@@ -268,6 +277,7 @@ fn is_carried(name: &str, libraries: Option<&str>) -> bool {
 fn options(source: &Path) -> BTreeMap<String, String> {
     let line = fs::read_to_string(source.join("postmaster.opts")).unwrap_or_default();
     let setting = |word: &str| {
+        let word = if word == "-e" { "datestyle=euro" } else { word };
         let (name, value) = word.trim_start_matches("--").split_once('=')?;
         let name = name.strip_prefix("-c").unwrap_or(name).replace('-', "_");
         Some((name.to_ascii_lowercase(), value.to_owned()))
@@ -277,11 +287,14 @@ fn options(source: &Path) -> BTreeMap<String, String> {
 
 /// The name and the value on a line of a settings file.
 fn parse_line(line: &str) -> Option<(String, String)> {
-    let (name, rest) = line.trim().split_once(['=', ' ', '\t']).filter(|it| !it.0.contains('#'))?;
-    let rest = rest.trim_start_matches(['=', ' ', '\t']);
+    const BLANKS: [char; 3] = [' ', '\t', '\r'];
+    let line = line.trim_start_matches(BLANKS);
+    let ends_name = |it: char| it.is_ascii() && !it.is_ascii_alphanumeric() && !"._".contains(it);
+    let (name, rest) = line.split_at(line.find(ends_name).filter(|&at| at > 0)?);
+    let rest = rest.trim_start_matches(|it| it == '=' || BLANKS.contains(&it));
     let value = match rest.strip_prefix('\'') {
-        Some(quoted) => unquote(quoted),
-        None => rest.split(['#', ' ', '\t']).next()?.to_owned(),
+        Some(quoted) => unquote(quoted).split('\0').next()?.to_owned(),
+        None => rest.split(|it| it == '#' || BLANKS.contains(&it)).next()?.to_owned(),
     };
     Some((name.to_ascii_lowercase(), value))
 }
@@ -346,6 +359,10 @@ mod tests {
             ("  timezone Europe/Berlin#ours\r", Some(("timezone", "Europe/Berlin"))),
             (r"app.motto='it''s #1, \'ok\''", Some(("app.motto", "it's #1, 'ok'"))),
             (r"app.city = 'M\303\274nchen'", Some(("app.city", "München"))),
+            ("timezone\r=\rUTC\r# ours\rport = 1", Some(("timezone", "UTC"))),
+            ("timezone'Europe/Berlin'", Some(("timezone", "Europe/Berlin"))),
+            ("extra_float_digits-1", Some(("extra_float_digits", "-1"))),
+            (r"app.city = 'Bern\000e'", Some(("app.city", "Bern"))),
             ("search_path = ''", Some(("search_path", ""))),
             ("#timezone = 'UTC'", None),
             ("# a remark", None),

@@ -2,13 +2,14 @@
 //!
 //! A follower gets entries from the leader alone. So it asks for the lead to move to a member that still has them.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use interlock_peer::Peer;
 use tokio::time::timeout;
 
 use crate::member::Member;
-use crate::{Listing, Status};
+use crate::{Listing, State, Status};
 
 /// After this long the member fetches a database after all.
 const SEARCH_TIME_MAX: Duration = Duration::from_secs(15);
@@ -18,8 +19,8 @@ const ASK_AGAIN: Duration = Duration::from_millis(500);
 /// Returns whether this member now follows a leader whose log reaches back to its own.
 pub async fn find(member: &Member, peer: &Peer) -> bool {
     let (readable, mut status) = (peer.log_figures().readable, peer.status());
-    // An empty log is never continued.
-    if readable == 0 {
+    // An empty log is never continued. A leader that left before this member had caught up would do so again.
+    if readable == 0 || readable < member.longer_log_sought_at.load(Relaxed) {
         return false;
     }
     let would_do = |it: &&Status| {
@@ -27,6 +28,7 @@ pub async fn find(member: &Member, peer: &Peer) -> bool {
             && it.log.base <= readable
             && it.voters.contains(&it.id)
             && it.replication.is_some()
+            && it.state != State::Lagging
     };
     let may_yet_answer = |it: &Listing| it.status.is_none() && peer.is_connected(it.id);
     let ask = async {
@@ -48,8 +50,11 @@ pub async fn find(member: &Member, peer: &Peer) -> bool {
         }
     };
     tokio::select! {
-        biased;
-        is_reached = async { status.wait_for(|it| !it.needs_state).await.is_ok() } => is_reached,
-        _ = timeout(SEARCH_TIME_MAX, ask) => false,
-    }
+            biased;
+            is_reached = async { status.wait_for(|it| !it.needs_state).await.is_ok() } => {
+    member.longer_log_sought_at.store(peer.commit_index(), Relaxed);
+    is_reached
+                }
+            _ = timeout(SEARCH_TIME_MAX, ask) => false,
+        }
 }

@@ -20,12 +20,15 @@ use crate::data_dir::{CERTIFIER, PG};
 use crate::error::{Error, Result, failed};
 use crate::files::in_background;
 use crate::member::Member;
-use crate::peer_rpc::{self, GREETING_WAIT_MAX, Request, receive, within};
+use crate::peer_rpc::{self, GREETING_WAIT_MAX, Request, SLOW_LINK_WAIT_MAX, receive, within};
 use crate::postgres::{HighWater, wal};
 use crate::{State, Transfer};
 
 /// A search that has lasted this long says in the status and the log what the others answer.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
+
+/// How long the others have to show a better database than a copy that an operator accepts.
+const LAST_CALL_WAIT_MAX: Duration = Duration::from_secs(10);
 
 const SHOW_EVERY: Duration = Duration::from_millis(100);
 
@@ -51,14 +54,22 @@ pub fn examine(member: &Member) -> Result<Files> {
 }
 
 pub async fn accept_copy(member: &Member) -> Result<()> {
-    let needs_state = view(&member.peer()?).await?.needs_state;
+    let peer = member.peer()?;
+    let View { needs_state, others, .. } = view(&peer).await?;
     let is_held_back = member.recipient.lock().need(false) == Some(Need::MayBeTorn);
     let refusal = match needs_state {
         true => "the group's log does not reach back to this member, so its database is of no use",
         false if is_held_back => {
+            let answers = others.into_iter().map(|it| ask(peer.clone(), it, LAST_CALL_WAIT_MAX));
+            if let Some((id, _)) = join_all(answers).await.into_iter().find(|it| gives_hope(it.1)) {
+                return Err(Error::Refused(format!(
+                    "member {id} has a sound database, which this one will fetch once the group has \
+                     a leader; see what `interlock status` says that it waits for"
+                )));
+            }
             tracing::warn!("using a copy that may be torn, on the operator's word");
             // The log goes first, since the command cannot be repeated once the database is in use.
-            member.peer()?.accept_copy().await.map_err(failed("accept the copy"))?;
+            peer.accept_copy().await.map_err(failed("accept the copy"))?;
             member.recipient.lock().accept_copy();
             return Ok(());
         }
@@ -127,7 +138,9 @@ async fn search(member: &Member, peer: &Peer, failure: &str) -> Result<Step> {
         }
         member.enter(State::Transferring, &reason);
         match step {
-            Step::Ask(candidate) => drop(questions.spawn(ask(peer.clone(), candidate))),
+            Step::Ask(candidate) => {
+                drop(questions.spawn(ask(peer.clone(), candidate, SLOW_LINK_WAIT_MAX)))
+            }
             Step::Wait if questions.is_empty() => sleep(ASK_AGAIN).await,
             Step::Wait => {
                 if let Ok(Some(Ok((from, answer)))) =
@@ -158,7 +171,7 @@ fn explain_wait(member: &Member, need: Need) -> String {
     let mut text = "; waiting for a donor".to_owned();
     let mut has_hope = false;
     for (id, answer) in member.recipient.lock().answers() {
-        has_hope |= answer.is_some_and(|answer| answer != Willingness::Unable);
+        has_hope |= gives_hope(answer);
         let words = match answer {
             None => "does not answer",
             Some(Willingness::Unable) => "has no working database that goes with the log",
@@ -175,18 +188,26 @@ fn explain_wait(member: &Member, need: Need) -> String {
     }
     if need == Need::Behind && !has_hope {
         text += "; if no member will have a database again, this one's may be the best that is \
-                 left: stop it, and run `interlock recover` with it as the only survivor";
+                 left: stop all members, and run `interlock recover` with it as the only survivor";
     }
     text
 }
 
-async fn ask(peer: Peer, candidate: MemberId) -> (MemberId, Option<Willingness>) {
+async fn ask(
+    peer: Peer,
+    candidate: MemberId,
+    wait_max: Duration,
+) -> (MemberId, Option<Willingness>) {
     let answer = async {
-        let mut stream = peer_rpc::begin(&peer, candidate, Request::Willingness).await?;
-        within(GREETING_WAIT_MAX, receive(&mut stream)).await
+        receive(&mut peer_rpc::begin_patiently(&peer, candidate, Request::Willingness).await?).await
     };
     let log = |error: &Error| tracing::debug!("no answer from member {candidate}: {error}");
-    (candidate, answer.await.inspect_err(log).ok())
+    (candidate, within(wait_max, answer).await.inspect_err(log).ok())
+}
+
+/// Whether a member that answers so has a database that it may yet give.
+fn gives_hope(answer: Option<Willingness>) -> bool {
+    answer.is_some_and(|answer| answer != Willingness::Unable)
 }
 
 /// Replaces the database with the donor's. Returns false if this donor was passed over.
@@ -198,7 +219,8 @@ async fn fetch(
     offer_wait_max: Duration,
 ) -> Result<bool> {
     let started = Instant::now();
-    let mut stream = peer_rpc::begin(peer, donor, request).await?;
+    let mut stream =
+        within(SLOW_LINK_WAIT_MAX, peer_rpc::begin_patiently(peer, donor, request)).await?;
     let Some(offer) = within(offer_wait_max, receive::<Option<Offer>>(&mut stream)).await? else {
         return Ok(false);
     };
@@ -279,7 +301,8 @@ async fn find_faster_donor(
             continue;
         }
         let others = view.others.into_iter().filter(|&other| other != donor);
-        let answers = join_all(others.map(|other| ask(peer.clone(), other))).await;
+        let answers =
+            join_all(others.map(|other| ask(peer.clone(), other, GREETING_WAIT_MAX))).await;
         if member.recipient.lock().leaves(donor, &pace, &answers) {
             let rate = Size(pace.rate()).rounded();
             tracing::warn!("leaving member {donor}, which gives only {rate} a second");

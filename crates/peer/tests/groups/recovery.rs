@@ -3,7 +3,7 @@
 use std::fs;
 
 use bytes::Bytes;
-use interlock_peer::{Peer, force_recover};
+use interlock_peer::{Peer, PeerConfig, force_recover};
 use interlock_writeset::MemberId;
 
 use crate::group::{Group, soon, until};
@@ -171,4 +171,50 @@ async fn survivors_recover_by_one_command_and_turn_the_others_away() {
     let is_told = || group.status(3).waiting_for.is_some_and(|it| it.contains("forced recovery"));
     until("it is told why", is_told).await;
     assert_eq!(group.commands(1).await, ["kept", "new"]);
+}
+
+/// Member 3 is never greeted from the new place.
+#[tokio::test]
+async fn a_member_that_has_moved_counts_only_once_its_old_disk_can_find_no_majority() {
+    let mut group = Group::found(3);
+    // The setting stands in for a witness.
+    let at_home = |group: &Group, id| {
+        let mut config = group.config(id);
+        config.disk_trust.never_rolled_back = true;
+        config.disk_trust.generations_file = Some(group.path(&format!("generations-{id}")));
+        config
+    };
+    // Member 1 alone learns where the other two are, when they call it.
+    let elsewhere = |mut config: PeerConfig| {
+        config.listen.set_port(config.listen.port() + 10);
+        PeerConfig { advertise: Some(config.listen.to_string()), ..config }
+    };
+    (1..=2).for_each(|id| group.run_with(at_home(&group, id)));
+    group.run_with(elsewhere(at_home(&group, 3)));
+    group.settled().await;
+    group.commit(2, "before").await;
+    group.stop(2);
+
+    let mut moved = elsewhere(group.config(2));
+    moved.log_dir = group.path("moved");
+    moved.disk_trust.generations_file = Some(group.path("generations-moved"));
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-a").args([&group.log_dir(2), &moved.log_dir]).status().unwrap().success());
+    group.run_with(moved);
+    let counts = async {
+        while !group.status(2).has_quorum || group.status(2).suspect {
+            // Only member 1 reaches both.
+            let _ = group.peer(1).hand_over(Some(MemberId(1))).await;
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    };
+    soon("it counts", counts).await;
+    group.stop(3);
+    group.commit(1, "sold").await;
+
+    (1..=2).for_each(|id| group.stop(id));
+    (2..=3).for_each(|id| group.run_with(at_home(&group, id)));
+    until("they have met", || group.status(2).failure.is_some() || group.status(3).has_quorum)
+        .await;
+    assert!(!group.status(3).has_quorum, "they go on without the sale");
 }

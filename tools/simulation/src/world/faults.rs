@@ -252,7 +252,7 @@ impl World {
         self.start(survivors[0]);
         let members: BTreeSet<MemberId> = survivors.iter().copied().map(MemberId).collect();
         self.order(survivors[0], |node| {
-            node.recover(RecoveryOrder::new(members, node.membership()))
+            node.recover(RecoveryOrder::new(members, node.membership()), Duration::ZERO)
         });
     }
 }

@@ -1,5 +1,7 @@
 //! Growing, shrinking, and going on without a majority.
 
+use std::time::Duration;
+
 use interlock_consensus::{Change, RecoveryOrder};
 use interlock_simulation::{Backup, World};
 use interlock_writeset::MemberId;
@@ -95,7 +97,7 @@ fn an_order_for_a_recovery_that_was_carried_out_does_not_strike_again() {
 
         lost.iter().for_each(|&member| world.cut_power(member));
         assert_stalled(&mut world, survivors);
-        world.order(all[4], |node| node.recover(order));
+        world.order(all[4], |node| node.recover(order, Duration::ZERO));
         assert_stalled(&mut world, survivors);
     }
 }
@@ -131,7 +133,9 @@ fn two_short_logs_and_a_long_one(seed: u64) -> (World, [u64; 3]) {
 fn start_with_order(world: &mut World, id: u64, survivors: &[u64]) {
     let survivors = survivors.iter().copied().map(MemberId).collect();
     world.start(id);
-    world.order(id, |node| node.recover(RecoveryOrder::new(survivors, node.membership())));
+    world.order(id, |node| {
+        node.recover(RecoveryOrder::new(survivors, node.membership()), Duration::ZERO)
+    });
 }
 
 #[test]
@@ -183,5 +187,111 @@ fn a_recovery_that_committed_nothing_does_not_outweigh_a_longer_log() {
         start_with_order(&mut world, given_on, &survivors);
         [second, other].into_iter().for_each(|member| world.start(member));
         commit(&mut world, &survivors);
+    }
+}
+
+#[test]
+fn a_later_order_ends_that_of_a_member_which_it_gives_up() {
+    for seed in 0..TELLINGS {
+        let (mut world, survivors @ [first, second, third]) = two_short_logs_and_a_long_one(seed);
+        start_with_order(&mut world, first, &survivors);
+        world.start(third);
+        world.run_for(SECOND);
+        world.cut_power(first);
+        world.run_for(SECOND);
+        start_with_order(&mut world, second, &[second, third]);
+        commit(&mut world, &[second, third]);
+    }
+}
+
+#[test]
+fn an_earlier_order_does_not_end_that_of_a_member_which_falls_silent() {
+    let (mut world, survivors @ [first, second, third]) = two_short_logs_and_a_long_one(0);
+    start_with_order(&mut world, third, &survivors);
+    world.start(second);
+    world.run_for(SECOND);
+    world.cut_power(third);
+    world.run_for(5 * SECOND);
+    world.start(first);
+    let named = [first, second].map(MemberId).into();
+    world.order(first, |node| {
+        node.recover(RecoveryOrder::new(named, node.membership()), 7 * SECOND)
+    });
+    assert_stalled(&mut world, &[first, second]);
+}
+
+/// Three of five are vouched for, and lose their power just as their leader has applied a write. One of
+/// its followers then survives, with `away`.
+fn recover_just_after_a_vouch(world: &mut World, present: &[u64], away: u64, writes: bool) {
+    world.running().into_iter().for_each(|member| world.cut_power(member));
+    present.iter().for_each(|&member| world.start(member));
+    world.run_for(3 * SECOND);
+    let longest = present.iter().map(|&it| world.node(it).last_index()).max().unwrap();
+    // A leader's first entry is empty.
+    let awaited = if writes { longest + 2 } else { longest };
+    world.vouch(present);
+    present.iter().filter(|_| writes).for_each(|&member| world.write(member, 0));
+    assert!(world.run_until(20 * SECOND, |world| world.acknowledged() >= awaited));
+    let follower = *present.iter().find(|&&it| world.leader() != Some(it)).unwrap();
+    present.iter().for_each(|&member| world.cut_power(member));
+    start_with_order(world, away, &[away, follower]);
+    world.start(follower);
+    commit(world, &[away, follower]);
+}
+
+#[test]
+fn a_recovery_prefers_a_commit_after_a_vouch_to_a_longer_tail_from_before() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 5, None);
+        world.partition(&all[..1], &all[1..]);
+        for _ in 0..20 {
+            world.write(all[0], 0);
+            world.run_for(SECOND / 100);
+        }
+        world.cut_power(all[0]);
+        world.heal();
+        recover_just_after_a_vouch(&mut world, &all[2..], all[0], true);
+    }
+}
+
+/// The write was committed long after its term, as in figure 8 of the paper on Raft.
+#[test]
+fn a_recovery_prefers_a_commit_to_the_entries_of_a_later_leader_that_never_committed() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 5, None);
+        world.partition(&all[..2], &all[2..]);
+        world.write(all[0], 0);
+        all[2..].iter().for_each(|&member| world.write(member, 0));
+        let leads = |world: &World, id| world.status(id).leader == Some(MemberId(id));
+        assert!(world.run_until(20 * SECOND, |world| all[2..].iter().any(|&it| leads(world, it))));
+        let (rival, voters): (Vec<u64>, Vec<u64>) =
+            all[2..].iter().partition(|&&it| leads(&world, it));
+        voters.iter().for_each(|&member| world.cut_power(member));
+        world.run_for(SECOND);
+        all.iter().for_each(|&member| world.cut_power(member));
+        world.heal();
+        recover_just_after_a_vouch(&mut world, &[all[0], all[1], voters[0]], rival[0], false);
+    }
+}
+
+#[test]
+fn an_order_can_be_corrected_while_its_membership_is_logged_and_not_committed() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 5, None);
+        all.iter().for_each(|&member| world.cut_power(member));
+        world.run_for(SECOND);
+        start_with_order(&mut world, 1, &[1, 2]);
+        world.start(2);
+        // It follows the leader's empty entry.
+        let membership = world.acknowledged() + 2;
+        let has_it = |world: &World| (1..=2).find(|&it| world.node(it).last_index() >= membership);
+        assert!(world.run_until(20 * SECOND, |world| has_it(world).is_some()));
+        let leader = has_it(&world).unwrap();
+        world.cut_power(3 - leader);
+        world.run_for(SECOND);
+        world.kill(leader);
+        start_with_order(&mut world, leader, &[leader, 3]);
+        world.start(3);
+        commit(&mut world, &[leader, 3]);
     }
 }

@@ -100,6 +100,9 @@ fn an_old_disk_that_first_meets_a_deposed_leader_does_not_revive_it() {
         world.partition(&all[..2], &all[2..]);
         world.run_for(SECOND);
         commit(&mut world, &all[2..]);
+        // No message that is under way may tell the old disk of the new term.
+        world.partition(&all[..3], &all[3..]);
+        world.run_for(SECOND / 100);
 
         world.heal();
         world.partition(&all[..3], &all[3..]);
@@ -222,5 +225,25 @@ fn a_member_that_knows_itself_behind_hears_an_empty_one() {
         assert_stalled(&mut world, &[deposed]);
         let (absent, incomplete) = (vec![MemberId(keeper)], vec![MemberId(empty)]);
         assert_eq!(world.status(deposed).waiting, Some(Waiting::Data { absent, incomplete }));
+    }
+}
+
+#[test]
+fn a_vouch_gives_up_no_commit_that_a_member_in_touch_has() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 5, None);
+        let backup = world.back_up(all[2]);
+        all[3..].iter().for_each(|&member| world.cut_power(member));
+        let before = world.acknowledged();
+        world.write(all[0], 0);
+        assert!(world.run_until(SECOND, |world| world.acknowledged() > before));
+        all[..3].iter().for_each(|&member| world.cut_power(member));
+        world.restore(all[2], &backup);
+        world.run_for(SECOND);
+        world.set_delay(all[1], SECOND / 20);
+        all[1..].iter().for_each(|&member| world.start(member));
+        world.run_for(3 * SECOND);
+        world.vouch(&all[1..]);
+        commit(&mut world, &all[1..]);
     }
 }

@@ -1,0 +1,17 @@
+# PostgreSQL's warnings never reached the log
+
+**State:** mended
+
+**Scripts:** `postgres-warnings-never-reach-the-log.sh`
+
+**Found by** an independent test of daily operation.
+
+**How it showed.** The archiver gave up without a word. The warning of a wraparound would have been lost too.
+
+**Cause.** `log_min_messages` was `error`.
+
+**Fix.** It is `warning`. Those of clients' sessions are left out, but for that of a wraparound.
+
+**Test.** `operations::operator::the_log_has_the_warnings_of_postgres_but_not_those_for_clients`.
+
+**Cost.** A client's warnings pass through the member's pipe.
