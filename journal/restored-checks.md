@@ -30,7 +30,7 @@ set PostgreSQL's variable below its limit. That showed no bug. Four failed becau
 or a question for each `40001`, also with the excuse of a stall taken away.
 
 **Still tolerant.** A member steps aside if its ticks are often 15 ms late, so a busy machine explains nearly any refusal. The tests still pass `--pause-max=60`, and those of `bench` `--any-speed`:
-anything less would assert a speed.
+anything less would assert a speed. A test that inflicts faults by hand does not record their times, so its whole run counts as one fault.
 
 The interleavings now ask the group who is blocked. A run is excused only for a wait that the group did not confirm, and that takes 500 ms where it took 100. At a load average of about 170,
 only the migrations had such runs, a tenth of theirs.
