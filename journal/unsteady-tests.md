@@ -51,3 +51,12 @@ So the suite of the work that was set aside was run on a build whose appliers sl
 
 `a_primary_key_is_moved_to_a_wider_column_under_load` gave a writer `40P01` in one whole run. Its backfill locked five rows in the heap's order, and the writers lock by id. That deadlocks on PostgreSQL too, and was hidden
 while a statement that arrived whole took no locks. The backfill now locks by id. No assertion has changed.
+
+## After format 9 was opened
+
+The tests that run writers side by side were searched for other statements on several rows. None can deadlock unexpectedly: their rivals lock one row each, or the test allows `40P01`.
+
+| Test | Cause | Mend |
+|---|---|---|
+| `the_promises_hold_under_faults_in_the_default_mode`, once in eight runs of its module | [The system](bugs/missed-job-deadlocks-with-a-waiter.md). | The test is unchanged. |
+| `the_second_to_want_a_name_waits_and_goes_by_the_result`, 1 of 30 before it was added | The test. On its holder's member, the second can wait in the catalog's index, and get `23505` as on PostgreSQL. | It accepts that there. |

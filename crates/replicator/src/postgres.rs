@@ -88,6 +88,10 @@ impl SqlError {
         self.code == "53200" && self.routine.contains("Lock")
     }
 
+    pub fn is_deadlock(&self) -> bool {
+        self.code == "40P01"
+    }
+
     pub fn is_canceled(&self) -> bool {
         self.code == "57014"
     }

@@ -152,3 +152,25 @@ fn a_check_does_not_wait_at_its_mark_for_a_schema_change() {
     open_gates(&group, &[2, 3]);
     change.wait().unwrap();
 }
+
+/// PostgreSQL sees that deadlock without a wait, so the worker is never found waiting.
+#[test]
+fn a_missed_job_gets_past_a_reader_that_waits_to_write() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE fare (id int); CREATE TABLE other ()");
+    let leader = group.leader();
+    let away = group.others(&[leader])[0];
+    let (changer, reader) = (group.session(leader), group.session(away));
+    let watcher = group.operator(away);
+    reader.run("BEGIN; TABLE fare");
+    changer.run("BEGIN; CREATE INDEX ON fare (id)");
+    let _write = reader.send("INSERT INTO fare VALUES (1)");
+    wait_until("it waits", || !watcher.run("SELECT FROM pg_locks WHERE NOT granted").is_empty());
+    group.pause(away);
+    // This has the member evicted, so that it never hears of the stronger lock.
+    group.session(leader).run("BEGIN; LOCK other; COMMIT");
+    changer.run("ALTER TABLE fare ADD note text; COMMIT");
+    group.resume(away);
+    group.assert_identical();
+    assert!(!group.log(away).contains("could not apply a commit"));
+}

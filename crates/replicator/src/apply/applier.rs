@@ -41,6 +41,9 @@ impl Retries {
         error: &SqlError,
         blockers: &Blockers,
     ) -> Result<(), Failure> {
+        if error.is_deadlock() {
+            blockers.preempt_upgraders().await?;
+        }
         // A try that clients made fail says nothing about the batch.
         if !(error.is_lock_table_full() && blockers.evict_lock_hoarders().await?) {
             self.0 += 1;

@@ -189,6 +189,20 @@ impl Blockers {
         Ok(has_readers)
     }
 
+    /// Rolls back those who hold a table and wait for a second lock on it. PostgreSQL fails a commit that
+    /// would deadlock with one of them before it has waited, so [`Self::clear_way`] never finds them.
+    pub async fn preempt_upgraders(&self) -> Result<(), Failure> {
+        let seen_at_nanos = monotonic_nanos();
+        let query =
+            "SELECT DISTINCT pid FROM pg_lock_status() WHERE locktype = 'relation' AND pid > 0
+                     GROUP BY pid, relation HAVING bool_or(granted) AND NOT bool_and(granted)";
+        let pids: Vec<i32> = self.control.lock().await.column(query).await?;
+        for pid in pids {
+            self.preempt(pid, Precedence::Commit, seen_at_nanos, None);
+        }
+        Ok(())
+    }
+
     /// Terminates the clients that have more than their share of PostgreSQL's lock table, which
     /// cannot be full without one. Says whether there were any.
     pub async fn evict_lock_hoarders(&self) -> Result<bool, Failure> {
