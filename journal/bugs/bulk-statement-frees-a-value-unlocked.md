@@ -10,8 +10,10 @@
 
 **Cause.** A bulk statement dropped each lock that had no claim. Beside a primary key, a value that is given up has none.
 
-**Fix.** It owes those locks too, and does without only those of the values that it keeps.
+**Fix.** It owes those locks too.
 
 **Test.** `transactions::bulk::an_insert_waits_for_a_value_that_a_bulk_statement_gives_up`.
 
-**Cost.** One more lock for each such value, taken in batches.
+**Cost.** One more lock for each unique value of each row, taken in batches.
+
+**Independent attack.** The first version still dropped the locks of values that an update kept. A later delete then deadlocked with an insert. The test is `an_insert_waits_for_a_value_that_a_bulk_statement_keeps_for_now`.

@@ -10,8 +10,11 @@
 
 **Cause.** Owed locks were waited for when the next query began, which could be within an `EXCEPTION` block. The first mend looked for functions in the plan. That missed constraints and triggers, and counted harmless functions.
 
-**Fix.** Debts are settled before an `EXCEPTION` block begins, and a backend that has run another interpreter owes nothing. They are also settled before a query's snapshot is fixed, which then moves where it used to give `40001`.
+**Fix.** Debts are settled before an `EXCEPTION` block begins, and a transaction that has run another interpreter owes nothing. They are also settled before a query's snapshot is fixed, which then moves where it used to give `40001`.
 
 **Test.** `transactions::bulk::a_constraint_or_a_trigger_does_not_catch_its_statements_lock_timeout`.
 
 **Cost.** A load that enters such a block for each row pays a round trip for each.
+
+**Independent attack.** The rule that this replaced had also kept functions from acting while locks were owed. A later row's `dblink`, `setval` or `pg_advisory_unlock` now ran before the wait, and a backend's first call
+of PL/Python caught its error. Each of those now settles the debts first. `nothing_that_outlasts_a_rollback_is_done_while_a_lock_is_owed` has two of them, and the finder's scripts all four.

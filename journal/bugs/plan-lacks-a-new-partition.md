@@ -14,4 +14,6 @@
 
 **Test.** `transactions::reads::a_later_statement_does_not_miss_a_row_that_has_moved_to_a_new_partition`.
 
-**Cost.** That `40001`, also after any other weak schema change of a parent table that arrives during the barrier.
+**Cost.** That `40001`. It fails the `COMMIT` if the query is a deferred check, and the `ATTACH` arrives during its barrier.
+
+**Independent attack.** The first version took any weak schema change of a parent for a new child, and so a `COMMENT` failed a `COMMIT`. The test is `a_comment_on_a_partitioned_table_fails_no_statement_of_a_function`.

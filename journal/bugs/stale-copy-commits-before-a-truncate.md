@@ -41,5 +41,5 @@ With `local` that holds only if it writes a replicated table, since the others m
 
 **Cost.** Such a statement pays a round trip, and rides in no convoy.
 
-**Independent attack.** A copy still missed a sale from a function in its `FROM`, or within an optimistic `DO`, `CALL` or function (`stale-copy-in-a-procedure-loses-a-sale.py`). Such a function now counts as a source,
-and a snapshot moves while its message has read no table. The test has those cases. A procedure with one snapshot that reads a table before its copy is [a stale reader](stale-reader-misses-a-sale.md).
+**Independent attack.** A copy still missed a sale through a function, or within an optimistic `DO`, `CALL` or function (`stale-copy-in-a-procedure-loses-a-sale.py`). Such a function now counts as a source,
+and a snapshot moves while its message has read no table. The test has those cases. A procedure with one snapshot that reads a table before its copy, or any that copies in a loop, is [a stale reader](stale-reader-misses-a-sale.md).

@@ -300,3 +300,33 @@ fn an_insert_waits_for_a_value_that_a_bulk_statement_gives_up() {
         }
     });
 }
+
+#[test]
+fn an_insert_waits_for_a_value_that_a_bulk_statement_keeps_for_now() {
+    let tables = "CREATE TABLE booking (id int PRIMARY KEY, seat int UNIQUE, note text);
+                  INSERT INTO booking SELECT n, n FROM generate_series(1, 60) n";
+    on_both_with(SMALL, tables, |stage @ Stage { ann, bob, .. }| {
+        ann.run("BEGIN; UPDATE booking SET note = 'old'");
+        let sale = stage.blocked(bob, "INSERT INTO booking VALUES (0, 59)");
+        ann.run("DELETE FROM booking; COMMIT");
+        sale.wait().unwrap();
+    });
+}
+
+#[test]
+fn nothing_that_outlasts_a_rollback_is_done_while_a_lock_is_owed() {
+    let tables = "CREATE TABLE ticket (id serial PRIMARY KEY, n int); CREATE SEQUENCE other;
+                  CREATE FUNCTION jump() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN setval('other', 50); END $$;
+                  CREATE FUNCTION free() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN pg_advisory_unlock(1)::int; END'";
+    on_both_with(&[], tables, |Stage { ann, bob, .. }| {
+        ann.run("BEGIN; INSERT INTO ticket VALUES (12), (22)");
+        bob.run("SELECT pg_advisory_lock(1)");
+        for (last, call) in [(10, "jump()"), (20, "free()")] {
+            bob.run(&format!("SELECT setval('ticket_id_seq', {last})"));
+            bob.run("SET lock_timeout = 100");
+            bob.fails(&format!("INSERT INTO ticket (n) VALUES (0), (0), ({call})"), "55P03");
+            bob.run("RESET lock_timeout");
+        }
+        assert_eq!(bob.value("SELECT nextval('other'), pg_advisory_unlock(1)"), "1|t");
+    });
+}

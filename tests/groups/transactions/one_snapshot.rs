@@ -68,6 +68,7 @@ fn a_copy_has_every_acknowledged_sale_although_reads_may_be_stale() {
         ("local", "INSERT INTO archive SELECT count(*) FROM sale", "archive"),
         ("auto", "CREATE TEMP TABLE kept AS SELECT count(*) AS place FROM sale", "kept"),
         ("auto", "INSERT INTO archive SELECT count(*) FROM sales()", "archive"),
+        ("auto", "INSERT INTO archive SELECT count(*) FROM (SELECT sales()) _", "archive"),
         (optimistic, "DO 'BEGIN INSERT INTO archive SELECT count(*) FROM sale; END'", "archive"),
         (optimistic, "SELECT keep()", "archive"),
     ];
@@ -148,4 +149,23 @@ fn an_optimistic_waiter_does_not_miss_what_was_sold_under_its_lock() {
         bob.run(&format!("{sell}; COMMIT"));
     }
     assert_eq!(ann.value("SELECT count(*), count(DISTINCT place) FROM sale"), "6|6");
+}
+
+#[test]
+fn a_copy_keeps_the_snapshot_that_an_earlier_statement_of_its_query_string_has_fixed() {
+    let group = box_office();
+    let (admin, gate) = (group.session(2), group.backdoor(2));
+    admin.run("SET interlock.consistency = auto");
+    gate.run("BEGIN; LOCK pg_publication");
+    let copy = admin.send(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_relation_size('pg_publication');
+         INSERT INTO archive SELECT count(*) FROM sale; COMMIT",
+    );
+    interlock_tests::wait_until("it waits", || {
+        !gate.run("SELECT FROM pg_locks WHERE NOT granted").is_empty()
+    });
+    group.run("INSERT INTO sale VALUES (1)");
+    gate.run("ROLLBACK");
+    copy.wait().unwrap();
+    assert_eq!(admin.number("SELECT place FROM archive"), 0);
 }

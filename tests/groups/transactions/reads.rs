@@ -192,6 +192,7 @@ fn each_statement_of_a_function_a_query_string_or_a_pipeline_is_synchronized() {
                 .concat(),
             1,
         ),
+        (vec![query("CREATE TEMP TABLE kept AS SELECT assign_later(); TABLE kept")], 1),
     ];
     group.slow(slow, 10);
     for (last, (requests, answers)) in (4..).step_by(3).zip(ways) {
@@ -209,20 +210,29 @@ fn each_statement_of_a_function_a_query_string_or_a_pipeline_is_synchronized() {
 /// Runs `later` as the second statement of a query string, on a member that has yet to apply `change`. That is
 /// acknowledged while the first statement runs.
 pub fn run_behind(schema: &str, change: &str, later: &str) -> Result<Vec<String>, SqlError> {
+    run_past_gate(
+        schema,
+        change,
+        &format!("SELECT FROM pg_relation_size('pg_publication'); {later}"),
+    )
+}
+
+/// Likewise for any query that first waits for a lock on `pg_publication`.
+fn run_past_gate(schema: &str, change: &str, sql: &str) -> Result<Vec<String>, SqlError> {
     let group = Group::start_with(3, &[super::snapshots::PATIENT]);
     group.run(&format!("CREATE TABLE backlog (); {schema}"));
     let behind = group.follower();
     let (writer, gate, client) =
         (group.session(group.leader()), group.backdoor(behind), group.session(behind));
-    client.run("TABLE backlog");
+    client.run("SET interlock.retries = 0; TABLE backlog");
     gate.run("BEGIN; LOCK pg_publication");
-    let answer = client.send(&format!("SELECT FROM pg_relation_size('pg_publication'); {later}"));
+    let answer = client.send(&format!("/* gated */ {sql}"));
     wait_until("it waits", || !gate.run("SELECT FROM pg_locks WHERE NOT granted").is_empty());
     group.slow(behind, 1);
     (0..100).for_each(|_| drop(writer.run("INSERT INTO backlog DEFAULT VALUES")));
     writer.run(change);
     gate.run("ROLLBACK");
-    let at_barrier = "SELECT FROM pg_stat_activity WHERE query ^@ 'SELECT FROM pg_relation_size' AND wait_event_type = 'Extension'";
+    let at_barrier = "SELECT FROM pg_stat_activity WHERE query ^@ '/* gated */' AND wait_event_type = 'Extension'";
     wait_until("it ends or waits", || answer.is_answered() || !gate.run(at_barrier).is_empty());
     group.slow(behind, 0);
     answer.wait()
@@ -312,4 +322,12 @@ fn the_foreign_keys_of_a_copy_see_what_was_acknowledged_before_its_end() {
     loader.replies_through("N");
     (2..=6).for_each(|id| drop(writer.run(&format!("INSERT INTO counter VALUES ({id})"))));
     assert_eq!(loader.exchange(&[CopyDone]), "C:COPY 1, Z:I");
+}
+
+#[test]
+fn a_comment_on_a_partitioned_table_fails_no_statement_of_a_function() {
+    let schema = "CREATE TABLE booking (day int) PARTITION BY LIST (day); CREATE TABLE rest PARTITION OF booking DEFAULT;
+                  CREATE FUNCTION look() RETURNS void LANGUAGE plpgsql
+                      AS $$ BEGIN PERFORM pg_relation_size('pg_publication'); PERFORM FROM booking; END $$";
+    run_past_gate(schema, "COMMENT ON TABLE booking IS 'sold'", "SELECT look()").unwrap();
 }

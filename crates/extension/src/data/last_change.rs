@@ -30,6 +30,9 @@ struct Shared {
     removals: [Removals; SLOTS],
 }
 
+/// `pg_inherits`.
+const INHERITS: Oid = Oid::from_u32(2611);
+
 static SHARED: Local<*const Shared> = Local::new(std::ptr::null());
 
 /// The tables from which this applier's transaction has removed primary keys, with their keyings then.
@@ -133,9 +136,13 @@ pub fn record_schema_change(position: Position, redefined: &[(Oid, Position)]) {
         shared().locks[slot(object)].store(position.0, SeqCst);
         shared().meanings[slot(object)].fetch_max(at.min(position).0, SeqCst);
     }
+    let mut has_new_child = false;
+    compat::written_tables(|table, _| has_new_child |= table == INHERITS);
     let locked = catalog::lockable(catalog::locked_at_least(pg_sys::ShareUpdateExclusiveLock));
     let is_in_use = |it: Oid| !catalog::holds_lock(it, pg_sys::AccessExclusiveLock);
-    for parent in locked.iter().filter(|it| it.0.relhassubclass && is_in_use(it.0.oid)) {
+    for parent in
+        locked.iter().filter(|it| has_new_child && it.0.relhassubclass && is_in_use(it.0.oid))
+    {
         shared().children[slot(parent.0.oid)].store(position.0, SeqCst);
     }
     for class in catalog::lockable(catalog::locked_against_writers()) {

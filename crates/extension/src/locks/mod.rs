@@ -8,6 +8,7 @@ mod deputy;
 pub mod first_writer;
 pub mod heap;
 pub mod held;
+pub mod late_barrier;
 pub mod late_holder;
 pub mod local;
 pub mod missed_tables;
@@ -552,6 +553,10 @@ pub fn note_unheard(unused: Unused) {
 pub fn before_opaque_function() {
     STATE.with(|state| state.reached_out = message_start());
     rerun::forgo();
+    // It may be in a simple expression of PL/pgSQL, which is set up only once in a transaction.
+    if !running::query().is_null() {
+        owed::forbid();
+    }
 }
 
 fn has_reached_out() -> bool {

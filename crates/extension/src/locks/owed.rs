@@ -37,8 +37,9 @@ static STREAK: Local<usize> = Local::new(0);
 
 static IS_FORBIDDEN: Local<bool> = Local::new(false);
 
-/// From now on this backend may run code that catches errors unseen.
+/// For the rest of the transaction, code may act outside it or catch an error without our hearing of that.
 pub fn forbid() {
+    end_streak();
     IS_FORBIDDEN.set(true);
 }
 
@@ -111,6 +112,7 @@ pub fn end_streak() {
 
 /// Forgets the debts that end with this subtransaction, or with the transaction if it is 0.
 pub fn roll_back_to(subtransaction: SubTransactionId) {
+    IS_FORBIDDEN.with(|it| *it &= subtransaction != 0);
     DEBTS.with(|debts| {
         debts.retain(|it| it.subtransaction < subtransaction);
         COUNT.set(debts.iter().map(|it| it.locks.len()).sum());

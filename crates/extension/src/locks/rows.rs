@@ -261,6 +261,7 @@ unsafe fn begin_if(
     let mut needs = NEEDS.with(Option::take).unwrap_or_default();
     if operation.row().is_none() {
         first_writer::check_refill(&table);
+        super::late_barrier::before_insert(&table);
     }
     held::forget_some();
     needs.timing = timing(&table);
@@ -997,10 +998,8 @@ impl Needs {
                     } else if index.has_exact_keys()
                         && !values::is_deferrable(table, at)
                         && table.row_index() != Some(at)
-                        && self.timing != Timing::Later
                     {
-                        // A duplicate would take this lock and then wait for us in the heap. A bulk
-                        // statement lets it, since it finds the value taken either way.
+                        // A duplicate would take this lock and then wait for us in the heap.
                         lock_value(&mut claimant, at, old, values);
                     }
                 }

@@ -156,6 +156,7 @@ fn nextval(call: FunctionCallInfo) -> Datum {
 }
 
 fn setval(call: FunctionCallInfo) -> Datum {
+    crate::locks::owed::end_streak();
     when_free(call, try_setval)
 }
 

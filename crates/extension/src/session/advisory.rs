@@ -91,6 +91,7 @@ functions! {
 
 sql_function!("interlock_advisory_unlock_all", unlock_all);
 fn unlock_all(_: FunctionCallInfo) -> Datum {
+    locks::owed::end_streak();
     claim_held();
     locks::check_not_lost(true);
     // SAFETY: as PostgreSQL's function of this name does.
@@ -144,6 +145,7 @@ impl Lock {
             refuse("cannot take an advisory lock outside a client's session", "Remove the call.");
         }
         crate::capture::convoy::refuse_at_once();
+        locks::owed::end_streak();
         let statement = Some(statement_start());
         if LOCKING_STATEMENT.with(|known| std::mem::replace(known, statement)) != statement {
             SESSION_LOCKS.with(|held| held.values_mut().for_each(|it| it.count_before = it.count));
@@ -210,6 +212,7 @@ impl Lock {
     }
 
     fn unlock(self) -> bool {
+        locks::owed::end_streak();
         let claim = self.claim();
         if SESSION_LOCKS.with(|held| held.contains_key(&claim)) {
             transaction::claim_lock(claim);

@@ -6,9 +6,7 @@
 use pgrx::pg_sys;
 
 use crate::capture::transaction::{snapshot, statement};
-use crate::data::sandbox;
-use crate::data::table::Table;
-use crate::locks::running;
+use crate::locks::{late_barrier, running};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::isolation;
@@ -17,14 +15,11 @@ use crate::pg::tree::all;
 /// No statement has run since the last barrier.
 static HAS_JUST_PASSED: Local<bool> = Local::new(true);
 
-/// An insert has begun since, and has left its barrier to the checks of its foreign keys.
-static IS_OWED: Local<bool> = Local::new(false);
-
 /// What a statement may see of other clients' commits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reads {
     Nothing,
-    /// It only inserts, into a table whose locks bring the commits that it must see.
+    /// It only inserts, and so sees them only through its constraints and triggers.
     References,
     Tables,
     /// It is run for a foreign key, and shares the barrier of the statement that has caused it.
@@ -40,33 +35,17 @@ impl Reads {
         let of_entry = |entry: &pg_sys::RangeTblEntry| match Class::of(entry.relid) {
             None => Self::Nothing,
             Some(table) if table.is_temporary() => Self::Nothing,
-            Some(table)
-                if entry.requiredPerms == pg_sys::ACL_INSERT as pg_sys::AclMode
-                    && has_only_row_key(&table) =>
-            {
-                Self::References
-            }
+            _ if entry.requiredPerms == pg_sys::ACL_INSERT as pg_sys::AclMode => Self::References,
             _ => Self::Tables,
         };
         all(plan.rtable).map(of_entry).max().unwrap_or(Self::Nothing)
     }
 }
 
-/// The lock on a primary key brings the commit that gave that value up. Those on other constrained values do not.
-fn has_only_row_key(class: &Class) -> bool {
-    class.is(pg_sys::RELKIND_RELATION) && class.is_replicated() && {
-        let relation = catalog::open(class.0.oid, pg_sys::NoLock);
-        // SAFETY: it is open, and the plan has its lock.
-        let table = unsafe { Table::of(relation.as_ptr()) };
-        let mut indexes = table.indexes.iter().enumerate();
-        indexes.all(|(at, it)| it.constraint.is_none() || table.row_index() == Some(at))
-    }
-}
-
 /// The backend has passed a barrier, or the gateway will before the next statement.
 pub fn note_passed() {
     HAS_JUST_PASSED.set(true);
-    IS_OWED.set(false);
+    late_barrier::set_owed(false);
 }
 
 /// A statement begins to do its work, or goes on with it.
@@ -93,14 +72,17 @@ pub fn is_due(reads: impl FnOnce() -> Reads) -> bool {
     let is_parallel = unsafe { pg_sys::IsInParallelMode() };
     // A query without a portal is part of a commit or a fast-path call, whose work has begun unseen.
     let is_first = has_just_passed() && !statement::is_at_commit();
-    let is_ours = catalog::is_querying() || sandbox::is_inside();
-    if is_first || is_parallel || is_ours || !snapshot::is_new() {
+    // SAFETY: a plain global. An index calls its comparison with a page locked, which an applier may need.
+    let holds_page = unsafe { pg_sys::InterruptHoldoffCount > 0 };
+    if is_first || is_parallel || holds_page || catalog::is_querying() || !snapshot::is_new() {
         return false;
     }
     if !isolation::is_read_committed() {
         return true;
     }
     let reads = reads();
-    IS_OWED.with(|it| *it |= reads == Reads::References);
-    reads == Reads::Tables || reads == Reads::ForeignKey && IS_OWED.get()
+    if reads == Reads::References {
+        late_barrier::set_owed(true);
+    }
+    reads == Reads::Tables || reads == Reads::ForeignKey && late_barrier::is_owed()
 }

@@ -2,7 +2,7 @@
 //!
 //! A later transaction may discard the source, and with it whatever the copy has missed.
 
-use pgrx::pg_sys::{CommandDest, Oid, QueryDesc, RTEKind, RangeTblEntry};
+use pgrx::pg_sys::{CmdType, CommandDest, Oid, QueryDesc, RangeTblEntry};
 
 use super::consistency;
 use crate::locks::running;
@@ -17,16 +17,15 @@ pub unsafe fn before_start(query: &QueryDesc) {
         return;
     }
     // SAFETY: a query has a plan and a destination. Result relations count from 1.
-    let (named, results, destination, scans_function) = unsafe {
+    let (named, results, destination, has_function_for_source) = unsafe {
         let plan = &*query.plannedstmt;
         let named: Vec<Oid> =
             pointers::<RangeTblEntry>(plan.rtable).map(|it| (*it).relid).collect();
         let results = cells(plan.resultRelations).iter().map(|it| named[it.int_value as usize - 1]);
         let results: Vec<Oid> = results.collect();
-        let scans_function = running::calls_users_function(plan)
-            && pointers::<RangeTblEntry>(plan.rtable)
-                .any(|it| (*it).rtekind == RTEKind::RTE_FUNCTION);
-        (named, results, query.dest.as_ref().map(|it| it.mydest), scans_function)
+        let has_function_for_source = running::calls_users_function(plan)
+            && !matches!(plan.commandType, CmdType::CMD_UPDATE | CmdType::CMD_DELETE);
+        (named, results, query.dest.as_ref().map(|it| it.mydest), has_function_for_source)
     };
     let is_exported =
         matches!(destination, Some(CommandDest::DestIntoRel | CommandDest::DestCopyOut));
@@ -34,7 +33,7 @@ pub unsafe fn before_start(query: &QueryDesc) {
         return;
     }
     let sources = named.into_iter().filter(|it| *it != Oid::INVALID && !results.contains(it));
-    if scans_function || !catalog::replicated(sources).is_empty() {
+    if has_function_for_source || !catalog::replicated(sources).is_empty() {
         consistency::before_copy(!catalog::replicated(results).is_empty());
     }
 }

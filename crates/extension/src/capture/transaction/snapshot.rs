@@ -24,6 +24,8 @@ struct State {
     has_run: bool,
     /// When the message began in which a query fixed the snapshot, until a query of another runs.
     fixed_in: Option<pg_sys::TimestampTz>,
+    /// One of a query string has run to its end.
+    has_ended: bool,
     has_moved: bool,
     /// Where the snapshot was before it first moved past a schema change.
     before_schema_change: Option<Position>,
@@ -36,6 +38,7 @@ static STATE: Local<State> = Local::new(State {
     used: IndexSet::with_hasher(FxBuildHasher),
     has_run: false,
     fixed_in: None,
+    has_ended: false,
     has_moved: false,
     before_schema_change: None,
     is_fixed: false,
@@ -179,11 +182,18 @@ pub fn advance_in_first_statement() -> bool {
     has_moved
 }
 
-/// Whether no table has been read with the snapshot, and no earlier message has fixed it.
+/// Whether no table has been read with the snapshot, and no earlier statement of the client's has fixed it.
 pub fn is_unused() -> bool {
     // SAFETY: it only reads a global.
     let message = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };
-    STATE.with(|it| it.used.is_empty() && (!it.is_fixed || it.fixed_in == Some(message)))
+    STATE.with(|it| {
+        it.used.is_empty() && (!it.is_fixed || it.fixed_in == Some(message) && !it.has_ended)
+    })
+}
+
+/// A statement of the client's has run to its end.
+pub fn after_statement() {
+    STATE.with(|it| it.has_ended = it.is_fixed);
 }
 
 /// How many relations the transaction has used so far.
@@ -271,6 +281,7 @@ pub fn forget() {
     STATE.with(|it| {
         (it.position, it.has_moved, it.is_fixed) = (None, false, false);
         (it.before_schema_change, it.has_run, it.fixed_in) = (None, false, None);
+        it.has_ended = false;
         it.used.clear();
         it.used.shrink_to(KEPT_RELATIONS_MAX);
     });

@@ -158,6 +158,7 @@ pub unsafe fn at_executor_end(query: *const pg_sys::QueryDesc) {
         let tag = tag_of(query.operation);
         LAST.set(Statement { tag, rows: state.es_processed, is_simple: true, ..NONE });
         session::after_statement();
+        super::snapshot::after_statement();
     }
 }
 
@@ -201,6 +202,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
         if is_outermost && utility.is_top_level() && (*utility.planned).canSetTag {
             LAST.set(describe(utility));
             session::after_statement();
+            super::snapshot::after_statement();
         }
     }
 }
