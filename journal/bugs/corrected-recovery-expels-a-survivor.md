@@ -12,6 +12,6 @@
 
 **Fix.** A recovery's leader logs its membership at once, and commits nothing short of it. So an order is carried out at one stroke, and until then counts for nothing against a longer log.
 
-**Test.** In the simulation, `an_order_can_be_corrected_while_its_membership_is_logged_and_not_committed`.
+**Test.** In the simulation, `an_order_can_be_corrected_while_its_membership_is_logged_and_not_committed`. The script kills member 2 after the first commit, which now completes the recovery. It must kill it once the log has grown.
 
 **Cost.** None.

@@ -12,7 +12,7 @@
 
 **Fix.** An order travels with its age, by its own member's clock. One that gives up a member which was silent before it was given ends that member's order. The test of the converse showed a loss: a survivor that knew of a wider order voted for a candidate that did not. A vote now names the survivors, and counts only for a candidate that awaits them all.
 
-**Options.** A timer alone would let an earlier, narrower order win while the giver of the later one restarts.
+**Options.** A timer alone would let an earlier, narrower order win while the giver of the later one restarts. We first asked for half a second of silence before the order, and the script gave it sooner.
 
 **Test.** In the simulation, `a_later_order_ends_that_of_a_member_which_it_gives_up` and `an_earlier_order_does_not_end_…`.
 

@@ -23,7 +23,7 @@ impl Node {
     /// It is then the later one.
     pub(super) fn supersede_orders(&mut self, order: &RecoveryOrder, age: Duration) {
         let (contacts, now) = (&self.contacts, self.now);
-        let since = age.saturating_add(self.timing.silence);
+        let since = age.max(self.timing.silence);
         let is_gone = |id: &MemberId| contacts.get(id).is_some_and(|it| now - it.heard_at > since);
         self.orders.retain(|id, (_, earlier)| {
             earlier.recoveries != order.recoveries || order.survivors.contains(id) || !is_gone(id)

@@ -198,7 +198,7 @@ fn a_later_order_ends_that_of_a_member_which_it_gives_up() {
         world.start(third);
         world.run_for(SECOND);
         world.cut_power(first);
-        world.run_for(SECOND);
+        world.run_for(SECOND / 100);
         start_with_order(&mut world, second, &[second, third]);
         commit(&mut world, &[second, third]);
     }
