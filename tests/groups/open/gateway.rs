@@ -1,4 +1,4 @@
-//! Open bugs: logins, and what a member that is cut off or slow does to its clients.
+//! Open bugs: logins, error codes, and what a member that is cut off or slow does to its clients.
 
 use std::process::Command;
 
@@ -90,4 +90,15 @@ fn a_member_that_applies_slowly_keeps_no_row_from_the_others() {
     wait_until("it has the lock", || !ann.run("TABLE interlock.locks").is_empty());
     let free = ann.run("SELECT FROM train FOR UPDATE SKIP LOCKED");
     expect_open("slow-member-slows-its-lock-queues", free.is_empty());
+}
+
+#[test]
+fn a_true_duplicate_is_reported_beside_anothers_migration() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE version (id int PRIMARY KEY)");
+    let ann = group.optimistic(1);
+    ann.run("BEGIN; INSERT INTO version VALUES (1)");
+    group.run("INSERT INTO version VALUES (2); CREATE TABLE other ()");
+    let code = ann.try_run("CREATE TABLE version ()").unwrap_err().code;
+    expect_open("true-error-waits-for-the-retry", code == "40001");
 }
