@@ -1,6 +1,7 @@
 # Checks that got their strictness back
 
-Each row was weaker than it had been, or than it should be. Their author made these changes, and nobody else has judged them yet.
+Each row was weaker than it had been, or than it should be. A second reader judged the changes as strict or stricter, but for three small losses, which were then mended: a more patient replay
+of the interleavings excused more, the audit's new clients counted for the progress of the old, and a timed checkpoint could make a staged power cut prove nothing.
 
 | What was weak | Now |
 |---|---|
@@ -19,7 +20,7 @@ Each row was weaker than it had been, or than it should be. Their author made th
 
 ## Checkpoints
 
-Groups in tests make checkpoints as members ship. Sixteen set-ups keep five minutes, since they stage damage between checkpoints of their own.
+Groups in tests make checkpoints as members ship. About twenty set-ups keep five minutes, since they stage damage or a power cut between checkpoints of their own.
 
 Most tests end before their first timed checkpoint, so the setting alone proves little. The tests of `faults` and `open` were therefore run once with a checkpoint every second, by a library that
 set PostgreSQL's variable below its limit. That showed no bug. Four failed because parallel workers refuse the value.

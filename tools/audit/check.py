@@ -40,6 +40,8 @@ class Record:
         self.snapshots = with_snapshots(self.transactions)
         self.writes = [t for t in self.transactions if t["keys"]]
         self.acknowledged = [t for t in self.writes if t["answer"] == "ok"]
+        # Only these show progress, so that the default mode cannot cover for the others.
+        self.progress = [t for t in self.acknowledged if t["consistency"] != "default"]
         self.answering = [final for final in self.finals if "receipts" in final]
         self.receipts = self.answering[0]["receipts"] if self.answering else []
         self.committed = defaultdict(dict)
@@ -462,7 +464,7 @@ def no_lock_outlives_its_client(record):
 
 def a_trusted_majority_commits(record):
     for span in record.majorities:
-        if not any(span["from"] < t["began"] and t["ended"] < span["to"] for t in record.acknowledged):
+        if not any(span["from"] < t["began"] and t["ended"] < span["to"] for t in record.progress):
             yield f"nothing was committed from {span['from']} to {span['to']}"
 
 
@@ -476,7 +478,7 @@ def every_member_served(record):
     """Or a group that did nothing would pass."""
     if not record.finals:
         yield "the record has no end"
-    served = {t["member"] for t in record.acknowledged}
+    served = {t["member"] for t in record.progress}
     for final in record.finals:
         if "receipts" not in final or final["member"] not in served:
             yield f"member {final['member']} committed nothing, or did not answer at the end"

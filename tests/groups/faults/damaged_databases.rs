@@ -524,6 +524,7 @@ fn a_crash_during_the_first_recovery_of_a_received_database_does_not_ruin_it() {
 /// PostgreSQL writes such pages past its buffers, and does not flush their WAL first.
 #[test]
 fn a_power_cut_while_an_index_is_built_makes_no_copy() {
+    untimed_checkpoints();
     let group = Group::start_with(1, &["postgres.settings.wal_writer_delay=10s"]);
     group.run(
         "CREATE TABLE booking AS SELECT g seat, point(g, g) at FROM generate_series(1, 2000) g",
@@ -550,6 +551,7 @@ fn lone_railway() -> Group {
 
 #[test]
 fn a_power_cut_after_a_table_was_clustered_makes_no_copy() {
+    untimed_checkpoints();
     let group = lone_railway();
     for _ in 0..3 {
         let rewriter = group.synchronized(1);
@@ -564,6 +566,7 @@ fn a_power_cut_after_a_table_was_clustered_makes_no_copy() {
 /// The rewrite has written pages when it comes to a long value, and waits to read that.
 #[test]
 fn a_power_cut_in_the_middle_of_a_rewrite_makes_no_copy() {
+    untimed_checkpoints();
     let group = lone_railway();
     group.run("INSERT INTO booking SELECT 2001, string_agg(md5(g::text), '') FROM generate_series(1, 500) g");
     let (holder, rewriter, watcher) = (group.backdoor(1), group.backdoor(1), group.backdoor(1));
@@ -663,6 +666,7 @@ fn a_wal_that_has_lost_the_commit_of_a_transaction_from_before_the_checkpoint_is
 
 #[test]
 fn a_power_cut_after_subtransactions_have_committed_makes_no_copy() {
+    untimed_checkpoints();
     let group = lone_railway();
     group.superuser(1).run("CHECKPOINT");
     let session = group.backdoor(1);
@@ -697,6 +701,7 @@ fn a_lost_commit_of_a_transaction_from_before_the_checkpoints_segment_is_noticed
 
 #[test]
 fn a_power_cut_after_transactions_have_outlasted_a_checkpoint_makes_no_copy() {
+    untimed_checkpoints();
     let group = lone_railway();
     let sessions = [(); 3].map(|()| group.backdoor(1));
     let xids = [0, 1, 2].map(|it| {
@@ -797,6 +802,7 @@ fn a_wal_that_has_lost_the_commit_which_emptied_a_file_is_noticed() {
 
 #[test]
 fn a_power_cut_after_tables_were_shortened_and_dropped_makes_no_copy() {
+    untimed_checkpoints();
     let group = lone_railway();
     group.run("CREATE TABLE doomed AS TABLE booking");
     let (table, session) = (group.table_file(1, "booking"), group.backdoor(1));

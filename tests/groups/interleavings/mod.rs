@@ -25,7 +25,7 @@ const CONFLICTS_SHOWN_MAX: usize = 30;
 /// A slow statement that is taken for blocked overlaps the next one, as none does in the reference.
 /// Such a run is played again with far more patience, to show that this is what happened.
 const PROBABLY_BLOCKED: Blocked = Blocked::After(Duration::from_millis(500));
-const SURELY_BLOCKED: Blocked = Blocked::After(Duration::from_secs(5));
+const SURELY_BLOCKED: Blocked = Blocked::After(Duration::from_millis(1500));
 
 /// How a client runs its transactions on the group, and at which level PostgreSQL is to do the same.
 #[derive(Clone, Copy)]

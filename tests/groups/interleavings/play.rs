@@ -88,10 +88,10 @@ impl Lane {
     }
 
     /// Whether the server says that the other client blocks this one.
-    fn is_blocked(&self, client: usize) -> bool {
+    fn is_blocked(&self, client: usize) -> Result<bool, SqlError> {
         let [own, other] = [client, 1 - client].map(|it| self.pids[it]);
         let question = format!("SELECT {other} = ANY (pg_blocking_pids({own}))");
-        self.keepers[client].try_run(&question).is_ok_and(|it| it == ["t"])
+        self.keepers[client].try_run(&question).map(|it| it == ["t"])
     }
 
     fn reset(&mut self, subject: &Subject) {
@@ -245,9 +245,10 @@ impl<'a> Client<'a> {
         while self.running.as_ref().is_some_and(|(_, _, pending)| !pending.is_answered()) {
             std::thread::sleep(Duration::from_micros(200));
             let is_blocked = match self.blocked {
-                Blocked::Ask => self.lane.is_blocked(self.number),
+                Blocked::Ask => self.lane.is_blocked(self.number).unwrap(),
                 Blocked::After(_) if asked.elapsed() < ASK_PERIOD => false,
-                Blocked::After(_) if self.lane.is_blocked(self.number) => true,
+                // A member that cannot answer leaves it to a guess.
+                Blocked::After(_) if self.lane.is_blocked(self.number) == Ok(true) => true,
                 Blocked::After(patience) => {
                     asked = Instant::now();
                     let is_guessed = began.elapsed() > patience;
