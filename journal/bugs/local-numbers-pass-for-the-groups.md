@@ -20,3 +20,6 @@
 - They could be refused in transactions that only read, as they are in those that write. That would break monitoring which works today.
 
 **Test.** `open::local_numbers`.
+
+**A procedure meets it too.** After its `COMMIT`, its variables and loops keep the former OIDs of what it had just created. An independent test so stored `9999` for a table's name (`procedure-stores-a-wrong-name-after-its-commit.py`).
+Nothing was built. To refuse such commits would also refuse loops that never use the OID.

@@ -27,3 +27,4 @@ Two uncommitted values of an unknown comparison lie on different members, where 
 
 **Independent attack.** Two more cases came from random schedules, and [are mended](commit-loses-over-a-unique-value.md). Under an unknown comparison, the commit of any update waits for those who have written a new value, and can get `40P01` there.
 And a transaction that wrote a duplicate of a deferrable value and took it back gets `40001`, if another has updated that value's row meanwhile.
+A row also keeps its other values while it waits for one, which can give an upsert `40P01` (`waiting-upsert-holds-its-other-key.py`).

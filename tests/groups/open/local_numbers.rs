@@ -29,3 +29,15 @@ fn a_later_transaction_has_a_greater_id_on_any_member() {
     });
     expect_open("local-numbers-pass-for-the-groups", goes_back);
 }
+
+#[test]
+fn a_procedure_keeps_the_oid_of_its_new_table_through_a_commit() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE done (name text)");
+    group.run(
+        "DO $$ DECLARE it regclass; BEGIN
+             CREATE TABLE fare (); it := 'fare'; COMMIT; INSERT INTO done VALUES (it::text);
+         END $$",
+    );
+    expect_open("local-numbers-pass-for-the-groups", group.run("TABLE done") != ["fare"]);
+}

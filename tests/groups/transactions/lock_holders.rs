@@ -137,6 +137,8 @@ fn a_function_that_finds_a_row_free_sees_what_its_last_holder_did() {
     let ([keeper, ann, bob], gate) = ([1, 1, 2].map(|id| group.session(id)), group.superuser(2));
     let activity = "SELECT count(*) FROM pg_locks WHERE NOT granted";
     group.run("CREATE TABLE junk ()");
+    // Otherwise a barrier would bring him what the lock must.
+    bob.run("TABLE junk; SET interlock.consistency = local");
     group.slow(2, 20);
     // A lock that is local to his member holds him up, and brings him no commit.
     gate.run("BEGIN; LOCK pg_seclabel");

@@ -785,3 +785,23 @@ fn a_function_that_postgres_calls_by_itself_reads_no_table_in_a_parallel_worker(
     group.superuser(2).run("CREATE EXTENSION citext; ALTER EXTENSION citext ADD TABLE booking");
     assert_eq!(ann.value(READ), "1");
 }
+
+/// PostgreSQL counts the subtransactions of backends up to the first that has over 64, so each takes a turn.
+#[test]
+fn a_transaction_begins_beside_others_with_few_and_many_savepoints() {
+    let group = Group::in_mode(interlock_tests::Mode::Default, 1);
+    group.run("CREATE TABLE note ()");
+    let [ann, bob, carl] = [(); 3].map(|()| group.session(1));
+    let write = "SAVEPOINT s; INSERT INTO note DEFAULT VALUES;";
+    for session in [&ann, &bob] {
+        session.run("SELECT pg_advisory_lock_shared(1)");
+    }
+    for (few, many) in [(&ann, &bob), (&bob, &ann)] {
+        few.run(&format!("BEGIN; {write}"));
+        many.run(&format!("BEGIN; {}", write.repeat(70)));
+        carl.run("INSERT INTO note DEFAULT VALUES");
+        assert_eq!(carl.run("DELETE FROM note RETURNING 1"), ["1"]);
+        few.run("ROLLBACK");
+        many.run("ROLLBACK");
+    }
+}

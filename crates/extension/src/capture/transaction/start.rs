@@ -33,7 +33,9 @@ impl Start {
         unsafe {
             let it = &*snapshot;
             let list = |ids: *mut TransactionId, count| (0..count).map(move |at| *ids.add(at));
-            let running = list(it.xip, it.xcnt as usize).chain(list(it.subxip, it.subxcnt as _));
+            // A copy of a snapshot that has overflowed keeps this count, but not the list.
+            let subtransactions = if it.suboverflowed { 0 } else { it.subxcnt as usize };
+            let running = list(it.xip, it.xcnt as usize).chain(list(it.subxip, subtransactions));
             let (xmax, overflowed_from) = (it.xmax, it.suboverflowed.then_some(it.xmin));
             let running = running.collect();
             if it.suboverflowed {
