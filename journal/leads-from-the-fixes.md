@@ -56,7 +56,6 @@ What their authors saw and did not follow. Most come of reading.
 - A member that the asker cannot reach, but the leader can, is removed without a drain.
 - A first recovery that has committed its empty entry still beats a longer log.
 - Three survivors (uncommitted tail past two gaps; longer old log; commit past one gap) can outvote each other in a circle and elect nobody.
-- A member that removes itself may never hear of it, and report a timeout (as before).
 
 ## Upgrades and imports
 

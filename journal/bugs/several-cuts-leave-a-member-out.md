@@ -16,7 +16,7 @@ so the log, proposals and locks need no change, and the ends check each other's 
 **A chain of five** left one end out for good in two runs of ten. Each end took its neighbor to reach all, since nobody that it heard had heard of the other end, and so neither asked for a relay. A member without a quorum now asks for one
 while it knows nothing of some voter (`the_end_of_a_chain_asks_for_a_relay_if_it_has_no_quorum`). The lead then moves to the middle, and all five sold in 28 runs of 28.
 
-**What remains.** There is one relay at most, so a member stays out if no voter is within two links of all. That takes six members or more.
+**What remained.** There was one relay at most, which [left a member out](member-three-links-away-stays-out.md) of a chain of six.
 
 **Independent attack.** Four members sold one locked row while a firewall dropped their packets: two cuts, one-way drops, dialling blocked one way, flapping, a chain, and a relay that was frozen, killed or removed.
 Of 13,840 sales none was lost or doubled. A member that was cut from the leader sold again after 6 to 10 s, and a cut of 3 s cost no other member a pause. Removed members as callers, and TLS, were only read.

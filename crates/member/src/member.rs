@@ -192,9 +192,14 @@ impl Member {
         self.state_of(&self.parts.lock()).0
     }
 
+    /// The state that it would have, were it not joining or leaving.
+    pub fn state_of_parts(&self) -> State {
+        self.parts.lock().state()
+    }
+
     /// Whether its database works, and follows a group that commits.
     pub fn could_commit(&self) -> bool {
-        matches!(self.parts.lock().state(), State::Online | State::Lagging)
+        matches!(self.state_of_parts(), State::Online | State::Lagging)
     }
 
     /// The state of its parts, unless the member is joining or leaving. Then it comes with a reason.

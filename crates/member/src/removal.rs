@@ -33,9 +33,11 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 /// Succeeds too if `id` was removed earlier, so that a command can be repeated.
 pub async fn remove(member: &Arc<Member>, id: MemberId) -> Result<()> {
-    if !member.peer()?.status().borrow().addresses.contains_key(&id) {
-        let unknown = || Error::Refused(format!("there is no member {id}"));
-        return member.peer()?.has_removed(id).then_some(()).ok_or_else(unknown);
+    let is_listed = member.peer()?.status().borrow().addresses.contains_key(&id);
+    if member.peer()?.has_removed(id) {
+        return Ok(());
+    } else if !is_listed {
+        return Err(Error::Refused(format!("there is no member {id}")));
     }
     require_spare(member, id).await?;
     let drained = peer_rpc::within(DRAIN_WAIT_MAX, have_drained(member, id)).await;
@@ -86,6 +88,7 @@ pub async fn step_aside(member: Arc<Member>, mut stream: Stream) -> Result<()> {
         }
     };
     peer_rpc::send(&mut stream, &true).await?;
+    tracing::info!("drained, and waiting to be removed");
     let _ = timeout(WAIT_MAX, stream.read_u8()).await;
     // Nobody answers a member that was removed, though it may not have heard of that.
     while timeout(SILENCE_MAX, member.peer()?.read_index()).await.is_err() {}

@@ -319,8 +319,10 @@ impl Peer {
 
     /// Whether this member knows that `id` was removed from the group, or expelled.
     pub fn has_removed(&self, id: MemberId) -> bool {
-        let roster = self.shared.network.roster();
-        roster.removed.contains(&id) || roster.expelled.contains(&id)
+        let (network, roster) = (&self.shared.network, self.shared.network.roster());
+        roster.removed.contains(&id)
+            || roster.expelled.contains(&id)
+            || id == network.id && network.is_told_of_removal()
     }
 
     /// Returns once `id` is a member at `address`. A new one is a learner, and becomes a voter by
@@ -350,7 +352,8 @@ impl Peer {
         if self.shared.status.borrow().voters == [id] {
             return Err(PeerError::Invalid("cannot remove the last voter".into()));
         }
-        let is_done = |status: &PeerStatus| !status.addresses.contains_key(&id);
+        let is_done =
+            |status: &PeerStatus| !status.addresses.contains_key(&id) || self.has_removed(id);
         let request = move |node: &mut Node| node.change(Change::Remove(id));
         self.insist("remove the member", CHANGE_WAIT_MAX, request, is_done).await
     }

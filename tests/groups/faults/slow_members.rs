@@ -408,6 +408,29 @@ fn all_members_serve_although_cuts_leave_none_in_touch_with_all() {
     group.assert_identical();
 }
 
+/// Each member reaches only its neighbors, so one end is three links from any leader.
+#[test]
+fn all_members_of_a_chain_of_six_serve() {
+    let group = Group::start(6);
+    group.run(TABLES);
+    group.assert_identical();
+    let cuts = (1..=6).flat_map(|one| (one + 2..=6).map(move |far| (MemberId(one), MemberId(far))));
+    group.dev().cut(&cuts.collect::<Vec<_>>()).unwrap();
+    // A move of the lead could let the two ends take turns.
+    wait_until("both ends follow one leader through relays", || {
+        let [first, last] = [1, 6].map(|id| group.status(id));
+        [1, 6].iter().all(|&id| group.log(id).contains("through member"))
+            && [&first, &last].iter().all(|it| it.state == State::Online && it.leader_id.is_some())
+            && first.term == last.term
+    });
+    group.members().into_iter().for_each(|member| _ = sell_locked_row(&group, member));
+    group.heal();
+    group.wait_online(&group.members());
+    let warns = |id| group.status(id).warning.is_some_and(|it| it.contains("its link to member"));
+    wait_until("all links are direct", || !(1..=6).any(warns));
+    group.assert_identical();
+}
+
 /// The followers commit without the leader's flush, and the holder's own word takes a while to reach it.
 #[test]
 fn a_row_is_free_once_its_holder_is_told_of_its_commit_though_the_leaders_disk_is_slow() {

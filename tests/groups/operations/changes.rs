@@ -18,14 +18,17 @@ fn open_sale(group: &Group, id: u64) -> Session {
     session
 }
 
-/// Returns once the removal has taken member 3 out of service.
+/// Returns once the removal has taken the last member out of service.
 fn begin_removal(group: &Group, through: u64) -> Child {
+    let last = *group.members().last().unwrap();
     let mut command = Command::new(executable());
     command
-        .args(["member", "remove", "3", "--config"])
+        .args(["member", "remove", &last.to_string(), "--config"])
         .arg(group.dev().config_path(MemberId(through)));
     let removal = command.stdout(Stdio::null()).spawn().unwrap();
-    wait_until("it is out", || matches!(group.state(3), Some(State::Draining | State::Minority)));
+    wait_until("it is out", || {
+        matches!(group.state(last), Some(State::Draining | State::Minority))
+    });
     removal
 }
 
@@ -38,8 +41,7 @@ fn a_member_finishes_its_transactions_before_it_is_removed() {
         assert!(group.try_session(3).is_err());
         sale.run("COMMIT");
         wait_until("it is removed", || group.status(1).voters.len() == 2);
-        // A member may never hear of its own removal.
-        assert!(removal.wait().unwrap().success() || through == 3);
+        assert!(removal.wait().unwrap().success());
         assert_eq!(eventually(|| group.session(1).try_run("TABLE sale")), ["1"]);
         assert!(group.try_session(3).is_err());
     }
@@ -57,6 +59,27 @@ fn a_member_serves_again_if_its_removal_is_interrupted() {
     sale.run("COMMIT");
     group.session(3).run("INSERT INTO sale VALUES (2)");
     assert_eq!(group.status(1).voters.len(), 3);
+}
+
+/// The drain ends only once the group works, and the group works only once it has that database.
+#[test]
+fn a_member_that_has_drained_for_a_removal_gives_its_database_if_the_group_needs_it() {
+    let group = Group::start(2);
+    let sale = open_sale(&group, 2);
+    let mut removal = begin_removal(&group, 1);
+    group.partition(&[1]);
+    wait_until("neither has a leader", || {
+        [1, 2].iter().all(|&id| group.status(id).leader_id.is_none())
+    });
+    drop(sale);
+    wait_until("it has drained", || group.log(2).contains("drained, and waiting"));
+    group.kill(1);
+    assert!(!removal.wait().unwrap().success());
+    group.wipe(1);
+    group.restart(1);
+    group.heal();
+    group.wait_online(&[1, 2]);
+    eventually(|| group.try_session(2)?.try_run("DELETE FROM sale; INSERT INTO sale VALUES (2)"));
 }
 
 #[test]

@@ -73,7 +73,9 @@ pub async fn willingness(member: &Member, asker: MemberId) -> Result<Willingness
 }
 
 fn activity(member: &Member) -> Activity {
-    match (member.state(), member.replicator()) {
+    // One that is leaving is spared while the group commits. Otherwise that may take its database.
+    let state = if member.could_commit() { member.state() } else { member.state_of_parts() };
+    match (state, member.replicator()) {
         (State::Online, _) => Activity::Online,
         (State::Recovering | State::Lagging | State::Minority | State::Stuck, Ok(replicator)) => {
             match replicator.is_halted() {

@@ -116,7 +116,7 @@ impl Network {
                 let streams = self.state.lock().streams.clone();
                 let _ = streams.map(|streams| streams.try_send((hello.from, stream)));
             }
-            Purpose::Relay(to) => self.relay(hello.from, to, stream),
+            Purpose::Relay(to) => self.relay(neighbor, to, stream),
             Purpose::Relayed => return Ok(Some((hello.from, stream))),
             Purpose::Roster => {}
         }

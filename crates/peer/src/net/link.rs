@@ -2,6 +2,7 @@
 
 use std::mem;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -54,6 +55,8 @@ pub struct Link {
     tasks: Mutex<Vec<AbortHandle>>,
     trouble: Mutex<Option<String>>,
     duplicate_since: Mutex<Option<Instant>>,
+    /// The member's last answer was that this one has been removed.
+    pub tells_of_removal: AtomicBool,
     /// The member through which the lanes go, if they are not direct.
     relay: watch::Sender<Option<MemberId>>,
     suggested_relay: watch::Sender<Option<MemberId>>,
@@ -77,7 +80,8 @@ impl Link {
         self.suggested_relay.send_replace(Some(via));
     }
 
-    /// Uses the relay that was last suggested, for as long as the member cannot be dialled directly.
+    /// Uses the last suggested relay that got through, for as long as the member cannot be dialled
+    /// directly. The two ends may need different relays, so each keeps its own while the other searches.
     async fn route(self: Arc<Self>, network: Arc<Network>, to: MemberId) {
         let mut suggested = self.suggested_relay.subscribe();
         loop {
@@ -85,7 +89,13 @@ impl Link {
                 let _ = suggested.changed().await;
             }
             let is_down = network.dial_member(to, Purpose::Roster).await.is_err();
-            let relay = suggested.borrow_and_update().filter(|_| is_down);
+            let mut relay = suggested.borrow_and_update().filter(|_| is_down);
+            if let Some(via) = relay
+                && relay != self.relay()
+                && network.dial_through(via, to, Purpose::Roster).await.is_err()
+            {
+                relay = self.relay();
+            }
             if self.relay.send_if_modified(|old| mem::replace(old, relay) != relay) {
                 match relay {
                     Some(via) => tracing::warn!("reaching member {to} through member {via}"),
@@ -166,6 +176,9 @@ impl Link {
         if let Some(trouble) = trouble.filter(|trouble| before.as_ref() != Some(trouble)) {
             tracing::warn!("{trouble}");
         }
+
+        let is_removed = matches!(error, Some(DialError::Refused(Refusal::Removed)));
+        self.tells_of_removal.store(is_removed, Relaxed);
 
         let is_duplicate = matches!(error, Some(DialError::Refused(Refusal::Duplicate)));
         let since = self.duplicate_since.lock().unwrap_or_else(Instant::now);

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -188,6 +189,11 @@ impl Network {
     /// Why other members turn this one away.
     pub fn trouble(&self) -> Vec<String> {
         self.state.lock().links.values().filter_map(|link| link.trouble()).take(1).collect()
+    }
+
+    /// Whether another member turns this one away as removed. Its own log may never show that.
+    pub fn is_told_of_removal(&self) -> bool {
+        self.state.lock().links.values().any(|link| link.tells_of_removal.load(Relaxed))
     }
 
     pub fn send(&self, to: MemberId, message: Message) {

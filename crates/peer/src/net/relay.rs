@@ -2,6 +2,9 @@
 //!
 //! The relay only passes bytes on. The two ends shake hands through it as they would directly, so
 //! it can neither read nor forge what they say, and each turns away whom it would otherwise.
+//!
+//! A relay may itself be reached through another. Only the caller knows that path: each relay dials
+//! the next member directly, so no connection can go round in a circle.
 
 use std::io;
 use std::sync::Arc;
@@ -37,14 +40,40 @@ impl Network {
         to: MemberId,
         purpose: Purpose,
     ) -> Result<Stream, DialError> {
-        let relay = self.state.lock().links.get(&to).and_then(|link| link.relay());
-        let Some(via) = relay else { return self.dial_member(to, purpose).await };
-        let tunnel = self.dial_member(via, Purpose::Relay(to)).await?;
-        let greeted = timeout(self.callers_wait_max(), self.say_hello(tunnel, Some(to), purpose));
-        greeted.await.map_err(io::Error::from)?
+        match self.relay_to(to) {
+            Some(via) => self.dial_through(via, to, purpose).await,
+            None => self.dial_member(to, purpose).await,
+        }
     }
 
-    /// Begins to carry a caller's connection to `to`.
+    /// Dials `to` from `via`, which is reached as its own link is.
+    pub(super) async fn dial_through(
+        self: &Arc<Self>,
+        mut via: MemberId,
+        to: MemberId,
+        purpose: Purpose,
+    ) -> Result<Stream, DialError> {
+        let (mut hellos, mut next) = (vec![(to, purpose)], to);
+        while let Some(nearer) = self.relay_to(via) {
+            hellos.push((via, Purpose::Relay(next)));
+            if hellos.iter().any(|&(member, _)| member == nearer) {
+                return Err(io::Error::other("its relays lead in a circle").into());
+            }
+            (via, next) = (nearer, via);
+        }
+        let mut tunnel = self.dial_member(via, Purpose::Relay(next)).await?;
+        for (member, purpose) in hellos.into_iter().rev() {
+            let hello = self.say_hello(tunnel, Some(member), purpose);
+            tunnel = timeout(self.callers_wait_max(), hello).await.map_err(io::Error::from)??;
+        }
+        Ok(tunnel)
+    }
+
+    fn relay_to(&self, member: MemberId) -> Option<MemberId> {
+        self.state.lock().links.get(&member)?.relay()
+    }
+
+    /// Begins to carry a caller's connection to `to`. `from` is at the other end of its socket.
     pub(super) fn relay(self: &Arc<Self>, from: MemberId, to: MemberId, caller: Stream) {
         let task = tokio::spawn(self.clone().carry(from, to, caller)).abort_handle();
         let relayed = &mut self.state.lock().relayed;

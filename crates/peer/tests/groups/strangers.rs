@@ -83,6 +83,15 @@ async fn the_certificate_of_a_removed_member_is_no_good() {
 }
 
 #[tokio::test]
+async fn a_member_that_misses_the_commit_of_its_own_removal_reports_it_all_the_same() {
+    let group = Group::found(3).started(3).await;
+    group.peer(3).block(&[MemberId(1), MemberId(2)]);
+    group.peer(1).remove_member(MemberId(3)).await.unwrap();
+    group.peer(3).remove_member(MemberId(3)).await.unwrap();
+    assert!(group.peer(3).has_removed(MemberId(3)));
+}
+
+#[tokio::test]
 async fn nothing_listens_beyond_loopback_without_tls() {
     let group = Group::found(1);
     let exposed = PeerConfig { listen: "0.0.0.0:0".parse().unwrap(), ..group.config(1) };
