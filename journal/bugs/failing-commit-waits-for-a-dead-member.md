@@ -1,4 +1,4 @@
-# With one member dead, a commit that no member can apply stops all sales
+# Just after a member has died, a commit that no member can apply stops all sales
 
 **State:** open
 
@@ -18,11 +18,18 @@ Nor can they go past it and decide later, since what follows may depend on it. T
 - **A majority suffices if it includes the commit's origin.** Then its own client was never answered. But the third member has shown it to a reader, and a state transfer afterwards does not undo that. The model keeps this as `MajorityWithOriginSuffices`.
 - **A member that has been silent for a while is logged as `Absent`.** If it was only cut off, it comes back, applies the commit and serves it before it reads the void.
 
-**What is left to try.** The second is safe in the model if a running member that reads its own `Absent` applies nothing further until it has logged and read a new `Start`. That would cover a member that died well before the commit, as in seed 204,
-but not one that died just before, as in seed 141. **It was not built.** Today only a restart of PostgreSQL logs a `Start`, so every member that was cut off for a while would drop its clients on its return, unless a running replicator learns to start anew.
+**Mended for a member that was gone a minute before the commit** (K39). The second attempt is safe if a running member applies nothing after its own `Absent` until it has logged and read a new `Start`. It reads that `Absent` before
+any commit that can be voided without it, and all such voids lie before the new `Start`. The leader now logs it after 60 s without touch (`voiding/absence.rs`), and a replicator starts anew while it runs, so its clients stay connected.
+A restart of PostgreSQL would have been simpler, but would have dropped them after every long cut.
 
-**Test.** `open::recovery::sales_go_on_after_a_commit_that_nobody_can_apply_while_a_member_is_dead`.
+**Cost.** A member that was cut off or frozen for over a minute fetches and certifies its whole backlog before it applies any, and then certifies it again. That was not measured. One that restarts, and can apply a commit that was voided
+meanwhile, may have to fetch a database, as after an order. No format changes.
+
+**What stays open.** A member that dies less than a minute before the commit, or restarts after it. A shorter wait would narrow that, at the cost above for each brief cut. By the two runs, nothing can close it.
+
+**Tests.** `open::recovery::sales_go_on_after_a_commit_that_nobody_can_apply_while_a_member_is_dead`. For the mended part, `faults::voiding::a_commit_is_voided_without_a_member_that_has_long_been_dead` and
+`a_member_that_was_long_cut_off_does_not_apply_what_was_voided_without_it`.
 
 ## What to avoid
 
-Do not run for long with a member down: bring it back, or remove it. Have the alert `InterlockTakesNoWrites` call somebody who can run [`interlock void`](../../docs/operations.md#no-member-can-apply-a-commit).
+Have the alert `InterlockTakesNoWrites` call somebody who can run [`interlock void`](../../docs/operations.md#no-member-can-apply-a-commit).

@@ -69,11 +69,11 @@ impl Reports {
             // It may have started again since.
             VoidCommand::Absent { changed_at, .. } if changed_at != self.changed_at => None,
             VoidCommand::Leave(member) | VoidCommand::Absent { member, .. } => {
-                if self.members.remove(&member) {
+                self.members.remove(&member).then(|| {
                     self.reports.remove(&member);
                     self.changed_at = at;
-                }
-                None
+                    Event::Departed(member)
+                })
             }
             VoidCommand::Report(report) => self.file(at, from, report).map(Event::Voided),
             VoidCommand::Force(force) => self.force(at, force).map(Event::Voided),
