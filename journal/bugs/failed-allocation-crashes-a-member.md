@@ -27,7 +27,7 @@ If that copy runs out of memory, the next error jumps into a frame that is gone.
 - *Trying the allocation to see if there is room.* The kernel grants more than it has, and a trial that just succeeds starves the member's other threads.
 - *A fixed share of `machine.memory`.* That setting only sizes the buffers, and may be far from what the process can get.
 
-**What stays.** The member's own process still aborts if one of its small allocations fails, as when another program has taken all memory. The kernel may kill a backend that outgrows the machine, as on PostgreSQL.
+**What stays.** The member's own process still [aborts if one of its small allocations fails](small-allocation-ends-a-member.md), as when another program has taken all memory. The kernel may kill a backend that outgrows the machine, as on PostgreSQL.
 A member that missed a job's trial, and has too little memory for one of its rows, cannot apply it. Only `ulimit -d` was tested, and neither a control group's limit nor `vm.overcommit_memory = 2`.
 
 **Cost.** Nothing below a megabyte, but a comparison for each allocation. It was not measured.

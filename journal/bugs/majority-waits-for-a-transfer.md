@@ -20,7 +20,16 @@ The audit's run with seed 3 met this wait after every disk had been replaced by 
 **Test.** `open::recovery::a_majority_sells_while_one_of_it_fetches_the_database`, which is expected to fail.
 
 **A second reader** agrees that no fix keeps promise 1, whose first sentence forbids such a commit. The loss in the example needs B's disk to have gone *before* the commit and A's after it, so it shows that an acknowledged commit would no longer
-survive one further loss. It does not show that waiting saves any data: in the simulation the earlier commits go with those two disks either way. With B's disk intact, pinned logs were not tried.
+survive one further loss. It does not show that waiting saves any data: in the simulation the earlier commits go with those two disks either way.
+
+**Tried on real members** (K38), with a build in which a quorum commits if one of it has a database. The script passed. It was then extended: after a sale during the transfer, A lost its disk.
+
+| B's disk | Afterwards |
+|---|---|
+| Intact | B caught up from C's log, and had the sale. |
+| Lost before the sale | No member had a database. The sale had been acknowledged, and went with the one disk that was lost after it. |
+
+A sees the same in both runs, so it cannot sell in the first alone. The change was undone. It would also need C's log pinned for as long as B is away, and does nothing for a recipient that has rebooted, which is a suspect until it has a database.
 
 ## What to avoid
 

@@ -423,7 +423,7 @@ fn all_members_of_a_chain_of_six_serve() {
             && [&first, &last].iter().all(|it| it.state == State::Online && it.leader_id.is_some())
             && first.term == last.term
     });
-    group.members().into_iter().for_each(|member| _ = sell_locked_row(&group, member));
+    group.members().into_iter().for_each(|member| sell_locked_row(&group, member));
     group.heal();
     group.wait_online(&group.members());
     let warns = |id| group.status(id).warning.is_some_and(|it| it.contains("its link to member"));

@@ -68,6 +68,33 @@ fn a_member_serves_although_a_statement_that_ignores_interrupts_holds_a_row() {
     expect_open("stubborn-statement-takes-its-member-out", is_out());
 }
 
+/// An applier that is stopped stands for one that is busy, as with a GIN index's pending list.
+#[test]
+fn a_sale_passes_a_commit_to_another_table_that_is_slow_to_apply() {
+    let group = Group::start_with(1, &["replication.appliers=4", "replication.hang_max_ms=600000"]);
+    group.run("CREATE TABLE booking (id int); CREATE TABLE fare (id int)");
+    let ([clerk, seller], direct) = ([1, 1].map(|id| group.session(id)), group.backdoor(1));
+    clerk.run("BEGIN; INSERT INTO fare VALUES (1)");
+    seller.run("BEGIN; INSERT INTO booking VALUES (1)");
+    let under_way = || group.status(1).replication.unwrap().slow_appliers;
+    let _stopped = Stopped::appliers(&group, &[1]);
+    let wake = |which: &str| {
+        let replicators = "pg_stat_activity WHERE application_name = 'interlock replicator'";
+        for pid in direct.run(&format!("SELECT pid FROM {replicators} AND {which}")) {
+            kill(Pid::from_raw(pid.parse().unwrap()), Signal::SIGCONT).unwrap();
+        }
+    };
+    wake("query NOT LIKE '%interlock.apply(%'");
+    let _fare = clerk.send("COMMIT");
+    let busy = eventually(|| under_way().pop().ok_or("no applier has it yet")).pid;
+    wake(&format!("pid <> {busy}"));
+    let certified = || group.status(1).replication.unwrap().tally.commits;
+    let (before, sale) = (certified(), seller.send("COMMIT"));
+    let has_waited = || certified() > before && group.status(1).stall.is_some();
+    wait_until("it is sold, or has waited", || sale.is_answered() || has_waited());
+    expect_open("slow-commit-delays-later-ones", direct.run("TABLE public.booking").is_empty());
+}
+
 /// The origin ran the statement in a moment.
 #[test]
 fn a_job_that_no_member_finishes_gives_up_its_tables() {

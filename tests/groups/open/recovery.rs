@@ -1,6 +1,9 @@
 //! Open bugs: recovery.
 
-use interlock_tests::{Group, State, eventually, expect_open, wait_until};
+use std::io::{ErrorKind, Write};
+use std::process::Command;
+
+use interlock_tests::{Group, Raw, State, eventually, expect_open, wait_until};
 
 use crate::faults::state_transfer::{CRAWL, outrun_the_log, set, transfer_under_way};
 use crate::faults::voiding::FAILS;
@@ -46,4 +49,22 @@ fn sales_go_on_after_a_commit_that_nobody_can_apply_while_a_member_is_dead() {
     });
     let has_sold = is_voided || run("INSERT INTO seat VALUES (2)").is_ok();
     expect_open("failing-commit-waits-for-a-dead-member", !has_sold);
+}
+
+/// No query is so long that the member asks whether it fits.
+#[test]
+fn a_member_outlives_a_small_allocation_that_fails() {
+    let group = Group::start(1);
+    let clients: Vec<_> = (0..100).map(|_| Raw::connect(&group.url(1))).collect();
+    let pid = format!("--pid={}", group.status(1).pid);
+    assert!(Command::new("prlimit").args([&pid, "--data=1"]).status().unwrap().success());
+    let half_sent = [&b"Q"[..], &1_000_000_u32.to_be_bytes(), &vec![b' '; 900_000]].concat();
+    for client in &clients {
+        let _ = client.socket().write_all(&half_sent);
+        client.socket().set_nonblocking(true).unwrap();
+    }
+    let waits =
+        |it: &Raw| it.socket().peek(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock);
+    wait_until("some client is turned away", || !clients.iter().all(waits));
+    expect_open("small-allocation-ends-a-member", group.log(1).contains("memory allocation of"));
 }
