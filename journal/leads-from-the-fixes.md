@@ -34,6 +34,7 @@ What their authors saw and did not follow. Most come of reading.
 - A REINDEX with writes: large tables, TOAST, readers on other members, a function that fails on a member that was away (untested fallback).
 - A migration that moves the epoch may be a deadlock's victim at COMMIT. With a writer on another member that waits for its row, the writer was the victim each time, so a change for it was dropped.
 - `VERDICTS_PATIENCE` (replicator/deputy.rs) lets a table lock pass hand-offs after 500 ms: a timer, not a confirmation.
+  Eight frozen leaders under `LOCK TABLE` and inserts made it fire twice, and failed none of 8,313 commits. Without it a member that applies slowly keeps tables closed. The mend is to wait until those write sets are certified.
 - ANALYZE, VACUUM, REINDEX CONCURRENTLY and DETACH CONCURRENTLY whose client has gone may still stay queued for a weak lock.
 
 ## One member's faults

@@ -193,3 +193,20 @@ fn a_concurrent_refresh_removes_more_rows_than_a_transaction_keeps_addresses_of(
     group.run("REFRESH MATERIALIZED VIEW CONCURRENTLY free");
     assert_eq!(group.session(1).number("SELECT count(*) FROM free"), 0);
 }
+
+#[test]
+fn a_gist_index_takes_a_long_calendar_of_single_days() {
+    let group = Group::start(2);
+    let insert = "INSERT INTO train SELECT range_agg(daterange(day, day + 1))
+                  FROM generate_series(1, 300) id, generate_series(1, 2000, 2) n,
+                       LATERAL (SELECT date '2027-01-01' + id + n) it (day) GROUP BY id";
+    group.run(&format!("CREATE TABLE train (days datemultirange, fares nummultirange); {insert}"));
+    group.run("CREATE INDEX ON train USING gist (days); CREATE INDEX ON train USING gist (fares)");
+    group.run(insert);
+    let session = group.session(2);
+    session.run("SET enable_seqscan = off");
+    assert_eq!(session.number("SELECT count(*) FROM train WHERE days @> date '2029-01-01'"), 300);
+    let long_bound = "nummultirange(numrange(0, repeat('9', 9000)::numeric))";
+    session.fails(&format!("INSERT INTO train (fares) VALUES ({long_bound})"), "54000");
+    group.assert_identical();
+}

@@ -34,7 +34,11 @@ impl Bounds {
         // SAFETY: as the caller promises.
         let (method, stored) =
             unsafe { ((*(*index).rd_rel).relam, compat::attributes((*index).rd_att)) };
-        let grows = |&it: &usize| stored[it].attlen == -1 && !is_signature(stored[it].atttypid);
+        let grows = |&it: &usize| {
+            let is_span =
+                stored[it].atttypid == pg_sys::ANYRANGEOID && has_fixed_bounds(&types[it]);
+            stored[it].attlen == -1 && !is_signature(stored[it].atttypid) && !is_span
+        };
         let varying = (0..types.len()).filter(|&it| types[it].varies_in_length());
         let (columns, bytes): (Vec<_>, _) = match method {
             pg_sys::BRIN_AM_OID => (varying.collect(), SUMMARY_BYTES_MAX),
@@ -48,6 +52,15 @@ impl Bounds {
             _ => return Self::default(),
         };
         Self { bytes_max: bytes / columns.len().max(1), columns }
+    }
+}
+
+/// Whether it is a multirange whose bounds are all of one size. GiST keeps only the first and the last.
+fn has_fixed_bounds(of_type: &Type) -> bool {
+    // SAFETY: any OID may be looked up, and one that is not found gives 0.
+    unsafe {
+        pg_sys::get_typlen(pg_sys::get_range_subtype(pg_sys::get_multirange_range(of_type.base)))
+            > 0
     }
 }
 
