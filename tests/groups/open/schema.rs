@@ -93,3 +93,24 @@ fn a_table_lock_passes_a_user_that_has_rolled_back_to_a_savepoint() {
     lock.wait().unwrap();
     expect_open("table-lock-outwaits-a-savepoint", still_waits);
 }
+
+#[test]
+fn an_index_is_not_built_over_the_rows_that_a_refresh_has_discarded() {
+    let group = Group::start(1);
+    group
+        .run("CREATE TABLE coach AS SELECT 0 seats; CREATE MATERIALIZED VIEW fleet AS TABLE coach");
+    let migration = group.session(1).try_run(
+        "BEGIN; DELETE FROM coach; REFRESH MATERIALIZED VIEW fleet;
+         CREATE INDEX ON fleet ((100 / seats)); COMMIT",
+    );
+    expect_open("index-meets-a-refreshed-views-old-rows", migration.is_err());
+}
+
+#[test]
+fn a_gist_index_takes_a_long_array_of_paths() {
+    let group = Group::start(1);
+    group.run("CREATE EXTENSION ltree; CREATE TABLE route (stops ltree[]); CREATE INDEX ON route USING gist (stops)");
+    let insert = "INSERT INTO route VALUES (array_fill('europe.france.paris'::ltree, '{100}'))";
+    let error = group.session(1).try_run(insert).err();
+    expect_open("value-is-too-long-for-a-short-key", error.is_some_and(|it| it.code == "54000"));
+}
