@@ -20,7 +20,9 @@
 Table locks wait for it on a member that lags. Other users of libpq's pipelines must connect again after such a Sync.
 
 **What remains.** knex still confirms a `COMMIT` that fails because its member dies or restarts PostgreSQL, as on PostgreSQL. So it does if the fault lasts over a minute, or a rival has used one of its locks meanwhile,
-or any table was locked or changed meanwhile, or a new lock manager began after a later commit, or it had an advisory lock, a table lock or over 256 locks. And any rival can fail an optimistic one. Prisma 6 and pg-cursor are as before.
+or any table was locked or changed meanwhile, or the lock manager has moved since, or it had an advisory lock, a table lock or over 256 locks.
+So it does if it has written a table without a key or has a deferred check, which take locks or pass a barrier before the hand-off (`patient-commit-fails-with-no-rival.py`, from an independent test; the locks would have to be taken again under a running backend, which is not tried yet).
+And any rival can fail an optimistic one. Prisma 6 and pg-cursor are as before.
 
 **Tried and failed.** These come of reading knex 3.1.0, Lucid 21.8.0, pg-cursor and psycopg 3.1.7. Only the last was built.
 
@@ -31,5 +33,8 @@ or any table was locked or changed meanwhile, or a new lock manager began after 
 - **To evict a silent member only once it is in the way.** Under load it always is, and `SKIP LOCKED` would hide a dead member's seats for longer.
 - **To submit the write set without locks.** A holder in between may have worked through another connection, and left no claim.
 - **To take only the row locks again.** Our own test showed that commit passing a `LOCK TABLE` that had been rolled back.
+
+**Independent attack.** 560 holders whose locks a rival had used all got `40001`, and 19,529 commits under 46 faults lost nothing. In a quiet group a commit passed a `LOCK TABLE` that was rolled back, since releases are dated by commits
+(`retaken-commit-passes-a-table-lock.py`). The manager now remembers which members were away during a table lock.
 
 **Test.** `clients::faulty_commits`. What remains has `open::modes::a_commit_outlasts_its_members_loss_of_the_majority`.

@@ -10,10 +10,12 @@
 
 **Cause.** The timer is the backend's, and the gateway sends the statement again.
 
-**Fix.** From its second attempt on, a unit ends with `57014` once it has taken as long as all its statements may (`conversation/time_limit.rs`). The backend sends the tags of a batch together, so the gateway cannot time each statement.
+**Fix.** From its second attempt on, a lone statement ends with `57014` once all its attempts have taken that long (`conversation/time_limit.rs`). The backend sends the tags of a batch together, so the gateway cannot time each statement.
 
 **Test.** `clients::clocks::all_attempts_at_a_statement_share_its_timeout`.
 
 **Cost.** A rerun's wait for a turn or a backend counts too.
 
-**What remains.** A unit whose text names `statement_timeout` or `RESET` has no such limit. `lock_timeout` is still for each wait.
+**Tried and failed.** A batch first had its timeout once for each statement, unless its text named the setting. An independent test raised it through a function, and got a false `57014` (`rerun-ignores-a-raised-timeout.py`; `a_batch_that_raises_its_timeout_has_that_in_each_attempt`).
+
+**What remains.** Each attempt at a batch has a new timeout, and `lock_timeout` is for each wait.

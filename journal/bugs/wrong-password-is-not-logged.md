@@ -17,3 +17,5 @@
 **Cost.** None.
 
 **What remains.** There are no rules for addresses, which would be a feature. The settings of a session that changes the schema are still in the group's log.
+
+**Independent attack.** A member that is cut off checked asyncpg's password without logging. It now logs there too (`clients::balance::a_stranger_cannot_shut_local_readers_out_of_a_member_that_is_cut_off`).

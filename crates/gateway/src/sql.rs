@@ -141,11 +141,6 @@ pub fn may_end_block(text: &[u8]) -> bool {
     words.any(|word| endings.iter().any(|it| word.eq_ignore_ascii_case(it)))
 }
 
-/// Whether a string may change `statement_timeout` other than within a function. It errs towards yes.
-pub fn may_set_timeout(text: &[u8]) -> bool {
-    mentions(text, &["statement_timeout", "reset"])
-}
-
 /// Whether any of these names stands in a string, even in a literal.
 pub fn mentions(text: &[u8], names: &[&str]) -> bool {
     let mut words = text.split(|&byte| !byte.is_ascii_alphabetic() && byte != b'_');

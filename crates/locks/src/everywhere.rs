@@ -64,6 +64,11 @@ impl Requests {
         }
     }
 
+    /// Whether any table is closed, or about to be.
+    pub fn has_locks(&self) -> bool {
+        self.all.values().any(|it| !it.is_survey)
+    }
+
     /// Whether the grant of a request must wait for this member.
     pub fn awaits(&self, member: &Progress, request: &LockRequest) -> bool {
         let ticket = || ticket(request.owner, request.number);

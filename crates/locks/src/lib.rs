@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+mod absences;
 mod channel;
 mod deadlock;
 mod everywhere;

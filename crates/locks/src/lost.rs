@@ -14,6 +14,14 @@ const LOCKS_MAX: usize = 256;
 /// Stands for the transaction's weak table locks, which were in its member's PostgreSQL alone.
 const TABLES: Lock = Lock { key: ANY_TABLE, mode: LockMode::Table(TableMode::RowExclusive) };
 
+/// The registration under which a transaction had those, if this is its request to have them back.
+pub(crate) fn lost_registration(request: &LockRequest) -> Option<Registration> {
+    match request.policy {
+        WaitPolicy::FirstFree { seen } if request.locks == [TABLES] => Some(Registration(seen)),
+        _ => None,
+    }
+}
+
 /// The locks of one transaction.
 pub struct Loss {
     /// They wait for nobody.
@@ -29,7 +37,11 @@ struct Record {
 }
 
 #[derive(Default)]
-pub struct Losses(FxHashMap<LockOwner, Record>);
+pub struct Losses {
+    records: FxHashMap<LockOwner, Record>,
+    /// The last request of each recent write set that was found to lack its locks.
+    refused: FxHashMap<LockOwner, u64>,
+}
 
 impl Losses {
     /// Without `stood_until`, the record waits for [`date`](Self::date).
@@ -44,36 +56,50 @@ impl Losses {
             && count <= LOCKS_MAX
             && holdings.iter().all(is_backed_by_claims)
         {
-            if self.0.len() == LOSSES_MAX
-                && let Some(oldest) = self.0.keys().min_by_key(|it| it.serial).copied()
+            if self.records.len() == LOSSES_MAX
+                && let Some(oldest) = self.records.keys().min_by_key(|it| it.serial).copied()
             {
-                self.0.remove(&oldest);
+                self.records.remove(&oldest);
             }
-            self.0.insert(owner, Record { registration, holdings: holdings.to_vec(), stood_until });
+            self.records
+                .insert(owner, Record { registration, holdings: holdings.to_vec(), stood_until });
         }
     }
 
     /// The entry that has ended a registration has been read, and this is the last commit so far.
     pub fn date(&mut self, position: Position) {
-        self.0.values_mut().for_each(|it| _ = it.stood_until.get_or_insert(position));
+        self.records.values_mut().for_each(|it| _ = it.stood_until.get_or_insert(position));
     }
 
     /// The owner asks for more, so its record would not be whole.
     pub(crate) fn forget(&mut self, owner: LockOwner) {
-        self.0.remove(&owner);
+        self.records.remove(&owner);
+    }
+
+    pub(crate) fn refuse(&mut self, held: &HeldLocks) {
+        if self.refused.len() == LOSSES_MAX {
+            self.refused.clear();
+        }
+        self.refused.insert(held.owner, held.last_request);
+    }
+
+    pub(crate) fn has_refused(&self, held: &HeldLocks) -> bool {
+        self.refused.get(&held.owner) == Some(&held.last_request)
     }
 
     pub fn take(&mut self, held: &HeldLocks) -> Option<Loss> {
         let record =
-            self.0.remove(&held.owner).filter(|it| it.registration == held.registration)?;
+            self.records.remove(&held.owner).filter(|it| it.registration == held.registration)?;
         let request = |Holding { number, scope, locks, table, .. }| LockRequest {
             table,
             ..LockRequest::new(held.owner, number, scope, WaitPolicy::AllOrNone, locks)
         };
         let (scope, locks) = (LockScope::Transaction, vec![TABLES]);
-        let tables = Holding { number: 0, scope, locks, table: None, folds: Vec::new() };
+        let policy = WaitPolicy::FirstFree { seen: held.registration.0 };
+        let tables = LockRequest::new(held.owner, 0, scope, policy, locks);
         let others = record.holdings.into_iter().filter(|it| it.locks != [TABLES]);
-        let requests = [tables].into_iter().chain(others).map(request).collect();
+        let requests = [tables].into_iter().chain(others.map(request)).collect();
+        self.refused.remove(&held.owner);
         Some(Loss { requests, stood_until: record.stood_until? })
     }
 }

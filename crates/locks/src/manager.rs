@@ -8,9 +8,11 @@ use interlock_changes::keys;
 use interlock_link::{Lock, LockMode, LockRelease, LockRequest, TableMode, Thresholds, WaitPolicy};
 use interlock_writeset::{Claim, MemberId, Position, Registration};
 
+use crate::absences::Absences;
 use crate::channel::Channel;
 use crate::deadlock::Graph;
 use crate::everywhere::Progress;
+use crate::lost::lost_registration;
 use crate::protocol::{Body, Note, ToManager, ToProxy};
 use crate::reports::Reports;
 use crate::screen::Screen;
@@ -90,6 +92,7 @@ impl Link {
 pub struct Manager {
     epoch: Position,
     links: BTreeMap<MemberId, Link>,
+    absences: Absences,
     table: Table,
     screener: Screener,
     /// Requests that wait for the last declaration, or for commits that their owners have seen. Each
@@ -118,6 +121,7 @@ impl Manager {
         let mut manager = Self {
             epoch,
             links: BTreeMap::new(),
+            absences: Absences::default(),
             table: Table::default(),
             screener: Screener::default(),
             deferred: Vec::new(),
@@ -147,7 +151,8 @@ impl Manager {
     /// Takes in the roster as it now stands.
     pub fn follow(&mut self, roster: &Roster) {
         let has_ended = |_: &_, link: &mut Link| roster.member_with(link.registration).is_none();
-        for (member, _) in self.links.extract_if(.., has_ended) {
+        for (member, link) in self.links.extract_if(.., has_ended) {
+            self.absences.begin(member, link.registration);
             self.table.evict(member);
             self.reports.forget(member);
             self.table.decisions.retain(|it| it.party.member != member);
@@ -205,7 +210,13 @@ impl Manager {
             {
                 self.table.acquire(member, request);
             }
-            ToManager::Acquire(request) => self.deferred.push((member, request)),
+            ToManager::Acquire(mut request) => {
+                let lost = lost_registration(&request).filter(|&it| it != link.registration);
+                if lost.is_some_and(|it| !self.absences.has_missed_none_since(member, it)) {
+                    request.locks.clear();
+                }
+                self.deferred.push((member, request));
+            }
             ToManager::Release(release) => {
                 self.deferred.retain(|(from, it)| {
                     (*from, it.owner) != (member, release.owner)
@@ -390,6 +401,9 @@ impl Manager {
         // A member may have applied a commit, and released its locks, before it is certified here.
         let latest =
             self.links.values().map(|it| it.applied).fold(certifier.position(), Position::max);
+        if self.table.everywhere.has_locks() {
+            self.absences.note_table_lock(|member| self.links.contains_key(member));
+        }
         for decision in std::mem::take(&mut self.table.decisions) {
             let is_due = decision.is_screened() && self.all_have_answered(&decision);
             let Some(released) = is_due.then(|| self.last_release(&decision)).flatten() else {

@@ -360,6 +360,9 @@ impl<W> Proxy<W> {
         if self.registration == Some(held.registration) && self.has_given_up(held.owner) {
             // Its backend has left the rest of them to the write set.
             self.release(LockRelease::of_write_set(held, false));
+            self.losses.refuse(held);
+        }
+        if self.losses.has_refused(held) {
             return false;
         }
         // It may have given back all that it was granted. Otherwise they must still be there.
@@ -596,6 +599,22 @@ mod tests {
         let (mut proxy, ..) = holding(LockMode::TableExclusive);
         proxy.give_up_row_locks();
         assert_eq!(proxy.lock_count, 0);
+    }
+
+    #[test]
+    fn a_write_set_whose_locks_were_given_up_is_refused_each_time() {
+        let (mut proxy, _, LockRelease { owner, .. }) = holding(LockMode::TableExclusive);
+        proxy.give_up_row_locks();
+        let registration = proxy.registration().unwrap();
+        let held = HeldLocks {
+            registration,
+            owner,
+            last_request: 1,
+            has_advisory_locks: false,
+            guards_work: false,
+        };
+        assert_eq!([proxy.keep(&held), proxy.keep(&held)], [false; 2]);
+        assert!(proxy.accounts.is_empty());
     }
 
     #[test]

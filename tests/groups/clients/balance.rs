@@ -185,6 +185,7 @@ fn a_stranger_cannot_shut_local_readers_out_of_a_member_that_is_cut_off() {
     for _ in 0..20 {
         assert_eq!(log_in_like_asyncpg(&url, b"a guess").unwrap_err(), "E:57P03");
     }
+    wait_until("it is logged", || group.log(1).contains("password authentication failed"));
     eventually(|| Raw::try_connect(&url, &[("interlock.consistency", "local")]));
 }
 

@@ -40,3 +40,19 @@ fn all_attempts_at_a_statement_share_its_timeout() {
     let was_first = rival.number("UPDATE train SET sold = sold + 1 RETURNING sold") == 1;
     assert_eq!(sale.wait().err().map(|it| it.code), was_first.then(|| "57014".into()));
 }
+
+#[test]
+fn a_batch_that_raises_its_timeout_has_that_in_each_attempt() {
+    let group = Group::start(1);
+    let (ann, rival) = (group.session(1), group.session(1));
+    ann.run(
+        "CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0);
+         CREATE FUNCTION relax() RETURNS void LANGUAGE sql AS 'SET LOCAL statement_timeout = 0'",
+    );
+    ann.run("SET statement_timeout = '3s'");
+    rival.run("BEGIN; UPDATE train SET sold = 1");
+    let sql = "SELECT relax(); UPDATE train SET sold = sold + 1 RETURNING pg_sleep(6.5)";
+    let sale = crate::transactions::row_locks::blocked(&group, &ann, sql);
+    rival.run("COMMIT");
+    sale.wait().unwrap();
+}

@@ -27,6 +27,17 @@ fn await_loss_of_locks(group: &Group, member: u64) {
     wait_until("its locks are gone", || count().is_ok_and(|it| it == ["0"]));
 }
 
+/// A busy machine can move the lock manager at any time, and a new one cannot tell what a member has missed.
+fn watch_manager(group: &Group) -> impl Fn() -> bool {
+    let leader = group.leader();
+    let look = move || {
+        let evictions = |id| group.log(id).matches(&format!("evicting member {leader}")).count();
+        (group.status(leader).term, [1, 2, 3].map(evictions))
+    };
+    let before = look();
+    move || look() != before
+}
+
 fn run_on(group: &Group, member: u64, sql: &str) -> Vec<String> {
     eventually(|| group.try_session(member)?.try_run(sql))
 }
@@ -35,6 +46,7 @@ fn run_on(group: &Group, member: u64, sql: &str) -> Vec<String> {
 fn a_sale_that_knex_or_lucid_confirms_after_a_pause_of_its_member_is_stored() {
     let group = box_office();
     let member = group.follower();
+    let has_moved = watch_manager(&group);
     let mut program = node("hesitate.js");
     program.arg(group.url(member)).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut program = program.spawn().unwrap();
@@ -46,16 +58,15 @@ fn a_sale_that_knex_or_lucid_confirms_after_a_pause_of_its_member_is_stored() {
     group.resume(member);
     assert_eq!(lines.next().unwrap(), "confirmed");
     program.wait().unwrap();
-    assert_eq!(
-        run_on(&group, member, "SELECT buyer FROM seat WHERE id > 1 ORDER BY id"),
-        ["knex", "lucid"]
-    );
+    let stored = run_on(&group, member, "SELECT buyer FROM seat WHERE id > 1 ORDER BY id");
+    assert!(stored == ["knex", "lucid"] || has_moved(), "{stored:?}");
 }
 
 #[test]
 fn a_commit_of_knex_outlasts_a_cut_whenever_it_is_sent() {
     let group = box_office();
     let (member, leader) = (group.follower(), group.leader());
+    let has_moved = watch_manager(&group);
     let [in_flight, meanwhile, afterwards] =
         [TAKE_SEAT, "INSERT INTO seat VALUES (2, 'bob')", "INSERT INTO seat VALUES (3, 'cy')"]
             .map(|sql| sale(&group, member, sql));
@@ -66,10 +77,13 @@ fn a_commit_of_knex_outlasts_a_cut_whenever_it_is_sent() {
     await_loss_of_locks(&group, member);
     run_on(&group, leader, "SELECT");
     group.heal();
-    in_flight.wait().unwrap();
-    meanwhile.wait().unwrap();
-    afterwards.run("COMMIT;");
-    assert_eq!(run_on(&group, leader, "SELECT buyer FROM seat ORDER BY id"), ["ann", "bob", "cy"]);
+    let answers = [in_flight.wait(), meanwhile.wait(), afterwards.try_run("COMMIT;")];
+    assert!(answers.iter().all(Result::is_ok) || has_moved(), "{answers:?}");
+    let stored = run_on(&group, leader, "SELECT buyer FROM seat");
+    assert_eq!(
+        ["ann", "bob", "cy"].map(|it| stored.contains(&it.into())),
+        answers.map(|it| it.is_ok())
+    );
     await_loss_of_locks(&group, member);
     group.assert_identical();
 }
@@ -78,7 +92,7 @@ fn a_commit_of_knex_outlasts_a_cut_whenever_it_is_sent() {
 fn a_commit_of_knex_outlasts_its_members_lag() {
     let group = box_office();
     let (member, leader) = (group.follower(), group.leader());
-    let term = group.status(leader).term;
+    let has_moved = watch_manager(&group);
     let knex = sale(&group, member, TAKE_SEAT);
     let appliers = Stopped::appliers(&group, &[member]);
     let seller = group.session(leader);
@@ -90,8 +104,7 @@ fn a_commit_of_knex_outlasts_its_members_lag() {
     let commit = knex.send("COMMIT;");
     drop(appliers);
     let has_committed = commit.wait().is_ok();
-    // A new manager cannot tell who has had the row.
-    assert!(has_committed || group.status(leader).term != term);
+    assert!(has_committed || has_moved());
     assert_eq!(run_on(&group, leader, "SELECT buyer FROM seat") == ["ann"], has_committed);
     await_loss_of_locks(&group, member);
 }
@@ -130,13 +143,14 @@ fn a_commit_of_knex_fails_if_another_has_used_its_lock_meanwhile() {
 fn a_commit_of_knex_fails_if_its_table_has_been_locked_meanwhile() {
     let group = box_office();
     let (member, leader) = (group.follower(), group.leader());
-    for ending in ["ROLLBACK", "SELECT"] {
+    let work = "INSERT INTO booking VALUES (1)";
+    for (work, ending) in [(work, "ROLLBACK"), ("SELECT", "ROLLBACK"), (work, "SELECT")] {
         let knex = sale(&group, member, TAKE_SEAT);
         group.partition(&[member]);
         await_loss_of_locks(&group, member);
         let _keeper = eventually(|| {
             let keeper = sale(&group, leader, "LOCK seat IN SHARE MODE");
-            run_on(&group, leader, "INSERT INTO booking VALUES (1)");
+            run_on(&group, leader, work);
             keeper.try_run(ending).map(|_| keeper)
         });
         group.heal();

@@ -1,7 +1,7 @@
 //! Holds all attempts of a unit together to the session's `statement_timeout`.
 //!
-//! A backend starts that timer anew for each attempt. The gateway cannot tell how long each statement
-//! of a batch has taken, so a unit has as long as all of its statements may take together.
+//! A backend starts that timer anew for each attempt. The gateway cannot tell how long each statement of a
+//! batch has taken, or whether one has changed the timeout. So this is only for a unit of one statement.
 
 use std::time::Duration;
 
@@ -18,9 +18,9 @@ impl Conversation {
         let is_timed = !timeout.is_zero() && matches!(self.phase, Phase::Serving);
         let unit = self.unit.as_ref().filter(|it| it.retries > 0 && is_timed)?;
         let began = unit.began?;
-        let count = unit.timed_statements.or_else(|| self.count_timed_statements())?;
-        self.unit.as_mut()?.timed_statements = Some(count);
-        (count > 0).then(|| began + timeout * count)
+        let is_lone = unit.is_lone.or_else(|| Some(self.count_timed_statements()? == 1))?;
+        self.unit.as_mut()?.is_lone = Some(is_lone);
+        is_lone.then(|| began + timeout)
     }
 
     /// Fails the unit whose [`Self::rerun_deadline`] has passed.
@@ -33,7 +33,7 @@ impl Conversation {
         }
     }
 
-    /// At least as many as the unit has, once it has arrived whole. Zero if it may change the timeout.
+    /// At least as many as the unit has, once it has arrived whole.
     fn count_timed_statements(&self) -> Option<u32> {
         let mut unread = self.input.from(self.unit.as_ref()?.start.at);
         let (mut count, mut bound, mut parsed) = (0, Kind::Other, None);
@@ -41,19 +41,11 @@ impl Conversation {
             let (request, length) = Request::first(unread, self.message_bytes_max).ok()??;
             unread = &unread[length..];
             match request {
-                Request::Query { text } | Request::Parse { text, .. }
-                    if sql::may_set_timeout(text) =>
-                {
-                    return Some(0);
-                }
                 Request::Query { text } => return Some(count + sql::most_statements(text)),
                 Request::Parse { name, text, .. } => parsed = Some((name, text)),
                 Request::Bind { statement, .. } => {
                     let known = || self.statements.get(statement).map(|it| &*it.text);
                     let text = parsed.filter(|it| it.0 == statement).map(|it| it.1).or_else(known);
-                    if text.is_some_and(sql::may_set_timeout) {
-                        return Some(0);
-                    }
                     bound = text.map_or(Kind::Other, |it| sql::Head::of(it).alone());
                 }
                 Request::Execute { .. } => {

@@ -148,8 +148,8 @@ pub struct Unit {
     pub retries: u32,
     /// When its first attempt got a backend, moved on by its waits for verdicts.
     pub began: Option<Duration>,
-    /// How many times `statement_timeout` it may take, once that has been worked out. Zero is no limit.
-    pub timed_statements: Option<u32>,
+    /// Whether it has one statement besides BEGIN and COMMIT, once that has been worked out.
+    pub is_lone: Option<bool>,
     /// It has been put off a convoy.
     pub runs_alone: bool,
     /// A long statement's notices report its progress, so they are not held back.

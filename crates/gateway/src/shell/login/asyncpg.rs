@@ -1,5 +1,7 @@
 //! Gets old versions of asyncpg past a member that is out of service.
 
+use std::net::SocketAddr;
+
 use interlock_wire::scram::Channel;
 use interlock_wire::startup::Startup;
 
@@ -24,12 +26,14 @@ pub(super) fn is_asyncpg(startup: &Startup) -> bool {
 pub(super) async fn may_ask_for_way(
     shared: &Shared,
     stream: &mut Stream,
-    channel: Channel<'_>,
+    channel: (Channel<'_>, Option<SocketAddr>),
     user: &str,
     out: &mut Vec<u8>,
 ) -> bool {
     let Some(attachment) = shared.readable_attachment() else { return true };
     let account = tokio::time::timeout(LOCAL_LOGIN_PATIENCE, attachment.roles.look_up_stale(user));
     let Ok(Some(account)) = account.await else { return false };
-    authenticate(stream, channel, user, &account, out).await.is_ok_and(|role| role.can_log_in)
+    authenticate(shared, stream, channel, user, &account, out)
+        .await
+        .is_ok_and(|role| role.can_log_in)
 }

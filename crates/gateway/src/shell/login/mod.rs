@@ -9,6 +9,7 @@ mod wrong_passwords;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -114,13 +115,7 @@ pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
             return None;
         }
         Ok(Opening::Startup(startup)) => {
-            let outcome = admit(seat, &mut stream, channel, &startup, &mut greeting).await;
-            if matches!(&outcome, Err(Failure::Refused(error)) if &*error.sqlstate == "28P01") {
-                let user = truncate(startup.get("user").unwrap_or_default());
-                let line = seat.home.shared.wrong_passwords.lock().line(&user, address, now());
-                line.inspect(|line| tracing::warn!("{line}"));
-            }
-            outcome
+            admit(seat, &mut stream, (channel, address), &startup, &mut greeting).await
         }
         Ok(Opening::Unsupported { major, minor }) => Err(refuse(
             "0A000",
@@ -176,7 +171,7 @@ type Admission<'a> = (
 async fn admit<'a>(
     seat: &'a Seat,
     stream: &mut Stream,
-    channel: Channel<'_>,
+    channel: (Channel<'_>, Option<SocketAddr>),
     startup: &Startup,
     out: &mut Vec<u8>,
 ) -> Result<Admission<'a>, Failure> {
@@ -215,7 +210,7 @@ async fn admit<'a>(
         account = look_up(&attachment, &user, may_be_local).await;
     }
     let account = account.ok_or_else(|| not_now("starting up"))?;
-    let role = authenticate(stream, channel, &user, &account, out).await?;
+    let role = authenticate(shared, stream, channel, &user, &account, out).await?;
     check_rights(shared, &user, &database, role)?;
     let reserved = if role.is_superuser { RESERVED_CLIENTS } else { 0 };
     let place = Counted::under(shared.config.limits.clients_max + reserved, &shared.clients);

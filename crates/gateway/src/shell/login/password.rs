@@ -1,5 +1,7 @@
 //! The SCRAM exchange.
 
+use std::net::SocketAddr;
+
 use interlock_wire::backend::Authentication;
 use interlock_wire::scram::{self, Channel, Exchange};
 use interlock_wire::{Fields, Frame, HEADER_BYTES, Violation};
@@ -7,11 +9,29 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{Failure, Stream, refuse};
 use crate::shell::roles::{Account, Role};
+use crate::shell::{Shared, now};
 
 /// Several times what an honest SCRAM message takes.
 const SASL_BYTES_MAX: usize = 1024;
 
+/// Logs a wrong password, with the client's address.
 pub(super) async fn authenticate<'a>(
+    shared: &Shared,
+    stream: &mut Stream,
+    (channel, address): (Channel<'_>, Option<SocketAddr>),
+    user: &str,
+    account: &'a Account,
+    out: &mut Vec<u8>,
+) -> Result<&'a Role, Failure> {
+    let outcome = exchange(stream, channel, user, account, out).await;
+    if matches!(&outcome, Err(Failure::Refused(error)) if &*error.sqlstate == "28P01") {
+        let line = shared.wrong_passwords.lock().line(user, address, now());
+        line.inspect(|line| tracing::warn!("{line}"));
+    }
+    outcome
+}
+
+async fn exchange<'a>(
     stream: &mut Stream,
     channel: Channel<'_>,
     user: &str,
