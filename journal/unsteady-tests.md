@@ -60,3 +60,13 @@ The tests that run writers side by side were searched for other statements on se
 |---|---|---|
 | `the_promises_hold_under_faults_in_the_default_mode`, once in eight runs of its module | [The system](bugs/missed-job-deadlocks-with-a-waiter.md). | The test is unchanged. |
 | `the_second_to_want_a_name_waits_and_goes_by_the_result`, 1 of 30 before it was added | The test. On its holder's member, the second can wait in the catalog's index, and get `23505` as on PostgreSQL. | It accepts that there. |
+
+Whole runs of a clean clone, with 16 threads at load averages of 170 to 200. Each took about 24 minutes.
+
+| Commit | Result |
+|---|---|
+| `101aaba1` | Passed |
+| `85b99e0e` | Passed. A second run was stopped after 2 minutes for a newer commit, with no failure until then. |
+| `c8069f58` | Passed |
+| `86c0e233` | Passed |
+| `e799b89d` | Stopped after 10 minutes to make room for CI, with no failure until then. |
