@@ -114,3 +114,33 @@ fn a_gist_index_takes_a_long_array_of_paths() {
     let error = group.session(1).try_run(insert).err();
     expect_open("value-is-too-long-for-a-short-key", error.is_some_and(|it| it.code == "54000"));
 }
+
+#[test]
+fn the_owner_cannot_join_a_role_that_a_superuser_has_lent_a_view_of_the_passwords() {
+    let group = Group::start(1);
+    group.superuser(1).run(
+        "CREATE ROLE auditor; CREATE VIEW secret AS SELECT rolpassword FROM pg_authid;
+         GRANT SELECT ON secret TO auditor",
+    );
+    let owner = group.session(1);
+    owner.fails("TABLE secret", "42501");
+    let _ = owner.try_run("GRANT auditor TO CURRENT_USER");
+    expect_open("createrole-takes-a-lent-right", owner.try_run("TABLE secret").is_ok());
+}
+
+#[test]
+fn a_statement_that_changes_its_role_between_two_rows_stores_each_under_its_own_key() {
+    let group = Group::start(1);
+    let admin = group.superuser(1);
+    admin.run(
+        "CREATE ROLE ann; CREATE ROLE bob; CREATE TABLE booking (seat int, note text);
+         CREATE FUNCTION key_of(int) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN current_user::text || $1; END';
+         CREATE UNIQUE INDEX ON booking (key_of(seat)); GRANT ALL ON booking TO PUBLIC",
+    );
+    admin.run("SET ROLE ann");
+    let first =
+        admin.try_run("INSERT INTO booking VALUES (1, ''), (2, set_config('role', 'bob', true))");
+    let again = admin.try_run("INSERT INTO booking VALUES (1)");
+    expect_open("role-changes-within-a-statement", first.is_ok() && again.is_ok());
+}
