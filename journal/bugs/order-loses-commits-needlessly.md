@@ -22,3 +22,5 @@
 **Test.** `operations::needless_losses`, and in the simulation `a_vouch_gives_up_no_commit_that_a_member_in_touch_has`.
 
 **Cost.** `vouch` takes 2 s longer, and `recover` and `accept-copy` up to 10 s if a member is frozen. A member with the longest log that is heard but cannot win must be stopped.
+
+**Independent attack.** `recover` took the answer "this member was removed" for silence, and a removed member then sold a seat again (`recover-takes-a-refusal-for-silence.py`). A refusal now shows a running member too: `a_recovery_is_refused_on_a_member_that_the_running_group_has_removed`.

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -139,10 +140,18 @@ impl Generations {
     fn write(&self, known: &Known) -> io::Result<()> {
         let Some(path) = &self.path else { return Ok(()) };
         let (draft, bytes) = (path.with_extension("new"), codec::encode(known));
-        let mut file = File::create(&draft)?;
-        file.write_all(&bytes)?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
+        let fill = |mut file: File| {
+            file.write_all(&bytes)?;
+            file.set_len(bytes.len() as u64)?;
+            file.sync_all()
+        };
+        match File::create(&draft).and_then(fill) {
+            // Suspects wait for this. The file has its block, and in any usual group fits in one sector.
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                fill(File::options().write(true).open(path)?)?;
+            }
+            drafted => drafted.and_then(|()| fs::rename(draft, path))?,
+        }
         path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())?;
         self.saved.lock().clone_from(known);
         Ok(())

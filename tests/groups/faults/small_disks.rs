@@ -207,10 +207,7 @@ fn beside_a_short_log(test: fn(&Group)) {
     let group = Group::start_with(3, &["replication.log_retention=1MB"]);
     group.run(MAP);
     group.wipe(3);
-    let setting = format!("log_dir={}", volume.path().display());
-    group.dev().set(MemberId(3), &setting.parse().unwrap()).unwrap();
-    group.restart(3);
-    group.wait_until_acquainted();
+    move_the_log_of_member_3(&group, volume.path());
     test(&group);
     group.assert_identical();
 }
@@ -274,4 +271,47 @@ fn an_index_is_built_though_another_members_disk_has_no_room_for_it() {
     group.assert_identical_on(&[1, 2]);
     disk.resize("2g");
     group.assert_identical();
+}
+
+fn move_the_log_of_member_3(group: &Group, volume: &Path) {
+    super::state_transfer::set(group, 3, &format!("log_dir={}", volume.display()));
+    group.restart(3);
+    group.wait_until_acquainted();
+}
+
+/// Member 3 has its log elsewhere, and so goes on voting.
+#[test]
+fn a_member_that_has_rebooted_is_cleared_though_anothers_data_volume_is_full() {
+    let (volume, group) = (interlock_tests::scratch_dir(), Group::start(3));
+    group.wipe(3);
+    let disk = SmallDisk::mount(&group.data_dir(3));
+    move_the_log_of_member_3(&group, volume.path());
+    group.cut_power(2);
+    let mut filler = fs::File::create(disk.0.join("filler")).unwrap();
+    while filler.write_all(&[1; 1 << 16]).is_ok() {}
+    group.restart(2);
+    wait_until("it counts", || {
+        let status = group.status(2);
+        status.leader_id.is_some() && !status.suspect
+    });
+}
+
+/// Whether a member with 100 MB for its log comes back after a larger load has committed without it.
+pub fn returns_after_a_load_that_its_log_cannot_hold() -> bool {
+    let volume = interlock_tests::scratch_dir();
+    let _disk = SmallDisk::mount_with("size=100m", volume.path());
+    let group = Group::start_with(3, &["replication.log_retention=1GB"]);
+    group.run(MAP);
+    group.wipe(3);
+    move_the_log_of_member_3(&group, volume.path());
+    group.stop(3);
+    group.run(&load_of(110));
+    // Its log fills before it can notice that it applies too slowly.
+    ["absent", "interlock"].map(|database| {
+        super::state_transfer::set(&group, 3, &format!("database={database}"));
+        group.restart(3);
+        let is_back = group.is_online_before_saying(3, "No space left on device");
+        group.kill(3);
+        is_back
+    })[1]
 }

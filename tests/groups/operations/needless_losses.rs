@@ -51,3 +51,11 @@ fn a_copy_is_not_accepted_while_another_member_has_a_sound_database() {
     group.restart(3);
     group.assert_identical();
 }
+
+#[test]
+fn a_recovery_is_refused_on_a_member_that_the_running_group_has_removed() {
+    let group = Group::start(3);
+    group.stop(3);
+    wait_until("it is removed", || group.operate(1, &["member", "remove", "3"]).code == Some(0));
+    group.operate(3, &["recover", "--survivors", "3", "--accept-loss"]).fails_with("is running");
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use interlock_peer::transfer::Files;
-use interlock_peer::{Recovery, Visitor};
+use interlock_peer::{PeerError, Recovery, Visitor};
 use interlock_writeset::MemberId;
 
 use crate::data_dir::{DataDir, LOG};
@@ -33,7 +33,7 @@ pub fn recover(config: &Config, survivors: &[MemberId]) -> Result<Recovery> {
     interlock_peer::force_recover(&dir.path(LOG), survivors).map_err(failed("recover"))
 }
 
-/// The status of each other member that answers.
+/// The status of each other member that answers. It fails if one turns this member away.
 async fn ask_all_but(
     survivors: &[MemberId],
     config: &Config,
@@ -42,11 +42,16 @@ async fn ask_all_but(
     let visitor = Visitor::new(wiring::peer_in(dir, config, Files::default())?);
     let visitor = visitor.map_err(failed("recover"))?;
     let ask = async |id| {
-        let mut stream = visitor.open_stream(id).await.map_err(failed("reach it"))?;
+        let mut stream = visitor.open_stream(id).await.map_err(|error| match error {
+            PeerError::TurnedAway(_, reason) => Error::Refused(format!(
+                "member {id} is running, and may have commits that the survivors lack; it says that {reason}"
+            )),
+            error => failed("reach it")(error),
+        })?;
         peer_rpc::send(&mut stream, &Request::Status).await?;
         peer_rpc::receive_status(stream).await
     };
     let others = visitor.members().into_iter().filter(|id| !survivors.contains(id));
     let answers = join_all(others.map(|id| peer_rpc::within(ANSWER_WAIT_MAX, ask(id)))).await;
-    Ok(answers.into_iter().flatten().collect())
+    answers.into_iter().filter(|it| matches!(it, Ok(_) | Err(Error::Refused(_)))).collect()
 }

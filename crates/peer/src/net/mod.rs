@@ -241,6 +241,9 @@ impl Network {
                 {
                     tokio::time::sleep(REDIAL_WAIT_MAX).await;
                 }
+                Err(DialError::Refused(refusal)) if refusal.shows_the_callee() => {
+                    return Err(PeerError::TurnedAway(to, refusal.to_string()));
+                }
                 stream => return stream.map_err(|it| PeerError::Unreachable(to, it.to_string())),
             }
         }
