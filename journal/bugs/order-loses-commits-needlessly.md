@@ -24,3 +24,4 @@
 **Cost.** `vouch` takes 2 s longer, and `recover` and `accept-copy` up to 10 s if a member is frozen. A member with the longest log that is heard but cannot win must be stopped.
 
 **Independent attack.** `recover` took the answer "this member was removed" for silence, and a removed member then sold a seat again (`recover-takes-a-refusal-for-silence.py`). A refusal now shows a running member too: `a_recovery_is_refused_on_a_member_that_the_running_group_has_removed`.
+It also missed a member that had joined after its own log ended (`recover-does-not-ask-a-newer-member.py`). It now asks the survivors whom they know: `…_that_only_another_survivor_knows`.

@@ -15,3 +15,5 @@
 **Test.** `operations::operator::the_log_has_the_warnings_of_postgres_but_not_those_for_clients`.
 
 **Cost.** A client's warnings pass through the member's pipe.
+
+**Independent attack.** An index's function warned of a row's value in an automatic `ANALYZE`, and that reached the log (`warnings-put-rows-in-the-log.py`). Now only processes that run no user's code are heard, besides warnings of a wraparound: `the_log_has_no_value_of_which_…`.

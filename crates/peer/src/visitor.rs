@@ -34,7 +34,19 @@ impl Visitor {
         Ok(Self(network))
     }
 
-    /// All that the log knows, this one included.
+    /// Takes note of members that have joined since the log ends.
+    pub fn hear_of(&self, addresses: impl IntoIterator<Item = (MemberId, String)>) {
+        let mut roster = self.0.roster();
+        for (id, address) in addresses
+            .into_iter()
+            .filter(|it| !roster.removed.contains(&it.0) && !roster.expelled.contains(&it.0))
+        {
+            roster.addresses.entry(id).or_insert(address);
+        }
+        self.0.set_membership(&roster);
+    }
+
+    /// All that it knows of, this one included.
     pub fn members(&self) -> Vec<MemberId> {
         self.0.roster().addresses.into_keys().collect()
     }

@@ -515,3 +515,14 @@ fn a_disk_that_stayed_behind_does_not_vote_though_a_link_was_down_during_the_mov
     group.restart(1);
     assert_eq!(bookings(&group, 3), 1);
 }
+
+#[test]
+fn a_member_that_has_rebooted_is_cleared_though_anothers_data_volume_is_full() {
+    let group = railway(3, &[]);
+    group.cut_power(2);
+    // A real volume would get some room back from PostgreSQL.
+    let draft = group.data_dir(3).join("generations.new");
+    eventually(|| std::os::unix::fs::symlink("/dev/full", &draft));
+    group.restart(2);
+    group.wait_online(&[2]);
+}

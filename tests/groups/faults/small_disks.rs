@@ -279,23 +279,6 @@ fn move_the_log_of_member_3(group: &Group, volume: &Path) {
     group.wait_until_acquainted();
 }
 
-/// Member 3 has its log elsewhere, and so goes on voting.
-#[test]
-fn a_member_that_has_rebooted_is_cleared_though_anothers_data_volume_is_full() {
-    let (volume, group) = (interlock_tests::scratch_dir(), Group::start(3));
-    group.wipe(3);
-    let disk = SmallDisk::mount(&group.data_dir(3));
-    move_the_log_of_member_3(&group, volume.path());
-    group.cut_power(2);
-    let mut filler = fs::File::create(disk.0.join("filler")).unwrap();
-    while filler.write_all(&[1; 1 << 16]).is_ok() {}
-    group.restart(2);
-    wait_until("it counts", || {
-        let status = group.status(2);
-        status.leader_id.is_some() && !status.suspect
-    });
-}
-
 /// Whether a member with 100 MB for its log comes back after a larger load has committed without it.
 pub fn returns_after_a_load_that_its_log_cannot_hold() -> bool {
     let volume = interlock_tests::scratch_dir();

@@ -59,3 +59,17 @@ fn a_recovery_is_refused_on_a_member_that_the_running_group_has_removed() {
     wait_until("it is removed", || group.operate(1, &["member", "remove", "3"]).code == Some(0));
     group.operate(3, &["recover", "--survivors", "3", "--accept-loss"]).fails_with("is running");
 }
+
+#[test]
+fn a_recovery_is_refused_while_a_member_runs_that_only_another_survivor_knows() {
+    let group = Group::start(3);
+    group.stop(1);
+    eventually(|| group.try_session(2)?.try_run("CREATE TABLE IF NOT EXISTS booking ()"));
+    group.dev().add_member().unwrap();
+    wait_until("it votes", || {
+        [2, 4].iter().all(|&id| group.status(id).voters.contains(&MemberId(4)))
+    });
+    group.kill(3);
+    let order = ["recover", "--survivors", "1,2", "--accept-loss"];
+    group.operate(1, &order).fails_with("member 4 is running");
+}

@@ -337,3 +337,24 @@ fn the_log_has_the_warnings_of_postgres_but_not_those_for_clients() {
     wait_until("the archiver gives up", || group.log(1).contains("failed too many times"));
     assert!(!group.log(1).contains("for the client"));
 }
+
+#[test]
+fn the_log_has_no_value_of_which_a_function_warns_in_an_automatic_analyze() {
+    let group = Group::start_with(
+        1,
+        &[
+            "postgres.settings.autovacuum_naptime=1s",
+            "postgres.settings.log_autovacuum_min_duration=0",
+        ],
+    );
+    group.run(
+        "CREATE FUNCTION digits(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS $$BEGIN RAISE WARNING 'odd: %', $1; RETURN $1; END$$;
+         CREATE TABLE card (number text); CREATE INDEX ON card (digits(number))",
+    );
+    wait_until("it has been analyzed", || {
+        group.run("INSERT INTO card SELECT 'SECRET' FROM generate_series(1, 10)");
+        group.log(1).contains("analyze of table \"interlock.public.card\"")
+    });
+    assert!(!group.log(1).contains("SECRET"));
+}

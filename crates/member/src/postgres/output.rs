@@ -19,6 +19,15 @@ const LINE_BYTES_MAX: u64 = 8 << 10;
 /// connection, bad data, authorization, unknown database, syntax or access, and intervention.
 const SESSION_CLASSES: [&str; 6] = ["08", "22", "28", "3D", "42", "57"];
 
+const PROCESSES_WITHOUT_USERS_CODE: [&str; 6] = [
+    "archiver",
+    "autovacuum launcher",
+    "background writer",
+    "checkpointer",
+    "walsender",
+    "walwriter",
+];
+
 /// How the postmaster words a data directory that it cannot even begin with.
 const DAMAGE_PHRASES: [&str; 4] =
     ["control file", "pg_control", "not a valid data directory", "could not open directory \"pg_"];
@@ -180,10 +189,11 @@ impl<'a> Line<'a> {
         let clients_error = self.text.starts_with("ERROR")
             && self.process == "client backend"
             && !["53", "58", "XX"].iter().any(|class| self.sqlstate.starts_with(class));
-        // The warning of a wraparound goes to whichever session draws an id.
+        // A user's function may warn of a row's value, also in a vacuum or a background worker. The warning
+        // of a wraparound comes from any process.
         let clients_warning = self.text.starts_with("WARNING")
-            && ["client backend", "parallel worker"].contains(&self.process)
-            && !self.text.contains("must be vacuumed");
+            && !PROCESSES_WITHOUT_USERS_CODE.contains(&self.process)
+            && !["must be vacuumed", "far in the past"].iter().any(|it| self.text.contains(it));
         clients_error
             || clients_warning
             || self.process == "postmaster"

@@ -1,5 +1,6 @@
 //! `interlock recover`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -51,7 +52,23 @@ async fn ask_all_but(
         peer_rpc::send(&mut stream, &Request::Status).await?;
         peer_rpc::receive_status(stream).await
     };
-    let others = visitor.members().into_iter().filter(|id| !survivors.contains(id));
-    let answers = join_all(others.map(|id| peer_rpc::within(ANSWER_WAIT_MAX, ask(id)))).await;
-    answers.into_iter().filter(|it| matches!(it, Ok(_) | Err(Error::Refused(_)))).collect()
+    let (mut asked, mut running) = (BTreeSet::from([config.id]), Vec::new());
+    // Survivors are asked too, since they may know of later members.
+    while let others = Vec::from_iter(visitor.members().into_iter().filter(|&id| asked.insert(id)))
+        && !others.is_empty()
+    {
+        for answer in
+            join_all(others.into_iter().map(|id| peer_rpc::within(ANSWER_WAIT_MAX, ask(id)))).await
+        {
+            match answer {
+                Ok(status) => {
+                    visitor.hear_of(status.addresses.clone());
+                    running.extend(Some(status).filter(|it| !survivors.contains(&it.id)));
+                }
+                Err(refusal @ Error::Refused(_)) => return Err(refusal),
+                Err(_) => {}
+            }
+        }
+    }
+    Ok(running)
 }
