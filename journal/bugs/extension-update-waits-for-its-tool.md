@@ -17,3 +17,6 @@
 **Cost.** One more mode in the messages of format 9.
 
 **Test.** `ddl::commits::an_update_of_an_extension_passes_its_migration_tools_lock`.
+
+**Independent attack.** The two locks passed each other, but their claims did not, so if the tool also wrote, the second `COMMIT` failed (`extension-update-fails-a-commit-beside-a-weak-lock.py`).
+That mode now claims only its own key, which strong locks claim too. Test: `an_update_of_an_extension_and_a_tool_that_writes_under_its_lock_both_commit`.

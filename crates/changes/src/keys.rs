@@ -60,7 +60,7 @@ pub fn unchecked(table: Key) -> Key {
     within(table, b"unchecked")
 }
 
-/// Exclusive for `LOCK TABLE` in `SHARE UPDATE EXCLUSIVE` mode, which lets writers pass.
+/// Exclusive for `LOCK TABLE` in `SHARE UPDATE EXCLUSIVE` mode, which lets writers pass, and for stronger locks.
 pub fn maintenance(table: Key) -> Key {
     within(table, b"maintenance")
 }

@@ -295,3 +295,20 @@ fn a_reindex_of_the_table_of_positions_does_not_wait_for_its_own_applier() {
     group.superuser(1).run("REINDEX TABLE interlock.applied");
     seller.run("INSERT INTO fare VALUES (1)");
 }
+
+#[test]
+fn an_update_of_an_extension_and_a_tool_that_writes_under_its_lock_both_commit() {
+    let (group, tool, _) = start();
+    let admin = group.superuser(2);
+    admin.run("CREATE EXTENSION citext VERSION '1.4'");
+    let ends = [(&tool, "INSERT INTO seat DEFAULT VALUES; COMMIT"), (&admin, "COMMIT")];
+    for (version, order) in [("1.5", [0, 1]), ("1.6", [1, 0])] {
+        tool.run("BEGIN; LOCK fare IN SHARE UPDATE EXCLUSIVE MODE");
+        admin.run(&format!("BEGIN; ALTER EXTENSION citext UPDATE TO '{version}'"));
+        admin.run("INSERT INTO fare VALUES (1)");
+        for (session, end) in order.map(|it| ends[it]) {
+            session.run(end);
+        }
+    }
+    group.assert_identical();
+}

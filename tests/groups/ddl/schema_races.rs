@@ -384,6 +384,7 @@ fn holders_of_conflicting_table_locks_never_both_commit() {
     let unlike = [
         ("gate IN ROW EXCLUSIVE MODE", "gate IN SHARE MODE"),
         ("gate IN ROW SHARE MODE", "gate IN EXCLUSIVE MODE"),
+        ("gate IN SHARE UPDATE EXCLUSIVE MODE", "gate IN SHARE MODE"),
     ];
     let pairs = unlike.into_iter().flat_map(|(one, other)| [(one, other), (other, one)]);
     for (hers, lock) in pairs.chain(alike.map(|it| (it, it))) {

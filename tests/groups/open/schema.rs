@@ -144,3 +144,28 @@ fn a_statement_that_changes_its_role_between_two_rows_stores_each_under_its_own_
     let again = admin.try_run("INSERT INTO booking VALUES (1)");
     expect_open("role-changes-within-a-statement", first.is_ok() && again.is_ok());
 }
+
+#[test]
+fn a_roles_open_migration_does_not_hold_off_the_revoke_of_its_membership() {
+    let group = Group::start(1);
+    let (admin, partner) = (group.superuser(1), group.superuser(1));
+    admin.run("CREATE ROLE sellers; CREATE ROLE partner IN ROLE sellers");
+    partner.run("SET ROLE partner");
+    partner.run("BEGIN; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC");
+    admin.run("SET lock_timeout = '200ms'");
+    expect_open("role-holds-off-its-revoke", admin.try_run("REVOKE sellers FROM partner").is_err());
+}
+
+#[test]
+fn an_index_function_cannot_hide_a_missing_name_that_has_a_blank() {
+    let group = Group::start(1);
+    group.run(
+        r#"CREATE FUNCTION "Fold It"(text) RETURNS text IMMUTABLE RETURN lower($1);
+           CREATE FUNCTION key_of(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$DECLARE it text;
+               BEGIN EXECUTE 'SELECT ' || $1 INTO it; RETURN it; EXCEPTION WHEN OTHERS THEN RETURN NULL; END$$;
+           CREATE TABLE booking (seat text); CREATE UNIQUE INDEX ON booking (key_of(seat));
+           INSERT INTO booking VALUES ($$"Fold It"('A')$$)"#,
+    );
+    let again = group.session(1).try_run("INSERT INTO booking TABLE booking");
+    expect_open("missing-name-can-still-be-hidden", again.is_ok());
+}

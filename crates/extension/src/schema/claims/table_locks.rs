@@ -97,7 +97,7 @@ pub fn note_locked_for_maintenance(locked: &[Class]) {
 
 /// Notes one lock, of `SHARE` mode or stronger, under the name that these keys stand for.
 pub fn note(table: Oid, keys: &LockKeys, mode: u32) {
-    note_keys(table, keys, keys.excluded_by(mode));
+    note_keys(table, keys, keys.excluded_by(mode).chain([keys::maintenance(keys.writers)]));
 }
 
 fn note_keys(table: Oid, keys: &LockKeys, excluded: impl IntoIterator<Item = Key>) {

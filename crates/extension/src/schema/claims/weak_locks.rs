@@ -33,18 +33,18 @@ pub fn note(tables: &[Class], mode: u32) {
 
 /// Raises `40001` if the snapshot misses an earlier holder, so that the `COMMIT` is not the first to tell.
 fn lose_to_missed_holder(table: &Name, mode: u32) {
-    let claims = claims_for(table, mode).collect();
+    let claims = vec![claim_for(table, mode)];
     if transaction::known_rival(transaction::snapshot::position(), table.key(), claims).is_some() {
         transaction::raise_missed_holder();
     }
 }
 
-fn claims_for(table: &Name, mode: u32) -> impl Iterator<Item = Claim> {
-    // The only weak mode that conflicts with itself.
-    let own = (mode == pg_sys::ShareUpdateExclusiveLock).then(|| keys::maintenance(table.key()));
-    [Claim::shared(LockKeys::named(table).shared_by(mode))]
-        .into_iter()
-        .chain(own.map(Claim::exclusive))
+fn claim_for(table: &Name, mode: u32) -> Claim {
+    match mode {
+        // It conflicts with itself and with strong locks, and not with those who only keep writers out.
+        pg_sys::ShareUpdateExclusiveLock => Claim::exclusive(keys::maintenance(table.key())),
+        _ => Claim::shared(LockKeys::named(table).shared_by(mode)),
+    }
 }
 
 /// Claims the locks that are still held, unless the transaction only reads, as `pg_dump` does.
@@ -58,8 +58,7 @@ pub fn claim() {
             continue;
         };
         let name = class.name();
-        let claim = |it| table_locks::claim_weak(table, mode, it, &name.relation);
-        claims_for(&name, mode).for_each(claim);
+        table_locks::claim_weak(table, mode, claim_for(&name, mode), &name.relation);
     }
 }
 
