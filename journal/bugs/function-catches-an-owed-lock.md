@@ -18,3 +18,5 @@
 
 **Independent attack.** The rule that this replaced had also kept functions from acting while locks were owed. A later row's `dblink`, `setval` or `pg_advisory_unlock` now ran before the wait, and a backend's first call
 of PL/Python caught its error. Each of those now settles the debts first. `nothing_that_outlasts_a_rollback_is_done_while_a_lock_is_owed` has two of them. The finder's scripts pass, but for that of `dblink`, which expects no charge at all: the insert now loses before it acts, is run again unseen with new numbers, and charges once for the sale that it stores.
+
+That mend forbade debts after any volatile function in C, so one `uuid_generate_v4()` in a trigger made its transaction's loads 20 times slower. Only code that may act outside does so now. No test asserts that speed.

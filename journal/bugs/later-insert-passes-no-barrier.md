@@ -24,3 +24,6 @@
 
 **Independent attack.** The first version exempted every function under `CREATE TABLE AS` or `REFRESH`, which then missed a sale. Only one that is called with a page locked is exempt now, and the first test has that case.
 It also passed a barrier for each insert into a view or a partitioned table, which made a `COPY` with such an audit log 90 times slower.
+
+**A second attack** found that such an insert still missed a `REVOKE`, a new partition and a replaced trigger function (`later-insert-misses-a-schema-change.py`). So only a trigger's insert now puts its barrier off, and every other
+pays a round trip at its start. The tests are `a_later_insert_finds_a_partition_that_has_just_been_attached` and `a_triggers_insert_gets_a_value_that_has_been_given_up`.

@@ -8,7 +8,7 @@
 
 **How it showed.** On a member that is behind, it gets `42P01` for a table whose creation was acknowledged while the statement before it ran. `pg_sequence_last_value()` missed a `setval` likewise.
 
-**Cause.** PostgreSQL looks its names up before any hook of that statement. One that names no table and calls only built-in functions passes no barrier at all.
+**Cause.** PostgreSQL looks its names up before any hook of that statement. One that names no table and calls only built-in functions passes no barrier at all. A trigger's `INSERT` passes one only for its constraints, and so can miss a schema change that was acknowledged after the client's statement began.
 
 **Fix.** None, and nothing was built. A barrier at the end of each statement would do for query strings, but not for a pipeline, whose next message is not known yet.
 

@@ -331,3 +331,21 @@ fn a_comment_on_a_partitioned_table_fails_no_statement_of_a_function() {
                       AS $$ BEGIN PERFORM pg_relation_size('pg_publication'); PERFORM FROM booking; END $$";
     run_past_gate(schema, "COMMENT ON TABLE booking IS 'sold'", "SELECT look()").unwrap();
 }
+
+#[test]
+fn a_later_insert_finds_a_partition_that_has_just_been_attached() {
+    let schema =
+        "CREATE TABLE booking (day int) PARTITION BY LIST (day); CREATE TABLE day_1 (day int)";
+    let attach = "ALTER TABLE booking ATTACH PARTITION day_1 FOR VALUES IN (1)";
+    run_behind(schema, attach, "INSERT INTO booking VALUES (1)").unwrap();
+}
+
+#[test]
+fn a_triggers_insert_gets_a_value_that_has_been_given_up() {
+    let schema = "CREATE TABLE booking (id int PRIMARY KEY, seat int UNIQUE); INSERT INTO booking VALUES (1, 7);
+                  CREATE FUNCTION book() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                      PERFORM pg_relation_size('pg_publication'); INSERT INTO booking VALUES (2, 7); RETURN NEW;
+                  END $$;
+                  CREATE TABLE wish (); CREATE TRIGGER book AFTER INSERT ON wish EXECUTE FUNCTION book()";
+    run_past_gate(schema, "DELETE FROM booking", "INSERT INTO wish DEFAULT VALUES").unwrap();
+}

@@ -1,4 +1,4 @@
-//! The read barrier that an `INSERT` has put off until one of its constraints needs it.
+//! The read barrier that a trigger's `INSERT` has put off until one of its constraints needs it.
 
 use interlock_link::Ask;
 

@@ -553,10 +553,6 @@ pub fn note_unheard(unused: Unused) {
 pub fn before_opaque_function() {
     STATE.with(|state| state.reached_out = message_start());
     rerun::forgo();
-    // It may be in a simple expression of PL/pgSQL, which is set up only once in a transaction.
-    if !running::query().is_null() {
-        owed::forbid();
-    }
 }
 
 fn has_reached_out() -> bool {

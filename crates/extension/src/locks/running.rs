@@ -58,3 +58,10 @@ pub fn calls_users_function(plan: &pg_sys::PlannedStmt) -> bool {
         pointers::<pg_sys::PlanInvalItem>(plan.invalItems).any(|it| (*it).cacheId == FUNCTIONS)
     }
 }
+
+/// Whether a trigger's function is running, at any depth.
+pub fn is_in_trigger() -> bool {
+    // SAFETY: the function takes no arguments, and returns an integer.
+    let depth = unsafe { pgrx::direct_function_call::<i32>(pg_sys::pg_trigger_depth, &[]) };
+    depth > Some(0)
+}

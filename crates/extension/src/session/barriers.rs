@@ -19,7 +19,7 @@ static HAS_JUST_PASSED: Local<bool> = Local::new(true);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reads {
     Nothing,
-    /// It only inserts, and so sees them only through its constraints and triggers.
+    /// It is a trigger's insert, which sees rows only through its own constraints and triggers.
     References,
     Tables,
     /// It is run for a foreign key, and shares the barrier of the statement that has caused it.
@@ -35,7 +35,11 @@ impl Reads {
         let of_entry = |entry: &pg_sys::RangeTblEntry| match Class::of(entry.relid) {
             None => Self::Nothing,
             Some(table) if table.is_temporary() => Self::Nothing,
-            _ if entry.requiredPerms == pg_sys::ACL_INSERT as pg_sys::AclMode => Self::References,
+            _ if entry.requiredPerms == pg_sys::ACL_INSERT as pg_sys::AclMode
+                && running::is_in_trigger() =>
+            {
+                Self::References
+            }
             _ => Self::Tables,
         };
         all(plan.rtable).map(of_entry).max().unwrap_or(Self::Nothing)

@@ -147,11 +147,9 @@ pub(super) fn is_address_type(of_type: Oid) -> bool {
 /// A trigger has its row's address without a query. This transaction has written or locked that row,
 /// unless it has no address yet.
 fn may_be_of_trigger(address: Address, tables: &[Oid]) -> bool {
-    // SAFETY: the function takes no arguments, and returns an integer.
-    let depth = unsafe { pgrx::direct_function_call::<i32>(pg_sys::pg_trigger_depth, &[]) };
     let mut family = tables.iter().flat_map(|&it| catalog::family(it));
     let is_held = |it: &Version| it.is_own() || crate::locks::local::own_lock(it).is_some();
-    depth > Some(0)
+    running::is_in_trigger()
         && (address.block == pg_sys::InvalidBlockNumber
             || family.any(|it| has_version(it, address, is_held)))
 }
