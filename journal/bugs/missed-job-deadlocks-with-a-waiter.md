@@ -19,3 +19,6 @@ found the client. The deputy lets go only after that job. So all 50 tries failed
 **Test.** `faults::open_jobs::a_missed_job_gets_past_a_reader_that_waits_to_write`. Without the fix it failed eight runs of eight.
 
 **Cost.** A client that waits in that way for another table, at that moment, gets `40001` too.
+
+**Independent attack.** Clients with `local` reads that retry at once are back before the next try, and still stop the member (`retrying-readers-still-stop-a-member-that-missed-a-job.py`).
+That is not mended, and has no test, since a test would have to win that race 50 times in a row. Newcomers must be kept off the table until the job is through.
