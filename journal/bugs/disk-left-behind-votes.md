@@ -23,4 +23,4 @@ The peers' test `a_member_that_has_moved_counts_only_once_…` failed before. It
 
 **Independent attack.** By reading only: a missing file, a clock that is behind, and a caller that hears only its own connections. Nothing was found beyond the limit above.
 
-**Second attack.** The wait for those voters kept a rebooted member out while another's data volume was full (`full-disk-keeps-another-member-a-suspect.py`). The file is now written in place if there is no room for a draft: `a_member_that_has_rebooted_is_cleared_though_anothers_data_volume_is_full`. A data volume that hangs, or a full one that copies on write, still has that effect in a group of three.
+**Second attack.** The wait for those voters kept a rebooted member out while another's data volume was full (`full-disk-keeps-another-member-a-suspect.py`). The file is now written in place if there is no room for a draft: `a_member_that_has_rebooted_is_cleared_though_anothers_data_volume_is_full`. A data volume that hangs, or a full one that copies on write, still has that effect in a group of three. `vouch` did nothing there, since the group had a leader, and now ends that wait: `a_vouch_clears_a_member_whose_start_another_cannot_store`.

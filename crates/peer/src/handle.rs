@@ -374,9 +374,14 @@ impl Peer {
     /// It succeeds only once there is a leader, since those that were heard may have died since.
     /// Returns false, and has changed nothing, if the group finds a leader without that word.
     pub async fn vouch(&self) -> Result<bool, PeerError> {
-        if timeout(UNAIDED_WAIT_MAX, self.read_index()).await.is_ok()
-            || self.call(|node| node.status().leader).await?.is_some()
-        {
+        let has_use = || self.call(|node| node.has_use_for_a_vouch());
+        let works = async {
+            self.read_index().await;
+            while has_use().await.unwrap_or(true) {
+                tokio::time::sleep(REPEAT_EVERY).await;
+            }
+        };
+        if timeout(UNAIDED_WAIT_MAX, works).await.is_ok() || !has_use().await? {
             return Ok(false);
         }
         self.call(Node::vouch).await??;

@@ -526,3 +526,13 @@ fn a_member_that_has_rebooted_is_cleared_though_anothers_data_volume_is_full() {
     group.restart(2);
     group.wait_online(&[2]);
 }
+
+#[test]
+fn a_vouch_clears_a_member_whose_start_another_cannot_store() {
+    let group = railway(3, &[]);
+    group.cut_power(2);
+    eventually(|| fs::create_dir(group.data_dir(3).join("generations.new")));
+    group.restart(2);
+    wait_until("it is vouched for", || group.operate(2, &["vouch"]).stdout.contains("Vouched for"));
+    group.wait_online(&[2]);
+}

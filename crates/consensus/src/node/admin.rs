@@ -97,6 +97,12 @@ impl Node {
         if suffices { Ok(()) } else { Err(VouchError::TooFew) }
     }
 
+    /// Whether there is no leader, or this member has caught up and too few have stored that it runs here.
+    pub fn has_use_for_a_vouch(&self) -> bool {
+        let has_caught_up = self.following.clears_at.is_some() && self.holds_state;
+        self.leader().is_none() || !self.trusted && has_caught_up && !self.has_shut_out_old_disks()
+    }
+
     /// Why nobody has been elected since a `vouch`.
     pub fn vouch_obstacle(&self) -> VouchError {
         self.voter_ahead_of(self.last_entry()).map_or(VouchError::TooFew, VouchError::LongerLog)

@@ -50,11 +50,11 @@ pub async fn find(member: &Member, peer: &Peer) -> bool {
         }
     };
     tokio::select! {
-            biased;
-            is_reached = async { status.wait_for(|it| !it.needs_state).await.is_ok() } => {
-    member.longer_log_sought_at.store(peer.commit_index(), Relaxed);
-    is_reached
-                }
-            _ = timeout(SEARCH_TIME_MAX, ask) => false,
+        biased;
+        is_reached = async { status.wait_for(|it| !it.needs_state).await.is_ok() } => {
+            member.longer_log_sought_at.store(peer.commit_index(), Relaxed);
+            is_reached
         }
+        _ = timeout(SEARCH_TIME_MAX, ask) => false,
+    }
 }
