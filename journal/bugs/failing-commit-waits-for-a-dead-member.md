@@ -1,4 +1,4 @@
-# Just after a member has died, a commit that no member can apply stops all sales
+# With one member dead, a commit that no member can apply stops all sales
 
 **State:** open
 
@@ -18,18 +18,19 @@ Nor can they go past it and decide later, since what follows may depend on it. T
 - **A majority suffices if it includes the commit's origin.** Then its own client was never answered. But the third member has shown it to a reader, and a state transfer afterwards does not undo that. The model keeps this as `MajorityWithOriginSuffices`.
 - **A member that has been silent for a while is logged as `Absent`.** If it was only cut off, it comes back, applies the commit and serves it before it reads the void.
 
-**Mended for a member that was gone a minute before the commit** (K39). The second attempt is safe if a running member applies nothing after its own `Absent` until it has logged and read a new `Start`. It reads that `Absent` before
-any commit that can be voided without it, and all such voids lie before the new `Start`. The leader now logs it after 60 s without touch (`voiding/absence.rs`), and a replicator starts anew while it runs, so its clients stay connected.
-A restart of PostgreSQL would have been simpler, but would have dropped them after every long cut.
+**What is left to try.** The second is safe in the model if a running member that reads its own `Absent` applies nothing further until it has logged and read a new `Start`. That would cover a member that died well before the commit, as in seed 204,
+but not one that died just before, as in seed 141.
 
-**Cost.** A member that was cut off or frozen for over a minute fetches and certifies its whole backlog before it applies any, and then certifies it again. That was not measured. One that restarts, and can apply a commit that was voided
-meanwhile, may have to fetch a database, as after an order. No format changes.
+**`b82d9ed4` built that, and we took it out again.** The leader logged `Absent` after 60 s, and a running replicator started anew. Its two tests passed, but the model was not extended, and an independent test found two regressions:
 
-**What stays open.** A member that dies less than a minute before the commit, or restarts after it. A shorter wait would narrow that, at the cost above for each brief cut. By the two runs, nothing can close it.
+- A member that had been dead applied a voided sale, failed at a second commit, and showed that sale to `local` readers while it was `stuck`. It should read ahead after any `Departed` of its own, or serve nobody before its `Start`.
+  By reading, the same can happen today after an order or a refill.
+- The end of a long cut made a commit need an operator, though all members ran. The member should log a `Resume` from its `Absent`, and not a plain `Start`.
 
-**Tests.** `open::recovery::sales_go_on_after_a_commit_that_nobody_can_apply_while_a_member_is_dead`. For the mended part, `faults::voiding::a_commit_is_voided_without_a_member_that_has_long_been_dead` and
-`a_member_that_was_long_cut_off_does_not_apply_what_was_voided_without_it`.
+A wrong answer is worse than this outage. Those two mends, with the model, are left to try.
+
+**Test.** `open::recovery::sales_go_on_after_a_commit_that_nobody_can_apply_while_a_member_is_dead`.
 
 ## What to avoid
 
-Have the alert `InterlockTakesNoWrites` call somebody who can run [`interlock void`](../../docs/operations.md#no-member-can-apply-a-commit).
+Do not run for long with a member down: bring it back, or remove it. Have the alert `InterlockTakesNoWrites` call somebody who can run [`interlock void`](../../docs/operations.md#no-member-can-apply-a-commit).

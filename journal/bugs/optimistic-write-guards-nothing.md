@@ -19,3 +19,6 @@ which nothing ties to the first. To fail their first transactions afterwards tak
 For all others that is REPEATABLE READ, which a program can ask for today. The earlier attempt does not rule this out: it failed on tests which demand that such writers never wait. The bug stays because the customer's design is kept.
 
 **Test.** `open::modes::an_optimistic_write_keeps_others_from_its_row`.
+
+**A related case,** from an independent test, has no test of its own. A writer on a member that is cut off holds no lock that it could lose, if it is optimistic or has only inserted into a table without a key.
+Another then gets `LOCK TABLE`, reads and rolls back, and the writer still commits (D99).

@@ -121,7 +121,6 @@ impl Replicator {
         shared.spawn(flow::watch_reach(shared.clone()));
         shared.spawn(flow::watch_leader(shared.clone()));
         shared.spawn(voiding::log_absences(shared.clone()));
-        shared.spawn(voiding::log_silences(shared.clone()));
         shared.spawn(backend_rpc::serve(replicator.clone(), asks));
         shared.spawn(locks::answer_manager(shared.clone()));
         Ok(replicator)

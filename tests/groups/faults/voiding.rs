@@ -9,11 +9,8 @@ use interlock_tests::{
 pub const FAILS: &str = "postgres.settings.interlock.rehearse_error_on=poison";
 const CRASHES: &str = "postgres.settings.interlock.rehearse_crash_on=poison";
 const IS_CURED: &str = "postgres.settings.interlock.rehearse_error_on=nothing";
-const IS_SOON_ABSENT: &str = "replication.threshold_halvings=3";
 const TABLES: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
                       CREATE TABLE poison (n int); INSERT INTO seat VALUES (1, 'ann')";
-const BULK: &str =
-    "CREATE TABLE bulk (filler text); ALTER TABLE bulk ALTER filler SET STORAGE EXTERNAL";
 const POISONED: &str = "DELETE FROM seat WHERE id = 1; INSERT INTO poison VALUES (1)";
 const VOIDED: &str =
     "SELECT summary, by_operator FROM interlock.voided WHERE part = 0 ORDER BY position";
@@ -74,14 +71,6 @@ pub fn wait_for_silence(group: &Group, hearers: &[u64], of: u64) {
             others.iter().all(|it| it.member.0 != of || it.silent_for.as_secs() >= 2)
         });
     }
-}
-
-/// Logs more than a replicator reads ahead of its own accord. Each commit is too small to be a job.
-fn log_bulk(group: &Group, loaders: &[Session; 10]) -> [Pending; 10] {
-    let bulk =
-        loaders.each_ref().map(|it| it.send("INSERT INTO bulk VALUES (repeat('x', 900000))"));
-    wait_until("it is logged", || group.status(1).replication.unwrap().tally.log_bytes > 9_000_000);
-    bulk
 }
 
 fn assert_voided(group: &Group, expected: &[&str]) {
@@ -157,57 +146,6 @@ fn a_member_that_was_only_cut_off_completes_the_proof_when_it_is_back() {
     group.heal();
     assert!(commit.wait().is_err());
     assert_voided(&group, &[&format!("{SUMMARY}|f")]);
-}
-
-/// Has members 1 and 2 void a commit, once `fault` has kept member 3 away for long.
-fn void_without_the_third(group: &Group, fault: impl FnOnce()) {
-    let absences = || group.log(1).matches("member 3 has no say in voids").count();
-    let sell = || eventually(|| group.try_session(1)?.try_run("UPDATE seat SET buyer = 'ann'"));
-    group.run(BULK);
-    sell();
-    let before = absences();
-    fault();
-    wait_until("it is called absent", || absences() > before);
-    sell();
-    let (client, loaders) = (group.session(1), [(); 10].map(|()| group.local(1)));
-    let stopped = Stopped::appliers(group, &[1, 2]);
-    let (_, poison) = commit_poison(group, 1, &client);
-    let _bulk = log_bulk(group, &loaders);
-    drop(stopped);
-    assert!(poison.wait().is_err());
-    sell();
-}
-
-#[test]
-fn a_commit_is_voided_without_a_member_that_has_long_been_dead() {
-    let group = start(3, &[FAILS, IS_SOON_ABSENT]);
-    void_without_the_third(&group, || group.kill(3));
-    group.restart(3);
-    assert_voided(&group, &[&format!("{SUMMARY}|f")]);
-    group.assert_identical();
-}
-
-/// Member 3 could apply the commit, and has a client that would see it.
-#[test]
-fn a_member_that_was_long_cut_off_does_not_apply_what_was_voided_without_it() {
-    let group = start(3, &[FAILS, IS_SOON_ABSENT]);
-    restart_with(&group, 3, IS_CURED);
-    let reader = group.local(3);
-    reader.run("TABLE seat");
-    void_without_the_third(&group, || group.partition(&[3]));
-    group.heal();
-    assert_voided(&group, &[&format!("{SUMMARY}|f")]);
-    assert!(!group.log(3).contains(TRANSFER));
-    assert_eq!(reader.run("SELECT *, pg_relation_size('poison') FROM seat"), ["1|ann|0"]);
-
-    // It has its say again, so what it acknowledges is not voided.
-    let stopped = Stopped::appliers(&group, &[1, 2]);
-    group.session(3).run(POISONED);
-    drop(stopped);
-    wait_until("they blame their own copies", || {
-        group.status(1).failures + group.status(2).failures > 0
-    });
-    assert_eq!(group.status(3).replication.unwrap().tally.voided, 1);
 }
 
 #[test]
@@ -390,12 +328,16 @@ fn an_order_also_voids_what_passed_a_constraint_thanks_to_the_commit() {
 #[test]
 fn a_void_is_honored_after_a_power_cut_even_if_the_commit_would_now_succeed() {
     let group = start(3, &[FAILS]);
-    group.run(BULK);
+    group
+        .run("CREATE TABLE bulk (filler text); ALTER TABLE bulk ALTER filler SET STORAGE EXTERNAL");
     group.stop(3);
+    // Each is too small to be a job.
     let (client, loaders) = (group.session(1), [(); 10].map(|()| group.local(1)));
     let stopped = Stopped::appliers(&group, &[1, 2]);
     let _poison = commit_poison(&group, 1, &client);
-    let _bulk = log_bulk(&group, &loaders);
+    let _bulk =
+        loaders.each_ref().map(|it| it.send("INSERT INTO bulk VALUES (repeat('x', 900000))"));
+    wait_until("it is logged", || group.status(1).replication.unwrap().tally.log_bytes > 9_000_000);
     drop(stopped);
     let position = wait_stuck(&group, &[1, 2]);
     wait_for_silence(&group, &[1], 3);

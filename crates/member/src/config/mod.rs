@@ -186,7 +186,7 @@ pub struct Replication {
     #[serde(skip_serializing_if = "is_usual_hang_max")]
     pub hang_max_ms: u64,
     /// For tests: how many times to halve each size past which a transaction's locks and claims are kept
-    /// in another way, and the silence after which a member has no say in voids.
+    /// in another way.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub threshold_halvings: Option<u8>,
     /// The operator promises that this member's disk is never replaced by an older copy of itself.

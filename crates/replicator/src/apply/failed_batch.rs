@@ -59,24 +59,18 @@ impl Follower {
             read => read.ok().and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes),
         };
         let reported = Position(reported.filter(|&it| it > 0).unwrap_or(u64::MAX));
-        self.publish(Position(u64::MAX));
-        self.read_ahead_to_start(reported).await?;
-        if self.voids.is_empty() {
-            // If it comes back, it only costs another look ahead.
-            let _ = fs::remove_file(self.reported_file());
-        }
-        Ok(())
-    }
-
-    /// Learns of all voids up to this replicator's start, or up to that of the commit `reported`.
-    pub(super) async fn read_ahead_to_start(&mut self, reported: Position) -> Result<(), Failure> {
         let mut scout = self.scout(None);
+        self.publish(Position(u64::MAX));
         self.shared.voiding.is_halted.store(true, Relaxed);
         while !self.voids.has_read_start() && !scout.ledger.reports.is_settled(reported) {
             let entries = scout.reader.next(READ_BYTES).await.map_err(unreadable)?;
             self.read_ahead(&mut scout, &entries)?;
         }
         self.shared.voiding.is_halted.store(false, Relaxed);
+        if self.voids.is_empty() {
+            // If it comes back, it only costs another look ahead.
+            let _ = fs::remove_file(self.reported_file());
+        }
         Ok(())
     }
 
@@ -139,13 +133,10 @@ impl Follower {
 
         let mut scout = self.scout(Some(position));
         let (mut since, mut looks) = (None, tokio::time::interval(LOOK));
-        let mut reported_after = None;
         while self.voids.of(position).is_none() {
-            // Each start withdraws the report.
-            if self.voids.started_at() > reported_after {
+            if since.is_none() && self.voids.has_read_start() {
                 self.report(report.clone()).await?;
-                reported_after = self.voids.started_at();
-                since.get_or_insert(self.shared.now());
+                since = Some(self.shared.now());
             }
             tokio::select! {
                 entries = scout.reader.next(READ_BYTES) => {

@@ -205,10 +205,6 @@ impl Follower {
             let awaits_recovery = self.start_trials();
             let limit = *pace.borrow_and_update();
             self.publish(limit);
-            if self.voids.is_left_out() && self.busy.is_empty() {
-                self.read_ahead_to_start(Position(u64::MAX)).await?;
-                continue;
-            }
             let paced = self.replies.front().is_some_and(|&(position, ..)| position > limit);
             let capped = self.cap > 0 && self.schedule.has_waiting();
             tokio::select! {
@@ -349,7 +345,7 @@ impl Follower {
     }
 
     async fn dispatch(&mut self) {
-        while !self.free.is_empty() && !self.voids.is_left_out() {
+        while !self.free.is_empty() {
             let allowance = self.allowance();
             match self.schedule.next(allowance) {
                 Some(Next::Batch(batch)) => self.hand_out(batch),

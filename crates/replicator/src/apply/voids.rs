@@ -17,31 +17,24 @@ use super::{Ended, Follower};
 use crate::command::{Command, Reply};
 use crate::jobs::{Pieces, Source};
 use crate::state::Shared;
-use crate::voiding::{Event, Void};
+use crate::voiding::{Event, Lives, Void};
 use crate::{Failure, JobError};
 
 pub struct Voids {
-    shared: Arc<Shared>,
-    /// Names this replicator's last `Start`.
+    lives: Arc<Lives>,
+    /// Names this replicator's `Start`.
     life: u64,
     started_at: Option<Position>,
-    /// The log has called this member absent since this replicator first started.
-    was_absent: bool,
     /// In the order of the log. Each is kept until everything before it is applied and answered.
     known: VecDeque<Arc<Void>>,
 }
 
 impl Voids {
     /// Logs this replicator's start.
-    pub fn start(shared: &Arc<Shared>) -> Self {
-        let (life, shared) = (log_start(shared), shared.clone());
-        Self { shared, life, started_at: None, was_absent: false, known: VecDeque::new() }
-    }
-
-    /// Whether the others may have voided commits without this member's word, while it has clients.
-    /// It must then apply nothing until it has read its new start, and with that all such voids.
-    pub fn is_left_out(&self) -> bool {
-        self.was_absent && !self.has_read_start()
+    pub fn start(shared: &Shared) -> Self {
+        let (lives, life) = (shared.hooks.lives.clone(), rand::random());
+        shared.announce(Command::Void(lives.start(life)));
+        Self { lives, life, started_at: None, known: VecDeque::new() }
     }
 
     /// Whether the log has been read up to this replicator's start. If so, all voids are known that
@@ -63,20 +56,12 @@ impl Voids {
         match event {
             Event::Started(life) if life == self.life => {
                 self.started_at = Some(position);
-                self.shared.hooks.lives.start_is_logged(life);
-            }
-            Event::Departed(member) if self.started_at.is_some_and(|at| at < position) => {
-                tracing::info!("member {member} has no say in voids from position {position} on");
-                if member == self.shared.config.member {
-                    self.shared.hooks.lives.forget();
-                    self.life = log_start(&self.shared);
-                    (self.started_at, self.was_absent) = (None, true);
-                }
+                self.lives.start_is_logged(life);
             }
             Event::Voided(void) if self.known.back().is_none_or(|last| last.at < void.at) => {
                 let last = void.victims.last().expect("a void has a victim").position;
                 schedule.isolate(void.first()..=last);
-                self.shared.hooks.lives.void_is_logged(void.first());
+                self.lives.void_is_logged(void.first());
                 self.known.push_back(void.into());
             }
             _ => {}
@@ -120,13 +105,6 @@ impl Voids {
             has_started.send_replace(true);
         }
     }
-}
-
-/// Returns the number that names it.
-fn log_start(shared: &Shared) -> u64 {
-    let life = rand::random();
-    shared.announce(Command::Void(shared.hooks.lives.start(life)));
-    life
 }
 
 /// The task at a void's own position. It fails on a member that applied one of the victims.

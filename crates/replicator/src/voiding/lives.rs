@@ -77,7 +77,7 @@ impl Lives {
     }
 
     /// What a new replicator logs. No earlier PostgreSQL may be running, and this one must not have
-    /// applied anything, unless [`Self::forget`] came first.
+    /// applied anything.
     pub(crate) fn start(&self, life: u64) -> VoidCommand {
         let (mut chain, mut noted) = (self.chain.lock(), [0; 8]);
         if let Chain::Unbroken(through) = &mut *chain

@@ -69,11 +69,11 @@ impl Reports {
             // It may have started again since.
             VoidCommand::Absent { changed_at, .. } if changed_at != self.changed_at => None,
             VoidCommand::Leave(member) | VoidCommand::Absent { member, .. } => {
-                self.members.remove(&member).then(|| {
+                if self.members.remove(&member) {
                     self.reports.remove(&member);
                     self.changed_at = at;
-                    Event::Departed(member)
-                })
+                }
+                None
             }
             VoidCommand::Report(report) => self.file(at, from, report).map(Event::Voided),
             VoidCommand::Force(force) => self.force(at, force).map(Event::Voided),

@@ -11,13 +11,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::absence::is_in_touch;
 use super::{Force, VoidCommand};
 use crate::command::Command;
 use crate::state::Shared;
 
 /// A void that needs no operator takes milliseconds, and clients are not turned away meanwhile.
 const GRACE: Duration = Duration::from_secs(1);
+
+/// A member that has spoken this recently is running.
+const HEARD_LATELY: Duration = Duration::from_secs(2);
 
 /// How long an operator's order may take to come back through the log.
 const FORCE_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -125,9 +127,10 @@ pub async fn force(shared: &Shared, position: Position) -> Result<usize, VoidErr
     let impasse = impasse.filter(|it| it.commit.position == position);
     let Impasse { commit, order, .. } = impasse.ok_or(VoidError::NotStuck(position))?;
     let others = shared.monitor.lock().others(shared.now());
-    let mut awaited = others.iter().map(|it| it.member).filter(|it| !commit.reported.contains(it));
+    let mut running = others.iter().filter(|it| it.silent_for < HEARD_LATELY).map(|it| it.member);
     // One that cannot hear can neither report nor give its database, however long it is waited for.
-    if let Some(member) = awaited.find(|&it| is_in_touch(shared, it)) {
+    let can_hear = |member| shared.monitor.lock().is_heard_by(member, HEARD_LATELY);
+    if let Some(member) = running.find(|&it| !commit.reported.contains(&it) && can_hear(it)) {
         return Err(VoidError::StillTrying(member));
     }
     if commit.reported.len() < order.quorum {
