@@ -1,6 +1,8 @@
 # What the fixes after `b3742c03` cost
 
-This compares release builds of `b3742c03` and `b8c851d8`, which is 52 commits later. Nothing was tuned.
+There are two comparisons. [The later one](#again-at-2b23475f) is of `2b23475f`, and times the loads too.
+
+The first compares release builds of `b3742c03` and `b8c851d8`, which is 52 commits later. Nothing was tuned.
 
 - **A hot row in the default mode no longer keeps up with 2,500 statements a second.** It commits about 630, and three buyers in four are not served.
 - **The plain sale in the default mode was cut off in two runs of three**, at 38 s, and gave no figures. The older build took 19 s at most. The one run that ended sold at 0.90 of the older median.
@@ -78,3 +80,62 @@ Each is `b8c851d8` over `b3742c03`.
 ## The cut-off was the load
 
 One later run of `91e54cb6` on a busy machine took 52 s to load its 500,000 seats, and then sold 6,400 a second. The load is made of inserts of 10,000 rows, which arrive whole and used to skip their locks.
+
+## Again, at `2b23475f`
+
+This compares release builds of `b3742c03` and `2b23475f`, which is 103 commits later. Nothing was tuned, and no run was cut off or left out.
+
+- **The load of the seats in the default mode takes 18 times as long:** 52 s, where it took 2.9.
+- **The hot row in the default mode still commits about 630 a second** of the 2,500 that are offered.
+- **A bulk `UPDATE` takes 1.5 times as long, and 2.2 times if it changes a unique column.**
+- **A `COPY` takes 1.3 times as long, and 1.5 times with a second unique index.**
+- Plain sales show no change beyond the noise, in either mode.
+
+### Method
+
+The kind of machine, the turns and the first four cases are [as above](#how-it-was-measured), but only a whole round had a limit, of 900 s. The time of a load of seats is what the driver prints.
+A fifth case, on a fresh group and with the same `rows.csv`, times three statements in the default mode:
+
+    psql "$(interlock dev urls --dir DIR | cut -d, -f1)" -XAt -v ON_ERROR_STOP=1 \
+        -c 'CREATE TABLE loaded (id bigint PRIMARY KEY, service int, name text UNIQUE)' \
+        -c "SET statement_timeout = '75s'" -c '\timing on' \
+        -c 'COPY loaded FROM STDIN (FORMAT csv)' \
+        -c 'UPDATE loaded SET service = service + 1000' \
+        -c "UPDATE loaded SET name = name || 'x'" -c '\timing off' \
+        -c "SELECT count(*) FROM loaded WHERE service >= 1000 AND name LIKE '%x'" < rows.csv
+
+### Runs
+
+| Case | Build | Commits a second | p50, ms | p99, ms | Whole case with the group's start, s |
+|---|---|--:|--:|--:|--:|
+| Plain sale, default | `b3742c03` | 6,332 / 5,652 / 6,976 | 30.6 / 33.5 / 28.2 | 53.8 / 66.6 / 45.6 | 20 / 19 / 19 |
+| | `2b23475f` | 7,135 / 7,002 / 5,744 | 27.5 / 28.3 / 34.6 | 44.3 / 42.8 / 53.5 | **63 / 68 / 72** |
+| Plain sale, optimistic | `b3742c03` | 14,223 / 13,861 / 15,086 | 13.6 / 14.1 / 12.9 | 25.9 / 25.9 / 23.2 | 19 / 19 / 18 |
+| | `2b23475f` | 15,669 / 15,360 / 14,904 | 12.5 / 12.7 / 13.1 | 22.0 / 22.9 / 23.0 | 18 / 18 / 19 |
+| Hot row, default | `b3742c03` | 2,500 / 2,500 / 2,500 | 7.5 / 6.7 / 6.9 | 25.9 / 21.6 / 23.6 | 17 / 17 / 16 |
+| | `2b23475f` | **632 / 653 / 606** | 3,899 / 3,850 / 4,014 | 7,668 / 7,602 / 7,799 | 27 / 27 / 20 |
+
+The ratios of those rates, by medians and in each round, are 1.11 (1.13 / 1.24 / 0.82), 1.08 (1.10 / 1.11 / 0.99) and **0.25** (0.25 / 0.26 / 0.24).
+
+| Seconds | `b3742c03` | `2b23475f` | Ratio of medians | In each round |
+|---|--:|--:|--:|--:|
+| Load of 500,000 seats, default | 3.1 / 2.9 / 2.8 | 47.0 / 52.1 / 55.9 | **18** | 15 / 18 / 20 |
+| Load of 500,000 seats, optimistic | 2.2 / 2.2 / 2.3 | 1.9 / 2.1 / 2.1 | 0.95 | 0.86 / 0.95 / 0.91 |
+| Load of the hot row's 100,000 seats, default | 0.8 / 0.8 / 0.7 | 11.4 / 11.3 / 3.9 | **14** | 14 / 14 / 5.6 |
+| `COPY`, primary key only | 2.32 / 2.16 / 2.42 | 2.87 / 3.33 / 2.96 | **1.28** | 1.24 / 1.54 / 1.22 |
+| `COPY`, second unique index | 3.52 / 3.69 / 3.64 | 5.05 / 5.39 / 6.17 | **1.48** | 1.44 / 1.46 / 1.70 |
+| `UPDATE` of `service` | 5.72 / 5.75 / 6.46 | 8.27 / 8.61 / 10.79 | **1.50** | 1.45 / 1.50 / 1.67 |
+| `UPDATE` of `name`, which is unique | 6.28 / 6.60 / 6.74 | 14.74 / 13.56 / 16.94 | **2.23** | 2.35 / 2.06 / 2.51 |
+
+On the hot row at `2b23475f`, **18,678 / 18,472 / 18,937 of 25,000 buyers gave up or were never served.** Those runs pass only because of `--any-speed`. No buyer failed in any other report.
+All 18 benchmarks passed their audit, with no unexpected error and nobody shed or unanswered. The plain sale had 0.001 to 0.002 aborts for each commit, and the hot row none. Every count was 300,000.
+
+The processors waited 36, 51 and 17 s for their host in the older build's rounds, which took about 86 s each, and 13, 18 and 34 s in the later one's, which took 153 to 161 s.
+The rates of plain sales follow those waits, so the ratios above 1 are no gain.
+
+### Not settled
+
+- **Commits after `2b23475f`.** `eae529bb` has later inserts of a message pass a barrier, and was not measured.
+- **Why one load of 100,000 seats took 3.9 s,** and the other two over 11.
+- **The updates by themselves.** Each followed the statement before it at once, so other members may still have been applying that, and the second met the first's dead rows.
+- As before: the older build's peak on the hot row, which fix costs what, and separate machines.
