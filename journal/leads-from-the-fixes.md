@@ -87,3 +87,29 @@ What their authors saw and did not follow. Most come of reading.
 ## Not begun
 
 The five failing scripts of `day-two/`, K32, K37 to K43, K45, K56, K64, K65, K79, K80, K87 to K89, K91, K94, K99, K100, K104 and K105. [The other suspicions](suspicions.md) have been tried since.
+
+## After `101aaba1`
+
+Much of the above has since been mended, or has its expected failure. These are left.
+
+**Fixes that are left to try**
+
+- knex's `COMMIT` still fails after a short cut if the sale wrote a table without a key, or has a deferred check. That needs locks that are taken again under a running backend. Taking locks again is not in the simulation.
+- `VERDICTS_PATIENCE`, and a timer of 250 ms in `hand_offs.rs`, still stand for a confirmation. They should wait until the write set is certified. Eight frozen leaders fired the first twice, and failed none of 8,313 commits.
+- K22 by a counter of the group, K39 with its two mends, and K40 by the design in its file.
+- Never attempted: K33, K41 to K43, K45, K47, K51 to K55, K71, K73, K76, K88, K91, K121, K123 and K124.
+
+**Unchecked**
+
+- No independent test has had `120af8c2`, `4f60da10`, `926b0a06` or `6f3f48e3`. Nobody else has checked the arguments for K9, K11, K12, K14 and K18.
+- No test was seen to fail without three of the operator's fixes: the private HTTP address, the circle of three survivors, and half of the longer log's. Nor was `a_write_set_whose_locks_were_given_up_is_refused_each_time`.
+- Three tests of knex's `COMMIT` accept a failure if the lock manager has moved meanwhile.
+- `a_member_that_is_cut_off_takes_local_readers_beside_asyncpg` passed, and is an expected failure again. That is the price of K60.
+- The tests that only got the shipped checkpoints, and the changed ones of `verify` and the interleavings, ran fewer than 30 times.
+
+**Leads**
+
+- A `stuck` member may show a voided commit to `local` readers after an order or a refill.
+- `recover` takes a failed TLS handshake for silence. The status does not say whose word a suspect awaits. Many jobs under 16 MB escape the check of the log's room.
+- `CLOSE ALL` and `pg_advisory_unlock_all()` by the extended protocol are still refused on a member that is cut off.
+- Two operator commands at once share one `.new` name in `setup/`.
