@@ -20,5 +20,4 @@ For all others that is REPEATABLE READ, which a program can ask for today. The e
 
 **Test.** `open::modes::an_optimistic_write_keeps_others_from_its_row`.
 
-**A related case,** from an independent test, has no test of its own. A writer on a member that is cut off holds no lock that it could lose, if it is optimistic or has only inserted into a table without a key.
-Another then gets `LOCK TABLE`, reads and rolls back, and the writer still commits (D99).
+**A related case** is [a writer that passes a table lock](writer-passes-a-rolled-back-table-lock.md).

@@ -14,7 +14,7 @@ pub mod lock_scope;
 mod migrations;
 mod nesting;
 mod objects;
-mod online;
+pub mod online;
 mod rivals;
 mod roles;
 mod sabotage;

@@ -74,7 +74,7 @@ fn stalled_build(group: &Group) -> (Session, Pending) {
     build
 }
 
-fn cancel(session: &Session) {
+pub fn cancel(session: &Session) {
     block_on(session.client().cancel_token().cancel_query(tokio_postgres::NoTls)).unwrap();
 }
 

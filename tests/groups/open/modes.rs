@@ -1,6 +1,6 @@
 //! What is lost by a mode that gives up a promise, and by a fault at a `COMMIT`.
 
-use interlock_tests::{Group, State, expect_open};
+use interlock_tests::{Group, Session, State, eventually, expect_open, wait_until};
 
 use crate::transactions::snapshots::{PATIENT, set_locking};
 
@@ -49,6 +49,36 @@ fn a_local_reader_does_not_go_back_in_time_when_it_fails_over() {
     let elsewhere = group.local(3);
     group.partition(&[3]);
     group.wait_for_state(3, State::Minority);
-    interlock_tests::eventually(|| group.try_session(1)?.try_run(COUNT));
+    eventually(|| group.try_session(1)?.try_run(COUNT));
     expect_open("stale-reader-misses-a-sale", elsewhere.number("SELECT sold FROM train") == 0);
+}
+
+#[test]
+fn a_withdrawn_password_reads_nothing_on_a_member_that_is_cut_off() {
+    let group = railway();
+    group.run("CREATE ROLE partner LOGIN PASSWORD 'old'; GRANT SELECT ON train TO partner");
+    group.assert_identical();
+    group.partition(&[3]);
+    group.wait_for_state(3, State::Minority);
+    eventually(|| group.try_session(1)?.try_run("ALTER ROLE partner PASSWORD 'new'"));
+    let url = group.url_as(3, "partner", "old") + "?options=-c%20interlock.consistency%3Dlocal";
+    let reads = || Session::connect(&url).and_then(|it| it.try_run("TABLE train")).is_ok();
+    let has_read = interlock_dev::wait_until(interlock_tests::PATIENCE, || Ok(reads())).is_ok();
+    expect_open("withdrawn-password-reads", has_read);
+}
+
+/// With knex's semicolons, the `COMMIT` waits if the member falls out of service once more.
+#[test]
+fn a_writer_that_was_cut_off_does_not_pass_a_table_lock_that_was_rolled_back() {
+    let group = railway();
+    let ann = group.optimistic(3);
+    ann.run("BEGIN;");
+    ann.run(COUNT);
+    group.behind_the_back_of(3, || {
+        let export = "BEGIN; LOCK train IN SHARE MODE; TABLE train; ROLLBACK";
+        eventually(|| group.try_session(1)?.try_run(export));
+        let locks = || group.try_session(1)?.try_run("SELECT count(*) FROM interlock.locks");
+        wait_until("the lock is gone", || locks().is_ok_and(|it| it == ["0"]));
+    });
+    expect_open("writer-passes-a-rolled-back-table-lock", ann.try_run("COMMIT;").is_ok());
 }

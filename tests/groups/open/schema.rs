@@ -1,9 +1,11 @@
 //! Schema changes, indexes and sequences.
 
-use interlock_tests::{Group, expect_open};
+use interlock_tests::requests::query;
+use interlock_tests::{Group, Mode, PATIENCE, Raw, expect_open, wait_until};
 
 use crate::data::unfit_entries::with_a_constraint_set_aside;
 use crate::ddl::lock_scope::{self, reindex_beside_readers_that_overlap};
+use crate::ddl::online::cancel;
 
 #[test]
 fn an_old_maximum_sets_back_a_sequence_that_nothing_ties_to_its_table() {
@@ -86,7 +88,7 @@ fn a_table_lock_passes_a_user_that_has_rolled_back_to_a_savepoint() {
     seller.run("BEGIN; SAVEPOINT before; INSERT INTO seat DEFAULT VALUES");
     let lock = owner.send("BEGIN; LOCK seat");
     let waits = || !watcher.run("SELECT pid FROM pg_locks WHERE NOT granted").is_empty();
-    interlock_tests::wait_until("it waits", waits);
+    wait_until("it waits", waits);
     seller.run("ROLLBACK TO before");
     let still_waits = waits();
     seller.run("COMMIT");
@@ -168,4 +170,86 @@ fn an_index_function_cannot_hide_a_missing_name_that_has_a_blank() {
     );
     let again = group.session(1).try_run("INSERT INTO booking TABLE booking");
     expect_open("missing-name-can-still-be-hidden", again.is_ok());
+}
+
+#[test]
+fn a_unique_index_holds_although_its_function_reads_a_table() {
+    let group = Group::start(1);
+    let owner = group.session(1);
+    owner.run(
+        "CREATE TABLE coach AS SELECT 100 first_seat; CREATE TABLE booking (seat int);
+         CREATE FUNCTION key_of(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN $1 + (TABLE public.coach); END';
+         CREATE UNIQUE INDEX ON booking (key_of(seat))",
+    );
+    let sale = "INSERT INTO booking VALUES (1)";
+    owner.run(sale);
+    owner.fails(sale, "23505");
+    owner.run("UPDATE coach SET first_seat = 200");
+    expect_open("falsely-immutable-function-breaks-its-index", owner.try_run(sale).is_ok());
+}
+
+#[test]
+fn an_export_that_has_waited_for_a_table_lock_sees_its_holders_rows() {
+    let group = Group::in_mode(Mode::Default, 1);
+    group.run("CREATE TABLE booking (seat int)");
+    let (holder, watcher) = (group.session(1), group.backdoor(1));
+    let mut exporter = Raw::connect(&group.url(1));
+    holder.run("BEGIN; LOCK booking; INSERT INTO booking VALUES (1)");
+    exporter.send(&[query("COPY booking TO STDOUT")]);
+    let waiter = "SELECT FROM pg_stat_activity WHERE query ^@ 'COPY' AND wait_event_type = 'Lock'";
+    wait_until("it waits", || !watcher.run(waiter).is_empty());
+    holder.run("COMMIT");
+    let is_empty = exporter.replies_through("Z").contains("C:COPY 0");
+    expect_open("export-behind-a-table-lock-is-old", is_empty);
+}
+
+#[test]
+fn an_overload_on_nobodys_path_stops_no_index_function() {
+    let group = Group::start(1);
+    let owner = group.session(1);
+    owner.run(
+        "CREATE SCHEMA unused; CREATE FUNCTION unused.lower(varchar) RETURNS text IMMUTABLE RETURN '';
+         CREATE FUNCTION key_of(varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN lower($1); END';
+         CREATE TABLE booking (seat varchar)",
+    );
+    let migration = "CREATE INDEX ON booking (key_of(seat)); INSERT INTO booking VALUES ('A')";
+    let is_refused = owner.try_run(migration).is_err_and(|it| it.code == "0A000");
+    owner.run("ALTER FUNCTION key_of SET search_path = pg_catalog");
+    owner.run(migration);
+    expect_open("unused-overload-stops-an-index", is_refused);
+}
+
+/// No build can end before the gate opens, whether the client's backend or the worker has the table.
+#[test]
+fn a_concurrent_build_that_is_canceled_does_not_go_on() {
+    let group = Group::start(1);
+    let (builder, watcher) = (group.session(1), group.superuser(1));
+    watcher.run(
+        "CREATE FUNCTION drawn(oid) RETURNS int8 IMMUTABLE LANGUAGE internal
+             AS 'pg_sequence_last_value';
+         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'",
+    );
+    builder.run(
+        "CREATE SEQUENCE gate; CREATE TABLE ticket AS SELECT 1 id;
+         CREATE FUNCTION stalls(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+         SET search_path = public AS $$
+         DECLARE gate regclass := 'public.gate'::varchar::name;
+         BEGIN
+             WHILE drawn(gate) IS NULL LOOP PERFORM nap(0.01 * id); END LOOP;
+             RETURN id;
+         END $$",
+    );
+    let build = builder.send("CREATE INDEX CONCURRENTLY ON ticket (stalls(id))");
+    let stalled = "SELECT FROM pg_stat_activity client, pg_stat_activity filler
+                   WHERE client.query ^@ 'CREATE INDEX' AND client.wait_event IN ('PgSleep', 'relation')
+                     AND filler.wait_event = 'PgSleep'";
+    wait_until("it stalls", || !watcher.run(stalled).is_empty());
+    cancel(&builder);
+    assert_eq!(build.wait().unwrap_err().code, "57014");
+    watcher.run("SELECT setval('gate', 1)");
+    let validity = "SELECT indisvalid FROM pg_index WHERE indrelid = 'ticket'::regclass";
+    let finished = interlock_dev::wait_until(PATIENCE, || Ok(watcher.run(validity) == ["t"]));
+    expect_open("canceled-build-goes-on", finished.is_ok());
 }
