@@ -199,3 +199,54 @@ None was removed. These verdicts are by reading.
 - Many open jobs of under 16 MB each escape the new check of the log's room.
 - Not tried: steps of the clock, orders that end one another, donors behind slow links, and an import's rare settings.
 - The `select!` in `transfer/longer_log.rs` is badly indented.
+
+## Independent test of voids without a member, relays, removals and overflowed snapshots
+
+Commits 2b23475f, 9a614870, b82d9ed4 and e799b89d. No acknowledged commit was lost.
+
+### Finds
+
+All three are regressions of b82d9ed4, at the default minute. Each showed twice, and passed once without its trigger and once on the build before.
+
+| Find | What happens |
+|---|---|
+| long-cut-fills-the-log-for-good | A member that was cut off for a minute must hold its whole backlog before it applies any. With much less room than the leader it gives up a sound database. If another member is dead, it fills its log and stays down, and nothing is sold. No failing commit is needed. |
+| restarted-member-shows-a-voided-sale | A member that was dead during a void applies that commit, is `stuck` at a second failing one, and shows `local` readers a sale whose client got `58000`: 204 reads of 204. Rare. |
+| end-of-a-long-cut-blocks-a-void | The `Start` of a member that returns from a long cut makes a pending commit unprovable. All five run, all have reported and none has restarted, but it takes `--accept-loss`. |
+
+### What held
+
+- **Overflowed snapshots:** 288 cases of a read and a write around a rival's commit, two thirds beside open transactions with 1 and 70 savepoints. They had both isolation levels, tables with and without a key, and rivals with 70 savepoints. No lost update, no crash, and the same answers as without those neighbors.
+- **A member that waits for its new `Start` as the only donor:** it gave its database, and the group had all 810 sales.
+- **The recorder,** once: three members, 150 s, failing commits, absence after 7.5 s, 22 faults, 14,337 acknowledged commits and 9 answers of `58000`. No loss or wrong read. The run failed on two counts.
+  It takes the new log line "has no say in voids" for an alarm. And one `COMMIT` lost, which is the first lead below.
+- **Relays and removals (9a614870)** were only read. Nothing was found.
+
+### Tests that were changed
+
+None was removed, and none is weaker. This is by reading.
+
+| Test | Verdict |
+|---|---|
+| `a_member_finishes_its_transactions_before_it_is_removed` | Stricter: a member's removal of itself must now succeed. `begin_removal` still takes member 3 of three. |
+| `a_void_is_honored_after_a_power_cut_…` | The same steps, moved into a function. |
+| `all_members_of_a_chain_of_six_serve` | The same. |
+| `a_function_that_finds_a_row_free_sees_what_its_last_holder_did` | Stricter about the lock, since no barrier can now bring the commit in its place. It no longer runs with the default consistency, which is the easier case. |
+
+The new tests have gaps. The long-dead member also fails at the commit, so a restart that applies a voided one is not tried. They ask for any error, not `58000`. `voiding/model.rs` was not changed, though the design is now one that it does not model.
+
+### The arguments that no safe fix exists
+
+- **one-dead-server-after-a-power-cut holds,** given that promise 1 covers any minority of old disks. The two runs do look alike. With five members it needs two old disks at once, beside the dead server. To tolerate only one would let four of five resume, but is a weaker promise.
+- **majority-waits-for-a-transfer holds only by the wording of promise 1,** "each with a database", which is the project's and not the customer's. The run that lost a sale lost two disks of three, and with them every earlier sale, which waiting would not have saved.
+  The run within the customer's promise kept its sale. So it is a defensible choice, and not a proof. "Selling during a transfer lost a sale" says too much.
+- **failing-commit-waits-for-a-dead-member holds for a member that may have received the commit,** while commits take one round. "Nothing can close it" says too much: the entry itself names a second round.
+  Most of the minute is a choice of cost, and a bounded reading ahead would allow a few seconds. Its "Cost" and "What stays open" lack all three finds.
+
+### Leads
+
+- In the recorded run a large default-mode transaction on member 3 got `40001` at `COMMIT`, seconds after a cut: "This member no longer has all that committed since this transaction began". D34 may excuse it as a fault. Seen once.
+- A build of format 9 from before b82d9ed4 ignores its own `Absent`, and would serve with no say in voids, so what it acknowledges could be voided. The older build at hand has format 8, and is refused. It matters only if such a build is in use.
+- "A majority keeps its say" is checked only as a silence is logged. If a second member then needs a database, while the first is back but has not yet read its `Absent`, one member's damaged copy could void a sound commit.
+- While it reads ahead, a member runs neither its lock service nor its sequence service. It was not made leader during a long backlog.
+- Two links that try each other as relays at the same moment could both pass, and form a circle until the next suggestion.

@@ -21,13 +21,14 @@ Nor can they go past it and decide later, since what follows may depend on it. T
 **What is left to try.** The second is safe in the model if a running member that reads its own `Absent` applies nothing further until it has logged and read a new `Start`. That would cover a member that died well before the commit, as in seed 204,
 but not one that died just before, as in seed 141.
 
-**`b82d9ed4` built that, and we took it out again.** The leader logged `Absent` after 60 s, and a running replicator started anew. Its two tests passed, but the model was not extended, and an independent test found two regressions:
+**`b82d9ed4` built that, and we took it out again.** The leader logged `Absent` after 60 s, and a running replicator started anew. Its two tests passed, but the model was not extended, and an independent test found three regressions:
 
 - A member that had been dead applied a voided sale, failed at a second commit, and showed that sale to `local` readers while it was `stuck`. It should read ahead after any `Departed` of its own, or serve nobody before its `Start`.
   By reading, the same can happen today after an order or a refill.
 - The end of a long cut made a commit need an operator, though all members ran. The member should log a `Resume` from its `Absent`, and not a plain `Start`.
+- After a long cut a member applied nothing until it held its whole backlog. With little room for its log it discarded a sound database, or stayed down.
 
-A wrong answer is worse than this outage. Those two mends, with the model, are left to try.
+A wrong answer is worse than this outage. Those mends, with the model, are left to try.
 
 **Test.** `open::recovery::sales_go_on_after_a_commit_that_nobody_can_apply_while_a_member_is_dead`.
 

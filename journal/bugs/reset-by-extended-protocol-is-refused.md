@@ -20,3 +20,6 @@
 
 - One that brought back `synchronized` failed at its barrier (`reset-of-an-auto-session-is-refused.py`). Now only what reads a table behind it fails (`clients::losers::a_member_that_is_cut_off_fails_no_reset_that_brings_back_synchronized_reads`).
 - A session that ended during a reset by the extended protocol got `57P01`. It now gets `08007` (`a_session_that_ends_in_a_reset_by_the_extended_protocol_does_not_deny_its_commit`).
+
+**Independent attack.** A read that was pipelined behind such a `DISCARD ALL` was stale, since that commits at its Execute (`read-behind-a-reset-is-stale.py`). It now passes a barrier of its own
+(`a_read_that_is_pipelined_behind_such_a_reset_is_not_stale`). A name that is looked up behind the reset [can still be missed](later-statement-misses-a-new-name.md).

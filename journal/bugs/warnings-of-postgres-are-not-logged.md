@@ -17,3 +17,5 @@
 **Cost.** A client's warnings pass through the member's pipe.
 
 **Independent attack.** An index's function warned of a row's value in an automatic `ANALYZE`, and that reached the log (`warnings-put-rows-in-the-log.py`). Now only processes that run no user's code are heard, besides warnings of a wraparound: `the_log_has_no_value_of_which_…`.
+
+**A second attack.** A trigger's warning with the words "far in the past" passed for that of a wraparound, and so put a row's values in the log. The whole text is now compared.

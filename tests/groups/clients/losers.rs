@@ -444,3 +444,14 @@ fn a_member_that_is_cut_off_fails_no_reset_that_brings_back_synchronized_reads()
         assert_eq!(answer.contains("E:"), reset.contains("seat"), "{reset}: {answer}");
     }
 }
+
+#[test]
+fn a_read_that_is_pipelined_behind_such_a_reset_is_not_stale() {
+    let group = box_office();
+    let mut client = Raw::connect(&group.url(1));
+    client.query("SET interlock.consistency = local");
+    group.partition(&[1]);
+    let statements = ["DISCARD ALL", "TABLE seat"].map(|it| [parse("", it), bind(""), EXECUTE]);
+    let answer = client.exchange(&[statements.as_flattened(), &[Sync]].concat());
+    assert!(answer.contains("C:DISCARD ALL") && answer.contains("E:57P03"), "{answer}");
+}

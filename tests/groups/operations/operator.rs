@@ -349,7 +349,7 @@ fn the_log_has_no_value_of_which_a_function_warns_in_an_automatic_analyze() {
     );
     group.run(
         "CREATE FUNCTION digits(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
-             AS $$BEGIN RAISE WARNING 'odd: %', $1; RETURN $1; END$$;
+             AS $$BEGIN RAISE WARNING '% is far in the past', $1; RETURN $1; END$$;
          CREATE TABLE card (number text); CREATE INDEX ON card (digits(number))",
     );
     wait_until("it has been analyzed", || {

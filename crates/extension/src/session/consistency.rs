@@ -273,6 +273,10 @@ pub fn expect_another(follows: bool) {
 /// released its locks, so no applier waits for us. No error may be raised here, and no hook comes
 /// later and still before the next snapshot.
 pub fn before_next_transaction() {
+    // Whatever follows in this pipeline must pass the barrier that a reset has missed.
+    if matches!(STALE.get(), Some(Stale::Snapshot)) {
+        barriers::note_work();
+    }
     let goes_on = ANOTHER_FOLLOWS.with(std::mem::take) || statement::is_procedure_running();
     // A commit in place ends with one more transaction, after its verdict.
     let settings = (goes_on && !in_place::is_under_way()).then(super::pooled_settings).flatten();

@@ -193,12 +193,18 @@ impl<'a> Line<'a> {
         // of a wraparound comes from any process.
         let clients_warning = self.text.starts_with("WARNING")
             && !PROCESSES_WITHOUT_USERS_CODE.contains(&self.process)
-            && !["must be vacuumed", "far in the past"].iter().any(|it| self.text.contains(it));
+            && !self.warns_of_wraparound();
         clients_error
             || clients_warning
             || self.process == "postmaster"
             || SESSION_CLASSES.iter().any(|class| self.sqlstate.starts_with(class))
             || self.text.contains("to client")
+    }
+
+    fn warns_of_wraparound(&self) -> bool {
+        let warning = self.text.trim_start_matches("WARNING:").trim();
+        matches!(warning, "oldest xmin is far in the past" | "oldest multixact is far in the past")
+            || warning.starts_with("database ") && warning.contains("must be vacuumed")
     }
 }
 
