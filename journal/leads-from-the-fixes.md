@@ -113,3 +113,6 @@ Much of the above has since been mended, or has its expected failure. These are 
 - `recover` takes a failed TLS handshake for silence. The status does not say whose word a suspect awaits. Many jobs under 16 MB escape the check of the log's room.
 - `CLOSE ALL` and `pg_advisory_unlock_all()` by the extended protocol are still refused on a member that is cut off.
 - Two operator commands at once share one `.new` name in `setup/`.
+
+**The reproductions at `eae529bb`,** on a saturated machine: 90 of the 97 passed, and three of the five of `day-two/`. K3, both of K21 and K22 are open, and K110 is open again. Two gave no verdict:
+K194's found the machine too slow, and `member-remove-leaves-too-few-databases-…` waits for `stopped`, where a member whose logins hang stayed `starting` for those 30 s. It passes without that wait. Why that state differs is not known.

@@ -17,3 +17,4 @@
 **Test.** `faults::small_disks`: `a_load_that_would_fill_a_members_log_…` and `a_load_commits_though_another_members_log_is_short_of_room`.
 
 **Cost.** One member in service can again fail a load, if that is over 16 MB and cannot fit in its log.
+So K110's script, whose load is as large as that member's free room, fails again. We keep the fix, since a member that stays down is worse.
