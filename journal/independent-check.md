@@ -958,3 +958,31 @@ The standard set ran once more, unchanged, beside the test suite: 28 runs, 469 f
 | 4, 25 | `no outcome` | Labelled K69 |
 | 28 | `rival failed a COMMIT` | Labelled K3 |
 | 110 | `stalled` | Labelled K37 |
+
+## The independent check at `70a2c04e`
+
+The standard set ran once, unchanged, on the release build, beside the test suite. It took 14 minutes in eight lanes on 32 busy cores (load up to about 200). No run was skipped, cut short or repeated.
+
+**It exited 1: 24 runs passed, and 4 failed.** There were 399 faults, 556,575 transactions, 261,237 acknowledged commits and 48 violations. No acknowledged commit was lost, no seat was sold twice, and members ended identical.
+88 promises held. B14, B17, D18, D42, D52, D70 and D72 are reported as broken, and D12 was not put to the test. **One violation is a new bug,** and the other 47 are known issues of the README.
+
+| Seed | Members and mode | Violations | Cause |
+|---|---|---|---|
+| 28 | 3, default, hazards | `writer passed a locker`, once (B14, D70) | **New, and a regression:** see below. |
+| 28 | The same run | `rival failed a COMMIT`, 38 times (D72) | Known, K3: [a deferred trigger](bugs/deferred-trigger-fails-a-commit.md) was the second writer of its row. |
+| 25 | 3, default, poison | `not resumed`, for 60 s (D42) | Known: [a commit that no member can apply, while one is dead](bugs/failing-commit-waits-for-a-dead-member.md). The bare majority came online, met such a commit a second later, and waited "for member 2 to try it, or for `interlock void`". |
+| 25 | The same run | `no outcome`, once (B14, D18) | Known, K69: [an operator's order](bugs/order-gives-up-commits.md). A poisoned commit was voided by order. It was neither acknowledged nor stored. |
+| 6 | 3, locking, real disks | `no outcome`, 6 times (B14, D18) | Known, K69. All six were in flight when every member was killed, and `accept-copy` followed. None was acknowledged or stored. |
+| 110 | 3, default | `stalled`, for 60 s until `vouch` (B17, D52) | Known, K37: [one dead server after a power cut](bugs/one-dead-server-after-a-power-cut.md). |
+
+### The new failure
+
+A transaction began. Another, which had locked a row `FOR SHARE`, committed, and so did a rename of the table. The first then updated that row and committed. D70 promises it `40001`, "also across a rename or a change of the primary key".
+
+It needs no fault. A script with `FOR SHARE` or `FOR UPDATE`, a rename or a new primary key, and one member or two shows it in 8 of 8 cases, twice over. There a seat that only its row's lock guards is booked twice, as it would be on PostgreSQL.
+If the migration only adds a column, all 8 get `40001`. So do all 8 at `b3742c03`, with the rename or the new key.
+
+The cause, by reading, is in `check_keying` in `locks/first_writer.rs`. A locker leaves no version of the row, and its claim is under the former key. `b3742c03` failed every writer that was older than such a change.
+`60d38799` narrowed that to end a needless `40001`, and left lockers out.
+
+**Not tried:** the same after a transaction's own rename or new key, where the condition leaves lockers out too. This check covers no mend.

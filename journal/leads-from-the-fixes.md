@@ -101,7 +101,7 @@ Much of the above has since been mended, or has its expected failure. These are 
 
 **Unchecked**
 
-- No independent test has had `120af8c2`, `4f60da10`, `926b0a06` or `6f3f48e3`. Nobody else has checked the arguments for K9, K11, K12, K14 and K18.
+- No independent test has had `fa9d8e8a`. [A second reader](tests-of-the-fixes-after-101aaba1.md) found that K18's argument does not cover `setval(…, max(n))`, and that partial fixes are left for K12 and K80.
 - No test was seen to fail without three of the operator's fixes: the private HTTP address, the circle of three survivors, and half of the longer log's. Nor was `a_write_set_whose_locks_were_given_up_is_refused_each_time`.
 - Three tests of knex's `COMMIT` accept a failure if the lock manager has moved meanwhile.
 - `a_member_that_is_cut_off_takes_local_readers_beside_asyncpg` passed, and is an expected failure again. That is the price of K60.
@@ -116,3 +116,5 @@ Much of the above has since been mended, or has its expected failure. These are 
 
 **The reproductions at `eae529bb`,** on a saturated machine: 90 of the 97 passed, and three of the five of `day-two/`. K3, both of K21 and K22 are open, and K110 is open again. Two gave no verdict:
 K194's found the machine too slow, and `member-remove-leaves-too-few-databases-…` waits for `stopped`, where a member whose logins hang stayed `starting` for those 30 s. It passes without that wait. Why that state differs is not known.
+- The last two independent tests describe mends for `recover` beside a moved member or another build, and for a skipped ending behind a lost chain. A waiting suspect's status does not mention `vouch`.
+- In one recorded run at a load of 180, an update of 250,000 rows had no answer after 44 s. The record is lost.

@@ -250,3 +250,79 @@ The new tests have gaps. The long-dead member also fails at the commit, so a res
 - "A majority keeps its say" is checked only as a silence is logged. If a second member then needs a database, while the first is back but has not yet read its `Absent`, one member's damaged copy could void a sound commit.
 - While it reads ahead, a member runs neither its lock service nor its sequence service. It was not made leader during a long backlog.
 - Two links that try each other as relays at the same moment could both pass, and form a circle until the next suggestion.
+
+## A last independent test of the fixes, at eae529bb
+
+It covered 6f095499, bf40e5bd and eae529bb, and the untried parts of 71ab3c47, c83a3692 and e740602f, on three members.
+
+### Finds
+
+| Find | Kind | Regression |
+|---|---|---|
+| read-behind-a-reset-is-stale | A synchronized read misses a confirmed sale | Of e740602f |
+| skipped-ending-disarms-the-guard | A write behind a lost chain survives its `ROLLBACK` | No |
+| prepared-names-slow-every-statement | Slowness | Of 71ab3c47 |
+| loop-of-inserts-pays-a-barrier-each | Slowness, which was intended | Of eae529bb |
+
+### What held
+
+- 6,600 random requests with local roles, time zones, resets and chains, by both protocols, gave PostgreSQL's answers.
+- So did 96 readings of settings after logins and resets, 30 cases of `now()`, and its order in 300 pipelines.
+- Six listeners that ran conflicting transactions each heard 3,270 notifications once and in order, through a cut and a pause. In a long cut, five listeners got `57P01` and five other sessions stayed.
+- 351 lost chains, without the ending of the second find, stored nothing behind them.
+- 600 pipelines of psycopg under conflicts lost nothing and gave no wrong row.
+- 60 commits in knex's form met cuts and pauses. The 27 whose table was locked meanwhile got `40001`, and the others committed.
+- Multiranges of up to 3.9 MB worked in a domain under an exclusion constraint, and through `REINDEX`, `VACUUM FULL` and a concurrent build.
+- The earlier recorder, unchanged, ran 21,341 transactions in mixed modes under 10 faults, with no loss or wrong answer. **That run did not pass:** see the first lead. It also takes the new line "has no say in voids" for an alarm.
+
+### Leads
+
+- In that run a default-mode `WITH ... UPDATE ... RETURNING` of 250,000 rows had no answer after 44 s, when the recorder gave up. The machine's load was near 180. The cause is not known, and the record was not kept (seed 771, 100 s, `--mode mixed --pace 0.5`). Alone, such a statement took 10 s. A plain update of that size took 7 to 8 s, before these fixes too.
+- A notification that is held behind `BEGIN` is still passed on if that block runs `UNLISTEN`. It was seen once, and not compared with PostgreSQL.
+- By reading, a lone `DO` block with semicolons counts as several statements, so each attempt has a new timeout.
+- Not tried: later inserts on a member that is behind, the change to harmless libraries, retaken locks on a member that lags, the cancel at housekeeping, and the log of wrong passwords.
+
+## A test of 120af8c2, 4f60da10, 926b0a06 and 6f3f48e3
+
+"The earlier build" is one from before these fixes, and before that of the corrected recovery.
+
+### Finds
+Each showed twice of twice, and passes with `CONTROL=1`.
+
+| Find | Regression | Effect |
+|---|---|---|
+| `warning-far-in-the-past-puts-rows-in-the-log` | Yes, 4f60da10 | A trigger's warning with those words is logged with its row's values (D65). |
+| `recover-misses-a-member-that-has-moved` | No | A running member with a new address is expelled, and a confirmed sale is lost. |
+| `recover-takes-another-build-for-silence` | No, by reading | Members of another protocol version are taken for gone, and a seat is sold twice. |
+| `waiting-suspect-says-that-it-replays` | Of the known wait, not of these four | Status does not say that `vouch` is needed. |
+
+### The changed script of the corrected recovery is not as strict
+It passes on the earlier build, which has the bug, in all three forms (plain, `LONGER`, `LONGER` with `BACK`). The original exits 1 there in both forms that were run.
+The new trigger, `last > end + 1`, evidently comes before that build has logged its membership. On the new build it does reach the intended moment: two entries logged, none committed.
+The original does need a change: on the new build it exits 2, since the first commit completes the recovery and the second order is refused.
+`corrected-recovery-at-both-moments.py` kills at both moments, and after a refusal demands that the first survivors serve. It exits 1 on the earlier build (plain form), and 0 on the new one in all three forms.
+
+### The arguments that no fix is possible
+These were judged by reading.
+
+- **machine-goes-back-with-its-memory: holds.** The two runs are alike for the new quorum, and one of them must go on. So it is for a group that outgrows its size, as long as such growth is allowed.
+- **file-written-while-postgres-runs: holds for a whole fix on an unchanged PostgreSQL.** Any look at intervals leaves a window. It does not show that lasting, unnoticed damage is unavoidable: the entry itself names a check that would pass the open test, and `interlock check` could run by itself.
+- **order-gives-up-commits: holds where the evidence is out of reach.** But "no order is carried out while the members in reach can see a way without loss" is untrue, by the two finds on `recover`.
+  `void` needs a sentence of its own: its commit is in the log, and what cannot be known is whether a client was told.
+- **disk-drops-the-evidence: holds only for local checks.** The peers have the rows, and `interlock check` finds the difference. A member that lacks its note after an unclean reboot could compare itself with a peer, or fetch, when one is in reach.
+  That is a cost, and not an impossibility. Also, "nothing else on the disk says how long the file was" overlooks index entries that point past its end, though a disk could lose those too.
+- **old-maximum-sets-back-an-untied-sequence: holds for a constant, but not for the case of its own test.** That runs `SELECT setval('number', max(n)) FROM ticket`, where the server sees that the value comes from the stale table.
+  Failing a backward `setval` whose own statement reads a changed table would mend that, and spare a plain reset of a counter. For a constant, failing both is safe and costs only progress, so that is a choice.
+
+### What ran and held
+- **`vouch` under a leader:** 16 rounds under load on three and five members, with the leader killed or paused, or the member killed, at the moment of the order. Of 16,481 confirmed sales none was lost. No refused sale appeared, no read was stale, and no number came twice. The longest gap was 0.83 s.
+- **A cut-off holder of `SHARE UPDATE EXCLUSIVE`** against 27 kinds of lock and schema change: it always got `40001`, as on the earlier build.
+- **About 120 pairings of that lock or `ANALYZE` with other locks,** in three modes, with debug assertions: the verdicts were those of the earlier build, except that `40001` now comes at the statement. Only optimistic transactions failed at `COMMIT`.
+- **A recovery corrected on another survivor,** while the first runs with an uncommitted membership, with and without its restart: no false refusal, and 20 of 20 sales.
+
+### Leads
+- The pairs of two weak or two strong locks were cut off by the time limit. An extension's update itself was not run.
+- No really full volume was tried, nor a power cut during the write in place. By reading, a `rename` that fails for lack of room does not fall back to that write.
+- By reading, `recover` takes a failed TLS handshake for silence.
+- By reading, warnings of the startup process and of autovacuum workers are now dropped, among them those of a failed page checksum and of the vacuum's failsafe.
+- `slow_commits.rs` knows a table's users by shared claims, and `SHARE UPDATE EXCLUSIVE` no longer has one. A very large commit under that lock was not tried.
