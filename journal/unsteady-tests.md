@@ -70,3 +70,8 @@ Whole runs of a clean clone, with 16 threads at load averages of 170 to 200. Eac
 | `c8069f58` | Passed |
 | `86c0e233` | Passed |
 | `e799b89d` | Stopped after 10 minutes to make room for CI, with no failure until then. |
+
+## A donor that woke too soon
+
+`a_member_that_is_behind_the_log_and_has_the_last_database_says_how_to_go_on_from_it` failed once at `bbb59912`. It let the donors' PostgreSQL run again just before it killed member 3. The log shows that member 3 began a transfer in between,
+and so had no database to go on from. The test now kills it first. Its assertions are the same.

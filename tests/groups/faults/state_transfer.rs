@@ -315,8 +315,10 @@ fn a_member_that_is_behind_the_log_and_has_the_last_database_says_how_to_go_on_f
     group.restart(3);
     wait_for_reason(&group, 3, "run `interlock recover` with it as the only survivor");
 
+    // It would begin to fetch the database of a donor that woke first.
+    group.kill(3);
     drop(hung);
-    [3, 1, 2].into_iter().for_each(|id| group.kill(id));
+    [1, 2].into_iter().for_each(|id| group.kill(id));
     group.operate(3, &["recover", "--survivors", "3", "--accept-loss"]).succeeds();
     group.restart(3);
     group.wait_online(&[3]);
