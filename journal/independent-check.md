@@ -986,3 +986,18 @@ The cause, by reading, is in `check_keying` in `locks/first_writer.rs`. A locker
 `60d38799` narrowed that to end a needless `40001`, and left lockers out.
 
 **Not tried:** the same after a transaction's own rename or new key, where the condition leaves lockers out too. This check covers no mend.
+
+## The independent check at `76738d56`
+
+The standard set ran once, unchanged, on the release build, beside the test suite, in under 14 minutes on 32 busy cores. All 28 runs finished, and none was repeated.
+
+**17 runs passed, and 11 failed.** There were 480 faults, 683,099 transactions, 331,463 acknowledged commits and 37 violations. None shows a lost commit, a seat sold twice or members that differ.
+89 promises held. B14, B17, D18, D52, D70, D72 and D90 are reported as broken. **One violation is new,** and the other 36 match known issues of the README.
+
+| Seed | Violations | Cause |
+|---|---|---|
+| 2 (locking) | `reset refused`, once (D90) | **New, and not among the known issues.** `RESET ALL` got `57P03`, "could not reach this member's PostgreSQL: Connection refused", just as the postmaster of its member, which was cut off, was killed. The error is made by `unreachable` in the gateway's `shell/backend_socket.rs`. Nobody has tried to repeat it. |
+| 28 | `writer passed a locker`, once (B14, D70) | Known: a new name for a table hides a locker. The record has a rename that was acknowledged between the locker's commit and the older transaction's delete. |
+| 28 | `rival failed a COMMIT`, 22 times (D72) | Known, labelled K3: a deferred trigger is the second writer of its row. |
+| 3, 4, 5, 6, 9, 10, 14, 25 | `no outcome`, 12 times: 3, 1, 1, 2, 1, 1, 2 and 1 (B14, D18) | Known, labelled K69: none is stored, and an operator's order came between. That rests on the checker's label, and they were not traced one by one. Eight runs had it, against two in each of the last two checks, and why was not examined. |
+| 110 | `stalled`, for 60 s (B17, D52) | Known, labelled K37: one dead server after a power cut on all. |
