@@ -205,20 +205,20 @@ pub fn deallocated_names(text: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     })
 }
 
-/// The last COMMIT or ROLLBACK of a string. One in a literal or in the body of a `DO` block does not count.
+/// The kind of each statement of a string. One in a literal or in the body of a `DO` block does not count.
 /// With `has_escapes`, a backslash escapes in every literal, as when `standard_conforming_strings` is off.
-pub fn last_ending(text: &[u8], has_escapes: bool) -> Option<Control> {
-    let (mut words, mut last) = (Words(text), None);
-    loop {
-        last = Head::of(words.0).kind.ending().or(last);
+pub fn kinds(text: &[u8], has_escapes: bool) -> impl Iterator<Item = Kind> {
+    let starts = std::iter::successors(Some(Words(text)), move |&(mut words)| {
         if words.is_last() {
-            return last;
+            return None;
         }
         while !words.at_end() {
             words.skip_token(has_escapes);
         }
         words.skip_empty_statements();
-    }
+        Some(words)
+    });
+    starts.map(|words| Head::of(words.0).kind)
 }
 
 /// The text that is still to be read.
@@ -555,6 +555,8 @@ mod tests {
 
     #[test]
     fn an_ending_counts_only_outside_quotes_and_comments() {
+        let last_ending =
+            |text: &[u8], has_escapes| kinds(text, has_escapes).filter_map(Kind::ending).last();
         for quoted in ["'#'", "\"#\"", r"E'a''\'#'", "$$#$$", "$a$ $$ # $a$", "/*#*/", "--#\n"] {
             let sql = format!("SELECT a$b$, $1, {}", quoted.replace('#', "; ROLLBACK;"));
             assert_eq!(last_ending(sql.as_bytes(), false), None, "{sql}");

@@ -115,6 +115,29 @@ fn nothing_commits_by_itself_behind_a_chain_that_has_lost() {
 }
 
 #[test]
+fn a_lost_commit_is_guarded_if_its_request_would_have_ended_in_a_block() {
+    let group = box_office();
+    let requests = [
+        ("COMMIT AND CHAIN; SELECT; ROLLBACK AND CHAIN", true),
+        ("COMMIT AND CHAIN; SELECT; COMMIT; BEGIN", true),
+        ("COMMIT; BEGIN", true),
+        ("COMMIT; BEGIN; SELECT; COMMIT", false),
+    ];
+    for (request, is_guarded) in requests {
+        let extended = [pipeline(&request.split("; ").collect::<Vec<_>>()), vec![Sync]].concat();
+        for messages in [vec![query(request)], extended] {
+            let mut ann = Raw::connect(&group.url(1));
+            ann.query("SET interlock.optimistic = on");
+            ann.query(&format!("BEGIN; {COUNT}"));
+            group.session(2).run(COUNT);
+            assert!(ann.exchange(&messages).ends_with("E:40001, Z:I"), "{request}");
+            let expected = if is_guarded { "E:40001, Z:E" } else { "C:INSERT 0 1, Z:I" };
+            assert_eq!(ann.query("INSERT INTO sale VALUES (1)"), expected, "{request}");
+        }
+    }
+}
+
+#[test]
 fn a_lost_chain_is_noticed_behind_a_literal_with_an_escaped_quote() {
     let group = box_office();
     let mut ann = Raw::connect(&group.url(1));

@@ -127,13 +127,14 @@ impl Conversation {
         }
         self.is_ready = false;
         self.habits.observe(message.request);
+        self.follow_chain(message);
         if !message.is_sync() && !matches!(message.request, Request::Close(_)) {
             self.output.release();
         }
         if let Some(step) = self.pass_over(message).or_else(|| self.postpone(message)) {
             return step;
         }
-        if !self.chain.admits(message, &self.parameters) {
+        if !self.chain.admits(message) {
             return self.fail_chained_block(message.at);
         }
         if let Some(step) = self.send_away(message, conditions) {

@@ -14,7 +14,6 @@ use interlock_writeset::codec;
 
 use super::buffers::Place;
 use super::local::is_empty_bind;
-use super::lost_chain::Chain;
 use super::statements::{Description, Form, Statement};
 use super::{Conversation, Need, Phase, Skip, Transaction};
 use crate::sql::{self, Control, Head, Kind};
@@ -93,7 +92,7 @@ impl Conversation {
             return None;
         }
         // Its Bind has yet to be refused.
-        if self.chain == Chain::Lost {
+        if self.chain.is_lost {
             return None;
         }
         // A follower can wait for no lock and pass no barrier, so it must need neither.
