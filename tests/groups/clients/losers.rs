@@ -186,12 +186,16 @@ fn a_failed_block_lacks_the_statements_that_postgresql_lacks() {
         let refusals = [&[parse("", "SELECT 2"), Sync][..], &[query("SELECT 2")], &[query(";")]];
         for (round, refused) in refusals.into_iter().chain(refusals).enumerate() {
             if round == refusals.len() {
-                client.query("PREPARE by_sql AS SELECT 1");
+                for name in ["by_sql", "deallocated", "closed"] {
+                    client.query(&format!("PREPARE {name} AS SELECT 1"));
+                }
+                client.query("DEALLOCATE deallocated");
+                client.exchange(&[Request::Close(Target::Statement(b"closed")), Sync]);
             }
             fail(&mut client);
             assert_eq!(client.exchange(&[parse("", "ROLLBACK"), Sync]), "1, Z:E");
             replies.push(client.exchange(refused));
-            for name in ["", "known", "unknown", "by_sql"] {
+            for name in ["", "known", "unknown", "by_sql", "deallocated", "closed"] {
                 replies.push(client.exchange(&[bind(name), Sync]));
                 replies.push(client.exchange(&[describe(name), Sync]));
             }
@@ -412,6 +416,23 @@ fn a_member_that_is_cut_off_fails_no_reset_that_comes_by_the_extended_protocol()
         let answer = extended(&mut pooled, &[reset]);
         assert!(answer.contains("C:") && !answer.contains("E:"), "{reset}: {answer}");
     }
+}
+
+#[test]
+fn a_member_that_is_cut_off_serves_a_batch_only_if_all_of_it_resets() {
+    let group = box_office();
+    let mut pooled = Raw::connect(&group.url(1));
+    let unlock = "SELECT pg_advisory_unlock_all()";
+    pooled.exchange(&[parse("unlock", unlock), parse("read", "TABLE seat"), Sync]);
+    group.partition(&[1]);
+    for resets in [&[unlock][..], &["CLOSE ALL"], &["RESET ALL", "CLOSE ALL", unlock]] {
+        let answer = extended(&mut pooled, resets);
+        assert!(answer.contains("C:") && !answer.contains("E:"), "{resets:?}: {answer}");
+    }
+    assert!(pooled.exchange(&[bind("unlock"), EXECUTE, Sync]).ends_with("C:SELECT 1, Z:I"));
+    let with_read = [bind("unlock"), EXECUTE, bind("read"), EXECUTE, Sync];
+    assert_eq!(pooled.exchange(&with_read), "E:57P03, Z:I");
+    assert_eq!(extended(&mut pooled, &[unlock, "TABLE seat"]), "E:57P03, Z:I");
 }
 
 #[test]

@@ -171,12 +171,6 @@ impl Conversation {
         self.expected.clear();
     }
 
-    /// A pool raises whatever ends its reset as the failure of the transaction before it.
-    fn is_resetting_after_commit(&self) -> bool {
-        self.follows_commit
-            && matches!(&self.transaction, Transaction::Running(it) if it.only_resets)
-    }
-
     fn say_last_word(&mut self, error: Option<&Diagnostic>) {
         let unknown;
         let error = match &self.phase {
@@ -194,9 +188,13 @@ impl Conversation {
                 unknown = errors::interrupted_after_commit();
                 error.and(Some(&unknown))
             }
-            _ if self.may_have_committed || self.is_resetting_after_commit() => {
+            _ if self.may_have_committed || self.follows_commit && self.is_resetting() => {
                 unknown = errors::closed_after_commit();
                 error.and(Some(&unknown))
+            }
+            _ if self.is_resetting() && error.is_some_and(|it| &*it.sqlstate == "57P03") => {
+                unknown = errors::backend_lost();
+                Some(&unknown)
             }
             _ => error,
         };

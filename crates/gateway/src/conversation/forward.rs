@@ -234,8 +234,9 @@ impl Conversation {
     fn use_statement(&mut self, name: &[u8], slot: Option<Slot>, message: Message, now: Duration) {
         let name = slot.as_ref().map_or(name, Slot::name);
         if let Request::Bind { portal, statement, values } = message.request {
-            let resets = message.head.kind == Kind::Setting
-                && self.statements.get(statement).is_some_and(|it| sql::only_resets(&it.text));
+            let resets = self.is_whole_reset
+                || message.head.kind == Kind::Setting
+                    && self.statements.get(statement).is_some_and(|it| sql::only_resets(&it.text));
             let running = self.running();
             running.only_resets = resets && (running.only_resets || !running.executed);
             self.note_statement(message.head.kind, now);

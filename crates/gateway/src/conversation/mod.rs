@@ -30,6 +30,7 @@ mod preview;
 mod quantum;
 mod replies;
 mod requests;
+mod reset;
 mod rider;
 mod spare;
 mod statements;
@@ -182,8 +183,10 @@ pub struct Conversation {
     may_have_committed: bool,
     /// When that was last so.
     committed_at: Option<Duration>,
-    /// Whether it was so at the last ReadyForQuery.
+    /// Whether it was so at the last ReadyForQuery, leaving aside those of resets.
     follows_commit: bool,
+    /// All that is left until the next ReadyForQuery only resets the session.
+    is_whole_reset: bool,
     /// Since the last ReadyForQuery, the client has asked to cancel what it had sent.
     is_canceled: bool,
     /// It has no client, and its replies are dealt out to its riders.
@@ -274,6 +277,7 @@ impl Conversation {
             may_have_committed: false,
             committed_at: None,
             follows_commit: false,
+            is_whole_reset: false,
             is_canceled: false,
             is_convoy: false,
             postponed: None,
@@ -526,7 +530,9 @@ impl Conversation {
         self.output.release();
         // What has arrived already begins only now, so it needs a barrier of its own.
         self.synchronized_before = 0;
-        self.follows_commit = std::mem::take(&mut self.may_have_committed);
+        self.follows_commit &= std::mem::take(&mut self.is_whole_reset);
+        self.follows_commit |= std::mem::take(&mut self.may_have_committed);
+        self.barrier_waived_at = None;
         (self.is_canceled, self.is_ready) = (false, true);
         if self.parameters != self.parameters_told {
             self.parameters.put_news(&self.parameters_told, &mut self.output.bytes);

@@ -137,6 +137,7 @@ impl Conversation {
         if !self.chain.admits(message) {
             return self.fail_chained_block(message.at);
         }
+        self.is_whole_reset = self.is_whole_reset || self.begins_whole_reset(message);
         if let Some(step) = self.send_away(message, conditions) {
             return step;
         }
@@ -173,25 +174,6 @@ impl Conversation {
             return Some(self.close_in_turn(Some(errors::shutting_down())));
         }
         self.move_if_free().then_some(Step::Again)
-    }
-
-    /// Whether a message outside any transaction only resets the session. A pool sends that when it
-    /// takes a connection back, and raises any error for the sale before it. So it is never turned away.
-    fn only_resets(&self, message: Message) -> bool {
-        let text = match message.request {
-            Request::Query { text } | Request::Parse { text, .. } => text,
-            Request::Bind { statement, .. } if let Some(it) = self.statements.get(statement) => {
-                &it.text
-            }
-            _ => return false,
-        };
-        matches!(self.transaction, Transaction::None) && sql::only_resets(text)
-    }
-
-    /// Other messages than a Query leave their snapshot to whatever follows them.
-    fn may_go_unsynchronized(&self, message: Message) -> bool {
-        let is_query = matches!(message.request, Request::Query { .. });
-        (is_query || message.head.kind == Kind::Setting) && self.only_resets(message)
     }
 
     fn message<'a>(&self, input: &'a Tape) -> Result<Option<Message<'a>>, Violation> {
@@ -368,7 +350,9 @@ impl Conversation {
             && (self.session.locking
                 || !matches!(&self.transaction, Transaction::Running(it) if it.keeps_snapshot)
                 || matches!(message.request, Query { text } if sql::may_hold_several(text)));
-        let is_waived = self.barrier_waived_at == Some(message.at) && self.only_resets(message);
+        let is_waived = self
+            .barrier_waived_at
+            .is_some_and(|at| self.is_whole_reset || at == message.at && self.only_resets(message));
         if takes_none || is_waived || has_one && !may_take_another {
             return None;
         }

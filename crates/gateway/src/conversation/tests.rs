@@ -816,3 +816,27 @@ fn a_session_that_ends_in_a_reset_by_the_extended_protocol_does_not_deny_its_com
     it.conversation.terminate(&errors::terminated());
     assert_eq!(it.client_gets(), "E08007");
 }
+
+#[test]
+fn a_reset_for_which_no_backend_can_be_started_does_not_deny_a_commit() {
+    for (has_sold, next, expected) in
+        [(true, "RESET ALL", "E08007"), (false, "RESET ALL", "E08006"), (true, "SELECT", "E57P03")]
+    {
+        let (mut it, mut bytes) = (Script::local(), Vec::new());
+        if has_sold {
+            it.query("UPDATE");
+            it.backend_gets();
+            it.backend_says("i ZI");
+            it.decide(Ok(Verdict::Commit));
+        }
+        it.query("CLOSE ALL");
+        it.backend_gets();
+        it.backend_says("CCLOSE ZI");
+        it.client_gets();
+        Request::Query { text: next.as_bytes() }.put(&mut bytes);
+        it.conversation.receive_from_client(&bytes);
+        assert_eq!(it.conversation.advance(&it.conditions), Need::Backend);
+        it.conversation.close(Some(&Diagnostic::new("57P03", "")));
+        assert_eq!(it.client_gets(), expected);
+    }
+}
