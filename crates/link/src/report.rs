@@ -68,6 +68,8 @@ pub enum Report<'a> {
     OneSnapshot,
     /// Whether the running statement waits for a strong table lock.
     AwaitsTable(bool),
+    /// SQL has prepared a statement of this name, or has deallocated one that it had prepared.
+    SqlStatement { name: Vec<u8>, exists: bool },
 }
 
 /// The settings by which the bytes of a statement become its tokens.
@@ -197,8 +199,6 @@ pub struct Begun {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeptInBackend {
     pub is_listening: bool,
-    /// The names that SQL has prepared.
-    pub statements: Vec<Vec<u8>>,
 }
 
 /// What must follow a client from one pooled backend to the next.

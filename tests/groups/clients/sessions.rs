@@ -336,3 +336,16 @@ fn the_timeouts_and_lost_rights_of_one_client_harm_no_other() {
     assert!(cyd.try_run("SELECT 1").is_err());
     bob.run("SELECT 1");
 }
+
+/// It would take an hour if each transaction handled all the names.
+#[test]
+fn a_session_can_prepare_tens_of_thousands_of_names() {
+    let group = Group::start(1);
+    let ann = group.local(1);
+    ann.run(
+        "DO $$ BEGIN FOR n IN 1..50000 LOOP
+           EXECUTE format('PREPARE p%s AS SELECT %1$s', n); COMMIT;
+         END LOOP; END $$",
+    );
+    assert_eq!(ann.number("EXECUTE p7"), 7);
+}

@@ -20,7 +20,10 @@ pub fn around(utility: &Utility, name: Option<&CStr>, run: impl FnOnce()) {
     let message_start = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };
     let is_first = LAST_IN.with(|last| std::mem::replace(last, message_start)) != message_start;
     match name {
-        Some(name) if pins::is_prepared(name) || !is_pooled() => run(),
+        Some(name) if pins::is_prepared(name) || !is_pooled() => {
+            run();
+            pins::deallocated(name);
+        }
         Some(name) => {
             let name = name.to_string_lossy();
             if !(is_first && is_vouched_for(utility)) {

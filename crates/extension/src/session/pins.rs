@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ffi::{CStr, CString, c_char};
 
-use interlock_link::KeptInBackend;
+use interlock_link::{KeptInBackend, Report};
 use pgrx::pg_sys;
 
 use super::{advisory, dblink, temporary};
@@ -13,7 +13,7 @@ use crate::pg::tree::c_text;
 
 struct Pins {
     /// Statements prepared by SQL. Some may have been deallocated since.
-    statements: Vec<CString>,
+    statements: BTreeSet<CString>,
     /// Cursors `WITH HOLD` of earlier transactions. Some may have been closed since.
     cursors: Vec<CString>,
     /// Those of the running transaction.
@@ -32,7 +32,7 @@ enum Listening {
 }
 
 static PINS: Local<Pins> = Local::new(Pins {
-    statements: Vec::new(),
+    statements: BTreeSet::new(),
     cursors: Vec::new(),
     new_cursors: Vec::new(),
     channels: BTreeSet::new(),
@@ -43,7 +43,9 @@ static PINS: Local<Pins> = Local::new(Pins {
 /// Whether the backend is pinned, leaving aside what the running transaction has yet to commit.
 pub fn any() -> bool {
     let pinned = PINS.with(|pins| {
-        pins.statements.retain(|name| is_prepared(name));
+        while pins.statements.first().is_some_and(|name| !is_prepared(name)) {
+            pins.statements.pop_first();
+        }
         pins.cursors.retain(|name| held_cursor(name).is_some());
         let empty = pins.statements.is_empty() && pins.cursors.is_empty();
         pins.seeded || !empty || !pins.channels.is_empty()
@@ -53,11 +55,7 @@ pub fn any() -> bool {
 
 /// What the gateway is told, if the backend is pinned.
 pub fn summary() -> Option<KeptInBackend> {
-    let summarize = |pins: &mut Pins| KeptInBackend {
-        is_listening: !pins.channels.is_empty(),
-        statements: pins.statements.iter().map(|name| name.to_bytes().to_vec()).collect(),
-    };
-    any().then(|| PINS.with(summarize))
+    any().then(|| KeptInBackend { is_listening: PINS.with(|pins| !pins.channels.is_empty()) })
 }
 
 pub fn is_prepared(name: &CStr) -> bool {
@@ -76,10 +74,13 @@ fn held_cursor(name: &CStr) -> Option<pg_sys::Portal> {
 }
 
 pub fn prepared(name: &CStr) {
-    PINS.with(|pins| {
-        pins.statements.retain(|known| **known != *name);
-        pins.statements.push(name.to_owned());
-    });
+    PINS.with(|pins| pins.statements.insert(name.to_owned()));
+    super::tell_gateway(&Report::SqlStatement { name: name.to_bytes().into(), exists: true });
+}
+
+pub fn deallocated(name: &CStr) {
+    PINS.with(|pins| pins.statements.remove(name));
+    super::tell_gateway(&Report::SqlStatement { name: name.to_bytes().into(), exists: false });
 }
 
 pub fn declared(name: &CStr) {

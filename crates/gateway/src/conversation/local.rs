@@ -31,7 +31,10 @@ impl Conversation {
             Request::Close(target) if rolled_back || self.backend.is_none() => {
                 self.close_on_pinned_backend(target);
                 match target {
-                    Target::Statement(name) => self.statements.set(message.at, name, None),
+                    Target::Statement(name) => {
+                        self.statements.set(message.at, name, None);
+                        self.statements.of_sql.remove(name);
+                    }
                     Target::Portal(name) => {
                         self.has_begin_portal &= !name.is_empty();
                         self.bound_ending.take_if(|it| *it.portal == *name);
@@ -237,7 +240,7 @@ impl Conversation {
         match request {
             Request::Bind { statement: name, .. } | Request::Describe(Target::Statement(name))
                 if self.statements.get(name).is_none()
-                    && !self.session.kept.statements.iter().any(|it| it == name) =>
+                    && !self.statements.of_sql.contains(name) =>
             {
                 errors::unknown_statement(name)
             }

@@ -215,6 +215,8 @@ impl Conversation {
                 let at = self.expected.front().ok_or(Violation::Format)?.at;
                 self.answer_if_prepared(at, name, socket);
             }
+            Report::SqlStatement { name, exists: true } => _ = self.statements.of_sql.insert(name),
+            Report::SqlStatement { name, .. } => _ = self.statements.of_sql.remove(&name),
             Report::Reading(reading) => self.backend().reading = reading,
             Report::Contended(row) => self.contended = Some(row),
             Report::Queued(row) => self.queued = Some(row),
@@ -347,6 +349,14 @@ impl Conversation {
                     } else if statement.has_other_columns_than(frame.body()) {
                         self.running().mismatch = Some(Box::new(errors::result_type_changed()));
                     }
+                }
+                Reply::Close
+                    if !self.statements.of_sql.is_empty()
+                        && serving
+                        && let Ok(Some((Request::Close(Target::Statement(name)), _))) =
+                            Request::first(self.input.from(at), self.message_bytes_max) =>
+                {
+                    self.statements.of_sql.remove(name);
                 }
                 Reply::Begin { plain } => self.backend().has_begin |= plain,
                 _ => {}

@@ -176,6 +176,8 @@ pub struct Statements {
     changes: VecDeque<Change>,
     /// One of them has had a name that psycopg 3 gives.
     pub are_of_psycopg: bool,
+    /// The names that SQL has prepared. Those statements are in the session's pinned backend.
+    pub of_sql: HashSet<Vec<u8>>,
 }
 
 struct Change {
@@ -242,6 +244,10 @@ impl Statements {
     /// Removes one statement or all named ones, as of the message at `at`. Those that later
     /// messages defined stay.
     pub fn deallocate(&mut self, at: u64, name: Option<&[u8]>) {
+        match name {
+            Some(name) => _ = self.of_sql.remove(name),
+            None => self.of_sql.clear(),
+        }
         let is_meant = |it: &[u8]| !it.is_empty() && name.is_none_or(|name| it == name);
         let mut names: HashSet<Box<[u8]>> = match name {
             Some(name) => [name.into()].into(),
