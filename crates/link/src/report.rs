@@ -195,6 +195,14 @@ pub struct Begun {
     pub is_chained: bool,
 }
 
+/// The argument of the gateway's `interlock.board`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rider<'a> {
+    pub sequence_memory: &'a [u8],
+    /// As [`Begun::at`], if its transaction is a block.
+    pub begun_at: Option<Duration>,
+}
+
 /// What the gateway must know of the things for which a session keeps its backend.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeptInBackend {

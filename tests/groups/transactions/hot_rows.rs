@@ -1008,3 +1008,24 @@ fn a_session_that_has_set_itself_optimistic_rides_in_convoys() {
     let sales = crowd(sell, || wait_for_followers(&group, 1));
     assert_eq!(group.session(1).number("SELECT sold FROM train"), sales.len() as i64);
 }
+
+#[test]
+fn a_block_that_rides_dates_from_its_begin() {
+    let group = start_optimistic("SELECT");
+    let client = |_, member, goes_on: &dyn Fn() -> bool| {
+        let (mut raw, clock) = (Raw::connect(&group.url(member)), group.local(member));
+        raw.query("SET interlock.retries = 1000");
+        while goes_on() {
+            raw.query("BEGIN");
+            let later = clock.value("SELECT now()");
+            let sell = format!(
+                "UPDATE train SET sold = sold + 1 WHERE id = 1 RETURNING now() < '{later}'"
+            );
+            let replies =
+                raw.exchange(&[pipeline(&[&sell, "COMMIT"]), vec![requests::Sync]].concat());
+            assert!(replies.contains("D:t"), "{replies}");
+        }
+        vec![()]
+    };
+    crowd(client, || wait_for_followers(&group, 20));
+}

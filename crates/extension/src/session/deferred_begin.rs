@@ -1,5 +1,7 @@
 //! Dates a block from when the gateway answered its `BEGIN`, which reaches us only with the first statement.
 
+use std::time::Duration;
+
 use interlock_link::Begun;
 use pgrx::pg_sys;
 
@@ -12,7 +14,11 @@ pub static NEXT: Local<Option<Begun>> = Local::new(None);
 /// A `BEGIN` has run, or the `COMMIT AND CHAIN` that the gateway sends behind it for a chained block.
 pub fn after_transaction_statement(chains: bool) {
     let Some(begun) = NEXT.with(|next| next.take_if(|it| it.is_chained == chains)) else { return };
-    let age_us = now().saturating_sub(begun.at).as_micros() as i64;
+    date_transaction(begun.at);
+}
+
+pub fn date_transaction(begun_at: Duration) {
+    let age_us = now().saturating_sub(begun_at).as_micros() as i64;
     // SAFETY: it only reads the clock.
     let at = unsafe { pg_sys::GetCurrentTimestamp() } - age_us;
     // A chained transaction takes its start from the statement's.

@@ -46,6 +46,7 @@ pub use self::advisory::{after_statement, on_commit_begun};
 pub use self::consistency::{
     before_next_transaction, before_query, is_each_statement_synchronized,
 };
+pub use self::deferred_begin::date_transaction;
 pub use self::placeholders::are_new as has_new_custom_settings;
 pub use self::placeholders::before_use as before_settings_are_used;
 pub use self::plans::{

@@ -2,11 +2,13 @@
 //! one pipeline, and so in one transaction.
 
 use std::rc::Rc;
+use std::time::Duration;
 
-use interlock_link::{BOARD_SQL, CANNOT_RIDE_SQLSTATE, Session};
+use interlock_link::{BOARD_SQL, CANNOT_RIDE_SQLSTATE, Rider, Session};
 use interlock_wire::backend::*;
 use interlock_wire::frontend::Request;
 use interlock_wire::{Frame, diagnostic_field};
+use interlock_writeset::codec;
 
 use super::rider::{Arrival, Trip, name_of};
 use super::statements::{Form, Statement};
@@ -46,10 +48,10 @@ impl Conversation {
             for (text, form) in &trip.statements {
                 convoy.define(&name_of(form), text, form);
             }
-            put_board(&mut tape, &trip.sequence_memory);
+            put_board(&mut tape, &trip.sequence_memory, trip.begun_at);
             tape.extend(&trip.messages);
         }
-        put_board(&mut tape, convoy.session.sequence_memory());
+        put_board(&mut tape, convoy.session.sequence_memory(), None);
         Request::Sync.put(&mut tape);
         Request::Terminate.put(&mut tape);
         convoy.input.append(&tape);
@@ -67,10 +69,11 @@ impl Conversation {
     }
 }
 
-fn put_board(out: &mut Vec<u8>, sequence_memory: &[u8]) {
-    let length = (sequence_memory.len() as u32).to_be_bytes();
+fn put_board(out: &mut Vec<u8>, sequence_memory: &[u8], begun_at: Option<Duration>) {
+    let rider = codec::encode(&Rider { sequence_memory, begun_at });
+    let length = (rider.len() as u32).to_be_bytes();
     // One parameter and one result, both binary.
-    let values = [b"\0\x01\0\x01\0\x01", &length[..], sequence_memory, b"\0\x01\0\x01"].concat();
+    let values = [b"\0\x01\0\x01\0\x01", &length[..], &rider, b"\0\x01\0\x01"].concat();
     Request::Bind { portal: b"", statement: BOARD_NAME, values: &values }.put(out);
     Request::Execute { portal: b"", rows_max: 0 }.put(out);
 }

@@ -2,6 +2,7 @@
 //! comes back as replies.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use interlock_link::{Reading, Session};
 use interlock_replicator::CommitError;
@@ -35,6 +36,8 @@ pub struct Trip {
     /// The client sent a Query, and does not expect what only the extended protocol says.
     pub(super) is_simple: bool,
     pub(super) sequence_memory: Vec<u8>,
+    /// When its `BEGIN` was answered, if it is a block.
+    pub(super) begun_at: Option<Duration>,
 }
 
 /// What became of a trip.
@@ -105,6 +108,7 @@ impl Conversation {
             (Transaction::Deferred, _) if self.begin.is_none() => self.extended_trip(true)?,
             _ => return None,
         };
+        trip.begun_at = matches!(self.transaction, Transaction::Deferred).then_some(self.begun_at);
         trip.sequence_memory = self.session.sequence_memory().to_vec();
         (self.phase, self.need) = (Phase::Riding(Box::new(ride)), Need::Convoy);
         Some(trip)
