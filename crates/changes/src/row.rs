@@ -13,7 +13,7 @@ pub struct Rows<'a> {
     pub table: &'a str,
     /// Set if these go on from the `Rows` before, which were cut off only for their size.
     pub continues: bool,
-    /// A [`stream`](crate::stream) of [`Row`]s.
+    /// A [`stream`](crate::stream) of [`Row`]s. An empty one says that rows were locked and not written.
     #[serde(serialize_with = "as_bytes")]
     pub rows: &'a [u8],
 }

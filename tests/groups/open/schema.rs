@@ -253,15 +253,3 @@ fn a_concurrent_build_that_is_canceled_does_not_go_on() {
     let finished = interlock_dev::wait_until(PATIENCE, || Ok(watcher.run(validity) == ["t"]));
     expect_open("canceled-build-goes-on", finished.is_ok());
 }
-
-#[test]
-fn a_rename_does_not_hide_one_who_has_only_locked_a_row() {
-    let group = Group::in_mode(interlock_tests::Mode::Default, 1);
-    group.run("CREATE TABLE seat (id int PRIMARY KEY, n int); INSERT INTO seat VALUES (1); CREATE TABLE booking ()");
-    let seller = group.session(1);
-    seller.run("BEGIN; TABLE booking");
-    group.run("SELECT FROM seat FOR UPDATE; INSERT INTO booking DEFAULT VALUES");
-    group.run("ALTER TABLE seat RENAME TO place");
-    let sale = seller.try_run("UPDATE place SET n = 1; COMMIT");
-    expect_open("rename-hides-a-locker", sale.is_ok());
-}

@@ -409,6 +409,8 @@ const REKEYINGS: [(&str, &str, &str); 6] = [
     ("ALTER TYPE hall.tier RENAME VALUE 'box' TO 'loge'", "hall.place", "loge"),
 ];
 
+const OPTIMISTIC: &str = "REPEATABLE READ; SET LOCAL interlock.optimistic = on";
+
 fn create_hall(session: &Session) {
     session.run("DROP TABLE IF EXISTS place; DROP SCHEMA IF EXISTS hall, arena CASCADE");
     session.run(
@@ -420,7 +422,6 @@ fn create_hall(session: &Session) {
 
 #[test]
 fn no_schema_change_hides_that_another_has_removed_a_primary_key() {
-    const OPTIMISTIC: &str = "REPEATABLE READ; SET LOCAL interlock.optimistic = on";
     let (group, ann, bob) = start();
     let mut unnoticed = Vec::new();
     for (change, table, label) in REKEYINGS {
@@ -477,6 +478,56 @@ fn no_schema_change_hides_an_update_that_changed_nothing() {
     bob.run("BEGIN; TABLE quiet; ALTER TABLE hall.place RENAME TO spot");
     ann.run("UPDATE seat SET n = n + 1");
     bob.run("UPDATE hall.spot SET n = 2; COMMIT");
+}
+
+#[test]
+fn no_schema_change_hides_one_who_has_only_locked_a_row() {
+    let (group, ann, bob) = start();
+    let loses_its_key = ("ALTER TABLE hall.place DROP CONSTRAINT place_pkey", "hall.place", "");
+    let mut unnoticed = Vec::new();
+    for (change, table, _) in REKEYINGS.into_iter().chain([loses_its_key]) {
+        for (name, changer, level, lock) in [
+            ("ann", &ann, "READ COMMITTED", "SHARE"),
+            (
+                "ann",
+                &ann,
+                "READ COMMITTED",
+                "UPDATE; SAVEPOINT s; DELETE FROM hall.place; ROLLBACK TO s",
+            ),
+            ("bob", &bob, "READ COMMITTED", "UPDATE"),
+            ("ann", &ann, "REPEATABLE READ", "UPDATE"),
+            ("bob", &bob, "REPEATABLE READ", "UPDATE"),
+            ("ann", &ann, OPTIMISTIC, "UPDATE"),
+            ("bob", &bob, OPTIMISTIC, "UPDATE"),
+        ] {
+            create_hall(&ann);
+            bob.run(&format!("BEGIN ISOLATION LEVEL {level}; TABLE seat"));
+            ann.run(&format!("BEGIN; SELECT FROM hall.place WHERE id = 1 FOR {lock}"));
+            ann.run("UPDATE seat SET n = coalesce(n, 0) + 1; COMMIT");
+            let sale = changer.try_run(change).and_then(|_| {
+                // One snapshot has no second barrier, and the new name must have arrived.
+                group.session(2).run("TABLE quiet");
+                bob.try_run(&format!("UPDATE {table} SET n = 1 WHERE id = 1; COMMIT"))
+            });
+            match sale {
+                Ok(_) => unnoticed.push(format!("{level}, FOR {lock}, {name}: {change}")),
+                Err(error) => assert_eq!(error.code, "40001", "{change}: {error:?}"),
+            }
+            bob.run("ROLLBACK");
+        }
+    }
+    assert!(unnoticed.is_empty(), "{unnoticed:#?}");
+
+    create_hall(&ann);
+    bob.run("BEGIN; TABLE seat");
+    ann.run("SELECT FROM hall.place WHERE id = 1 FOR UPDATE; UPDATE seat SET n = n + 1");
+    ann.run("ALTER TABLE hall.place ADD price int");
+    bob.run("UPDATE hall.place SET n = 1 WHERE id = 2; COMMIT; BEGIN; TABLE seat");
+    ann.run(
+        "SELECT FROM hall.place WHERE id = 1 FOR UPDATE; UPDATE hall.place SET n = 1 WHERE id = 1",
+    );
+    ann.run("ALTER TABLE hall.place RENAME TO spot");
+    bob.run("UPDATE hall.spot SET n = 2 WHERE id = 2; COMMIT");
 }
 
 #[test]

@@ -11,15 +11,17 @@ mod voided;
 use std::collections::VecDeque;
 
 pub use crate::data::blockers::{holders, open_relation};
-use crate::data::position;
 use crate::data::values::{mismatch, well_formed};
+use crate::data::{last_change, position};
 pub use crate::pg::backend::argument;
 use crate::pg::backend::{Local, Scratch};
+use crate::pg::catalog;
 pub use crate::pg::lock_queue::{awaits_against, holds_against, relation_tag};
 use crate::pg::settings::require_applier;
 use crate::tuning::wal_writer;
 use crate::{schema, sequences, session, sql_function};
 pub use finder::scan_keys;
+use interlock_changes::schema::Name;
 use interlock_changes::{Change, Row, Rows, stream};
 use interlock_link::{Attempt, Batch, Changes, Fragment};
 use interlock_writeset::codec;
@@ -127,6 +129,7 @@ impl<'a> Applier<'a> {
     fn apply_all(&mut self, write_sets: &[Changes<'a>]) {
         for change in write_sets.iter().flat_map(|changes| Change::read_all(changes.0)) {
             match well_formed(change) {
+                Change::Rows(Rows { schema, table, rows: [], .. }) => note_locker(schema, table),
                 Change::Rows(rows) => self.apply_rows(rows),
                 Change::Schema(change) => {
                     self.prepare_for_schema_change();
@@ -222,5 +225,12 @@ impl<'a> Applier<'a> {
     fn close_tables(&mut self) {
         self.drop_snapshot();
         self.targets.drain().for_each(|(_, target)| target.close());
+    }
+}
+
+/// Takes no lock on the table, since its rows can be locked while another holds it in `SHARE` mode.
+fn note_locker(schema: &str, table: &str) {
+    if let Some(table) = catalog::find(&Name { schema: schema.into(), relation: table.into() }) {
+        last_change::note_locker(table);
     }
 }

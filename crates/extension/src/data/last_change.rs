@@ -27,6 +27,7 @@ struct Shared {
     locks: [AtomicU64; SLOTS],
     children: [AtomicU64; SLOTS],
     rows: [AtomicU64; SLOTS],
+    lockers: [AtomicU64; SLOTS],
     removals: [Removals; SLOTS],
 }
 
@@ -37,6 +38,9 @@ static SHARED: Local<*const Shared> = Local::new(std::ptr::null());
 
 /// The tables from which this applier's transaction has removed primary keys, with their keyings then.
 static REMOVED: Local<Vec<(Oid, Key)>> = Local::new(Vec::new());
+
+/// Those of which one of its commits has locked a row, and not written it.
+static LOCKED: Local<Vec<Oid>> = Local::new(Vec::new());
 
 fn shared() -> &'static Shared {
     // SAFETY: `attach_memory` ran in the postmaster, and shared memory outlives every backend.
@@ -68,6 +72,11 @@ fn slot(relation: Oid) -> usize {
 /// The last commit that wrote rows of this table, emptied it or rewrote it.
 pub fn of_rows(table: Oid) -> Position {
     Position(shared().rows[slot(table)].load(SeqCst))
+}
+
+/// The last commit that locked a row of this table against updates and did not write it, which leaves no version.
+pub fn of_locker(table: Oid) -> Position {
+    Position(shared().lockers[slot(table)].load(SeqCst))
 }
 
 /// The last commit that removed a primary key from this table, under another keying than this.
@@ -115,13 +124,21 @@ pub fn note_removal(table: Oid, keying: Key) {
     REMOVED.with(|all| all.push((table, keying)));
 }
 
+pub fn note_locker(table: Oid) {
+    LOCKED.with(|all| all.push(table));
+}
+
 pub fn at_abort() {
+    LOCKED.with(Vec::clear);
     REMOVED.with(Vec::clear);
 }
 
 /// Records the tables whose rows this applier's transaction has written.
 pub fn record_rows(position: Position) {
     compat::written_tables(|table, _| shared().rows[slot(table)].store(position.0, SeqCst));
+    for table in LOCKED.with(std::mem::take) {
+        shared().lockers[slot(table)].store(position.0, SeqCst);
+    }
     for (table, keying) in REMOVED.with(std::mem::take) {
         shared().removals[slot(table)].record(keying, position);
     }

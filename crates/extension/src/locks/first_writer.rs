@@ -8,7 +8,7 @@ use std::rc::Rc;
 use interlock_writeset::{Claim, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::panic::ErrorReport;
-use pgrx::pg_sys::{self, Oid, SubTransactionId, TransactionId};
+use pgrx::pg_sys::{self, Oid, Relation, SubTransactionId, TransactionId};
 
 use super::{Unused, held};
 use crate::capture::transaction::{self, snapshot, start};
@@ -66,15 +66,47 @@ pub fn check_writer(table: &Table, writer: TransactionId) {
 }
 
 /// Raises `40001` if the table's rows may have got other keys since the start, and only a claim under a former
-/// key could tell of a rival. That is so if our own rewrite may have hidden it.
+/// key could tell of a rival. That is so if it has only locked its row, or if our own rewrite may have hidden it.
 pub fn check_keying(table: &Table) {
-    let has_rival = last_change::of_rows(table.oid) > start::position();
-    if has_rival && start::is_left_behind() && is_rekeyed_by_itself(table) {
-        lose_because(format!(
-            "Since this transaction began, the name or the key of table \"{}\" may have changed.",
-            table.name
-        ));
+    let has_locker = last_change::of_locker(table.oid) > start::position();
+    let has_rival = has_locker || last_change::of_rows(table.oid) > start::position();
+    if has_locker && is_rekeyed_by_another(table)
+        || has_rival && start::is_left_behind() && is_rekeyed_by_itself(table)
+    {
+        lose_to_keying(table);
     }
+}
+
+/// Like [`check_keying`], for a transaction with one snapshot. That has failed already if others have written the table.
+///
+/// # Safety
+/// `relation` is an open, replicated table.
+pub unsafe fn check_keying_of_snapshot(relation: Relation) {
+    // SAFETY: as the caller promises.
+    if last_change::of_locker(unsafe { (*relation).rd_id }) > start::position() {
+        // SAFETY: likewise.
+        let table = unsafe { Table::of(relation) };
+        if is_rekeyed_by_another(&table) || is_rekeyed_by_itself(&table) {
+            lose_to_keying(&table);
+        }
+    }
+}
+
+fn lose_to_keying(table: &Table) -> ! {
+    lose_because(format!(
+        "Since this transaction began, the name or the key of table \"{}\" may have changed.",
+        table.name
+    ))
+}
+
+fn is_rekeyed_by_another(table: &Table) -> bool {
+    let is_recent = |change: fn(Oid) -> Position| change(table.oid) > start::position();
+    let change = || Change {
+        is_author: start::is_before,
+        is_exclusive: is_recent(last_change::of_definition),
+        may_redefine_types: is_recent(last_change::of_meaning),
+    };
+    is_recent(last_change::of_lock) && change().may_rekey(table)
 }
 
 fn is_rekeyed_by_itself(table: &Table) -> bool {

@@ -17,7 +17,7 @@ use pgrx::pg_sys::{
 
 use super::rows::{self, Attempt, Intent, OnDuplicate, Operation, Outcome, Suspended};
 use super::twin_search::TwinSearch;
-use super::{local, pages, rerun, tables, unlocked, upsert};
+use super::{first_writer, local, pages, rerun, tables, unlocked, upsert};
 use crate::capture::rows::{is_replicated, kept_values};
 use crate::capture::transaction;
 use crate::data::keys::Strength;
@@ -96,6 +96,9 @@ unsafe fn locked(
         }
         if matches!(operation, Operation::Insert(..) | Operation::Update(..)) {
             guarded(|| table::note_writer(relation));
+        }
+        if operation.row().is_some() && !isolation::is_read_committed() {
+            guarded(|| first_writer::check_keying_of_snapshot(relation));
         }
         let is_locking = isolation::is_locking();
         let write = || {

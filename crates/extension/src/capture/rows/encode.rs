@@ -62,12 +62,14 @@ struct RowWriter {
     continues: bool,
     /// Whether every member must call a user's function to index some row of this table.
     calls_everywhere: bool,
+    /// Whether a row of this table was locked against updates, and not written.
+    has_only_locked: bool,
 }
 
 impl Encoder {
     /// Adds to the transaction's write set. `events` are all that one table had since the last cut.
     pub fn encode(&mut self, events: &[Event]) {
-        self.rows.calls_everywhere = false;
+        (self.rows.calls_everywhere, self.rows.has_only_locked) = (false, false);
         self.runs.clear();
         self.writes.clear();
         self.locks.clear();
@@ -104,6 +106,10 @@ impl Encoder {
             table
         };
         self.rows.flush(&table, &mut self.claims);
+        if self.rows.has_only_locked {
+            let (schema, table) = (&table.schema, &table.name);
+            transaction::add_rows(Rows { schema, table, continues: false, rows: &[] }, 0);
+        }
         twins::end_table(&table);
         if self.rows.calls_everywhere {
             // A trial may need the table alone, to set that index aside. So such jobs take turns.
@@ -185,6 +191,7 @@ impl Encoder {
                     if is_weak && is_locking && !table.may_have_twins(&rows.old) {
                         from_cut.extend(claimant.claims.drain(before..));
                     }
+                    rows.has_only_locked |= !is_weak && !version.is_replaced_by_own();
                     version.release();
                     rows.flush_if_full(table, claimant.claims);
                     if from_cut.len() >= transaction::CLAIMS_MAX {

@@ -116,6 +116,13 @@ pub unsafe fn note_read_with(snapshot: Snapshot) {
 
 /// Whether `writer` is another transaction, which committed after the start.
 pub fn is_before(writer: TransactionId) -> bool {
+    if !isolation::is_read_committed() {
+        // SAFETY: the transaction has its one snapshot, which stays registered.
+        return unsafe {
+            pg_sys::XidInMVCCSnapshot(writer, pg_sys::GetTransactionSnapshot())
+                && !pg_sys::TransactionIdIsCurrentTransactionId(writer)
+        };
+    }
     // SAFETY: they compare ids, and look up the parent only of one that a registered snapshot may ask about.
     let is_before = |start: &Start| unsafe {
         let may_be_unlisted =

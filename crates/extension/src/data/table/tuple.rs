@@ -269,12 +269,21 @@ impl Version {
 
     /// Whether a committed transaction has replaced or deleted it.
     pub fn is_outdated(&self) -> bool {
-        let is_only_locked = self.xmax().1 & pg_sys::HEAP_XMAX_LOCK_ONLY != 0;
         // SAFETY: it is the id of a recent transaction, since a snapshot sees the version.
-        !is_only_locked
-            && self.last_writer().is_some_and(|xid| unsafe {
-                !pg_sys::TransactionIdIsInProgress(xid) && pg_sys::TransactionIdDidCommit(xid)
-            })
+        self.replacer().is_some_and(|xid| unsafe {
+            !pg_sys::TransactionIdIsInProgress(xid) && pg_sys::TransactionIdDidCommit(xid)
+        })
+    }
+
+    /// Whether the running transaction has replaced or deleted it, and not rolled that back.
+    pub fn is_replaced_by_own(&self) -> bool {
+        // SAFETY: it only compares ids.
+        self.replacer().is_some_and(|it| unsafe { pg_sys::TransactionIdIsCurrentTransactionId(it) })
+    }
+
+    fn replacer(&self) -> Option<pg_sys::TransactionId> {
+        let is_only_locked = self.xmax().1 & pg_sys::HEAP_XMAX_LOCK_ONLY != 0;
+        if is_only_locked { None } else { self.last_writer() }
     }
 
     /// The values that were read must not be used after this.
