@@ -26,7 +26,7 @@ Giving the owner `pg_monitor` from the start was rejected: `pg_read_all_stats` s
 **Left as it is.**
 
 - `CREATEDB` may still be given, which 16 forbids to a role that lacks it. A group refuses `CREATE DATABASE`, so it is no right, and scripts that set it keep working.
-- A superuser's view of `pg_authid` that is granted to a role does not make that role a higher one. PostgreSQL records no dependency on its own catalogs, and counting every view of a superuser would take most roles from the owner.
+- A superuser's view of `pg_authid` that is granted to a role did not make that role a higher one. PostgreSQL records no dependency on its own catalogs, and counting every view of a superuser would take most roles from the owner. [It was mended later](bugs/createrole-takes-a-lent-right.md).
 - Grants that were made before stay. Nothing tells the owner's from an operator's with certainty.
 
 **Tests.** `rights::escalation`.

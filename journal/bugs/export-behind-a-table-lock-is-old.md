@@ -1,6 +1,6 @@
 # `COPY TO` that has waited for a table lock exports old rows
 
-**State:** open
+**State:** mended
 
 **Scripts:** `copy-out-after-a-table-lock-is-empty.py`
 
@@ -10,6 +10,8 @@
 
 **Cause,** by reading. A utility statement takes its snapshot before its lock, and `check_own_snapshot` does not move it.
 
-**Options.** Not tried: a new snapshot once the tables are locked.
+**Fix.** At READ COMMITTED the snapshot moves once the tables are locked, unless something has read with it. `EXECUTE` had the same fault, and so had `DECLARE` and `CREATE TABLE AS` for a table behind a view.
 
-**Test.** `open::schema::an_export_that_has_waited_for_a_table_lock_sees_its_holders_rows`.
+**Cost.** One more snapshot for such a statement. It gets `40001` if one of its functions was replaced during that wait.
+
+**Test.** `ddl::waiting_utilities`.

@@ -1,6 +1,6 @@
 # A table that was only prepared fails a `COMMIT` at REPEATABLE READ
 
-**State:** open
+**State:** mended
 
 **Scripts:** none
 
@@ -10,6 +10,11 @@
 
 **Cause.** `named_tables.rs` claims that lock from the snapshot, and no statement checks the claim.
 
-**Options.** Claiming it from the lock let it commit. That was taken back, since [the same change for `LOCK TABLE`](weak-lock-loses-to-an-earlier-holder.md) sold a number twice. A check at the next write was not built.
+**Fix.** It is claimed from the next statement that uses rows, by when its lock is held. A table that the transaction has really read is claimed just so.
 
-**Test.** `open::schema::a_table_that_was_only_prepared_fails_no_commit_at_repeatable_read`.
+**Options.** That had been tried and taken back, since [the same change for `LOCK TABLE`](weak-lock-loses-to-an-earlier-holder.md) sold a number twice. But that is a lock which the client has asked for, and it keeps its check.
+A check at the next write would fail a transaction that commits if it runs the query.
+
+**Cost.** None.
+
+**Test.** `ddl::commits::a_table_that_was_only_prepared_fails_no_commit_at_repeatable_read`.

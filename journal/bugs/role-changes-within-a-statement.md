@@ -1,6 +1,6 @@
 # A statement that changes its role stores earlier rows under the later role's keys
 
-**State:** open
+**State:** mended
 
 **Scripts:** none (K91)
 
@@ -10,6 +10,10 @@
 
 **Cause.** The backend notes one role for each command.
 
-**Options.** Not tried: noting the role for each row, or refusing the commit if a command began and ended as different roles.
+**Fix.** It also notes each row whose role is not that of its command's first. The commit compares that row's keys too, and gives `0A000` if they differ.
 
-**Test.** `open::schema::a_statement_that_changes_its_role_between_two_rows_stores_each_under_its_own_key`.
+**Options.** Refusing every command that changes its role would refuse those whose keys do not depend on it.
+
+**Cost.** An entry in memory for each such row.
+
+**Test.** `rights::paths::a_statement_that_changes_its_role_between_two_rows_stores_none_under_anothers_key`.

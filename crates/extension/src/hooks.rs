@@ -359,7 +359,7 @@ unsafe extern "C-unwind" fn call_hook(
         if starts {
             session::fixed_path::enter(path);
         } else if event == pg_sys::FmgrHookEventType::FHET_END {
-            session::fixed_path::refuse_if_name_was_missed();
+            session::missed_names::after_call();
         }
     }
 }
@@ -461,6 +461,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             schema::replay::widened_types::before_plan(&*(*query).plannedstmt);
             rerun::before_start(query);
             if is_client() {
+                schema::claims::snapshots::before_start(&*query);
                 schema::claims::renames::refresh();
                 outset = schema::claims::fresh_plans::before_start(&mut *query, outset);
             }

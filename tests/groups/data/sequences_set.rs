@@ -458,3 +458,29 @@ fn a_maximum_from_an_old_snapshot_sets_no_sequence_back() {
         assert_eq!(seller.number(REPEATS), 0);
     }
 }
+
+#[test]
+fn a_statement_sets_no_sequence_back_to_the_maximum_of_a_table_that_it_reads_stale() {
+    let group = Group::in_mode(Mode::Default, 1);
+    group.run(
+        "CREATE TABLE ticket (n int) PARTITION BY LIST (n); CREATE TABLE rest PARTITION OF ticket DEFAULT;
+         CREATE SEQUENCE number; CREATE FUNCTION repair(int) RETURNS void LANGUAGE plpgsql
+             AS $$BEGIN PERFORM setval('number', $1); END$$",
+    );
+    let (operator, seller) = (group.optimistic(1), group.session(1));
+    let sell = || {
+        let number = seller.number("SELECT nextval('number')");
+        seller.run(&format!("INSERT INTO ticket VALUES ({number})"));
+    };
+    sell();
+    for set in ["SELECT setval('number', max(n)) FROM ticket", "SELECT repair(max(n)) FROM ticket"]
+    {
+        operator.run("BEGIN; TABLE ticket");
+        sell();
+        operator.fails(set, "40001");
+        operator.run("ROLLBACK");
+        operator.run(set);
+        sell();
+    }
+    assert_eq!(seller.number(REPEATS), 0);
+}

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
-use interlock_tests::{Group, Session, eventually};
+use interlock_tests::{Group, Mode, Session, eventually};
 
 use crate::transactions::row_locks::blocked;
 
@@ -311,4 +311,15 @@ fn an_update_of_an_extension_and_a_tool_that_writes_under_its_lock_both_commit()
         }
     }
     group.assert_identical();
+}
+
+#[test]
+fn a_table_that_was_only_prepared_fails_no_commit_at_repeatable_read() {
+    let group = Group::in_mode(Mode::Default, 1);
+    group.run("CREATE TABLE seat (); CREATE TABLE fare ()");
+    let seller = group.session(1);
+    seller.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE seat");
+    group.run("BEGIN; LOCK fare; INSERT INTO seat DEFAULT VALUES; COMMIT");
+    seller.run("PREPARE unused AS TABLE fare; INSERT INTO seat DEFAULT VALUES");
+    seller.run("COMMIT");
 }

@@ -25,3 +25,4 @@ mod settings;
 mod table_locks;
 mod type_oids;
 mod user_code;
+mod waiting_utilities;

@@ -1,7 +1,6 @@
 //! Schema changes, indexes and sequences.
 
-use interlock_tests::requests::query;
-use interlock_tests::{Group, Mode, PATIENCE, Raw, expect_open, wait_until};
+use interlock_tests::{Group, PATIENCE, expect_open, wait_until};
 
 use crate::data::unfit_entries::with_a_constraint_set_aside;
 use crate::ddl::lock_scope::{self, reindex_beside_readers_that_overlap};
@@ -18,9 +17,10 @@ fn an_old_maximum_sets_back_a_sequence_that_nothing_ties_to_its_table() {
         number
     };
     sell();
-    operator.run("BEGIN; TABLE ticket");
+    operator.run("BEGIN");
+    let highest = operator.number("SELECT max(n) FROM ticket");
     let sold = sell();
-    let _ = operator.try_run("SELECT setval('number', max(n)) FROM ticket; COMMIT");
+    let _ = operator.try_run(&format!("SELECT setval('number', {highest}); COMMIT"));
     expect_open("old-maximum-sets-back-an-untied-sequence", sell() == sold);
 }
 
@@ -70,17 +70,6 @@ fn a_later_statement_of_a_query_string_finds_a_table_that_has_just_been_created(
 }
 
 #[test]
-fn a_table_that_was_only_prepared_fails_no_commit_at_repeatable_read() {
-    let group = Group::start(1);
-    group.run("CREATE TABLE seat (); CREATE TABLE fare ()");
-    let seller = group.session(1);
-    seller.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE seat");
-    group.run("BEGIN; LOCK fare; INSERT INTO seat DEFAULT VALUES; COMMIT");
-    let sale = seller.try_run("PREPARE unused AS TABLE fare; INSERT INTO seat DEFAULT VALUES");
-    expect_open("prepared-table-fails-a-commit", sale.is_ok() && seller.try_run("COMMIT").is_err());
-}
-
-#[test]
 fn a_table_lock_passes_a_user_that_has_rolled_back_to_a_savepoint() {
     let group = Group::start(1);
     group.run("CREATE TABLE seat ()");
@@ -118,36 +107,6 @@ fn a_gist_index_takes_a_long_array_of_paths() {
 }
 
 #[test]
-fn the_owner_cannot_join_a_role_that_a_superuser_has_lent_a_view_of_the_passwords() {
-    let group = Group::start(1);
-    group.superuser(1).run(
-        "CREATE ROLE auditor; CREATE VIEW secret AS SELECT rolpassword FROM pg_authid;
-         GRANT SELECT ON secret TO auditor",
-    );
-    let owner = group.session(1);
-    owner.fails("TABLE secret", "42501");
-    let _ = owner.try_run("GRANT auditor TO CURRENT_USER");
-    expect_open("createrole-takes-a-lent-right", owner.try_run("TABLE secret").is_ok());
-}
-
-#[test]
-fn a_statement_that_changes_its_role_between_two_rows_stores_each_under_its_own_key() {
-    let group = Group::start(1);
-    let admin = group.superuser(1);
-    admin.run(
-        "CREATE ROLE ann; CREATE ROLE bob; CREATE TABLE booking (seat int, note text);
-         CREATE FUNCTION key_of(int) RETURNS text IMMUTABLE LANGUAGE plpgsql
-             AS 'BEGIN RETURN current_user::text || $1; END';
-         CREATE UNIQUE INDEX ON booking (key_of(seat)); GRANT ALL ON booking TO PUBLIC",
-    );
-    admin.run("SET ROLE ann");
-    let first =
-        admin.try_run("INSERT INTO booking VALUES (1, ''), (2, set_config('role', 'bob', true))");
-    let again = admin.try_run("INSERT INTO booking VALUES (1)");
-    expect_open("role-changes-within-a-statement", first.is_ok() && again.is_ok());
-}
-
-#[test]
 fn a_roles_open_migration_does_not_hold_off_the_revoke_of_its_membership() {
     let group = Group::start(1);
     let (admin, partner) = (group.superuser(1), group.superuser(1));
@@ -156,20 +115,6 @@ fn a_roles_open_migration_does_not_hold_off_the_revoke_of_its_membership() {
     partner.run("BEGIN; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC");
     admin.run("SET lock_timeout = '200ms'");
     expect_open("role-holds-off-its-revoke", admin.try_run("REVOKE sellers FROM partner").is_err());
-}
-
-#[test]
-fn an_index_function_cannot_hide_a_missing_name_that_has_a_blank() {
-    let group = Group::start(1);
-    group.run(
-        r#"CREATE FUNCTION "Fold It"(text) RETURNS text IMMUTABLE RETURN lower($1);
-           CREATE FUNCTION key_of(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$DECLARE it text;
-               BEGIN EXECUTE 'SELECT ' || $1 INTO it; RETURN it; EXCEPTION WHEN OTHERS THEN RETURN NULL; END$$;
-           CREATE TABLE booking (seat text); CREATE UNIQUE INDEX ON booking (key_of(seat));
-           INSERT INTO booking VALUES ($$"Fold It"('A')$$)"#,
-    );
-    let again = group.session(1).try_run("INSERT INTO booking TABLE booking");
-    expect_open("missing-name-can-still-be-hidden", again.is_ok());
 }
 
 #[test]
@@ -187,21 +132,6 @@ fn a_unique_index_holds_although_its_function_reads_a_table() {
     owner.fails(sale, "23505");
     owner.run("UPDATE coach SET first_seat = 200");
     expect_open("falsely-immutable-function-breaks-its-index", owner.try_run(sale).is_ok());
-}
-
-#[test]
-fn an_export_that_has_waited_for_a_table_lock_sees_its_holders_rows() {
-    let group = Group::in_mode(Mode::Default, 1);
-    group.run("CREATE TABLE booking (seat int)");
-    let (holder, watcher) = (group.session(1), group.backdoor(1));
-    let mut exporter = Raw::connect(&group.url(1));
-    holder.run("BEGIN; LOCK booking; INSERT INTO booking VALUES (1)");
-    exporter.send(&[query("COPY booking TO STDOUT")]);
-    let waiter = "SELECT FROM pg_stat_activity WHERE query ^@ 'COPY' AND wait_event_type = 'Lock'";
-    wait_until("it waits", || !watcher.run(waiter).is_empty());
-    holder.run("COMMIT");
-    let is_empty = exporter.replies_through("Z").contains("C:COPY 0");
-    expect_open("export-behind-a-table-lock-is-old", is_empty);
 }
 
 #[test]

@@ -34,13 +34,19 @@ fn the_owner_takes_over_no_role_that_has_more_rights_over_the_server() {
         "CREATE ROLE root SUPERUSER;
          CREATE FUNCTION password_of(name) RETURNS text SECURITY DEFINER
              RETURN (SELECT rolpassword FROM pg_authid WHERE rolname = $1);
-         REVOKE ALL ON FUNCTION password_of FROM PUBLIC",
+         REVOKE ALL ON FUNCTION password_of FROM PUBLIC;
+         CREATE VIEW secret AS SELECT rolpassword FROM pg_authid;
+         CREATE VIEW nested AS SELECT (TABLE secret LIMIT 1);
+         CREATE MATERIALIZED VIEW copied AS SELECT passwd FROM pg_shadow",
     );
     for (power, n) in [
         "GRANT pg_read_all_data TO",
         "GRANT root TO",
         "GRANT SELECT (rolpassword) ON pg_authid TO",
         "GRANT SELECT ON pg_shadow TO",
+        "GRANT SELECT ON secret TO",
+        "GRANT SELECT (rolpassword) ON nested TO",
+        "GRANT SELECT ON copied TO",
         "GRANT EXECUTE ON FUNCTION pg_read_file(text) TO",
         "GRANT EXECUTE ON FUNCTION password_of TO",
         "GRANT SET ON PARAMETER log_statement TO",
@@ -107,4 +113,15 @@ fn only_a_superuser_rehearses_a_fault() {
         }
     }
     admin.run("SET interlock.rehearse_lost_table_locks = on");
+}
+
+#[test]
+fn a_view_that_lends_no_right_takes_no_role_from_the_owner() {
+    let group = Group::in_mode(Mode::Default, 1);
+    group.superuser(1).run(
+        "CREATE ROLE reader; CREATE ROLE author; CREATE VIEW names AS SELECT rolname FROM pg_roles;
+         CREATE VIEW pretence AS SELECT rolpassword FROM pg_authid; ALTER VIEW pretence OWNER TO author;
+         GRANT SELECT ON names, pretence TO reader",
+    );
+    group.session(1).run("ALTER ROLE reader NOLOGIN; GRANT reader TO CURRENT_USER");
 }

@@ -330,16 +330,45 @@ fn a_function_cannot_hide_that_the_fixed_path_lacks_one_of_its_names() {
     session.run(
         "CREATE FUNCTION fold(text) RETURNS text IMMUTABLE RETURN lower($1); CREATE DOMAIN code AS text;
          CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = fold);
+         CREATE FUNCTION \"Fold It\"(anyelement) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT 1::text';
          CREATE FUNCTION key_of(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$DECLARE it text;
              BEGIN EXECUTE 'SELECT ' || $1 INTO it; RETURN it; EXCEPTION WHEN OTHERS THEN RETURN NULL; END$$;
          CREATE TABLE booking (seat text); CREATE UNIQUE INDEX ON booking (key_of(seat))",
     );
     let sell_twice = |seat| format!("INSERT INTO booking VALUES ($${seat}$$), ($${seat}$$)");
-    for seat in ["fold('A')", "'A'::code", "### 'A'::text"] {
+    for seat in [
+        "fold('A')",
+        "'A'::code",
+        "### 'A'::text",
+        r#""Fold It"(1)"#,
+        "'FOLD'::regproc",
+        r#"'"Fold It"(anyelement)'::regprocedure"#,
+        "('A'::text).fold",
+        r#"t."Fold It" FROM (SELECT 1) t"#,
+        r#"(ROW(1))."Fold It""#,
+    ] {
         session.fails(&sell_twice(seat), "0A000");
     }
     session.fails(&sell_twice("public.fold('A')"), "23505");
-    for seat in ["absent('A')", "'A'::absent", "public.fold(1)", "1 / 0"] {
+    for seat in ["absent('A')", "'A'::absent", "public.fold(1)", "1 / 0", "fold", "(1).absent"] {
         session.run(&sell_twice(seat));
     }
+}
+
+#[test]
+fn a_function_cannot_hide_a_missing_name_from_a_concurrent_build() {
+    let group = Group::in_mode(Mode::Default, 2);
+    group.run(
+        "CREATE FUNCTION fold(text) RETURNS text IMMUTABLE RETURN lower($1);
+         CREATE FUNCTION key_of(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$DECLARE it text;
+             BEGIN EXECUTE 'SELECT ' || $1 INTO it; RETURN it; EXCEPTION WHEN OTHERS THEN RETURN NULL; END$$;
+         CREATE TABLE booking AS SELECT $$fold('A')$$ seat",
+    );
+    group.session(1).fails("CREATE INDEX CONCURRENTLY keys ON booking (key_of(seat))", "0A000");
+    let other = group.session(2);
+    let valid = "SELECT indexrelid::regclass FROM pg_index WHERE indrelid = 'booking'::regclass AND indisvalid";
+    interlock_tests::wait_until("the worker has tried it", || {
+        group.log(2).contains("by the search path") || other.run(valid).contains(&"keys".into())
+    });
+    assert!(!other.run(valid).contains(&"keys".into()));
 }

@@ -954,3 +954,22 @@ fn a_row_that_is_written_during_a_concurrent_build_has_the_same_entry_on_every_m
     });
     assert_eq!([first, third], [["8"]; 2]);
 }
+
+#[test]
+fn a_statement_that_changes_its_role_between_two_rows_stores_none_under_anothers_key() {
+    let group = Group::start(1);
+    let admin = group.superuser(1);
+    admin.run(
+        "CREATE ROLE ann; CREATE ROLE bob; CREATE TABLE booking (seat int, note text);
+         CREATE FUNCTION key_of(int) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS $$BEGIN RETURN CASE WHEN $1 > 0 THEN current_user::text ELSE '' END || $1; END$$;
+         CREATE UNIQUE INDEX ON booking (key_of(seat)); GRANT ALL ON booking TO PUBLIC",
+    );
+    admin.run("SET ROLE ann");
+    let sales = |first| {
+        format!("INSERT INTO booking VALUES ({first}, ''), (2, set_config('role', 'bob', true))")
+    };
+    admin.fails(&sales(1), "0A000");
+    admin.run(&sales(0));
+    admin.fails("INSERT INTO booking VALUES (0)", "23505");
+}

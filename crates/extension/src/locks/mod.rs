@@ -18,7 +18,6 @@ pub mod pings;
 mod queues;
 pub mod rerun;
 mod rows;
-pub mod running;
 pub mod subjects;
 pub mod tables;
 mod twin_search;
@@ -46,6 +45,7 @@ use crate::pg::backend::{Local, now};
 use crate::pg::compat::wait_for_socket;
 use crate::pg::error::{fail, fail_with, raise};
 use crate::pg::link::{fail_to_reach_member, socket_path};
+pub use crate::pg::running;
 
 /// How long the end of a transaction waits for the group to learn that its locks are free, before it
 /// looks whether it has been interrupted.

@@ -15,6 +15,7 @@ pub mod lock_queue;
 pub mod pulse;
 pub mod result_rows;
 pub mod rethrow;
+pub mod running;
 pub mod settings;
 pub mod subtransaction;
 pub mod sys;

@@ -15,7 +15,8 @@ use crate::data::last_change;
 use crate::data::table::LockKeys;
 use crate::pg::catalog::{self, Class};
 use crate::pg::link;
-use crate::pg::tree::Tree;
+use crate::pg::running;
+use crate::pg::tree::{Tree, all};
 use crate::schema::claims::{discards, snapshots, table_locks};
 
 /// The sequence is about to move between these states, or has done so in a file of the transaction's own.
@@ -33,7 +34,9 @@ pub(super) fn check(sequence: &PgRelation, from: State, to: State) {
     for table in catalog::replicated(snapshot::used()) {
         if let Some(seen) = discards::read_at(table.0.oid)
             && last_change::of_rows(table.0.oid) > seen
-            && (has_another_drawn(seen) || tables_numbered_by(sequence).contains(&table.0.oid))
+            && (tables_of_statement().contains(&table.0.oid)
+                || has_another_drawn(seen)
+                || tables_numbered_by(sequence).contains(&table.0.oid))
         {
             snapshots::lose_to_change_of(&table.name().relation);
         }
@@ -47,6 +50,19 @@ fn is_at_stake(sequence: &Class) -> bool {
         && sequence.is_replicated()
         && !table_locks::has_created(sequence.0.oid)
         && catalog::replicated(snapshot::used()).iter().any(may_be_behind)
+}
+
+/// The tables that the running statement reads, and so may have worked the value out from. A trigger's
+/// statement stands apart from the one that has fired it.
+fn tables_of_statement() -> Vec<Oid> {
+    let caller = (!running::is_in_trigger()).then(running::outermost_query);
+    // SAFETY: each is null or running, and so has its plan.
+    let entries = |query: *mut pg_sys::QueryDesc| unsafe {
+        query.as_ref().map(|it| all::<pg_sys::RangeTblEntry>((*it.plannedstmt).rtable))
+    };
+    let entries = caller.into_iter().chain([running::query()]).filter_map(entries).flatten();
+    let read = entries.filter(|it| it.requiredPerms & pg_sys::ACL_SELECT as pg_sys::AclMode != 0);
+    read.flat_map(|it| catalog::family(it.relid)).collect()
 }
 
 /// The table that owns the sequence, those whose defaults draw from it, and their partitions.

@@ -14,16 +14,15 @@ use pgrx::pg_sys::{self, Datum, Oid, SysCacheIdentifier};
 use pgrx::{PgSqlErrorCode, pg_guard};
 
 use super::compiled::Scope;
-use super::overloads;
+use super::{missed_names, overloads};
 use crate::capture::transaction::caught_conflicts::ON_CATCHABLE_ERROR;
 use crate::data::sandbox::is_user_code;
 use crate::data::table::lookups::{self, FIXED_PATH, Lookups};
-use crate::data::table::mentions::Kind;
 use crate::data::table::{Fault, KeyNames};
 use crate::data::values::is_founding;
-use crate::pg::backend::{Local, set_search_path, text};
+use crate::pg::backend::{Local, set_search_path};
 use crate::pg::catalog::{self, Class, Memo};
-use crate::pg::error::{raise, refuse};
+use crate::pg::error::raise;
 use crate::pg::sys::{self, unguarded};
 
 /// How a function that computes keys gets the path.
@@ -55,9 +54,6 @@ static RULE: Local<Rule> = Local::new(Rule::Checked);
 /// The error that is passing is our refusal of a name.
 static IS_REFUSING: Local<bool> = Local::new(false);
 
-/// The names that the running calls have failed to find, within blocks that may catch that.
-static MISSED: Local<Vec<(Oid, Kind, String)>> = Local::new(Vec::new());
-
 static NEXT_HOOK: Local<pg_sys::post_parse_analyze_hook_type> = Local::new(None);
 
 static KNOWN: Memo<Option<Fixed>> = Memo::new();
@@ -75,7 +71,7 @@ pub fn watch_catalog() {
         KNOWN.clear();
         lookups::forget();
     }
-    ON_CATCHABLE_ERROR.set(on_catchable_error);
+    ON_CATCHABLE_ERROR.set(missed_names::on_catchable_error);
     // SAFETY: the callbacks touch nothing of PostgreSQL's, and the postmaster is still starting.
     unsafe {
         NEXT_HOOK.set(pg_sys::post_parse_analyze_hook);
@@ -140,7 +136,7 @@ fn keyed_by(catalog: Oid, object: Oid) -> Vec<Oid> {
 }
 
 /// The function that is running under the fixed path.
-fn running() -> Option<Oid> {
+pub(super) fn running() -> Option<Oid> {
     CALLS.with(|all| Some(all.last()?.as_ref()?.function))
 }
 
@@ -188,7 +184,7 @@ pub fn enter(fixed: Option<Fixed>) {
 pub fn leave(has_failed: bool) {
     let Some(call) = CALLS.with(Vec::pop).flatten() else { return };
     if has_failed && running().is_none() {
-        MISSED.with(Vec::clear);
+        missed_names::forget();
     }
     let unknown = [
         PgSqlErrorCode::ERRCODE_UNDEFINED_FUNCTION,
@@ -211,53 +207,6 @@ pub fn leave(has_failed: bool) {
         } else if unknown.map(|it| it as c_int).contains(&unguarded::geterrcode()) {
             lookups::note_failure(call.function);
             unguarded::errhint(hint.as_ptr());
-        }
-    }
-}
-
-/// Notes the name that an error of such a function says is missing.
-///
-/// # Safety
-/// An error is being reported, within a subtransaction.
-unsafe fn on_catchable_error() {
-    use Kind::*;
-    let Some(function) = running() else { return };
-    // SAFETY: as the caller promises. The copy must not be made in the error's own context.
-    let (kinds, message) = unsafe {
-        let kinds: &[Kind] = match pg_sys::geterrcode().into() {
-            PgSqlErrorCode::ERRCODE_UNDEFINED_FUNCTION => &[Call, Operator],
-            PgSqlErrorCode::ERRCODE_UNDEFINED_TABLE => &[Table],
-            PgSqlErrorCode::ERRCODE_UNDEFINED_OBJECT => {
-                &[Type, SearchConfiguration, Dictionary, Collation]
-            }
-            _ => return,
-        };
-        let context = pg_sys::MemoryContextSwitchTo(pg_sys::CurTransactionContext);
-        let error = &*pg_sys::CopyErrorData();
-        pg_sys::MemoryContextSwitchTo(context);
-        (kinds, text(error.message))
-    };
-    for &kind in kinds {
-        let name = match kind {
-            Call => message.split_once('(').and_then(|it| it.0.rsplit([' ', '"']).next()),
-            Operator => message.split(' ').find(|it| !it.contains(char::is_alphanumeric)),
-            _ => message.split('"').nth(1).map(|it| it.trim_end_matches("[]")),
-        };
-        let missed = name.map(|it| (function, kind, it.to_owned()));
-        MISSED.with(|all| all.extend(missed.filter(|it| !all.contains(it))));
-    }
-}
-
-/// A hooked call has returned. Refuses its result if it has caught the error for a name that another path has.
-pub fn refuse_if_name_was_missed() {
-    if running().is_some() {
-        return;
-    }
-    for (function, kind, name) in MISSED.with(std::mem::take) {
-        if let Some(lookup) = lookups::elsewhere(function, kind, &name) {
-            lookups::note_failure(function);
-            let Fault { message, hint } = Fault::of_lookup("an index or a partition key", &lookup);
-            refuse(message, &hint);
         }
     }
 }

@@ -19,6 +19,7 @@ mod identity;
 pub mod inlined;
 pub mod libraries;
 pub mod local_ids;
+pub mod missed_names;
 pub mod notify;
 mod overloads;
 mod pins;

@@ -25,8 +25,33 @@ static WRITERS: Local<FxHashMap<Oid, Writers>> = Local::new(FxHashMap::with_hash
 
 struct Writers {
     last: Writer,
-    /// The role that ran each command.
+    /// The role that wrote each command's first row.
     roles: FxHashMap<CommandId, u32>,
+    /// The rows that a command wrote after it had changed its role.
+    strays: FxHashMap<(CommandId, Place), u32>,
+}
+
+impl Writers {
+    fn of(last: Writer) -> Self {
+        Self { last, roles: FxHashMap::default(), strays: FxHashMap::default() }
+    }
+
+    fn note(&mut self, command: CommandId, places: impl Iterator<Item = Place>) {
+        let role = self.last.role;
+        if *self.roles.entry(command).or_insert(role) != role {
+            self.strays.extend(places.map(|place| ((command, place), role)));
+        }
+    }
+
+    fn are_several(&self) -> bool {
+        self.roles.values().chain(self.strays.values()).any(|&it| it != self.last.role)
+    }
+
+    /// The role that wrote a version, unless it is the last writer's.
+    fn earlier_role(&self, command: CommandId, place: Place) -> Option<u32> {
+        let role = self.strays.get(&(command, place)).or(self.roles.get(&command));
+        role.copied().filter(|&it| it != self.last.role)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,8 +98,7 @@ pub unsafe fn note_writer(relation: Relation) {
     if table.runs_user_code() {
         let now = Writer::current();
         WRITERS.with(|all| {
-            let Writers { last, .. } =
-                all.entry(oid).or_insert(Writers { last: now, roles: FxHashMap::default() });
+            let Writers { last, .. } = all.entry(oid).or_insert(Writers::of(now));
             *last = if *last == now { now } else { Writer::apart(now.role) };
         });
     }
@@ -95,7 +119,9 @@ pub unsafe fn note_rows(relation: Relation, slots: &[*mut pg_sys::TupleTableSlot
     if let Some(&first) = slots.first().filter(|_| WRITERS.with(|all| all.contains_key(&oid))) {
         // SAFETY: as the caller promises.
         let command = unsafe { command_of(relation, place_of((*first).tts_tid)) };
-        WRITERS.with(|all| all.get_mut(&oid).map(|it| it.roles.insert(command, it.last.role)));
+        // SAFETY: likewise.
+        let places = slots.iter().map(|&it| place_of(unsafe { (*it).tts_tid }));
+        WRITERS.with(|all| all.get_mut(&oid).map(|it| it.note(command, places)));
     }
 }
 
@@ -123,20 +149,13 @@ pub unsafe fn rows_of_earlier_writers(
     if !table.key_names.iter().any(KeyNames::calls_user_functions) {
         return rows;
     }
-    let earlier = |it: &Writers| {
-        FxHashMap::from_iter(
-            it.roles
-                .iter()
-                .filter(|(_, role)| **role != it.last.role)
-                .map(|(&at, &role)| (at, role)),
-        )
-    };
     // SAFETY: as the caller promises.
     let oid = unsafe { (*relation).rd_id };
-    let earlier = WRITERS.with(|all| all.get(&oid).map(earlier)).unwrap_or_default();
-    for place in places.take_while(|_| !earlier.is_empty()) {
+    let are_several = WRITERS.with(|all| all.get(&oid).is_some_and(Writers::are_several));
+    for place in places.take_while(|_| are_several) {
         // SAFETY: as the caller promises.
-        if let Some(&role) = earlier.get(&unsafe { command_of(relation, place) }) {
+        let command = unsafe { command_of(relation, place) };
+        if let Some(role) = WRITERS.with(|all| all[&oid].earlier_role(command, place)) {
             rows.entry(Writer::apart(role)).or_default().push(place);
         }
     }

@@ -227,9 +227,7 @@ pub fn before_use<I: Iterator<Item = Oid>>(relations: impl Fn() -> I) {
         look(relations()).for_each(|(table, since)| _ = recent.entry(table).or_insert(since));
     }
     for (table, since) in recent {
-        if crate::pg::isolation::is_read_committed() {
-            table_locks::note_first_use(table.into());
-        }
+        table_locks::note_first_use(table.into());
         RELIED_ON.with(|all| _ = all.entry(table).or_insert(since));
     }
 }

@@ -11,12 +11,13 @@ use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgSqlErrorCode, pg_sys::Snapshot};
 
 use super::{named_tables, table_locks};
-use crate::capture::transaction::snapshot;
+use crate::capture::transaction::{snapshot, statement};
 use crate::data::{last_change, position};
 use crate::pg::backend::{Local, pointers};
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::error::raise;
 use crate::pg::isolation;
+use crate::pg::running;
 use crate::pg::tree::Tree;
 
 /// Relations that the transaction uses although they were redefined after its snapshot, each with
@@ -40,6 +41,29 @@ fn known_definition(relation: Oid) -> Option<Position> {
 pub fn on_transaction_end() {
     IS_BEHIND.set(false);
     ADOPTED.with(Vec::clear);
+}
+
+/// A utility statement gets its snapshot before it has waited for its tables, as for `COPY` or `EXECUTE`.
+/// Under READ COMMITTED that moves past their last holders.
+///
+/// # Safety
+/// The executor is about to start `query`.
+pub unsafe fn before_start(query: &pg_sys::QueryDesc) {
+    use pg_sys::CommandDest::{DestSPI, DestSQLFunction};
+    // SAFETY: its destination is null or live.
+    let destination = unsafe { query.dest.as_ref() }.map(|it| it.mydest);
+    if statement::is_in_utility()
+        && running::query().is_null()
+        && destination.is_none_or(|it| ![DestSPI, DestSQLFunction].contains(&it))
+    {
+        move_past_locks();
+    }
+}
+
+fn move_past_locks() {
+    if isolation::is_read_committed() && snapshot::is_new() {
+        let _ = snapshot::advance();
+    }
 }
 
 /// Unless its snapshot `is_final`, a query that it calls may still move that.
@@ -85,6 +109,8 @@ pub fn check_copy(tree: Tree) {
         let table = pg_sys::RangeVarGetRelidExtended(copy.relation, lock, 0, None, null());
         if copy.is_from {
             super::outdated_plans::note(table, lock as u32, super::outdated_plans::news_count());
+        } else {
+            move_past_locks();
         }
         check(|| std::iter::once(table), pg_sys::GetActiveSnapshot(), true);
         if copy.is_from {

@@ -354,7 +354,9 @@ pub fn add_older_rows(index: Oid) {
         let scan = || {
             // This backend may have folded calls for another role, or before a function changed.
             resend::forget_folded(vec![index.oid()]);
-            pg_sys::validate_index(table.oid(), index.oid(), snapshot);
+            session::missed_names::listening(|| {
+                pg_sys::validate_index(table.oid(), index.oid(), snapshot)
+            });
             resend::forget_folded(vec![index.oid()]);
         };
         if (*index.rd_rel).relam == pg_sys::BTREE_AM_OID {

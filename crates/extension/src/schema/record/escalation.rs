@@ -19,13 +19,25 @@ const MACHINE_ROLES: [&str; 3] =
 
 /// Finds a role with power over the server that the first given role can become, and the second cannot.
 /// PostgreSQL itself keeps others from managing a superuser.
+///
+/// A view or a rule lends its owner's right to read. PostgreSQL records no dependency on its own catalogs,
+/// so the stored queries are followed instead.
 const HIGHER_POWER: &std::ffi::CStr = c"
     SELECT rolname FROM pg_roles r
     WHERE pg_has_role($1[1], oid, 'MEMBER') AND NOT pg_has_role($1[2], oid, 'MEMBER')
       AND (rolsuper OR rolreplication OR rolbypassrls OR starts_with(rolname, 'pg_') OR EXISTS (
           SELECT FROM pg_shdepend d
           WHERE (refclassid, refobjid, deptype) = ('pg_authid'::regclass, r.oid, 'a') AND CASE classid
-              WHEN 'pg_class'::regclass THEN objid < 16384
+              WHEN 'pg_class'::regclass THEN objid < 16384 OR EXISTS (
+                  WITH RECURSIVE lent(relation) AS (
+                      SELECT d.objid UNION
+                      SELECT named[1]::oid FROM lent JOIN pg_class c ON c.oid = relation
+                      JOIN pg_rewrite ON ev_class = relation,
+                      regexp_matches(ev_action::text, ' :relid ([0-9]+)', 'g') named
+                      WHERE relation >= 16384 AND NOT has_table_privilege($1[2], relation, 'SELECT')
+                        AND has_any_column_privilege(relowner, named[1]::oid, 'SELECT'))
+                  SELECT FROM lent
+                  WHERE relation < 16384 AND NOT has_table_privilege($1[2], relation, 'SELECT'))
               WHEN 'pg_proc'::regclass THEN objid < 16384 OR EXISTS (
                   SELECT FROM pg_proc p JOIN pg_roles owner ON owner.oid = proowner
                   WHERE p.oid = d.objid AND owner.rolsuper AND (prosecdef OR prolang IN (12, 13)))
