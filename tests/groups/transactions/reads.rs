@@ -244,6 +244,46 @@ fn a_later_insert_gets_a_value_that_has_been_given_up() {
     run_behind(schema, "DELETE FROM booking", "INSERT INTO booking VALUES (2, 7)").unwrap();
 }
 
+/// The value is given up after the statement's barrier, and before it asks for its lock.
+fn take_value_behind(seat: &str, constraint: &str, release: &str, write: &str) {
+    let schema = format!(
+        "CREATE TABLE booking (id int PRIMARY KEY, seat {seat}, is_live bool DEFAULT true); {constraint};
+         INSERT INTO booking VALUES (1, '[7,8)'), (3, '[9,10)')"
+    );
+    let write = write.replace("GATE", "pg_relation_size('pg_publication')");
+    run_past_gate(&schema, release, &write).unwrap();
+}
+
+const CANCEL: &str = "DELETE FROM booking WHERE id = 1";
+const REBOOK: &str = "INSERT INTO booking SELECT 2, '[7,8)' FROM GATE";
+const UNIQUE_SEAT: &str = "ALTER TABLE booking ADD UNIQUE (seat)";
+
+#[test]
+fn an_insert_gets_a_unique_value_that_is_given_up_while_it_runs() {
+    take_value_behind("text", UNIQUE_SEAT, CANCEL, REBOOK);
+}
+
+#[test]
+fn an_insert_gets_a_value_of_an_unknown_comparison_that_is_given_up_while_it_runs() {
+    take_value_behind("tsvector", UNIQUE_SEAT, CANCEL, REBOOK);
+}
+
+#[test]
+fn an_insert_gets_a_range_that_is_given_up_while_it_runs() {
+    let constraint = "ALTER TABLE booking ADD EXCLUDE USING gist (seat WITH &&)";
+    take_value_behind("int4range", constraint, CANCEL, REBOOK);
+}
+
+#[test]
+fn an_update_gets_a_value_that_leaves_a_partial_index_while_it_runs() {
+    take_value_behind(
+        "text",
+        "CREATE UNIQUE INDEX ON booking (lower(seat)) WHERE is_live",
+        "UPDATE booking SET is_live = false WHERE id = 1",
+        "UPDATE booking SET seat = '[7,8)' FROM GATE WHERE id = 3",
+    );
+}
+
 #[test]
 fn each_statement_of_a_trigger_that_a_cascade_fires_is_synchronized() {
     let group = Group::start(3);

@@ -17,7 +17,7 @@ use pgrx::pg_sys::{
 
 use super::rows::{self, Attempt, Intent, OnDuplicate, Operation, Outcome, Suspended};
 use super::twin_search::TwinSearch;
-use super::{first_writer, local, pages, rerun, tables, unlocked, upsert};
+use super::{first_writer, late_barrier, local, pages, rerun, tables, unlocked, upsert};
 use crate::capture::rows::{is_replicated, kept_values};
 use crate::capture::transaction;
 use crate::data::keys::Strength;
@@ -230,7 +230,7 @@ unsafe extern "C-unwind" fn tuple_complete_speculative(
 }
 
 /// Has `ON CONFLICT DO NOTHING` wait for whoever is writing the row that it has found, which may
-/// be about to go. That statement calls no other method before it decides.
+/// be about to go. That statement calls no other method before it decides, and nor does the check of an exclusion constraint.
 unsafe extern "C-unwind" fn index_fetch_tuple(
     scan: *mut pg_sys::IndexFetchTableData,
     tid: ItemPointer,
@@ -246,16 +246,18 @@ unsafe extern "C-unwind" fn index_fetch_tuple(
             move || heap!(index_fetch_tuple)(scan, tid, snapshot, slot, is_continued, is_dead);
         let is_found = fetch();
         // A B-tree's own check has a page locked, and so holds interrupts off.
-        let may_skip = (*snapshot).snapshot_type == pg_sys::SnapshotType::SNAPSHOT_DIRTY
+        let is_clash = (*snapshot).snapshot_type == pg_sys::SnapshotType::SNAPSHOT_DIRTY
             && is_found
             && pg_sys::InterruptHoldoffCount == 0
-            && SPECULATIONS.with(|all| all.is_empty())
-            && upsert::is_skipping_conflicts();
-        if !(may_skip
             && !was_continued
-            && is_captured(relation)
-            && guarded(|| rows::wait_for_writers(relation, (*slot).tts_tid)))
-        {
+            && is_captured(relation);
+        let has_waited = || {
+            if SPECULATIONS.with(|all| all.is_empty()) && upsert::is_skipping_conflicts() {
+                return rows::wait_for_writers(relation, (*slot).tts_tid);
+            }
+            late_barrier::before_clash(relation, (*slot).tts_tid)
+        };
+        if !(is_clash && guarded(has_waited)) {
             return is_found;
         }
         (*tid, *is_continued) = (entry, false);

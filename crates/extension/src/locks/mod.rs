@@ -519,6 +519,7 @@ pub fn end() {
     twins::end();
     unlocked::end();
     values::end();
+    late_barrier::end();
     twin_search::end();
     rerun::end_transaction();
     STATE.with(|state| {

@@ -13,7 +13,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub use super::held::Outcome;
 use super::held::{self, Mark, lock_for};
-use super::{audit, first_writer, owed, twins, values};
+use super::{audit, first_writer, late_barrier, owed, twins, values};
 use crate::capture::transaction::{self, read_committed, start, statement};
 use crate::data::keys::{Claimant, Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
@@ -135,6 +135,9 @@ struct Rivals {
     /// Whether to find out if a constraint may refuse the row, and what was found. Only whoever has its locks may be told that.
     looks_for_clash: bool,
     may_clash: bool,
+    /// Likewise, whether a row has one of the other unique values, but for the primary key.
+    looks_for_duplicate: bool,
+    has_duplicate: bool,
 }
 
 impl Rivals {
@@ -143,7 +146,8 @@ impl Rivals {
             .into_iter()
             .for_each(Values::clear);
         (self.has_looked, self.needs_all_rows, self.may_clash) = (false, false, false);
-        self.looks_for_clash = timing == Timing::Later;
+        (self.looks_for_clash, self.has_duplicate) = (timing == Timing::Later, false);
+        self.looks_for_duplicate = timing == Timing::First;
     }
 }
 
@@ -261,7 +265,7 @@ unsafe fn begin_if(
     let mut needs = NEEDS.with(Option::take).unwrap_or_default();
     if operation.row().is_none() {
         first_writer::check_refill(&table);
-        super::late_barrier::before_insert(&table);
+        late_barrier::before_insert(&table);
     }
     held::forget_some();
     needs.timing = timing(&table);
@@ -537,6 +541,8 @@ unsafe fn lock_new_value(
         }
     } else if rivals.looks_for_clash {
         rivals.may_clash |= index.excludes() || is_taken(claimant);
+    } else if rivals.looks_for_duplicate && index.is_valid && table.row_index() != Some(at) {
+        rivals.has_duplicate |= is_taken(claimant);
     }
     lock_value(claimant, at, version, locks);
 }
@@ -772,6 +778,13 @@ impl Needs {
                     return Outcome::Refused;
                 }
                 Outcome::Granted => outcome = Outcome::Granted,
+            }
+            if matches!(operation, Operation::Insert(..) | Operation::Update(..)) {
+                let Rivals { has_duplicate, needs_all_rows, taken, .. } = &self.rivals;
+                late_barrier::after_grant(
+                    table,
+                    *has_duplicate || *needs_all_rows || !taken.is_empty(),
+                );
             }
             let before = std::mem::replace(&mut version, newest());
             let has_moved = before.map(place_of) != version.map(place_of);

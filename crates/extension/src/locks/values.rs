@@ -96,9 +96,9 @@ pub unsafe fn before_check(
     };
     let Some(key) = key.filter(|&key| was_put_off(key)) else { return false };
     if check == IndexUniqueCheck::UNIQUE_CHECK_EXISTING {
-        held::acquire(table.key, &mut vec![lock_on(key)], true);
+        let outcome = held::acquire(table.key, &mut vec![lock_on(key)], true);
         // The check must not find a row whose delete has been acknowledged, and no `COMMIT` passes a barrier.
-        if BARRIER_PASSED_IN.get() != super::message_start() {
+        if outcome == Outcome::Granted || BARRIER_PASSED_IN.get() != super::message_start() {
             link::ask(&Ask::Synchronize);
             BARRIER_PASSED_IN.set(super::message_start());
         }
