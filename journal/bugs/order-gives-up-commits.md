@@ -18,4 +18,4 @@ five seconds more still exposes it, by its generation.
 
 **Test.** `open::unnoticed`: `a_commit_that_a_wrong_vouch_lost_is_not_called_aborted` and `a_disk_that_is_rolled_back_against_its_setting_loses_a_sale`.
 
-**Independent attack.** `recover` still misses a running member whose address has changed, and takes one of another build for gone. Each lost or doubled a sale. Neither is mended.
+**Independent attack.** `recover` missed a running member whose address had changed, and took one of another build for gone. Each lost or doubled a sale. [Both are mended](recover-takes-a-running-member-for-gone.md).

@@ -27,9 +27,6 @@ pub enum PeerError {
     Tls(String),
     #[error("could not reach member {0}: {1}")]
     Unreachable(MemberId, String),
-    /// That member is running.
-    #[error("could not reach member {0}: {1}")]
-    TurnedAway(MemberId, String),
     /// The request makes no sense, and never will.
     #[error("{0}")]
     Invalid(String),

@@ -24,7 +24,7 @@ pub struct PeerStatus {
     pub needs_state: bool,
     /// The log this member holds does not list it: it has been removed, or has yet to be added.
     pub outsider: bool,
-    /// Why there is no quorum, to follow the words "waiting for".
+    /// Why there is no quorum, or else why it stays a suspect, to follow the words "waiting for".
     pub waiting_for: Option<String>,
     /// That is because too many members are suspects, and not all are in touch.
     pub awaits_suspects: bool,
@@ -73,6 +73,15 @@ impl PeerStatus {
             };
             trouble.iter().fold(reason, |text, trouble| format!("{text}; {trouble}"))
         });
+        let waiting_for = waiting_for.or_else(|| {
+            (!core.awaits_word_of.is_empty()).then(|| {
+                format!(
+                    "the others to store that it has restarted (no word from {}); if they cannot, \
+                     and no other disk of this member will start again, run `interlock vouch`",
+                    join(&core.awaits_word_of)
+                )
+            })
+        });
         Self {
             leader: core.leader,
             term: core.term,
@@ -109,6 +118,10 @@ impl PeerStatus {
     }
 }
 
+fn join(ids: &[MemberId]) -> String {
+    ids.iter().map(MemberId::to_string).collect::<Vec<_>>().join(", ")
+}
+
 fn describe(waiting: &Waiting, recovering: bool) -> String {
     if *waiting == Waiting::Forming {
         return "word from other members, because the group is short of its size, and these disks \
@@ -129,8 +142,6 @@ fn describe(waiting: &Waiting, recovering: bool) -> String {
     else {
         return "the leader to commit, and to hear this member".into();
     };
-    let join =
-        |ids: &[MemberId]| ids.iter().map(MemberId::to_string).collect::<Vec<_>>().join(", ");
     let list = join(absent);
     match waiting {
         Waiting::Databases { .. } => {

@@ -1,19 +1,30 @@
 //! Asks the other members questions in the name of one that is not running.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use interlock_consensus::Membership;
 use interlock_logstore::{Directory, Log, LogError};
 use interlock_writeset::MemberId;
+use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
 
 use crate::generations::Generations;
-use crate::net::Network;
+use crate::net::{self, Network};
 use crate::{PeerConfig, PeerError, Stream};
 
+/// A member dials an absent one again within this time, even if its last attempt got no answer.
+const LISTEN_FOR: Duration = Duration::from_millis(1500);
+
 /// It writes nothing, and takes no part in the agreement.
-pub struct Visitor(Arc<Network>);
+pub struct Visitor {
+    network: Arc<Network>,
+    /// None if the member's own address cannot be had.
+    listener: Option<TcpListener>,
+}
 
 impl Visitor {
     /// Call it within a tokio runtime.
@@ -31,27 +42,29 @@ impl Visitor {
             events,
         );
         network.set_membership(&Membership::committed_in(&outline));
-        Ok(Self(network))
+        let listener = net::listen(&config).ok().and_then(|it| TcpListener::from_std(it).ok());
+        Ok(Self { network, listener })
     }
 
-    /// Takes note of members that have joined since the log ends.
-    pub fn hear_of(&self, addresses: impl IntoIterator<Item = (MemberId, String)>) {
-        let mut roster = self.0.roster();
-        for (id, address) in addresses
-            .into_iter()
-            .filter(|it| !roster.removed.contains(&it.0) && !roster.expelled.contains(&it.0))
+    /// The members and their addresses by its log, this one included.
+    pub fn members(&self) -> Vec<(MemberId, String)> {
+        self.network.roster().addresses.into_iter().collect()
+    }
+
+    /// The same by the members that are calling this one. They may have moved or joined since its log ends.
+    pub async fn members_by_callers(&self) -> Vec<(MemberId, String)> {
+        let (end, mut greetings) = (Instant::now() + LISTEN_FOR, JoinSet::new());
+        while let Some(listener) = &self.listener
+            && let Ok(Ok((socket, _))) = timeout_at(end, listener.accept()).await
         {
-            roster.addresses.entry(id).or_insert(address);
+            greetings.spawn(self.network.clone().roster_of_caller(socket));
         }
-        self.0.set_membership(&roster);
+        greetings.join_all().await.into_iter().flatten().flat_map(|it| it.addresses).collect()
     }
 
-    /// All that it knows of, this one included.
-    pub fn members(&self) -> Vec<MemberId> {
-        self.0.roster().addresses.into_keys().collect()
-    }
-
-    pub async fn open_stream(&self, to: MemberId) -> Result<Stream, PeerError> {
-        self.0.open_stream(to).await
+    /// A stream to whichever member is at `address`, or None if none is. It fails with the reason if
+    /// something answers there that may be one.
+    pub async fn call(&self, address: &str) -> Result<Option<Stream>, String> {
+        self.network.call_anyone_at(address).await
     }
 }

@@ -533,6 +533,7 @@ fn a_vouch_clears_a_member_whose_start_another_cannot_store() {
     group.cut_power(2);
     eventually(|| fs::create_dir(group.data_dir(3).join("generations.new")));
     group.restart(2);
+    super::state_transfer::wait_for_reason(&group, 2, "that it has restarted (no word from 3)");
     wait_until("it is vouched for", || group.operate(2, &["vouch"]).stdout.contains("Vouched for"));
     group.wait_online(&[2]);
 }

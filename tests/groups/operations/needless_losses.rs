@@ -1,8 +1,15 @@
 //! An order that may give up commits is not carried out while the members can see a way without loss.
 
-use interlock_tests::{Group, MemberId, State, eventually, wait_until};
+use std::io::Write;
+use std::net::TcpListener;
 
-use crate::faults::state_transfer::{move_disk_after_a_crash, wait_for_reason};
+use interlock_tests::{Group, Machine, MemberId, State, eventually, wait_until};
+use nix::sys::signal::Signal;
+
+use super::operator::set_up;
+use crate::faults::state_transfer::{move_disk_after_a_crash, set, wait_for_reason};
+
+const ALONE: [&str; 4] = ["recover", "--survivors", "1", "--accept-loss"];
 
 #[test]
 fn a_vouch_changes_nothing_in_a_group_that_works() {
@@ -72,4 +79,75 @@ fn a_recovery_is_refused_while_a_member_runs_that_only_another_survivor_knows() 
     group.kill(3);
     let order = ["recover", "--survivors", "1,2", "--accept-loss"];
     group.operate(1, &order).fails_with("member 4 is running");
+}
+
+/// Member 3 moves while member 1 is stopped.
+fn behind_a_move(test: fn(&Group)) {
+    let (elsewhere, group) = (Machine::bare(), Group::start(3));
+    [1, 3].into_iter().for_each(|id| group.stop(id));
+    for setting in ["listen", "advertise"] {
+        set(&group, 3, &format!("peers.{setting}={}", elsewhere.peer_address()));
+    }
+    group.restart(3);
+    group.wait_online(&[2, 3]);
+    wait_until("the move is logged", || {
+        group.status(2).addresses[&MemberId(3)] == elsewhere.peer_address()
+    });
+    test(&group);
+}
+
+#[test]
+fn a_recovery_is_refused_while_a_member_runs_whose_new_address_only_a_survivor_knows() {
+    behind_a_move(|group| {
+        // So that nobody's call reaches it.
+        let hidden = Machine::bare();
+        set(group, 1, &format!("peers.listen={}", hidden.peer_address()));
+        let order = ["recover", "--survivors", "1,2", "--accept-loss"];
+        group.operate(1, &order).fails_with("member 3 is running");
+    });
+}
+
+#[test]
+fn a_recovery_is_refused_while_a_member_calls_whose_new_address_no_survivor_knows() {
+    behind_a_move(|group| {
+        group.kill(2);
+        group.operate(1, &ALONE).fails_with("member 3 is running");
+    });
+}
+
+#[test]
+fn a_recovery_is_refused_while_a_member_runs_that_has_another_authority() {
+    let ([mut first, _second], _) = set_up();
+    let renewal = first.path("new/member1.renewal");
+    first.interlock(&["certificate", "issue", "new", "--new-authority"]).succeeds();
+    first.end(Signal::SIGTERM);
+    first.interlock(&["certificate", "renew", renewal.to_str().unwrap()]).succeeds();
+    first.interlock(&ALONE).fails_with("its certificate is from another authority");
+}
+
+#[test]
+fn a_recovery_is_refused_while_another_build_answers_unless_that_is_said_to_be_no_member() {
+    let group = Group::start(3);
+    let address = group.status(1).addresses[&MemberId(2)].clone();
+    group.members().into_iter().for_each(|id| group.kill(id));
+    let listener = TcpListener::bind(address).unwrap();
+    std::thread::spawn(move || {
+        for mut caller in listener.incoming().flatten() {
+            // As a member of format 5 answers any other.
+            let _ = caller.write_all(b"ILOCKNET\x0b\0\0\0\0\0\0\0");
+            let _ = std::io::copy(&mut caller, &mut std::io::sink());
+        }
+    });
+    group.operate(1, &ALONE).fails_with("it speaks protocol version 11");
+    set(&group, 1, "peers.blocked=[2]");
+    group.operate(1, &ALONE).succeeds();
+}
+
+#[test]
+fn a_recovery_is_refused_if_its_only_survivor_has_no_database() {
+    let group = Group::start(3);
+    group.members().into_iter().for_each(|id| group.kill(id));
+    // As a transfer leaves it when its donor dies.
+    std::fs::rename(group.data_dir(1).join("pg"), group.data_dir(1).join("incoming")).unwrap();
+    group.operate(1, &ALONE).fails_with("this member has no database");
 }

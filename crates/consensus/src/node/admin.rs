@@ -99,8 +99,7 @@ impl Node {
 
     /// Whether there is no leader, or this member has caught up and too few have stored that it runs here.
     pub fn has_use_for_a_vouch(&self) -> bool {
-        let has_caught_up = self.following.clears_at.is_some() && self.holds_state;
-        self.leader().is_none() || !self.trusted && has_caught_up && !self.has_shut_out_old_disks()
+        self.leader().is_none() || self.awaits_the_uninformed()
     }
 
     /// Why nobody has been elected since a `vouch`.

@@ -111,6 +111,7 @@ impl Node {
         if is_unproven && self.proposer.has_committed() && self.is_of_this_term(self.commit()) {
             let commit = self.commit();
             let needed = *self.following.clears_at.get_or_insert(commit);
+            self.following.caught_up_at.get_or_insert(self.now);
             if needed <= self.readable()
                 && self.holds_state
                 && (self.trusted || self.has_shut_out_old_disks())

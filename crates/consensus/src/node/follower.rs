@@ -19,6 +19,8 @@ pub struct Following {
     pub matched: Index,
     /// A suspect is cleared once it has flushed this far.
     pub clears_at: Option<Index>,
+    /// When that was first known.
+    pub caught_up_at: Option<Duration>,
     /// The highest commit index heard from the latest leader, after its term.
     pub leader_commit: (Term, Index),
     pub heard_at: Duration,

@@ -101,11 +101,22 @@ impl Node {
 
     /// Whether any majority that an earlier disk of this member could join has an informed member.
     pub(super) fn has_shut_out_old_disks(&self) -> bool {
-        let others = || self.membership.voters.iter().filter(|&&voter| voter != self.id);
-        self.informed.as_ref().is_none_or(|informed| {
-            let unaware = others().filter(|voter| !informed.contains(voter)).count();
-            unaware == 0 || 2 * unaware < others().count()
+        let others = self.membership.voters.iter().filter(|&&voter| voter != self.id).count();
+        let unaware = self.uninformed().count();
+        unaware == 0 || 2 * unaware < others
+    }
+
+    /// The other voters that have yet to store that this member runs here.
+    pub(super) fn uninformed(&self) -> impl Iterator<Item = MemberId> {
+        self.membership.voters.iter().copied().filter(|voter| {
+            *voter != self.id && self.informed.as_ref().is_some_and(|it| !it.contains(voter))
         })
+    }
+
+    /// Whether this suspect has caught up, and lacks only their word.
+    pub(super) fn awaits_the_uninformed(&self) -> bool {
+        let has_caught_up = self.following.clears_at.is_some() && self.holds_state;
+        !self.trusted && has_caught_up && !self.has_shut_out_old_disks()
     }
 
     /// Whether a leader that holds this entry has another history than the committed one here.

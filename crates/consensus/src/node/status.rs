@@ -14,6 +14,8 @@ pub struct Status {
     /// In touch, both ways, with a leader that can commit, or was so a moment ago.
     pub has_quorum: bool,
     pub suspect: bool,
+    /// The voters that have yet to store this suspect's start, if nothing else keeps it one.
+    pub awaits_word_of: Vec<MemberId>,
     /// Its link to the leader carries heartbeats, but not its proposals or the entries.
     pub is_obstructed: bool,
     /// The log cannot bring this member up to date: it needs [`Node::install`].
@@ -58,11 +60,18 @@ impl Node {
         // Entries that were sent just before they were trimmed may still be arriving.
         let is_stranded = (self.following.stranded_since)
             .is_some_and(|since| self.following.heard_at >= since + self.timing.silence);
+        // Every suspect waits a moment for that word, which is no reason to call an operator.
+        let is_overdue =
+            self.following.caught_up_at.is_some_and(|at| self.now >= at + self.timing.quorum_grace);
         Status {
             leader: self.leader(),
             term: self.term(),
             has_quorum,
             suspect: !self.trusted,
+            awaits_word_of: match is_overdue && self.awaits_the_uninformed() {
+                true => self.uninformed().collect(),
+                false => Vec::new(),
+            },
             is_obstructed: self.is_obstructed(),
             needs_state: self.trust() == Trust::Blank || is_stranded,
             recovering: self.recovery.is_some(),

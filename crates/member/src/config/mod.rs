@@ -116,7 +116,8 @@ pub struct Peers {
     pub advertise: Option<String>,
     /// Other members' `host:port`, by which a member with an empty disk finds its group.
     pub seeds: Vec<String>,
-    /// For rehearsing partitions: members whose traffic is dropped from the start.
+    /// For rehearsing partitions: members whose traffic is dropped from the start. `recover` does not
+    /// call them.
     ///
     /// It gives a partition without root, and one that outlasts a restart. It is empty because it
     /// cuts the member off: leave it to `interlock dev`. There is no gain to measure. See

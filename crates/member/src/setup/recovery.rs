@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use interlock_peer::transfer::Files;
-use interlock_peer::{PeerError, Recovery, Visitor};
+use interlock_peer::{Recovery, Visitor};
 use interlock_writeset::MemberId;
+use tokio::time::timeout;
 
 use crate::data_dir::{DataDir, LOG};
 use crate::error::{Context, Error, Result, failed};
@@ -22,53 +23,67 @@ pub fn recover(config: &Config, survivors: &[MemberId]) -> Result<Recovery> {
         return Err(Error::Refused("this member must be among the survivors".into()));
     }
     let dir = DataDir::claim(config)?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let running =
-        runtime.doing("start a runtime")?.block_on(ask_all_but(survivors, config, &dir))?;
-    if let Some(Status { id, .. }) = running.iter().find(|it| it.log.last > 0) {
-        return Err(Error::Refused(format!(
-            "member {id} is running, and may have commits that the survivors lack; start this \
-             member as it is, name that one as a survivor too, or stop it for good"
-        )));
+    if survivors.iter().all(|&id| id == config.id) && !dir.has_database() {
+        return Err(Error::Refused(
+            "this member has no database, and alone could never get one; name a survivor that has \
+             one, or restore a backup with `interlock init --from`"
+                .into(),
+        ));
     }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.doing("start a runtime")?.block_on(require_silence(survivors, config, &dir))?;
     interlock_peer::force_recover(&dir.path(LOG), survivors).map_err(failed("recover"))
 }
 
-/// The status of each other member that answers. It fails if one turns this member away.
-async fn ask_all_but(
-    survivors: &[MemberId],
-    config: &Config,
-    dir: &DataDir,
-) -> Result<Vec<Status>> {
+/// Fails unless every member but the `survivors` is silent or has no log, at every address that
+/// anybody knows for it. Survivors are asked too, since they may know of later ones.
+async fn require_silence(survivors: &[MemberId], config: &Config, dir: &DataDir) -> Result<()> {
     let visitor = Visitor::new(wiring::peer_in(dir, config, Files::default())?);
     let visitor = visitor.map_err(failed("recover"))?;
-    let ask = async |id| {
-        let mut stream = visitor.open_stream(id).await.map_err(|error| match error {
-            PeerError::TurnedAway(_, reason) => Error::Refused(format!(
-                "member {id} is running, and may have commits that the survivors lack; it says that {reason}"
-            )),
-            error => failed("reach it")(error),
-        })?;
-        peer_rpc::send(&mut stream, &Request::Status).await?;
-        peer_rpc::receive_status(stream).await
-    };
-    let (mut asked, mut running) = (BTreeSet::from([config.id]), Vec::new());
-    // Survivors are asked too, since they may know of later members.
-    while let others = Vec::from_iter(visitor.members().into_iter().filter(|&id| asked.insert(id)))
-        && !others.is_empty()
-    {
-        for answer in
-            join_all(others.into_iter().map(|id| peer_rpc::within(ANSWER_WAIT_MAX, ask(id)))).await
-        {
+    let mut known = BTreeSet::from_iter(visitor.members());
+    known.extend(visitor.members_by_callers().await);
+    let is_other = |id: &MemberId| *id != config.id && !config.peers.blocked.contains(id);
+    let (mut asked, mut found, mut obscure) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+    while known != asked {
+        let places = Vec::from_iter((&known - &asked).into_iter().filter(|it| is_other(&it.0)));
+        asked.clone_from(&known);
+        let answers = join_all(places.iter().map(|it| status_at(&visitor, &it.1))).await;
+        for (place, answer) in places.into_iter().zip(answers) {
             match answer {
-                Ok(status) => {
-                    visitor.hear_of(status.addresses.clone());
-                    running.extend(Some(status).filter(|it| !survivors.contains(&it.id)));
+                Ok(None) => {}
+                Ok(Some(Status { id, log, .. })) if log.last > 0 && !survivors.contains(&id) => {
+                    return Err(Error::Refused(format!(
+                        "member {id} is running, and may have commits that the survivors lack; \
+                         start this member as it is, name that one as a survivor too, or stop it \
+                         for good"
+                    )));
                 }
-                Err(refusal @ Error::Refused(_)) => return Err(refusal),
-                Err(_) => {}
+                Ok(Some(Status { id, addresses, .. })) => {
+                    found.insert(id);
+                    known.extend(addresses);
+                }
+                Err(reason) => obscure.push((place, reason)),
             }
         }
     }
-    Ok(running)
+    // Anything may have taken over the address that a member has left.
+    match obscure.into_iter().find(|((id, _), _)| !found.contains(id)) {
+        None => Ok(()),
+        Some(((id, address), reason)) => Err(Error::Refused(format!(
+            "it seems that member {id} is running at {address} ({reason}), and it may have commits \
+             that the survivors lack; mend that, or stop it for good; if something else has that \
+             address now, put `blocked = [{id}]` under `[peers]` while you give the order"
+        ))),
+    }
+}
+
+/// None for silence. Any other answer than a status fails, with its reason.
+async fn status_at(visitor: &Visitor, address: &str) -> Result<Option<Status>, String> {
+    let called = timeout(ANSWER_WAIT_MAX, visitor.call(address)).await;
+    let Some(mut stream) = called.unwrap_or(Ok(None))? else { return Ok(None) };
+    let ask = async {
+        peer_rpc::send(&mut stream, &Request::Status).await?;
+        peer_rpc::receive_status(stream).await
+    };
+    peer_rpc::within(ANSWER_WAIT_MAX, ask).await.map(Some).map_err(|it| it.to_string())
 }

@@ -67,13 +67,6 @@ pub enum Refusal {
     Removed,
 }
 
-impl Refusal {
-    /// Whether it comes from the member that was called. A block rehearses silence.
-    pub fn shows_the_callee(&self) -> bool {
-        !matches!(self, Self::OtherGroup(_) | Self::OtherMember(_) | Self::Blocked)
-    }
-}
-
 pub type Answer = Result<Membership, Refusal>;
 
 #[derive(Debug, thiserror::Error)]

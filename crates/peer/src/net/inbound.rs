@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlock_consensus::Lane;
+use interlock_consensus::{Lane, Membership};
 use interlock_writeset::MemberId;
 use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream};
@@ -80,6 +80,19 @@ impl Network {
         if let Ok(Err(error)) = timeout(self.callers_wait_max(), answer).await {
             tracing::debug!("turned away {address}: {error}");
         }
+    }
+
+    /// The members that a caller of this group names in its greeting. It gets no answer.
+    pub async fn roster_of_caller(self: Arc<Self>, socket: TcpStream) -> Option<Membership> {
+        let hello = async {
+            let mut stream: Stream = Box::new(socket);
+            if let Some(tls) = &self.tls {
+                stream = tls.accept(stream).await?.0;
+            }
+            handshake::receive::<Hello>(&mut stream).await
+        };
+        let hello = timeout(self.callers_wait_max(), hello).await.ok()?.ok()?;
+        (hello.group == self.group).then_some(hello.roster)
     }
 
     /// Returns the caller and its connection if it is a relay, through which another is to be answered.
@@ -225,8 +238,6 @@ impl Network {
 
 #[cfg(test)]
 mod tests {
-    use interlock_consensus::Membership;
-
     use super::*;
     use crate::GroupId;
     use crate::generations::Generations;

@@ -232,20 +232,18 @@ impl Network {
         if self.state.lock().blocked.contains(&to) && !self.relayed().contains(&to) {
             return Err(PeerError::Unreachable(to, "it is blocked".into()));
         }
-        let began = Instant::now();
-        loop {
-            match self.reach(to, Purpose::Stream).await {
-                // Just after a restart, the other may not have noticed that the old process is gone.
-                Err(DialError::Refused(Refusal::Duplicate))
-                    if began.elapsed() < DUPLICATE_WAIT_MAX =>
-                {
-                    tokio::time::sleep(REDIAL_WAIT_MAX).await;
-                }
-                Err(DialError::Refused(refusal)) if refusal.shows_the_callee() => {
-                    return Err(PeerError::TurnedAway(to, refusal.to_string()));
-                }
-                stream => return stream.map_err(|it| PeerError::Unreachable(to, it.to_string())),
-            }
+        let stream = outlast_duplicate(|| self.reach(to, Purpose::Stream)).await;
+        stream.map_err(|it| PeerError::Unreachable(to, it.to_string()))
+    }
+
+    /// See [`crate::Visitor::call`].
+    pub async fn call_anyone_at(self: &Arc<Self>, address: &str) -> Result<Option<Stream>, String> {
+        match outlast_duplicate(|| self.dial(address, None, Purpose::Stream)).await {
+            Ok(stream) => Ok(Some(stream)),
+            // A block rehearses silence.
+            Err(DialError::Absent(_) | DialError::Refused(Refusal::Blocked)) => Ok(None),
+            Err(DialError::Refused(Refusal::OtherGroup(_))) => Ok(None),
+            Err(error) => Err(error.to_string()),
         }
     }
 
@@ -272,6 +270,22 @@ impl Network {
                 tracing::debug!("could not consult {seed}: {error}");
             }
             tokio::time::sleep(CONSULT_EVERY).await;
+        }
+    }
+}
+
+/// Just after a restart, the other may not have noticed that the old process is gone.
+async fn outlast_duplicate<F>(dial: impl Fn() -> F) -> Result<Stream, DialError>
+where
+    F: Future<Output = Result<Stream, DialError>>,
+{
+    let began = Instant::now();
+    loop {
+        match dial().await {
+            Err(DialError::Refused(Refusal::Duplicate)) if began.elapsed() < DUPLICATE_WAIT_MAX => {
+                tokio::time::sleep(REDIAL_WAIT_MAX).await;
+            }
+            dialled => return dialled,
         }
     }
 }
