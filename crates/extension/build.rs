@@ -26,6 +26,7 @@ const GUARDED: &str = "
     AtAbort_Notify
     BackendIdGetProc
     ConstraintSetParentConstraint
+    datum_image_eq
     disable_timeout
     enable_timeout_after
     ExecSetupPartitionTupleRouting

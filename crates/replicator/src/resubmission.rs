@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use interlock_writeset::{FenceId, JobId, Verdict, codec};
+use interlock_writeset::{FenceId, JobId, Position, Verdict, WriteSet, codec};
 use tokio::time::{Instant, timeout_at};
 
 use crate::history::{self, Listings};
@@ -52,7 +52,8 @@ impl Replicator {
                     }
                 }
                 _ if !takes_locks => return Ok(verdict),
-                Verdict::Reserved { job, .. } if await_escalated(shared, job).await? => {}
+                Verdict::Reserved { job, claim }
+                    if await_job(shared, job, outlasts_jobs(&set, claim)).await? => {}
                 Verdict::SnapshotTooOld if revalidations < history::REVALIDATIONS_MAX => {
                     revalidations += 1;
                     if let Some(loss) =
@@ -71,11 +72,16 @@ impl Replicator {
     }
 }
 
-/// Waits for the end of a job that has turned a write set away, if it reserves whole tables. Returns whether
+/// Whether no commit can beat this claim of a write set of rows, as none can that on an advisory lock.
+fn outlasts_jobs(set: &WriteSet, claim: u32) -> bool {
+    !set.alone && set.all_claims().nth(claim as usize).is_some_and(|it| it.0 == Position::FUTURE)
+}
+
+/// Waits for the end of a job that has turned a write set away, if that `is_harmless` or reserves whole tables. Returns whether
 /// it has ended. It gives up if the job waits for a reader, who may be waiting for that write set's locks.
-async fn await_escalated(shared: &Shared, job: JobId) -> Result<bool, CommitError> {
+async fn await_job(shared: &Shared, job: JobId, is_harmless: bool) -> Result<bool, CommitError> {
     let is_escalated = shared.with_ledger(move |it| it.certifier.is_escalated(job)).await;
-    if is_escalated.flatten() == Some(false) {
+    if !is_harmless && is_escalated.flatten() == Some(false) {
         return Ok(false);
     }
     let mut jobs = shared.jobs.subscribe();

@@ -174,3 +174,35 @@ fn a_missed_job_gets_past_a_reader_that_waits_to_write() {
     group.assert_identical();
     assert!(!group.log(away).contains("could not apply a commit"));
 }
+
+#[test]
+fn an_advisory_lock_that_was_released_fails_no_commit_beside_a_job() {
+    const HOLDS: &str = "SELECT pg_advisory_xact_lock(1)";
+    const RELEASES: &str = "SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock(1)";
+    let group = Group::in_mode(interlock_tests::Mode::Default, 1);
+    create_gated_fares(&group);
+    group.run("CREATE TABLE sale (id serial PRIMARY KEY)");
+    let (author, seller, operator) = (group.session(1), group.session(1), group.operator(1));
+    for (level, by_job, by_sale) in [
+        ("READ COMMITTED", RELEASES, RELEASES),
+        ("READ COMMITTED", HOLDS, RELEASES),
+        ("REPEATABLE READ", HOLDS, RELEASES),
+    ] {
+        seller.run(&format!("BEGIN; {by_sale}; INSERT INTO sale DEFAULT VALUES"));
+        author.run(&format!("BEGIN ISOLATION LEVEL {level}; {by_job}"));
+        author.run("ALTER TABLE fare ALTER id TYPE int USING slow(id)");
+        close_gates(&group, &[1]);
+        let change = author.send("COMMIT");
+        wait_until("the job is open", || has_job(&group, 1));
+        let sale = seller.send("COMMIT");
+        let is_open = "SELECT FROM pg_locks WHERE relation = 'sale'::regclass";
+        let may_wait = level == "REPEATABLE READ";
+        wait_until("the sale ends or is handed off", || {
+            sale.is_answered() || may_wait && operator.run(is_open).is_empty()
+        });
+        group.run("INSERT INTO sale DEFAULT VALUES");
+        open_gates(&group, &[1]);
+        sale.wait().unwrap();
+        change.wait().unwrap();
+    }
+}

@@ -317,3 +317,19 @@ fn a_waiter_raises_no_error_of_a_state_that_never_was() {
         assert_eq!(share.wait().unwrap(), ["100"]);
     });
 }
+
+/// The update takes the row past 2 kB, and its longest value is the unique one.
+#[test]
+fn a_row_that_grows_until_its_key_is_compressed_fails_no_reference_to_it() {
+    let tables = "CREATE TABLE event (id int PRIMARY KEY, url text UNIQUE, a text, b text, c text);
+        CREATE TABLE ticket (id serial PRIMARY KEY, event int REFERENCES event);
+        INSERT INTO event SELECT id, repeat(id::text, 900), repeat('a', 500), repeat('b', 500) FROM generate_series(1, 2) id";
+    on_both(tables, |Stage { ann, bob, .. }| {
+        for (id, order) in [(1, [ann, bob]), (2, [bob, ann])] {
+            ann.run(&format!("BEGIN; INSERT INTO ticket (event) VALUES ({id})"));
+            bob.run(&format!("BEGIN; UPDATE event SET c = repeat('c', 500) WHERE id = {id}"));
+            order.into_iter().for_each(|it| drop(it.run("COMMIT")));
+        }
+        assert_eq!(ann.number("SELECT count(*) FROM event WHERE pg_column_size(url) < 900"), 2);
+    });
+}

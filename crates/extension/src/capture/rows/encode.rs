@@ -203,8 +203,11 @@ impl Encoder {
             for write in &*superseded {
                 let old = write.old.map(|place| Version::read(relation, place, &mut rows.old));
                 let new = write.new.map(|place| Version::read(relation, place, &mut rows.new));
-                if old.is_some() {
-                    table.compare(&rows.old, &rows.new, &mut rows.changed);
+                if let Some(old) = &old {
+                    let was_held = old.replacement().0;
+                    memory.run(|| {
+                        table.compare_stored(&rows.old, &rows.new, was_held, &mut rows.changed)
+                    });
                 }
                 let changed = old.is_some().then_some(rows.changed.as_slice());
                 // A key that is changed and changed back has held its row `FOR UPDATE` all the same.
@@ -320,7 +323,7 @@ impl RowWriter {
 
     /// An update that changed nothing is sent too. Only a new version makes the row's waiters check it again.
     fn update(&mut self, table: &Table, indexes: &mut OpenIndexes, was_held: bool) {
-        table.compare(&self.old, &self.new, &mut self.changed);
+        table.compare_stored(&self.old, &self.new, was_held, &mut self.changed);
         let is_update = true;
         self.entries(table, indexes, is_update);
         if was_held {

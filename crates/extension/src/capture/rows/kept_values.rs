@@ -10,8 +10,6 @@ use pgrx::pg_sys::{self, ItemPointerData, Oid, Relation};
 use super::duplicates::{Command, command};
 use crate::data::table::{Index, OpenIndexes, Table, Tuple, Version, place_of};
 use crate::pg::backend::{Local, Scratch};
-use crate::pg::compat;
-use crate::pg::sys::unguarded::datumIsEqual;
 use crate::schema::replay::validation::Constraint;
 
 /// The last update of a version that the transaction had written itself.
@@ -54,15 +52,9 @@ unsafe fn kept_indexes(relation: Relation, versions: [ItemPointerData; 2]) -> Ve
     unsafe {
         let pins = [(versions[0], &mut old), (versions[1], &mut new)]
             .map(|(tid, row)| Version::read(relation, place_of(tid), row));
-        let columns = compat::attributes((*relation).rd_att);
-        let differs = |&at: &usize| match (old.get(at), new.get(at)) {
-            (Some(old), Some(new)) => {
-                !datumIsEqual(old, new, columns[at].attbyval, columns[at].attlen.into())
-            }
-            (old, new) => old.is_some() != new.is_some(),
-        };
-        let changed: Vec<_> = (0..columns.len()).filter(differs).collect();
         let table = Table::of(relation);
+        let (mut changed, was_held) = (Vec::new(), false);
+        table.compare_stored(&old, &new, was_held, &mut changed);
         let is_kept = |(at, index): &(usize, &Index)| {
             !index.reads_any(&changed)
                 || index.sends_entries && has_same_key(relation, &table, *at, [&old, &new])

@@ -92,7 +92,8 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     for lock in with(|it| std::mem::take(&mut it.lock_claims)) {
         if isolation::is_read_committed() {
             // Its statements saw the earlier holders' commits, and a lost lock fails it anyway.
-            super::claim_from(Position::FUTURE_RESERVED, lock, "pg_locks");
+            // A job must not reserve it, since the lock may have been released.
+            super::claim_from(Position::FUTURE, lock, "pg_locks");
         } else {
             super::claim(lock, "pg_locks");
         }

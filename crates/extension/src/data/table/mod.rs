@@ -226,6 +226,25 @@ impl Table {
         }));
     }
 
+    /// Like [`Self::compare`], for two stored versions. As a row grows, the heap may compress a value that the update
+    /// left alone, or move it out. That changes no constrained value, unless the row `was_held` as for a new key.
+    pub fn compare_stored(
+        &self,
+        old: &Tuple,
+        new: &Tuple,
+        was_held: bool,
+        changed: &mut Vec<usize>,
+    ) {
+        self.compare(old, new, changed);
+        let is_kept = |column: usize| {
+            let values = self.columns[column].as_ref().zip(old.get(column).zip(new.get(column)));
+            self.indexes.iter().any(|it| it.constraint.is_some() && it.reads_any(&[column]))
+                // SAFETY: both values are from this column.
+                && values.is_some_and(|(it, (old, new))| unsafe { it.expand_alike(old, new) })
+        };
+        changed.retain(|&column| was_held || !is_kept(column));
+    }
+
     /// The primary key, unless rows that differ in it could get the same key from it.
     pub fn row_index(&self) -> Option<usize> {
         self.indexes.iter().position(|index| index.is_primary && index.has_exact_keys())

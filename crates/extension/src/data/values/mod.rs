@@ -17,6 +17,7 @@ use std::rc::Rc;
 use crate::pg::allocation::append;
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
+use crate::pg::sys::datum_image_eq;
 use crate::pg::sys::unguarded::datumIsEqual;
 pub use containers::Container;
 use interlock_changes::{Field, stream};
@@ -257,6 +258,15 @@ impl Type {
             },
             _ => old == new,
         }
+    }
+
+    /// Whether two values are the same bytes, apart from compression and TOAST.
+    ///
+    /// # Safety
+    /// Both are of this type.
+    pub unsafe fn expand_alike(&self, old: Datum, new: Datum) -> bool {
+        // SAFETY: as the caller promises.
+        self.varies_in_length() && unsafe { datum_image_eq(old, new, false, -1) }
     }
 
     pub fn varies_in_length(&self) -> bool {
