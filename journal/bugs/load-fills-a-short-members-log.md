@@ -18,3 +18,5 @@
 
 **Cost.** One member in service can again fail a load, if that is over 16 MB and cannot fit in its log.
 So K110's script, whose load is as large as that member's free room, fails again. We keep the fix, since a member that stays down is worse.
+
+**Later** [that abort was taken out again](one-short-log-fails-every-load.md), once a member with a full log had a way back.

@@ -24,7 +24,9 @@ pub use deduplicator::Repeats;
 pub use interlock_logstore::{Index, Term};
 pub use membership::{Change, LogBase, MEMBERS_MAX, Membership, RecoveryOrder};
 pub use message::{Body, Heartbeat, Lane, Message, Parcel, TermAnswer};
-pub use node::{InstallError, Node, Output, Status, TERMS_SKIPPED_AFTER_LOSS, VouchError, Waiting};
+pub use node::{
+    InstallError, Node, Output, Room, Status, TERMS_SKIPPED_AFTER_LOSS, VouchError, Waiting,
+};
 pub use proposal::{COMMAND_BYTES_MAX, Committed, MalformedEntry, Proposal, Stamper};
 pub use quorum::{Trust, is_quorum, rules_out_growth};
 pub use timing::Timing;

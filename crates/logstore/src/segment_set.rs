@@ -204,7 +204,8 @@ impl Shelf {
         later.try_for_each(|segment| segment.name.set_aside(&*self.disk))
     }
 
-    fn trim_oldest(&self, released: Index) -> Result<bool, LogError> {
+    /// Trims the oldest segment if it is released, and says whether it was.
+    pub fn trim_oldest(&self, released: Index) -> Result<bool, LogError> {
         let mut spare = self.spare.lock();
         let oldest = {
             let mut catalog = self.catalog.lock();

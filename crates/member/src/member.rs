@@ -311,6 +311,7 @@ impl Parts {
         let own = match (&self.phase, self.state()) {
             _ if self.is_gateway_frozen => GATEWAY_FROZEN,
             (Some((_, reason)), _) => reason,
+            (None, _) if group.is_full => "the disk is full, so the log takes no more entries",
             (None, State::Recovering) if group.has_quorum => "replaying the log",
             (None, State::Recovering | State::Minority) => "not in touch with a majority",
             (None, State::Online | State::Stuck) if let Some(stall) = &self.stall => {

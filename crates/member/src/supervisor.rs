@@ -132,17 +132,22 @@ impl Supervisor {
             }
             sleep(pause).await;
             pause = (pause * 2).min(PAUSE_MAX);
-            while self.lacks_room() {
+            let waiting = Instant::now();
+            while self.lacks_room(waiting.elapsed()) {
                 self.member.enter(State::Stopped, &format!("the disk is full ({reason})"));
                 sleep(Duration::from_millis(500)).await;
             }
         }
     }
 
-    /// A log that is open would only grow during a wait. It is trimmed once the database gets on.
-    fn lacks_room(&self) -> bool {
+    /// A log that is open would only grow during a wait. It is trimmed once the database gets on, or
+    /// by a transfer. One that is closed is tried now and then, since it may be what fills the disk.
+    fn lacks_room(&self, waited: Duration) -> bool {
         let dir = &self.member.dir;
-        if self.member.peer().is_ok() { !dir.has_room_for_database() } else { dir.is_full() }
+        match self.member.peer().map(|peer| peer.status().borrow().clone()) {
+            Ok(log) if log.failure.is_none() => !dir.has_room_for_database() && !log.has_overflowed,
+            _ => dir.is_full() && waited < PAUSE_MAX,
+        }
     }
 
     /// Blames the database for a doubtful trouble that keeps coming back.
@@ -177,8 +182,11 @@ impl Supervisor {
         self.secure_database(peer).await.map_err(|error| Trouble::Passing(error.to_string()))?;
         let mut group = peer.status();
         tokio::select! {
-            _ = group.wait_for(|group| group.needs_state) => {
-                Err(Trouble::Passing("the leader's log has moved on without this member".into()))
+            group = group.wait_for(|group| group.needs_state) => {
+                Err(Trouble::Passing(match group.is_ok_and(|it| it.has_overflowed) {
+                    true => transfer::OVERFLOWED.into(),
+                    false => "the leader's log has moved on without this member".into(),
+                }))
             }
             ended = self.serve(peer) => ended,
         }

@@ -70,6 +70,7 @@ impl Driver {
             }
             let now = Instant::now();
             self.node.advance(now - started);
+            self.node.set_room(self.shared.storage.gauge.room());
             batch.drain(..).for_each(|event| self.handle(event));
             self.take_requests();
             let output = self.node.poll();
@@ -198,6 +199,9 @@ fn log_changes(before: &PeerStatus, after: &PeerStatus) {
     }
     if let Some(reason) = after.waiting_for.as_ref().filter(|_| before.has_quorum) {
         tracing::warn!("lost the quorum; waiting for {reason}");
+    }
+    if after.is_full && !before.is_full {
+        tracing::warn!("the disk is full, so the log takes no more entries");
     }
     if before.suspect && !after.suspect {
         tracing::info!("counted in elections and commits again");

@@ -14,6 +14,7 @@ mod credentials;
 mod driver;
 mod error;
 mod founding_token;
+mod gauge;
 mod generations;
 mod handle;
 mod net;

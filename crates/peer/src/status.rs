@@ -22,6 +22,12 @@ pub struct PeerStatus {
     pub is_obstructed: bool,
     /// The log cannot bring this member up to date: it needs [`crate::Peer::install`].
     pub needs_state: bool,
+    /// The log has no room for more entries.
+    #[serde(default)]
+    pub is_full: bool,
+    /// That is why it needs state.
+    #[serde(default)]
+    pub has_overflowed: bool,
     /// The log this member holds does not list it: it has been removed, or has yet to be added.
     pub outsider: bool,
     /// Why there is no quorum, or else why it stays a suspect, to follow the words "waiting for".
@@ -89,6 +95,8 @@ impl PeerStatus {
             suspect: core.suspect,
             is_obstructed: core.is_obstructed,
             needs_state: core.needs_state,
+            is_full: core.is_full,
+            has_overflowed: core.has_overflowed,
             outsider,
             waiting_for,
             awaits_suspects: matches!(

@@ -15,12 +15,16 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::mpsc;
 
 use crate::driver::Event;
+use crate::gauge::Gauge;
 use crate::generations::Generations;
 use crate::shared::Shared;
 use crate::{Index, PeerConfig, offline, witness};
 
 /// The upkeep thread is woken each time this much has been written.
 const UPKEEP_EVERY_BYTES: usize = 256 << 10;
+
+/// With less room than this, a log keeps nothing for others and prepares no segment.
+const AMPLE_ROOM_BYTES: u64 = 20 << 20;
 
 /// Old entries are read back at this pace, which gets through 80 GB in a day.
 const SCRUB_BYTES: usize = 1 << 20;
@@ -59,6 +63,7 @@ impl<T> Mailbox<T> {
 pub struct Storage {
     pub directory: Arc<Directory>,
     pub shelf: Arc<Shelf>,
+    pub gauge: Gauge,
     pub continuity: Continuity,
     pub is_witnessed: bool,
     pub is_accepted: bool,
@@ -124,6 +129,7 @@ impl Storage {
         let storage = Self {
             directory,
             shelf: log.shelf().clone(),
+            gauge: Gauge::new(),
             continuity,
             is_witnessed,
             is_accepted,
@@ -141,7 +147,12 @@ impl Storage {
             flush_micros: AtomicU64::new(0),
         };
         storage.update_retention();
+        storage.measure_room();
         Ok((storage, log))
+    }
+
+    fn measure_room(&self) {
+        self.gauge.measure(&self.directory, &self.shelf);
     }
 
     /// Fits the retention to the room that the volume has now, unless it is fixed.
@@ -249,12 +260,14 @@ pub fn write_log(
         }
         storage.flushes.fetch_add(1, Relaxed);
         storage.flush_micros.fetch_add(started.elapsed().as_micros() as u64, Relaxed);
-        if events.blocking_send(Event::Flushed(count)).is_err() {
-            return;
-        }
         if bytes >= UPKEEP_EVERY_BYTES {
             bytes = 0;
+            // Before the core stops counting these writes against the room.
+            storage.measure_room();
             storage.wake_upkeep();
+        }
+        if events.blocking_send(Event::Flushed(count)).is_err() {
+            return;
         }
     }
 }
@@ -265,8 +278,15 @@ pub fn tend_log(shared: &Shared) {
     let tend = || -> Result<(), LogError> {
         let base = storage.shelf.base();
         storage.update_retention();
-        let retention_bytes = storage.retention_bytes.load(Relaxed);
-        if storage.shelf.tend_retaining(storage.released.load(Relaxed), retention_bytes)? {
+        storage.measure_room();
+        let released = storage.released.load(Relaxed);
+        let has_worked = match storage.gauge.room().bytes < AMPLE_ROOM_BYTES {
+            true => storage.shelf.trim_oldest(released)?,
+            false => {
+                storage.shelf.tend_retaining(released, storage.retention_bytes.load(Relaxed))?
+            }
+        };
+        if has_worked {
             storage.wake_upkeep();
         }
         note_trimming(shared, base);

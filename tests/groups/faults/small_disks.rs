@@ -218,8 +218,26 @@ fn a_load_commits_though_another_members_log_is_short_of_room() {
 }
 
 #[test]
-fn a_load_that_would_fill_a_members_log_fails_and_leaves_it_in_service() {
-    beside_a_short_log(|group| drop(group.session(1).fails(&load_of(110), "53100")));
+fn a_load_commits_though_another_members_log_cannot_hold_it_and_that_member_comes_back() {
+    beside_a_short_log(|group| drop(group.session(1).run(&load_of(110))));
+}
+
+#[test]
+fn a_load_commits_though_the_leaders_log_cannot_hold_it() {
+    beside_a_short_log(|group| {
+        eventually(|| group.admin(3).hand_over(Some(MemberId(3))));
+        group.session(1).run(&load_of(110));
+    });
+}
+
+#[test]
+fn a_load_that_would_fill_a_log_that_it_needs_fails_and_leaves_that_member_in_service() {
+    beside_a_short_log(|group| {
+        group.session(3).fails(&load_of(110), "53100");
+        group.stop(2);
+        group.session(1).fails(&load_of(110), "53100");
+        group.restart(2);
+    });
 }
 
 #[test]
@@ -279,8 +297,8 @@ fn move_the_log_of_member_3(group: &Group, volume: &Path) {
     group.wait_until_acquainted();
 }
 
-/// Whether a member with 100 MB for its log comes back after a larger load has committed without it.
-pub fn returns_after_a_load_that_its_log_cannot_hold() -> bool {
+#[test]
+fn a_member_that_was_away_for_a_load_comes_back_though_its_log_cannot_hold_that() {
     let volume = interlock_tests::scratch_dir();
     let _disk = SmallDisk::mount_with("size=100m", volume.path());
     let group = Group::start_with(3, &["replication.log_retention=1GB"]);
@@ -290,11 +308,27 @@ pub fn returns_after_a_load_that_its_log_cannot_hold() -> bool {
     group.stop(3);
     group.run(&load_of(110));
     // Its log fills before it can notice that it applies too slowly.
-    ["absent", "interlock"].map(|database| {
-        super::state_transfer::set(&group, 3, &format!("database={database}"));
-        group.restart(3);
-        let is_back = group.is_online_before_saying(3, "No space left on device");
-        group.kill(3);
-        is_back
-    })[1]
+    super::state_transfer::set(&group, 3, "database=absent");
+    group.restart(3);
+    wait_until("its log is full", || group.log(3).contains("the disk is full"));
+    group.kill(3);
+    super::state_transfer::set(&group, 3, "database=interlock");
+    group.restart(3);
+    assert!(group.is_online_before_saying(3, "No space left on device"));
+    group.assert_identical();
+}
+
+#[test]
+fn a_member_comes_back_though_its_backlog_has_left_no_room_to_apply_it() {
+    let group = Group::start_with(3, &["replication.log_retention=1GB"]);
+    group.run(MAP);
+    group.wipe(3);
+    let _disk = SmallDisk::mount_with("size=200m", &group.data_dir(3));
+    group.restart(3);
+    group.wait_until_acquainted();
+    group.stop(3);
+    group.run(&load_of(170));
+    group.run("TRUNCATE map");
+    group.restart(3);
+    group.assert_identical();
 }

@@ -11,7 +11,6 @@ mod recovery;
 mod row_waits;
 mod rows;
 mod schema;
-mod small_disks;
 mod unnoticed;
 
 use std::collections::BTreeSet;

@@ -193,7 +193,7 @@ impl Node {
             log.persisted = 0;
             self.start_write(Write::Restart(outline), 0);
         }
-        self.following.stranded_since = None;
+        (self.following.stranded_since, self.full_since) = (None, None);
         self.settle();
         Ok(())
     }

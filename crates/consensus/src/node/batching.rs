@@ -61,7 +61,7 @@ impl Node {
         let rounds = &self.leading.as_ref()?.rounds;
         let has_work = !rounds.gathered.is_empty() || self.proposer.has_unsent();
         // A successor must be able to catch up.
-        if !has_work || self.raft.lead_transferee.is_some() || self.disk.is_backed_up() {
+        if !has_work || self.raft.lead_transferee.is_some() || !self.takes_entries() {
             return None;
         }
         // So an entry that is not the first of its term shows that its leader has committed.

@@ -54,8 +54,8 @@ impl Durability {
         !self.pending.iter().any(|write| write.changes_ballot)
     }
 
-    pub fn is_backed_up(&self) -> bool {
-        self.pending_bytes > UNFLUSHED_BYTES_MAX
+    pub fn is_backed_up(&self, room_bytes: u64) -> bool {
+        self.pending_bytes > UNFLUSHED_BYTES_MAX || self.pending_bytes as u64 >= room_bytes
     }
 
     /// The entries after `last` that are being written are no longer the log's.

@@ -122,6 +122,7 @@ impl Node {
         self.membership.voters.contains(&self.id)
             && may_win
             && !self.has_forked
+            && !self.is_full()
             && (!is_behind && !self.may_have_been_joined() || self.recovery.is_some())
     }
 
@@ -215,7 +216,7 @@ impl Node {
                 }
             }
             // A sole voter would win on the spot, and may not lead with unflushed entries.
-            Body::Invite { .. } if self.membership.voters.len() < 2 => {}
+            Body::Invite { .. } if self.membership.voters.len() < 2 || self.is_full() => {}
             _ => self.deliver(from, body),
         }
         if self.term() != term_before {

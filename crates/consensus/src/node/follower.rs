@@ -42,7 +42,7 @@ impl Node {
             return;
         }
         let (term, commit, heartbeat) = match body {
-            Body::Append { .. } if self.trust() == Trust::Blank || self.disk.is_backed_up() => {
+            Body::Append { .. } if self.trust() == Trust::Blank || !self.takes_entries() => {
                 return;
             }
             Body::Append { term, commit, .. } | Body::Commit { term, commit } => {
@@ -78,7 +78,7 @@ impl Node {
         let stranded = self.commit() < base && self.outline().term(base) != Some(base_term);
         let since = self.following.stranded_since.unwrap_or(self.now);
         self.following.stranded_since = stranded.then_some(since);
-        let needs_state = stranded || self.trust() == Trust::Blank;
+        let needs_state = stranded || self.trust() == Trust::Blank || self.is_full();
         let held =
             self.holds_state.then(|| self.following.matched.min(self.raft.raft_log.persisted));
         let starved_ticks = self.progress.starved_ticks();

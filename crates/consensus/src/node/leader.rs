@@ -278,7 +278,7 @@ impl Node {
 
         let heard_at = self.on_quorum(Some(self.now), |_, follower| follower.heard_at).flatten();
         let silent_at = heard_at.unwrap_or(leading.since) + self.silence();
-        if self.now >= silent_at.max(self.patient_until) {
+        if self.now >= silent_at.max(self.patient_until) || self.is_full() {
             return self.resign();
         }
         if self.is_in_the_way() {

@@ -16,6 +16,7 @@ mod leader;
 mod progress;
 mod reads;
 mod recovery;
+mod room;
 mod status;
 mod translate;
 
@@ -30,6 +31,7 @@ pub use forks::TERMS_SKIPPED_AFTER_LOSS;
 use interlock_logstore::{Continuity, Entry, Outline, Write};
 use interlock_writeset::MemberId;
 use raft::{Raft, StateRole, eraftpb};
+pub use room::Room;
 pub use status::{Status, Waiting};
 
 use crate::proposer::Proposer;
@@ -125,6 +127,8 @@ pub struct Node {
     stamper: Option<Arc<dyn Stamper>>,
     reads: reads::Asking,
     disk: durability::Durability,
+    room: Room,
+    full_since: Option<Duration>,
     output: Output,
 }
 
@@ -191,6 +195,8 @@ impl Node {
             stamper: None,
             reads: reads::Asking::default(),
             disk,
+            room: Room::UNLIMITED,
+            full_since: None,
             output: Output::default(),
         };
         node.settle();

@@ -20,6 +20,10 @@ pub struct Status {
     pub is_obstructed: bool,
     /// The log cannot bring this member up to date: it needs [`Node::install`].
     pub needs_state: bool,
+    /// The log has no room for more entries.
+    pub is_full: bool,
+    /// That is why it needs state.
+    pub has_overflowed: bool,
     /// A forced recovery is under way.
     pub recovering: bool,
     pub waiting: Option<Waiting>,
@@ -73,7 +77,9 @@ impl Node {
                 false => Vec::new(),
             },
             is_obstructed: self.is_obstructed(),
-            needs_state: self.trust() == Trust::Blank || is_stranded,
+            needs_state: self.trust() == Trust::Blank || is_stranded || self.has_overflowed(),
+            is_full: self.is_full(),
+            has_overflowed: self.has_overflowed(),
             recovering: self.recovery.is_some(),
             has_forked: self.has_forked,
             waiting: (!has_quorum && self.membership.voters.contains(&self.id))

@@ -19,7 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use donor::{Donations, donate, willingness};
 use interlock_peer::LogBase;
-pub use recipient::{accept_copy, examine, secure_database};
+pub use recipient::{OVERFLOWED, accept_copy, examine, secure_database};
 use serde::{Deserialize, Serialize};
 
 /// A donor that is waiting for its PostgreSQL says so this often.

@@ -30,6 +30,11 @@ const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
 /// How long the others have to show a better database than a copy that an operator accepts.
 const LAST_CALL_WAIT_MAX: Duration = Duration::from_secs(10);
 
+/// Each offer costs its donor a checkpoint, and none helps a full log until the job that fills it has ended.
+const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(5);
+
+pub const OVERFLOWED: &str = "the disk is full, and the log cannot hold what this member lacks";
+
 const SHOW_EVERY: Duration = Duration::from_millis(100);
 
 /// Looks at the data directory. It reads the whole checkpoint, so call it in the background.
@@ -91,13 +96,15 @@ pub async fn secure_database(
     while let Step::Fetch { donor, offer_wait_max, takes_halted } =
         search(member, peer, failure).await?
     {
-        let is_only_behind = member.recipient.lock().holds_state();
+        let has_overflowed = peer.status().borrow().has_overflowed;
+        let is_only_behind = member.recipient.lock().holds_state() && !has_overflowed;
         if is_only_behind && longer_log::find(member, peer).await {
             continue;
         }
         let request = if takes_halted { Request::OfferEvenIfHalted } else { Request::Offer };
         match fetch(member, peer, donor, request, offer_wait_max).await {
             Ok(true) => {}
+            Ok(false) if has_overflowed => sleep(OFFER_AGAIN_AFTER).await,
             Ok(false) => sleep(ASK_AGAIN).await,
             Err(error) => {
                 member.recipient.lock().donor_failed(donor);
@@ -132,7 +139,10 @@ async fn search(member: &Member, peer: &Peer, failure: &str) -> Result<Step> {
         let Some(need) = need.filter(|_| step != Step::Use) else { return Ok(step) };
         member.postgres.lives.forget();
         tell_absence(peer, &view);
-        let mut reason = describe(need, failure).to_owned();
+        let mut reason = match need {
+            Need::Behind if peer.status().borrow().has_overflowed => OVERFLOWED.to_owned(),
+            _ => describe(need, failure).to_owned(),
+        };
         if !matches!(step, Step::Fetch { .. }) && started.elapsed() >= EXPLAIN_AFTER {
             reason += &explain_wait(member, need);
         }
@@ -233,13 +243,19 @@ async fn fetch(
     tell_absence(peer, &view);
     tracing::info!("receiving the database from member {donor}");
 
+    // A log that reaches the checkpoint is kept. Either way, new entries pile up during the copy.
+    let restart_log = async |base| {
+        peer.install(base).await.map_err(failed("restart the log")).map(|()| peer.release(index))
+    };
+    // The checkpoint may need the log's room. After a crash the old one lies before the log.
+    if peer.status().borrow().is_full {
+        restart_log(offer.base.clone()).await?;
+    }
     // From here on a crash leaves no database, so the next start comes back here.
     let (dir, lock) = (member.dir.clone(), member.incoming.clone().lock_owned().await);
     let open = move || Incoming::open(dir, donor, &offer.checkpoint, lock);
     let incoming = Arc::new(in_background(open).await?);
-    // A log that reaches the checkpoint is kept. Either way, new entries pile up during the copy.
-    peer.install(offer.base).await.map_err(failed("restart the log"))?;
-    peer.release(index);
+    restart_log(offer.base).await?;
 
     let (rate, figures) = (member.config.replication.transfer_rate.0, Mutex::default());
     let label = tokio::select! {

@@ -41,8 +41,8 @@ const LOOK_GAP_MAX: Duration = Duration::from_secs(1);
 /// A decision that has not ended its job is proposed again after this long.
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
-/// What a log needs beside the changes of the open jobs. A job that is smaller than this is not
-/// what fills it.
+/// What a log needs beside the changes of the open jobs. If they are smaller than this, they are
+/// not what fills it.
 const LOG_SPARE_BYTES: u64 = 16 << 20;
 
 /// What this member knows of the group now.
@@ -86,12 +86,11 @@ impl Coordinator {
         self.timers.retain(|id, _| jobs.iter().any(|job| job.id() == *id));
         let (mut due, mut open_bytes) = (Vec::new(), 0);
         for job in jobs {
-            // A log that open jobs have filled could never take their end, and so never be trimmed.
+            // A log that open jobs have filled cannot take their end, so its member must fetch a database.
             let overflows = job.source.fragments.zip(log_room_bytes).is_some_and(|(it, room)| {
                 open_bytes += it.bytes;
-                it.bytes > LOG_SPARE_BYTES && open_bytes + LOG_SPARE_BYTES > room
+                open_bytes > LOG_SPARE_BYTES && open_bytes + LOG_SPARE_BYTES > room
             });
-            let overflow = overflows.then(|| JobCommand::Abort(JobError::disk_short(group.me)));
             let timers = self.timers.entry(job.id()).or_insert(Timers {
                 first_seen: now,
                 origin_served_at: now,
@@ -120,7 +119,7 @@ impl Coordinator {
                 timers.ready_since[2] = None;
             }
             if timers.proposed_at.is_none_or(|at| now - at >= REPEAT_AFTER)
-                && let Some(decision) = overflow.or_else(|| timers.decide(now, job, group))
+                && let Some(decision) = timers.decide(now, job, group, overflows)
             {
                 timers.proposed_at = Some(now);
                 due.push((job.id(), decision));
@@ -143,7 +142,13 @@ impl Coordinator {
 }
 
 impl Timers {
-    fn decide(&self, now: Duration, job: &Job, group: &GroupView) -> Option<JobCommand<'static>> {
+    fn decide(
+        &self,
+        now: Duration,
+        job: &Job,
+        group: &GroupView,
+        overflows: bool,
+    ) -> Option<JobCommand<'static>> {
         let is_from_earlier_life =
             job.origin == group.me && job.waiter.incarnation != group.incarnation;
         if is_from_earlier_life
@@ -156,7 +161,7 @@ impl Timers {
             return Some(JobCommand::Abort(JobError::too_few_voters()));
         }
         let vote_of = |member: &MemberId| job.votes.get(member).copied().unwrap_or(Vote::Working);
-        let is_short_here = group.is_disk_short && job.source.fragments.is_some();
+        let is_short_here = overflows || group.is_disk_short && job.source.fragments.is_some();
         let lacks_room =
             |it: &MemberId| vote_of(it) == Vote::NoRoom || is_short_here && *it == group.me;
         let serving = group.online.iter().chain(&group.lagging).copied();
