@@ -15,6 +15,10 @@ const POISONED: &str = "DELETE FROM seat WHERE id = 1; INSERT INTO poison VALUES
 const VOIDED: &str =
     "SELECT summary, by_operator FROM interlock.voided WHERE part = 0 ORDER BY position";
 const SUMMARY: &str = "1 insert in public.poison, 1 delete in public.seat";
+const BULK: &str =
+    "CREATE TABLE bulk (filler text); ALTER TABLE bulk ALTER filler SET STORAGE EXTERNAL";
+/// It is too small to be a job.
+const FILLER: &str = "INSERT INTO bulk VALUES (repeat('x', 900000))";
 const TRANSFER: &str = "receiving the database";
 
 fn start(members: u64, settings: &[&str]) -> Group {
@@ -269,6 +273,38 @@ fn a_commit_that_saw_two_which_are_voided_by_order_is_voided_once() {
     group.assert_identical();
 }
 
+#[test]
+fn a_member_that_missed_an_order_and_is_stuck_at_a_later_commit_does_not_show_the_voided_one() {
+    let group = start(3, &[FAILS]);
+    group.run(&format!("CREATE TABLE venom (n int); {BULK}"));
+    group.assert_identical();
+    group.stop(3);
+    let ([ann, bob], loaders) =
+        ([1, 1].map(|id| group.session(id)), [(); 14].map(|()| group.local(1)));
+    bob.run("BEGIN; INSERT INTO poison VALUES (2); INSERT INTO venom VALUES (2)");
+    let stopped = Stopped::appliers(&group, &[1, 2]);
+    let _anns = commit_poison(&group, 1, &ann);
+    let certified = || group.status(1).replication.unwrap().tally.commits;
+    let (before, _bobs) = (certified(), bob.send("COMMIT"));
+    wait_until("it is certified", || certified() > before);
+    // These put the void further ahead than a replicator reads of its own accord.
+    let _bulk = loaders.each_ref().map(|it| it.send(FILLER));
+    wait_until("they are sent", || group.status(1).replication.unwrap().in_flight >= 16);
+    drop(stopped);
+    let first = wait_stuck(&group, &[1, 2]);
+    wait_for_silence(&group, &[1, 2], 3);
+    command(&group, 1, &["void", &first, "--accept-loss"]).succeeds();
+
+    set(&group, 3, "postgres.settings.interlock.rehearse_error_on=venom");
+    group.restart(3);
+    group.wait_for_state(3, State::Stuck);
+    assert_eq!(group.local(3).run("TABLE seat"), ["1|ann"]);
+    assert!(group.log(3).contains("it holds a commit that was voided"));
+    let second = wait_stuck(&group, &[1, 2, 3]);
+    command(&group, 1, &["void", &second, "--accept-loss"]).succeeds();
+    group.assert_identical();
+}
+
 /// A member shows that it has left out a voided commit by a row with the void's position.
 #[test]
 fn no_void_in_a_backup_can_pass_for_one_of_the_restored_group() {
@@ -328,15 +364,12 @@ fn an_order_also_voids_what_passed_a_constraint_thanks_to_the_commit() {
 #[test]
 fn a_void_is_honored_after_a_power_cut_even_if_the_commit_would_now_succeed() {
     let group = start(3, &[FAILS]);
-    group
-        .run("CREATE TABLE bulk (filler text); ALTER TABLE bulk ALTER filler SET STORAGE EXTERNAL");
+    group.run(BULK);
     group.stop(3);
-    // Each is too small to be a job.
     let (client, loaders) = (group.session(1), [(); 10].map(|()| group.local(1)));
     let stopped = Stopped::appliers(&group, &[1, 2]);
     let _poison = commit_poison(&group, 1, &client);
-    let _bulk =
-        loaders.each_ref().map(|it| it.send("INSERT INTO bulk VALUES (repeat('x', 900000))"));
+    let _bulk = loaders.each_ref().map(|it| it.send(FILLER));
     wait_until("it is logged", || group.status(1).replication.unwrap().tally.log_bytes > 9_000_000);
     drop(stopped);
     let position = wait_stuck(&group, &[1, 2]);

@@ -15,6 +15,7 @@ use super::voids::{decode, summarize, unreadable};
 use super::{Ended, Follower, READ_BYTES};
 use crate::command::Command;
 use crate::jobs::JobCommand;
+use crate::postgres::Connection;
 use crate::state_machine::{Ledger, Step};
 use crate::voiding::{Force, Impasse, Report, StuckCommit, Victim, VoidCommand};
 use crate::{Crashes, Failure, JobError};
@@ -79,8 +80,7 @@ impl Follower {
         let failure = self.end_batches(failed).await?;
         let Some((position, work)) = self.schedule.take_back() else { return Ok(()) };
         if self.voids.is_decided_at(position) && matches!(failure, Failure::Damaged(_)) {
-            let reason = format!("it holds a commit that was voided at position {position}");
-            return Err(Failure::Damaged(reason));
+            return Err(holds_a_victim_of(position));
         }
         if work.write_set.is_empty() && work.job.is_none() {
             return Err(failure);
@@ -133,7 +133,14 @@ impl Follower {
 
         let mut scout = self.scout(Some(position));
         let (mut since, mut looks) = (None, tokio::time::interval(LOOK));
+        let mut confirmed = Vec::new();
         while self.voids.of(position).is_none() {
+            if let earlier = self.voids.victims_before(position)
+                && earlier != confirmed
+            {
+                self.confirm_left_out(&earlier).await?;
+                confirmed = earlier;
+            }
             if since.is_none() && self.voids.has_read_start() {
                 self.report(report.clone()).await?;
                 since = Some(self.shared.now());
@@ -156,6 +163,21 @@ impl Follower {
         }
         self.abort_jobs_that_may_have_seen(position, &scout.ledger);
         self.shared.voiding.last_voided.send_replace(position);
+        Ok(())
+    }
+
+    /// Fails if this database holds any of these victims. A stuck member is read, and may not get to
+    /// the check at the void's own position for a long time.
+    async fn confirm_left_out(&mut self, victims: &[(Position, usize)]) -> Result<(), Failure> {
+        let mut connection = Connection::open(&self.shared.config).await?;
+        for &(at, count) in victims {
+            let saved = format!(
+                "SELECT count(*) FROM interlock.voided WHERE voided_at = {at} AND part = 0"
+            );
+            if connection.column::<usize>(&saved).await?.pop() < Some(count) {
+                return Err(holds_a_victim_of(at));
+            }
+        }
         Ok(())
     }
 
@@ -281,6 +303,10 @@ impl Follower {
             self.shared.announce(Command::Job(job, JobCommand::Abort(error)));
         }
     }
+}
+
+fn holds_a_victim_of(void: Position) -> Failure {
+    Failure::Damaged(format!("it holds a commit that was voided at position {void}"))
 }
 
 /// If PostgreSQL has crashed, what was under way may be the cause.

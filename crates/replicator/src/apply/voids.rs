@@ -73,6 +73,13 @@ impl Voids {
         self.known.iter().find(|void| void.victim_at(position).is_some())
     }
 
+    /// For each void that is decided after `position`, how many of its victims lie before that.
+    pub fn victims_before(&self, position: Position) -> Vec<(Position, usize)> {
+        let earlier = |void: &Void| void.victims.iter().filter(|it| it.position < position).count();
+        let counts = self.known.iter().map(|void| (void.at, earlier(void)));
+        counts.filter(|&(at, count)| at > position && count > 0).collect()
+    }
+
     pub fn is_decided_at(&self, position: Position) -> bool {
         self.known.iter().any(|void| void.at == position)
     }
@@ -89,9 +96,13 @@ impl Voids {
                 Reply::Aborted(JobError::new("58000", message, Some(&detail)).into())
             }
             Reply::Outcome(name, Outcome::Committed)
-                if self.known.iter().flat_map(|it| &it.victims).any(|it| it.name == Some(name)) =>
+                if let Some(void) = (self.known.iter())
+                    .find(|void| void.victims.iter().any(|it| it.name == Some(name))) =>
             {
-                Reply::Outcome(name, Outcome::Aborted)
+                Reply::Outcome(
+                    name,
+                    if void.is_forced { Outcome::Unknown } else { Outcome::Aborted },
+                )
             }
             reply => reply,
         }
@@ -230,4 +241,27 @@ pub fn decode(write_set: &[u8]) -> Result<WriteSet<'_>, Failure> {
 
 pub fn unreadable(error: impl std::fmt::Display) -> Failure {
     Failure::Log(error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use interlock_writeset::Timeline;
+
+    use super::*;
+    use crate::voiding::Victim;
+
+    #[test]
+    fn a_question_that_was_logged_before_an_order_is_not_told_aborted() {
+        let name = Timeline::default().issue(Position(0), 1);
+        let victims = vec![Victim { position: Position(1), name: Some(name) }];
+        let void = Void { at: Position(3), victims, error: String::new(), is_forced: true };
+        let voids = Voids {
+            lives: Lives::new().unwrap().into(),
+            life: 0,
+            started_at: None,
+            known: [void.into()].into(),
+        };
+        let answer = voids.correct(Position(2), Reply::Outcome(name, Outcome::Committed));
+        assert!(matches!(answer, Reply::Outcome(_, Outcome::Unknown)));
+    }
 }
