@@ -14,7 +14,7 @@
 
 **Why the rest has no fix.** Take two runs that differ only in whether a sale was acknowledged by the absent members and by a disk that has since gone back. Those in reach have the same disks and messages in both, so an order does the same in both.
 In the first it must work, or that outage would never end. `disk_never_rolled_back` is the same word given in advance: after a reboot a snapshot of the volume equals a disk that lost power at that moment. A member that saw it run on for
-five seconds more still exposes it, by its generation.
+five seconds more still exposes it, by its generation. With `void` the commit is in the log, and what cannot be known is whether a client was told of it.
 
 **Test.** `open::unnoticed`: `a_commit_that_a_wrong_vouch_lost_is_not_called_aborted` and `a_disk_that_is_rolled_back_against_its_setting_loses_a_sale`.
 

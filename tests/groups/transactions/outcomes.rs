@@ -1,6 +1,8 @@
 //! `interlock.outcome()` says `aborted` only of an id whose whole history it has.
 
-use interlock_tests::{Group, Machine, MemberId, Session, State, interlock};
+use interlock_tests::{Death, Group, Machine, MemberId, Session, State, copy, interlock};
+
+use crate::faults::state_transfer::wait_for_reason;
 
 const BOOKINGS: &str = "CREATE TABLE booking (id int PRIMARY KEY)";
 
@@ -84,6 +86,35 @@ fn a_commit_that_a_forced_recovery_lost_is_not_called_aborted() {
     assert_eq!(outcome(&session, &kept), "committed");
     assert_eq!(lost.map(|id| outcome(&session, &id)), ["unknown"; 2]);
     assert_eq!(outcome(&session, &book(&session, 4, "ROLLBACK")), "aborted");
+}
+
+/// The outcome of a transaction that was rolled back, once all databases are copies and one is accepted.
+fn outcome_after_accepting_a_copy(die: Death) -> String {
+    let group = Group::start(3);
+    group.run(BOOKINGS);
+    group.assert_identical();
+    let id = book(&group.session(1), 1, "ROLLBACK");
+    group.members().into_iter().for_each(|id| die(&group, id));
+    for id in group.members() {
+        let [database, moved] = ["pg", "moved"].map(|it| group.data_dir(id).join(it));
+        std::fs::rename(&database, &moved).unwrap();
+        copy(&moved, &database);
+        group.restart(id);
+    }
+    wait_for_reason(&group, 1, "interlock accept-copy");
+    group.operate(1, &["accept-copy"]).succeeds();
+    group.assert_identical();
+    outcome(&group.session(1), &id)
+}
+
+#[test]
+fn an_accepted_copy_leaves_outcomes_known_if_the_logs_have_their_witnesses() {
+    assert_eq!(outcome_after_accepting_a_copy(Group::kill), "aborted");
+}
+
+#[test]
+fn an_accepted_copy_leaves_outcomes_unknown_if_the_logs_may_be_old_ones() {
+    assert_eq!(outcome_after_accepting_a_copy(Group::cut_power), "unknown");
 }
 
 #[test]

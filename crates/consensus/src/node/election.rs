@@ -134,7 +134,6 @@ impl Node {
         !self.trusted
             && match voters.len() {
                 1 => self.is_incomplete || self.knows_of_others,
-                3.. if self.is_witnessed => false,
                 2..=MINORITY_MAX => self.is_incomplete && !voters.iter().any(may_be_current),
                 _ => false,
             }
@@ -148,6 +147,9 @@ impl Node {
     /// Says that this is the log that the member last wrote on this machine.
     pub fn set_witnessed(&mut self) {
         self.is_witnessed = true;
+        // Only its database can be a copy, so it lacks no entry that it has acknowledged. One voter or
+        // two may be the founders of a group that has left their disks behind, and so they wait.
+        self.is_incomplete &= self.membership.voters.len() < 3;
     }
 
     /// How long a leader goes without a quorum before it gives up.
