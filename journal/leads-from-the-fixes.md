@@ -109,8 +109,8 @@ Much of the above has since been mended, or has its expected failure. These are 
 
 **Leads**
 
-- A `stuck` member may show a voided commit to `local` readers after an order or a refill.
-- `recover` takes a failed TLS handshake for silence. The status does not say whose word a suspect awaits. Many jobs under 16 MB escape the check of the log's room.
+- A `stuck` member may show a voided commit to `local` readers after an order or a refill. [Mended](bugs/stuck-member-shows-a-voided-sale.md).
+- `recover` takes a failed TLS handshake for silence. The status does not say whose word a suspect awaits. Many jobs under 16 MB escape the check of the log's room. All three are mended.
 - `CLOSE ALL` and `pg_advisory_unlock_all()` by the extended protocol are still refused on a member that is cut off.
 - Two operator commands at once share one `.new` name in `setup/`.
 
@@ -118,5 +118,5 @@ Much of the above has since been mended, or has its expected failure. These are 
 K194's found the machine too slow, and `member-remove-leaves-too-few-databases-…` waits for `stopped`, where a member whose logins hang stayed `starting` for those 30 s. It passes without that wait. Why that state differs is not known.
 - The last two independent tests describe mends for `recover` beside a moved member or another build, and for a skipped ending behind a lost chain. A waiting suspect's status does not mention `vouch`.
 - In one recorded run at a load of 180, an update of 250,000 rows had no answer after 44 s. The record is lost.
-- `recover` accepts a sole survivor that has no database, which then only waits for a donor.
-- K69 showed in eight recorded runs at `76738d56`, against two before. Why is not known.
+- `recover` accepts a sole survivor that has no database, which then only waits for a donor. [Mended](bugs/recover-takes-a-running-member-for-gone.md).
+- K69 showed in eight recorded runs at `76738d56`, against two before. [That was chance](bugs/accepted-copy-hides-outcomes.md).

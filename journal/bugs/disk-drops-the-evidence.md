@@ -12,4 +12,12 @@
 
 **Why it stays.** A sound disk also lacks the note if the power fails just after a checkpoint, so its absence cannot condemn a database. Any further note can be dropped as well. An older note could be kept, but the WAL that would excuse a truncation since then is gone. `interlock check` finds the difference.
 
-**Test.** `open::unnoticed::a_disk_that_loses_the_wal_of_a_truncation_and_the_note_of_the_files_is_noticed`.
+**Mended in part,** after a second reader had pointed to the indexes. A vacuum takes rows out of those before it shortens the table. So either an index has pages from after the WAL's end, which was noticed already, or it points past the table's end.
+A member that lacks the note after a power cut now reads one B-tree of each table that was written since the checkpoint (`index_reach.rs`). That costs the read, and only then.
+
+**What stays.** A table without a B-tree, and one that was emptied together with its indexes.
+
+**Rejected.** Fetching the database whenever the note is missing would cost a sound member a whole transfer, whenever the power fails just after a checkpoint. To compare with a peer takes a commit, and after a power cut on all that may need this member.
+
+**Test.** `open::unnoticed::a_disk_that_loses_the_note_and_the_truncation_of_a_table_without_an_index_is_noticed`. In `faults::damaged_databases` are the former open test,
+`a_disk_that_loses_the_wal_of_a_truncation_and_the_note_…`, and against false alarms `a_power_cut_that_loses_only_the_note_…`.

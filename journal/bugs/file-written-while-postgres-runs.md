@@ -68,3 +68,13 @@ Stop a member before any tool writes in its data directory. If one has, run `int
 One more way was thought through, and not built: to suspect any file whose time advances though the WAL has no record for it. That would pass the open test, whose table is idle. But it would miss the same old page in any file that sales
 also write, which is the case that matters. Nor can any look at intervals be whole, since a backend can read the page before the next one. A whole fix must know the LSN of every page at each read, exactly, also after a crash. That is a second
 durable copy of part of each page, in a directory that the same tool can write.
+
+## The census
+
+A second reader held that this rules out a whole fix, but not a better one. Suspecting a file by its time was rejected again: `touch`, or a write that fails on a full disk, would condemn a sound database, perhaps on all members.
+
+Instead the member now reads the LSN of every page after PostgreSQL has started, and again when its file changes (`census.rs`). A page that is older than it was is a tool's. That needs no WAL, and so covers pages without a floor,
+in busy files too, and in all kinds of index. It reads at most 4,096 headers at each inventory, and keeps at most 16 MB, for 16 GB of pages. Its cost at the peak rate was not measured.
+
+The open test's case is now `faults::damaged_databases::an_old_page_in_place_is_noticed_though_…`. The open test has PostgreSQL change and write the old page before the member looks.
+Also missed are pages that the census has not reached, maps and `pg_xact`.

@@ -71,7 +71,7 @@ fn last_page_before(path: &Path, redo: u64) -> io::Result<Option<(u64, u64)>> {
 
 /// The files that lack a page which the last checkpoint had flushed. PostgreSQL must be down.
 pub fn shrunk(root: &Path, control: &Control) -> io::Result<Vec<PathBuf>> {
-    let extents = load(root).filter(|it| it.checkpoint == (control.redo, control.mtime));
+    let extents = load(root, control);
     let mut found = Vec::new();
     for (path, (page, lsn)) in extents.into_iter().flat_map(|it| it.pages) {
         let now = match File::open(root.join(PG).join(&path)) {
@@ -83,10 +83,17 @@ pub fn shrunk(root: &Path, control: &Control) -> io::Result<Vec<PathBuf>> {
     Ok(found)
 }
 
-fn load(root: &Path) -> Option<Extents> {
+/// Whether the last checkpoint has its note. A sound disk lacks it too, if the power failed just then.
+pub fn are_noted(root: &Path, control: &Control) -> bool {
+    load(root, control).is_some()
+}
+
+fn load(root: &Path, control: &Control) -> Option<Extents> {
     let bytes = fs::read(root.join(EXTENTS)).ok()?;
     let (checksum, bytes) = bytes.split_first_chunk()?;
-    (crc32c::crc32c(bytes).to_le_bytes() == *checksum).then(|| codec::decode(bytes).ok())?
+    let is_whole = crc32c::crc32c(bytes).to_le_bytes() == *checksum;
+    let extents: Extents = is_whole.then(|| codec::decode(bytes).ok())??;
+    (extents.checkpoint == (control.redo, control.mtime)).then_some(extents)
 }
 
 #[cfg(test)]

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::census::Census;
 use crate::data_dir::PG;
 use crate::emptied::Emptied;
 use crate::error::{Context, Result};
@@ -165,6 +166,7 @@ struct Inspector {
     has_recovered: Arc<AtomicBool>,
     follows_pages: bool,
     landmarks: Landmarks,
+    census: Census,
     /// The `mtime` of the control file.
     extents_noted_for: i64,
     last: Inventory,
@@ -196,6 +198,9 @@ impl Inspector {
         {
             self.extents_noted_for = control.mtime;
         }
+        if let Some(redo) = redo.filter(|_| self.follows_pages) {
+            self.shared.report(self.census.look(&database, &next.mtimes, redo).ok().flatten());
+        }
         // A later inventory would excuse that file.
         if !self.shared.report(next.put_back_since(&self.last, root))
             && (next.control_mtime, &next.mtimes) != (self.last.control_mtime, &self.last.mtimes)
@@ -221,6 +226,7 @@ impl Keeper {
             has_recovered: has_recovered.clone(),
             follows_pages: false,
             landmarks: Landmarks::default(),
+            census: Census::default(),
             extents_noted_for: 0,
             last: Inventory::default(),
             due: Instant::now(),

@@ -142,7 +142,7 @@ pub fn number_of(path: &Path) -> Option<u32> {
 }
 
 /// The file and its size in pages, unless it has been deleted.
-fn open(path: &Path) -> io::Result<Option<(File, u64)>> {
+pub fn open(path: &Path) -> io::Result<Option<(File, u64)>> {
     let file = match File::open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         file => file?,

@@ -9,6 +9,7 @@
 pub mod admin;
 mod can_stop;
 mod capacity;
+mod census;
 mod certificates;
 mod check;
 pub mod config;

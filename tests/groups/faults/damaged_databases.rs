@@ -735,7 +735,7 @@ fn a_wal_that_ends_before_the_first_page_of_an_index_in_use_is_noticed() {
 }
 
 /// Makes a checkpoint, and waits until member 1 has noted its files as they are after that.
-fn await_extents(group: &Group, session: &Session) {
+pub fn await_extents(group: &Group, session: &Session) {
     session.run("CHECKPOINT");
     // A look that is under way may save the first. The look that saves the second began after the checkpoint.
     let (inventory, probe) =
@@ -772,13 +772,16 @@ pub fn shorten(session: &Session, table: &Path) {
 
 /// `shrink` is lost from the WAL, and all that the disk keeps of it is that the table's file is shorter.
 fn a_wal_has_lost_what_shrank_a_file(shrink: fn(&Session, &Path)) {
-    assert!(!serves_after_losing(shrink, &[]));
+    assert!(!serves_after_losing(shrink, &[], true));
 }
 
 /// The disk also loses these `files` of the data directory.
-pub fn serves_after_losing(shrink: fn(&Session, &Path), files: &[&str]) -> bool {
+pub fn serves_after_losing(shrink: fn(&Session, &Path), files: &[&str], has_key: bool) -> bool {
     untimed_checkpoints();
     let group = lone_railway();
+    if !has_key {
+        group.run("ALTER TABLE booking DROP CONSTRAINT booking_pkey");
+    }
     let (table, session) = (group.table_file(1, "booking"), group.backdoor(1));
     await_extents(&group, &session);
     session.run(WAL_LANDMARK);
@@ -793,6 +796,61 @@ pub fn serves_after_losing(shrink: fn(&Session, &Path), files: &[&str]) -> bool 
 #[test]
 fn a_wal_that_has_lost_a_truncation_is_noticed() {
     a_wal_has_lost_what_shrank_a_file(shorten);
+}
+
+#[test]
+fn a_disk_that_loses_the_wal_of_a_truncation_and_the_note_of_the_files_is_noticed() {
+    assert!(!serves_after_losing(shorten, &["extents"], true));
+}
+
+#[test]
+fn a_power_cut_that_loses_only_the_note_of_the_files_makes_no_copy() {
+    untimed_checkpoints();
+    let group = lone_railway();
+    // Its index has lists of equal rows, and several levels.
+    group.run(
+        "CREATE TABLE fare AS SELECT n, n % 50 class FROM generate_series(1, 20000) n;
+         CREATE INDEX ON fare (class)",
+    );
+    let (table, session) = (group.table_file(1, "booking"), group.backdoor(1));
+    await_extents(&group, &session);
+    group.run("INSERT INTO fare SELECT n, n FROM generate_series(1, 2000) n");
+    shorten(&session, &table);
+    group.cut_power(1);
+    fs::remove_file(group.data_dir(1).join("extents")).unwrap();
+    group.restart(1);
+    assert!(group.is_online_before_saying(1, TORN));
+}
+
+/// `overwrite` is given a tool's write on member 1. The page has not changed since PostgreSQL started,
+/// and is not the newest of its file. Returns whether member 1 then lacks rows.
+pub fn serves_an_old_idle_page(overwrite: fn(&Group, &dyn Fn())) -> bool {
+    untimed_checkpoints();
+    let group = railway(&[]);
+    group.run("INSERT INTO booking VALUES (1)");
+    group.synchronized(1).run("SELECT FROM booking");
+    group.backdoor(1).run("CHECKPOINT");
+    let table = group.table_file(1, "booking");
+    let early = fs::read(&table).unwrap();
+    // On their origin, that page would get only the rows that are rolled back.
+    group.session(2).run("INSERT INTO booking SELECT generate_series(2, 1000)");
+    group.synchronized(1).run("SELECT FROM booking");
+    group.stop(1);
+    group.restart(1);
+    group.wait_online(&[1]);
+    await_extents(&group, &group.backdoor(1));
+    // As `dd conv=notrunc` does it.
+    let file = fs::File::options().write(true).open(&table).unwrap();
+    overwrite(&group, &|| file.write_all_at(&early, 0).unwrap());
+    // The restart gives the member its last look.
+    group.stop(1);
+    group.restart(1);
+    group.synchronized(1).run("SELECT seat FROM booking").len() < 1000
+}
+
+#[test]
+fn an_old_page_in_place_is_noticed_though_postgres_has_not_changed_it_since_its_start() {
+    assert!(!serves_an_old_idle_page(|_, write| write()));
 }
 
 #[test]

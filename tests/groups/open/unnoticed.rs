@@ -1,11 +1,10 @@
 //! Losses that no member can notice.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
 
-use interlock_tests::{Group, MemberId, eventually, expect_open, untimed_checkpoints, wait_until};
+use interlock_tests::{Group, MemberId, Stopped, eventually, expect_open, wait_until};
 
-use crate::faults::damaged_databases::{serves_after_losing, shorten};
+use crate::faults::damaged_databases::{serves_after_losing, serves_an_old_idle_page, shorten};
 use crate::faults::state_transfer::set;
 
 fn railway(members: u64) -> Group {
@@ -101,32 +100,20 @@ fn a_commit_that_a_wrong_vouch_lost_is_not_called_aborted() {
     expect_open("order-gives-up-commits", is_lost);
 }
 
-/// The page has not changed since PostgreSQL started, and is not the newest of its file.
+/// PostgreSQL changes the old page, and writes it, before the member has looked.
 #[test]
 fn a_file_that_is_written_over_while_postgres_runs_is_served() {
-    untimed_checkpoints();
-    let group = railway(3);
-    group.run("ALTER TABLE booking SET (autovacuum_enabled = off)");
-    group.run("INSERT INTO booking VALUES (1)");
-    group.synchronized(3).run("SELECT FROM booking");
-    group.backdoor(3).run("CHECKPOINT");
-    let table = group.table_file(3, "booking");
-    let early = fs::read(&table).unwrap();
-    group.run("INSERT INTO booking SELECT generate_series(2, 1000)");
-    group.synchronized(3).run("SELECT FROM booking");
-    group.stop(3);
-    group.restart(3);
-    group.wait_online(&[3]);
-    // As `dd conv=notrunc` does it.
-    fs::File::options().write(true).open(&table).unwrap().write_all_at(&early, 0).unwrap();
-    // The restart gives the member its last look.
-    group.stop(3);
-    group.restart(3);
-    let seats = group.synchronized(3).run("SELECT seat::text || '' FROM booking");
-    expect_open("file-written-while-postgres-runs", seats.len() < 1000);
+    let is_served = serves_an_old_idle_page(|group, write| {
+        let session = group.backdoor(1);
+        let _member = Stopped::new([group.status(1).pid.into()]);
+        write();
+        session.run("VACUUM (FREEZE) booking");
+        session.run("CHECKPOINT");
+    });
+    expect_open("file-written-while-postgres-runs", is_served);
 }
 
 #[test]
-fn a_disk_that_loses_the_wal_of_a_truncation_and_the_note_of_the_files_is_noticed() {
-    expect_open("disk-drops-the-evidence", serves_after_losing(shorten, &["extents"]));
+fn a_disk_that_loses_the_note_and_the_truncation_of_a_table_without_an_index_is_noticed() {
+    expect_open("disk-drops-the-evidence", serves_after_losing(shorten, &["extents"], false));
 }

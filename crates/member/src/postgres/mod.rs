@@ -3,6 +3,7 @@
 mod account;
 mod hangs;
 mod high_water;
+mod index_reach;
 mod offline;
 pub mod orphans;
 mod output;

@@ -15,8 +15,8 @@ use crc32c::crc32c;
 use interlock_link::REWRITE_MARK_PREFIX;
 use tokio_postgres::types::PgLsn;
 
-use super::Postgres;
 use super::records::{self, Record, Transactions};
+use super::{Postgres, index_reach};
 use crate::data_dir::PG;
 use crate::error::{Context, Result, failed};
 use crate::landmarks::is_among;
@@ -31,6 +31,9 @@ const NOTE_EVERY: Duration = Duration::from_millis(200);
 
 /// With a relation's path, marks a file that does not fit the WAL if it is still in use after recovery.
 const DOUBT_MARK_PREFIX: &str = "pgsql_tmp_interlock_doubted_";
+
+/// The same for a file that may have shrunk unseen, since the note of its extent is missing.
+const UNMEASURED_MARK_PREFIX: &str = "pgsql_tmp_interlock_unmeasured_";
 
 // These are as in `xlog_internal.h`, `xlogrecord.h` and `pg_control.h`.
 pub const PAGE_BYTES: u64 = 8192;
@@ -131,7 +134,15 @@ pub fn early_end(root: &Path, high_water: Option<u64>) -> Result<Option<PgLsn>> 
     let mut doubted = Vec::new();
     let end = judge(root, &control, high_water, &mut doubted).on("read the WAL of", database)?;
     if end.is_none() && !doubted.is_empty() {
-        doubted.iter().try_for_each(|path| mark_as_doubted(database, path))?;
+        doubted.iter().try_for_each(|path| mark(database, DOUBT_MARK_PREFIX, path))?;
+        files::sync(database)?;
+    }
+    if end.is_none() && high_water.is_none() && !extents::are_noted(root, &control) {
+        for (path, file) in inventory::watched(database).on("read", database)? {
+            if holds_logged_pages(&path) && mtime(&file) >= control.mtime {
+                mark(database, UNMEASURED_MARK_PREFIX, &path)?;
+            }
+        }
         files::sync(database)?;
     }
     Ok(end.map(PgLsn::from))
@@ -174,9 +185,9 @@ fn judge(
     Ok(is_early.then_some(end))
 }
 
-fn mark_as_doubted(database: &Path, path: &Path) -> Result<()> {
+fn mark(database: &Path, prefix: &str, path: &Path) -> Result<()> {
     let name = path.with_extension("").display().to_string().replace('/', "_");
-    let mark = database.join(format!("{DOUBT_MARK_PREFIX}{name}"));
+    let mark = database.join(format!("{prefix}{name}"));
     match File::create_new(&mark) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
         made => made.map(drop).on("create", &mark),
@@ -190,6 +201,10 @@ pub async fn doubted_relation(postgres: &Postgres) -> Result<Option<String>> {
         SELECT oid::regclass::text FROM pg_class LEFT JOIN pg_index ON indexrelid = oid
         WHERE indisready IS NOT false AND relpersistence = 'p'
           AND replace(pg_relation_filepath(oid), '/', '_') = ANY ($1)";
+    let unmeasured = marked(&postgres.dir.path(PG), UNMEASURED_MARK_PREFIX)?;
+    if let Some(table) = index_reach::shortened_table(postgres, &unmeasured).await? {
+        return Ok(Some(table));
+    }
     let names = marked(&postgres.dir.path(PG), DOUBT_MARK_PREFIX)?;
     if names.is_empty() {
         return Ok(None);
@@ -271,7 +286,7 @@ pub fn remove_marks(database: &Path) -> Result<()> {
 
 /// For a database that is known not to be sound, and that only an operator can have used.
 pub fn remove_doubts(database: &Path) -> Result<()> {
-    remove_all(database, DOUBT_MARK_PREFIX)
+    [DOUBT_MARK_PREFIX, UNMEASURED_MARK_PREFIX].iter().try_for_each(|it| remove_all(database, it))
 }
 
 fn remove_all(database: &Path, prefix: &str) -> Result<()> {
@@ -380,7 +395,7 @@ pub fn lsn_of_page(page: &[u8]) -> u64 {
     u64::from(u32_at(page, 0)) << 32 | u64::from(u32_at(page, 4))
 }
 
-fn any_page(path: &Path, mut is_wanted: impl FnMut(&[u8]) -> bool) -> io::Result<bool> {
+pub(super) fn any_page(path: &Path, mut is_wanted: impl FnMut(&[u8]) -> bool) -> io::Result<bool> {
     let mut file = BufReader::with_capacity(1 << 20, File::open(path)?);
     let mut page = [0; PAGE_BYTES as usize];
     while read_page(&mut file, &mut page)? {
