@@ -14,14 +14,17 @@
 
 - It waits for up to a minute while its member is cut off or lags, whether or not it is in flight (`replicator/src/patient_commit.rs`).
 - If its locks were lost, it [takes them again](../../crates/locks/README.md#taking-lost-locks-again), and commits if nobody has used them.
+- A table without a key and a deferred check need the group before the hand-off, and so still failed it (`patient-commit-fails-with-no-rival.py`, from an independent test). The backend now waits too,
+  and has its locks taken again on the same terms (`extension/src/locks/patience.rs`). To hold the `COMMIT` in the gateway would have missed one that is sent before the cut is noticed.
 - psycopg that has prepared nothing is now closed when the group fails a Sync behind a Flush, and so confirms nothing. It is known by libpq's Describe of the unnamed portal.
 
 **Cost.** Such a `COMMIT` keeps its connection for up to a minute, where it got an error within two seconds. A cancel, a drain or the client's leaving ends that with `08007`.
+One that waits before its hand-off keeps its backend too, is not ended by a drain, and gets `57014` for a cancel.
 Table locks wait for it on a member that lags. Other users of libpq's pipelines must connect again after such a Sync.
 
 **What remains.** knex still confirms a `COMMIT` that fails because its member dies or restarts PostgreSQL, as on PostgreSQL. So it does if the fault lasts over a minute, or a rival has used one of its locks meanwhile,
 or any table was locked or changed meanwhile, or the lock manager has moved since, or it had an advisory lock, a table lock or over 256 locks.
-So it does if it has written a table without a key or has a deferred check, which take locks or pass a barrier before the hand-off (`patient-commit-fails-with-no-rival.py`, from an independent test; the locks would have to be taken again under a running backend, which is not tried yet).
+So it does if a full pool evicts its backend meanwhile, or a deferred trigger cannot draw from a sequence.
 And any rival can fail an optimistic one. Prisma 6 and pg-cursor are as before.
 
 **Tried and failed.** These come of reading knex 3.1.0, Lucid 21.8.0, pg-cursor and psycopg 3.1.7. Only the last was built.

@@ -1,21 +1,22 @@
-# A writer that was cut off passes a table lock that was rolled back
+# A writer that was cut off passed a table lock that was rolled back
 
-**State:** open
+**State:** mended
 
 **Scripts:** none
 
 **Found by** an independent test of the gateway.
 
-**How it shows.** A member is cut off while it has an open writer that is [optimistic](optimistic-write-guards-nothing.md), or has only inserted into a table without a key.
-Another client gets `LOCK TABLE`, reads and rolls back. The member returns, and the writer commits (D99). So an export that locked to wait out all writers has a gap.
+**How it showed.** A member was cut off while it had an open writer that was [optimistic](optimistic-write-guards-nothing.md), or had only inserted into a table without a key.
+Another client got `LOCK TABLE`, read and rolled back. The member returned, and the writer committed (D99). So an export that locked to wait out all writers had a gap.
 
 **Cause.** Such a writer holds no lock in the group that it could lose, and a lock that is rolled back leaves no claim in the log.
 
-**Options.** Not tried: failing every writer whose member was evicted, or logging each table lock.
+**Fix.** The lock's fence is in the log. A member notes those that it reads while it is evicted, and fails its older writers of those tables (`replicator/src/missed_locks.rs`).
+A write set without locks now names its member's registration too. So one that was in flight during the eviction comes back, is checked, and is submitted again.
 
-**Test.** `open::modes::a_writer_that_was_cut_off_does_not_pass_a_table_lock_that_was_rolled_back`, for the optimistic writer.
+**Options.** To fail every writer of an evicted member would fail knex's `COMMIT` for no reason. To commit a claim at each rollback would miss a holder that dies, and could fail the holder itself after a savepoint.
 
-## What to avoid
+**Test.** `clients::faulty_commits::a_writer_that_was_cut_off_does_not_pass_a_table_lock_that_was_rolled_back`.
 
-End the lock's transaction with `COMMIT`, which claims the lock even if nothing was changed. Both kinds of writer then got `40001`, in one run each
-with `SHARE`, `EXCLUSIVE` and `ACCESS EXCLUSIVE`, with a `READ ONLY` holder, and with the leader cut off. After `ROLLBACK` both committed.
+**Cost.** A write set without locks is encoded once more, and waits for up to 10 s while a member that serves is not registered. A batch's fence counts like a lock's.
+If nothing has committed since the lock, a transaction that spans the eviction loses although it first wrote that table afterwards.

@@ -41,8 +41,8 @@ pub use deputy::{
 pub use draw::{Draw, Drawn, ValueBatch, Wish};
 pub use locales::LOCALES_IN_USE_SQL;
 pub use lock::{
-    Grant, LOCK_SOCKET_NAME, LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk, LockListing,
-    LockMode, LockRefusal, LockRelease, LockRequest, LockScope, TableMode, WaitPolicy,
+    COMMIT_PATIENCE, Grant, LOCK_SOCKET_NAME, LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk,
+    LockListing, LockMode, LockRefusal, LockRelease, LockRequest, LockScope, TableMode, WaitPolicy,
 };
 pub use report::{
     Abandoned, Adoption, Begun, Consistency, HAND_OFF_SQLSTATE, HandOff, KeptInBackend,

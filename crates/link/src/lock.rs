@@ -271,7 +271,16 @@ pub enum LockAsk {
     },
     /// Answered with [`LockAnswer::Drawn`].
     Draw(crate::Draw),
+    /// Answered with [`LockAnswer::Outlasted`] once the member serves, and the transaction has all its locks.
+    Outlast {
+        held: Option<HeldLocks>,
+        patience: Duration,
+    },
 }
+
+/// How long a commit waits out a fault, if its client would take an error for success. Meanwhile it keeps a
+/// connection of that client's pool.
+pub const COMMIT_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Each ask is framed with a number, which its answer repeats. A further ask ends the wait for
 /// that answer, so a backend that is canceled need only release what it had asked for.
@@ -286,6 +295,8 @@ pub enum LockAnswer {
     Listing(Vec<LockListing>),
     Decided(bool),
     Drawn(crate::Drawn),
+    /// If the locks had to be taken again: their registration, and the last commit before their loss.
+    Outlasted(Option<(Registration, Position)>),
 }
 
 /// A lock that is held or wanted somewhere in the group.

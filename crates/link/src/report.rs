@@ -193,6 +193,8 @@ pub struct Begun {
     /// On `CLOCK_MONOTONIC`.
     pub at: Duration,
     pub is_chained: bool,
+    /// Its client would take a failure of `COMMIT;` for success.
+    pub is_patient: bool,
 }
 
 /// The argument of the gateway's `interlock.board`.

@@ -28,6 +28,7 @@ mod history;
 mod jobs;
 mod locks;
 pub mod memory;
+mod missed_locks;
 mod own_locks;
 mod patient_commit;
 mod places;
@@ -164,7 +165,8 @@ impl Replicator {
     /// Puts an encoded write set through the log, and returns its verdict once that position is
     /// visible here. A loser waits too, so that its retry sees the winner.
     pub async fn commit(&self, write_set: Bytes) -> Result<Verdict, CommitError> {
-        self.commit_in_turn(write_set, Writes::Locked, None, None).await
+        let manner = Manner { writes: Writes::Locked, patient_until: Duration::ZERO };
+        self.commit_until(write_set, manner, None, None).await
     }
 
     /// Like [`commit`](Self::commit), and passes `turn` on right behind the write set. `rows` ends
@@ -173,29 +175,29 @@ impl Replicator {
         &self,
         write_set: Bytes,
         writes: Writes,
+        began: Instant,
         turn: Option<Turn>,
         rows: Option<Undecided>,
     ) -> Result<Verdict, CommitError> {
-        self.commit_until(write_set, writes, turn, rows, Duration::ZERO).await
+        let manner = Manner { writes, patient_until: Duration::ZERO };
+        self.commit_unless_missed(write_set, manner, began, turn, rows).await
     }
 
-    /// Until `patient_until`, a write set in flight waits for its verdict even if the member is cut off.
     async fn commit_until(
         &self,
         write_set: Bytes,
-        writes: Writes,
+        manner: Manner,
         turn: Option<Turn>,
         rows: Option<Undecided>,
-        patient_until: Duration,
     ) -> Result<Verdict, CommitError> {
-        let manner = Manner { writes, patient_until };
+        let writes = manner.writes;
         let set = decode(&write_set)?;
         if set.job.is_some() {
             drop(turn);
             return Box::pin(self.commit_job(&write_set, writes, None, std::future::pending()))
                 .await;
         }
-        let held = set.locks;
+        let held = set.locks.filter(|it| it.owner != missed_locks::NOBODY);
         let keep = || held.map(|held| self.shared.locks.keep(held)).transpose();
         let (Ok(locks), Ok(spare)) = (keep(), keep()) else {
             return Ok(Verdict::LocksLost);

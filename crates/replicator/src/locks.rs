@@ -25,6 +25,7 @@ use crate::closed_tables::Guests;
 use crate::command::Command;
 use crate::deputy::Deputy;
 use crate::hand_offs::HandOffs;
+use crate::missed_locks::MissedLocks;
 use crate::postgres::Connection;
 use crate::screening::SharedScreen;
 use crate::slow_commits::SlowCommits;
@@ -75,6 +76,7 @@ pub struct Locks {
     pub hand_offs: Arc<HandOffs>,
     pub slow_commits: SlowCommits,
     pub guests: Guests,
+    pub missed: Mutex<MissedLocks>,
     /// A backend has been granted a lock after a wait, since flow control last looked.
     pub has_waited: AtomicBool,
 }
@@ -100,6 +102,7 @@ impl Locks {
             workers: Mutex::default(),
             hand_offs: Arc::default(),
             guests: Guests::default(),
+            missed: Mutex::default(),
             slow_commits: SlowCommits::default(),
             has_waited: AtomicBool::new(false),
         };
@@ -116,6 +119,13 @@ impl Locks {
         }
         if proxy.duties.is_current() != had_tables {
             self.has_tables.send_replace(!had_tables);
+            // These may have been granted without it, and have their fences still to come.
+            if let Some(registration) = proxy.registration().filter(|_| !had_tables) {
+                let locks = proxy.duties.requests().filter(|it| !it.is_survey);
+                self.missed
+                    .lock()
+                    .note(locks.flat_map(|it| &it.tables).map(|it| it.0), registration.0);
+            }
         }
         // Sent under the lock, so that they leave in order.
         while let Some((manager, note)) = proxy.next_note() {
@@ -168,6 +178,12 @@ impl Locks {
     /// Whether this member holds all of the group's table locks. One that has just registered may not.
     pub fn has_tables(&self) -> bool {
         *self.has_tables.borrow()
+    }
+
+    pub fn note_fence(&self, keys: &[Key], position: Position) {
+        if !keys.is_empty() && !self.has_tables() {
+            self.missed.lock().note(keys.iter().copied(), position);
+        }
     }
 
     pub async fn await_tables(&self) {
@@ -292,6 +308,9 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
             release_and_confirm(shared, release).await;
             return LockAnswer::Released;
         }
+        LockAsk::Outlast { held, patience } => {
+            return Box::pin(crate::patient_commit::outlast(shared, held, patience)).await;
+        }
         ask => ask,
     };
     let (locks, standing) = (&shared.locks, shared.standing());
@@ -301,7 +320,7 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
     };
     let answer = async {
         match ask {
-            LockAsk::Registration { .. } | LockAsk::Release(_) => {
+            LockAsk::Registration { .. } | LockAsk::Release(_) | LockAsk::Outlast { .. } => {
                 unreachable!("it was answered above")
             }
             _ if standing != Standing::Online => refusal(standing),

@@ -3,18 +3,18 @@
 //! It waits while the member is cut off or lags, and takes its locks again if they were lost and nobody has
 //! used them since. `crates/locks/README.md` says why that is safe.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use interlock_link::{LockAnswer, LockAsk, LockRelease};
+use interlock_link::{COMMIT_PATIENCE, LockAnswer, LockAsk, LockRefusal, LockRelease};
 use interlock_locks::{Loss, TICK};
-use interlock_writeset::{HeldLocks, Position, Registration, Verdict, WriteSet, codec};
+use interlock_writeset::{HeldLocks, Registration, Verdict, WriteSet, codec};
 use tokio::time::{sleep, timeout};
 
-use crate::{CommitError, KeptLocks, Replicator, Standing, Turn, Undecided, Writes, decode, locks};
-
-/// How long a fault is waited out. Meanwhile the commit keeps a connection of its client's pool.
-const PATIENCE: Duration = Duration::from_secs(60);
+use crate::state::Shared;
+use crate::{
+    CommitError, KeptLocks, Manner, Replicator, Standing, Turn, Undecided, Writes, decode, locks,
+};
 
 impl Replicator {
     /// Like [`commit_in_turn`](Self::commit_in_turn), for a write set that is no job.
@@ -22,14 +22,16 @@ impl Replicator {
         &self,
         mut write_set: Bytes,
         writes: Writes,
+        began: Instant,
         mut turn: Option<Turn>,
         mut rows: Option<Undecided>,
     ) -> Result<Verdict, CommitError> {
-        let (shared, deadline) = (&self.shared, self.shared.now() + PATIENCE);
+        let (shared, deadline) = (&self.shared, self.shared.now() + COMMIT_PATIENCE);
         let (mut _retaken, mut _table_user) = (None, None);
         loop {
+            let manner = Manner { writes, patient_until: deadline };
             let outcome = self
-                .commit_until(write_set.clone(), writes, turn.take(), rows.take(), deadline)
+                .commit_unless_missed(write_set.clone(), manner, began, turn.take(), rows.take())
                 .await;
             let is_fault = matches!(
                 outcome,
@@ -42,9 +44,9 @@ impl Replicator {
             let mut set = decode(&write_set)?;
             _table_user = Some(shared.locks.slow_commits.enter(&set));
             let recovery = async {
-                self.await_service(set.locks).await?;
+                await_service(shared, set.locks).await?;
                 if let Some(held) = set.locks.filter(|&it| shared.locks.keep(it).is_err()) {
-                    _retaken = Some(self.retake_locks(&mut set, held).await?);
+                    _retaken = Some(retake_locks(shared, &mut set, held).await?);
                 }
                 Some(())
             };
@@ -55,70 +57,98 @@ impl Replicator {
             }
         }
     }
+}
 
-    /// Waits until the member takes writes again. Returns nothing if it will not by itself.
-    async fn await_service(&self, held: Option<HeldLocks>) -> Option<()> {
-        let locks = &self.shared.locks;
-        loop {
-            sleep(TICK).await;
-            match self.shared.standing() {
-                Standing::Online if locks.registration().is_some() && locks.has_tables() => {
-                    return Some(());
-                }
-                Standing::Online | Standing::Minority => {}
-                // Nobody is to wait for a member that lags.
-                Standing::Lagging => {
-                    held.iter().for_each(|held| locks.with(|it| it.give_up_rows_of(held.owner)));
-                }
-                Standing::Recovering | Standing::Stuck | Standing::Stopped => return None,
+/// Waits until the member takes writes again. Returns nothing if it will not by itself.
+async fn await_service(shared: &Shared, held: Option<HeldLocks>) -> Option<()> {
+    let locks = &shared.locks;
+    loop {
+        sleep(TICK).await;
+        match shared.standing() {
+            Standing::Online if locks.registration().is_some() && locks.has_tables() => {
+                return Some(());
             }
+            Standing::Online | Standing::Minority => {}
+            // Nobody is to wait for a member that lags.
+            Standing::Lagging => {
+                held.iter().for_each(|held| locks.with(|it| it.give_up_rows_of(held.owner)));
+            }
+            Standing::Recovering | Standing::Stuck | Standing::Stopped => return None,
         }
     }
+}
 
-    /// Takes a write set's lost locks again, and has it name those.
-    async fn retake_locks(&self, set: &mut WriteSet<'_>, lost: HeldLocks) -> Option<KeptLocks> {
-        let locks = &self.shared.locks;
+/// Takes a write set's lost locks again, and has it name those.
+async fn retake_locks(
+    shared: &Shared,
+    set: &mut WriteSet<'_>,
+    lost: HeldLocks,
+) -> Option<KeptLocks> {
+    let locks = &shared.locks;
+    let loss = locks.with(|proxy| proxy.losses.take(&lost))?;
+    loop {
+        let registration = locks.registration().unwrap_or(lost.registration);
+        let held = HeldLocks { registration, ..lost };
+        if let Ok(kept) = locks.keep(HeldLocks { guards_work: false, ..held }) {
+            match ask_again(shared, &loss, registration).await {
+                Retaking::Granted => {
+                    set.locks = Some(held);
+                    set.check_claims_from(loss.stood_until);
+                    return Some(kept);
+                }
+                Retaking::TooLate => return None,
+                Retaking::Interrupted => {
+                    locks.with(|proxy| proxy.release(LockRelease::of_write_set(&held, false)));
+                }
+            }
+        }
+        await_service(shared, None).await?;
+    }
+}
+
+async fn ask_again(shared: &Shared, loss: &Loss, registration: Registration) -> Retaking {
+    // A table lock that stands now may not have waited for it. The grants tell of earlier ones.
+    if shared.locks.with(|proxy| proxy.duties.requests().any(|it| !it.is_survey)) {
+        return Retaking::TooLate;
+    }
+    for request in &loss.requests {
+        let ask = LockAsk::Acquire { request: request.clone(), timeout: None };
+        match locks::answer(shared, ask).await {
+            LockAnswer::Granted(grant) if grant.registration == registration => {
+                if grant.granted.len() < request.locks.len() || grant.released > loss.stood_until {
+                    return Retaking::TooLate;
+                }
+            }
+            _ => return Retaking::Interrupted,
+        }
+    }
+    Retaking::Granted
+}
+
+/// Answers [`LockAsk::Outlast`]. No write set keeps these locks, so their backend releases them.
+pub async fn outlast(shared: &Shared, held: Option<HeldLocks>, patience: Duration) -> LockAnswer {
+    let locks = &shared.locks;
+    let recovery = async {
+        await_service(shared, None).await?;
+        let is_lost = |held: &HeldLocks| {
+            locks.with(|it| {
+                it.registration() != Some(held.registration) || it.has_given_up(held.owner)
+            })
+        };
+        let Some(lost) = held.filter(is_lost) else { return Some(None) };
         let loss = locks.with(|proxy| proxy.losses.take(&lost))?;
         loop {
+            locks.with(|proxy| proxy.release(LockRelease::of_write_set(&lost, false)));
             let registration = locks.registration().unwrap_or(lost.registration);
-            let held = HeldLocks { registration, ..lost };
-            if let Ok(kept) = locks.keep(HeldLocks { guards_work: false, ..held }) {
-                match self.ask_again(&loss, registration).await {
-                    Retaking::Granted => {
-                        set.locks = Some(held);
-                        check_claims_from(set, loss.stood_until);
-                        return Some(kept);
-                    }
-                    Retaking::TooLate => return None,
-                    Retaking::Interrupted => {
-                        locks.with(|proxy| proxy.release(LockRelease::of_write_set(&held, false)));
-                    }
-                }
-            }
-            self.await_service(None).await?;
-        }
-    }
-
-    async fn ask_again(&self, loss: &Loss, registration: Registration) -> Retaking {
-        // A table lock that stands now may not have waited for it. The grants tell of earlier ones.
-        if self.shared.locks.with(|proxy| proxy.duties.requests().any(|it| !it.is_survey)) {
-            return Retaking::TooLate;
-        }
-        for request in &loss.requests {
-            let ask = LockAsk::Acquire { request: request.clone(), timeout: None };
-            match locks::answer(&self.shared, ask).await {
-                LockAnswer::Granted(grant) if grant.registration == registration => {
-                    if grant.granted.len() < request.locks.len()
-                        || grant.released > loss.stood_until
-                    {
-                        return Retaking::TooLate;
-                    }
-                }
-                _ => return Retaking::Interrupted,
+            match ask_again(shared, &loss, registration).await {
+                Retaking::Granted => return Some(Some((registration, loss.stood_until))),
+                Retaking::TooLate => return None,
+                Retaking::Interrupted => await_service(shared, None).await?,
             }
         }
-        Retaking::Granted
-    }
+    };
+    let retaken = timeout(patience, recovery).await.ok().flatten();
+    retaken.map_or(LockAnswer::Refused(LockRefusal::Lost), LockAnswer::Outlasted)
 }
 
 enum Retaking {
@@ -127,12 +157,4 @@ enum Retaking {
     TooLate,
     /// The member is out of service again.
     Interrupted,
-}
-
-/// No claim may count on a lock for the time after `position`.
-fn check_claims_from(set: &mut WriteSet, position: Position) {
-    set.newest = set.saw();
-    set.snapshot = set.snapshot.min(position);
-    let dated = set.late_claims.iter_mut().filter(|it| it.0 < Position::FUTURE_RESERVED);
-    dated.for_each(|(since, _)| *since = position.min(*since));
 }

@@ -51,6 +51,8 @@ pub struct Effect {
     pub task: Option<Task>,
     /// Locks that end here.
     pub release: Option<(Registration, LockRelease)>,
+    /// The keys that are fenced from here on.
+    pub fenced: Vec<interlock_writeset::Key>,
     /// The roster, if this command may have changed it.
     pub roster: Option<Box<Roster>>,
     /// The jobs that this command ended, or refused.
@@ -139,7 +141,8 @@ impl Ledger {
                 // Its origin may submit it again, and otherwise releases its locks itself.
                 let may_return = certified.verdict == Verdict::Unscreened
                     || crate::resubmission::may_follow(certified.verdict);
-                let ending = set.locks.filter(|_| !may_return);
+                let ending =
+                    set.locks.filter(|it| !may_return && it.owner != crate::missed_locks::NOBODY);
                 effect.release = ending.map(|held| {
                     let has_committed = certified.verdict == Verdict::Commit;
                     (held.registration, LockRelease::of_write_set(&held, has_committed))
@@ -196,6 +199,7 @@ impl Ledger {
             }
             Command::RaiseFence(id, keys) => {
                 self.certifier.raise_fence(id, member, &keys);
+                effect.fenced = keys;
                 effect.reply = Some(Reply::Done);
             }
             Command::NarrowFence(id, keys) => self.certifier.narrow_fence(id, &keys),

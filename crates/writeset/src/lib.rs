@@ -59,6 +59,14 @@ impl WriteSet<'_> {
         late.fold(self.snapshot.max(self.newest), Position::max)
     }
 
+    /// Lets no claim count on a lock for the time after `position`.
+    pub fn check_claims_from(&mut self, position: Position) {
+        self.newest = self.saw();
+        self.snapshot = self.snapshot.min(position);
+        let dated = self.late_claims.iter_mut().filter(|it| it.0 < Position::FUTURE_RESERVED);
+        dated.for_each(|(since, _)| *since = position.min(*since));
+    }
+
     /// Every claim with the position it is checked from: `claims` first, then `late_claims`.
     pub fn all_claims(&self) -> impl Iterator<Item = (Position, Claim)> {
         let ordinary = self.claims.iter().map(|&claim| (self.snapshot, claim));

@@ -94,6 +94,8 @@ fn a_commit_of_knex_outlasts_its_members_lag() {
     let (member, leader) = (group.follower(), group.leader());
     let has_moved = watch_manager(&group);
     let knex = sale(&group, member, TAKE_SEAT);
+    let with_history =
+        sale(&group, member, "INSERT INTO seat VALUES (2); INSERT INTO booking VALUES (2)");
     let appliers = Stopped::appliers(&group, &[member]);
     let seller = group.session(leader);
     wait_until("it lags", || {
@@ -102,10 +104,15 @@ fn a_commit_of_knex_outlasts_its_members_lag() {
     });
     await_loss_of_locks(&group, member);
     let commit = knex.send("COMMIT;");
+    let other = with_history.send("COMMIT;");
     drop(appliers);
+    assert!(other.wait().is_ok() || has_moved());
     let has_committed = commit.wait().is_ok();
     assert!(has_committed || has_moved());
-    assert_eq!(run_on(&group, leader, "SELECT buyer FROM seat") == ["ann"], has_committed);
+    assert_eq!(
+        run_on(&group, leader, "SELECT buyer FROM seat WHERE id = 1") == ["ann"],
+        has_committed
+    );
     await_loss_of_locks(&group, member);
 }
 
@@ -156,6 +163,69 @@ fn a_commit_of_knex_fails_if_its_table_has_been_locked_meanwhile() {
         group.heal();
         knex.fails("COMMIT;", "40001");
     }
+}
+
+/// With knex's semicolons, a `COMMIT` waits until its member is back.
+#[test]
+fn a_writer_that_was_cut_off_does_not_pass_a_table_lock_that_was_rolled_back() {
+    let group = box_office();
+    group.run("CREATE TABLE note (seat int)");
+    let (member, leader) = (group.follower(), group.leader());
+    let optimistic = |sql| format!("SET LOCAL interlock.optimistic = on; {sql}");
+    let [in_flight, afterwards, without_key, innocent] = [
+        optimistic("INSERT INTO seat VALUES (2)"),
+        optimistic(TAKE_SEAT),
+        "INSERT INTO booking VALUES (1)".to_owned(),
+        optimistic("INSERT INTO note VALUES (1)"),
+    ]
+    .map(|sql| sale(&group, member, &sql));
+    group.partition(&[member]);
+    let in_flight = in_flight.send("COMMIT;");
+    run_on(&group, leader, "BEGIN; LOCK seat, booking IN SHARE MODE; TABLE seat; ROLLBACK");
+    await_loss_of_locks(&group, member);
+    group.heal();
+    assert_eq!(in_flight.wait().unwrap_err().code, "40001");
+    afterwards.fails("COMMIT;", "40001");
+    without_key.fails("COMMIT;", "40001");
+    innocent.run("COMMIT;");
+    sale(&group, member, &optimistic(TAKE_SEAT)).run("COMMIT;");
+}
+
+#[test]
+fn a_commit_of_knex_outlasts_a_cut_although_its_backend_needs_the_group() {
+    let group = box_office();
+    group.run(
+        "INSERT INTO seat SELECT generate_series(2, 7);
+         CREATE TABLE ticket (id int PRIMARY KEY, seat int REFERENCES seat INITIALLY DEFERRED)",
+    );
+    let (member, leader) = (group.follower(), group.leader());
+    let has_moved = watch_manager(&group);
+    let [meanwhile, afterwards, overtaken] = [2, 4, 6].map(|id| {
+        [(id, format!("booking VALUES ({id})")), (id + 1, format!("ticket VALUES ({id}, 1)"))].map(
+            |(id, row)| {
+                sale(
+                    &group,
+                    member,
+                    &format!("SELECT FROM seat WHERE id = {id} FOR UPDATE; INSERT INTO {row}"),
+                )
+            },
+        )
+    });
+    group.partition(&[member]);
+    let meanwhile = meanwhile.each_ref().map(|it| it.send("COMMIT;"));
+    await_loss_of_locks(&group, member);
+    run_on(&group, leader, "UPDATE seat SET buyer = 'bob' WHERE id = 6");
+    run_on(&group, leader, "BEGIN; SELECT FROM seat WHERE id = 7 FOR UPDATE; ROLLBACK");
+    group.wait_for_state(member, State::Minority);
+    group.heal();
+    let answers = [meanwhile.map(|it| it.wait()), afterwards.map(|it| it.try_run("COMMIT;"))];
+    let confirmed = answers.iter().flatten().flatten().count();
+    assert!(confirmed == 4 || has_moved(), "{answers:?}");
+    overtaken.iter().for_each(|it| drop(it.fails("COMMIT;", "40001")));
+    let stored = run_on(&group, leader, "SELECT seat FROM booking UNION ALL SELECT id FROM ticket");
+    assert_eq!(stored.len(), confirmed);
+    await_loss_of_locks(&group, member);
+    group.assert_identical();
 }
 
 #[test]

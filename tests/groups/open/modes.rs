@@ -1,6 +1,6 @@
 //! What is lost by a mode that gives up a promise, and by a fault at a `COMMIT`.
 
-use interlock_tests::{Group, Session, State, eventually, expect_open, wait_until};
+use interlock_tests::{Group, Session, State, eventually, expect_open};
 
 use crate::transactions::snapshots::{PATIENT, set_locking};
 
@@ -65,20 +65,4 @@ fn a_withdrawn_password_reads_nothing_on_a_member_that_is_cut_off() {
     let reads = || Session::connect(&url).and_then(|it| it.try_run("TABLE train")).is_ok();
     let has_read = interlock_dev::wait_until(interlock_tests::PATIENCE, || Ok(reads())).is_ok();
     expect_open("withdrawn-password-reads", has_read);
-}
-
-/// With knex's semicolons, the `COMMIT` waits if the member falls out of service once more.
-#[test]
-fn a_writer_that_was_cut_off_does_not_pass_a_table_lock_that_was_rolled_back() {
-    let group = railway();
-    let ann = group.optimistic(3);
-    ann.run("BEGIN;");
-    ann.run(COUNT);
-    group.behind_the_back_of(3, || {
-        let export = "BEGIN; LOCK train IN SHARE MODE; TABLE train; ROLLBACK";
-        eventually(|| group.try_session(1)?.try_run(export));
-        let locks = || group.try_session(1)?.try_run("SELECT count(*) FROM interlock.locks");
-        wait_until("the lock is gone", || locks().is_ok_and(|it| it == ["0"]));
-    });
-    expect_open("writer-passes-a-rolled-back-table-lock", ann.try_run("COMMIT;").is_ok());
 }

@@ -3,12 +3,10 @@
 //! The lock on a primary key brings the commit that gave that value up. Those on other constrained
 //! values need not, since that commit has not claimed them.
 
-use interlock_link::Ask;
 use pgrx::pg_sys::{ItemPointerData, Relation};
 
 use crate::data::table::{Table, Version, place_of};
 use crate::pg::backend::Local;
-use crate::pg::link;
 
 /// A trigger's `INSERT` has begun without its barrier.
 static IS_OWED: Local<bool> = Local::new(false);
@@ -28,7 +26,7 @@ pub fn before_insert(table: &Table) {
     let mut indexes = table.indexes.iter().enumerate();
     if is_owed() && indexes.any(|(at, it)| it.constraint.is_some() && table.row_index() != Some(at))
     {
-        link::ask(&Ask::Synchronize);
+        super::patience::synchronize();
         set_owed(false);
     }
 }
@@ -36,7 +34,7 @@ pub fn before_insert(table: &Table) {
 /// A write has been granted its new values. If a row had one that `is_taken`, that row may be gone elsewhere.
 pub fn after_grant(table: &Table, is_taken: bool) {
     if is_taken {
-        link::ask(&Ask::Synchronize);
+        super::patience::synchronize();
     } else if table.indexes.iter().any(|it| it.excludes()) {
         IS_EXCLUSION_IN_DOUBT.set(true);
     }
@@ -55,7 +53,7 @@ pub unsafe fn before_clash(relation: Relation, tid: ItemPointerData) -> bool {
     let is_anothers = !version.is_own();
     version.release();
     if is_anothers {
-        link::ask(&Ask::Synchronize);
+        super::patience::synchronize();
         IS_EXCLUSION_IN_DOUBT.set(false);
     }
     is_anothers

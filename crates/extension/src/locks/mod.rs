@@ -14,6 +14,7 @@ pub mod local;
 pub mod missed_tables;
 pub mod owed;
 mod pages;
+pub mod patience;
 pub mod pings;
 mod queues;
 pub mod rerun;
@@ -273,6 +274,25 @@ fn try_request_in(
     policy: WaitPolicy,
     timeout: Option<Duration>,
 ) -> Result<(u64, Grant), LockRefusal> {
+    loop {
+        // A further request would have the member forget what was lost.
+        if patience::is_due() {
+            check_not_lost(false);
+        }
+        match request_once(table, locks, scope, policy, timeout) {
+            Err(LockRefusal::Lost | LockRefusal::Failed { .. }) if patience::outlast_fault() => {}
+            result => return result,
+        }
+    }
+}
+
+fn request_once(
+    table: Option<Key>,
+    locks: &[Lock],
+    scope: LockScope,
+    policy: WaitPolicy,
+    timeout: Option<Duration>,
+) -> Result<(u64, Grant), LockRefusal> {
     /// Withdraws a request that was not granted, even on an error.
     struct Open(LockScope, u64);
     impl Drop for Open {
@@ -371,8 +391,10 @@ fn message_start() -> pg_sys::TimestampTz {
 /// Unless the check `is_exact`, it goes by as much of the log as the member has read. That is
 /// enough after a barrier, and before a verdict.
 pub fn check_not_lost(is_exact: bool) {
-    if is_any_lost(is_exact) {
-        raise_lost();
+    while is_any_lost(is_exact) {
+        if !patience::outlast_fault() {
+            raise_lost();
+        }
     }
 }
 
@@ -515,6 +537,7 @@ pub fn send_releases() {
 pub fn end() {
     roll_back_to(0);
     missed_tables::end();
+    patience::end();
     rows::end();
     twins::end();
     unlocked::end();

@@ -4,7 +4,7 @@
 //! PostgreSQL checks it again when the constraint is due, and only then is it waited for and claimed.
 
 use interlock_changes::keys;
-use interlock_link::{Ask, Lock, LockMode};
+use interlock_link::{Lock, LockMode};
 use interlock_writeset::{Claim, Key, Position};
 use pgrx::pg_sys::{self, Datum, IndexUniqueCheck, Relation};
 use rustc_hash::{FxBuildHasher, FxHashSet};
@@ -14,7 +14,6 @@ use crate::capture::transaction::read_committed;
 use crate::data::position;
 use crate::data::table::{Entry, Table};
 use crate::pg::backend::Local;
-use crate::pg::link;
 use crate::pg::settings::threshold;
 
 /// Past so many values that are put off, further ones are waited for at once.
@@ -99,7 +98,7 @@ pub unsafe fn before_check(
         let outcome = held::acquire(table.key, &mut vec![lock_on(key)], true);
         // The check must not find a row whose delete has been acknowledged, and no `COMMIT` passes a barrier.
         if outcome == Outcome::Granted || BARRIER_PASSED_IN.get() != super::message_start() {
-            link::ask(&Ask::Synchronize);
+            super::patience::synchronize();
             BARRIER_PASSED_IN.set(super::message_start());
         }
         read_committed::claim_recent(&table, position::visible(), &[Claim::exclusive(key)]);

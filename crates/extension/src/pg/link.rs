@@ -52,6 +52,16 @@ pub fn ask(ask: &Ask) -> Answer {
     raise_if_failed(ask_quietly(ask))
 }
 
+/// Like [`ask`], but after a failure it asks again if it `has_recovered`.
+pub fn ask_patiently(ask: &Ask, has_recovered: fn() -> bool) -> Answer {
+    loop {
+        match ask_quietly(ask) {
+            Answer::Failed { .. } if has_recovered() => {}
+            answer => return raise_if_failed(answer),
+        }
+    }
+}
+
 /// Like [`ask`], where what is asked for is the statement's own commit, which may stay in doubt.
 pub fn ask_for_commit(ask: &Ask) -> Answer {
     match ask_quietly(ask) {

@@ -133,7 +133,7 @@ fn is_barrier_due() -> bool {
 }
 
 fn pass_barrier() {
-    link::ask(&Ask::Synchronize);
+    locks::patience::synchronize();
     barriers::note_passed();
     BARRIER_DUE.set(false);
 }

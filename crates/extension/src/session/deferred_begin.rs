@@ -15,6 +15,7 @@ pub static NEXT: Local<Option<Begun>> = Local::new(None);
 pub fn after_transaction_statement(chains: bool) {
     let Some(begun) = NEXT.with(|next| next.take_if(|it| it.is_chained == chains)) else { return };
     date_transaction(begun.at);
+    crate::locks::patience::begin_block(begun.is_patient);
 }
 
 pub fn date_transaction(begun_at: Duration) {

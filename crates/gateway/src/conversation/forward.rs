@@ -116,9 +116,12 @@ impl Conversation {
             Transaction::Running(Running { began: now, deferred, ..Running::default() });
         self.unit.iter_mut().for_each(|unit| _ = unit.began.get_or_insert(now));
         let is_chained = self.begin.as_ref().is_some_and(|it| it.chained);
-        let is_late =
-            deferred && self.begun_at < now && self.postponed.is_none() && !self.is_convoy;
-        self.adopt(is_late.then_some(Begun { at: self.begun_at, is_chained }));
+        let is_patient = self.has_begun_like_knex();
+        let is_late = deferred
+            && (self.begun_at < now || is_patient)
+            && self.postponed.is_none()
+            && !self.is_convoy;
+        self.adopt(is_late.then_some(Begun { at: self.begun_at, is_chained, is_patient }));
         self.send_closures();
         match self.begin.take() {
             _ if !deferred => {}

@@ -26,6 +26,8 @@ pub struct HandedOff {
     /// The message during which the transaction reached its commit.
     at: u64,
     cut_short: CutShort,
+    /// As [`Running::began`].
+    began: Duration,
     /// When it began to wait for its verdict.
     pub since: Duration,
     /// By how much the backend's offsets into that message exceed the client's.
@@ -96,6 +98,7 @@ impl Conversation {
                 write_set,
                 at,
                 cut_short,
+                began: self.running().began,
                 since: self.now,
                 shift,
                 pins,
@@ -146,6 +149,14 @@ impl Conversation {
         match &self.phase {
             Phase::Certifying(handed_off) => handed_off.write_set.clone(),
             _ => unreachable!("there is a write set only while its verdict is needed"),
+        }
+    }
+
+    /// When the transaction of the write set that needs a verdict began.
+    pub fn began(&self) -> Duration {
+        match &self.phase {
+            Phase::Certifying(handed_off) => handed_off.began,
+            _ => self.now,
         }
     }
 

@@ -46,7 +46,11 @@ impl Habits {
 impl Conversation {
     /// knex confirms a sale once its `COMMIT` has any answer. psql sends the same text if that is typed.
     pub fn is_deaf_to_failed_commit(&self) -> bool {
-        self.habits.commits_like_knex && self.parameters.get(b"application_name") != Some(b"psql")
+        self.habits.commits_like_knex && self.has_begun_like_knex()
+    }
+
+    pub(super) fn has_begun_like_knex(&self) -> bool {
+        self.habits.begins_like_knex && self.parameters.get(b"application_name") != Some(b"psql")
     }
 
     /// psycopg 3 takes an error that answers a Sync alone for that Sync's result. It would take the

@@ -56,6 +56,7 @@ pub struct Rider {
 struct HandedOff {
     write_set: Bytes,
     writes: Writes,
+    began: std::time::Instant,
     _locks: Option<KeptLocks>,
     rows: Option<Undecided>,
 }
@@ -198,7 +199,13 @@ impl Convoy {
                 let (write_set, writes) =
                     (client.conversation.write_set(), client.conversation.writes());
                 Ok((
-                    Some(HandedOff { write_set, writes, _locks: client.locks, rows: client.rows }),
+                    Some(HandedOff {
+                        write_set,
+                        writes,
+                        began: client.began(),
+                        _locks: client.locks,
+                        rows: client.rows,
+                    }),
                     arrivals,
                 ))
             }
@@ -218,19 +225,20 @@ impl Convoy {
         let claims = handed_off.as_ref().map(|it| claims_of(&it.write_set)).unwrap_or_default();
         let cues: Vec<_> = riders.iter().map(|rider| &rider.cues).collect();
         hot.with(|heat| heat.learn(&cues, &claims, now()));
-        if let Some(HandedOff { write_set, writes, _locks, rows }) = handed_off {
+        if let Some(HandedOff { write_set, writes, began, _locks, rows }) = handed_off {
             let _committing = Committing::begin(&self.home, self.role.id);
-            let cause = match timed_commit(&self.attachment, write_set, writes, turn, rows).await {
-                Ok(Verdict::Commit) => None,
-                Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => Some(Cause::Fenced),
-                Ok(Verdict::Yielded { key, .. }) => {
-                    hot.with(|heat| heat.lost_to_holder(key, now()));
-                    Some(Cause::Yielded)
-                }
-                Ok(_) => Some(Cause::Conflict),
-                Err(CommitError::Unknown) => return dismiss(riders, || Arrival::Unknown),
-                Err(_) => return dismiss(riders, || Arrival::Alone),
-            };
+            let cause =
+                match timed_commit(&self.attachment, write_set, writes, began, turn, rows).await {
+                    Ok(Verdict::Commit) => None,
+                    Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => Some(Cause::Fenced),
+                    Ok(Verdict::Yielded { key, .. }) => {
+                        hot.with(|heat| heat.lost_to_holder(key, now()));
+                        Some(Cause::Yielded)
+                    }
+                    Ok(_) => Some(Cause::Conflict),
+                    Err(CommitError::Unknown) => return dismiss(riders, || Arrival::Unknown),
+                    Err(_) => return dismiss(riders, || Arrival::Alone),
+                };
             let mut stats = self.home.stats();
             if let Some(cause) = cause {
                 riders

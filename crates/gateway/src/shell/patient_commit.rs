@@ -19,8 +19,13 @@ impl Client<'_> {
         turn: Option<Turn>,
     ) -> Option<Result<Verdict, CommitError>> {
         let (replicator, writes) = (&self.attachment.replicator, self.conversation.writes());
-        let mut commit =
-            pin!(replicator.commit_patiently(write_set, writes, turn, self.rows.take()));
+        let mut commit = pin!(replicator.commit_patiently(
+            write_set,
+            writes,
+            self.began(),
+            turn,
+            self.rows.take()
+        ));
         let mut fault = pin!(replicator.out_of_service());
         poll_fn(|cx| {
             if let Poll::Ready(outcome) = commit.as_mut().poll(cx) {

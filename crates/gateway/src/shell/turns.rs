@@ -196,13 +196,14 @@ pub async fn timed_commit(
     Attachment { replicator, hot, .. }: &Attachment,
     write_set: Bytes,
     writes: Writes,
+    began: std::time::Instant,
     turn: Option<Turn>,
     rows: Option<Undecided>,
 ) -> Result<Verdict, CommitError> {
-    let began = now();
-    let outcome = replicator.commit_in_turn(write_set, writes, turn, rows).await;
+    let submitted_at = now();
+    let outcome = replicator.commit_in_turn(write_set, writes, began, turn, rows).await;
     if matches!(outcome, Ok(Verdict::Commit)) {
-        note_time(&hot.pace, now() - began);
+        note_time(&hot.pace, now() - submitted_at);
     }
     outcome
 }
@@ -343,6 +344,11 @@ impl Client<'_> {
         true
     }
 
+    /// When the transaction that needs a verdict began.
+    pub(super) fn began(&self) -> std::time::Instant {
+        std::time::Instant::now() - (now() - self.conversation.began())
+    }
+
     /// Gets the verdict. The turns pass on right behind the write set.
     pub(super) async fn certify(
         &mut self,
@@ -385,12 +391,16 @@ impl Client<'_> {
         let place = self.contender.place.take();
         let outcome = if self.conversation.is_job() {
             drop((turn, place));
-            Box::pin(self.commit_job(&write_set)).await?
+            match attachment.replicator.lose_to_missed_lock(&write_set, self.began()) {
+                Some(verdict) => Ok(verdict),
+                None => Box::pin(self.commit_job(&write_set)).await?,
+            }
         } else if self.conversation.is_deaf_to_failed_commit() {
             Box::pin(self.commit_patiently(write_set.clone(), turn)).await?
         } else {
             let (writes, rows) = (self.conversation.writes(), self.rows.take());
-            let commit = timed_commit(attachment, write_set.clone(), writes, turn, rows);
+            let commit =
+                timed_commit(attachment, write_set.clone(), writes, self.began(), turn, rows);
             self.during(Need::Verdict, pin!(commit)).await?
         };
         match outcome {

@@ -260,6 +260,7 @@ impl Follower {
                     self.locks.follow(roster);
                     self.sequences.follow(roster);
                 }
+                self.shared.locks.note_fence(&effect.fenced, position);
                 if let Some((registration, release)) = &effect.release {
                     passes_turn |= release.owner.pid == 0;
                     self.locks.release(*registration, release);

@@ -109,7 +109,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
         // Without rows it may have locked no table, for which a move of the epoch would wait.
         let claims_epoch = it.weight > 0 || job.is_some() || !isolation::is_locking();
         it.claims.extend(claims_epoch.then_some(Claim::shared(keys::SCHEMA_EPOCH)));
-        let set = WriteSet {
+        let mut set = WriteSet {
             snapshot,
             newest: position::newest(),
             claims: std::mem::take(&mut it.claims),
@@ -122,6 +122,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
             job,
             changes: &it.changes,
         };
+        crate::locks::patience::date_claims(&mut set);
         let mut bytes =
             Vec::with_capacity(it.changes.len() + size_of_val(set.claims.as_slice()) + 64);
         codec::encode_into(&set, &mut bytes);
