@@ -606,14 +606,14 @@ impl Conversation {
         if was_preparing && field(b'C') != Some(b"25P02") {
             self.describe_parameters(at);
         }
-        // PostgreSQL itself sends the tag before the error of a deferred constraint.
         let is_ours = conflict || field(b'R') == Some(b"interlock");
-        match is_ours {
-            true => {
-                self.output.withdraw();
-                self.chain.on_error();
-            }
+        // PostgreSQL sends the tag before the error of a commit, but a cancel hardly ever fails one there.
+        match is_ours || was_sync || field(b'C') == Some(b"57014") {
+            true => self.output.withdraw(),
             false => self.output.release(),
+        }
+        if is_ours || field(b'C') == Some(b"57014") {
+            self.chain.on_error();
         }
         match refusal {
             Some(error) => error.put(&mut self.output.bytes, Severity::Error),
