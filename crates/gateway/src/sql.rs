@@ -425,11 +425,19 @@ impl<'a> Words<'a> {
         matches!(self.0, [] | [b';', ..])
     }
 
-    /// A semicolon inside a literal counts too, which errs on the safe side.
+    /// It errs towards no. What looks like a comment may be none, behind a semicolon that may be quoted.
     fn is_last(&self) -> bool {
-        let mut rest = Self(&self.0[self.0.iter().take_while(|&&byte| byte != b';').count()..]);
-        rest.skip_empty_statements();
-        rest.0.is_empty()
+        let (first, rest) = self.0.split_at(self.0.iter().take_while(|&&it| it != b';').count());
+        if rest.iter().all(|it| *it == b';' || it.is_ascii_whitespace()) {
+            return true;
+        }
+        let mut words = *self;
+        while words.0.len() > rest.len() && !words.at_end() {
+            words.skip_token(false);
+        }
+        let ends_there = words.0.len() == rest.len() && !first.contains(&b'\\');
+        words.skip_empty_statements();
+        ends_there && words.0.is_empty()
     }
 
     fn skip_empty_statements(&mut self) {
@@ -502,6 +510,10 @@ mod tests {
             ("COMMIT; SELECT 1", Kind::Other),
             ("ROLLBACK WORK TO a", Kind::Other),
             ("SET a = 1; -- b", Kind::Setting),
+            ("SET a = 'b'; -- c", Kind::Setting),
+            ("SET a = $$; --$$; SELECT 1", Kind::Other),
+            ("SET a = 1 /* ; -- */; SELECT 1", Kind::Other),
+            (r"SET a = '\'; --'; SELECT 1", Kind::Other),
             ("SET a = 1; SELECT 1", Kind::Other),
             (";COPY t FROM STDIN", Kind::Copy),
             ("(select 1)", Kind::Select),

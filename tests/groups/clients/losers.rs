@@ -491,3 +491,11 @@ fn neither_rows_nor_a_tag_precede_whatever_fails_a_sync() {
     client.canceller(false)();
     assert_eq!(client.replies_through("Z"), "1, 2, E:57014, Z:I");
 }
+
+#[test]
+fn a_literal_hides_no_read_behind_a_set() {
+    let group = box_office();
+    let reader = group.session(1);
+    group.partition(&[1]);
+    reader.fails("SET app.note = 'window; -- quiet'; TABLE seat", "25006");
+}
