@@ -499,3 +499,13 @@ fn a_literal_hides_no_read_behind_a_set() {
     group.partition(&[1]);
     reader.fails("SET app.note = 'window; -- quiet'; TABLE seat", "25006");
 }
+
+#[test]
+fn a_block_that_set_config_has_synchronized_stays_so() {
+    let group = box_office();
+    let reader = group.local(1);
+    reader
+        .run("BEGIN; SELECT set_config('interlock.consistency', 'synchronized', true); TABLE seat");
+    group.partition(&[1]);
+    reader.fails("TABLE seat", "57P03");
+}

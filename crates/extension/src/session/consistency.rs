@@ -133,6 +133,10 @@ fn is_barrier_due() -> bool {
 }
 
 fn pass_barrier() {
+    // After `set_config`, the gateway has yet to learn that later statements need theirs.
+    if is_barrier_due() {
+        super::tell_gateway(&Report::Synchronized);
+    }
     locks::patience::synchronize();
     barriers::note_passed();
     BARRIER_DUE.set(false);
