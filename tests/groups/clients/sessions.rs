@@ -349,3 +349,13 @@ fn a_session_can_prepare_tens_of_thousands_of_names() {
     );
     assert_eq!(ann.number("EXECUTE p7"), 7);
 }
+
+#[test]
+fn an_open_session_keeps_its_encoding_when_its_role_gets_one() {
+    let group = Group::start(1);
+    let mut pool = [(); 6].map(|()| Raw::connect(&group.url(1)));
+    group.run("ALTER ROLE CURRENT_USER SET client_encoding = 'utf8'");
+    for session in &mut pool {
+        assert!(session.query("BEGIN; SHOW client_encoding").contains("D:UTF8"));
+    }
+}

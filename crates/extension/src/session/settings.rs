@@ -360,6 +360,16 @@ fn withdraw_default(name: &CStr) {
         }
     }
     let value = CONFIGURED.with(|configured| configured.get(name).cloned());
+    // A backend starts with the database's encoding, but its role's default hides that at once.
+    let value = value.or_else(|| {
+        (name == c"client_encoding").then(|| Value {
+            // SAFETY: the names of encodings are static.
+            text: unsafe { CStr::from_ptr(pg_sys::GetDatabaseEncodingName()) }.to_owned(),
+            source: GucSource::PGC_S_DYNAMIC_DEFAULT,
+            context: pg_sys::GucContext::PGC_BACKEND,
+            role: pg_sys::BOOTSTRAP_SUPERUSERID,
+        })
+    });
     assign(name, value.as_ref(), value.as_ref().map_or(GucSource::PGC_S_DEFAULT, |v| v.source));
 }
 
