@@ -55,6 +55,7 @@ const GUARDED: &str = "
     toast_flatten_tuple
     transformIndexStmt
 
+    ClientAuthentication_hook(_type)?
     fmgr_builtins
     fmgr_nbuiltins
     PqCommMethods

@@ -88,3 +88,14 @@ fn a_role_can_neither_fill_the_members_log_nor_forge_a_line_of_it() {
     let log = group.log(1);
     assert!(log.len() < 15_000_000 && log.contains("prints too much"), "{} bytes", log.len());
 }
+
+#[test]
+fn open_sessions_outlive_a_lower_connection_limit() {
+    let group = Group::start(1);
+    group.run("CREATE ROLE kiosk LOGIN PASSWORD 'k'");
+    let log_in = || Session::connect(&group.url_as(1, "kiosk", "k"));
+    let pool = [(); 6].map(|()| log_in().unwrap());
+    group.run("ALTER ROLE kiosk CONNECTION LIMIT 0");
+    pool.iter().for_each(|session| drop(session.run("BEGIN; SELECT")));
+    assert!(log_in().is_err_and(|error| error.code == "53300"));
+}

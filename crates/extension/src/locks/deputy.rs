@@ -241,7 +241,9 @@ fn process_of(pid: i32) -> Option<&'static pg_sys::PGPROC> {
 /// parallel worker ends before its leader, which has the table too.
 fn is_clients(pid: i32) -> bool {
     let system_role = process_of(deputy::pid()).map(|it| it.roleId);
+    // SAFETY: it is in shared memory. The records of ordinary backends come from this list.
+    let backends = unsafe { &raw mut (*pg_sys::ProcGlobal).freeProcs };
     process_of(pid).is_some_and(|it| {
-        !it.isBackgroundWorker && it.roleId != Oid::INVALID && Some(it.roleId) != system_role
+        it.procgloballist == backends && it.roleId != Oid::INVALID && Some(it.roleId) != system_role
     })
 }

@@ -11,6 +11,7 @@ use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
 
 use crate::pg::backend::{Local, text};
 use crate::pg::settings::{builtin, is_client};
+use crate::pg::sys;
 use crate::pg::tree::c_text;
 
 pub const AUTHORIZATION: &CStr = c"session_authorization";
@@ -24,6 +25,8 @@ static CHECK_AUTHORIZATION: Local<pg_sys::GucStringCheckHook> = Local::new(None)
 
 /// The roles that the running transaction has created. The applier will give them other OIDs.
 static CREATED: Local<Vec<Oid>> = Local::new(Vec::new());
+
+static AFTER_AUTHENTICATION: Local<sys::ClientAuthentication_hook_type> = Local::new(None);
 
 pub fn define() {
     let name = Box::leak(CString::new(LOGIN_ROLE_SETTING).expect("no NUL").into_boxed_c_str());
@@ -42,6 +45,21 @@ pub fn define() {
         (*builtin(name).cast::<pg_sys::config_int>()).check_hook = Some(check_login_role);
         let hook = &mut (*builtin(AUTHORIZATION).cast::<pg_sys::config_string>()).check_hook;
         CHECK_AUTHORIZATION.set(hook.replace(check_authorization));
+        AFTER_AUTHENTICATION
+            .set((&raw mut sys::ClientAuthentication_hook).replace(Some(leave_limit_to_gateway)));
+    }
+}
+
+/// The gateway holds logins to their role's `CONNECTION LIMIT`. PostgreSQL would refuse an open session its
+/// next backend once that is lowered. It uses this flag only to leave a process out of such counts.
+#[pg_guard]
+unsafe extern "C-unwind" fn leave_limit_to_gateway(port: *mut pg_sys::Port, status: c_int) {
+    // SAFETY: these are the hook's arguments, and a backend has its record by now.
+    unsafe {
+        if let Some(next) = AFTER_AUTHENTICATION.get() {
+            pg_guard_ffi_boundary(|| next(port, status));
+        }
+        (*pg_sys::MyProc).isBackgroundWorker = true;
     }
 }
 

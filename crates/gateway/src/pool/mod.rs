@@ -362,11 +362,6 @@ impl<B, C: Clone> Pool<B, C> {
         self.retire_oldest(self.idle.len());
     }
 
-    pub fn close_idle_of(&mut self, role: RoleId) {
-        let unwanted: Vec<_> = self.idle.extract_if(.., |idle| idle.user.role == role).collect();
-        unwanted.into_iter().for_each(|idle| self.retire(role, idle.backend));
-    }
-
     /// Whether a client that logged in or was last shed at `since` was there before its role's crowd.
     pub fn is_regular(&mut self, role: RoleId, since: Duration, now: Duration) -> bool {
         self.role(role).queue.shedding.is_regular(since, now)

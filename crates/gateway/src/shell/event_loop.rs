@@ -41,8 +41,6 @@ const READ_BYTES: usize = 16 << 10;
 pub enum Command {
     Serve(std::net::TcpStream),
     Freeze(Freeze),
-    /// Close this role's idle backends.
-    Trim(RoleId),
     Preempt {
         pid: i32,
         seen_at: Duration,
@@ -227,10 +225,6 @@ impl EventLoop {
                     client::serve(&this, socket).await;
                     this.handle().connections.fetch_sub(1, Relaxed);
                 });
-            }
-            Command::Trim(role) => {
-                self.pool.borrow_mut().close_idle_of(role);
-                self.admit(now());
             }
             Command::Freeze(freeze) => freeze.inflict(),
             Command::Preempt { pid, seen_at, table } => {

@@ -187,12 +187,7 @@ async fn connect(place: &Place, role: &PoolRole) -> Result<Pooled, Refusal> {
     loop {
         match place.start_backend(role).await {
             Err(error) if &*error.sqlstate == "53300" && tries < CONNECT_TRIES => {
-                // A role's own limit must not cost the other roles their backends.
-                let is_own_limit = error.message.starts_with("too many connections for role");
-                match is_own_limit {
-                    true => place.home.shared.trim_role(role.id),
-                    false => place.home.shared.trim(),
-                }
+                place.home.shared.trim();
                 tokio::time::sleep(CONNECT_PAUSE).await;
                 tries += 1;
             }

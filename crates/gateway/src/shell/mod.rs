@@ -49,7 +49,6 @@ use self::identity::Identity;
 use self::roles::Roles;
 pub use self::watchdog::{Freeze, SAMPLE_PERIOD, Watchdog};
 use crate::conversation::Drain;
-use crate::pool::RoleId;
 use crate::{GatewayConfig, Stats};
 
 /// How long those who are midway through connecting are given to hear that they must go elsewhere.
@@ -288,11 +287,6 @@ impl Shared {
 
     fn rouse(&self) {
         self.loops.iter().for_each(|handle| handle.rouse.notify_one());
-    }
-
-    /// Has the loops close one role's idle backends. A busy loop may miss it.
-    fn trim_role(&self, role: RoleId) {
-        self.loops.iter().for_each(|handle| drop(handle.commands.try_send(Command::Trim(role))));
     }
 
     fn trim(&self) {

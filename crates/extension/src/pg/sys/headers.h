@@ -72,6 +72,7 @@
 #include "executor/execPartition.h"
 #include "executor/executor.h"
 #include "executor/tstoreReceiver.h"
+#include "libpq/auth.h"
 #include "libpq/libpq.h"
 #include "miscadmin.h"
 #include "optimizer/planner.h"
