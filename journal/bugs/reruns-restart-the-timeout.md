@@ -18,4 +18,7 @@
 
 **Tried and failed.** A batch first had its timeout once for each statement, unless its text named the setting. An independent test raised it through a function, and got a false `57014` (`rerun-ignores-a-raised-timeout.py`; `a_batch_that_raises_its_timeout_has_that_in_each_attempt`).
 
-**What remains.** Each attempt at a batch has a new timeout, and `lock_timeout` is for each wait.
+**Batches.** A batch again has its timeout once for each statement, over all its attempts, which is the most that it could take on PostgreSQL. The backend now reports a statement that has raised it, in whatever way
+(`clients::clocks::all_attempts_at_a_batch_share_its_timeouts`).
+
+**What remains.** One statement can use up the time of the others. A batch that raises its timeout has it anew in each attempt, and `lock_timeout` is for each wait.

@@ -46,7 +46,7 @@ pub extern "C-unwind" fn _PG_init() {
     rows::speculation::install();
     table::insert_guard::install();
     locks::heap::install();
-    locks::pings::install(session::barriers::note_passed);
+    locks::pings::install(session::barriers::note_passed, session::after_answer);
     capture::disk_reserve::install();
     values::dropped::install();
     transaction::bitmap_scans::install();

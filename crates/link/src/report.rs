@@ -70,6 +70,8 @@ pub enum Report<'a> {
     AwaitsTable(bool),
     /// SQL has prepared a statement of this name, or has deallocated one that it had prepared.
     SqlStatement { name: Vec<u8>, exists: bool },
+    /// The next statement has more time than the session's `statement_timeout`.
+    RaisedTimeout,
 }
 
 /// The settings by which the bytes of a statement become its tokens.

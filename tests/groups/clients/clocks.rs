@@ -24,6 +24,25 @@ fn a_block_dates_from_its_begin() {
     }
 }
 
+#[test]
+fn all_attempts_at_a_batch_share_its_timeouts() {
+    let group = Group::start(1);
+    let (ann, rival) = (group.session(1), group.session(1));
+    ann.run("CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0)");
+    ann.run(
+        "CREATE FUNCTION await_rival(seen int) RETURNS bool LANGUAGE plpgsql AS
+         'BEGIN WHILE (SELECT sold FROM train) = seen LOOP PERFORM pg_sleep(0.2); END LOOP;
+                PERFORM pg_sleep(0.2); RETURN true; END'",
+    );
+    ann.run("SET interlock.retries = 30; SET statement_timeout = '1s'");
+    let sale = ann.send("SELECT; UPDATE train SET sold = 0 WHERE await_rival(sold)");
+    interlock_tests::wait_until("it ends", || {
+        rival.run("UPDATE train SET sold = sold + 1");
+        sale.is_answered()
+    });
+    assert_eq!(sale.wait().unwrap_err().code, "57014");
+}
+
 /// One attempt fits into the timeout, and two do not.
 #[test]
 fn all_attempts_at_a_statement_share_its_timeout() {

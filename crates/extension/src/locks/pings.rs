@@ -15,15 +15,20 @@ use crate::pg::sys::{PQcommMethods, PqCommMethods};
 
 const EMPTY_QUERY_RESPONSE: u8 = b'I';
 const FUNCTION_CALL_RESPONSE: u8 = b'V';
+const COMMAND_COMPLETE: u8 = b'C';
+const PORTAL_SUSPENDED: u8 = b's';
 const READY_FOR_QUERY: u8 = b'Z';
 
 /// PostgreSQL's methods as they were before the wrapper.
 static SOCKET: Local<*const PQcommMethods> = Local::new(std::ptr::null());
 
 static WHEN_READY: Local<fn()> = Local::new(|| {});
+static WHEN_ANSWERED: Local<fn()> = Local::new(|| {});
 
-/// `when_ready` is called before each ReadyForQuery, and must raise no error.
-pub fn install(when_ready: fn()) {
+/// `when_ready` is called before each ReadyForQuery, and must raise no error. `when_answered` follows
+/// the last reply to each statement.
+pub fn install(when_ready: fn(), when_answered: fn()) {
+    WHEN_ANSWERED.set(when_answered);
     WHEN_READY.set(when_ready);
     // SAFETY: the methods are static, and the postmaster has one thread.
     unsafe {
@@ -45,7 +50,12 @@ unsafe extern "C-unwind" fn putmessage(kind: c_char, body: *const c_char, length
             // A portal whose client has heard of it keeps its snapshot.
             super::rerun::forgo();
         }
-        (*SOCKET.get()).putmessage.expect("every connection has one")(kind, body, length)
+        let status =
+            (*SOCKET.get()).putmessage.expect("every connection has one")(kind, body, length);
+        if matches!(kind as u8, COMMAND_COMPLETE | PORTAL_SUSPENDED) {
+            pgrx_extern_c_guard(WHEN_ANSWERED.get());
+        }
+        status
     }
 }
 

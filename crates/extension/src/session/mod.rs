@@ -59,6 +59,7 @@ use self::settings::Settings;
 pub use self::settings::{has_set_parsing, present_reading};
 pub use self::temporary::note_created;
 pub use self::temporary::touch as after_temporary_definition;
+pub use self::timeout::after_answer;
 use crate::capture::transaction::{self, statement};
 use crate::hooks::Utility;
 use crate::locks;
@@ -128,6 +129,7 @@ fn open(startup_packet: &[u8]) {
 
 /// Notes the settings that this backend has between transactions from now on.
 fn settle(settings: Settings) {
+    timeout::settle(&settings);
     plans::keep_only_for(&settings);
     compiled::keep_only_for(&settings);
     BACKEND.with(|backend| backend.settings = Some(settings));

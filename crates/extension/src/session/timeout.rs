@@ -16,6 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use pgrx::pg_sys;
 
 use super::settings::Settings;
+use crate::pg::backend::Local;
 use crate::pg::sys::unguarded::StatementCancelHandler;
 use crate::pg::{compat, sys};
 
@@ -36,6 +37,24 @@ pub fn leave_idle_sessions_to_gateway() {
     unsafe {
         VALUE_MS = (*setting).variable.replace(0);
         (*setting).variable = &raw mut VALUE_MS;
+    }
+}
+
+/// The `statement_timeout` that the gateway knows of.
+static SESSION_MS: Local<u32> = Local::new(0);
+
+pub fn settle(settings: &Settings) {
+    SESSION_MS.set(statement_ms_of(settings));
+}
+
+/// A client's statement has been answered. The gateway times the reruns of a batch, and must hear at once
+/// if its next statement has more time.
+pub fn after_answer() {
+    // SAFETY: a plain global.
+    let (present, known) = (unsafe { pg_sys::StatementTimeout } as u32, SESSION_MS.get());
+    if known > 0 && !(1..=known).contains(&present) {
+        super::tell_gateway(&interlock_link::Report::RaisedTimeout);
+        crate::pg::link::flush();
     }
 }
 

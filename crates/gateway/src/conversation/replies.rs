@@ -230,6 +230,9 @@ impl Conversation {
                     running.awaits_table = awaits;
                 }
             }
+            Report::RaisedTimeout => {
+                self.unit.iter_mut().for_each(|it| it.has_raised_timeout = true)
+            }
             Report::Unrepeatable => self.show(),
             Report::Private => self.backend().is_private = true,
             Report::Locked => self.has_locked |= self.is_serving(),

@@ -1,7 +1,8 @@
 //! Holds all attempts of a unit together to the session's `statement_timeout`.
 //!
 //! A backend starts that timer anew for each attempt. The gateway cannot tell how long each statement of a
-//! batch has taken, or whether one has changed the timeout. So this is only for a unit of one statement.
+//! batch has taken, so a unit has the timeout once for each, which is the most that it could take on PostgreSQL.
+//! One that raises its timeout is left to its backend.
 
 use std::time::Duration;
 
@@ -16,11 +17,12 @@ impl Conversation {
     pub fn rerun_deadline(&mut self) -> Option<Duration> {
         let timeout = Duration::from_millis(self.session.statement_timeout_ms.into());
         let is_timed = !timeout.is_zero() && matches!(self.phase, Phase::Serving);
-        let unit = self.unit.as_ref().filter(|it| it.retries > 0 && is_timed)?;
+        let unit =
+            self.unit.as_ref().filter(|it| it.retries > 0 && is_timed && !it.has_raised_timeout)?;
         let began = unit.began?;
-        let is_lone = unit.is_lone.or_else(|| Some(self.count_timed_statements()? == 1))?;
-        self.unit.as_mut()?.is_lone = Some(is_lone);
-        is_lone.then(|| began + timeout)
+        let count = unit.timed_statements.or_else(|| self.count_timed_statements())?;
+        self.unit.as_mut()?.timed_statements = Some(count);
+        (count > 0).then(|| began + timeout * count)
     }
 
     /// Fails the unit whose [`Self::rerun_deadline`] has passed.

@@ -148,8 +148,9 @@ pub struct Unit {
     pub retries: u32,
     /// When its first attempt got a backend, moved on by its waits for verdicts.
     pub began: Option<Duration>,
-    /// Whether it has one statement besides BEGIN and COMMIT, once that has been worked out.
-    pub is_lone: Option<bool>,
+    /// How many statements it has besides BEGIN and COMMIT, once that has been worked out.
+    pub timed_statements: Option<u32>,
+    pub has_raised_timeout: bool,
     /// It has been put off a convoy.
     pub runs_alone: bool,
     /// A long statement's notices report its progress, so they are not held back.
