@@ -12,13 +12,14 @@ use interlock_writeset::{Claim, JobId, Key, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::claim_set::ClaimSet;
+use crate::reservations::BULK_CLAIMS_MAX;
 use crate::window::{Generation, Window, WindowSize};
 
 /// Escalations that are remembered.
 const ESCALATIONS_MAX: usize = 1024;
 
-/// Segments that wait for the caller. Older ones are lost.
-const FORGOTTEN_MAX: usize = 8;
+/// Claims that wait for the caller: all that jobs can have had, and some generations. Older ones are lost.
+pub const FORGOTTEN_CLAIMS_MAX: usize = BULK_CLAIMS_MAX + (2 << 20);
 
 /// The commit of a job that reserved whole tables, because it had too many claims in them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +46,13 @@ enum Records {
 }
 
 impl Segment {
+    pub fn claim_count(&self) -> usize {
+        match &self.records {
+            Records::Generation(it) => it.records.len(),
+            Records::Job(claims) => claims.len(),
+        }
+    }
+
     /// Each claim with the position at which it was committed, in no particular order.
     pub fn records(&self) -> Box<dyn Iterator<Item = (Claim, Position)> + '_> {
         match &self.records {
@@ -58,6 +66,8 @@ impl Segment {
 #[derive(Clone, Debug, Default)]
 pub struct Forgotten {
     pub segments: VecDeque<Segment>,
+    /// Of all those segments.
+    pub claim_count: usize,
     /// Commits up to here have left it without being among the segments.
     pub lost_up_to: Position,
 }
@@ -182,11 +192,32 @@ impl History {
     }
 
     fn forget(&mut self, segment: Segment) {
+        self.forgotten.claim_count += segment.claim_count();
         self.forgotten.segments.push_back(segment);
-        if self.forgotten.segments.len() > FORGOTTEN_MAX
+        while self.forgotten.claim_count > FORGOTTEN_CLAIMS_MAX
             && let Some(oldest) = self.forgotten.segments.pop_front()
         {
+            self.forgotten.claim_count -= oldest.claim_count();
             self.withhold_up_to(oldest.last);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_jobs_that_leave_with_one_generation_reach_the_caller() {
+        let claim = |at| Claim::exclusive(Key::from_hash(at << 8));
+        let mut history = History::new(WindowSize { generation_records: 2, generations: 1 });
+        for at in 1..=40 {
+            let mut claims = ClaimSet::default();
+            assert!(claims.extend(&[claim(at)]));
+            history.record_job(Position(at), claims, BULK_CLAIMS_MAX);
+        }
+        (41..=50).for_each(|at| history.record(Position(at), claim(at)));
+        assert!(history.horizon() > Position(40));
+        assert_eq!(history.take_forgotten().lost_up_to, Position::default());
     }
 }

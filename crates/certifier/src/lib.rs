@@ -17,7 +17,7 @@ mod window;
 use std::ops::{Range, RangeInclusive};
 
 pub use fences::Fence;
-pub use history::{Escalation, Forgotten, Segment};
+pub use history::{Escalation, FORGOTTEN_CLAIMS_MAX, Forgotten, Segment};
 use interlock_writeset::{
     Claim, FenceId, JobId, Key, MemberId, Outcome, Position, TransactionId, Verdict, WriteSet,
 };

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 /// Certified changes that become visible together, in one PostgreSQL transaction.
 ///
-/// Several appliers work side by side. Each applies `early`, waits until `after` is visible,
-/// applies `late`, stores `upto` and commits, so batches overlap but appear in order.
+/// Several appliers work side by side. Each applies the early ones, waits until `after` is visible,
+/// applies the rest, stores `upto` and commits, so batches overlap but appear in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch<'a> {
     /// The `upto` of the batch before this one.
@@ -14,12 +14,17 @@ pub struct Batch<'a> {
     pub upto: Position,
     /// Names the commits up to `upto`, and is stored with it.
     pub digest: u64,
-    /// Write sets that depend on nothing in an earlier batch that is still under way, in order.
+    /// In the order of the log.
     #[serde(borrow)]
-    pub early: Vec<Changes<'a>>,
-    /// The others, in order.
-    #[serde(borrow)]
-    pub late: Vec<Changes<'a>>,
+    pub write_sets: Vec<(Changes<'a>, Phase)>,
+}
+
+/// When an applier may write a write set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Its claims depend on nothing that is still under way.
+    Early,
+    Late,
 }
 
 /// The `changes` of one write set.

@@ -30,7 +30,7 @@ mod thresholds;
 pub use backend_rpc::{
     ASK_SOCKET_NAME, Answer, Ask, Canceler, OFFERED_EXTENSIONS_SQL, RoleEvent, SessionAsk,
 };
-pub use batch::{Attempt, Batch, Changes, Fragment};
+pub use batch::{Attempt, Batch, Changes, Fragment, Phase};
 pub use clients::{
     ClientList, ClientListing, ClientPid, ClientScope, ClientSignal, ClientState, Holder, LoginRole,
 };

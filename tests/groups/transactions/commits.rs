@@ -333,3 +333,29 @@ fn a_row_that_grows_until_its_key_is_compressed_fails_no_reference_to_it() {
         assert_eq!(ann.number("SELECT count(*) FROM event WHERE pg_column_size(url) < 900"), 2);
     });
 }
+
+/// A member that catches up applies batches side by side. The vacuum puts each new row ahead of the old in the heap.
+#[test]
+fn a_member_that_catches_up_deletes_no_new_row_for_an_old_one_under_an_interval_key() {
+    let group = Group::in_mode(Mode::Default, 3);
+    let (seller, behind) = (group.session(group.leader()), group.follower());
+    seller.run(
+        "CREATE TABLE booking (departs interval, seat int, who text, PRIMARY KEY (departs, seat));
+         CREATE TABLE receipt (body text)",
+    );
+    seller.run("INSERT INTO booking SELECT '08:15', generate_series(-90, 30), 'Ann'");
+    seller.run("DELETE FROM booking WHERE seat < 1");
+    group.session(behind).run("VACUUM booking");
+    group.kill(behind);
+    for seat in 1..=30 {
+        let this = format!("departs = '08:15' AND seat = {seat}");
+        seller.run(&format!("INSERT INTO receipt VALUES (repeat('{seat}', 30000))"));
+        seller.run(&format!("UPDATE booking SET who = 'canceled' WHERE {this}"));
+        seller.run(&format!("DELETE FROM booking WHERE {this}"));
+        seller.run(&format!("INSERT INTO booking VALUES ('08:15', {seat}, 'Bob')"));
+    }
+    group.restart(behind);
+    group.wait_online(&[behind]);
+    assert_eq!(group.session(behind).number("SELECT count(*) FROM booking WHERE who = 'Bob'"), 30);
+    group.assert_identical();
+}

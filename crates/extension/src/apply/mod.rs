@@ -23,7 +23,7 @@ use crate::{schema, sequences, session, sql_function};
 pub use finder::scan_keys;
 use interlock_changes::schema::Name;
 use interlock_changes::{Change, Row, Rows, stream};
-use interlock_link::{Attempt, Batch, Changes, Fragment};
+use interlock_link::{Attempt, Batch, Changes, Fragment, Phase};
 use interlock_writeset::codec;
 use pgrx::pg_sys::{self, Datum};
 use prefetch::Walk;
@@ -55,7 +55,7 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
         if !is_retry && prefetch::is_worthwhile() {
             Walk::ALL.into_iter().for_each(|walk| applier.prefetch(&batch, walk));
         }
-        applier.apply_all(&batch.early);
+        let rest = applier.apply_early(&batch.write_sets);
         position::wait_for(batch.after);
         if position::visible() != batch.after {
             mismatch(format_args!(
@@ -65,7 +65,7 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
             ));
         }
         applier.drop_snapshot();
-        applier.apply_all(&batch.late);
+        applier.apply_all(&rest);
         applier.close();
         schema::before_commit(batch.upto);
         position::store(batch.upto, batch.digest);
@@ -126,6 +126,36 @@ impl<'a> Applier<'a> {
         self.memory.free();
     }
 
+    /// Applies the early write sets, up to the first that must not overtake a late one. Returns the others, in order.
+    fn apply_early(&mut self, write_sets: &[(Changes<'a>, Phase)]) -> Vec<Changes<'a>> {
+        let (mut rest, mut write_sets) = (Vec::new(), write_sets.iter());
+        while let Some(&(changes, phase)) = write_sets.next() {
+            match phase {
+                Phase::Late => rest.push(changes),
+                Phase::Early if rest.is_empty() || self.may_overtake(changes) => {
+                    self.apply_all(&[changes]);
+                }
+                Phase::Early => {
+                    rest.push(changes);
+                    rest.extend(write_sets.by_ref().map(|it| it.0));
+                }
+            }
+        }
+        rest
+    }
+
+    /// A row is found by its primary key. Unless that is its row key too, no claim orders an insert
+    /// after the delete of its key, which could then find the new row.
+    fn may_overtake(&mut self, changes: Changes<'a>) -> bool {
+        Change::read_all(changes.0).all(|change| match well_formed(change) {
+            Change::Rows(rows) if !rows.rows.is_empty() => {
+                let table = &self.target(rows).0.table;
+                table.identity.is_none() || table.row_index().is_some()
+            }
+            _ => true,
+        })
+    }
+
     fn apply_all(&mut self, write_sets: &[Changes<'a>]) {
         for change in write_sets.iter().flat_map(|changes| Change::read_all(changes.0)) {
             match well_formed(change) {
@@ -160,7 +190,7 @@ impl<'a> Applier<'a> {
 
     /// Stops at the first change that is not to rows, as tables may be different after it.
     fn prefetch(&mut self, batch: &Batch<'a>, walk: Walk) {
-        let changes = batch.early.iter().chain(&batch.late).flat_map(|it| Change::read_all(it.0));
+        let changes = batch.write_sets.iter().flat_map(|(it, _)| Change::read_all(it.0));
         let tables = changes.map_while(|change| match change {
             Ok(Change::Rows(rows)) => Some(rows),
             _ => None,

@@ -28,7 +28,7 @@ static FIRST_COMMAND: Local<pg_sys::CommandId> = Local::new(0);
 
 pub struct Target {
     relation: Relation,
-    table: Rc<Table>,
+    pub table: Rc<Table>,
     indexes: OpenIndexes,
     finder: Option<Finder>,
     /// The command that last wrote here.

@@ -619,7 +619,9 @@ impl Needs {
             );
         } else if !isolation::is_read_committed() && isolation::is_locking() && !self.is_reference {
             let from_grant = if attempt.is_recent { self.row_claims } else { 0 };
-            self.check_later(table, &self.claims[from_grant..]);
+            let vacancies = self.vacancies.iter().copied().map(Claim::exclusive);
+            let claims = self.claims[from_grant..].iter().copied().chain(vacancies);
+            self.check_later(table, &claims.collect::<Vec<_>>());
         }
         let has_new_key = self.written.len() > self.replaced;
         if has_new_key && (isolation::first_writer_wins() || !isolation::is_read_committed()) {

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use interlock_link::{Changes, Report};
+use interlock_link::{Changes, Phase, Report};
 use interlock_writeset::codec;
 use nix::sys::signal::Signal;
 
@@ -81,19 +80,16 @@ impl Applier {
             }
             retries.after(&batch, &error, &self.blockers).await?;
             // If it was in the way of an earlier batch, it must now wait for its turn.
-            batch.late.splice(..0, batch.early.drain(..));
+            batch.write_sets.iter_mut().for_each(|it| it.1 = Phase::Late);
         }
     }
 
     /// Sends the batch once. Returns the error that rolled it back, if one did.
     async fn attempt(&mut self, batch: &Batch) -> Result<Option<SqlError>, Failure> {
-        fn borrow(changes: &[Bytes]) -> Vec<Changes<'_>> {
-            changes.iter().map(|bytes| Changes(bytes)).collect()
-        }
-        let (early, late) = (borrow(&batch.early), borrow(&batch.late));
+        let write_sets = batch.write_sets.iter().map(|it| (Changes(&it.0), it.1)).collect();
         let Batch { after, upto, digest, .. } = *batch;
-        let message = interlock_link::Batch { after, upto, digest, early, late };
-        let size: usize = batch.early.iter().chain(&batch.late).map(|it| it.len() + 4).sum();
+        let message = interlock_link::Batch { after, upto, digest, write_sets };
+        let size: usize = batch.write_sets.iter().map(|it| it.0.len() + 5).sum();
         let mut encoded = Vec::with_capacity(size + 32);
         codec::encode_into(&message, &mut encoded);
         self.connection.execute(&encoded).await?;

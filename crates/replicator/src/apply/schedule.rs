@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use interlock_changes::Change;
+use interlock_link::Phase;
 use interlock_writeset::Position;
 
 use crate::jobs::Source;
@@ -61,8 +62,7 @@ pub struct Batch {
     pub upto: Position,
     pub digest: u64,
     pub commits: usize,
-    pub early: Vec<Bytes>,
-    pub late: Vec<Bytes>,
+    pub write_sets: Vec<(Bytes, Phase)>,
     /// Set if the batch is this job's commit, and nothing else.
     pub job: Option<Source>,
 }
@@ -240,7 +240,8 @@ impl Schedule {
             bytes += work.changes.len();
             if !work.changes.is_empty() {
                 let late = visible.is_some_and(|visible| work.depends_on > visible);
-                if late { &mut batch.late } else { &mut batch.early }.push(work.changes.clone());
+                let phase = if late { Phase::Late } else { Phase::Early };
+                batch.write_sets.push((work.changes.clone(), phase));
             }
             commits.push((position, work));
         }
@@ -266,8 +267,9 @@ mod tests {
         }))
     }
 
-    fn positions(changes: &[Bytes]) -> Vec<u64> {
-        changes.iter().map(|bytes| u64::from_le_bytes(bytes[..].try_into().unwrap())).collect()
+    fn positions(batch: &Batch, phase: Phase) -> Vec<u64> {
+        let wanted = batch.write_sets.iter().filter(|it| it.1 == phase);
+        wanted.map(|(bytes, _)| u64::from_le_bytes(bytes[..].try_into().unwrap())).collect()
     }
 
     fn batch(schedule: &mut Schedule) -> Batch {
@@ -283,7 +285,7 @@ mod tests {
         (1..=3).for_each(|at| schedule.push(Position(at), commit(at, 0, false)));
         assert_eq!(schedule.applied(), Position(2));
         let batch = batch(&mut schedule);
-        assert_eq!((batch.after, positions(&batch.early)), (Position(2), vec![3]));
+        assert_eq!((batch.after, positions(&batch, Phase::Early)), (Position(2), vec![3]));
     }
 
     #[test]
@@ -316,13 +318,13 @@ mod tests {
         assert!(schedule.next(3).is_some() && schedule.next(5).is_some());
         assert!(schedule.take_back().is_none());
         for at in 1..=3 {
-            assert_eq!(positions(&batch(&mut schedule).early), [at]);
+            assert_eq!(positions(&batch(&mut schedule), Phase::Early), [at]);
             assert!(schedule.next(usize::MAX).is_none());
             assert_eq!(schedule.take_back().map(|(failed, _)| failed), Some(Position(at)));
             assert_eq!(batch(&mut schedule).after, Position(at - 1));
             schedule.committed(Position(at));
         }
-        assert_eq!(positions(&batch(&mut schedule).early), (4..=40).collect::<Vec<_>>());
+        assert_eq!(positions(&batch(&mut schedule), Phase::Early), (4..=40).collect::<Vec<_>>());
     }
 
     proptest! {
@@ -348,7 +350,7 @@ mod tests {
                 let next = schedule.next(commits_max);
                 let stuck = next.is_none();
                 if let Some(Next::Batch(batch)) = next {
-                    for at in positions(&batch.early) {
+                    for at in positions(&batch, Phase::Early) {
                         prop_assert!(under_way.is_empty() || depends_on(at) <= visible);
                     }
                     under_way.push_back(batch);
@@ -357,7 +359,7 @@ mod tests {
                 }
                 for batch in under_way.drain(..endings.max(stuck.into()).min(under_way.len())) {
                     prop_assert_eq!(batch.after.0, done.len() as u64);
-                    done.extend(positions(&batch.early).into_iter().chain(positions(&batch.late)));
+                    done.extend(positions(&batch, Phase::Early).into_iter().chain(positions(&batch, Phase::Late)));
                     schedule.committed(batch.upto);
                 }
             }

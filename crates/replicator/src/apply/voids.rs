@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use interlock_changes::{Change, Summary, Voided};
-use interlock_link::{Attempt, Changes, Fragment};
+use interlock_link::{Attempt, Changes, Fragment, Phase};
 use interlock_writeset::{Outcome, Position, Verdict, WriteSet, codec};
 use tokio::sync::watch;
 
@@ -203,9 +203,10 @@ impl Follower {
             let save = async {
                 let mut record = Record::of(&shared, void, upto, &work).await?;
                 let Some(job) = work.job else {
-                    let early = Vec::from_iter(record.next().await?);
+                    let write_sets =
+                        Vec::from_iter(record.next().await?.map(|it| (it, Phase::Early)));
                     return applier
-                        .apply(Batch { after, upto, digest, early, ..Batch::default() })
+                        .apply(Batch { after, upto, digest, write_sets, ..Batch::default() })
                         .await;
                 };
                 save_job(workshop, job, record, batch).await.map_err(|why| match why {

@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use interlock_certifier::{Forgotten, Segment};
+use interlock_certifier::{FORGOTTEN_CLAIMS_MAX, Forgotten, Segment};
 use interlock_writeset::{Claim, Position};
 use parking_lot::Mutex;
 
@@ -22,9 +22,6 @@ use crate::state::Shared;
 
 /// How often to ask PostgreSQL for its oldest transaction, while anything is being committed.
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
-
-/// Segments that wait to be written. More come that fast only while the member is catching up.
-const IN_MEMORY_MAX: usize = 16;
 
 const OLDEST_AGE_SQL: &str = "
     SELECT coalesce(extract(epoch FROM clock_timestamp() - min(xact_start)), 0)
@@ -161,8 +158,17 @@ impl Archive {
             let number = state.count;
             state.segments.push_back((number, Stored::Memory(segment)));
         }
-        let oldest_allowed = state.count.saturating_sub(IN_MEMORY_MAX as u64);
-        state.discard(|number, it| number <= oldest_allowed && matches!(it, Stored::Memory(_)));
+        // More come before they can be written only while the member is catching up.
+        let in_memory = |it: &Stored| match it {
+            Stored::Memory(segment) => segment.claim_count(),
+            Stored::Disk(_) => 0,
+        };
+        let mut claims: usize = state.segments.iter().map(|it| in_memory(&it.1)).sum();
+        state.discard(|_, it| {
+            let goes = claims > FORGOTTEN_CLAIMS_MAX && in_memory(it) > 0;
+            claims -= if goes { in_memory(it) } else { 0 };
+            goes
+        });
     }
 
     pub fn pin(&self, position: Position) -> Pin<'_> {

@@ -11,13 +11,13 @@ use super::lookalikes::Lookalikes;
 use super::{Action, Event};
 use crate::capture::transaction;
 use crate::data::keys::{Claimant, Precision, Strength};
-use crate::data::position;
 use crate::data::table::{
     Coverage, Index, LockKeys, OpenIndexes, PartitionKeys, Table, Tuple, Version, place_of,
     two_roles,
 };
 use crate::data::values::Purpose;
-use crate::locks::twins;
+use crate::data::{last_change, position};
+use crate::locks::{first_writer, twins};
 use crate::pg::allocation::append;
 use crate::pg::backend::Scratch;
 use crate::pg::error::{fail, refuse};
@@ -222,6 +222,10 @@ impl Encoder {
                 old.into_iter().chain(new).for_each(Version::release);
                 rows.flush_if_full(table, claimant.claims);
             }
+            // The heap lets a primary key in only once its removal is applied, so our own certifier knows of that.
+            let may_miss_removal = isolation::is_optimistic()
+                && table.row_index().is_none()
+                && last_change::of_rows(table.oid) > transaction::snapshot::position();
             let mut lookalikes = Lookalikes::of(table);
             let partition_keys = PartitionKeys::open(table, relation);
             for write in net::merge(runs, writes) {
@@ -253,6 +257,11 @@ impl Encoder {
                     crate::locks::audit::note_guard(trace.into_iter().map(Claim::key), None);
                     if is_locking { &mut from_cut } else { &mut *claimant.claims }.extend(trace);
                 }
+                if new.is_some() && may_miss_removal {
+                    let changed = old.is_some().then_some(rows.changed.as_slice());
+                    let vacancy = memory.run(|| claimant.vacancy(&rows.new, changed));
+                    first_writer::check_later(table, vacancy.into_iter().map(Claim::exclusive));
+                }
                 if from_cut.len() >= transaction::CLAIMS_MAX {
                     flush_from_cut(&mut from_cut);
                 }
@@ -271,6 +280,9 @@ impl Encoder {
                 rows.flush_if_full(table, claimant.claims);
             }
             flush_from_cut(&mut from_cut);
+            if may_miss_removal {
+                first_writer::check();
+            }
             indexes.close();
             partition_keys.into_iter().for_each(PartitionKeys::close);
             if let Some(lookalikes) = lookalikes {
