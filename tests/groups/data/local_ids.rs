@@ -326,6 +326,20 @@ fn an_exported_snapshot_stays_on_its_member() {
     assert_eq!(group.session(1).number(&format!("{import}; {count}")), 9);
 }
 
+/// The exporter has no lock on the table, as after its member has rolled it back.
+#[test]
+fn a_worker_of_a_dump_does_not_take_an_empty_namesake_for_its_table() {
+    let (group, exporter) = start(1);
+    let name = exporter.value("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()");
+    let worker = group.session(1);
+    worker
+        .run(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{name}'"));
+    group.run("CREATE TABLE later ()");
+    worker.run("TABLE later");
+    group.run("ALTER TABLE fare RENAME TO old_fare; CREATE TABLE fare (LIKE old_fare)");
+    assert_eq!(worker.try_run("TABLE fare").map_err(|it| it.code), Err("40001".into()));
+}
+
 #[test]
 fn one_client_may_ask_for_local_ids_without_its_plans_passing_that_on() {
     let (group, session) = start(1);

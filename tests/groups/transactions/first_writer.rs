@@ -612,7 +612,7 @@ fn the_lock_on_a_unique_value_shows_who_took_it_from_a_row_without_a_primary_key
 #[test]
 fn no_stale_save_brings_back_a_row_whose_key_has_an_unknown_comparison() {
     let (group, ann, bob) = start();
-    ann.run("CREATE TABLE booking (departs interval PRIMARY KEY)");
+    ann.run("CREATE TABLE booking (departs interval PRIMARY KEY, who text)");
     for level in ["READ COMMITTED", "REPEATABLE READ", OPTIMISTIC] {
         bob.run("INSERT INTO booking VALUES ('08:15')");
         bob.run(&format!("BEGIN ISOLATION LEVEL {level}; TABLE booking"));
@@ -620,7 +620,7 @@ fn no_stale_save_brings_back_a_row_whose_key_has_an_unknown_comparison() {
         // One snapshot has no second barrier, and the delete must have arrived.
         group.session(2).run("TABLE quiet");
         let commit = if level == OPTIMISTIC { "; COMMIT" } else { "" };
-        let save = bob.try_run(&format!("INSERT INTO booking VALUES ('08:15') ON CONFLICT DO NOTHING{commit}"));
+        let save = bob.try_run(&format!("INSERT INTO booking VALUES ('08:15', 'Bob'){commit}"));
         assert_eq!(save.map_err(|it| it.code), Err("40001".into()), "{level}");
         bob.run("ROLLBACK");
     }

@@ -31,6 +31,7 @@ struct State {
     before_schema_change: Option<Position>,
     /// The client relies on this very snapshot.
     is_fixed: bool,
+    is_imported: bool,
 }
 
 static STATE: Local<State> = Local::new(State {
@@ -42,6 +43,7 @@ static STATE: Local<State> = Local::new(State {
     has_moved: false,
     before_schema_change: None,
     is_fixed: false,
+    is_imported: false,
 });
 
 /// The set of used relations is kept for the next transaction if it has no more room than this.
@@ -274,14 +276,18 @@ pub fn used() -> Vec<Oid> {
 
 /// The transaction shares its snapshot with another, so that must stay where it is.
 pub fn note_imported() {
-    STATE.with(|it| it.is_fixed = true);
+    STATE.with(|it| (it.is_fixed, it.is_imported) = (true, true));
+}
+
+pub fn is_imported() -> bool {
+    STATE.with(|it| it.is_imported)
 }
 
 pub fn forget() {
     STATE.with(|it| {
         (it.position, it.has_moved, it.is_fixed) = (None, false, false);
         (it.before_schema_change, it.has_run, it.fixed_in) = (None, false, None);
-        it.has_ended = false;
+        (it.has_ended, it.is_imported) = (false, false);
         it.used.clear();
         it.used.shrink_to(KEPT_RELATIONS_MAX);
     });

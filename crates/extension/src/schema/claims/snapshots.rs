@@ -195,7 +195,8 @@ fn catch_up(relations: &[Class], seen: Position) {
     }
     let has_changed = |class: &Class| last_change::of_rows(class.0.oid) > seen;
     for (class, at) in redefined {
-        if has_changed(class) {
+        // Its exporter may have counted on a table lock, and lost that without a word.
+        if has_changed(class) || snapshot::is_imported() && !is_new(class) {
             lose_to_change_of(&class.name().relation);
         }
         IS_BEHIND.set(IS_BEHIND.get() || !is_new(class));
