@@ -391,3 +391,26 @@ fn no_row_is_routed_to_a_partition_that_is_being_detached() {
     reader.run("COMMIT");
     detach.wait().unwrap();
 }
+
+#[test]
+fn a_table_lock_passes_a_user_that_has_rolled_back_to_a_savepoint() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE seat ()");
+    let (seller, owner, watcher) = (group.session(1), group.session(1), group.backdoor(1));
+    let waits = || !watcher.run("SELECT pid FROM pg_locks WHERE NOT granted").is_empty();
+    for (kept, lock) in [
+        ("", "LOCK seat"),
+        ("", "ALTER TABLE seat ADD n int"),
+        ("TABLE seat", "LOCK seat IN SHARE MODE"),
+    ] {
+        seller.run(&format!("BEGIN; {kept}; SAVEPOINT before; INSERT INTO seat DEFAULT VALUES"));
+        let lock = owner.send(&format!("BEGIN; {lock}"));
+        wait_until("it waits", waits);
+        seller.run("SAVEPOINT after; INSERT INTO seat DEFAULT VALUES; ROLLBACK TO after");
+        assert!(waits());
+        seller.run("ROLLBACK TO before");
+        lock.wait().unwrap();
+        owner.run("ROLLBACK");
+        seller.run("COMMIT");
+    }
+}

@@ -70,22 +70,6 @@ fn a_later_statement_of_a_query_string_finds_a_table_that_has_just_been_created(
 }
 
 #[test]
-fn a_table_lock_passes_a_user_that_has_rolled_back_to_a_savepoint() {
-    let group = Group::start(1);
-    group.run("CREATE TABLE seat ()");
-    let (seller, owner, watcher) = (group.session(1), group.session(1), group.backdoor(1));
-    seller.run("BEGIN; SAVEPOINT before; INSERT INTO seat DEFAULT VALUES");
-    let lock = owner.send("BEGIN; LOCK seat");
-    let waits = || !watcher.run("SELECT pid FROM pg_locks WHERE NOT granted").is_empty();
-    wait_until("it waits", waits);
-    seller.run("ROLLBACK TO before");
-    let still_waits = waits();
-    seller.run("COMMIT");
-    lock.wait().unwrap();
-    expect_open("table-lock-outwaits-a-savepoint", still_waits);
-}
-
-#[test]
 fn an_index_is_not_built_over_the_rows_that_a_refresh_has_discarded() {
     let group = Group::start(1);
     group

@@ -36,10 +36,12 @@ use crate::sequences;
 
 pub fn request_memory() {
     worker::request_memory();
+    claims::holders::request_memory();
 }
 
 pub fn attach_memory() {
     worker::attach_memory();
+    claims::holders::attach_memory();
 }
 
 /// Runs a utility statement, and adds to the write set whatever the other members need of it.
@@ -146,6 +148,7 @@ pub fn on_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
 pub fn after_locks_released() {
     table_locks::forget_released();
     outdated_plans::forget_released();
+    claims::holders::after_locks_released();
 }
 
 pub fn on_transaction_end() {

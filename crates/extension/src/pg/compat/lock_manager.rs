@@ -132,6 +132,34 @@ fn grant_past(pid: i32, holder: Option<*mut PGPROC>, is_chosen: impl Fn(Option<O
     });
 }
 
+/// Lets the chosen ones among those who wait for this transaction's end go on as if it had come.
+/// `is_chosen` gets their process ids, and must raise no error.
+pub fn release_own_waiters(is_chosen: impl Fn(i32) -> bool) {
+    // SAFETY: a transaction's own lock leaves the fast path when anybody waits for it. Then the lock
+    // table is frozen, and these are the steps of `ProcLockWakeup`.
+    unsafe {
+        let me = pg_sys::MyProc;
+        if (&raw const (*me).fpVXIDLock).read_volatile()
+            || !waiters().any(|it| is_chosen((*it).pid))
+        {
+            return;
+        }
+        let own =
+            (LockTagType::LOCKTAG_VIRTUALTRANSACTION as u8, (*me).backendId as u32, (*me).lxid);
+        frozen(|| {
+            for process in waiters() {
+                let (lock, tag) = ((*process).waitLock, (*(*process).waitLock).tag);
+                if (tag.locktag_type, tag.locktag_field1, tag.locktag_field2) == own
+                    && is_chosen((*process).pid)
+                {
+                    pg_sys::GrantLock(lock, (*process).waitProcLock, (*process).waitLockMode);
+                    pg_sys::ProcWakeup(process, pg_sys::ProcWaitStatus::PROC_WAIT_STATUS_OK);
+                }
+            }
+        });
+    }
+}
+
 /// Ends a transaction's wait for a relation with `40P01`, as PostgreSQL's search for deadlocks would.
 pub fn fail_lock_wait(pid: i32, transaction: u32) {
     // SAFETY: the lock table is frozen, and these are the steps of `CheckDeadLock`.

@@ -4,14 +4,13 @@
 //! whose member has lost that lock. A fence needs the rights that the lock needs, and falls when the lock does: with
 //! the transaction, with a savepoint, or as soon as it turns out that the statement did not take it.
 
-use std::time::{Duration, Instant};
-
 use interlock_changes::schema::Name;
 use interlock_link::Ask;
 use interlock_writeset::{FenceId, Key};
 use pgrx::pg_sys::{self, AclMode, Oid, SubTransactionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::holders::await_holders;
 use super::rekeying;
 use crate::capture::transaction;
 use crate::locks::missed_tables;
@@ -19,12 +18,9 @@ use crate::locks::tables::{self, Guesses, Purpose, TableLock};
 pub use crate::locks::while_awaiting_table;
 use crate::pg::backend::{Local, random};
 use crate::pg::catalog::{self, Class};
+use crate::pg::link;
 use crate::pg::tree::Tree;
-use crate::pg::{compat, link};
 use crate::schema::record::targets::Targets;
-
-/// A lock that is held for longer is taken to last until the end of its transaction.
-const BRIEF_HOLD: Duration = Duration::from_millis(25);
 
 /// Any of these lets a role run `LOCK TABLE` in a mode that stops writers.
 const LOCK_RIGHTS: AclMode = pg_sys::ACL_UPDATE | pg_sys::ACL_DELETE | pg_sys::ACL_TRUNCATE;
@@ -343,34 +339,6 @@ fn fence_sequences_to_drop(tree: Tree, targets: &Targets) {
     };
     let sequences = catalog::lockable(targets.relations.iter().copied());
     behind_lock(sequences.into_iter().filter(lock_if_own).map(|it| it.0.oid));
-}
-
-/// Waits for the transactions on this member that are in the way of a lock now. It joins no queue
-/// and has raised no fence, so nobody waits behind it and those transactions can commit.
-pub fn await_holders(table: Oid, mode: u32) {
-    let holders = lasting_holders(table, mode);
-    if !holders.is_empty() {
-        while_awaiting_table(|| holders.into_iter().for_each(compat::LockHolder::await_end));
-        // The last one's write set has only just been handed off, and should get ahead of the fence.
-        std::thread::sleep(BRIEF_HOLD);
-    }
-}
-
-/// Those who are in the way of a lock now, and still are a moment later. That leaves out whoever
-/// releases it before the end of their transaction, as a look at a table's size does.
-fn lasting_holders(table: Oid, mode: u32) -> Vec<compat::LockHolder> {
-    let (start, mut holders) = (Instant::now(), compat::lock_holders(table, mode));
-    while !holders.is_empty() && start.elapsed() < BRIEF_HOLD {
-        pause();
-        let still = compat::lock_holders(table, mode);
-        holders.retain(|holder| still.contains(holder));
-    }
-    holders
-}
-
-fn pause() {
-    std::thread::sleep(Duration::from_millis(1));
-    pgrx::check_for_interrupts!();
 }
 
 pub fn on_savepoint_rollback(savepoint: SubTransactionId) {

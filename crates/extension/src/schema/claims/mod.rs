@@ -5,6 +5,7 @@ pub mod epoch;
 pub mod fences;
 pub mod footprint;
 pub mod fresh_plans;
+pub mod holders;
 pub mod in_flight;
 pub mod named_tables;
 pub mod object_names;

@@ -9,7 +9,7 @@ use super::{Stage, steps};
 use crate::pg::catalog::{self, Class, null, resolve};
 use crate::pg::compat;
 use crate::pg::tree::{Tree, c_text, word};
-use crate::schema::claims::{self, fences};
+use crate::schema::claims::{self, fences, holders};
 use crate::schema::online::{index, worker};
 
 /// How often the exchange of the files waits for the table's users, in the hope that no new ones
@@ -176,7 +176,7 @@ fn try_exchange(table: Oid, index: Oid, spare: Oid, is_forced: bool) -> bool {
     let tables = [owner, vec![table]].concat();
     index::start_afresh();
     let mode = pg_sys::AccessExclusiveLock;
-    tables.iter().for_each(|&it| fences::await_holders(it, mode));
+    tables.iter().for_each(|&it| holders::await_holders(it, mode));
     let is_locked = match is_forced {
         true => {
             fences::clear_the_way_of_writers(&tables, mode);
