@@ -29,6 +29,7 @@ const GUARDED: &str = "
     datum_image_eq
     disable_timeout
     enable_timeout_after
+    enable_timeout_every
     ExecSetupPartitionTupleRouting
     find_inheritance_children
     format_procedure_qualified

@@ -26,6 +26,12 @@ impl SmallDisk {
         run(Command::new("mount").args(["-o", &format!("remount,size={size}")]).arg(&self.0))
             .succeeds();
     }
+
+    fn leave(&self, free_bytes: u64) {
+        let disk = nix::sys::statvfs::statvfs(&self.0).unwrap();
+        let used_bytes = (disk.blocks() - disk.blocks_free()) * disk.fragment_size();
+        self.resize(&(used_bytes + free_bytes).to_string());
+    }
 }
 
 impl Drop for SmallDisk {
@@ -260,9 +266,80 @@ fn the_trial_of_a_load_leaves_a_majority_that_is_short_of_room_in_service() {
     assert_eq!(postmasters(), before);
 }
 
-/// The WAL has room in the segment that it is in, so it is the index that meets the end of the disk.
+/// Each row of this small table takes nearly 2 kB in an index on [`WIDE`], which so has 120 MB.
+const SEATS: &str =
+    "CREATE TABLE seat AS SELECT n, md5(n::text) code FROM generate_series(1, 60000) n";
+const WIDE: &str = "seat (repeat(code, 15), repeat(code, 15), repeat(code, 15), repeat(code, 15))";
+
+/// Runs `test` in a group in which these members have 150 MB free. They must serve throughout.
+fn short_of_room(members: &[u64], test: impl FnOnce(&Group, &[SmallDisk])) {
+    let group = Group::start(3);
+    let mount = |&id: &u64| {
+        group.wipe(id);
+        let disk = SmallDisk::mount(&group.data_dir(id));
+        group.restart(id);
+        group.wait_until_acquainted();
+        disk
+    };
+    let disks: Vec<_> = members.iter().map(mount).collect();
+    group.run(SEATS);
+    disks.iter().for_each(|disk| disk.leave(150 << 20));
+    let postmasters = || [1, 2, 3].map(|id| group.status(id).postgres_pid);
+    let before = postmasters();
+    test(&group, &disks);
+    eventually(|| group.try_session(members[0])?.try_run("INSERT INTO seat VALUES (0)"));
+    group.assert_identical();
+    assert_eq!(postmasters(), before);
+}
+
+#[track_caller]
+fn is_refused_for_room(group: &Group, sql: &str) {
+    let refusal = group.session(1).try_run(sql).unwrap_err();
+    assert!(refusal.code == "53100" && refusal.message.contains("nearly full"), "{refusal:?}");
+}
+
 #[test]
-fn an_index_is_built_though_another_members_disk_has_no_room_for_it() {
+fn a_build_that_is_larger_than_the_disk_fails_and_leaves_its_member_in_service() {
+    short_of_room(&[1], |group, disks| {
+        is_refused_for_room(group, &format!("CREATE INDEX ON {WIDE}"));
+        group.run("ALTER TABLE seat SET (fillfactor = 10)");
+        disks[0].leave(100 << 20);
+        is_refused_for_room(group, "VACUUM FULL seat");
+    });
+}
+
+#[test]
+fn the_trial_of_a_build_leaves_a_majority_that_is_short_of_room_in_service() {
+    short_of_room(&[2, 3], |group, _| {
+        group.session(1).fails(&format!("CREATE INDEX ON {WIDE}"), "53100");
+        assert!([2, 3].iter().all(|&id| group.log(id).contains("nearly full")));
+    });
+}
+
+#[test]
+fn the_trial_of_a_rewrite_leaves_a_majority_that_is_short_of_room_in_service() {
+    short_of_room(&[2, 3], |group, _| {
+        group.session(1).fails("ALTER TABLE seat ALTER code TYPE char(1900)", "53100");
+        assert!([2, 3].iter().all(|&id| group.log(id).contains("nearly full")));
+    });
+}
+
+#[test]
+fn a_concurrent_build_that_would_fill_a_members_disk_waits_for_room() {
+    short_of_room(&[3], |group, disks| {
+        group.session(1).run(&format!("CREATE INDEX CONCURRENTLY wide ON {WIDE}"));
+        wait_until("it gives up for now", || group.log(3).contains("nearly full"));
+        disks[0].resize("2g");
+        let is_valid = "SELECT indisvalid FROM pg_index WHERE indexrelid = 'public.wide'::regclass";
+        let watcher = group.operator(3);
+        wait_until("the index is valid", || watcher.run(is_valid) == ["t"]);
+    });
+}
+
+/// Commits an index, and then runs `test`.
+///
+/// Member 3's WAL has room in the segment that it is in, so it is the index that meets the end of the disk.
+fn after_an_index_that_does_not_fit<R>(test: impl FnOnce(&Group, &SmallDisk) -> R) -> R {
     let group = Group::start(3);
     group.run(
         "CREATE TABLE seat AS SELECT n, repeat('x', 400) note FROM generate_series(1, 2000) n",
@@ -282,13 +359,34 @@ fn an_index_is_built_though_another_members_disk_has_no_room_for_it() {
     let _ = (8..pieces).try_for_each(|_| filler.write_all(&[1; 1 << 16]));
 
     group.run("CREATE INDEX ON seat (n, note)");
-    wait_until("it says that its disk is full", || {
-        group.status(3).reason.is_some_and(|reason| reason.contains("the disk is full"))
+    test(&group, &disk)
+}
+
+fn says_that_it_is_full(group: &Group) -> bool {
+    group.status(3).reason.is_some_and(|reason| reason.contains("the disk is full"))
+}
+
+pub fn serves_after_an_index_that_does_not_fit() -> bool {
+    after_an_index_that_does_not_fit(|group, _| {
+        let committed = group.status(1).applied;
+        eventually(|| match says_that_it_is_full(group) {
+            true => Ok(false),
+            false => {
+                (group.status(3).applied >= committed).then_some(true).ok_or("it is still at it")
+            }
+        })
+    })
+}
+
+#[test]
+fn an_index_is_built_though_another_members_disk_has_no_room_for_it() {
+    after_an_index_that_does_not_fit(|group, disk| {
+        wait_until("it says that its disk is full", || says_that_it_is_full(group));
+        eventually(|| group.try_session(2)?.try_run("INSERT INTO seat VALUES (0)"));
+        group.assert_identical_on(&[1, 2]);
+        disk.resize("2g");
+        group.assert_identical();
     });
-    eventually(|| group.try_session(2)?.try_run("INSERT INTO seat VALUES (0)"));
-    group.assert_identical_on(&[1, 2]);
-    disk.resize("2g");
-    group.assert_identical();
 }
 
 fn move_the_log_of_member_3(group: &Group, volume: &Path) {

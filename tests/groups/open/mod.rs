@@ -11,6 +11,7 @@ mod recovery;
 mod row_waits;
 mod rows;
 mod schema;
+mod small_disks;
 mod unnoticed;
 
 use std::collections::BTreeSet;

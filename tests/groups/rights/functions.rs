@@ -1,6 +1,6 @@
 //! Users' functions that a member calls again.
 
-use interlock_tests::{Group, Pending, wait_until};
+use interlock_tests::{Group, Pending, Stopped, eventually, wait_until};
 
 use super::{PARTNER, on_all, partner};
 
@@ -388,6 +388,35 @@ fn a_function_that_never_returns_keeps_no_other_index_from_being_built() {
         let is_valid = "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('i')";
         wait_until("the other index is valid", || other.run(is_valid) == ["t"]);
     }
+}
+
+/// A process that is stopped stands for a turn that has grown to last for days.
+#[test]
+fn other_work_does_not_wait_for_the_later_turns_of_a_build_that_never_ends() {
+    let group = Group::start(2);
+    group.run(&format!("{PARTNER}; CREATE TABLE booking AS SELECT 1 seat"));
+    let partner = partner(&group, 1);
+    partner.run(
+        "CREATE FUNCTION own.key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+             IF session_user <> 'partner' THEN RAISE LOG 'for %', 'ever'; PERFORM pg_sleep(1e9); END IF;
+             RETURN n; END $$;
+         CREATE TABLE own.note AS SELECT 1 n",
+    );
+    let origins_worker = Stopped::worker(&group, 1);
+    partner.run("CREATE INDEX CONCURRENTLY endless ON own.note (own.key(n))");
+    drop(origins_worker);
+    wait_until("its second turn has begun", || group.log(2).matches("for ever").count() > 1);
+    let (other, sleeper) =
+        (group.operator(2), "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+    let pid = eventually(|| other.run(sleeper).pop().ok_or("nobody sleeps"));
+    let stopped = Stopped::new([pid.parse().unwrap()]);
+
+    group.run("CREATE INDEX CONCURRENTLY i ON booking (seat)");
+    let is_valid = "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('public.i')";
+    wait_until("the other index is valid", || other.run(is_valid) == ["t"]);
+    drop(stopped);
+    partner.run("DROP INDEX own.endless");
+    wait_until("the build has ended", || other.run(sleeper).is_empty());
 }
 
 /// Each trial holds the table as a writer for 5 s, and then needs it alone.

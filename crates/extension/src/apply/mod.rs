@@ -81,14 +81,17 @@ unsafe fn replay(call: pg_sys::FunctionCallInfo) -> Datum {
     // SAFETY: the function is strict, and takes one `bytea`.
     let fragment: Fragment = well_formed(codec::decode(unsafe { argument(call) }));
     crate::pg::deputy::borrow_the_rest();
-    if fragment.attempt == Attempt::Trial {
-        crate::capture::disk_reserve::before_trying_piece();
+    let run = || {
+        let mut applier = Applier::new(fragment.attempt);
+        applier.is_job = true;
+        applier.windows_after = Some(0);
+        applier.apply_all(std::slice::from_ref(&fragment.changes));
+        applier.close();
+    };
+    match fragment.attempt {
+        Attempt::Trial => crate::capture::disk_reserve::try_piece(run),
+        _ => run(),
     }
-    let mut applier = Applier::new(fragment.attempt);
-    applier.is_job = true;
-    applier.windows_after = Some(0);
-    applier.apply_all(&[fragment.changes]);
-    applier.close();
     Datum::null()
 }
 

@@ -9,20 +9,21 @@ use std::mem::MaybeUninit;
 use pgrx::PgSqlErrorCode::ERRCODE_DISK_FULL;
 use pgrx::pg_sys::panic::{ErrorReport, pgrx_extern_c_guard as guarded};
 use pgrx::pg_sys::{
-    self, BulkInsertStateData, CommandId, ItemPointer, LockTupleMode, Relation, Snapshot,
-    TM_FailureData, TM_Result, TableAmRoutine, TimestampTz, TupleTableSlot,
+    self, BulkInsertStateData, CommandId, ItemPointer, LockTupleMode, MultiXactId, Relation,
+    Snapshot, TM_FailureData, TM_Result, TableAmRoutine, TimestampTz, TransactionId,
+    TupleTableSlot,
 };
 
-use super::transaction;
+use super::{build_reserve, transaction};
 use crate::pg::backend::Local;
-use crate::pg::constant;
 use crate::pg::error::raise;
+use crate::pg::{constant, rethrow};
 
 /// The room that is left to others. It is more than the member needs to start PostgreSQL.
-const RESERVE_BYTES: u64 = 96 << 20;
+pub const RESERVE_BYTES: u64 = 96 << 20;
 
 /// A backend looks at the disk each time that it has written this much.
-const LOOK_EVERY_BYTES: u64 = 1 << 20;
+pub const LOOK_EVERY_BYTES: u64 = 1 << 20;
 
 /// The heap's methods as they were before these wrappers.
 static HEAP: Local<*const TableAmRoutine> = Local::new(std::ptr::null());
@@ -33,16 +34,20 @@ static LAST_LOOK: Local<u64> = Local::new(0);
 /// The start of the transaction that took that look, and how much WAL had been written at its first.
 static FIRST_LOOK: Local<(TimestampTz, u64)> = Local::new((0, 0));
 
-/// The start of the last transaction in which this backend tried a job.
-static TRIAL: Local<TimestampTz> = Local::new(0);
+static IS_TRIAL: Local<bool> = Local::new(false);
 
-/// Call before each piece of a job's trial. Its rows do not pass the wrappers, though its statements do.
-pub fn before_trying_piece() {
-    // SAFETY: it reads a plain global.
-    TRIAL.set(unsafe { pg_sys::GetCurrentTransactionStartTimestamp() });
-    if is_look_due() {
-        look();
-    }
+/// Runs a piece of a job's trial. Its rows do not pass the wrappers, though its statements do.
+pub fn try_piece(run: impl FnOnce()) {
+    IS_TRIAL.during(true, || {
+        if is_look_due() {
+            look();
+        }
+        run();
+    });
+}
+
+pub fn is_trial() -> bool {
+    IS_TRIAL.get()
 }
 
 /// Wraps the methods by which a heap grows. The wrappers own nothing, so errors pass through them.
@@ -86,10 +91,38 @@ pub fn install() {
         snapshot: Snapshot, crosscheck: Snapshot, waits: bool, failure: *mut TM_FailureData,
         mode: *mut LockTupleMode::Type, updates_indexes: *mut bool
     ) -> TM_Result::Type }
+    // SAFETY: as for the other methods.
+    let replaced =
+        unsafe { constant::replace(&raw const (*heap).relation_copy_for_cluster, Some(copy)) };
+    if let Err(error) = replaced {
+        pgrx::error!("could not intercept writes: {error}");
+    }
+}
+
+#[allow(clippy::too_many_arguments)]
+unsafe extern "C-unwind" fn copy(
+    old: Relation,
+    new: Relation,
+    index: Relation,
+    sorts: bool,
+    oldest: TransactionId,
+    xid_cutoff: *mut TransactionId,
+    multi_cutoff: *mut MultiXactId,
+    rows: *mut f64,
+    vacuumed: *mut f64,
+    dead: *mut f64,
+) {
+    // SAFETY: these are the caller's arguments.
+    unsafe {
+        let next = (*HEAP.get()).relation_copy_for_cluster.expect("the heap has every method");
+        let copy =
+            || next(old, new, index, sorts, oldest, xid_cutoff, multi_cutoff, rows, vacuumed, dead);
+        rethrow::hook(|| build_reserve::watch(|| rethrow::call(copy)));
+    }
 }
 
 /// All that this backend has written. A page counts as written when it is added to a table or an index.
-fn written_bytes() -> u64 {
+pub fn written_bytes() -> u64 {
     // SAFETY: plain globals.
     unsafe {
         let pages =
@@ -118,18 +151,21 @@ fn look() {
     }
     // A vacuum logs the same pages once more.
     let for_vacuum = logged.saturating_sub(at_first).min((wal_mb_max as u64) << 20);
-    if (transaction::is_capturing() || TRIAL.get() == began_at)
+    if (transaction::is_capturing() || is_trial())
         && let Some(free) = free_bytes().filter(|&free| free < RESERVE_BYTES + for_vacuum)
     {
-        let message = "could not write more rows because the disk is nearly full";
-        let detail =
-            format!("This member has {} MB left, which it needs to go on serving.", free >> 20);
-        raise(ErrorReport::new(ERRCODE_DISK_FULL, message, "interlock").set_detail(detail));
+        refuse("could not write more rows because the disk is nearly full", free);
     }
 }
 
+pub fn refuse(message: &str, free_bytes: u64) -> ! {
+    let detail =
+        format!("This member has {} MB left, which it needs to go on serving.", free_bytes >> 20);
+    raise(ErrorReport::new(ERRCODE_DISK_FULL, message.to_owned(), "interlock").set_detail(detail))
+}
+
 /// On the volume of the database, which is a backend's working directory. None if it has no size.
-fn free_bytes() -> Option<u64> {
+pub fn free_bytes() -> Option<u64> {
     let mut disk = MaybeUninit::uninit();
     // SAFETY: the call fills it in if it succeeds.
     let disk = unsafe {

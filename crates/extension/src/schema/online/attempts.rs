@@ -17,8 +17,8 @@ const FILE: &str = "pgsql_tmp_interlock_attempts";
 /// More than one, because a build is also cut short by a kill, or by the crash of another process.
 const CRASHES_MAX: usize = 3;
 
-/// The index that is being built.
-static RUNNING: Local<Option<Oid>> = Local::new(None);
+/// The indexes that are being built.
+static RUNNING: Local<Vec<Oid>> = Local::new(Vec::new());
 
 /// Has an orderly exit of this process, as at a shutdown, count as the end of its attempt.
 pub fn watch_exit() {
@@ -26,8 +26,8 @@ pub fn watch_exit() {
     unsafe { pg_sys::before_shmem_exit(Some(on_exit), Datum::null()) };
 }
 
-/// Runs `build`, unless this index has crashed too many builds.
-pub fn unless_it_crashes(index: Oid, build: impl FnOnce()) {
+/// Notes an attempt, until [`end`]. Returns false if this index has crashed too many builds.
+pub fn begin(index: Oid) -> bool {
     let mut attempts = read();
     if attempts.iter().filter(|&&it| it == index).count() >= CRASHES_MAX {
         pgrx::log!(
@@ -35,15 +35,14 @@ pub fn unless_it_crashes(index: Oid, build: impl FnOnce()) {
              {CRASHES_MAX} attempts to build it; drop it, or REINDEX it through this member",
             index.to_u32()
         );
-        return;
+        return false;
     }
     // If a crash undid the creation of the index, it would come back under another OID.
     position::make_durable();
     attempts.push(index);
     write(&attempts);
-    RUNNING.set(Some(index));
-    build();
-    end();
+    RUNNING.with(|all| all.push(index));
+    true
 }
 
 /// Forgets the attempts at indexes that have since been dropped or rebuilt.
@@ -51,15 +50,14 @@ pub fn keep_only(unfinished: &[Oid]) {
     retain(|it| unfinished.contains(it));
 }
 
-fn end() {
-    if let Some(index) = RUNNING.with(Option::take) {
-        retain(|&it| it != index);
-    }
+pub fn end(index: Oid) {
+    RUNNING.with(|all| all.retain(|&it| it != index));
+    retain(|&it| it != index);
 }
 
 #[pg_guard]
 extern "C-unwind" fn on_exit(_code: i32, _argument: Datum) {
-    end();
+    RUNNING.with(std::mem::take).into_iter().for_each(end);
 }
 
 fn retain(is_kept: impl Fn(&Oid) -> bool) {

@@ -15,7 +15,7 @@ use pgrx::pg_sys::{self, AlterTableType, Oid, SysCacheIdentifier};
 use pgrx::{PgRelation, PgSqlErrorCode};
 
 use super::{Stage, worker};
-use crate::capture::{rows, transaction};
+use crate::capture::{build_reserve, rows, transaction};
 use crate::data::sandbox;
 use crate::data::table::{self, KeyNames, Table};
 use crate::data::values::is_founding;
@@ -359,11 +359,13 @@ pub fn add_older_rows(index: Oid) {
             });
             resend::forget_folded(vec![index.oid()]);
         };
-        if (*index.rd_rel).relam == pg_sys::BTREE_AM_OID {
-            online::sort::insert_in_order(&table, &index, scan);
-        } else {
-            as_for_rows(&table, scan);
-        }
+        build_reserve::watch(|| {
+            if (*index.rd_rel).relam == pg_sys::BTREE_AM_OID {
+                online::sort::insert_in_order(&table, &index, scan);
+            } else {
+                as_for_rows(&table, scan);
+            }
+        });
         pg_sys::UnregisterSnapshot(snapshot);
         pg_sys::PopActiveSnapshot();
     }

@@ -7,6 +7,7 @@ pub mod attempts;
 pub mod detach;
 mod drop;
 pub mod index;
+mod long_build;
 pub mod maintenance;
 mod rebuild;
 pub mod rebuilt;

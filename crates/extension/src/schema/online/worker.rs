@@ -13,7 +13,9 @@ use pgrx::{
 };
 use rustc_hash::FxHashMap;
 
+use super::long_build::LongBuild;
 use super::{attempts, index, reindex};
+use crate::capture::disk_reserve::{RESERVE_BYTES, free_bytes};
 use crate::data::{sandbox, table};
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::settings::DATABASE;
@@ -27,11 +29,11 @@ use crate::session::compiled;
 /// Tables waiting their turn. Further advice is dropped, and autovacuum gets to them later.
 const CHORES_MAX: usize = 4096;
 
-/// How often the spare indexes of a `REINDEX CONCURRENTLY` are looked at, in case it has failed.
-const SPARES_PERIOD: Duration = Duration::from_secs(1);
+/// How often it looks whether a `REINDEX CONCURRENTLY` has failed, a long build has ended, or the disk has more room.
+const LOOK_PERIOD: Duration = Duration::from_secs(1);
 
 /// How long work that calls users' functions may keep all other work waiting. A build then goes on
-/// behind the others, for twice as long each time, so that any build which can end does.
+/// in another process, for twice as long each time, so that any build which can end does.
 const FIRST_TURN: Duration = Duration::from_secs(10);
 
 /// PostgreSQL's timers take no more than 24 days.
@@ -44,6 +46,14 @@ pub struct Chore {
     pub analyze: bool,
 }
 
+/// Why a piece of work was not completed.
+#[derive(Clone, Copy)]
+pub enum Setback {
+    OutOfTime,
+    OutOfRoom,
+    Error,
+}
+
 struct Inbox {
     chores: [Option<Chore>; CHORES_MAX],
     latch: *mut pg_sys::Latch,
@@ -51,6 +61,8 @@ struct Inbox {
     is_woken: bool,
     /// Indexes that could not be finished deserve another try.
     retries_indexes: bool,
+    /// How the last long build has ended, if not well.
+    setback: Option<(Oid, Setback)>,
 }
 
 // SAFETY: plain data, and a pointer into shared memory, which all backends map at one address.
@@ -72,6 +84,7 @@ pub fn attach_memory() {
             latch: null(),
             is_woken: false,
             retries_indexes: false,
+            setback: None,
         })
     };
 }
@@ -89,15 +102,24 @@ pub fn register() {
 }
 
 pub fn request(chore: Chore) {
-    if let Some(free) = INBOX.exclusive().chores.iter_mut().find(|slot| slot.is_none()) {
+    let mut inbox = INBOX.exclusive();
+    if !inbox.chores.contains(&Some(chore))
+        && let Some(free) = inbox.chores.iter_mut().find(|slot| slot.is_none())
+    {
         *free = Some(chore);
     }
+    drop(inbox);
     wake();
 }
 
 pub fn retry_indexes() {
     INBOX.exclusive().retries_indexes = true;
     wake();
+}
+
+/// Tells the worker how a long build has ended.
+pub fn report(index: Oid, outcome: Result<(), Setback>) {
+    INBOX.exclusive().setback = outcome.err().map(|it| (index, it));
 }
 
 pub fn wake() {
@@ -113,71 +135,123 @@ pub fn wake() {
 #[pg_guard]
 pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
     connect();
+    // SAFETY: every backend has a latch.
+    INBOX.exclusive().latch = unsafe { pg_sys::MyLatch };
     attempts::watch_exit();
     clear_orphaned_schemas();
-    // An index that failed here would fail again, until someone has seen to it and run REINDEX.
-    let mut failed = Vec::new();
-    // The next turn of each index whose last one was too short.
-    let mut turns = FxHashMap::<Oid, Duration>::default();
+    let mut builds = Builds::default();
     loop {
         INBOX.exclusive().is_woken = false;
-        if std::mem::take(&mut INBOX.exclusive().retries_indexes) {
-            failed.clear();
-        }
-        let chores: Vec<Chore> =
-            INBOX.exclusive().chores.iter_mut().filter_map(Option::take).collect();
-        let (mut indexes, mut spares) = (Vec::new(), Vec::new());
+        builds.look();
+        let (mut indexes, mut spares, mut busy_table) = (Vec::new(), Vec::new(), None);
+        persist(|| busy_table = builds.long.as_ref().map(|it| catalog::table_of(it.index)));
+        let take = |slot: &mut Option<Chore>| slot.take_if(|it| Some(it.table) != busy_table);
+        let chores: Vec<Chore> = INBOX.exclusive().chores.iter_mut().filter_map(take).collect();
         persist(|| {
             // Whoever woke us may not have committed yet.
             claims::settled_position();
             (indexes, spares) = (index::unfinished(&[]), reindex::spares());
             attempts::keep_only(&indexes);
         });
-        indexes.retain(|it| !failed.contains(it));
-        turns.retain(|it, _| indexes.contains(it));
-        indexes.sort_by_key(|it| turns.get(it).copied());
-        for index in indexes {
-            let turn = turns.remove(&index).unwrap_or(FIRST_TURN);
-            match finish_within(index, turn) {
-                Some(true) => {}
-                Some(false) => failed.push(index),
-                None => drop(turns.insert(index, TURN_MAX.min(turn * 2))),
-            }
-        }
+        builds.give_first_turns(&indexes);
         for &spare in &spares {
             persist(|| reindex::drop_if_abandoned(spare));
         }
         for chore in chores {
             // One that is cut short is left to autovacuum.
-            take_turn(chore.table, FIRST_TURN, || compiled::apart("vacuum", || vacuum(chore)));
+            let _ =
+                take_turn(chore.table, FIRST_TURN, || compiled::apart("vacuum", || vacuum(chore)));
         }
-        if turns.is_empty() {
-            sleep_until_woken((!spares.is_empty()).then_some(SPARES_PERIOD));
-        }
+        builds.give_long_turn();
+        sleep_until_woken((!spares.is_empty() || builds.need_looks()).then_some(LOOK_PERIOD));
     }
 }
 
-/// Whether that has succeeded, or `None` if it has taken too long.
-fn finish_within(index: Oid, turn: Duration) -> Option<bool> {
-    let mut outcome = Some(false);
-    attempts::unless_it_crashes(index, || {
-        outcome = take_turn(index, turn, || sandbox::confine(|| index::finish(index)));
-    });
-    outcome
+/// The unfinished indexes that have had a turn.
+#[derive(Default)]
+struct Builds {
+    /// These would fail again, until someone has seen to them and run REINDEX. One that has lacked
+    /// room comes with the free bytes at which it is tried again.
+    failed: FxHashMap<Oid, Option<u64>>,
+    /// The last turn of each index for which that was too short, or is still under way.
+    turns: FxHashMap<Oid, Duration>,
+    long: Option<LongBuild>,
 }
 
-/// As [`persist`], for work on a table or its index. If that may call users' functions, which may
-/// never return, it gets only so much time. `None` says that this was too little.
-fn take_turn(relation: Oid, turn: Duration, work: impl FnMut()) -> Option<bool> {
+impl Builds {
+    fn need_looks(&self) -> bool {
+        self.long.is_some() || !self.turns.is_empty() || self.failed.values().any(Option::is_some)
+    }
+
+    fn look(&mut self) {
+        if let Some(ended) = self.long.take_if(|it| it.has_ended()) {
+            attempts::end(ended.index);
+            let setback = INBOX.exclusive().setback.take();
+            setback.into_iter().for_each(|(index, setback)| self.note(index, setback));
+        }
+        if std::mem::take(&mut INBOX.exclusive().retries_indexes) {
+            self.failed.clear();
+        }
+        self.failed
+            .retain(|_, wanted_bytes| wanted_bytes.is_none() || free_bytes() < *wanted_bytes);
+    }
+
+    fn give_first_turns(&mut self, unfinished: &[Oid]) {
+        self.turns.retain(|it, _| unfinished.contains(it));
+        self.failed.retain(|it, wanted_bytes| wanted_bytes.is_none() || unfinished.contains(it));
+        for &index in unfinished {
+            if !self.failed.contains_key(&index) && !self.turns.contains_key(&index) {
+                self.give_turn(index, FIRST_TURN);
+            }
+        }
+    }
+
+    fn give_long_turn(&mut self) {
+        let next = self.turns.iter().min_by_key(|&(_, turn)| turn).filter(|_| self.long.is_none());
+        if let Some((&index, &last)) = next {
+            self.give_turn(index, TURN_MAX.min(last * 2));
+        }
+    }
+
+    fn give_turn(&mut self, index: Oid, turn: Duration) {
+        if !attempts::begin(index) {
+            return self.note(index, Setback::Error);
+        }
+        self.turns.insert(index, turn);
+        if turn > FIRST_TURN
+            && let Some(long) = LongBuild::start(index, turn)
+        {
+            self.long = Some(long);
+            return;
+        }
+        match finish_within(index, turn) {
+            Ok(()) => drop(self.turns.remove(&index)),
+            Err(setback) => self.note(index, setback),
+        }
+        attempts::end(index);
+    }
+
+    fn note(&mut self, index: Oid, setback: Setback) {
+        let wanted_bytes = match setback {
+            Setback::OutOfTime => return,
+            Setback::OutOfRoom => free_bytes().map(|it| it + RESERVE_BYTES),
+            Setback::Error => None,
+        };
+        self.turns.remove(&index);
+        self.failed.insert(index, wanted_bytes);
+    }
+}
+
+pub fn finish_within(index: Oid, turn: Duration) -> Result<(), Setback> {
+    take_turn(index, turn, || sandbox::confine(|| index::finish(index)))
+}
+
+/// As [`attempt`], for work on a table or its index. If that may call users' functions, which may
+/// never return, it gets only so much time.
+fn take_turn(relation: Oid, turn: Duration, work: impl FnMut()) -> Result<(), Setback> {
     let mut is_limited = false;
     persist(|| is_limited = may_call_user_code(relation));
-    if !is_limited {
-        return Some(persist(work));
-    }
-    deadline::within(turn, || {
-        let has_succeeded = persist(work);
-        (has_succeeded || !deadline::has_passed()).then_some(has_succeeded)
-    })
+    if is_limited { deadline::within(turn, || attempt(work)) } else { attempt(work) }
 }
 
 /// Whether the table of this relation or a partition has an index that does, or extended statistics.
@@ -225,7 +299,7 @@ fn sleep_until_woken(limit: Option<Duration>) {
     }
 }
 
-fn connect() {
+pub fn connect() {
     let database = DATABASE.get().expect("the worker is registered only with a database");
     compat::serve_sigterm_at_interrupts();
     // SAFETY: this is a background worker's usual start.
@@ -247,12 +321,16 @@ fn connect() {
         let (parent, name) = (pg_sys::TopMemoryContext, c"interlock maintenance".as_ptr());
         pg_sys::PortalContext =
             pg_sys::AllocSetContextCreateInternal(parent, name, 0, 8 << 10, 8 << 20);
-        INBOX.exclusive().latch = pg_sys::MyLatch;
     }
 }
 
-/// Runs `work` in a transaction, again whenever an applier cancels it. Says whether it succeeded.
-fn persist(mut work: impl FnMut()) -> bool {
+/// As [`attempt`], where a failure is only logged.
+fn persist(work: impl FnMut()) {
+    let _ = attempt(work);
+}
+
+/// Runs `work` in a transaction, again whenever an applier cancels it.
+fn attempt(mut work: impl FnMut()) -> Result<(), Setback> {
     loop {
         let mut work = AssertUnwindSafe(&mut work);
         // SAFETY: each round starts outside a transaction, and ends the one it starts.
@@ -283,13 +361,14 @@ fn persist(mut work: impl FnMut()) -> bool {
             pg_sys::MemoryContextReset(pg_sys::PortalContext);
         }
         match outcome {
-            Ok(()) => return true,
-            Err(_) if deadline::has_passed() => return false,
+            Ok(()) => return Ok(()),
+            Err(_) if deadline::has_passed() => return Err(Setback::OutOfTime),
             Err((PgSqlErrorCode::ERRCODE_QUERY_CANCELED, _)) => {}
             Err((PgSqlErrorCode::ERRCODE_T_R_DEADLOCK_DETECTED, _)) => {}
-            Err((_, message)) => {
+            Err((code, message)) => {
                 pgrx::log!("could not complete maintenance: {message}");
-                return false;
+                let lacks_room = code == PgSqlErrorCode::ERRCODE_DISK_FULL;
+                return Err(if lacks_room { Setback::OutOfRoom } else { Setback::Error });
             }
         }
     }

@@ -7,9 +7,10 @@ use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::panic::pgrx_extern_c_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, IndexBuildResult, Oid, Relation};
 
+use crate::capture::build_reserve;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{Class, null};
-use crate::pg::compat;
+use crate::pg::{compat, rethrow};
 use crate::schema::online::Stage;
 
 /// The indexes that have been left empty, while that is wanted.
@@ -74,7 +75,8 @@ unsafe extern "C-unwind" fn build<const METHOD: usize>(
     // frame owns nothing, so an error may jump over it.
     unsafe {
         if SKIPPED.with(|it| it.is_none()) || !pgrx_extern_c_guard(|| is_dispensable(&*index)) {
-            return next(table, index, info);
+            let build = || rethrow::call(|| next(table, index, info));
+            return rethrow::hook(|| build_reserve::watch(build));
         }
         SKIPPED.with(|all| all.iter_mut().for_each(|all| all.push((*index).rd_id)));
         // A worker would scan the real table.
