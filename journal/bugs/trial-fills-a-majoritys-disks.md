@@ -14,4 +14,4 @@
 
 **Test.** `faults::small_disks::the_trial_of_a_load_leaves_a_majority_that_is_short_of_room_in_service`.
 
-**Cost.** A load that would just have fitted gets `53100`. The build of an index still has no such reserve.
+**Cost.** A load that would just have fitted gets `53100`. Builds and rewrites got their reserve [later](build-fills-a-members-disk.md).
