@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use pgrx::pg_sys::{self, Oid};
 
-use crate::locks::while_awaiting_table;
+use super::fences::while_awaiting_table;
 use crate::pg::backend::Local;
 use crate::pg::compat::{self, LockHolder};
 
