@@ -151,14 +151,24 @@ impl Replicator {
     /// Waits until every commit acknowledged anywhere before this call is visible here, and every table
     /// lock that was granted by then is held here.
     pub async fn synchronize(&self) -> Result<(), Unavailable> {
-        let caught_up = async {
-            self.shared.barrier().await;
-            self.shared.locks.await_tables().await;
-        };
-        tokio::select! {
-            biased;
-            standing = self.shared.out_of_service() => Err(Unavailable(standing)),
-            () = caught_up => Ok(()),
+        let standing = self.standing();
+        if standing != Standing::Online {
+            return Err(Unavailable(standing));
+        }
+        loop {
+            let caught_up = async {
+                self.shared.barrier().await;
+                self.shared.locks.await_tables().await;
+            };
+            tokio::select! {
+                biased;
+                standing = self.shared.out_of_service() => {
+                    if !Box::pin(flow::outlasts_hold_up(&self.shared)).await {
+                        return Err(Unavailable(standing));
+                    }
+                }
+                () = caught_up => return Ok(()),
+            }
         }
     }
 

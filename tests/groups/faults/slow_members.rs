@@ -258,6 +258,30 @@ fn hold_stubbornly(group: &Group, member: u64) -> (Session, Stopped) {
 }
 
 #[test]
+fn a_sale_that_is_under_way_outlasts_a_stubborn_backend_that_makes_its_member_step_aside() {
+    optimistic_groups();
+    let group = Group::start_with(
+        3,
+        &["replication.staleness_max_ms=2500", "replication.hang_max_ms=600000"],
+    );
+    group.run(TABLES);
+    group.assert_identical();
+    let sick = group.follower();
+    let bystander = group.synchronized(sick);
+    bystander.run("SET interlock.optimistic = off");
+    bystander.run("BEGIN; INSERT INTO ticket VALUES ('out')");
+    let (_holder, stopped) = hold_stubbornly(&group, sick);
+    insist(&group, group.others(&[sick])[0], "UPDATE train SET sold = 2");
+    let sale = bystander.send("INSERT INTO ticket SELECT min(sold) FROM train; COMMIT");
+    wait_until("it steps aside", || {
+        group.log(sick).contains("now lagging: a backend that holds up")
+    });
+    drop(stopped);
+    sale.wait().unwrap();
+    assert_eq!(bystander.run("SELECT picture FROM ticket ORDER BY 1"), ["2", "out"]);
+}
+
+#[test]
 fn sales_go_on_while_stubborn_backends_hold_up_a_majority() {
     optimistic_groups();
     let (group, _) = start(&[]);

@@ -291,7 +291,11 @@ impl<'a> Client<'a> {
         let replicator = &self.attachment.replicator;
         let conditions = Conditions {
             now: now(),
-            standing: replicator.standing(),
+            standing: match replicator.standing() {
+                // A barrier that has begun decides for itself when to give up.
+                Standing::Lagging if current == Need::Barrier => Standing::Online,
+                standing => standing,
+            },
             readable: replicator.readable(),
             fresh: replicator.fresh(),
             drain: self.seat.home.shared.drain(),

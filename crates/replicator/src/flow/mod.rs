@@ -114,6 +114,19 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
     }
 }
 
+/// Whether a member that a backend has just made step aside comes back within as long again. New clients
+/// go elsewhere meanwhile, but one that was waiting already would lose its transaction.
+pub async fn outlasts_hold_up(shared: &Shared) -> bool {
+    if !shared.slow_appliers.lock().is_held_up(shared.now()) {
+        return false;
+    }
+    let mut standings = shared.standings.subscribe();
+    let next = standings.wait_for(|&it| it != Standing::Lagging);
+    let next =
+        tokio::time::timeout(shared.config.staleness_max * monitor::HELD_UP_FACTOR, next).await;
+    matches!(next, Ok(Ok(standing)) if *standing == Standing::Online)
+}
+
 /// Apart from `control`, because a probe must be answered at once and gossip need not be.
 pub async fn watch_reach(shared: Arc<Shared>) -> Result<(), Failure> {
     let mut probes = shared.peer.listen(PROBE_CHANNEL);

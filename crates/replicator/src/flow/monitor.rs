@@ -45,7 +45,7 @@ const WANTED_FACTOR: u32 = 2;
 
 /// One that a client's backend holds up gets this many. In a quiet group, waiting out a function of a
 /// few seconds is better than refusing logins.
-const HELD_UP_FACTOR: u32 = 5;
+pub const HELD_UP_FACTOR: u32 = 5;
 
 /// A member counts as wanted for this long after it was last told so.
 const WANTED_MEMORY: Duration = Duration::from_millis(1500);
