@@ -11,3 +11,9 @@
 **Test.** `open::row_waits::skip_locked_passes_many_rows_in_a_few_round_trips`.
 
 **Not tried.** Asking about many rows at once needs them fetched ahead, which [queries could tell](rows-fetched-ahead.md), and is work on speed.
+
+**Seen again,** on three members, for 10 s on a busy machine. The eight workers of one member took 115 to 130 batches each, and the sixteen on the others 0 to 2. No statement outlasted its `statement_timeout` of 1 s, though none reached it either.
+That reruns share the timeout [has its own test](reruns-restart-the-timeout.md).
+
+**Considered, and not built.** A first statement could pass over rows that have changed since its snapshot, and run again with a newer one and its locks in hand. But passing over them
+[reported free seats as taken](skip-locked-skips-changed-rows.md), unless each is rechecked as at READ COMMITTED. A place helps no loser, since it wants other rows at each try.

@@ -15,7 +15,7 @@ mod recovery;
 mod restarts;
 mod screening;
 mod slow_members;
-mod small_disks;
+pub mod small_disks;
 pub mod state_transfer;
 mod stubborn_holders;
 mod supervision;

@@ -167,3 +167,17 @@ fn a_concurrent_build_that_is_canceled_does_not_go_on() {
     let finished = interlock_dev::wait_until(PATIENCE, || Ok(watcher.run(validity) == ["t"]));
     expect_open("canceled-build-goes-on", finished.is_ok());
 }
+
+#[test]
+fn a_migration_with_one_snapshot_gets_through_although_each_try_has_a_new_connection() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE sale (price int)");
+    let loses = |_| {
+        let migration = group.repeatable_read(1);
+        migration.run("BEGIN; SELECT count(*) FROM sale");
+        group.run("INSERT INTO sale VALUES (1)");
+        let rest = "ALTER TABLE sale ADD CHECK (price > 0); UPDATE sale SET price = 2; COMMIT";
+        migration.try_run(rest).is_err_and(|it| it.code == "40001")
+    };
+    expect_open("migration-starves-on-new-connections", (0..4).all(loses));
+}
