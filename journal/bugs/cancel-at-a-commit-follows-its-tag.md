@@ -2,11 +2,11 @@
 
 **State:** mended
 
-**Scripts:** `cancel-at-a-commit-follows-its-tag.py`
+**Scripts:** `cancel-at-a-commit-follows-its-tag.py`, `timeout-at-a-commit-follows-its-tag.py`
 
 **Found by** an independent test of clients.
 
-**How it showed.** Postgres.js 3.4.7 confirmed 158 of 200 canceled inserts, of which 56 were not stored.
+**How it showed.** Postgres.js 3.4.7 confirmed 158 of 200 canceled inserts, of which 56 were not stored. A `statement_timeout` did the same to a commit that waited for a migration.
 
 **Cause.** [The tag was withdrawn](tag-precedes-its-error.md) only for an error of ours. But a commit here serves interrupts while it encodes rows and waits for locks, and that error is PostgreSQL's.
 

@@ -359,3 +359,19 @@ fn an_open_session_keeps_its_encoding_when_its_role_gets_one() {
         assert!(session.query("BEGIN; SHOW client_encoding").contains("D:UTF8"));
     }
 }
+
+#[test]
+fn a_function_with_its_own_consistency_fails_no_later_query() {
+    let group = Group::start(1);
+    group.run(SEAT);
+    group.run(
+        "CREATE FUNCTION report() RETURNS SETOF seat LANGUAGE sql
+         SET interlock.consistency = auto AS 'TABLE seat'",
+    );
+    let asked = "BEGIN; SET LOCAL interlock.consistency = synchronized";
+    for (session, begin) in [(group.session(1), "BEGIN"), (group.local(1), asked)] {
+        for sql in [begin, "SELECT report()", "TABLE seat", "COMMIT"] {
+            session.run(sql);
+        }
+    }
+}

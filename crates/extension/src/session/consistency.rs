@@ -40,6 +40,10 @@ static RETRIES: GucSetting<i32> = GucSetting::<i32>::new(20);
 /// Whether this transaction asked for synchronized reads, and has not yet waited for the group.
 static BARRIER_DUE: Local<bool> = Local::new(false);
 
+/// Whether the gateway passes barriers anyway: for the session, and for this transaction.
+static IS_SESSION_SYNCHRONIZED: Local<bool> = Local::new(false);
+static HAS_TOLD: Local<bool> = Local::new(false);
+
 /// When the message began whose `SET` has waited for the group, until the next query.
 static SET_IN: Local<Option<pg_sys::TimestampTz>> = Local::new(None);
 
@@ -117,7 +121,7 @@ pub fn retries_of(settings: &Settings) -> u32 {
 unsafe extern "C-unwind" fn assigned(level: c_int, _extra: *mut c_void) {
     // SAFETY: a plain global. Outside a live transaction this is a rollback restoring a value.
     if level == SYNCHRONIZED && unsafe { LEVEL != SYNCHRONIZED && pg_sys::IsTransactionState() } {
-        BARRIER_DUE.set(is_client());
+        BARRIER_DUE.set(is_client() && !IS_SESSION_SYNCHRONIZED.get() && !HAS_TOLD.get());
     }
 }
 
@@ -132,10 +136,20 @@ fn is_barrier_due() -> bool {
     BARRIER_DUE.get() && unsafe { LEVEL == SYNCHRONIZED }
 }
 
+/// Notes the settings that the gateway knows of.
+pub fn settle(settings: &Settings) {
+    IS_SESSION_SYNCHRONIZED.set(*settings.get(CONSISTENCY_NAME) == *c"synchronized");
+}
+
+fn tell_of_level() {
+    HAS_TOLD.set(true);
+    super::tell_gateway(&Report::Synchronized);
+}
+
 fn pass_barrier() {
     // After `set_config`, the gateway has yet to learn that later statements need theirs.
     if is_barrier_due() {
-        super::tell_gateway(&Report::Synchronized);
+        tell_of_level();
     }
     locks::patience::synchronize();
     barriers::note_passed();
@@ -151,7 +165,7 @@ fn message_start() -> pg_sys::TimestampTz {
 /// A pool raises the error of its reset for the sale before it, so that fails only what it reads afterwards.
 pub fn after_set(is_reset: bool) {
     if is_barrier_due() && (isolation::is_read_committed() || !snapshot::has_run()) {
-        super::tell_gateway(&Report::Synchronized);
+        tell_of_level();
         if !is_reset {
             pass_barrier();
         } else if matches!(
@@ -320,6 +334,7 @@ pub fn changed_client() {
 }
 
 pub fn after_transaction() {
+    HAS_TOLD.set(false);
     PASSED_IN.set(0);
     SET_IN.set(None);
     BARRIER_DUE.set(false);

@@ -129,6 +129,7 @@ fn open(startup_packet: &[u8]) {
 
 /// Notes the settings that this backend has between transactions from now on.
 fn settle(settings: Settings) {
+    consistency::settle(&settings);
     timeout::settle(&settings);
     plans::keep_only_for(&settings);
     compiled::keep_only_for(&settings);
