@@ -199,6 +199,17 @@ impl Conversation {
         Step::Wait(Need::Nothing)
     }
 
+    /// The client has sent something that its backend does not get yet. Any message stops PostgreSQL's
+    /// `idle_in_transaction_session_timeout` until the next ReadyForQuery.
+    pub(super) fn stop_idle_timer(&mut self) {
+        if let Transaction::Running(running) = &mut self.transaction
+            && (self.session.idle_in_block_timeout_ms > 0 || running.unsettled.is_some())
+            && running.roused_at.replace(self.cursor.at) != Some(self.cursor.at)
+        {
+            Request::Flush.put(&mut self.backend().outgoing.bytes);
+        }
+    }
+
     fn flush(&mut self) {
         if std::mem::take(&mut self.running().unflushed) {
             Request::Flush.put(&mut self.backend().outgoing.bytes);

@@ -367,6 +367,9 @@ impl Conversation {
             return needs_barrier.then(|| self.stall());
         }
         if conditions.standing == Standing::Online {
+            if needs_barrier {
+                self.stop_idle_timer();
+            }
             return needs_barrier.then_some(Step::Wait(Need::Barrier));
         }
         let local = consistency == Some(Consistency::Local) && conditions.readable;

@@ -840,3 +840,17 @@ fn a_reset_for_which_no_backend_can_be_started_does_not_deny_a_commit() {
         assert_eq!(it.client_gets(), expected);
     }
 }
+
+#[test]
+fn the_wait_for_a_barrier_does_not_count_as_idle_time() {
+    let mut it = Script::new(Some(Consistency::Synchronized));
+    it.query("BEGIN; UPDATE");
+    it.pass_barrier();
+    it.backend_gets();
+    it.backend_says("CBEGIN CUPDATE ZT");
+    Rc::make_mut(&mut it.conversation.session).idle_in_block_timeout_ms = 250;
+    assert_eq!(it.query("SELECT"), Need::Barrier);
+    assert_eq!([it.backend_gets(), it.backend_gets()], ["H", ""]);
+    it.pass_barrier();
+    assert_eq!(it.backend_gets(), "Q");
+}

@@ -121,6 +121,8 @@ pub struct Running {
     pub unsynced: bool,
     /// The backend may keep replies to itself until it gets a Flush.
     pub unflushed: bool,
+    /// The last message for whose wait its idle timer was stopped.
+    pub roused_at: Option<u64>,
     /// Nothing more is sent until all that was sent has been answered.
     pub stalled: bool,
     /// It is a CONCURRENTLY statement whose first step has taken effect.
