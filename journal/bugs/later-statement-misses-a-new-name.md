@@ -10,7 +10,9 @@
 
 **Cause.** PostgreSQL looks its names up before any hook of that statement. One that names no table and calls only built-in functions passes no barrier at all. A trigger's `INSERT` passes one only for its constraints, and so can miss a schema change that was acknowledged after the client's statement began.
 
-**Fix.** None, and nothing was built. A barrier at the end of each statement would do for query strings, but not for a pipeline, whose next message is not known yet.
+**Tried.** We built a barrier behind each CommandComplete, for the test's query alone. The query string then found the table, but the same two statements in a `DO` block still got `42P01`. A pipeline's next message is not known at that point either.
+It was not kept, though it would mend query strings. To finish it, skip it before `COMMIT` and housekeeping, and start the next statement's timeout first.
+`a_later_statement_does_not_miss_a_row_that_has_moved_to_a_new_partition` would then need a pipeline, since it waits for a plan that precedes the barrier.
 
 **Test.** `open::schema::a_later_statement_of_a_query_string_finds_a_table_that_has_just_been_created`.
 

@@ -61,3 +61,6 @@ We read `connect_utils.py` again for a way to spare local readers, and found non
 
 **Tests.** `clients::balance::old_asyncpg_gets_past_a_member_that_is_cut_off_when_it_tries_again`. The first login and the local readers have their expected failures again:
 `open::gateway::old_asyncpg_gets_past_a_member_that_is_cut_off` and `a_member_that_is_cut_off_takes_local_readers_beside_asyncpg`.
+
+**Tried and failed, to spare local readers.** `de37ec2` closed the port in the same way, so it did not serve both either. With TLS, the ClientHello comes early enough: a stand-in that reset the connection there sent asyncpg on to its next host.
+But libpq gave up at the same reset, and both offered the same 24 cipher suites, so a wrong guess would stop libpq's sales. And asyncpg's hello had the same suites and length when it asked for local reads. Nothing was built into the gateway.

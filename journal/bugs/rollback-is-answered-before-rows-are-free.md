@@ -14,6 +14,7 @@
 
 **Cost.** Behind such a cut, a holder's `ROLLBACK` or error comes that much later.
 
-**Considered.** To wait without end would keep its clients from failing over. A longer timer would delay them all, and prove nothing.
+**Tried and failed.** We built the wait for the manager's word without a limit. The test's `ROLLBACK` then got no answer in two minutes, and `a_member_that_is_cut_off_fails_neither_a_savepoint_nor_a_reset_and_confirms_no_write` hung too.
+Such clients could not fail over. A longer timer would delay them all, and prove nothing.
 
 **Test.** `open::gateway::a_row_is_free_once_a_member_that_is_cut_off_has_rolled_back`, in which the others' disks hold up the eviction.

@@ -10,7 +10,8 @@
 
 **Cause.** Those reads pass no barrier.
 
-**Considered.** A barrier for each is the default. [Statements that copy rows](stale-copy-commits-before-a-truncate.md) pass one.
+**Tried.** We built a barrier for every read of `auto`. Of 1,000 reads after a sale, none was then stale, where 225 had been, and the median took 1.3 ms in place of 1.0, on loopback and a busy machine.
+But that is the default under another name, and leaves nothing of what `auto` is asked for. It was not kept. [Statements that copy rows](stale-copy-commits-before-a-truncate.md) pass one.
 
 **Why no whole fix is possible.** An independent reading completed and checked this. A member that is cut off cannot tell a group that has sold, or granted a table lock, from one that has not. A stock driver tells it nothing of what its client saw elsewhere.
 So it answers from old rows or not at all, and `local` asks for the answer. To stop the majority until it is heard would break [B17](../../docs/promises.md).

@@ -12,3 +12,6 @@
 
 **Tried and failed.** Only on paper: rolling back the waiters whose clients have seen nothing, and running them again later, as is done for table locks. That leaves all who have run a statement before,
 and the others would escape their `lock_timeout` and `statement_timeout`.
+
+We then built the loan of a [spare backend](waiters-stall-a-prepare.md) to a lone `SELECT`. The test's reader got its answer at nobody's cost. But one `SELECT sell()` took the spare and waited for the row too,
+and the bug was back. Spares would then be lacking for a Parse as well. It was not kept.

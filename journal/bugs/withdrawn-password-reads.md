@@ -8,6 +8,7 @@
 
 **Cause.** That member cannot know of the change.
 
-**Options.** Not tried: refusing all logins there, which would shut out honest local readers too.
+**Tried and failed.** We built the refusal of every login that has passed no barrier. The old password then read nothing, but a right one got `57P03` too (`a_stranger_cannot_shut_local_readers_out_of_a_member_that_is_cut_off` failed).
+The member sees the same in both cases, so it must admit both or neither.
 
 **Test.** `open::modes::a_withdrawn_password_reads_nothing_on_a_member_that_is_cut_off`.
