@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use interlock_verify::check::check;
-use interlock_verify::history::Episode;
+use interlock_verify::history::Micros;
 use interlock_verify::{Fault, Summary, Trial};
 
 use crate::Group;
@@ -18,14 +18,14 @@ const TIME_TO_GO_WRONG: Duration = Duration::from_secs(3);
 pub struct Ordeal<'a> {
     group: &'a Group,
     trial: Trial,
-    /// The test has inflicted faults of its own, whose times are not in the history.
-    is_steered: bool,
+    /// When the test's own faults began, unless the group has recovered from them.
+    struck: Option<Micros>,
 }
 
 impl<'a> Ordeal<'a> {
     #[track_caller]
     pub fn start(group: &'a Group) -> Self {
-        Self { group, trial: Trial::on(group.dev(), 1, RATE).unwrap(), is_steered: false }
+        Self { group, trial: Trial::on(group.dev(), 1, RATE).unwrap(), struck: None }
     }
 
     /// Those whom the fault spares must commit during it, and everyone after it.
@@ -37,14 +37,28 @@ impl<'a> Ordeal<'a> {
     /// Causes a fault and leaves it to the test to lift.
     #[track_caller]
     pub fn strike(&mut self, fault: Fault) {
-        self.is_steered = true;
+        self.begin_fault();
         fault.strike(self.group.dev()).unwrap();
     }
 
-    /// For a test that inflicts or lifts a fault by itself.
+    /// For a test that inflicts a fault by itself. That explains errors from now until [`Self::await_recovery`].
+    pub fn begin_fault(&mut self) {
+        self.struck.get_or_insert(self.trial.now());
+    }
+
+    /// Waits until all members commit and are online, which ends the test's own faults.
+    #[track_caller]
+    pub fn await_recovery(&mut self) {
+        let members = self.group.members();
+        self.await_writes(&members);
+        if let Some(began) = self.struck.take() {
+            self.group.wait_online(&members);
+            self.trial.record_fault("the test's own", began);
+        }
+    }
+
     #[track_caller]
     pub fn await_writes(&mut self, members: &[u64]) {
-        self.is_steered = true;
         self.trial.await_writes(members).unwrap();
     }
 
@@ -56,17 +70,8 @@ impl<'a> Ordeal<'a> {
     /// Waits for all members to commit, and asserts that every promise was kept throughout.
     #[track_caller]
     pub fn finish(mut self) {
-        self.trial.await_writes(&self.group.members()).unwrap();
-        let mut history = self.trial.finish();
-        let end = history.transactions.iter().map(|it| it.ended).max().unwrap_or_default();
-        history.episodes.extend(self.is_steered.then(|| Episode {
-            fault: "the test's own faults".to_owned(),
-            began: 0,
-            in_force: 0,
-            lifted: end,
-            recovered: end,
-            cut_off: Vec::new(),
-        }));
+        self.await_recovery();
+        let history = self.trial.finish();
         let findings = check(&history);
         println!("{}", Summary(&history));
         assert!(findings.is_empty(), "{findings}");

@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use interlock_tests::requests::*;
 use interlock_tests::{
-    Group, Raw, Session, State, Stopped, eventually, optimistic_groups, wait_until,
+    Group, Raw, Session, SqlError, State, Stopped, eventually, optimistic_groups, wait_until,
 };
 use interlock_wire::frontend::Target;
 
@@ -27,15 +27,31 @@ fn await_loss_of_locks(group: &Group, member: u64) {
     wait_until("its locks are gone", || count().is_ok_and(|it| it == ["0"]));
 }
 
-/// A busy machine can move the lock manager at any time, and a new one cannot tell what a member has missed.
-fn watch_manager(group: &Group) -> impl Fn() -> bool {
-    let leader = group.leader();
-    let look = move || {
-        let evictions = |id| group.log(id).matches(&format!("evicting member {leader}")).count();
-        (group.status(leader).term, [1, 2, 3].map(evictions))
-    };
-    let before = look();
-    move || look() != before
+/// The `story` must end in a commit. A busy machine can move the lock manager at any time, and a new one cannot tell
+/// what a member has missed. That is another story, which proves nothing of this one. Any other failure is final.
+fn commits_under_one_manager(story: impl Fn(&Group, u64, u64) -> Result<(), String>) {
+    eventually(|| {
+        let group = box_office();
+        let leader = group.leader();
+        let manager = || {
+            let evictions =
+                |id| group.log(id).matches(&format!("evicting member {leader}")).count();
+            (group.status(leader).term, [1, 2, 3].map(evictions))
+        };
+        let before = manager();
+        story(&group, group.others(&[leader])[0], leader).inspect_err(|failure| {
+            assert_ne!(manager(), before, "{failure}");
+            println!("the lock manager has moved: {failure}");
+        })
+    });
+}
+
+/// Even under a new lock manager, no other error is right.
+fn commit_or_conflict(answer: Result<Vec<String>, SqlError>) -> Result<(), String> {
+    answer.map(drop).map_err(|error| {
+        assert_eq!(error.code, "40001", "{error:?}");
+        format!("{error:?}")
+    })
 }
 
 fn run_on(group: &Group, member: u64, sql: &str) -> Vec<String> {
@@ -44,76 +60,72 @@ fn run_on(group: &Group, member: u64, sql: &str) -> Vec<String> {
 
 #[test]
 fn a_sale_that_knex_or_lucid_confirms_after_a_pause_of_its_member_is_stored() {
-    let group = box_office();
-    let member = group.follower();
-    let has_moved = watch_manager(&group);
-    let mut program = node("hesitate.js");
-    program.arg(group.url(member)).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut program = program.spawn().unwrap();
-    let mut lines = BufReader::new(program.stdout.take().unwrap()).lines().map(Result::unwrap);
-    assert_eq!(lines.next().unwrap(), "ready");
-    group.pause(member);
-    await_loss_of_locks(&group, member);
-    writeln!(program.stdin.take().unwrap()).unwrap();
-    group.resume(member);
-    assert_eq!(lines.next().unwrap(), "confirmed");
-    program.wait().unwrap();
-    let stored = run_on(&group, member, "SELECT buyer FROM seat WHERE id > 1 ORDER BY id");
-    assert!(stored == ["knex", "lucid"] || has_moved(), "{stored:?}");
+    commits_under_one_manager(|group, member, _| {
+        let mut program = node("hesitate.js");
+        program.arg(group.url(member)).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut program = program.spawn().unwrap();
+        let mut lines = BufReader::new(program.stdout.take().unwrap()).lines().map(Result::unwrap);
+        assert_eq!(lines.next().unwrap(), "ready");
+        group.pause(member);
+        await_loss_of_locks(group, member);
+        writeln!(program.stdin.take().unwrap()).unwrap();
+        group.resume(member);
+        assert_eq!(lines.next().unwrap(), "confirmed");
+        program.wait().unwrap();
+        let stored = run_on(group, member, "SELECT buyer FROM seat WHERE id > 1 ORDER BY id");
+        (stored == ["knex", "lucid"]).then_some(()).ok_or(format!("only {stored:?} is stored"))
+    });
 }
 
 #[test]
 fn a_commit_of_knex_outlasts_a_cut_whenever_it_is_sent() {
-    let group = box_office();
-    let (member, leader) = (group.follower(), group.leader());
-    let has_moved = watch_manager(&group);
-    let [in_flight, meanwhile, afterwards] =
-        [TAKE_SEAT, "INSERT INTO seat VALUES (2, 'bob')", "INSERT INTO seat VALUES (3, 'cy')"]
-            .map(|sql| sale(&group, member, sql));
-    group.partition(&[member]);
-    let in_flight = in_flight.send("COMMIT;");
-    group.wait_for_state(member, State::Minority);
-    let meanwhile = meanwhile.send("COMMIT;");
-    await_loss_of_locks(&group, member);
-    run_on(&group, leader, "SELECT");
-    group.heal();
-    let answers = [in_flight.wait(), meanwhile.wait(), afterwards.try_run("COMMIT;")];
-    assert!(answers.iter().all(Result::is_ok) || has_moved(), "{answers:?}");
-    let stored = run_on(&group, leader, "SELECT buyer FROM seat");
-    assert_eq!(
-        ["ann", "bob", "cy"].map(|it| stored.contains(&it.into())),
-        answers.map(|it| it.is_ok())
-    );
-    await_loss_of_locks(&group, member);
-    group.assert_identical();
+    commits_under_one_manager(|group, member, leader| {
+        let [in_flight, meanwhile, afterwards] =
+            [TAKE_SEAT, "INSERT INTO seat VALUES (2, 'bob')", "INSERT INTO seat VALUES (3, 'cy')"]
+                .map(|sql| sale(group, member, sql));
+        group.partition(&[member]);
+        let in_flight = in_flight.send("COMMIT;");
+        group.wait_for_state(member, State::Minority);
+        let meanwhile = meanwhile.send("COMMIT;");
+        await_loss_of_locks(group, member);
+        run_on(group, leader, "SELECT");
+        group.heal();
+        let answers = [in_flight.wait(), meanwhile.wait(), afterwards.try_run("COMMIT;")];
+        let stored = run_on(group, leader, "SELECT buyer FROM seat");
+        assert_eq!(
+            ["ann", "bob", "cy"].map(|it| stored.contains(&it.into())),
+            answers.each_ref().map(Result::is_ok)
+        );
+        await_loss_of_locks(group, member);
+        group.assert_identical();
+        answers.into_iter().try_for_each(commit_or_conflict)
+    });
 }
 
 #[test]
 fn a_commit_of_knex_outlasts_its_members_lag() {
-    let group = box_office();
-    let (member, leader) = (group.follower(), group.leader());
-    let has_moved = watch_manager(&group);
-    let knex = sale(&group, member, TAKE_SEAT);
-    let with_history =
-        sale(&group, member, "INSERT INTO seat VALUES (2); INSERT INTO booking VALUES (2)");
-    let appliers = Stopped::appliers(&group, &[member]);
-    let seller = group.session(leader);
-    wait_until("it lags", || {
-        (0..20).for_each(|_| _ = seller.try_run("INSERT INTO booking VALUES (1)"));
-        group.state(member) == Some(State::Lagging)
+    commits_under_one_manager(|group, member, leader| {
+        let knex = sale(group, member, TAKE_SEAT);
+        let with_history =
+            sale(group, member, "INSERT INTO seat VALUES (2); INSERT INTO booking VALUES (2)");
+        let appliers = Stopped::appliers(group, &[member]);
+        let seller = group.session(leader);
+        wait_until("it lags", || {
+            (0..20).for_each(|_| _ = seller.try_run("INSERT INTO booking VALUES (1)"));
+            group.state(member) == Some(State::Lagging)
+        });
+        await_loss_of_locks(group, member);
+        let commit = knex.send("COMMIT;");
+        let other = with_history.send("COMMIT;");
+        drop(appliers);
+        let (other, answer) = (other.wait(), commit.wait());
+        assert_eq!(
+            run_on(group, leader, "SELECT buyer FROM seat WHERE id = 1") == ["ann"],
+            answer.is_ok()
+        );
+        await_loss_of_locks(group, member);
+        commit_or_conflict(answer).and(commit_or_conflict(other))
     });
-    await_loss_of_locks(&group, member);
-    let commit = knex.send("COMMIT;");
-    let other = with_history.send("COMMIT;");
-    drop(appliers);
-    assert!(other.wait().is_ok() || has_moved());
-    let has_committed = commit.wait().is_ok();
-    assert!(has_committed || has_moved());
-    assert_eq!(
-        run_on(&group, leader, "SELECT buyer FROM seat WHERE id = 1") == ["ann"],
-        has_committed
-    );
-    await_loss_of_locks(&group, member);
 }
 
 #[test]
@@ -193,39 +205,38 @@ fn a_writer_that_was_cut_off_does_not_pass_a_table_lock_that_was_rolled_back() {
 
 #[test]
 fn a_commit_of_knex_outlasts_a_cut_although_its_backend_needs_the_group() {
-    let group = box_office();
-    group.run(
-        "INSERT INTO seat SELECT generate_series(2, 7);
+    commits_under_one_manager(|group, member, leader| {
+        group.run(
+            "INSERT INTO seat SELECT generate_series(2, 7);
          CREATE TABLE ticket (id int PRIMARY KEY, seat int REFERENCES seat INITIALLY DEFERRED)",
-    );
-    let (member, leader) = (group.follower(), group.leader());
-    let has_moved = watch_manager(&group);
-    let [meanwhile, afterwards, overtaken] = [2, 4, 6].map(|id| {
-        [(id, format!("booking VALUES ({id})")), (id + 1, format!("ticket VALUES ({id}, 1)"))].map(
-            |(id, row)| {
-                sale(
-                    &group,
-                    member,
-                    &format!("SELECT FROM seat WHERE id = {id} FOR UPDATE; INSERT INTO {row}"),
-                )
-            },
-        )
+        );
+        let [meanwhile, afterwards, overtaken] = [2, 4, 6].map(|id| {
+            [(id, format!("booking VALUES ({id})")), (id + 1, format!("ticket VALUES ({id}, 1)"))]
+                .map(|(id, row)| {
+                    sale(
+                        group,
+                        member,
+                        &format!("SELECT FROM seat WHERE id = {id} FOR UPDATE; INSERT INTO {row}"),
+                    )
+                })
+        });
+        group.partition(&[member]);
+        let meanwhile = meanwhile.each_ref().map(|it| it.send("COMMIT;"));
+        await_loss_of_locks(group, member);
+        run_on(group, leader, "UPDATE seat SET buyer = 'bob' WHERE id = 6");
+        run_on(group, leader, "BEGIN; SELECT FROM seat WHERE id = 7 FOR UPDATE; ROLLBACK");
+        group.wait_for_state(member, State::Minority);
+        group.heal();
+        let answers = [meanwhile.map(|it| it.wait()), afterwards.map(|it| it.try_run("COMMIT;"))];
+        let confirmed = answers.iter().flatten().flatten().count();
+        overtaken.iter().for_each(|it| drop(it.fails("COMMIT;", "40001")));
+        let stored =
+            run_on(group, leader, "SELECT seat FROM booking UNION ALL SELECT id FROM ticket");
+        assert_eq!(stored.len(), confirmed);
+        await_loss_of_locks(group, member);
+        group.assert_identical();
+        (confirmed == 4).then_some(()).ok_or(format!("{answers:?}"))
     });
-    group.partition(&[member]);
-    let meanwhile = meanwhile.each_ref().map(|it| it.send("COMMIT;"));
-    await_loss_of_locks(&group, member);
-    run_on(&group, leader, "UPDATE seat SET buyer = 'bob' WHERE id = 6");
-    run_on(&group, leader, "BEGIN; SELECT FROM seat WHERE id = 7 FOR UPDATE; ROLLBACK");
-    group.wait_for_state(member, State::Minority);
-    group.heal();
-    let answers = [meanwhile.map(|it| it.wait()), afterwards.map(|it| it.try_run("COMMIT;"))];
-    let confirmed = answers.iter().flatten().flatten().count();
-    assert!(confirmed == 4 || has_moved(), "{answers:?}");
-    overtaken.iter().for_each(|it| drop(it.fails("COMMIT;", "40001")));
-    let stored = run_on(&group, leader, "SELECT seat FROM booking UNION ALL SELECT id FROM ticket");
-    assert_eq!(stored.len(), confirmed);
-    await_loss_of_locks(&group, member);
-    group.assert_identical();
 }
 
 #[test]

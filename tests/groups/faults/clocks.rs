@@ -74,6 +74,7 @@ fn files_from_before_the_clock_was_set_back_are_trusted_though_a_power_cut_loses
 
 #[test]
 fn a_clock_that_is_set_while_the_member_is_down_makes_no_copy() {
+    untimed_checkpoints();
     let group = lone_railway();
     for (bookings, offset_s) in (2..).zip([-HOUR, -2 * HOUR, HOUR, 0, 0]) {
         sell_and_write(&group);
@@ -86,6 +87,7 @@ fn a_clock_that_is_set_while_the_member_is_down_makes_no_copy() {
 /// It was born after its last write, and touched after that too, as if a tool had put it there.
 #[test]
 fn a_segment_of_the_wal_that_is_recycled_after_the_clock_was_set_back_makes_no_copy() {
+    untimed_checkpoints();
     let group = lone_railway();
     let session = group.backdoor(1);
     set_clock(&group, 1, -HOUR);

@@ -415,6 +415,7 @@ fn a_file_that_is_dropped_bit_by_bit_is_not_taken_for_an_old_copy() {
 
 #[test]
 fn a_change_of_mode_after_a_power_cut_makes_no_copy() {
+    untimed_checkpoints();
     let group = railway(&[]);
     group.run("INSERT INTO booking VALUES (1, 'Ann')");
     let time = |id, name| fs::metadata(group.data_dir(id).join(name)).and_then(|it| it.modified());

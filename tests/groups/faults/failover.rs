@@ -71,14 +71,16 @@ fn a_flapping_member_does_not_unseat_the_leader() {
     let (leader, flapper) = (group.leader(), group.follower());
     let term = group.status(leader).term;
     for die in [Group::cut_power, Group::kill, Group::cut_power] {
+        ordeal.begin_fault();
         group.partition(&[flapper]);
         group.wait_for_state(flapper, State::Minority);
         group.heal();
-        ordeal.await_writes(&[flapper]);
+        ordeal.await_recovery();
 
+        ordeal.begin_fault();
         die(&group, flapper);
         group.restart(flapper);
-        ordeal.await_writes(&[flapper]);
+        ordeal.await_recovery();
     }
     assert_eq!((group.leader(), group.status(leader).term), (leader, term));
     ordeal.finish();

@@ -11,6 +11,7 @@ fn an_old_disk_alone_links_the_old_majority_to_the_new() {
     let mut ordeal = Ordeal::start(&group);
     let (keeper, forgetful, absent) = (1, 2, 3);
     ordeal.endure(Fault::CopyDisk(vec![forgetful]));
+    ordeal.begin_fault();
     group.partition(&[absent]);
     ordeal.await_writes(&[keeper, forgetful]);
 
@@ -30,6 +31,7 @@ fn two_old_disks_come_back_at_once() {
     let mut ordeal = Ordeal::start(&group);
     let (keeper, forgetful, absent) = (1, [2, 3], [4, 5]);
     ordeal.endure(Fault::CopyDisk(forgetful.to_vec()));
+    ordeal.begin_fault();
     group.partition(&absent);
     ordeal.await_writes(&group.others(&absent));
 
@@ -61,6 +63,7 @@ fn a_deposed_leader_is_met_first(who: Forgetful, forget: fn(u64) -> Fault) {
     ordeal.endure(Fault::CopyDisk(group.members()));
     let deposed = group.leader();
 
+    ordeal.begin_fault();
     // Cut off as well, or it would find the news of its successor waiting in its sockets.
     group.partition(&[deposed]);
     group.pause(deposed);
@@ -168,6 +171,7 @@ fn a_copy_from_the_same_run_is_a_suspect_after_an_orderly_stop_and_after_the_nex
     let (keeper, forgetful) = (group.leader(), group.follower());
     let absent = group.others(&[keeper, forgetful])[0];
     ordeal.endure(Fault::CopyDisk(vec![forgetful]));
+    ordeal.begin_fault();
     group.partition(&[absent]);
     ordeal.await_writes(&[keeper, forgetful]);
 

@@ -308,11 +308,12 @@ fn each_statement_of_a_trigger_that_a_cascade_fires_is_synchronized() {
 }
 
 /// The reader's member has a backlog, and so applies the migration after the reader has its plan.
+/// The backlog would outlast the test's patience.
 #[test]
 fn a_later_statement_does_not_miss_a_row_that_has_moved_to_a_new_partition() {
     const GATE: &str = "SELECT pg_relation_size('pg_publication')";
     const COUNT: &str = "SELECT count(*) FROM booking";
-    let group = Group::start_with(3, &[super::snapshots::PATIENT]);
+    let group = Group::start_with(3, &["replication.staleness_max_ms=600000"]);
     group.run(&format!(
         "CREATE TABLE backlog (); CREATE TABLE booking (day int PRIMARY KEY) PARTITION BY LIST (day);
          CREATE TABLE day_0 PARTITION OF booking FOR VALUES IN (0); INSERT INTO booking VALUES (0);
@@ -333,13 +334,18 @@ fn a_later_statement_does_not_miss_a_row_that_has_moved_to_a_new_partition() {
             has_lock("relation = 'pg_publication'::regclass AND NOT granted")
         });
         group.slow(behind, 1);
-        (0..30).for_each(|_| drop(admin.run("INSERT INTO backlog DEFAULT VALUES")));
+        for _ in 0..2 * interlock_tests::PATIENCE.as_secs() {
+            admin.run("INSERT INTO backlog DEFAULT VALUES");
+        }
         admin.run(&format!(
             "ALTER TABLE booking ATTACH PARTITION day_{day} FOR VALUES IN ({day}); UPDATE booking SET day = {day}"
         ));
         gate.run("ROLLBACK");
         let former = format!("relation = 'day_{}'::regclass AND mode = 'AccessShareLock'", day - 1);
         wait_until("it has its plan", || has_lock(&former) || count.is_answered());
+        let attached = format!("SELECT FROM pg_inherits WHERE inhrelid = 'day_{day}'::regclass");
+        assert!(gate.run(&attached).is_empty(), "the migration came before the plan");
+        assert!(!count.is_answered(), "it did not wait for the migration: {:?}", count.wait());
         group.slow(behind, 0);
         assert_eq!(count.wait().unwrap().last().unwrap(), "1", "{read}");
     }

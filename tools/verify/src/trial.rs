@@ -232,6 +232,19 @@ impl Trial {
         self.note(result)
     }
 
+    /// By the history's clock.
+    pub fn now(&self) -> Micros {
+        self.stage.now()
+    }
+
+    /// Records a fault that the caller inflicted by itself, and from which the group has just recovered.
+    pub fn record_fault(&mut self, fault: &str, began: Micros) {
+        let (now, fault, cut_off) = (self.now(), fault.to_owned(), Vec::new());
+        let episode =
+            Episode { fault, began, in_force: began, lifted: now, recovered: now, cut_off };
+        self.history.episodes.push(episode);
+    }
+
     /// Turns `interlock.locking` on for a while, so that the sessions which begin meanwhile have it.
     /// The first time, it stays on until one of them has committed.
     pub fn admit_locking(&mut self, length: Duration) -> Result<()> {
