@@ -1,6 +1,7 @@
 //! Schema changes, roles and extensions: replicated correctly, or refused.
 
 pub mod announcements;
+mod autovacuum;
 mod bystanders;
 mod commits;
 mod discards;

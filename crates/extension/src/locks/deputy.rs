@@ -168,8 +168,8 @@ fn transaction_of(lock: &LockInstanceData) -> LocalTransaction {
 fn look(duties: &mut BTreeMap<Key, Duty>, orders: &DeputyOrders) -> DeputyReport {
     let may_have_users = |duty: &Duty| duty.users.as_ref().is_none_or(|it| !it.is_empty());
     let is_needed = duties.values().any(may_have_users) || compat::has_lock_waiters();
-    let mut locks = if is_needed { lock_queue::on_users_relations() } else { Vec::new() };
-    locks.retain(|it| it.pid != deputy::pid());
+    let locks = if is_needed { lock_queue::on_users_relations() } else { Vec::new() };
+    let (own, locks): (Vec<_>, Vec<_>) = locks.into_iter().partition(|it| it.pid == deputy::pid());
 
     let mut report = DeputyReport::default();
     for request in &orders.requests {
@@ -189,15 +189,17 @@ fn look(duties: &mut BTreeMap<Key, Duty>, orders: &DeputyOrders) -> DeputyReport
         report.requests.push(RequestReport { users, has_unknown_table });
     }
     for waiter in locks.iter().filter(|it| it.waitLockMode != 0) {
-        attend(waiter, duties, orders, &mut report);
+        attend(waiter, &own, duties, orders, &mut report);
     }
     report.hand_offs = deputy::last_hand_offs();
     report
 }
 
 /// Lets a waiter pass if all who keep it out are waiting for its transaction, and reports it otherwise.
+/// `own` are the deputy's locks.
 fn attend(
     waiter: &LockInstanceData,
+    own: &[LockInstanceData],
     duties: &BTreeMap<Key, Duty>,
     orders: &DeputyOrders,
     report: &mut DeputyReport,
@@ -227,6 +229,10 @@ fn attend(
     };
     if blockers.into_iter().filter(stands).any(waits_for_it) {
         report.entangled.push(pid);
+    }
+    // A borrower waits for somebody else, such as autovacuum. Its stand-in would wait for itself.
+    if own.iter().any(|it| (it.leaderPid, it.locktag.locktag_field2.into()) == (pid, table)) {
+        return;
     }
     let mode: TableMode = table_mode(waiter.waitLockMode as u32);
     report.waiters.push((transaction_of(waiter), key, mode));
