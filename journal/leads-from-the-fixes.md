@@ -103,7 +103,6 @@ Much of the above has since been mended, or has its expected failure. These are 
 
 - No independent test has had `fa9d8e8a`. [A second reader](tests-of-the-fixes-after-101aaba1.md) found that K18's argument does not cover `setval(…, max(n))`, and that partial fixes are left for K12 and K80.
 - No test was seen to fail without three of the operator's fixes: the private HTTP address, the circle of three survivors, and half of the longer log's. Nor was `a_write_set_whose_locks_were_given_up_is_refused_each_time`.
-- Three tests of knex's `COMMIT` accept a failure if the lock manager has moved meanwhile.
 - `a_member_that_is_cut_off_takes_local_readers_beside_asyncpg` passed, and is an expected failure again. That is the price of K60.
 - The tests that only got the shipped checkpoints, and the changed ones of `verify` and the interleavings, ran fewer than 30 times.
 

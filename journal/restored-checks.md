@@ -31,7 +31,18 @@ set PostgreSQL's variable below its limit. That showed no bug. Four failed becau
 or a question for each `40001`, also with the excuse of a stall taken away.
 
 **Still tolerant.** A member steps aside if its ticks are often 15 ms late, so a busy machine explains nearly any refusal. The tests still pass `--pause-max=60`, and those of `bench` `--any-speed`:
-anything less would assert a speed. A test that inflicts faults by hand does not record their times, so its whole run counts as one fault.
+anything less would assert a speed.
 
 The interleavings now ask the group who is blocked. A run is excused only for a wait that the group did not confirm, and that takes 500 ms where it took 100. At a load average of about 170,
 only the migrations had such runs, a tenth of theirs.
+
+## After `ebcbdf90`
+
+Each of these tests then passed 30 runs of 30, at load averages of 125 to 240. None showed a bug.
+
+| What was weak | Now |
+|---|---|
+| One fault that a test inflicted by hand made its whole `Ordeal` count as a fault, which explained any conflict or refusal. | A fault counts from its start until all members commit and are online again. Most of these tests spend most of their time within one. |
+| Three tests of knex's `COMMIT` passed with a failed commit if the lock manager had moved. | They pass only with a commit. No setting keeps a busy machine from moving the manager, so in that case alone the story is staged on a new group. The two that see the error demand `40001`. The manager spoiled none of the 90 runs. |
+| The test of a plan that is older than a partition would have passed idly once its backlog had drained. | Its backlog outlasts the test's patience. It asserts that the plan came first, and that the reader waits. |
+| Three more tests of power cuts that make no copy could meet a timed checkpoint. | They have none, as before `c8069f58`. |

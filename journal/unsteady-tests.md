@@ -75,3 +75,10 @@ Whole runs of a clean clone, with 16 threads at load averages of 170 to 200. Eac
 
 `a_member_that_is_behind_the_log_and_has_the_last_database_says_how_to_go_on_from_it` failed once at `bbb59912`. It let the donors' PostgreSQL run again just before it killed member 3. The log shows that member 3 began a transfer in between,
 and so had no database to go on from. The test now kills it first. Its assertions are the same.
+
+## After `ebcbdf90`
+
+| Test | Cause | Mend |
+|---|---|---|
+| `constraints_locks_schema_changes_and_a_restore_hold_under_faults` | [The system](bugs/table-lock-deadlocks-behind-autovacuum.md). | The test is unchanged. |
+| `a_lone_survivor_goes_on_only_when_told_to` | The test. It gave up the ports of the two members that it killed, and something else answered on one. Since `357d7f45`, `recover` takes only silence for absence. | It keeps those ports, and so does the one other test that did so. Their assertions are the same. |

@@ -98,10 +98,12 @@ fn a_member_that_quotes_all_names_does_not_differ() {
 
 #[test]
 fn a_lone_survivor_goes_on_only_when_told_to() {
-    let ([mut survivor, second, third], password) = set_up();
+    let ([mut survivor, mut second, mut third], password) = set_up();
     let session = survivor.session(&password);
     session.run("CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1)");
-    drop((second, third));
+    // They keep their ports. `recover` would take another test's server there for one of them.
+    second.end(Signal::SIGKILL);
+    third.end(Signal::SIGKILL);
     survivor.wait_for_state(State::Minority);
 
     let recover = ["recover", "--survivors", "1", "--accept-loss"];
@@ -235,7 +237,7 @@ fn what_root_does_for_a_member_belongs_to_the_owner_of_its_settings() {
     doomed.start();
     wait_until("both vote", || machine.admin().status().unwrap().voters.len() == 2);
     machine.end(Signal::SIGTERM);
-    drop(doomed);
+    doomed.end(Signal::SIGKILL);
     machine.interlock(&["recover", "--survivors", "1", "--accept-loss"]).succeeds();
     fs::remove_file(machine.path("log")).unwrap();
     assert_eq!(strays(&machine.path("")).succeeds(), "");
