@@ -359,3 +359,15 @@ fn a_member_that_catches_up_deletes_no_new_row_for_an_old_one_under_an_interval_
     assert_eq!(group.session(behind).number("SELECT count(*) FROM booking WHERE who = 'Bob'"), 30);
     group.assert_identical();
 }
+
+#[test]
+fn an_optimistic_reordering_does_not_fail_the_holder_of_a_value_that_it_only_passes() {
+    let tables = "CREATE TABLE stop (id int PRIMARY KEY, place int UNIQUE DEFERRABLE INITIALLY DEFERRED, name text);
+        INSERT INTO stop VALUES (1, 1), (2, 2)";
+    on_both(tables, |Stage { ann, bob, .. }| {
+        bob.run("SET interlock.optimistic = on");
+        ann.run("BEGIN; UPDATE stop SET name = 'York' WHERE id = 2");
+        bob.run("UPDATE stop SET place = 2 WHERE id = 1; UPDATE stop SET place = 3 WHERE id = 1");
+        ann.run("COMMIT");
+    });
+}

@@ -3,6 +3,8 @@
 //! A deferrable value that a row has, or another has locked, is written without its lock. As after any sight of a rival,
 //! PostgreSQL checks it again when the constraint is due, and only then is it waited for and claimed.
 
+use std::rc::Rc;
+
 use interlock_changes::keys;
 use interlock_link::{Lock, LockMode};
 use interlock_writeset::{Claim, Key, Position};
@@ -21,6 +23,9 @@ const PUT_OFF_MAX: usize = 8 << 10;
 
 /// A rollback to a savepoint leaves them, since it can make a check due again.
 static PUT_OFF: Local<FxHashSet<Key>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
+
+/// The deferrable values that a transaction without locks has found taken, and whose checks are not yet due.
+static UNCHECKED: Local<FxHashSet<Key>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
 
 /// When the client's message began in which such a value was last checked.
 static BARRIER_PASSED_IN: Local<pg_sys::TimestampTz> = Local::new(0);
@@ -80,20 +85,9 @@ pub unsafe fn before_check(
     (values, nulls): (*const Datum, *const bool),
     check: IndexUniqueCheck::Type,
 ) -> bool {
-    // SAFETY: both relations are open, and there is a value for each of the index's columns.
-    let (table, key) = unsafe {
-        if (*(*index).rd_index).indimmediate || !crate::capture::rows::is_replicated(relation) {
-            return false;
-        }
-        let (table, mut entry) = (Table::of(relation), Entry::NULLS);
-        for at in 0..(*(*index).rd_index).indnkeyatts as usize {
-            (entry.datums[at], entry.nulls[at]) = (*values.add(at), *nulls.add(at));
-        }
-        let known = table.indexes.iter().find(|it| it.oid == (*index).rd_id && it.has_exact_keys());
-        let key = known.and_then(|it| it.constraint.as_ref()?.key(&entry, &mut Vec::new()));
-        (table, key)
-    };
-    let Some(key) = key.filter(|&key| was_put_off(key)) else { return false };
+    // SAFETY: as the caller promises.
+    let value = unsafe { deferrable_key((relation, index), (values, nulls)) };
+    let Some((table, key)) = value.filter(|it| was_put_off(it.1)) else { return false };
     if check == IndexUniqueCheck::UNIQUE_CHECK_EXISTING {
         let outcome = held::acquire(table.key, &mut vec![lock_on(key)], true);
         // The check must not find a row whose delete has been acknowledged, and no `COMMIT` passes a barrier.
@@ -105,6 +99,56 @@ pub unsafe fn before_check(
     }
     // Even if it has the lock by now: this version may replace the one whose check was to claim it.
     check == IndexUniqueCheck::UNIQUE_CHECK_PARTIAL
+}
+
+/// A B-tree has checked an entry of a transaction that takes no locks.
+///
+/// # Safety
+/// As for [`before_check`].
+pub unsafe fn after_unlocked_check(
+    relations: (Relation, Relation),
+    entry: (*const Datum, *const bool),
+    check: IndexUniqueCheck::Type,
+    is_unique: bool,
+) {
+    let is_due = check == IndexUniqueCheck::UNIQUE_CHECK_EXISTING;
+    if (is_due || check == IndexUniqueCheck::UNIQUE_CHECK_PARTIAL && !is_unique)
+        // SAFETY: as the caller promises.
+        && let Some((_, key)) = unsafe { deferrable_key(relations, entry) }
+    {
+        UNCHECKED.with(|keys| match is_due {
+            true => keys.remove(&key),
+            false => keys.len() < threshold(PUT_OFF_MAX) && keys.insert(key),
+        });
+    }
+}
+
+/// Whether no check has told the transaction, at a write, that this value was free.
+pub fn is_unchecked(key: Key) -> bool {
+    was_put_off(key) || UNCHECKED.with(|keys| keys.contains(&key))
+}
+
+/// The key of an entry, if its index is that of a deferrable constraint of a replicated table.
+///
+/// # Safety
+/// Both relations are open, and there is a value for each of the index's columns.
+unsafe fn deferrable_key(
+    (relation, index): (Relation, Relation),
+    (values, nulls): (*const Datum, *const bool),
+) -> Option<(Rc<Table>, Key)> {
+    // SAFETY: as the caller promises.
+    unsafe {
+        if (*(*index).rd_index).indimmediate || !crate::capture::rows::is_replicated(relation) {
+            return None;
+        }
+        let (table, mut entry) = (Table::of(relation), Entry::NULLS);
+        for at in 0..(*(*index).rd_index).indnkeyatts as usize {
+            (entry.datums[at], entry.nulls[at]) = (*values.add(at), *nulls.add(at));
+        }
+        let known = table.indexes.iter().find(|it| it.oid == (*index).rd_id && it.has_exact_keys());
+        let key = known?.constraint.as_ref()?.key(&entry, &mut Vec::new())?;
+        Some((table, key))
+    }
 }
 
 /// What a delete or an update shares in place of the lock on a value that cannot be told from others.
@@ -156,5 +200,6 @@ pub unsafe fn exists(relation: Relation, index: Relation, entry: &Entry) -> bool
 /// Forgets a transaction that has ended.
 pub fn end() {
     PUT_OFF.set(FxHashSet::default());
+    UNCHECKED.set(FxHashSet::default());
     BARRIER_PASSED_IN.set(0);
 }

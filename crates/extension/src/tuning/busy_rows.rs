@@ -402,8 +402,20 @@ unsafe extern "C-unwind" fn insert(
             && guarded(|| {
                 crate::locks::values::before_check((table, index), (values, nulls), check)
             });
-        btree!(aminsert)(index, values, nulls, tid, table, check, seems_unchanged, info)
-            && !is_put_off
+        let is_unique =
+            btree!(aminsert)(index, values, nulls, tid, table, check, seems_unchanged, info);
+        if !(*(*index).rd_index).indimmediate && is_client() && !isolation::is_locking() {
+            let check = || {
+                crate::locks::values::after_unlocked_check(
+                    (table, index),
+                    (values, nulls),
+                    check,
+                    is_unique,
+                )
+            };
+            guarded(check);
+        }
+        is_unique && !is_put_off
     }
 }
 

@@ -112,7 +112,7 @@ impl Claimant<'_> {
                 self.new_value(at, version);
             }
         }
-        self.claims.extract_if(before.., |it| values::was_put_off(it.key())).for_each(drop);
+        self.claims.extract_if(before.., |it| values::is_unchecked(it.key())).for_each(drop);
     }
 
     /// Claims what a version brings into one index.
