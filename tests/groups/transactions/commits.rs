@@ -371,3 +371,21 @@ fn an_optimistic_reordering_does_not_fail_the_holder_of_a_value_that_it_only_pas
         ann.run("COMMIT");
     });
 }
+
+#[test]
+fn a_deferred_trigger_does_not_hide_a_reference_to_a_key_that_was_changed_before() {
+    let group = Group::found_in(Mode::Default, 2, &[super::yielding::NO_YIELDING], &[]);
+    group.run(
+        "CREATE TABLE show (id int PRIMARY KEY, code text UNIQUE, revision int UNIQUE);
+         CREATE TABLE ticket (code text REFERENCES show (code)); INSERT INTO show VALUES (1, 'old', 1);
+         CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN UPDATE show SET revision = revision + 1; RETURN NULL; END';
+         CREATE CONSTRAINT TRIGGER stamp AFTER UPDATE OF code ON show INITIALLY DEFERRED
+             FOR EACH ROW EXECUTE FUNCTION stamp()",
+    );
+    let (editor, kiosk) = (group.session(1), group.session(2));
+    kiosk.run("SET interlock.optimistic = on");
+    editor.run("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE show SET code = 'new'");
+    kiosk.run("INSERT INTO ticket VALUES ('old')");
+    assert_eq!(editor.try_run("COMMIT").map_err(|it| it.code), Err("40001".into()));
+}

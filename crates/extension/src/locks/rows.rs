@@ -9,7 +9,7 @@ use interlock_changes::keys;
 use interlock_link::{Lock, LockMode};
 use interlock_writeset::{Claim, Key, Mode, Position};
 use pgrx::pg_sys::{self, ItemPointerData, LockWaitPolicy, Relation, TM_Result, TupleTableSlot};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 pub use super::held::Outcome;
 use super::held::{self, Mark, lock_for};
@@ -211,6 +211,10 @@ struct Usage {
 static NEEDS: Local<Option<Box<Needs>>> = Local::new(None);
 static USAGE: Local<FxHashMap<Key, Usage>> = Local::new(FxHashMap::with_hasher(FxBuildHasher));
 
+/// A key has been changed in these tables, and its claim left to the cut. No later claim may stand in for that,
+/// since a new reference to the old key meets no lock in the heap.
+static UNCLAIMED_KEYS: Local<FxHashSet<Key>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
+
 /// Waits for the locks that an operation needs.
 ///
 /// # Safety
@@ -352,7 +356,14 @@ unsafe fn begin_if(
     read_committed::before_operation(&table, attempt.since, operation.may_lock_old_version());
     attempt.is_recent |= needs.is_deferred
         && !read_committed::takes_claims(&table)
-        && read_committed::has_room_for_recent();
+        && read_committed::has_room_for_recent()
+        && !(is_own && UNCLAIMED_KEYS.with(|it| it.contains(&table.key)));
+    // An operation that has not been worked out has no strength.
+    let may_change_key =
+        matches!(operation, Operation::Update(..)) && needs.strength != Some(Strength::NoKeyUpdate);
+    if may_change_key && !attempt.is_recent && !read_committed::takes_claims(&table) {
+        UNCLAIMED_KEYS.with(|it| it.insert(table.key));
+    }
     needs.table = Some(table);
     NEEDS.set(Some(needs));
     attempt
@@ -1118,4 +1129,5 @@ pub unsafe fn newest_version(relation: Relation, mut tid: ItemPointerData) -> It
 
 pub fn end() {
     USAGE.with(FxHashMap::clear);
+    UNCLAIMED_KEYS.with(FxHashSet::clear);
 }
