@@ -1,6 +1,6 @@
 # An index on a refreshed view is built over the rows that the refresh discarded
 
-**State:** open
+**State:** mended
 
 **Scripts:** `index-after-a-refresh-fails-the-commit.py`
 
@@ -10,6 +10,10 @@
 
 **Cause.** A replay deletes the view's old rows, where PostgreSQL makes a new file. A build evaluates the rows that its own transaction has deleted.
 
-**Options.** Not tried: a replay into a new file. Its rows would have to be frozen, or older snapshots would find the view empty.
+**Fix.** A replay builds a new index on a view that it has refreshed over the visible rows only, and withholds it from older snapshots (`replay/unbuilt.rs`).
 
-**Test.** `open::schema::an_index_is_not_built_over_the_rows_that_a_refresh_has_discarded`.
+**Options.** A replay into a new file would disturb the view's readers.
+
+**Cost.** Such a build has no parallel workers, and queries use its index only once the older transactions have ended. An extension's own access method is built as before.
+
+**Test.** `ddl::commits::an_index_is_not_built_over_the_rows_that_a_refresh_has_discarded`.

@@ -22,4 +22,6 @@
 **Test.** `open::local_numbers`.
 
 **A procedure meets it too.** After its `COMMIT`, its variables and loops keep the former OIDs of what it had just created. An independent test so stored `9999` for a table's name (`procedure-stores-a-wrong-name-after-its-commit.py`).
-Nothing was built. To refuse such commits would also refuse loops that never use the OID.
+To refuse such commits would also refuse loops that never use the OID. So after a `COMMIT` in PL/pgSQL the new objects are found again by their names, and the variables and `FOR` loops of all running procedures get their numbers (`session/renumbering`).
+That covers `oid`, `reg*` and enums, also in arrays and records. The tests are `ddl::procedures`. An OID still goes stale in the array that a `FOREACH` is going through, as a plain number, and in other languages.
+A value of a new row type or domain fails if it is used. A draft relabelled rows too, which would have passed PostgreSQL's check that their type has not been altered.

@@ -1,6 +1,6 @@
 # A schema change loses if its made-up name steps around one that is not committed
 
-**State:** open
+**State:** mended
 
 **Scripts:** none.
 
@@ -11,11 +11,11 @@ and if the first rolls back, its `COMMIT` fails. PostgreSQL calls the sequence `
 
 **Cause.** `ChooseRelationName` steps around uncommitted relations. The other members have no such relation, so their trials make up another name, and fail.
 
-**Not tried.** The origin could look for such relations after its statement, as `footprint::before_replay` does, wait for their holder, and raise `40001` there. But that search goes by a name's stem,
-and cannot tell a name that the client chose, so it would fail migrations that work today. A whole mend gives the replay the origin's names.
+**Fix.** The origin sees each name that PostgreSQL tries, by its search of `pg_class`. If an open transaction has it, the statement first waits for that one's lock on the name (`footprint/open_names.rs`).
 
-**Test.** `open::schema::a_table_is_created_beside_an_open_transaction_that_holds_the_name_of_its_sequence`.
+**Options.** A search after the statement cannot tell a name that the client chose. Sending the names would need another format.
 
-## What to avoid
+**Cost.** That wait, as through another member. The statement gets `40001` if the holder is optimistic, or after half a second if it holds a table.
+A name that is taken in the instant between our look and PostgreSQL's, and then rolled back, still fails the `COMMIT`.
 
-Run one migration at a time, and retry after `40001`.
+**Test.** `ddl::commits::a_made_up_name_steps_around_none_that_is_rolled_back`.

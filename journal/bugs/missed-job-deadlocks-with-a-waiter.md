@@ -20,5 +20,6 @@ found the client. The deputy lets go only after that job. So all 50 tries failed
 
 **Cost.** A client that waits in that way for another table, at that moment, gets `40001` too.
 
-**Independent attack.** Clients with `local` reads that retry at once are back before the next try, and still stop the member (`retrying-readers-still-stop-a-member-that-missed-a-job.py`).
-That is not mended, and has no test, since a test would have to win that race 50 times in a row. Newcomers must be kept off the table until the job is through.
+**Independent attack.** Clients with `local` reads that retry at once are back before the next try, and still stopped the member (`retrying-readers-still-stop-a-member-that-missed-a-job.py`).
+So a replay that has failed once now seizes the tables that its statement will close to readers, if the deputy holds them, and then waits for their holders to be rolled back (`replay/by_force.rs`). Newcomers wait behind it.
+The test is `a_missed_job_gets_past_readers_that_come_back_at_once`.

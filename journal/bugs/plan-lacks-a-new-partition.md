@@ -14,6 +14,8 @@
 
 **Test.** `transactions::reads::a_later_statement_does_not_miss_a_row_that_has_moved_to_a_new_partition`.
 
-**Cost.** That `40001`. It fails the `COMMIT` if the query is a deferred check, and the `ATTACH` arrives during its barrier.
+**That `40001` failed the `COMMIT`** if the query was a deferred check, and the `ATTACH` arrived during its barrier. So a function's query on a parent table is now kept with its plan, and is planned again too (`claims/kept_queries.rs`). The test is `ddl::new_partitions`.
+
+**Cost.** A copy of the query in each such plan.
 
 **Independent attack.** The first version took any weak schema change of a parent for a new child, and so a `COMMENT` failed a `COMMIT`. The test is `a_comment_on_a_partitioned_table_fails_no_statement_of_a_function`.

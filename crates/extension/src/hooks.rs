@@ -18,6 +18,7 @@ use crate::pg::sys::unguarded::{
     standard_planner,
 };
 use crate::pg::{link, rethrow};
+use crate::schema::claims::kept_queries;
 use crate::session::local_ids::{addresses, system_columns};
 use crate::tuning::{executors, memory, small_tables, wal_writer};
 use crate::{locks, schema, sequences, session};
@@ -417,6 +418,7 @@ unsafe extern "C-unwind" fn planner(
         pg_sys::panic::pgrx_extern_c_guard(session::before_planning);
         let named =
             pg_sys::panic::pgrx_extern_c_guard(|| schema::claims::named_tables::entries_of(query));
+        let kept = pg_sys::panic::pgrx_extern_c_guard(|| kept_queries::copy(query, source, named));
         let system_columns = pg_sys::panic::pgrx_extern_c_guard(|| system_columns::examine(query));
         let writes = schema::record::inlined_writes::declared(&*query);
         let news = schema::claims::outdated_plans::news_count();
@@ -433,6 +435,7 @@ unsafe extern "C-unwind" fn planner(
         pg_sys::panic::pgrx_extern_c_guard(|| {
             schema::claims::named_tables::after_planning(&*plan, source, !params.is_null());
             schema::claims::named_tables::complete(&mut *plan, named);
+            kept.inspect(|&it| kept_queries::keep(&mut *plan, it, options));
             crate::pg::compat::interpret_if_replaced(&mut *plan);
         });
         if is_marked {

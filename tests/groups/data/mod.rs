@@ -3,6 +3,7 @@
 mod appliers;
 mod busy_rows;
 mod compatibility;
+mod early_refusals;
 mod executors;
 mod large;
 mod local_ids;

@@ -323,3 +323,67 @@ fn a_table_that_was_only_prepared_fails_no_commit_at_repeatable_read() {
     seller.run("PREPARE unused AS TABLE fare; INSERT INTO seat DEFAULT VALUES");
     seller.run("COMMIT");
 }
+
+#[test]
+fn a_made_up_name_steps_around_none_that_is_rolled_back() {
+    let group = Group::in_mode(Mode::Default, 3);
+    let [holder, neighbour] = [1, 1].map(|id| group.session(id));
+    for (table, name) in [("t", "t_id_seq"), ("u", "u_pkey")] {
+        holder.run(&format!("BEGIN; CREATE TABLE {name} ()"));
+        let create = format!("BEGIN; CREATE TABLE {table} (id serial PRIMARY KEY)");
+        let waiting = blocked(&group, &neighbour, &create);
+        holder.run("ROLLBACK");
+        waiting.wait().unwrap();
+        neighbour.run("COMMIT");
+        group.session(2).run(&format!("SELECT '{name}'::regclass"));
+    }
+
+    let unlocked = group.optimistic(1);
+    unlocked.run("BEGIN; CREATE TABLE v_id_seq ()");
+    neighbour.run("BEGIN; CREATE TABLE v_id_seq2 ()");
+    neighbour.fails("CREATE TABLE v (id serial)", "40001");
+}
+
+#[test]
+fn an_index_is_not_built_over_the_rows_that_a_refresh_has_discarded() {
+    let group = Group::in_mode(Mode::Default, 2);
+    group
+        .run("CREATE TABLE coach AS SELECT 0 seats; CREATE MATERIALIZED VIEW fleet AS TABLE coach");
+    group.session(1).run(
+        "BEGIN; UPDATE coach SET seats = 50; REFRESH MATERIALIZED VIEW fleet;
+         CREATE INDEX ON fleet USING hash ((100 / seats)); CREATE UNIQUE INDEX ON fleet ((200 / seats)); COMMIT",
+    );
+    let reader = group.session(2);
+    reader.run("SET enable_seqscan = off");
+    assert_eq!(reader.run("SELECT * FROM fleet WHERE 100 / seats = 2"), ["50"]);
+    assert_eq!(reader.run("SELECT * FROM fleet WHERE 200 / seats = 4"), ["50"]);
+
+    reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE coach");
+    group.run("UPDATE coach SET seats = 20; REFRESH MATERIALIZED VIEW fleet; CREATE INDEX ON fleet (seats)");
+    assert_eq!(reader.run("SELECT * FROM fleet WHERE seats = 50"), ["50"]);
+}
+
+#[test]
+fn a_roles_open_migration_holds_off_a_new_membership_and_no_revoke() {
+    let group = Group::in_mode(Mode::Default, 1);
+    let (admin, partner) = (group.superuser(1), group.superuser(1));
+    admin.run("CREATE ROLE staff; CREATE ROLE sellers; CREATE ROLE partner");
+    partner.run("SET ROLE partner");
+    for (idler, revoke) in [
+        (
+            "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC",
+            "REVOKE sellers FROM partner",
+        ),
+        ("DROP OWNED BY partner", "BEGIN; REVOKE sellers FROM partner; COMMIT"),
+        ("DROP OWNED BY partner", "REVOKE staff FROM sellers"),
+    ] {
+        admin.run("GRANT staff TO sellers; GRANT sellers TO partner");
+        partner.run(&format!("BEGIN; {idler}"));
+        admin.run(&format!("SET lock_timeout = '20s'; {revoke}"));
+        partner.fails("COMMIT", "40001");
+    }
+    partner.run("BEGIN; DROP OWNED BY partner");
+    let grant = blocked(&group, &admin, "RESET lock_timeout; GRANT staff TO partner");
+    partner.run("COMMIT");
+    grant.wait().unwrap();
+}

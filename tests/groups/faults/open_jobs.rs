@@ -206,3 +206,48 @@ fn an_advisory_lock_that_was_released_fails_no_commit_beside_a_job() {
         change.wait().unwrap();
     }
 }
+
+#[test]
+fn a_missed_job_gets_past_readers_that_come_back_at_once() {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    let group = Group::start(3);
+    group.run("CREATE TABLE fare (id int); CREATE TABLE other ()");
+    let leader = group.leader();
+    let away = group.others(&[leader])[0];
+    let (changer, watcher) = (group.session(leader), group.backdoor(away));
+    let readers = [(); 4].map(|()| group.session(away));
+    for reader in &readers {
+        reader.run("SET interlock.consistency = local");
+        reader.run("BEGIN; TABLE fare");
+    }
+    changer.run("BEGIN; CREATE INDEX ON fare (id)");
+    let is_over = std::sync::Arc::new(AtomicBool::new(false));
+    let readers = readers.map(|reader| {
+        let is_over = is_over.clone();
+        std::thread::spawn(move || {
+            for sql in
+                ["INSERT INTO fare VALUES (1)", "ROLLBACK", "BEGIN; TABLE fare"].iter().cycle()
+            {
+                if is_over.load(Relaxed) {
+                    return;
+                }
+                let _ = reader.try_run(sql);
+            }
+        })
+    });
+    wait_until("they wait", || watcher.run("SELECT FROM pg_locks WHERE NOT granted").len() == 4);
+    group.pause(away);
+    group.session(leader).run("BEGIN; LOCK other; COMMIT");
+    changer.run("ALTER TABLE fare ADD note text; COMMIT");
+    group.resume(away);
+    let has_failed = || group.log(away).contains("could not apply a commit");
+    let column =
+        "SELECT FROM pg_attribute WHERE (attrelid, attname) = ('public.fare'::regclass, 'note')";
+    wait_until("it is through", || {
+        has_failed() || watcher.try_run(column).is_ok_and(|it| !it.is_empty())
+    });
+    is_over.store(true, Relaxed);
+    assert!(!has_failed());
+    readers.into_iter().for_each(|it| it.join().unwrap());
+    group.assert_identical();
+}

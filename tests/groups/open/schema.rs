@@ -51,34 +51,9 @@ fn a_new_key_loses_to_the_delete_of_another_that_came_before_a_rename() {
 }
 
 #[test]
-fn a_table_is_created_beside_an_open_transaction_that_holds_the_name_of_its_sequence() {
-    let group = Group::start(3);
-    let [holder, neighbour] = [1, 1].map(|id| group.session(id));
-    let create = "CREATE TABLE t (id serial)";
-    holder.run("BEGIN; CREATE TABLE t_id_seq ()");
-    let waiting =
-        crate::transactions::row_locks::blocked(&group, &neighbour, &format!("BEGIN; {create}"));
-    holder.run("ROLLBACK");
-    waiting.wait().unwrap();
-    expect_open("made-up-name-steps-around-an-open-one", neighbour.try_run("COMMIT").is_err());
-}
-
-#[test]
 fn a_later_statement_of_a_query_string_finds_a_table_that_has_just_been_created() {
     let answer = crate::transactions::reads::run_behind("", "CREATE TABLE fare ()", "TABLE fare");
     expect_open("later-statement-misses-a-new-name", answer.is_err_and(|it| it.code == "42P01"));
-}
-
-#[test]
-fn an_index_is_not_built_over_the_rows_that_a_refresh_has_discarded() {
-    let group = Group::start(1);
-    group
-        .run("CREATE TABLE coach AS SELECT 0 seats; CREATE MATERIALIZED VIEW fleet AS TABLE coach");
-    let migration = group.session(1).try_run(
-        "BEGIN; DELETE FROM coach; REFRESH MATERIALIZED VIEW fleet;
-         CREATE INDEX ON fleet ((100 / seats)); COMMIT",
-    );
-    expect_open("index-meets-a-refreshed-views-old-rows", migration.is_err());
 }
 
 #[test]
@@ -88,17 +63,6 @@ fn a_gist_index_takes_a_long_array_of_paths() {
     let insert = "INSERT INTO route VALUES (array_fill('europe.france.paris'::ltree, '{100}'))";
     let error = group.session(1).try_run(insert).err();
     expect_open("value-is-too-long-for-a-short-key", error.is_some_and(|it| it.code == "54000"));
-}
-
-#[test]
-fn a_roles_open_migration_does_not_hold_off_the_revoke_of_its_membership() {
-    let group = Group::start(1);
-    let (admin, partner) = (group.superuser(1), group.superuser(1));
-    admin.run("CREATE ROLE sellers; CREATE ROLE partner IN ROLE sellers");
-    partner.run("SET ROLE partner");
-    partner.run("BEGIN; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC");
-    admin.run("SET lock_timeout = '200ms'");
-    expect_open("role-holds-off-its-revoke", admin.try_run("REVOKE sellers FROM partner").is_err());
 }
 
 #[test]
@@ -180,4 +144,16 @@ fn a_migration_with_one_snapshot_gets_through_although_each_try_has_a_new_connec
         migration.try_run(rest).is_err_and(|it| it.code == "40001")
     };
     expect_open("migration-starves-on-new-connections", (0..4).all(loses));
+}
+
+#[test]
+fn a_temporary_table_of_a_new_type_fails_no_commit() {
+    let group = Group::start(1);
+    let owner = group.session(1);
+    owner.run("BEGIN; CREATE TYPE class AS ENUM ('first')");
+    let is_created = owner.try_run("CREATE TEMP TABLE cart (class class)").is_ok();
+    expect_open(
+        "temporary-object-fails-its-migration",
+        is_created && owner.try_run("COMMIT").is_err(),
+    );
 }

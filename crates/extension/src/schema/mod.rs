@@ -183,6 +183,9 @@ pub fn apply(change: &Schema, attempt: Attempt) {
         pg_sys::CommandCounterIncrement();
         pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
     }
+    if let (Schema::Lock(table) | Schema::Truncate(table), Attempt::Retry) = (change, attempt) {
+        replay::by_force::lock(crate::pg::catalog::find(table));
+    }
     match change {
         Schema::Statement(statement) => replay::statement(statement, attempt),
         Schema::Rebuild(index) => rebuilt::apply(index, attempt),

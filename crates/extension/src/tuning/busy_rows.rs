@@ -29,6 +29,7 @@ use crate::pg::backend::Local;
 use crate::pg::settings::is_client;
 use crate::pg::sys::unguarded::datumIsEqual;
 use crate::pg::{compat, isolation};
+use crate::schema::claims::footprint::open_names;
 
 /// A row counts as busy once an applier has had to pass this many index entries to find it.
 pub const ENTRIES_MIN: usize = 8;
@@ -260,6 +261,9 @@ unsafe extern "C-unwind" fn restart(
 ) {
     // SAFETY: these are the caller's arguments.
     unsafe {
+        if !keys.is_null() && open_names::is_search(scan) {
+            guarded(|| open_names::before_search(keys));
+        }
         progress(scan).write(Progress::Unstarted);
         btree!(amrescan)(scan, keys, count, order, order_count);
     }

@@ -1,5 +1,7 @@
 //! Turns what was noted about a table into changes and claims.
 
+pub mod rehearsal;
+
 use std::rc::Rc;
 
 use interlock_changes::net::{self, Place, Run, Write};

@@ -37,6 +37,11 @@ unsafe fn capture(call: pg_sys::FunctionCallInfo) -> Datum {
             transaction::overtaken::note_insert((*data).tg_relation);
         }
         transaction::note(Event::new((*(*data).tg_relation).rd_id, Action::Wrote(write)));
+        if write.new.is_some() && transaction::is_capturing() {
+            let old = write.old.map(|_| (*data).tg_trigslot);
+            let new = if old.is_some() { (*data).tg_newslot } else { (*data).tg_trigslot };
+            super::encode::rehearsal::check((*data).tg_relation, old, new);
+        }
     }
     Datum::null()
 }

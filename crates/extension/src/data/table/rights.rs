@@ -167,7 +167,7 @@ pub fn forget_writers() {
 }
 
 impl Table {
-    fn runs_user_code(&self) -> bool {
+    pub fn runs_user_code(&self) -> bool {
         self.has_user_partition_key || self.indexes.iter().any(|index| index.runs_user_code)
     }
 

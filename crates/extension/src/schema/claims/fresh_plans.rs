@@ -5,7 +5,7 @@
 //! So once a statement has its snapshot, its backend hears of every change to a function which that
 //! sees. If the plan may have an older body built in, the client's statement is planned again.
 //! If the snapshot moves past such a change when it is too late for that, the statement gets `40001`.
-//! The same goes for a snapshot that moves past a new partition of one of the plan's tables.
+//! It is also planned again if its snapshot moves past a new partition of one of its tables, and so is a function's query.
 
 use std::collections::BTreeMap;
 use std::ffi::{CStr, c_int};
@@ -176,6 +176,11 @@ pub unsafe fn before_start(query: &mut QueryDesc, began: Outset) -> Outset {
             let anew = outset(query);
             query.plannedstmt =
                 statement::keeping_last(|| plan_again(query, portal, statement, nth));
+            return anew;
+        }
+        let anew = outset(query);
+        if lacks_partition && let Some(plan) = claims::kept_queries::plan_again(query) {
+            query.plannedstmt = plan;
             return anew;
         }
         check_since(query, began);

@@ -7,6 +7,7 @@ pub mod footprint;
 pub mod fresh_plans;
 pub mod holders;
 pub mod in_flight;
+pub mod kept_queries;
 pub mod named_tables;
 pub mod object_names;
 pub mod outdated_plans;
@@ -142,7 +143,7 @@ pub fn claim_footprint(trace: &mut Trace) {
             is_new
         })
     });
-    subject_locks::claim(&claims);
+    subject_locks::claim_footprint(&claims, trace);
     object_names::claim_freed(&trace.freed);
     held(|held| held.covered = std::mem::take(&mut trace.covered));
 }

@@ -5,11 +5,14 @@
 //! takes locks gets both at its statement. Any other transaction's client is told of a loss with that
 //! statement, or retries. So it takes only the writer's, as it commits.
 
+use interlock_changes::footprint::Subject;
 use interlock_changes::keys;
 use interlock_link::{Lock, LockMode};
 use interlock_writeset::{Claim, Key, Mode, Position};
 use pgrx::pg_sys;
+use rustc_hash::FxHashSet;
 
+use super::footprint::Trace;
 use super::{SCHEMA, await_subjects, epoch, lock_subjects, lose_to_schema_change};
 use crate::capture::transaction;
 use crate::data::last_change;
@@ -53,18 +56,45 @@ pub fn claim(claims: &[(Position, Claim)]) {
     claim_with(claims, |lock| [lock]);
 }
 
+/// The highest rank. The others are those of an ordinary role and of one with `CREATEROLE`.
+const SUPERUSER: u8 = 2;
+
+fn own_rank() -> u8 {
+    // SAFETY: a transaction is running. A superuser has both.
+    unsafe {
+        u8::from(pg_sys::has_createrole_privilege(pg_sys::GetUserId()))
+            + u8::from(pg_sys::superuser())
+    }
+}
+
 /// Like [`claim`], for claims on roles. A writer passes the readers who have less power over roles than it has,
 /// and they lose at their commits. Otherwise any role could hold off its own lock-out.
 pub fn claim_by_rank(claims: &[(Position, Claim)]) {
-    const SUPERUSER: u8 = 2;
-    // SAFETY: a transaction is running. A superuser has both.
-    let own = unsafe {
-        u8::from(pg_sys::has_createrole_privilege(pg_sys::GetUserId()))
-            + u8::from(pg_sys::superuser())
-    };
+    let own = own_rank();
     claim_with(claims, |Lock { key, mode }| {
         let highest = if mode == LockMode::SchemaWrite { SUPERUSER } else { own };
         (own..=highest).map(move |rank| Lock { key: keys::within(key, &[rank]), mode })
+    });
+}
+
+/// Like [`claim`], for the claims of `trace`. A migration reads its own roles by its rank, and one who revokes
+/// their memberships passes the lower ranks. Every other writer waits for all.
+pub fn claim_footprint(claims: &[(Position, Claim)], trace: &Trace) {
+    let key = |it: &Subject| key_of(Claim::exclusive(it.key()));
+    let own_roles: FxHashSet<_> = trace.own_roles.iter().map(key).collect();
+    let globals: FxHashSet<_> = trace.written_globals().map(key).collect();
+    let own = own_rank();
+    claim_with(claims, |Lock { key, mode }| {
+        let ranks = match mode {
+            LockMode::SchemaRead if own_roles.contains(&key) => own..=own,
+            LockMode::SchemaWrite if globals.contains(&key) => {
+                (if trace.revokes_role { own } else { 0 })..=SUPERUSER
+            }
+            _ => SUPERUSER..=SUPERUSER,
+        };
+        // The highest rank has the subject's own key.
+        let ranked = move |rank| if rank == SUPERUSER { key } else { keys::within(key, &[rank]) };
+        ranks.map(move |rank| Lock { key: ranked(rank), mode })
     });
 }
 

@@ -44,6 +44,10 @@ use crate::{sequences, session};
 /// A statement that will be run again is running, so nothing inside it may be logged too.
 static DEFINING: Local<bool> = Local::new(false);
 
+pub fn is_defining() -> bool {
+    DEFINING.get()
+}
+
 pub fn define(utility: &Utility) {
     let original = Tree(utility.node());
     refuse_if_nested(original);

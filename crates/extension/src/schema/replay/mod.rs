@@ -1,6 +1,7 @@
 //! Running a certified statement again, as its author and never as the applier's superuser.
 
 pub mod at_commit;
+pub mod by_force;
 pub mod digests;
 pub mod index_storage;
 pub mod order;
@@ -25,6 +26,7 @@ use super::claims::footprint;
 use super::online::index;
 use super::online::{detach, reindex};
 use super::record::effects::watch;
+use super::record::targets::Targets;
 use super::record::{alter_table, as_role, extensions, lock_on_role, temporary};
 use crate::capture::rows;
 use crate::data::sandbox;
@@ -49,6 +51,9 @@ pub fn statement(statement: &Statement, tries: Attempt) {
     if tries == Attempt::Trial {
         return run(statement, Build::Whole);
     }
+    if tries == Attempt::Retry {
+        by_force::lock(needed_whole(statement));
+    }
     let remedies: [fn(); 4] = [
         reindex::drop_all_spares,
         end_older_snapshots,
@@ -62,6 +67,19 @@ pub fn statement(statement: &Statement, tries: Attempt) {
         remedy();
     }
     run(statement, Build::IfPossible);
+}
+
+/// The tables that a statement will probably close to readers. It is a guess, and so may fail.
+fn needed_whole(statement: &Statement) -> Vec<pg_sys::Oid> {
+    let mut locks = Vec::new();
+    let _ = Subtransaction::attempt(|_undone| {
+        locks = with_settings(statement, || {
+            let raw = tree::parse(c_text(&statement.text)).expect("the origin parsed this text");
+            let tree = tree::statement_of(raw);
+            as_role(author_of(statement), 0, || Targets::of(tree).expected_locks(tree))
+        });
+    });
+    locks.iter().filter(|it| it.mode == pg_sys::AccessExclusiveLock).map(|it| it.table).collect()
 }
 
 /// Whether an index must come out of its replay complete.

@@ -1,15 +1,16 @@
-//! Builds of indexes that leave out the table's rows, which are added afterwards.
+//! Builds of indexes that leave out the table's rows, which are added afterwards, or only its deleted ones.
 
 use std::ffi::c_void;
 
-use pgrx::pg_guard;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::panic::pgrx_extern_c_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, IndexBuildResult, Oid, Relation};
+use pgrx::{PgRelation, pg_guard};
 
 use crate::capture::build_reserve;
 use crate::pg::backend::Local;
-use crate::pg::catalog::{Class, null};
+use crate::pg::catalog::{self, Class, null};
+use crate::pg::settings::is_applier;
 use crate::pg::{compat, rethrow};
 use crate::schema::online::Stage;
 
@@ -75,8 +76,11 @@ unsafe extern "C-unwind" fn build<const METHOD: usize>(
     // frame owns nothing, so an error may jump over it.
     unsafe {
         if SKIPPED.with(|it| it.is_none()) || !pgrx_extern_c_guard(|| is_dispensable(&*index)) {
-            let build = || rethrow::call(|| next(table, index, info));
-            return rethrow::hook(|| build_reserve::watch(build));
+            let build = || match pgrx_extern_c_guard(|| follows_refresh(table, index)) {
+                true => over_visible_rows(table, info, || next(table, index, info)),
+                false => next(table, index, info),
+            };
+            return rethrow::hook(|| build_reserve::watch(|| rethrow::call(build)));
         }
         SKIPPED.with(|all| all.iter_mut().for_each(|all| all.push((*index).rd_id)));
         // A worker would scan the real table.
@@ -85,6 +89,40 @@ unsafe extern "C-unwind" fn build<const METHOD: usize>(
         let result = pgrx_extern_c_guard(|| without_rows(table, build));
         // That leaves the table's statistics as they are.
         (*result).heap_tuples = -1.0;
+        result
+    }
+}
+
+/// Whether a replay is creating an index on a view that it has refreshed. It has deleted the former rows,
+/// where its origin has left them behind in another file.
+///
+/// # Safety
+/// Both relations are open.
+unsafe fn follows_refresh(table: Relation, index: Relation) -> bool {
+    // SAFETY: as the caller promises.
+    let (table, index) = unsafe { (PgRelation::from_pg(table), PgRelation::from_pg(index)) };
+    is_applier()
+        && table.is_matview()
+        && catalog::holds_lock(table.oid(), pg_sys::ExclusiveLock)
+        && compat::is_created_by_this_transaction(&index)
+}
+
+/// Has a build leave out deleted rows. Its index is withheld from the snapshots that may see them.
+///
+/// # Safety
+/// `build` builds a new index on this open table by `info`. An error may jump over this frame.
+unsafe fn over_visible_rows(
+    table: Relation,
+    info: *mut pg_sys::IndexInfo,
+    build: impl FnOnce() -> *mut IndexBuildResult,
+) -> *mut IndexBuildResult {
+    // SAFETY: as the caller promises.
+    unsafe {
+        ((*info).ii_Concurrent, (*info).ii_ParallelWorkers) = (true, 0);
+        let result = build();
+        (*info).ii_Concurrent = false;
+        (*info).ii_BrokenHotChain =
+            !compat::is_created_by_this_transaction(&PgRelation::from_pg(table));
         result
     }
 }

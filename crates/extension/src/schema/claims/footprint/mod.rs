@@ -4,6 +4,7 @@
 mod attached;
 mod callers;
 mod namesakes;
+pub mod open_names;
 mod reads;
 mod relied_on;
 mod rows;
@@ -122,6 +123,9 @@ pub struct Trace {
     /// What the transaction will have claimed once it has this statement's claims.
     pub covered: Covered,
     creates_role: bool,
+    pub revokes_role: bool,
+    /// The roles that its session is, or is a member of.
+    pub own_roles: BTreeSet<Subject>,
     /// It changed or dropped something that was there before, or created a function. So a name may
     /// no longer mean what it did.
     pub changes_meanings: bool,
@@ -183,6 +187,10 @@ impl Trace {
             |row: &Row| removed.iter().all(|it| (it.catalog, it.oid(1)) != (ROLE, row.oid(1)));
         let creates_role = added.iter().any(|row| row.catalog == ROLE && is_new(row));
         let changed = footprint.written.iter().take(waiting::LOCKS_MAX).map(Subject::key).collect();
+        // SAFETY: plain globals.
+        let users = unsafe { [pg_sys::GetUserId(), pg_sys::GetSessionUserId()] };
+        let own_roles =
+            edit.subjects_of(Visited::default().insert_closure(users.map(|it| (ROLE, it)), seen));
         let namesakes = namesakes::of(&edit.difference);
         let attached = attached::of(&edit.difference);
         let relied_on = relied_on::of(&edit.difference);
@@ -192,10 +200,17 @@ impl Trace {
             seen,
             covered,
             creates_role,
+            revokes_role: revokes_role(tree),
+            own_roles,
             changes_meanings,
             redefined,
             freed,
         }
+    }
+
+    /// The schemas and roles that it has changed.
+    pub fn written_globals(&self) -> impl Iterator<Item = &Subject> {
+        self.footprint.written.iter().filter(|it| matches!(it, Subject::Global(_)))
     }
 
     /// Its claims, each with the position to check it from.
@@ -293,7 +308,7 @@ impl Edit {
             ([row.catalog, row.oid(1), row.oid(3)], &row.name)
         }
         let Difference { added, removed, .. } = &self.difference;
-        let has_name = |row: &&Row| Kind::is_kept_in(row.catalog);
+        let has_name = |row: &&Row| Kind::kept_in(row.catalog).is_some();
         let kept: FxHashSet<_> = added.iter().filter(has_name).map(identity).collect();
         let gone = removed.iter().filter(has_name).filter(|it| !kept.contains(&identity(it)));
         gone.flat_map(|row| self.subjects.of_row(row)).collect()
@@ -346,6 +361,11 @@ fn ignores_dependents(tree: Tree) -> bool {
     use pg_sys::NodeTag::*;
     matches!(tree.tag(), T_ClusterStmt | T_CommentStmt | T_GrantStmt | T_IndexStmt)
         || alter_table::only_adds_constraints(tree)
+        || revokes_role(tree)
+}
+
+fn revokes_role(tree: Tree) -> bool {
+    tree.get::<pg_sys::GrantRoleStmt>().is_some_and(|it| !it.is_grant)
 }
 
 /// The schemas or roles of which the statement acts on all the objects.

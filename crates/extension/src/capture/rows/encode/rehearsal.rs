@@ -1,0 +1,68 @@
+//! Encodes a row at its statement too, if that may refuse it. Some clients take a failed `COMMIT` for a success.
+
+use pgrx::pg_sys::{self, Relation, TupleTableSlot};
+
+use super::RowWriter;
+use crate::data::table::{Coverage, Index, OpenIndexes, PartitionKeys, Table, Tuple};
+use crate::pg::backend::Scratch;
+
+/// Raises the error that the commit would for this new version.
+///
+/// # Safety
+/// `relation` is open. The slots hold a version that the transaction has written, and any that it has replaced.
+pub unsafe fn check(
+    relation: Relation,
+    old: Option<*mut TupleTableSlot>,
+    new: *mut TupleTableSlot,
+) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        if !pg_sys::IsTransactionBlock() {
+            return;
+        }
+        let (table, mut rows) = (Table::of(relation), RowWriter::default());
+        rows.new.load(new);
+        if !may_be_refused(&table, &rows.new) {
+            return;
+        }
+        let memory = Scratch::new();
+        let encode = || {
+            let mut indexes = OpenIndexes::new(relation, pg_sys::AccessShareLock);
+            if let Some(old) = old {
+                rows.old.load(old);
+                rows.update(&table, &mut indexes, false);
+            } else {
+                rows.insert(&table, &mut indexes);
+            }
+            let changed = std::mem::take(&mut rows.changed);
+            rows.check_size(relation, &table, |column| old.is_none() || changed.contains(&column));
+            indexes.close();
+            if let Some(keys) = PartitionKeys::open(&table, relation) {
+                keys.check(&rows.new);
+                keys.close();
+            }
+        };
+        memory.run(|| table.as_writer(relation, encode));
+        memory.free();
+    }
+}
+
+/// # Safety
+/// The row is of this table.
+unsafe fn may_be_refused(table: &Table, row: &Tuple) -> bool {
+    let is_doubtful = |it: &Index| it.is_bounded() || it.coverage == Coverage::Broken;
+    let has_limit = !table.plain.is_empty() || table.indexes.iter().any(Index::may_overflow);
+    let mut values = row.filled().filter_map(|at| table.columns[at].as_ref().zip(row.get(at)));
+    table.runs_user_code()
+        || table.indexes.iter().any(is_doubtful)
+        || values.any(|(of_type, value)| {
+            // SAFETY: it is asked only of a value that varies in length. A short header grows by three bytes.
+            let grows = || unsafe {
+                pg_sys::toast_raw_datum_size(value)
+                    > pgrx::varlena::varsize_any(value.cast_mut_ptr()) + 3
+            };
+            of_type.follows_catalog
+                || !of_type.is_portable()
+                || has_limit && of_type.varies_in_length() && grows()
+        })
+}

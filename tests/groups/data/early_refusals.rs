@@ -1,0 +1,43 @@
+//! A row that cannot be replicated is refused at its statement, and not at the `COMMIT`.
+
+use interlock_tests::{Group, Mode, Session};
+
+fn is_refused_at_once(seller: &Session, sale: &str, code: &str) {
+    seller.run("BEGIN");
+    seller.fails(sale, code);
+    seller.run("ROLLBACK");
+}
+
+#[test]
+fn a_missing_right_to_an_indexs_function_fails_the_update() {
+    let group = Group::in_mode(Mode::Default, 1);
+    group.run(
+        "CREATE ROLE kiosk; CREATE TABLE seat AS SELECT '1A' AS label, false sold;
+         CREATE FUNCTION fold(text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN lower($1); END';
+         REVOKE EXECUTE ON FUNCTION fold FROM PUBLIC;
+         CREATE INDEX ON seat (fold(label)); GRANT UPDATE (sold) ON seat TO kiosk",
+    );
+    let kiosk = group.superuser(1);
+    kiosk.run("SET ROLE kiosk");
+    is_refused_at_once(&kiosk, "UPDATE seat SET sold = true", "42501");
+    group.run("GRANT EXECUTE ON FUNCTION fold TO kiosk");
+    kiosk.run("BEGIN; UPDATE seat SET sold = true; COMMIT");
+}
+
+#[test]
+fn a_value_that_cannot_travel_fails_its_statement() {
+    let group = Group::in_mode(Mode::Default, 1);
+    let seller = group.session(1);
+    seller.run(
+        "CREATE TABLE booking (source regclass, note text); ALTER TABLE booking ALTER note SET STORAGE PLAIN;
+         CREATE TABLE draft AS SELECT repeat('x', 20000) note; INSERT INTO booking DEFAULT VALUES",
+    );
+    seller.run("CREATE TEMP TABLE cart ()");
+    for (sale, code) in [
+        ("INSERT INTO booking (note) TABLE draft", "54000"),
+        ("INSERT INTO booking VALUES ('cart')", "0A000"),
+        ("UPDATE booking SET source = 4000000", "0A000"),
+    ] {
+        is_refused_at_once(&seller, sale, code);
+    }
+}
