@@ -21,5 +21,6 @@ found the client. The deputy lets go only after that job. So all 50 tries failed
 **Cost.** A client that waits in that way for another table, at that moment, gets `40001` too.
 
 **Independent attack.** Clients with `local` reads that retry at once are back before the next try, and still stopped the member (`retrying-readers-still-stop-a-member-that-missed-a-job.py`).
-So a replay that has failed once now seizes the tables that its statement will close to readers, if the deputy holds them, and then waits for their holders to be rolled back (`replay/by_force.rs`). Newcomers wait behind it.
+So a replay that has failed once now seizes the tables that its statement will close to readers, and then waits for their holders to be rolled back (`replay/by_force.rs`). Newcomers wait behind it.
+A draft took only the tables that the deputy holds, and failed now and then: the job's own weaker lock does the same.
 The test is `a_missed_job_gets_past_readers_that_come_back_at_once`.

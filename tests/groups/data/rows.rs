@@ -225,8 +225,9 @@ fn an_index_entry_that_fits_only_as_it_was_compressed_stops_no_member() {
         "CREATE TABLE source (v bytea COMPRESSION lz4); INSERT INTO source {value};
          CREATE TABLE t (v bytea PRIMARY KEY); CREATE TABLE listed (v bytea[]); CREATE INDEX ON listed USING gin (v)"
     ));
-    session.run("BEGIN; INSERT INTO t TABLE source");
-    session.fails("COMMIT", "54000");
+    session.fails("BEGIN; INSERT INTO t TABLE source", "54000");
+    session.run("ROLLBACK");
+    session.fails("INSERT INTO t TABLE source", "54000");
     session.fails(
         &format!("SET default_toast_compression = lz4; INSERT INTO listed SELECT ARRAY({value})"),
         "54000",

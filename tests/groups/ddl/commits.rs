@@ -387,3 +387,18 @@ fn a_roles_open_migration_holds_off_a_new_membership_and_no_revoke() {
     partner.run("COMMIT");
     grant.wait().unwrap();
 }
+
+#[test]
+fn unrelated_drops_both_commit_in_a_database_that_can_name_their_tables() {
+    let group = Group::in_mode(Mode::Default, 2);
+    group.run(
+        "CREATE TABLE staging (); CREATE TABLE scratch ();
+         CREATE TABLE audit (source regclass); INSERT INTO audit VALUES ('staging'), ('scratch')",
+    );
+    let first = group.session(1);
+    first.run("BEGIN; DROP TABLE staging");
+    group.session(2).run("DROP TABLE scratch");
+    first.run("COMMIT");
+    first.run("DELETE FROM audit WHERE source = (TABLE audit LIMIT 1)");
+    group.assert_identical();
+}

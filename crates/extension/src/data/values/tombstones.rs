@@ -77,7 +77,7 @@ pub fn record(dropped: &[Dying], nonce: u64) {
     if dropped.is_empty() {
         return;
     }
-    let table = catalog::open_named(&named("dropped"), pg_sys::RowExclusiveLock);
+    let table = catalog::open_named(&table(), pg_sys::RowExclusiveLock);
     for Dying { catalog, object, name } in dropped {
         let epitaph = keys::within(*name, &nonce.to_le_bytes()).bits().cast_signed();
         let mut values: [Datum; 3] = [(*catalog).into(), (*object).into(), epitaph.into()];
@@ -106,7 +106,7 @@ fn may_hold_references() -> bool {
 /// The epitaph of a dropped object. The table is only added to, so the last of a number is its newest.
 pub fn epitaph(catalog: Oid, object: Oid) -> Option<u64> {
     let index = catalog::find(&named("dropped_by_object"))?;
-    let table = catalog::open_named(&named("dropped"), pg_sys::AccessShareLock);
+    let table = catalog::open_named(&table(), pg_sys::AccessShareLock);
     let (mut key, mut newest) = (pg_sys::ScanKeyData::default(), None);
     // SAFETY: the usual scan by an index, of rows that are laid out like this. The catalog caches
     // have shown that the object is gone, and no other snapshot is sure to be as new.
@@ -124,6 +124,11 @@ pub fn epitaph(catalog: Oid, object: Oid) -> Option<u64> {
         pg_sys::systable_endscan(scan);
     }
     newest
+}
+
+/// The table that holds the notes.
+pub fn table() -> Name {
+    named("dropped")
 }
 
 fn named(relation: &str) -> Name {

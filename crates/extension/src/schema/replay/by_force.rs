@@ -5,18 +5,22 @@
 
 use pgrx::pg_sys::{self, AccessExclusiveLock, Oid};
 
-use crate::pg::{compat, deputy};
+use crate::pg::{compat, deputy, lock_queue};
 
-/// Takes the strongest lock on those of these tables that the deputy holds, if only clients are in the way.
+/// Takes the strongest lock on these tables, where only clients and the deputy are in the way.
 pub fn lock(tables: impl IntoIterator<Item = Oid>) {
-    for table in tables.into_iter().filter(|&it| deputy::holds(it)) {
-        if compat::seize_lock(table, AccessExclusiveLock, false) {
-            // The member rolls back whomever a commit waits for.
-            let holders = compat::lock_holders(table, AccessExclusiveLock);
-            holders.into_iter().for_each(compat::LockHolder::await_end);
-            deputy::lock_past(table, AccessExclusiveLock);
-            // SAFETY: it was seized above.
-            unsafe { pg_sys::UnlockRelationOid(table, AccessExclusiveLock as _) };
+    for table in tables.into_iter().filter(|&it| compat::seize_lock(it, AccessExclusiveLock, false))
+    {
+        // The member rolls back whomever a commit waits for.
+        let holders = compat::lock_holders(table, AccessExclusiveLock);
+        holders.into_iter().for_each(compat::LockHolder::await_end);
+        let left = lock_queue::holders(&lock_queue::relation_tag(table), AccessExclusiveLock as _);
+        // SAFETY: the lock is held, and a transaction is running.
+        unsafe {
+            match left.iter().all(|&it| it == deputy::pid()) {
+                true => pg_sys::AcceptInvalidationMessages(),
+                false => pg_sys::UnlockRelationOid(table, AccessExclusiveLock as _),
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ use pgrx::{PgRelation, PgTupleDesc};
 use rustc_hash::FxHashMap;
 
 use crate::data::table::Tuple;
+use crate::data::values::tombstones;
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::compat;
 use crate::pg::tree::{c_text, word};
@@ -157,9 +158,11 @@ impl Mark {
     pub fn difference(self) -> Difference {
         let mut catalogs = Vec::new();
         compat::written_tables(|table, _| catalogs.push(table));
+        // Our own tables have such numbers too. A drop writes one, whose rows are each member's own.
+        let is_catalog =
+            |it: Class| it.is(pg_sys::RELKIND_RELATION) && it.name() != tombstones::table();
         catalogs.retain(|&table| {
-            table.to_u32() < pg_sys::FirstNormalObjectId
-                && Class::of(table).is_some_and(|it| it.is(pg_sys::RELKIND_RELATION))
+            table.to_u32() < pg_sys::FirstNormalObjectId && Class::of(table).is_some_and(is_catalog)
         });
         let mut difference = Difference::default();
         for catalog in catalogs {
