@@ -19,6 +19,10 @@
   `pg_current_snapshot()` must then list the group's open ids too, or an outbox that compares the two would get a new wrong answer. A member that is cut off could give no id.
 - They could be refused in transactions that only read, as they are in those that write. That would break monitoring which works today.
 
+**Both would break programs that follow the manual of `b3742c03`.** It allows these functions in a transaction that writes nothing, "as for monitoring", and says that they describe one member. K22's script makes that very call.
+A monitor subtracts `relfrozenxid` or `backend_xmin` from the answer, or passes it to `pg_xact_status`, so it must be the member's real id. A group's count in the upper half alone would keep casts to `xid`, but not those uses.
+What is left is to move each member's real counter past the group's last answer. One call could then age all tables by as much as another member has drifted, up to a stop for wraparound. Nobody else has checked this argument.
+
 **Test.** `open::local_numbers`.
 
 **A procedure meets it too.** After its `COMMIT`, its variables and loops keep the former OIDs of what it had just created. An independent test so stored `9999` for a table's name (`procedure-stores-a-wrong-name-after-its-commit.py`).
