@@ -10,7 +10,7 @@
 
 **Cause.** Only the dump's leader holds table locks. Its member rolled it back, and it sent no further statement that could have failed. The workers read the new table with the old snapshot.
 
-**Fix.** A transaction with an imported snapshot gets `40001` for a table that was redefined since, or has taken another's name, even if its rows are unchanged.
+**Fix.** A transaction with an imported snapshot gets `40001` for a table that was created, redefined or renamed since, even if its rows are unchanged. We first spared new tables, and an independent test then swapped two schemas (`parallel-dump-misses-a-swap-of-schemas.py`).
 
 **Test.** `data::local_ids::a_worker_of_a_dump_does_not_take_an_empty_namesake_for_its_table`.
 

@@ -15,3 +15,5 @@
 **Test.** `faults::open_jobs::an_advisory_lock_that_was_released_fails_no_commit_beside_a_job`.
 
 **Cost.** Such a `COMMIT` lasts as long as the job. It still fails if that job waits for a reader.
+
+**Independent attack.** A REPEATABLE READ transaction that takes the lock before its last holder has committed still loses to that commit. That is the rule for one snapshot, which cannot see it.

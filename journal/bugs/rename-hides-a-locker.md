@@ -17,3 +17,5 @@
 **Cost.** Such a commit carries its table's name, which each member looks up. 0.5 MB of shared memory. The writer also loses if the locked row was [another one](rekeyed-table-fails-an-innocent-write.md).
 
 **Options.** The condition of `b3742c03` would have brought back K67. To ask the certifier about the former key needs each table's former names and columns, and a key whose type has changed cannot be worked out from the new row.
+
+**Independent attack.** `DROP INDEX CONCURRENTLY` still hid a locker in a table without a primary key, so there any schema change of the table now counts. And the new check failed the `COMMIT` of a deferred trigger, which is now spared, as it is without a rename. Both have their tests in that module.

@@ -9,7 +9,7 @@
 **Cause.** The backend makes the tag before the Sync commits, and the gateway passed it on whatever the verdict.
 
 **Fix.** The last reply to an Execute is withheld if a Sync may come next, and withdrawn if the gateway or the extension then fails the transaction or the session ends.
-A Flush that the client sends by itself still gets the tag. A deferred constraint's error followed the tag, as in PostgreSQL, [and so did a cancel](cancel-at-a-commit-follows-its-tag.md).
+A Flush that the client sends by itself still gets the tag. A deferred constraint's error follows the tag, as in PostgreSQL, [and so once did a cancel](cancel-at-a-commit-follows-its-tag.md).
 
 **Tests.** `replies_are_held_until_the_last_try`, which asserted the tag before the `40001` and now asserts that there is none, and
 `a_member_that_is_cut_off_fails_neither_a_savepoint_nor_a_reset_and_confirms_no_write`.

@@ -478,12 +478,10 @@ fn a_read_that_is_pipelined_behind_such_a_reset_is_not_stale() {
 }
 
 #[test]
-fn neither_rows_nor_a_tag_precede_whatever_fails_a_sync() {
+fn neither_rows_nor_a_tag_precede_a_cancel_that_fails_a_sync() {
     let group = box_office();
     group.run("CREATE TABLE ticket (seat int REFERENCES seat INITIALLY DEFERRED)");
     let (mut client, holder) = (Raw::connect(&group.url(1)), group.session(2));
-    let answer = extended(&mut client, &["INSERT INTO ticket VALUES (2) RETURNING seat"]);
-    assert_eq!(answer, "1, 2, E:23503, Z:I");
     holder.run("BEGIN; SELECT FROM seat FOR UPDATE");
     client
         .send(&[pipeline(&["INSERT INTO ticket VALUES (1) RETURNING seat"]), vec![Sync]].concat());

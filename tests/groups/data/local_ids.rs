@@ -330,14 +330,21 @@ fn an_exported_snapshot_stays_on_its_member() {
 #[test]
 fn a_worker_of_a_dump_does_not_take_an_empty_namesake_for_its_table() {
     let (group, exporter) = start(1);
-    let name = exporter.value("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()");
-    let worker = group.session(1);
-    worker
-        .run(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{name}'"));
-    group.run("CREATE TABLE later ()");
-    worker.run("TABLE later");
-    group.run("ALTER TABLE fare RENAME TO old_fare; CREATE TABLE fare (LIKE old_fare)");
-    assert_eq!(worker.try_run("TABLE fare").map_err(|it| it.code), Err("40001".into()));
+    group.run("CREATE SCHEMA shop CREATE TABLE sale (); CREATE SCHEMA next CREATE TABLE sale ()");
+    for change in [
+        "ALTER TABLE shop.sale RENAME TO old; CREATE TABLE shop.sale ()",
+        "ALTER SCHEMA shop RENAME TO first; CREATE SCHEMA shop CREATE TABLE sale ()",
+        "ALTER SCHEMA shop RENAME TO second; ALTER SCHEMA next RENAME TO shop",
+    ] {
+        let (begin, worker) = ("BEGIN ISOLATION LEVEL REPEATABLE READ", group.session(1));
+        let name = exporter.value(&format!("{begin}; SELECT pg_export_snapshot()"));
+        worker.run(&format!("{begin}; SET TRANSACTION SNAPSHOT '{name}'"));
+        group.run(change);
+        worker.run("TABLE fare");
+        let rows = worker.try_run("TABLE shop.sale");
+        assert_eq!(rows.map_err(|it| it.code), Err("40001".into()), "{change}");
+        [&exporter, &worker].iter().for_each(|it| drop(it.run("ROLLBACK")));
+    }
 }
 
 #[test]

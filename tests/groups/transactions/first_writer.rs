@@ -625,3 +625,29 @@ fn no_stale_save_brings_back_a_row_whose_key_has_an_unknown_comparison() {
         bob.run("ROLLBACK");
     }
 }
+
+#[test]
+fn the_concurrent_drop_of_a_unique_index_hides_no_locker() {
+    let (_group, ann, bob) = start();
+    ann.run("CREATE UNIQUE INDEX by_id ON keyless (id)");
+    bob.run("BEGIN; TABLE quiet");
+    ann.run("SELECT FROM keyless WHERE id = 1 FOR UPDATE; INSERT INTO quiet VALUES (1)");
+    ann.run("DROP INDEX CONCURRENTLY by_id");
+    let sale = bob.try_run("UPDATE keyless SET n = 1 WHERE id = 1");
+    assert_eq!(sale.map_err(|it| it.code), Err("40001".into()));
+}
+
+#[test]
+fn a_deferred_trigger_passes_a_locker_across_a_schema_change() {
+    let (_group, ann, bob) = start();
+    ann.run(
+        "CREATE FUNCTION count_it() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN UPDATE coded SET n = n + 1 WHERE id = 2; RETURN NULL; END';
+         CREATE CONSTRAINT TRIGGER count_it AFTER INSERT ON ticket INITIALLY DEFERRED
+             FOR EACH ROW EXECUTE FUNCTION count_it()",
+    );
+    bob.run("BEGIN; INSERT INTO ticket (seat) VALUES (1)");
+    ann.run("SELECT FROM coded WHERE id = 1 FOR UPDATE; INSERT INTO quiet VALUES (1)");
+    ann.run("ALTER TABLE coded ADD note text");
+    bob.run("COMMIT");
+}

@@ -395,3 +395,17 @@ fn a_triggers_insert_gets_a_value_that_has_been_given_up() {
                   CREATE TABLE wish (); CREATE TRIGGER book AFTER INSERT ON wish EXECUTE FUNCTION book()";
     run_past_gate(schema, "DELETE FROM booking", "INSERT INTO wish DEFAULT VALUES").unwrap();
 }
+
+#[test]
+fn a_local_block_reads_without_the_group_after_a_synchronized_function() {
+    let group = Group::in_mode(interlock_tests::Mode::Default, 3);
+    group.run(
+        "CREATE TABLE seat (); CREATE FUNCTION sold() RETURNS int LANGUAGE plpgsql
+             SET interlock.consistency = synchronized AS 'BEGIN RETURN count(*) FROM seat; END'",
+    );
+    let reader = group.session(3);
+    reader.run("TABLE seat; SET interlock.consistency = local");
+    reader.run("BEGIN; SELECT sold()");
+    group.partition(&[3]);
+    reader.run("TABLE seat");
+}

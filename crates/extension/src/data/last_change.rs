@@ -25,6 +25,7 @@ struct Shared {
     definitions: [AtomicU64; SLOTS],
     meanings: [AtomicU64; SLOTS],
     locks: [AtomicU64; SLOTS],
+    alterations: [AtomicU64; SLOTS],
     children: [AtomicU64; SLOTS],
     rows: [AtomicU64; SLOTS],
     lockers: [AtomicU64; SLOTS],
@@ -100,6 +101,11 @@ pub fn of_lock(relation: Oid) -> Position {
     Position(shared().locks[slot(relation)].load(SeqCst))
 }
 
+/// The last schema change of this table, even a step of a `CONCURRENTLY` form.
+pub fn of_alteration(table: Oid) -> Position {
+    Position(shared().alterations[slot(table)].load(SeqCst))
+}
+
 /// The last schema change that may have given this table a partition or a child, which holds up none of its users.
 pub fn of_children(table: Oid) -> Position {
     Position(shared().children[slot(table)].load(SeqCst))
@@ -156,6 +162,9 @@ pub fn record_schema_change(position: Position, redefined: &[(Oid, Position)]) {
     let mut has_new_child = false;
     compat::written_tables(|table, _| has_new_child |= table == INHERITS);
     let locked = catalog::lockable(catalog::locked_at_least(pg_sys::ShareUpdateExclusiveLock));
+    for class in &locked {
+        shared().alterations[slot(class.0.oid)].store(position.0, SeqCst);
+    }
     let is_in_use = |it: Oid| !catalog::holds_lock(it, pg_sys::AccessExclusiveLock);
     for parent in
         locked.iter().filter(|it| has_new_child && it.0.relhassubclass && is_in_use(it.0.oid))

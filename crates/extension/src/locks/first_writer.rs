@@ -11,7 +11,7 @@ use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::pg_sys::{self, Oid, Relation, SubTransactionId, TransactionId};
 
 use super::{Unused, held};
-use crate::capture::transaction::{self, snapshot, start};
+use crate::capture::transaction::{self, snapshot, start, statement};
 use crate::data::last_change;
 use crate::data::table::{Change, Table};
 use crate::pg::backend::Local;
@@ -68,7 +68,7 @@ pub fn check_writer(table: &Table, writer: TransactionId) {
 /// Raises `40001` if the table's rows may have got other keys since the start, and only a claim under a former
 /// key could tell of a rival. That is so if it has only locked its row, or if our own rewrite may have hidden it.
 pub fn check_keying(table: &Table) {
-    let has_locker = last_change::of_locker(table.oid) > start::position();
+    let has_locker = has_locker(table.oid);
     let has_rival = has_locker || last_change::of_rows(table.oid) > start::position();
     if has_locker && is_rekeyed_by_another(table)
         || has_rival && start::is_left_behind() && is_rekeyed_by_itself(table)
@@ -83,13 +83,19 @@ pub fn check_keying(table: &Table) {
 /// `relation` is an open, replicated table.
 pub unsafe fn check_keying_of_snapshot(relation: Relation) {
     // SAFETY: as the caller promises.
-    if last_change::of_locker(unsafe { (*relation).rd_id }) > start::position() {
+    if has_locker(unsafe { (*relation).rd_id }) {
         // SAFETY: likewise.
         let table = unsafe { Table::of(relation) };
         if is_rekeyed_by_another(&table) || is_rekeyed_by_itself(&table) {
             lose_to_keying(&table);
         }
     }
+}
+
+/// A deferred trigger that takes locks loses to nobody who has only locked its row, since it would fail the `COMMIT`.
+fn has_locker(table: Oid) -> bool {
+    last_change::of_locker(table) > start::position()
+        && !(statement::is_at_commit() && isolation::is_locking())
 }
 
 fn lose_to_keying(table: &Table) -> ! {
@@ -106,7 +112,9 @@ fn is_rekeyed_by_another(table: &Table) -> bool {
         is_exclusive: is_recent(last_change::of_definition),
         may_redefine_types: is_recent(last_change::of_meaning),
     };
-    is_recent(last_change::of_lock) && change().may_rekey(table)
+    // Without a primary key, a unique index that is gone has left no trace.
+    table.row_index().is_none() && is_recent(last_change::of_alteration)
+        || is_recent(last_change::of_lock) && change().may_rekey(table)
 }
 
 fn is_rekeyed_by_itself(table: &Table) -> bool {

@@ -19,7 +19,7 @@ use crate::capture::transaction::{in_place, snapshot, statement};
 use crate::locks;
 use crate::pg::backend::Local;
 use crate::pg::error::{fail, raise};
-use crate::pg::settings::is_client;
+use crate::pg::settings::{builtin, is_client};
 use crate::pg::{isolation, link};
 
 const CONSISTENCY_NAME: &CStr = c"interlock.consistency";
@@ -146,9 +146,16 @@ fn tell_of_level() {
     super::tell_gateway(&Report::Synchronized);
 }
 
+/// Whether the level comes of a function's `SET` clause, and so ends with that call.
+fn is_set_by_function() -> bool {
+    // SAFETY: the record lives as long as the process, and its stack as long as the transaction.
+    let last = unsafe { (*builtin(CONSISTENCY_NAME)).stack.as_ref() };
+    last.is_some_and(|it| it.state == pg_sys::GucStackState::GUC_SAVE)
+}
+
 fn pass_barrier() {
     // After `set_config`, the gateway has yet to learn that later statements need theirs.
-    if is_barrier_due() {
+    if is_barrier_due() && !is_set_by_function() {
         tell_of_level();
     }
     locks::patience::synchronize();

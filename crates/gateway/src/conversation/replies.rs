@@ -610,8 +610,9 @@ impl Conversation {
             self.describe_parameters(at);
         }
         let is_ours = conflict || field(b'R') == Some(b"interlock");
-        // PostgreSQL sends the tag before the error of a commit, but a cancel hardly ever fails one there.
-        match is_ours || was_sync || field(b'C') == Some(b"57014") {
+        // PostgreSQL itself sends the tag before the error of a deferred constraint.
+        let may_be_hand_offs = was_sync && field(b'C').is_some_and(may_fail_hand_off);
+        match is_ours || may_be_hand_offs || field(b'C') == Some(b"57014") {
             true => self.output.withdraw(),
             false => self.output.release(),
         }
@@ -683,4 +684,12 @@ impl Conversation {
         (running.unsynced, running.has_unnamed) = (unsynced, false);
         true
     }
+}
+
+/// Whether PostgreSQL may raise this error while a commit encodes its rows or waits for the group: for a
+/// wait, a cancel, a limit, a lack of room, or the right to an index's function.
+fn may_fail_hand_off(code: &[u8]) -> bool {
+    ["40", "42501", "53", "54", "55", "57", "58", "XX"]
+        .iter()
+        .any(|it| code.starts_with(it.as_bytes()))
 }

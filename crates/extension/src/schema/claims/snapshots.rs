@@ -183,6 +183,13 @@ fn catch_up(relations: &[Class], seen: Position) {
         (at > known_definition(class.0.oid).unwrap_or(seen).max(seen)).then_some((class, at))
     });
     let redefined: Vec<_> = redefined.collect();
+    // An exporter may have counted on a table lock, and lost that without a word.
+    let is_other = |it: &&Class| {
+        last_change::of_definition(it.0.oid).max(last_change::of_meaning(it.0.oid)) > seen
+    };
+    if let Some(class) = relations.iter().find(is_other).filter(|_| snapshot::is_imported()) {
+        lose_to_change_of(&class.name().relation);
+    }
     let has_new_locks = table_locks::before_use();
     // A writer would lose to a schema change that held its table, as an index build does.
     let would_lose = |table: Oid| {
@@ -195,8 +202,7 @@ fn catch_up(relations: &[Class], seen: Position) {
     }
     let has_changed = |class: &Class| last_change::of_rows(class.0.oid) > seen;
     for (class, at) in redefined {
-        // Its exporter may have counted on a table lock, and lost that without a word.
-        if has_changed(class) || snapshot::is_imported() && !is_new(class) {
+        if has_changed(class) {
             lose_to_change_of(&class.name().relation);
         }
         IS_BEHIND.set(IS_BEHIND.get() || !is_new(class));
