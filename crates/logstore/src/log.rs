@@ -143,6 +143,34 @@ impl Log {
         }
     }
 
+    /// Like [`Log::inspect`], and visits in order the entries after `after`, committed or not.
+    pub fn inspect_entries(
+        disk: &dyn Disk,
+        after: Index,
+        mut visit: impl FnMut(&Entry),
+    ) -> Result<(), LogError> {
+        let (outline, segments, mut next) = (Self::inspect(disk)?, list(disk)?, after + 1);
+        let first = segments.iter().rposition(|it| it.name.after <= after);
+        for segment in &segments[first.ok_or(LogError::Trimmed(next))?..] {
+            let mut reader =
+                SegmentReader::new(segment.name, disk.open(&segment.name.to_string())?)?;
+            let (.., mut offset) = reader.preamble()?;
+            while let Some((frame, end)) = reader.frame(offset)? {
+                // An index and a term name one entry, so this passes over those that were replaced.
+                for entry in
+                    frame.entries.iter().filter(|it| outline.term(it.index) == Some(it.term))
+                {
+                    if entry.index == next {
+                        visit(entry);
+                        next += 1;
+                    }
+                }
+                offset = end;
+            }
+        }
+        if next > outline.last() { Ok(()) } else { Err(LogError::Trimmed(next)) }
+    }
+
     pub fn shelf(&self) -> &Arc<Shelf> {
         &self.shelf
     }

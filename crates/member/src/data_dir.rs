@@ -63,6 +63,12 @@ struct Label {
     provenance: Option<Provenance>,
 }
 
+/// The id of the group, if `root` is a member's data directory or a copy of one.
+pub fn group_of(root: &Path) -> Option<u128> {
+    let label: Label = toml::from_str(&fs::read_to_string(root.join(LABEL)).ok()?).ok()?;
+    u128::from_str_radix(&label.group, 16).ok()
+}
+
 fn free_bytes(path: &Path) -> u64 {
     let disk = nix::sys::statvfs::statvfs(path);
     disk.map_or(u64::MAX, |disk| disk.blocks_available() * disk.fragment_size())

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
-use interlock_consensus::{Change, MEMBERS_MAX, Membership, RecoveryOrder};
+use interlock_consensus::{Change, Committed, MEMBERS_MAX, Membership, RecoveryOrder};
 use interlock_logstore::{Directory, Disk, Limits, Log, LogError};
 use interlock_writeset::{MemberId, codec};
 
@@ -96,6 +96,24 @@ pub fn force_recover(log_dir: &Path, survivors: &[MemberId]) -> Result<Recovery,
     stamp_of(log_dir).and_then(|it| write_file(&disk, STAMP, &it)).map_err(LogError::Io)?;
     let expelled = membership.addresses.into_keys().filter(|id| !survivors.contains(id)).collect();
     Ok(Recovery { last: outline.last(), expelled })
+}
+
+/// Visits the entries after `after`, and changes nothing. The last may not have been committed, but the
+/// log cannot tell: its member may have stopped before it heard.
+pub fn inspect_entries(
+    log_dir: &Path,
+    after: Index,
+    mut visit: impl FnMut(&Committed),
+) -> Result<(), PeerError> {
+    // One that is missing is not to be made.
+    let disk = log_dir.canonicalize().and_then(|it| Directory::lock(&it)).map_err(LogError::Io)?;
+    let mut result = Ok(());
+    Log::inspect_entries(&disk, after, |entry| {
+        if result.is_ok() {
+            result = Committed::try_from(entry).map(|it| visit(&it));
+        }
+    })?;
+    Ok(result?)
 }
 
 fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {

@@ -14,6 +14,7 @@ use interlock_writeset::{FORMAT, Position, codec};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::Failure;
+use crate::apply::Task;
 use crate::format::{Ledger5, Ledger6};
 use crate::postgres::Connection;
 use crate::state::Shared;
@@ -153,13 +154,35 @@ pub fn checkpoint_index(dir: &Path) -> Option<Index> {
 
 /// The last checkpoint, or the ledger of an empty log if none was ever taken.
 pub async fn load(dir: &Path, group: u128) -> Result<Ledger, Failure> {
+    let dir = dir.to_owned();
+    let load = tokio::task::spawn_blocking(move || read(&dir, group));
+    load.await.map_err(|_| Failure::Stopped)?
+}
+
+fn read(dir: &Path, group: u128) -> Result<Ledger, Failure> {
     let path = dir.join(FILE_NAME);
-    let load = tokio::task::spawn_blocking(move || match fs::read(&path) {
+    match fs::read(&path) {
         Ok(bytes) => decode(&bytes),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Ledger::of_group(group)),
         Err(error) => Err(Failure::Disk(format!("could not read {}: {error}", path.display()))),
+    }
+}
+
+/// How far a database must be to hold every commit in the log of a member that is not running.
+pub fn last_logged_commit(dir: &Path, log_dir: &Path, group: u128) -> Result<Position, Failure> {
+    let mut ledger = read(dir, group)?;
+    let (mut last, mut is_whole) = (ledger.stored, true);
+    let inspected = interlock_peer::inspect_entries(log_dir, ledger.index, |entry| {
+        let read = ledger.read(entry, |step| match step.effect.task {
+            Some(Task::Apply(work)) if !work.changes.is_empty() || work.job.is_some() => {
+                last = step.position;
+            }
+            _ => {}
+        });
+        is_whole &= read.is_ok();
     });
-    load.await.map_err(|_| Failure::Stopped)?
+    inspected.map_err(|error| Failure::Log(error.to_string()))?;
+    is_whole.then_some(last).ok_or_else(|| Failure::Log("an entry is malformed".into()))
 }
 
 fn encode(ledger: &Ledger) -> Vec<u8> {

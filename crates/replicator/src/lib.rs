@@ -49,7 +49,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-pub use checkpoint::{checkpoint_index, install_checkpoint};
+pub use checkpoint::{checkpoint_index, install_checkpoint, last_logged_commit};
 pub use closed_tables::ClosedTables;
 pub use config::{AskHook, Hooks, MarkHook, PreemptHook, ReplicatorConfig, SessionsHook};
 pub use error::{CommitError, Failure, Unavailable};

@@ -296,3 +296,36 @@ fn an_import_keeps_settings_that_are_spelled_in_rare_ways() {
         assert_eq!(machine.session("secret").value(query), expected);
     }
 }
+
+#[test]
+fn a_restore_of_a_stopped_member_keeps_its_settings_and_needs_its_log_applied() {
+    let group = Group::start_with(3, &["postgres.settings.timezone=Europe/Berlin"]);
+    group.run("CREATE TABLE sale ()");
+    group.assert_identical();
+    eventually(|| group.admin(1).hand_over(Some(MemberId(1))));
+    group.slow(3, 1);
+    let seller = group.session(1);
+    (0..300).for_each(|_| drop(seller.run("INSERT INTO sale DEFAULT VALUES")));
+    let last = group.status(1).log.readable;
+    wait_until("it has logged them", || group.status(3).log.readable >= last);
+    group.stop(3);
+    let sources = [group.data_dir(3), group.data_dir(3).join("pg")];
+    let restore =
+        |machine: &Machine, at: usize| machine.init(&["--from", sources[at].to_str().unwrap()]);
+    restore(&Machine::bare(), 1).fails_with("log has commits that it has not applied");
+
+    [1, 2].into_iter().for_each(|id| group.kill(id));
+    group.operate(3, &["recover", "--survivors", "3", "--accept-loss"]).succeeds();
+    group.restart(3);
+    group.wait_online(&[3]);
+    group.stop(3);
+    for at in 0..sources.len() {
+        let mut machine = Machine::bare();
+        assert!(!restore(&machine, at).succeeds().contains("may lack"));
+        start(&mut machine);
+        let kept = "SELECT count(*), current_setting('timezone'),
+                           current_setting('transaction_isolation') FROM sale";
+        let session = machine.session(group.url(1).split([':', '@']).nth(2).unwrap());
+        assert_eq!(session.value(kept), "300|Europe/Berlin|read committed");
+    }
+}

@@ -123,6 +123,11 @@ pub fn objection(name: &str, value: &Value) -> Option<String> {
     Some(format!("postgres.settings.{name} {objection}"))
 }
 
+/// Whether a member gives PostgreSQL this value without being told to.
+pub fn is_built_in(name: &str, value: &str) -> bool {
+    FIXED.iter().chain(DEFAULTS).any(|&it| it == (name, value))
+}
+
 pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
     let Sizing { memory, appliers, backends_max, loops, .. } = Sizing::of(config);
     let pooled = backends_max + loops * interlock_gateway::RESERVED_BACKENDS;

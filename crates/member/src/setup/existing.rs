@@ -4,10 +4,12 @@ use std::fs;
 use std::path::Path;
 
 use interlock_link::SYSTEM_ROLE;
+use interlock_writeset::Position;
 
 use super::backup::UNFINISHED;
 use super::found::{EXTENSION_SQL, Login, found_with};
 use super::source_settings::{AUTO_CONF, SourceSettings};
+use super::stopped_member::StoppedMember;
 use crate::data_dir::INCOMING;
 use crate::error::{Context, Error, Result};
 use crate::postgres::wal::CONTROL_FILE;
@@ -76,6 +78,8 @@ pub struct Report {
 }
 
 pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
+    let member = StoppedMember::at(source);
+    let source = &member.as_ref().map_or_else(|| source.to_owned(), StoppedMember::database);
     let refuse = |why: &str| refusal(source, why);
     let state = server_state(source);
     let settings = SourceSettings::of_server(source);
@@ -117,7 +121,16 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
         let format = version.as_deref().map(migrations::known_format).transpose();
         let format = format.map_err(|why| refuse(&why.to_string()))?;
         let mut findings = survey(SURVEY)?;
-        let settings = if format.is_none() { settings } else { SourceSettings::of_backup(source) };
+        let settings = match &member {
+            _ if format.is_none() => settings,
+            None => SourceSettings::of_backup(source),
+            Some(member) => {
+                let applied = run("SELECT position FROM interlock.applied")?.pop();
+                let applied = Position(applied.and_then(|it| it.parse().ok()).unwrap_or(0));
+                findings.extend(member.compare_log(applied).map_err(refuse)?);
+                member.settings()
+            }
+        };
         settings.obstacle().map_or(Ok(()), |why| Err(refuse(&why)))?;
         // Our scripts need it, and its owner may have dropped it.
         let lacks_plpgsql = run("SELECT 1 FROM pg_language WHERE lanname = 'plpgsql'")?.is_empty();

@@ -8,6 +8,7 @@ mod invitation;
 mod keys;
 mod recovery;
 mod source_settings;
+mod stopped_member;
 mod unfinished;
 
 use std::convert::Infallible;
