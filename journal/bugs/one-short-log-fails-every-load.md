@@ -16,3 +16,5 @@ Open jobs count together, where each under 16 MB used to escape.
 **Test.** `faults::small_disks`: `a_load_commits_though_another_members_log_cannot_hold_it_…`, `…_the_leaders_log_…` and `a_load_that_would_fill_a_log_that_it_needs_…`.
 
 **Cost.** The short member used to stay in service. It is now out until it has fetched the database, and the group can spare one member fewer meanwhile.
+
+**Independent attack.** [A death while the load is open then stops sales](full-log-and-a-dead-member-stop-sales.md).

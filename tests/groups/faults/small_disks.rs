@@ -202,12 +202,12 @@ fn a_member_that_starts_on_a_full_disk_says_so_and_goes_on_once_there_is_room() 
 
 const MAP: &str = "CREATE TABLE map (seats text); ALTER TABLE map ALTER seats SET STORAGE EXTERNAL";
 
-fn load_of(megabytes: u32) -> String {
+pub fn load_of(megabytes: u32) -> String {
     format!("INSERT INTO map SELECT repeat('x', 100000) FROM generate_series(1, {megabytes} * 10)")
 }
 
 /// Member 3 has 100 MB for its log, which cannot be trimmed while a load is open.
-fn beside_a_short_log(test: fn(&Group)) {
+pub fn beside_a_short_log(test: fn(&Group)) {
     let volume = interlock_tests::scratch_dir();
     let _disk = SmallDisk::mount_with("size=100m", volume.path());
     let group = Group::start_with(3, &["replication.log_retention=1MB"]);
