@@ -41,3 +41,5 @@ And any rival can fail an optimistic one. Prisma 6 and pg-cursor are as before.
 (`retaken-commit-passes-a-table-lock.py`). The manager now remembers which members were away during a table lock.
 
 **Test.** `clients::faulty_commits`. What remains has `open::modes::a_commit_outlasts_its_members_loss_of_the_majority`.
+
+**A `COMMIT` that waited in its backend outlived its client,** and committed at the heal, after that client had sold again (`abandoned-commit-lands-after-the-cut.py`, from an independent test). The gateway now hears of that wait, and ends it.

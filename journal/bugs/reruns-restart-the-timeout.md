@@ -22,3 +22,5 @@
 (`clients::clocks::all_attempts_at_a_batch_share_its_timeouts`).
 
 **What remains.** One statement can use up the time of the others. A batch that raises its timeout has it anew in each attempt, and `lock_timeout` is for each wait.
+
+**A rerun also timed its commit's deferred checks,** which PostgreSQL does not (`rerun-times-out-a-batchs-commit.py`, from an independent test). The backend now reports that they begin. The test is `clients::clocks::no_attempt_times_the_deferred_checks_of_its_commit`.

@@ -15,3 +15,5 @@
 **Test.** `clients::losers::a_block_that_set_config_has_synchronized_stays_so`.
 
 **Cost.** None.
+
+**Independent attack.** A function's own `SET` clause was reported too, and its `local` block then needed the group (`synchronized-function-ends-local-reads.py`). It no longer is. The test is `transactions::reads::a_local_block_reads_without_the_group_after_a_synchronized_function`.

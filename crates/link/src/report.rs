@@ -66,12 +66,14 @@ pub enum Report<'a> {
     RolledBack { begin: &'a str, has_own_parsing: bool },
     /// The transaction block has taken the one snapshot that all its statements will use.
     OneSnapshot,
-    /// Whether the running statement waits for a strong table lock.
+    /// Whether the running statement waits for a strong table lock, or for the end of a fault.
     AwaitsTable(bool),
     /// SQL has prepared a statement of this name, or has deallocated one that it had prepared.
     SqlStatement { name: Vec<u8>, exists: bool },
     /// The next statement has more time than the session's `statement_timeout`.
     RaisedTimeout,
+    /// The deferred checks of a commit have begun, which no `statement_timeout` covers.
+    DeferredChecks,
 }
 
 /// The settings by which the bytes of a statement become its tokens.

@@ -75,3 +75,21 @@ fn a_batch_that_raises_its_timeout_has_that_in_each_attempt() {
     rival.run("COMMIT");
     sale.wait().unwrap();
 }
+
+#[test]
+fn no_attempt_times_the_deferred_checks_of_its_commit() {
+    let group = Group::in_mode(interlock_tests::Mode::Default, 1);
+    let (ann, rival) = (group.session(1), group.session(1));
+    ann.run(
+        "CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0);
+         CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(21); RETURN NULL; END';
+         CREATE CONSTRAINT TRIGGER audit AFTER UPDATE ON train INITIALLY DEFERRED
+             FOR EACH ROW WHEN (new.sold = 2) EXECUTE FUNCTION audit()",
+    );
+    ann.run("SET statement_timeout = '20s'");
+    rival.run("BEGIN; UPDATE train SET sold = 1");
+    let sql = "BEGIN; UPDATE train SET sold = sold + 1; COMMIT";
+    let sale = crate::transactions::row_locks::blocked(&group, &ann, sql);
+    rival.run("COMMIT");
+    sale.wait().unwrap();
+}

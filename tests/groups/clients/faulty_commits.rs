@@ -7,7 +7,7 @@ use interlock_tests::requests::*;
 use interlock_tests::{
     Group, Raw, Session, SqlError, State, Stopped, eventually, optimistic_groups, wait_until,
 };
-use interlock_wire::frontend::Target;
+use interlock_wire::frontend::{Request, Target};
 
 use super::applications::node;
 use super::losers::{TAKE_SEAT, box_office, lose_the_seat};
@@ -123,6 +123,8 @@ fn a_commit_of_knex_outlasts_its_members_lag() {
             run_on(group, leader, "SELECT buyer FROM seat WHERE id = 1") == ["ann"],
             answer.is_ok()
         );
+        let second = run_on(group, leader, "SELECT FROM seat WHERE id = 2");
+        assert_eq!(second.len() == 1, other.is_ok());
         await_loss_of_locks(group, member);
         commit_or_conflict(answer).and(commit_or_conflict(other))
     });
@@ -236,6 +238,36 @@ fn a_commit_of_knex_outlasts_a_cut_although_its_backend_needs_the_group() {
         await_loss_of_locks(group, member);
         group.assert_identical();
         (confirmed == 4).then_some(()).ok_or(format!("{answers:?}"))
+    });
+}
+
+/// The one that stays has waited longer, so its patience would be the first to end.
+#[test]
+fn a_commit_that_waits_in_its_backend_ends_when_its_client_leaves() {
+    commits_under_one_manager(|group, member, leader| {
+        let operator = group.backdoor(member);
+        let waiters = || {
+            operator
+                .run("SELECT FROM pg_stat_activity WHERE query = 'COMMIT;' AND state = 'active'")
+                .len()
+        };
+        let stayer = sale(group, member, "INSERT INTO booking VALUES (1)");
+        let mut leaver = Raw::connect(&group.url(member));
+        leaver.exchange(&[query("BEGIN;")]);
+        leaver.exchange(&[query("INSERT INTO booking VALUES (2)")]);
+        group.partition(&[member]);
+        group.wait_for_state(member, State::Minority);
+        let commit = stayer.send("COMMIT;");
+        wait_until("one waits", || commit.is_answered() || waiters() == 1);
+        leaver.send(&[query("COMMIT;")]);
+        wait_until("both wait", || commit.is_answered() || waiters() == 2);
+        leaver.send(&[Request::Terminate]);
+        drop(leaver);
+        wait_until("one has ended", || waiters() < 2);
+        group.heal();
+        commit_or_conflict(commit.wait())?;
+        assert_eq!(run_on(group, leader, "SELECT seat FROM booking"), ["1"]);
+        Ok(())
     });
 }
 

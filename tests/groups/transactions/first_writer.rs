@@ -613,14 +613,17 @@ fn the_lock_on_a_unique_value_shows_who_took_it_from_a_row_without_a_primary_key
 fn no_stale_save_brings_back_a_row_whose_key_has_an_unknown_comparison() {
     let (group, ann, bob) = start();
     ann.run("CREATE TABLE booking (departs interval PRIMARY KEY, who text)");
-    for level in ["READ COMMITTED", "REPEATABLE READ", OPTIMISTIC] {
+    let saves = ["", "ON CONFLICT DO NOTHING", "ON CONFLICT (departs) DO UPDATE SET who = 'Bob'"];
+    let levels = ["READ COMMITTED", "REPEATABLE READ", OPTIMISTIC];
+    for (level, clause) in levels.into_iter().flat_map(|level| saves.map(|it| (level, it))) {
         bob.run("INSERT INTO booking VALUES ('08:15')");
         bob.run(&format!("BEGIN ISOLATION LEVEL {level}; TABLE booking"));
         ann.run("DELETE FROM booking");
         // One snapshot has no second barrier, and the delete must have arrived.
         group.session(2).run("TABLE quiet");
         let commit = if level == OPTIMISTIC { "; COMMIT" } else { "" };
-        let save = bob.try_run(&format!("INSERT INTO booking VALUES ('08:15', 'Bob'){commit}"));
+        let save =
+            bob.try_run(&format!("INSERT INTO booking VALUES ('08:15', 'Bob') {clause}{commit}"));
         assert_eq!(save.map_err(|it| it.code), Err("40001".into()), "{level}");
         bob.run("ROLLBACK");
     }

@@ -54,8 +54,9 @@ pub(super) fn outlast_fault() -> bool {
         state.first_requests.iter_mut().take(1).for_each(|(_, first)| *first = 0);
         state.registration.take()
     });
-    let LockAnswer::Outlasted(retaken) = super::try_ask(&LockAsk::Outlast { held, patience })
-    else {
+    // As that for a table, this wait must end if its client leaves.
+    let ask = || super::try_ask(&LockAsk::Outlast { held, patience });
+    let LockAnswer::Outlasted(retaken) = super::while_awaiting_table(ask) else {
         return false;
     };
     if let Some((new, stood_until)) = retaken {

@@ -58,6 +58,17 @@ pub fn after_answer() {
     }
 }
 
+/// A commit is about to run a query. PostgreSQL does not time that, and nor must the gateway.
+pub fn before_deferred_check() {
+    static TOLD_IN: Local<pg_sys::TimestampTz> = Local::new(0);
+    // SAFETY: it only reads a global.
+    let message = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };
+    if SESSION_MS.get() > 0 && TOLD_IN.with(|it| std::mem::replace(it, message)) != message {
+        super::tell_gateway(&interlock_link::Report::DeferredChecks);
+        crate::pg::link::flush();
+    }
+}
+
 pub fn statement_ms_of(settings: &Settings) -> u32 {
     ms_of(settings, c"statement_timeout")
 }

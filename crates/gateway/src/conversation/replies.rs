@@ -230,6 +230,11 @@ impl Conversation {
                     running.awaits_table = awaits;
                 }
             }
+            Report::DeferredChecks => {
+                if let Transaction::Running(running) = &mut self.transaction {
+                    running.is_checking = true;
+                }
+            }
             Report::RaisedTimeout => {
                 self.unit.iter_mut().for_each(|it| it.has_raised_timeout = true)
             }

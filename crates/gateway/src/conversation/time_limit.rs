@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use interlock_wire::frontend::Request;
 
+use super::transaction::Transaction;
 use super::{Conversation, Need, Phase};
 use crate::sql::{self, Kind};
 use crate::{Cause, errors};
@@ -16,7 +17,9 @@ impl Conversation {
     /// When the unit has run out of time, if it is being run again.
     pub fn rerun_deadline(&mut self) -> Option<Duration> {
         let timeout = Duration::from_millis(self.session.statement_timeout_ms.into());
-        let is_timed = !timeout.is_zero() && matches!(self.phase, Phase::Serving);
+        let is_timed = !timeout.is_zero()
+            && matches!(self.phase, Phase::Serving)
+            && !matches!(&self.transaction, Transaction::Running(it) if it.is_checking);
         let unit =
             self.unit.as_ref().filter(|it| it.retries > 0 && is_timed && !it.has_raised_timeout)?;
         let began = unit.began?;

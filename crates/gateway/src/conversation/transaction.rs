@@ -75,6 +75,8 @@ pub struct Running {
     pub keeps_snapshot: bool,
     /// Its statement waits for a strong table lock.
     pub awaits_table: bool,
+    /// Its deferred checks have begun.
+    pub is_checking: bool,
     /// It has asked for synchronized reads, whatever the session says.
     pub is_synchronized: bool,
     /// The running statement must not succeed unless the session may keep its backend.
