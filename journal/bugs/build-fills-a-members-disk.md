@@ -22,3 +22,5 @@ and `a_concurrent_build_that_would_fill_a_members_disk_waits_for_room`.
 **Cost.** A build that would just have fitted gets `53100`. A concurrent index stays invalid on a member that is short of room, and keeps what it has taken until it is dropped.
 
 **What remains.** [What has committed](commit-fills-a-members-disk.md) is never refused. The plain build of an extension's access method, such as `bloom`, is not watched.
+
+**Independent attack.** The timer looked only after each 2 MB of compressed WAL, which were 93 MB of pages in a `VACUUM FULL` of padded rows (`compressible-copy-outruns-the-reserve.py`). It now looks at every tick, from 128 kB on. Only that script shows it.

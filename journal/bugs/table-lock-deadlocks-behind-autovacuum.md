@@ -19,4 +19,7 @@ To know the owner by its process id would be wrong: a job keeps its locks while 
 
 **Test.** `ddl::autovacuum::a_table_lock_or_a_schema_change_gets_past_autovacuum`. Without the fix it gets the same error.
 
-**Cost.** The table stays closed for the second that autovacuum takes to give way, as on PostgreSQL.
+**Independent attack.** The table then stayed closed on all members behind a vacuum against wraparound, or a long concurrent build, on the owner's member. So the deputy now cancels background processes that a borrower waits for.
+The test is `a_table_is_not_kept_closed_for_a_vacuum_that_postgresql_lets_go_on`.
+
+**Cost.** Frequent table locks can keep such a vacuum from finishing on their member, as jobs already could.

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use pgrx::pg_sys;
 
-use super::disk_reserve::{self, LOOK_EVERY_BYTES, RESERVE_BYTES};
+use super::disk_reserve::{self, RESERVE_BYTES};
 use crate::pg::backend::Local;
 use crate::pg::settings::is_applier;
 use crate::pg::sys;
@@ -16,13 +16,16 @@ use crate::pg::sys;
 /// At 2 GB a second, a build writes a fifth of the reserve in this time.
 const PERIOD_MS: i32 = 10;
 
+/// A build that has written less is left alone. That is mostly WAL, which may stand for fifty times as much in pages.
+const SMALL_BYTES: u64 = 128 << 10;
+
 const ENOUGH: u64 = u64::MAX;
 
 static TIMER: Local<Option<sys::TimeoutId::Type>> = Local::new(None);
 static IS_WATCHING: Local<bool> = Local::new(false);
 
-/// What this backend had written at the last look, or when the build began.
-static LAST_LOOK: AtomicU64 = AtomicU64::new(0);
+/// What this backend had written when the build began.
+static WRITTEN_BEFORE: AtomicU64 = AtomicU64::new(0);
 
 /// The room that was left when the build was canceled for that.
 static FOUND_BYTES: AtomicU64 = AtomicU64::new(ENOUGH);
@@ -34,7 +37,7 @@ pub fn watch<R>(build: impl FnOnce() -> R) -> R {
     if is_offline || IS_WATCHING.get() || is_applier() && !disk_reserve::is_trial() {
         return build();
     }
-    LAST_LOOK.store(written_bytes(), Relaxed);
+    WRITTEN_BEFORE.store(written_bytes(), Relaxed);
     // SAFETY: the timer is ours, and so is the cancel that is dropped for another error.
     unsafe {
         let register = || sys::RegisterTimeout(sys::TimeoutId::USER_TIMEOUT, Some(look));
@@ -65,10 +68,9 @@ fn written_bytes() -> u64 {
 
 /// Runs in a signal handler, which keeps `errno` and sets the latch.
 extern "C-unwind" fn look() {
-    if written_bytes().abs_diff(LAST_LOOK.load(Relaxed)) < 2 * LOOK_EVERY_BYTES {
+    if written_bytes().abs_diff(WRITTEN_BEFORE.load(Relaxed)) < SMALL_BYTES {
         return;
     }
-    LAST_LOOK.store(written_bytes(), Relaxed);
     if let Some(free_bytes) = disk_reserve::free_bytes().filter(|&it| it < RESERVE_BYTES) {
         FOUND_BYTES.store(free_bytes, Relaxed);
         // SAFETY: this is what PostgreSQL's handler of a cancel does.

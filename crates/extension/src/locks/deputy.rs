@@ -189,17 +189,17 @@ fn look(duties: &mut BTreeMap<Key, Duty>, orders: &DeputyOrders) -> DeputyReport
         report.requests.push(RequestReport { users, has_unknown_table });
     }
     for waiter in locks.iter().filter(|it| it.waitLockMode != 0) {
-        attend(waiter, &own, duties, orders, &mut report);
+        attend(waiter, (&own, &locks), duties, orders, &mut report);
     }
     report.hand_offs = deputy::last_hand_offs();
     report
 }
 
 /// Lets a waiter pass if all who keep it out are waiting for its transaction, and reports it otherwise.
-/// `own` are the deputy's locks.
+/// `own` are the deputy's locks, and `others` all the rest.
 fn attend(
     waiter: &LockInstanceData,
-    own: &[LockInstanceData],
+    (own, others): (&[LockInstanceData], &[LockInstanceData]),
     duties: &BTreeMap<Key, Duty>,
     orders: &DeputyOrders,
     report: &mut DeputyReport,
@@ -232,10 +232,29 @@ fn attend(
     }
     // A borrower waits for somebody else, such as autovacuum. Its stand-in would wait for itself.
     if own.iter().any(|it| (it.leaderPid, it.locktag.locktag_field2.into()) == (pid, table)) {
-        return;
+        return cancel_maintenance(waiter, others);
     }
     let mode: TableMode = table_mode(waiter.waitLockMode as u32);
     report.waiters.push((transaction_of(waiter), key, mode));
+}
+
+/// Cancels the background processes that keep a borrower waiting, since its table is closed on every member
+/// meanwhile. PostgreSQL would cancel neither a vacuum against wraparound nor our builds.
+fn cancel_maintenance(waiter: &LockInstanceData, locks: &[LockInstanceData]) {
+    let is_in_the_way = |it: &&LockInstanceData| {
+        it.locktag.locktag_field2 == waiter.locktag.locktag_field2
+            && holds_against(it, waiter.waitLockMode)
+            && process_of(it.leaderPid).is_some_and(|it| !is_ordinary_backend(it))
+    };
+    for holder in locks.iter().filter(is_in_the_way) {
+        // SAFETY: this is how PostgreSQL cancels autovacuum.
+        unsafe { libc::kill(holder.leaderPid, libc::SIGINT) };
+    }
+}
+
+fn is_ordinary_backend(process: &pg_sys::PGPROC) -> bool {
+    // SAFETY: it is in shared memory. The records of ordinary backends come from this list.
+    process.procgloballist == unsafe { &raw mut (*pg_sys::ProcGlobal).freeProcs }
 }
 
 fn process_of(pid: i32) -> Option<&'static pg_sys::PGPROC> {
@@ -247,9 +266,7 @@ fn process_of(pid: i32) -> Option<&'static pg_sys::PGPROC> {
 /// parallel worker ends before its leader, which has the table too.
 fn is_clients(pid: i32) -> bool {
     let system_role = process_of(deputy::pid()).map(|it| it.roleId);
-    // SAFETY: it is in shared memory. The records of ordinary backends come from this list.
-    let backends = unsafe { &raw mut (*pg_sys::ProcGlobal).freeProcs };
     process_of(pid).is_some_and(|it| {
-        it.procgloballist == backends && it.roleId != Oid::INVALID && Some(it.roleId) != system_role
+        is_ordinary_backend(it) && it.roleId != Oid::INVALID && Some(it.roleId) != system_role
     })
 }
