@@ -17,3 +17,5 @@
 **Cost.** Such a build has no parallel workers, and queries use its index only once the older transactions have ended. An extension's own access method is built as before.
 
 **Test.** `ddl::commits::an_index_is_not_built_over_the_rows_that_a_refresh_has_discarded`.
+
+**Independent attack.** A `REINDEX` of such an index in the same transaction left the old rows out too, and older snapshots then missed them (`rebuilt-index-hides-a-views-rows.py`). Only a first build does so now, so such a rebuild still meets the old rows. The test is next to the first.

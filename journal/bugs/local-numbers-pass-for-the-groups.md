@@ -26,6 +26,8 @@ What is left is to move each member's real counter past the group's last answer.
 **Test.** `open::local_numbers`.
 
 **A procedure meets it too.** After its `COMMIT`, its variables and loops keep the former OIDs of what it had just created. An independent test so stored `9999` for a table's name (`procedure-stores-a-wrong-name-after-its-commit.py`).
-To refuse such commits would also refuse loops that never use the OID. So after a `COMMIT` in PL/pgSQL the new objects are found again by their names, and the variables and `FOR` loops of all running procedures get their numbers (`session/renumbering`).
-That covers `oid`, `reg*` and enums, also in arrays and records. The tests are `ddl::procedures`. An OID still goes stale in the array that a `FOREACH` is going through, as a plain number, and in other languages.
-A value of a new row type or domain fails if it is used. A draft relabelled rows too, which would have passed PostgreSQL's check that their type has not been altered.
+To refuse such commits would also refuse loops that never use the OID.
+
+**An attempt failed.** `19784d4c` found the new objects again by their names after each `COMMIT` in PL/pgSQL, and gave their numbers to the variables and `FOR` loops of all running procedures.
+An independent test then had a long argument stored as 59 bytes of another variable, since it pointed into a record that had been replaced. It also crashed PostgreSQL in two ways, and stopped an ordinary migration that had an unused `%ROWTYPE` variable.
+Those are worse than this bug, and PL/pgSQL does not say what points into a variable, so the code was deleted.

@@ -364,6 +364,19 @@ fn an_index_is_not_built_over_the_rows_that_a_refresh_has_discarded() {
 }
 
 #[test]
+fn a_new_index_that_is_rebuilt_after_a_refresh_hides_no_row_from_an_older_snapshot() {
+    let group = Group::in_mode(Mode::Default, 1);
+    group.run(
+        "CREATE TABLE coach AS SELECT 1 id, 50 seats; CREATE MATERIALIZED VIEW fleet AS TABLE coach;
+         CREATE UNIQUE INDEX ON fleet (id); UPDATE coach SET seats = 20",
+    );
+    let reader = group.session(1);
+    reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SET enable_seqscan = off; TABLE coach");
+    group.run("CREATE INDEX by_seats ON fleet (seats); REFRESH MATERIALIZED VIEW CONCURRENTLY fleet; REINDEX INDEX by_seats");
+    assert_eq!(reader.run("SELECT id FROM fleet WHERE seats = 50"), ["1"]);
+}
+
+#[test]
 fn a_roles_open_migration_holds_off_a_new_membership_and_no_revoke() {
     let group = Group::in_mode(Mode::Default, 1);
     let (admin, partner) = (group.superuser(1), group.superuser(1));

@@ -17,7 +17,6 @@ mod nesting;
 mod new_partitions;
 mod objects;
 pub mod online;
-mod procedures;
 mod rivals;
 mod roles;
 mod sabotage;

@@ -36,8 +36,7 @@ fn a_procedure_keeps_the_oid_of_its_new_table_through_a_commit() {
     group.run("CREATE TABLE done (name text)");
     group.run(
         "DO $$ DECLARE it regclass; BEGIN
-             CREATE TABLE fare (); FOREACH it IN ARRAY '{done,fare}'::regclass[] LOOP COMMIT; END LOOP;
-             INSERT INTO done VALUES (it::text);
+             CREATE TABLE fare (); it := 'fare'; COMMIT; INSERT INTO done VALUES (it::text);
          END $$",
     );
     expect_open("local-numbers-pass-for-the-groups", group.run("TABLE done") != ["fare"]);

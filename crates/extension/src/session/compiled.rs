@@ -14,7 +14,6 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, PLpgSQL_execstate, PLpgSQL_function, PLpgSQL_plugin, TransactionId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::renumbering;
 use super::settings::{OF_PARSING, Settings};
 use crate::capture::transaction::caught_conflicts::plugin;
 use crate::pg::backend::Local;
@@ -242,15 +241,5 @@ unsafe extern "C-unwind" fn on_statement<const IS_DONE: bool>(
     };
     if chains {
         crate::pg::isolation::on_chain_in_procedure(IS_DONE);
-    }
-    // SAFETY: as above.
-    unsafe {
-        if (*statement).cmd_type == PLPGSQL_STMT_COMMIT {
-            crate::pg::rethrow::hook(if IS_DONE {
-                renumbering::after_commit
-            } else {
-                renumbering::before_commit
-            });
-        }
     }
 }

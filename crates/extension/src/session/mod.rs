@@ -27,7 +27,6 @@ mod placeholders;
 mod plans;
 pub mod portals;
 pub mod query_text;
-mod renumbering;
 mod saved;
 pub mod search_path;
 mod settings;

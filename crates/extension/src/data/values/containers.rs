@@ -187,14 +187,33 @@ impl Container {
     pub fn read(&self, base: Oid, bytes: &[u8]) -> Datum {
         let mut parts = fields(bytes);
         let outline = parts.next().and_then(|(_, outline)| outline).unwrap_or_default();
-        let outline: Vec<i32> = well_formed(codec::decode(outline));
+        let mut outline: Vec<i32> = well_formed(codec::decode(outline));
         let Some(inner) = self.inner() else { return join_composite(base, parts) };
         let parts: Vec<_> = parts.map(|(_, bytes)| bytes.map(|bytes| inner.read(bytes))).collect();
         let mut datums: Vec<_> = parts.iter().map(|part| part.unwrap_or(Datum::null())).collect();
         // SAFETY: the parts are of the inner type, and there are as many as each arm reads.
         unsafe {
             match *self {
-                Self::Array { declared, .. } => inner.array(declared, outline, &parts),
+                Self::Array { declared, .. } => {
+                    let rank = outline.len() / 2;
+                    let (lengths, lower_bounds) = outline.split_at_mut(rank);
+                    if pg_sys::ArrayGetNItems(rank as _, lengths.as_ptr()) as usize != parts.len() {
+                        mismatch("an array does not fill its dimensions");
+                    }
+                    let mut nulls: Vec<_> = parts.iter().map(Option::is_none).collect();
+                    pg_sys::construct_md_array(
+                        datums.as_mut_ptr(),
+                        nulls.as_mut_ptr(),
+                        rank as _,
+                        lengths.as_mut_ptr(),
+                        lower_bounds.as_mut_ptr(),
+                        declared,
+                        inner.length.into(),
+                        inner.by_value,
+                        inner.alignment,
+                    )
+                    .into()
+                }
                 Self::Range { entry, .. } => {
                     let [mut lower, mut upper] = [0, 1].map(|at| pg_sys::RangeBound {
                         val: datums.get(at).copied().unwrap_or(Datum::null()),
@@ -215,42 +234,6 @@ impl Container {
                 }
                 Self::Composite => unreachable!("a composite has no one inner type"),
             }
-        }
-    }
-}
-
-impl Type {
-    /// An array of this type, which may be `declared` as a domain.
-    ///
-    /// # Safety
-    /// The parts are of this type.
-    pub unsafe fn array(
-        &self,
-        declared: Oid,
-        mut outline: Vec<i32>,
-        parts: &[Option<Datum>],
-    ) -> Datum {
-        let rank = outline.len() / 2;
-        let (lengths, lower_bounds) = outline.split_at_mut(rank);
-        let mut datums: Vec<_> = parts.iter().map(|part| part.unwrap_or(Datum::null())).collect();
-        let mut nulls: Vec<_> = parts.iter().map(Option::is_none).collect();
-        // SAFETY: as the caller promises, and there are as many as the dimensions say.
-        unsafe {
-            if pg_sys::ArrayGetNItems(rank as _, lengths.as_ptr()) as usize != parts.len() {
-                mismatch("an array does not fill its dimensions");
-            }
-            pg_sys::construct_md_array(
-                datums.as_mut_ptr(),
-                nulls.as_mut_ptr(),
-                rank as _,
-                lengths.as_mut_ptr(),
-                lower_bounds.as_mut_ptr(),
-                declared,
-                self.length.into(),
-                self.by_value,
-                self.alignment,
-            )
-            .into()
         }
     }
 }

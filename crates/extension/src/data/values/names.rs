@@ -78,8 +78,8 @@ impl Kind {
         Some(Self { spelling, catalog })
     }
 
-    /// The kind of object that a catalog holds, if any.
-    pub fn kept_in(catalog: Oid) -> Option<Self> {
+    /// Whether a catalog holds objects of some kind.
+    pub fn is_kept_in(catalog: Oid) -> bool {
         use pg_sys::{
             REGCLASSOID, REGCOLLATIONOID, REGCONFIGOID, REGDICTIONARYOID, REGNAMESPACEOID,
         };
@@ -95,7 +95,7 @@ impl Kind {
             REGROLEOID,
             REGTYPEOID,
         ];
-        types.into_iter().filter_map(Self::of).find(|it| it.catalog == catalog)
+        types.into_iter().filter_map(Self::of).any(|it| it.catalog == catalog)
     }
 
     /// Whether an existing object is this member's alone, or has a name made from an OID.

@@ -26,7 +26,7 @@ pub struct Dying {
 impl Dying {
     /// None unless a value can refer to such an object.
     pub fn of(catalog: Oid, object: Oid) -> Option<Self> {
-        Kind::kept_in(catalog).is_some().then_some(())?;
+        Kind::is_kept_in(catalog).then_some(())?;
         let type_key = |it| name_of(pg_sys::TypeRelationId, it).map_or(0, |it| it.key().bits());
         let overload = |key, argument| keys::within(key, &type_key(argument).to_le_bytes());
         let name = name_of(catalog, object)?.key();

@@ -118,9 +118,14 @@ pub fn set_new_file(relation: &PgRelation) {
 
 /// Whether the running transaction has created the relation, or given it a new file.
 pub fn has_file_of_this_transaction(relation: &PgRelation) -> bool {
+    relation.rd_createSubid != 0 || has_replaced_file(relation)
+}
+
+/// Whether the running transaction has given the relation a new file in place of an old one.
+pub fn has_replaced_file(relation: &PgRelation) -> bool {
     let first_change = cfg_select! {
         pg_before = "16" => relation.rd_firstRelfilenodeSubid,
         _ => relation.rd_firstRelfilelocatorSubid,
     };
-    relation.rd_createSubid != 0 || first_change != 0
+    first_change != 0
 }

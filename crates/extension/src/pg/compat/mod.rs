@@ -163,23 +163,14 @@ pub fn set_start_times(transaction: pg_sys::TimestampTz, statement: pg_sys::Time
 /// # Safety
 /// `layout` outlives the result.
 pub unsafe fn attributes<'a>(layout: pg_sys::TupleDesc) -> &'a [pg_sys::FormData_pg_attribute] {
-    // SAFETY: as the caller promises.
-    unsafe { &*attributes_at(layout) }
-}
-
-/// Where those lie.
-///
-/// # Safety
-/// `layout` is live.
-pub unsafe fn attributes_at(layout: pg_sys::TupleDesc) -> *mut [pg_sys::FormData_pg_attribute] {
     // SAFETY: as the caller promises. From 18 on, they lie after a compact copy of them.
     unsafe {
         let count = (*layout).natts as usize;
         let first = cfg_select! {
-            pg_before = "18" => (*layout).attrs.as_mut_ptr(),
-            _ => (*layout).compact_attrs.as_mut_ptr().add(count).cast(),
+            pg_before = "18" => (*layout).attrs.as_ptr(),
+            _ => (*layout).compact_attrs.as_ptr().add(count).cast(),
         };
-        std::ptr::slice_from_raw_parts_mut(first, count)
+        std::slice::from_raw_parts(first, count)
     }
 }
 

@@ -105,6 +105,8 @@ unsafe fn follows_refresh(table: Relation, index: Relation) -> bool {
         && table.is_matview()
         && catalog::holds_lock(table.oid(), pg_sys::ExclusiveLock)
         && compat::is_created_by_this_transaction(&index)
+        // PostgreSQL would not withhold a rebuilt index from older snapshots.
+        && !compat::has_replaced_file(&index)
 }
 
 /// Has a build leave out deleted rows. Its index is withheld from the snapshots that may see them.

@@ -15,7 +15,7 @@ use pgrx::pg_sys::{self, Oid};
 use self::catalog_copy::{Image, Object};
 use self::references::References;
 use self::tuples::Writers;
-pub use self::values::{created, note_created};
+pub use self::values::note_created;
 use crate::hooks::Utility;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};

@@ -38,11 +38,6 @@ fn is_replaced(object: Object) -> bool {
     }
 }
 
-/// Each by its catalog and its OID.
-pub fn created() -> Vec<(Oid, Oid)> {
-    CREATED.with(|all| all.values().map(|it| (it.catalog.into(), it.id.into())).collect())
-}
-
 pub fn forget() {
     CREATED.with(BTreeMap::clear);
 }

@@ -308,7 +308,7 @@ impl Edit {
             ([row.catalog, row.oid(1), row.oid(3)], &row.name)
         }
         let Difference { added, removed, .. } = &self.difference;
-        let has_name = |row: &&Row| Kind::kept_in(row.catalog).is_some();
+        let has_name = |row: &&Row| Kind::is_kept_in(row.catalog);
         let kept: FxHashSet<_> = added.iter().filter(has_name).map(identity).collect();
         let gone = removed.iter().filter(has_name).filter(|it| !kept.contains(&identity(it)));
         gone.flat_map(|row| self.subjects.of_row(row)).collect()
