@@ -12,7 +12,7 @@ So it is for a row whose unique columns are null. And `SKIP LOCKED` may grant th
 
 **Fix.** None for the waits. [The skipped row](key-share-skips-a-row-without-a-key.md) that went with them is mended.
 
-**Test.** `open::read_committed`.
+**Test.** `open::read_committed`, and `open::row_waits::skip_locked_gives_the_last_of_some_equal_rows_to_one_buyer`.
 
 **Cost.** None.
 

@@ -39,5 +39,5 @@ Do slow work in C or in an untrusted language before a transaction writes, or in
 These come of the one order of applying too, and share this test. None has a fix.
 
 - Its bystanders get `25006` if they send a statement while the member is aside, or [have waited for 10 s](bystanders-give-up-too-soon.md) (K41). Those that hold or await row locks lose them when it steps aside, since others may want those.
-- A role can stall all writes for as long as its session lasts (K31).
+- A role can stall all writes for as long as its session lasts (K31). That has its own test too, `open::hangs::a_role_that_uses_one_table_holds_up_no_sale_from_another`.
 - An applier that computes without end is never ended (K57). It cannot be told from a long commit, and would do the same after a restart.

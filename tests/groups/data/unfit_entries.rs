@@ -290,8 +290,7 @@ fn a_gist_index_that_splits_without_end_stops_growing_and_holds_up_no_member() {
     assert!(group.members().into_iter().all(|id| group.status(id).failures == 0));
 }
 
-#[test]
-fn a_concurrent_build_that_crashes_postgresql_is_given_up_and_the_group_comes_back() {
+pub fn crashed_by_a_build() -> Group {
     let group = Group::start(3);
     // It takes its argument for a pointer, as PostGIS's `spgist_geometry_ops_nd` crashes on a NaN.
     group.superuser(1).run(
@@ -300,6 +299,12 @@ fn a_concurrent_build_that_crashes_postgresql_is_given_up_and_the_group_comes_ba
     group.run("CREATE TABLE t (n int8); INSERT INTO t VALUES (8)");
     let built = group.session(1).try_run("CREATE INDEX CONCURRENTLY i ON t (crash(n))");
     assert!(built.is_err());
+    group
+}
+
+#[test]
+fn a_concurrent_build_that_crashes_postgresql_is_given_up_and_the_group_comes_back() {
+    let group = crashed_by_a_build();
     let is_idle = "SELECT wait_event = 'Extension' FROM pg_stat_activity
                    WHERE backend_type = 'interlock maintenance'";
     for id in group.members() {

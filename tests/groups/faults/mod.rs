@@ -14,7 +14,7 @@ mod open_jobs;
 mod recovery;
 mod restarts;
 mod screening;
-mod slow_members;
+pub mod slow_members;
 pub mod small_disks;
 pub mod state_transfer;
 mod stubborn_holders;

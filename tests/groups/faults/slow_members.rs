@@ -249,7 +249,7 @@ fn a_member_that_cannot_keep_up_takes_a_database_instead_of_filling_its_disk() {
 }
 
 /// Has a backend of `member` hold a row, and be like one in code that never looks for interrupts.
-fn hold_stubbornly(group: &Group, member: u64) -> (Session, Stopped) {
+pub fn hold_stubbornly(group: &Group, member: u64) -> (Session, Stopped) {
     let holder = group.synchronized(member);
     let sql =
         format!("BEGIN; UPDATE train SET sold = 1 WHERE id = {member} RETURNING pg_backend_pid()");

@@ -1,9 +1,14 @@
 //! Open bugs: hangs.
 
 use interlock_replicator::Vote;
-use interlock_tests::{Group, Stopped, eventually, expect_open, optimistic_groups, wait_until};
+use interlock_tests::{
+    Group, PATIENCE, Stopped, eventually, expect_open, optimistic_groups, wait_until,
+};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+
+use crate::data::unfit_entries::crashed_by_a_build;
+use crate::faults::slow_members::hold_stubbornly;
 
 /// The rewrite takes for ever once its member has a file named `slow`, as a large one takes hours.
 #[test]
@@ -117,4 +122,41 @@ fn a_job_that_no_member_finishes_gives_up_its_tables() {
     let has_lasted = || jobs().iter().any(|job| job.age.as_secs() > 10);
     wait_until("it ends, or has lasted", || change.is_answered() || has_lasted());
     expect_open("unfinished-job-keeps-its-tables", !change.is_answered());
+}
+
+/// On each member, one of the role's commits needs a row that one of its statements holds.
+#[test]
+fn a_role_that_uses_one_table_holds_up_no_sale_from_another() {
+    optimistic_groups();
+    let group = Group::start_with(3, &["replication.staleness_max_ms=600000"]);
+    group.run(
+        "CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1), (2), (3);
+         CREATE TABLE booking (seat int)",
+    );
+    let postmasters = || [1, 2, 3].map(|id| group.status(id).postgres_pid);
+    let certified = |id| group.status(id).replication.map_or(0, |it| it.tally.commits);
+    let (sellers, [ann, bob]) =
+        ([1, 2, 3].map(|id| group.session(id)), [1, 2].map(|id| group.session(id)));
+    let _holders = [1, 2, 3].map(|id| hold_stubbornly(&group, id));
+    sellers.iter().for_each(|it| drop(it.run("BEGIN; INSERT INTO booking VALUES (1)")));
+    ann.run("BEGIN; UPDATE train SET sold = 2 WHERE id > 1");
+    bob.run("BEGIN; UPDATE train SET sold = 2 WHERE id = 1");
+    let (first, before) = (postmasters(), certified(1));
+    // That is the group's way out, once all have stalled for long.
+    let has_restarted = || postmasters() != first;
+
+    let _commits = [&ann, &bob].map(|it| it.send("COMMIT"));
+    wait_until("both are certified", || certified(1) >= before + 2 || has_restarted());
+    let sales = sellers.each_ref().map(|it| it.send("COMMIT"));
+    wait_until("a sale is answered", || sales.iter().any(|it| it.is_answered()));
+    let is_sold = sales.into_iter().any(|it| it.is_answered() && it.wait().is_ok());
+    expect_open("stubborn-statement-takes-its-member-out", !is_sold || has_restarted());
+}
+
+#[test]
+fn a_concurrent_build_that_crashes_postgresql_spares_some_member() {
+    let group = crashed_by_a_build();
+    let has_crashed = |id| group.log(id).contains("terminated by signal 11");
+    let crashes = interlock_dev::wait_until(PATIENCE, || Ok((1..=3).all(has_crashed)));
+    expect_open("concurrent-build-crashes-every-member", crashes.is_ok());
 }

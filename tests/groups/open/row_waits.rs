@@ -56,3 +56,16 @@ fn a_waiter_for_an_advisory_lock_passes_another_of_its_member_to_avoid_a_deadloc
     let has_victim = answers.into_iter().any(|it| it.is_err_and(|error| error.code == "40P01"));
     expect_open("advisory-queue-is-not-reordered", has_victim);
 }
+
+/// Bob has the last ticket, so PostgreSQL would give Cy none.
+#[test]
+fn skip_locked_gives_the_last_of_some_equal_rows_to_one_buyer() {
+    const TAKE: &str = "BEGIN; DELETE FROM ticket
+        WHERE ctid = (SELECT ctid FROM ticket LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING class";
+    let group = Group::in_mode(Mode::Default, 3);
+    group.run("CREATE TABLE ticket (class int); INSERT INTO ticket VALUES (1), (1)");
+    let [ann, bob, cy] = [1, 2, 3].map(|id| group.session(id));
+    assert_eq!([ann.run(TAKE), bob.run(TAKE)], [["1"]; 2]);
+    ann.run("COMMIT");
+    expect_open("rows-without-a-key-wait-needlessly", !cy.run(TAKE).is_empty());
+}
