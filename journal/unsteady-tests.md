@@ -82,3 +82,5 @@ and so had no database to go on from. The test now kills it first. Its assertion
 |---|---|---|
 | `constraints_locks_schema_changes_and_a_restore_hold_under_faults` | [The system](bugs/table-lock-deadlocks-behind-autovacuum.md). | The test is unchanged. |
 | `a_lone_survivor_goes_on_only_when_told_to` | The test. It gave up the ports of the two members that it killed, and something else answered on one. Since `357d7f45`, `recover` takes only silence for absence. | It keeps those ports, and so does the one other test that did so. Their assertions are the same. |
+| `two_groups_with_different_settings_answer_as_plain_postgresql_does`, in each of three runs | [A mend](bugs/cancel-at-a-commit-follows-its-tag.md) at first withdrew a tag that PostgreSQL sends. | The test is unchanged. |
+| `a_member_with_a_full_disk_stops_serving_and_returns_once_there_is_room` | The test. Since `be4a1508` the log can be the first to find the disk full. The status then says so while the member is not yet `stopped`, and the test asked `/health` too soon. | In that case it demands that the member leaves service, has PostgreSQL meet the full disk, and asserts what it did before. A second test forces that order. |

@@ -488,6 +488,13 @@ fn neither_rows_nor_a_tag_precede_a_cancel_that_fails_a_sync() {
     crate::transactions::crowds::await_waiters(&group.superuser(2), 1);
     client.canceller(false)();
     assert_eq!(client.replies_through("Z"), "1, 2, E:57014, Z:I");
+
+    // A deferred constraint's error follows them, as on PostgreSQL.
+    let answer = extended(&mut client, &["INSERT INTO ticket VALUES (2) RETURNING seat"]);
+    assert_eq!(answer, "1, 2, D:2, C:INSERT 0 1, E:23503, Z:I");
+    extended(&mut client, &["SET lock_timeout = 100"]);
+    let answer = extended(&mut client, &["INSERT INTO ticket VALUES (1) RETURNING seat"]);
+    assert_eq!(answer, "1, 2, E:55P03, Z:I");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use interlock_tests::{Group, Load, MemberId, State, eventually, run, wait_until};
+use interlock_tests::{Group, Load, MemberId, State, WAL_LANDMARK, eventually, run, wait_until};
 
 /// A small file system of its own.
 struct SmallDisk(PathBuf);
@@ -42,29 +42,53 @@ impl Drop for SmallDisk {
 
 #[test]
 fn a_member_with_a_full_disk_stops_serving_and_returns_once_there_is_room() {
+    a_disk_fills(|_, _, _| {});
+}
+
+#[test]
+fn a_member_whose_log_is_the_first_to_lack_room_stops_serving_and_returns() {
+    a_disk_fills(|group, id, disk| {
+        disk.leave(4 << 20);
+        wait_until("its log is full", || {
+            group.log(id).contains(LOG_IS_FULL) || group.state(id) == Some(State::Stopped)
+        });
+    });
+}
+
+const LOG_IS_FULL: &str = "the log takes no more entries";
+
+fn a_disk_fills(beforehand: fn(&Group, u64, &SmallDisk)) {
     let group = Group::start(3);
     let id = group.follower();
     group.wipe(id);
     fs::create_dir_all(group.data_dir(id)).unwrap();
-    let _disk = SmallDisk::mount(&group.data_dir(id));
+    let disk = SmallDisk::mount(&group.data_dir(id));
     group.restart(id);
     let load = Load::start(&group).with_full_disk_on(id);
     group.run("CREATE TABLE bulk (filler text)");
     load.wait_for_commits_on(&[id], 20);
+    let direct = group.backdoor(id);
 
+    beforehand(&group, id, &disk);
     let filler = group.data_dir(id).join("filler");
     let mut file = fs::File::create(&filler).unwrap();
     while file.write_all(&[1; 1 << 16]).is_ok() {}
     let writer = group.session(group.others(&[id])[0]);
     wait_until("it says that its disk is full", || {
         writer.run("INSERT INTO bulk SELECT md5(n::text) FROM generate_series(1, 1000) n");
-        group.status(id).reason.is_some_and(|reason| reason.contains("the disk is full"))
+        let reason = group.status(id).reason.unwrap_or_default();
+        // With nothing to apply, PostgreSQL may never need room. The member must leave service all the same.
+        if reason.contains(LOG_IS_FULL) && group.admin(id).get("/ready").is_err() {
+            let _ = direct.try_run(&format!("{WAL_LANDMARK}; SELECT pg_switch_wal()"));
+        }
+        reason.contains("the disk is full") && !reason.contains(LOG_IS_FULL)
     });
     assert!(group.admin(id).get("/health").is_err());
     load.wait_for_commits_on(&group.others(&[id]), 20);
 
     drop(file);
     fs::remove_file(filler).unwrap();
+    disk.resize("400m");
     load.wait_for_commits_on(&[id], 20);
     load.finish(&group);
 }
