@@ -484,3 +484,26 @@ fn a_statement_sets_no_sequence_back_to_the_maximum_of_a_table_that_it_reads_sta
     }
     assert_eq!(seller.number(REPEATS), 0);
 }
+
+#[test]
+fn a_function_resets_a_counter_for_a_statement_that_reads_a_busy_table() {
+    let group = Group::in_mode(Mode::Default, 1);
+    group.run("CREATE TABLE orders AS SELECT 1 id; CREATE SEQUENCE line");
+    let (job, seller) = (group.session(1), group.session(1));
+    for reset in [
+        "PERFORM setval('line', 1, false)",
+        "n := setval('line', 1, false)",
+        "ALTER SEQUENCE line RESTART",
+        "ALTER SEQUENCE line RESTART WITH 1",
+    ] {
+        job.run(&format!(
+            "CREATE OR REPLACE FUNCTION bill(n int) RETURNS int LANGUAGE plpgsql
+                 AS $$BEGIN {reset}; RETURN nextval('line'); END$$"
+        ));
+        job.run("SELECT nextval('line')");
+        job.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders");
+        seller.run("INSERT INTO orders VALUES (2)");
+        assert_eq!(job.number("SELECT bill(id) FROM orders WHERE id = 1"), 1, "{reset}");
+        job.run("COMMIT");
+    }
+}

@@ -59,6 +59,27 @@ fn a_value_follows_an_object_that_is_renamed_or_dropped_before_the_commit() {
 }
 
 #[test]
+fn no_row_is_known_by_an_object_that_was_dropped_before_the_row_was_sent() {
+    let group = Group::in_mode(Mode::Default, 2);
+    group.run("CREATE TABLE chore (subject regclass, state text)");
+    let [worker, owner] = [1, 2].map(|id| group.session(id));
+    let note = || {
+        worker.run("CREATE TABLE one (); CREATE TABLE other ()");
+        worker.run("BEGIN; INSERT INTO chore VALUES ('one'), ('other')");
+        owner.run("DROP TABLE one, other");
+    };
+    let cut = "CREATE TEMP TABLE scratch () ON COMMIT DROP";
+    note();
+    worker.fails(&format!("{cut}; UPDATE chore SET state = 'done'; COMMIT"), "40001");
+    worker.run("ROLLBACK");
+    note();
+    worker.run("UPDATE chore SET state = 'begun'; COMMIT");
+    worker.run("UPDATE chore SET state = 'done'");
+    assert_eq!(owner.run("SELECT state FROM chore"), ["done"; 2]);
+    group.assert_identical();
+}
+
+#[test]
 fn no_commit_fails_while_the_objects_that_it_names_are_renamed() {
     let (group, _, owner) = start();
     owner.run("INSERT INTO audit VALUES (0, 'archive.old', 'price(class[])')");

@@ -270,6 +270,26 @@ pub fn reindex_beside_readers_that_overlap(group: &Group) -> Session {
     reader
 }
 
+#[test]
+fn a_concurrent_reindex_outlasts_a_reader_that_rolls_back_to_savepoints() {
+    let group = start();
+    let (operator, watcher) = (client(&group, 1), group.superuser(1));
+    let reader = begin(&group, 1, "SAVEPOINT before; TABLE train");
+    let reindex = operator.send("REINDEX INDEX CONCURRENTLY train_pkey");
+    let pid = reader.value("SELECT pg_backend_pid()");
+    let waiters =
+        format!("SELECT count(*) FROM pg_stat_activity WHERE {pid} = ANY (pg_blocking_pids(pid))");
+    let waits = || watcher.number(&waiters) > 0;
+    wait_until("it waits", waits);
+    for _ in 0..5 {
+        reader.run("ROLLBACK TO before");
+        assert!(waits(), "it has used up a try");
+        reader.run("TABLE train");
+    }
+    reader.run("COMMIT");
+    reindex.wait().unwrap();
+}
+
 fn wait_for_group_waits(group: &Group, count: i64) {
     let (watcher, query) =
         (group.superuser(1), "SELECT count(*) FROM interlock.locks WHERE NOT granted");

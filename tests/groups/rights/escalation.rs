@@ -36,6 +36,7 @@ fn the_owner_takes_over_no_role_that_has_more_rights_over_the_server() {
              RETURN (SELECT rolpassword FROM pg_authid WHERE rolname = $1);
          REVOKE ALL ON FUNCTION password_of FROM PUBLIC;
          CREATE VIEW secret AS SELECT rolpassword FROM pg_authid;
+         CREATE VIEW sources AS SELECT subconninfo FROM pg_subscription;
          CREATE VIEW nested AS SELECT (TABLE secret LIMIT 1);
          CREATE MATERIALIZED VIEW copied AS SELECT passwd FROM pg_shadow",
     );
@@ -47,6 +48,7 @@ fn the_owner_takes_over_no_role_that_has_more_rights_over_the_server() {
         "GRANT SELECT ON secret TO",
         "GRANT SELECT (rolpassword) ON nested TO",
         "GRANT SELECT ON copied TO",
+        "GRANT SELECT ON sources TO",
         "GRANT EXECUTE ON FUNCTION pg_read_file(text) TO",
         "GRANT EXECUTE ON FUNCTION password_of TO",
         "GRANT SET ON PARAMETER log_statement TO",
@@ -121,7 +123,8 @@ fn a_view_that_lends_no_right_takes_no_role_from_the_owner() {
     group.superuser(1).run(
         "CREATE ROLE reader; CREATE ROLE author; CREATE VIEW names AS SELECT rolname FROM pg_roles;
          CREATE VIEW pretence AS SELECT rolpassword FROM pg_authid; ALTER VIEW pretence OWNER TO author;
-         GRANT SELECT ON names, pretence TO reader",
+         CREATE VIEW feeds AS SELECT subname FROM pg_subscription; ALTER VIEW feeds OWNER TO author;
+         GRANT SELECT ON names, pretence, feeds TO reader",
     );
     group.session(1).run("ALTER ROLE reader NOLOGIN; GRANT reader TO CURRENT_USER");
 }

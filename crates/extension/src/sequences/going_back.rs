@@ -13,6 +13,7 @@ use super::{class_of, names, page};
 use crate::capture::transaction::{self, snapshot};
 use crate::data::last_change;
 use crate::data::table::LockKeys;
+use crate::pg::backend::pointers;
 use crate::pg::catalog::{self, Class};
 use crate::pg::link;
 use crate::pg::running;
@@ -20,7 +21,7 @@ use crate::pg::tree::{Tree, all};
 use crate::schema::claims::{discards, snapshots, table_locks};
 
 /// The sequence is about to move between these states, or has done so in a file of the transaction's own.
-pub(super) fn check(sequence: &PgRelation, from: State, to: State) {
+pub(super) fn check(sequence: &PgRelation, from: State, to: State, is_literal: bool) {
     if !is_at_stake(&class_of(sequence)) || !page::limits(sequence).is_beyond(from, to) {
         return;
     }
@@ -34,7 +35,7 @@ pub(super) fn check(sequence: &PgRelation, from: State, to: State) {
     for table in catalog::replicated(snapshot::used()) {
         if let Some(seen) = discards::read_at(table.0.oid)
             && last_change::of_rows(table.0.oid) > seen
-            && (tables_of_statement().contains(&table.0.oid)
+            && (!is_literal && tables_of_statement().contains(&table.0.oid)
                 || has_another_drawn(seen)
                 || tables_numbered_by(sequence).contains(&table.0.oid))
         {
@@ -50,6 +51,20 @@ fn is_at_stake(sequence: &Class) -> bool {
         && sequence.is_replicated()
         && !table_locks::has_created(sequence.0.oid)
         && catalog::replicated(snapshot::used()).iter().any(may_be_behind)
+}
+
+/// Whether the value of this call of `setval` is written out, and so owes nothing to the running statement's tables.
+pub(super) fn sets_literal(call: pg_sys::FunctionCallInfo) -> bool {
+    // SAFETY: PostgreSQL made the call record, and the query is null or running.
+    unsafe {
+        let expression =
+            (*call).flinfo.as_ref().and_then(|it| Tree(it.fn_expr).get::<pg_sys::FuncExpr>());
+        let value = expression.and_then(|it| pointers::<pg_sys::Node>(it.args).nth(1));
+        // The planner makes constants of a function's variables too.
+        let query = running::query();
+        let has_variables = query != running::outermost_query() && !(*query).params.is_null();
+        value.is_some_and(|it| (*it).type_ == pg_sys::NodeTag::T_Const) && !has_variables
+    }
 }
 
 /// The tables that the running statement reads, and so may have worked the value out from. A trigger's
@@ -88,5 +103,6 @@ pub fn around_statement(tree: Tree, run: impl FnOnce()) {
     // SAFETY: a transaction is running.
     unsafe { pg_sys::CommandCounterIncrement() };
     let sequence = open();
-    check(&sequence, from, page::read(&sequence));
+    let to = page::read(&sequence);
+    check(&sequence, from, to, to.0 == page::start(&sequence));
 }

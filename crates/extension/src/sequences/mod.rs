@@ -245,7 +245,12 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
         );
     }
     batches::forget(sequence.oid());
-    going_back::check(sequence, page::read(sequence), (value, is_called));
+    going_back::check(
+        sequence,
+        page::read(sequence),
+        (value, is_called),
+        going_back::sets_literal(call),
+    );
     if is_shared {
         transaction::before_immediate_effect();
         // The value may rest on a table lock, or on row locks that were never taken. Only the

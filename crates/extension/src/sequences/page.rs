@@ -17,6 +17,11 @@ pub(super) fn limits(sequence: &PgRelation) -> Limits {
     Limits { increment: row.seqincrement, min: row.seqmin, max: row.seqmax, cycle: row.seqcycle }
 }
 
+/// The `n` of `START n`.
+pub(super) fn start(sequence: &PgRelation) -> i64 {
+    definition(sequence).seqstart
+}
+
 /// The `n` of `CACHE n`.
 pub(super) fn cache_size(sequence: &PgRelation) -> u64 {
     definition(sequence).seqcache as u64

@@ -1,8 +1,10 @@
 //! Values that are OIDs underneath, and so travel by name: enums, `reg*` types and `aclitem`.
 
+use std::collections::BTreeMap;
 use std::ffi::{CStr, CString};
 
 use interlock_writeset::codec;
+use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::{self, Datum, Oid};
 
 use super::dropped::DROPPED;
@@ -10,7 +12,7 @@ use super::{Purpose, is_founding, mismatch, tombstones, well_formed};
 use crate::data::{last_change, position};
 use crate::pg::backend::Local;
 use crate::pg::catalog::with_settings;
-use crate::pg::error::refuse;
+use crate::pg::error::{fail, refuse};
 use crate::pg::isolation;
 use crate::schema::{Stage, as_role};
 
@@ -24,6 +26,20 @@ const NAMELESS: &str = "00";
 /// Is told of each object, by its catalog and its OID, before its name is looked up.
 pub static BEFORE_SPELLING: Local<Option<Observer>> = Local::new(None);
 type Observer = fn(Oid, Oid);
+
+/// The dropped objects that the transaction's write set spells, each by its catalog and its OID.
+static STAND_INS: Local<BTreeMap<(u32, u32), StandIn>> = Local::new(BTreeMap::new());
+
+/// What takes the place of a dropped object's name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StandIn {
+    Epitaph,
+    Placeholder,
+}
+
+pub fn on_transaction_end() {
+    STAND_INS.with(BTreeMap::clear);
+}
 
 /// # Safety
 /// `value` is of an enum type. The result lives in the current memory context.
@@ -121,6 +137,20 @@ impl Kind {
             && tombstones::epitaph(self.catalog, object).is_some()
     }
 
+    /// An applier stores [`DROPPED`] where the transaction's own row keeps the OID. So one write set cannot also
+    /// know a row by that object's epitaph.
+    fn note_stand_in(self, object: Oid, stand_in: StandIn) {
+        let key = (self.catalog.to_u32(), object.to_u32());
+        let is_for_write_set = BEFORE_SPELLING.get().is_some();
+        if is_for_write_set && STAND_INS.with(|all| *all.entry(key).or_insert(stand_in)) != stand_in
+        {
+            fail(
+                ERRCODE_T_R_SERIALIZATION_FAILURE,
+                "could not serialize access due to a concurrent drop of an object that a row names",
+            );
+        }
+    }
+
     /// The object's qualified name, or its OID in digits where all members share that.
     pub fn name(self, object: Oid, purpose: Purpose) -> Vec<u8> {
         if is_founding(object) {
@@ -142,11 +172,15 @@ impl Kind {
             _ if !is_gone && !self.is_local(object) => name.into_owned().into(),
             // Each member is left with another number when the object is dropped.
             Purpose::Compare => match tombstones::epitaph(self.catalog, object) {
-                Some(epitaph) if is_gone => format!("{NAMELESS}{epitaph:x}").into(),
+                Some(epitaph) if is_gone => {
+                    self.note_stand_in(object, StandIn::Epitaph);
+                    format!("{NAMELESS}{epitaph:x}").into()
+                }
                 _ => NAMELESS.into(),
             },
             Purpose::CompareHere => name.into_owned().into(),
             Purpose::Store if is_gone && self.is_newly_dropped(object) => {
+                self.note_stand_in(object, StandIn::Placeholder);
                 DROPPED.to_string().into()
             }
             Purpose::Store => refuse(

@@ -57,9 +57,18 @@ fn wishes() -> &'static [Wish] {
 /// Waits for the transactions on this member that are in the way of a lock now. It joins no queue
 /// and has raised no fence, so nobody waits behind it and those transactions can commit.
 pub fn await_holders(table: Oid, mode: u32) {
+    await_each(table, mode, |it| await_release(it, table, mode));
+}
+
+/// Likewise, but until those transactions end, since one that lets go of the table may take it again.
+pub fn outlast_holders(table: Oid, mode: u32) {
+    await_each(table, mode, LockHolder::await_end);
+}
+
+fn await_each(table: Oid, mode: u32, wait: impl Fn(LockHolder)) {
     let holders = lasting_holders(table, mode);
     if !holders.is_empty() {
-        while_awaiting_table(|| holders.into_iter().for_each(|it| await_release(it, table, mode)));
+        while_awaiting_table(|| holders.into_iter().for_each(wait));
         // The last one's write set has only just been handed off, and should get ahead of the fence.
         std::thread::sleep(BRIEF_HOLD);
     }

@@ -75,4 +75,5 @@ pub fn before_commit() {
 pub fn on_transaction_end() {
     IS_COMMITTING.set(false);
     FREED.set(Vec::new());
+    names::on_transaction_end();
 }

@@ -176,7 +176,7 @@ fn try_exchange(table: Oid, index: Oid, spare: Oid, is_forced: bool) -> bool {
     let tables = [owner, vec![table]].concat();
     index::start_afresh();
     let mode = pg_sys::AccessExclusiveLock;
-    tables.iter().for_each(|&it| holders::await_holders(it, mode));
+    tables.iter().for_each(|&it| holders::outlast_holders(it, mode));
     let is_locked = match is_forced {
         true => {
             fences::clear_the_way_of_writers(&tables, mode);

@@ -29,15 +29,16 @@ const HIGHER_POWER: &std::ffi::CStr = c"
           SELECT FROM pg_shdepend d
           WHERE (refclassid, refobjid, deptype) = ('pg_authid'::regclass, r.oid, 'a') AND CASE classid
               WHEN 'pg_class'::regclass THEN objid < 16384 OR EXISTS (
-                  WITH RECURSIVE lent(relation) AS (
-                      SELECT d.objid UNION
-                      SELECT named[1]::oid FROM lent JOIN pg_class c ON c.oid = relation
+                  WITH RECURSIVE lent(relation, lender) AS (
+                      SELECT d.objid, r.oid UNION
+                      SELECT named[1]::oid, relowner FROM lent JOIN pg_class c ON c.oid = relation
                       JOIN pg_rewrite ON ev_class = relation,
                       regexp_matches(ev_action::text, ' :relid ([0-9]+)', 'g') named
                       WHERE relation >= 16384 AND NOT has_table_privilege($1[2], relation, 'SELECT')
                         AND has_any_column_privilege(relowner, named[1]::oid, 'SELECT'))
-                  SELECT FROM lent
-                  WHERE relation < 16384 AND NOT has_table_privilege($1[2], relation, 'SELECT'))
+                  SELECT FROM lent JOIN pg_attribute ON attrelid = relation AND attnum > 0
+                  WHERE relation < 16384 AND has_column_privilege(lender, relation, attnum, 'SELECT')
+                    AND NOT has_column_privilege($1[2], relation, attnum, 'SELECT'))
               WHEN 'pg_proc'::regclass THEN objid < 16384 OR EXISTS (
                   SELECT FROM pg_proc p JOIN pg_roles owner ON owner.oid = proowner
                   WHERE p.oid = d.objid AND owner.rolsuper AND (prosecdef OR prolang IN (12, 13)))
