@@ -119,3 +119,32 @@ K194's found the machine too slow, and `member-remove-leaves-too-few-databases-â
 - In one recorded run at a load of 180, an update of 250,000 rows had no answer after 44 s. The record is lost.
 - `recover` accepts a sole survivor that has no database, which then only waits for a donor. [Mended](bugs/recover-takes-a-running-member-for-gone.md).
 - K69 showed in eight recorded runs at `76738d56`, against two before. [That was chance](bugs/accepted-copy-hides-outcomes.md).
+
+## After `ebcbdf90`
+
+The last section's mends for knex, `recover` and lost chains are done. These are left, beside the leads that end each account of [the search](search-at-ebcbdf90.md) and of [the tests of the fixes](tests-of-the-fixes-after-ebcbdf90.md).
+
+**Where to search.** Seven finds had one pattern: claims also order the appliers and date the grants, so one that certification can spare may still be needed, and one without a lock fails a `COMMIT`.
+No test has yet had upgrades under faults, backups under sales, interrupted transfers, groups of nine, TLS, JDBC or real frameworks' migrations on this code.
+
+**Fixes that are left to try**
+
+- A later statement that misses a new name: its file has a prototype for query strings.
+- A canceled concurrent build, and K121: log the creation with its `Invalidate` step, fill it at the origin, and only then log `Validate`, which sets the other members off.
+- The two timers that let a table lock pass a hand-off. They fail a `COMMIT` only if a fault keeps it from the log for half a second, and we found no way to stage that.
+- K39 and K40, as before. Only read: K42, K43 and K47. Never attempted: K45, K54, K64, K65, K71, K73, K76, K88 and K124.
+
+**Unchecked**
+
+- Four tests of knex's `COMMIT` stage their story again on a new group if the lock manager has moved. No run has needed that.
+- Only scripts show the archive's bound, the build's look at every tick, and the mend of unrelated drops. Nothing shows the barrier for a deferred value, or that small jobs count together against a log's room.
+- `be4a1508` reversed the test that a load fails if one member's log is short. That is the price of K110, and it brought [an outage](bugs/full-log-and-a-dead-member-stop-sales.md).
+- `655bfad2` and `4ed31619` were only read by their tester. The change to connection limits was built for PostgreSQL 15 alone.
+
+**Leads**
+
+- A full log's room may be measured only every 10 s, so its member can fetch a database just after room was made. `set_witnessed` also clears the mark of a log whose older entries are unreadable.
+- A frozen member is still silence to `recover`. An import does not carry `client_encoding`, nor a backup `interlock.portable_types`.
+- If the deputy's backend is replaced, an owner does not borrow its lock again, and may get a false `40P01`.
+- `statement_timeout` may not cover a first attempt's wait at the gateway's barrier.
+- A failed test of `verify` deletes its history.
