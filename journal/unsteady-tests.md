@@ -84,3 +84,15 @@ and so had no database to go on from. The test now kills it first. Its assertion
 | `a_lone_survivor_goes_on_only_when_told_to` | The test. It gave up the ports of the two members that it killed, and something else answered on one. Since `357d7f45`, `recover` takes only silence for absence. | It keeps those ports, and so does the one other test that did so. Their assertions are the same. |
 | `two_groups_with_different_settings_answer_as_plain_postgresql_does`, in each of three runs | [A mend](bugs/cancel-at-a-commit-follows-its-tag.md) at first withdrew a tag that PostgreSQL sends. | The test is unchanged. |
 | `a_member_with_a_full_disk_stops_serving_and_returns_once_there_is_room` | The test. Since `be4a1508` the log can be the first to find the disk full. The status then says so while the member is not yet `stopped`, and the test asked `/health` too soon. | In that case it demands that the member leaves service, has PostgreSQL meet the full disk, and asserts what it did before. A second test forces that order. |
+
+Whole runs of a clean clone, with 41 threads at load averages of about 95 to 210. Their tests took 7 to 14 minutes. `make demo` passed at `ebcbdf90`.
+
+| Commit | Result |
+|---|---|
+| `ebcbdf90` | The first test above failed. |
+| `c7a7bd53`, `357d7f45` | Passed |
+| `9a49d50d` | The second failed. |
+| `4cc06f6c` | Passed |
+| `27928fea`, by `.ci/run` | The third failed. |
+| `33c9551d`, twice | The third failed both times, and the fourth once. |
+| `2b2115ab`, `2f0ca608`, `7b098987`, `371bf046` | Passed |
