@@ -1,6 +1,6 @@
 # What the fixes after `b3742c03` cost
 
-There are two comparisons. [The later one](#again-at-2b23475f) is of `2b23475f`, and times the loads too.
+There are three comparisons. [The second](#again-at-2b23475f) is of `2b23475f`, and times the loads too. [The latest](#again-at-a0469fa8) is of `a0469fa8`.
 
 The first compares release builds of `b3742c03` and `b8c851d8`, which is 52 commits later. Nothing was tuned.
 
@@ -139,3 +139,50 @@ The rates of plain sales follow those waits, so the ratios above 1 are no gain.
 - **Why one load of 100,000 seats took 3.9 s,** and the other two over 11.
 - **The updates by themselves.** Each followed the statement before it at once, so other members may still have been applying that, and the second met the first's dead rows.
 - As before: the older build's peak on the hot row, which fix costs what, and separate machines.
+
+## Again, at `a0469fa8`
+
+This compares release builds of `b3742c03` and `a0469fa8`. Nothing was tuned, and no run was cut off or left out.
+Plain sales show no change beyond the noise. **The hot row commits a quarter of what is offered, the load of the seats takes 16 times as long, and a bulk `UPDATE` 2.0 or 2.6 times.**
+
+The machine, the turns and five cases are [as at `2b23475f`](#method), with a limit of 330 s for a round. A sixth case has a fresh group with these tables:
+
+    CREATE TABLE named (id bigint PRIMARY KEY, service int, name text UNIQUE);
+    CREATE TABLE folded (id bigint PRIMARY KEY, service int, name text);
+    CREATE FUNCTION fold(t text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower(t)';
+    CREATE INDEX ON folded (fold(name));
+
+Each table gets a file of 1,000 statements like `INSERT INTO named VALUES (7, 1, 'Passenger 7')`, through the first member and in the default mode.
+Those for `named` commit one by one, and those for `folded` are one block. The time is that of the whole `psql -f`, with its login.
+
+| Case | Build | Commits a second | p50, ms | p99, ms |
+|---|---|--:|--:|--:|
+| Plain sale, default | `b3742c03` | 6,030 / 5,534 / 7,279 | 32.5 / 35.6 / 27.4 | 53.2 / 58.4 / 45.6 |
+| | `a0469fa8` | 7,164 / 5,785 / 6,873 | 27.6 / 34.0 / 28.8 | 41.7 / 54.3 / 43.5 |
+| Plain sale, optimistic | `b3742c03` | 12,710 / 15,618 / 12,944 | 15.2 / 12.5 / 15.1 | 29.3 / 22.7 / 26.5 |
+| | `a0469fa8` | 14,091 / 13,708 / 14,630 | 13.8 / 14.2 / 13.3 | 25.0 / 25.6 / 24.6 |
+| Hot row, default | `b3742c03` | 2,500 / 2,500 / 2,500 | 7.5 / 6.1 / 8.6 | 32.3 / 31.0 / 23.8 |
+| | `a0469fa8` | **609 / 607 / 659** | 3,916 / 4,014 / 3,768 | 7,766 / 7,766 / 7,602 |
+
+| Seconds | `b3742c03` | `a0469fa8` | Ratio of medians |
+|---|--:|--:|--:|
+| Load of 500,000 seats, default | 3.7 / 3.1 / 2.8 | 56.6 / 17.8 / 49.2 | **16** |
+| Load of 500,000 seats, optimistic | 2.2 / 2.3 / 2.1 | 2.1 / 2.6 / 2.1 | 0.95 |
+| Load of the hot row's 100,000 seats, default | 0.8 / 0.8 / 0.9 | 4.1 / 12.6 / 3.5 | **5.1** |
+| `COPY`, primary key only | 2.34 / 2.30 / 3.03 | 2.91 / 3.15 / 2.92 | 1.25 |
+| `COPY`, second unique index | 3.61 / 4.21 / 3.50 | 6.17 / 6.61 / 8.69 | **1.83** |
+| `UPDATE` of `service` | 5.51 / 6.13 / 5.41 | 11.12 / 8.59 / 13.32 | **2.02** |
+| `UPDATE` of `name`, which is unique | 6.99 / 8.08 / 6.69 | 20.85 / 13.83 / 18.06 | **2.58** |
+| 1,000 inserts into `named` | 2.31 / 2.37 / 2.53 | 3.43 / 3.74 / 3.28 | **1.45** |
+| A block of 1,000 inserts into `folded` | 1.04 / 1.00 / 1.26 | 1.75 / 1.78 / 1.79 | **1.71** |
+
+On the hot row at `a0469fa8`, **18,910 / 18,927 / 18,415 of 25,000 buyers gave up or were never served.** Those runs pass only because of `--any-speed`. No buyer failed in any other report.
+All 18 benchmarks passed their audit, with no unexpected error and nobody shed or unanswered. Every count of rows was right.
+
+The processors waited 65, 44 and 41 s for their host in the older build's rounds, which took about 95 s each, and 23, 49 and 25 s in the later one's, which took 175, 138 and 168 s. So the higher medians of plain sales are no gain.
+
+These runs do not settle:
+
+- **Whether bulk statements have slowed since `2b23475f`.** Three ratios are higher than there, but the ranges overlap or touch, and those two builds did not take turns.
+- **Why default loads of seats differ threefold** from run to run.
+- **What the second index itself costs the small inserts.** They were not run without it.
