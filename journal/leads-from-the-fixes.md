@@ -148,3 +148,5 @@ No test has yet had upgrades under faults, backups under sales, interrupted tran
 - If the deputy's backend is replaced, an owner does not borrow its lock again, and may get a false `40P01`.
 - `statement_timeout` may not cover a first attempt's wait at the gateway's barrier.
 - A failed test of `verify` deletes its history.
+- `is_checking` lasts for a whole attempt, so a rerun may go untimed after a procedure's `COMMIT`. In one run a table lock still waited 5.7 s for a concurrent build's turn.
+- No independent test has run `2f0ca608`, `a0469fa8` or `0486419d`.

@@ -176,3 +176,11 @@ kept queries under EXPLAIN and parallel plans, made-up names within one session,
 ### Only read, or not tried
 95f7d67c, 300d5f3b and f2d8697d were only read, and no fault was seen. Retried jobs, a partition that arrives during a query, and races for made-up names were not run. Nor was a load with faults.
 Leads: CLUSTER in place of REINDEX in find 4; array elements and whole records as arguments in find 1; a retried `Schema::Lock` seizes the strongest lock and keeps it.
+
+## A short test of a0469fa8
+Each probe ran once (`probes.py sql|ops`; it prints, and has no exit code or CONTROL). Nothing was repeated.
+
+- **Regression, probably 2b2115ab.** A table has no primary key. A block begins, another transaction locks row 1 and commits, and `COMMENT ON TABLE` or `SET (fillfactor)` follows. The block's update of row 2 gets `40001`. It passes without that change, and on the build from before these fixes. Cause: `is_rekeyed_by_another` in `locks/first_writer.rs` counts any alteration. Mend: count only changes of unique indexes.
+- **Stale read, on both builds (B8).** A `local` block begins with `SELECT set_config('interlock.consistency','synchronized',true), sold()`, where `sold` has its own `SET` of that level. Its member is cut off, and another confirms a sale. The block counts 0 and reports `synchronized`. Without `sold()` it gets `25001`. Likely cause: the function's barrier clears `BARRIER_DUE` (`session/consistency.rs`).
+- **Held.** Three restores of a stopped member were accepted and noted the time zone; none was started. `recover` refused beside running members, and accepted beside a dead one behind a relay and an empty one; the data was not read back. A concurrent unique index became valid on three members under four table locks, of which the first waited 5.7 s (5.5 s before).
+- **Not run.** Load with faults, 2f0ca608, a0469fa8's changes, restores after a void or of an older format, b3742c03.

@@ -21,7 +21,7 @@
 
 **Both would break programs that follow the manual of `b3742c03`.** It allows these functions in a transaction that writes nothing, "as for monitoring", and says that they describe one member. K22's script makes that very call.
 A monitor subtracts `relfrozenxid` or `backend_xmin` from the answer, or passes it to `pg_xact_status`, so it must be the member's real id. A group's count in the upper half alone would keep casts to `xid`, but not those uses.
-What is left is to move each member's real counter past the group's last answer. One call could then age all tables by as much as another member has drifted, up to a stop for wraparound. Nobody else has checked this argument.
+What is left is to move each member's real counter past the group's last answer. One call could then age all tables by as much as another member has drifted, up to a stop for wraparound. A second reader found that this holds for the default settings.
 
 **Test.** `open::local_numbers`.
 
