@@ -1001,3 +1001,35 @@ The standard set ran once, unchanged, on the release build, beside the test suit
 | 28 | `rival failed a COMMIT`, 22 times (D72) | Known, labelled K3: a deferred trigger is the second writer of its row. |
 | 3, 4, 5, 6, 9, 10, 14, 25 | `no outcome`, 12 times: 3, 1, 1, 2, 1, 1, 2 and 1 (B14, D18) | Known, labelled K69: none is stored, and an operator's order came between. That rests on the checker's label, and they were not traced one by one. Eight runs had it, against two in each of the last two checks, and why was not examined. |
 | 110 | `stalled`, for 60 s (B17, D52) | Known, labelled K37: one dead server after a power cut on all. |
+
+## The independent check at `3991205a`
+
+The standard set ran once, unchanged, on the release build, in under 13 minutes on 32 busy cores. All 28 runs finished, and none was repeated.
+
+**22 runs passed, and 6 failed.** There were 563 faults, 953,896 transactions, 480,732 acknowledged commits and 47 violations. None shows a lost commit, a seat sold twice or members that differ.
+B14, B17, D8, D18, D28, D29, D52, D54 and D72 are reported as broken. **Eight violations, in two runs, are new,** and the other 39 match known issues of the README.
+
+| Seed | Violations | Cause |
+|---|---|---|
+| 10 (locking, poison) | `hung` and `never released`, 3 times each (D28, D29, D54) | **New, and not among the known issues.** After the faults, three statements waited for 44 to 47 s. Two members logged a stall of 32.6 s: "a transaction on member 3 has fenced off what writers need". With no client left, each member still had one fence. The cause is not known, and it has not been repeated. |
+| 10 | `rival failed a COMMIT`, once (D72) | **New.** At about that time a `COMMIT` was told that a schema change or a batch update of `shelf` was under way. Probably the same fence. |
+| 2 (locking) | `wrong index`, once (B14, D8) | **New.** `CREATE UNIQUE INDEX CONCURRENTLY` got `57P01` as its member's flushes failed, and the index became valid all the same. It is complete and unique. D11 lets such a command leave something behind, but `differences.md` says that the index stays invalid after the loss of its member, and the README lists only a canceled build. It has not been repeated. |
+| 28 | `rival failed a COMMIT`, 35 times (D72) | Known, labelled K3: a deferred trigger is the second writer of its row. |
+| 6, 25 | `no outcome`, twice and once (B14, D18) | Known, labelled K69: none is stored, and an operator's order came between. That rests on the checker's label. |
+| 110 | `stalled`, for 60 s (B17, D52) | Known, labelled K37: one dead server after a power cut on all. |
+
+### Reproductions, drivers and interleavings at `4c2bde80`
+
+These ran on an earlier release build, and do not cover the later changes to the extension, the gateway and the link.
+
+**92 of the 97 reproductions passed, and three of the five of `day-two/`.** K3, both of K21, K22, `bench-cannot-use-tls` and `no-backup-without-a-majority` are open, and fail on the build before too. K110's passed four times of four.
+
+`member-remove-leaves-too-few-databases-…` gives no verdict. It makes each login to a member's PostgreSQL take 60 s, and waits 30 s for that member to be `stopped`. Since `8d44d7ab`, `remove_orphans` logs in during the start,
+without a time limit, before `watch_for_hang` runs. So the member stays `starting` for about 64 s, against 4 s at `b3742c03`. In a copy that waits for 100 s, the removal is refused and all three statements commit.
+By reading, a login that never ends would leave the member `starting` for good.
+
+**17 drivers and pools gave no wrong answer.** They confirmed 20,382 sales by default, 24,453 optimistic, 18,083 with locking, 5,448 crowded (25 sessions moved) and 32,697 on PostgreSQL. That was the second try.
+The first exited 2: the two modules for Node.js were not installed, and its crowded run moved no session, at a load of about 200. Another crowded run moved 14, and passed.
+
+**7,535 interleavings of 227 pairs of programs, and 156 of `schema`, had no wrong outcome, hang or error.** Seven had an outcome that a slower replay did not give again. In those shown, a slow statement was taken for a blocked one, and overlapped the next.
+Two of them booked a place twice, which by reading PostgreSQL allows too: one function unlocks before its commit, and the other pair takes different locks.

@@ -124,6 +124,8 @@ K194's found the machine too slow, and `member-remove-leaves-too-few-databases-â
 
 The last section's mends for knex, `recover` and lost chains are done. These are left, beside the leads that end each account of [the search](search-at-ebcbdf90.md) and of [the tests of the fixes](tests-of-the-fixes-after-ebcbdf90.md).
 
+**First.** [The check at `3991205a`](independent-check.md) left a fence standing (seed 10), which no earlier one had. It may be a regression. `9a49d50d` lets a write set that holds a fence wait for a job, and lets a job fence an advisory key. Neither is shown to be the cause.
+
 **Where to search.** Seven finds had one pattern: claims also order the appliers and date the grants, so one that certification can spare may still be needed, and one without a lock fails a `COMMIT`.
 No test has yet had upgrades under faults, backups under sales, interrupted transfers, groups of nine, TLS, JDBC or real frameworks' migrations on this code.
 
