@@ -4,7 +4,7 @@
 
 **Found by** reading [the fix of K67](untouched-row-loses-to-a-rename.md).
 
-**How it shows.** Within one transaction's time, a table loses a row and then gets another name or key. That transaction's insert of any key gets `40001`. So does its update or delete after a rewrite, or after a new name or key if another has locked some row of the table without writing it. In a table without a primary key any schema change counts for that, even a comment, where only those of unique indexes need to. That came with `2b2115ab`. Any write can get it after a rename of its schema.
+**How it shows.** Within one transaction's time, a table loses a row and then gets another name or key. That transaction's insert of any key gets `40001`. So does its update or delete after a rewrite, or after a new name or key if another has locked some row of the table without writing it. In a table without a primary key any change of an index counts for that, where only those of unique indexes need to. From `2b2115ab` to `7ce0a2f1` even a comment did: its test is in `transactions::first_writer`. Any write can get it after a rename of its schema.
 
 **Cause.** Those rivals have left no version to look at, and their claims are under the former keys. A schema's rename passes for a change of the table's types, which a parameter's value may be older than.
 

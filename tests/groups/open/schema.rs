@@ -157,15 +157,3 @@ fn a_temporary_table_of_a_new_type_fails_no_commit() {
         is_created && owner.try_run("COMMIT").is_err(),
     );
 }
-
-#[test]
-fn a_comment_on_a_table_without_a_key_fails_no_write_beside_the_locker_of_another_row() {
-    let group = Group::in_mode(interlock_tests::Mode::Default, 1);
-    group.run("CREATE TABLE seat AS SELECT generate_series(1, 2) id; CREATE TABLE booking ()");
-    let seller = group.session(1);
-    seller.run("BEGIN; TABLE booking");
-    group.run("SELECT FROM seat WHERE id = 1 FOR UPDATE; INSERT INTO booking DEFAULT VALUES");
-    group.run("COMMENT ON TABLE seat IS 'Seats'");
-    let sale = seller.try_run("DELETE FROM seat WHERE id = 2");
-    expect_open("rekeyed-table-fails-an-innocent-write", sale.is_err_and(|it| it.code == "40001"));
-}

@@ -654,3 +654,13 @@ fn a_deferred_trigger_passes_a_locker_across_a_schema_change() {
     ann.run("ALTER TABLE coded ADD note text");
     bob.run("COMMIT");
 }
+
+#[test]
+fn a_comment_on_a_table_without_a_key_fails_no_write_beside_the_locker_of_another_row() {
+    let (_group, ann, bob) = start();
+    bob.run("BEGIN; TABLE quiet");
+    ann.run("SELECT FROM keyless WHERE id = 1 FOR UPDATE; INSERT INTO quiet VALUES (1)");
+    ann.run("COMMENT ON TABLE keyless IS 'Seats'");
+    assert_eq!(bob.value("DELETE FROM keyless WHERE id = 2 RETURNING id"), "2");
+    bob.run("COMMIT");
+}

@@ -25,7 +25,7 @@ struct Shared {
     definitions: [AtomicU64; SLOTS],
     meanings: [AtomicU64; SLOTS],
     locks: [AtomicU64; SLOTS],
-    alterations: [AtomicU64; SLOTS],
+    indexes: [AtomicU64; SLOTS],
     children: [AtomicU64; SLOTS],
     rows: [AtomicU64; SLOTS],
     lockers: [AtomicU64; SLOTS],
@@ -101,9 +101,9 @@ pub fn of_lock(relation: Oid) -> Position {
     Position(shared().locks[slot(relation)].load(SeqCst))
 }
 
-/// The last schema change of this table, even a step of a `CONCURRENTLY` form.
-pub fn of_alteration(table: Oid) -> Position {
-    Position(shared().alterations[slot(table)].load(SeqCst))
+/// The last schema change that may have changed this table's indexes, even a step of a `CONCURRENTLY` form.
+pub fn of_indexes(table: Oid) -> Position {
+    Position(shared().indexes[slot(table)].load(SeqCst))
 }
 
 /// The last schema change that may have given this table a partition or a child, which holds up none of its users.
@@ -159,11 +159,14 @@ pub fn record_schema_change(position: Position, redefined: &[(Oid, Position)]) {
         shared().locks[slot(object)].store(position.0, SeqCst);
         shared().meanings[slot(object)].fetch_max(at.min(position).0, SeqCst);
     }
-    let mut has_new_child = false;
-    compat::written_tables(|table, _| has_new_child |= table == INHERITS);
+    let (mut has_new_child, mut has_changed_index) = (false, false);
+    compat::written_tables(|table, _| {
+        has_new_child |= table == INHERITS;
+        has_changed_index |= table == pg_sys::IndexRelationId;
+    });
     let locked = catalog::lockable(catalog::locked_at_least(pg_sys::ShareUpdateExclusiveLock));
-    for class in &locked {
-        shared().alterations[slot(class.0.oid)].store(position.0, SeqCst);
+    for class in locked.iter().filter(|_| has_changed_index) {
+        shared().indexes[slot(class.0.oid)].store(position.0, SeqCst);
     }
     let is_in_use = |it: Oid| !catalog::holds_lock(it, pg_sys::AccessExclusiveLock);
     for parent in

@@ -113,7 +113,7 @@ fn is_rekeyed_by_another(table: &Table) -> bool {
         may_redefine_types: is_recent(last_change::of_meaning),
     };
     // Without a primary key, a unique index that is gone has left no trace.
-    table.row_index().is_none() && is_recent(last_change::of_alteration)
+    table.row_index().is_none() && is_recent(last_change::of_indexes)
         || is_recent(last_change::of_lock) && change().may_rekey(table)
 }
 
