@@ -195,6 +195,52 @@ fn a_concurrent_refresh_removes_more_rows_than_a_transaction_keeps_addresses_of(
 }
 
 #[test]
+fn a_gist_index_takes_a_long_array_of_paths_but_no_long_path() {
+    let group = Group::start(2);
+    let insert = "INSERT INTO route SELECT array_agg(format('r%s.s%s', id, n)::ltree)
+                  FROM generate_series(1, 400) id, generate_series(1, 200) n GROUP BY id";
+    group.run(&format!(
+        "CREATE EXTENSION ltree; CREATE TABLE route (stops ltree[], line ltree); {insert}"
+    ));
+    group.run("CREATE INDEX ON route USING gist (stops); CREATE INDEX ON route USING gist (line)");
+    group.run(insert);
+    let session = group.session(2);
+    session.run("SET enable_seqscan = off");
+    assert_eq!(session.number("SELECT count(*) FROM route WHERE stops ~ 'r7.s200'"), 2);
+    session
+        .fails("INSERT INTO route (line) VALUES ((repeat('paris.', 300) || 'x')::ltree)", "54000");
+    group.assert_identical();
+}
+
+#[test]
+fn indexes_that_keep_a_bounding_box_take_a_shape_of_many_points() {
+    let group = Group::start(2);
+    group.superuser(1).run("CREATE EXTENSION postgis");
+    group.run("CREATE TABLE zone (flat geometry, round geography)");
+    let insert = "INSERT INTO zone SELECT it, it FROM generate_series(1, 300) id,
+                      ST_Buffer(ST_Point(id / 10.0, 0), 0.01, 100) it";
+    group.run(insert);
+    for index in [
+        "spgist (flat)",
+        "spgist (flat spgist_geometry_ops_3d)",
+        "spgist (flat spgist_geometry_ops_nd)",
+        "spgist (round)",
+        "brin (flat)",
+        "brin (flat brin_geometry_inclusion_ops_3d)",
+        "brin (round)",
+    ] {
+        group.run(&format!("CREATE INDEX ON zone USING {index}"));
+    }
+    group.run(insert);
+    let session = group.session(2);
+    session.run("SET enable_seqscan = off");
+    assert_eq!(session.number("SELECT count(*) FROM zone WHERE flat && ST_Point(7, 0)"), 2);
+    // An included column is stored whole.
+    session.fails("CREATE INDEX ON zone USING spgist (round) INCLUDE (flat)", "54000");
+    group.assert_identical();
+}
+
+#[test]
 fn a_gist_index_takes_a_long_calendar_of_single_days() {
     let group = Group::start(2);
     let insert = "INSERT INTO train SELECT range_agg(daterange(day, day + 1))

@@ -57,15 +57,6 @@ fn a_later_statement_of_a_query_string_finds_a_table_that_has_just_been_created(
 }
 
 #[test]
-fn a_gist_index_takes_a_long_array_of_paths() {
-    let group = Group::start(1);
-    group.run("CREATE EXTENSION ltree; CREATE TABLE route (stops ltree[]); CREATE INDEX ON route USING gist (stops)");
-    let insert = "INSERT INTO route VALUES (array_fill('europe.france.paris'::ltree, '{100}'))";
-    let error = group.session(1).try_run(insert).err();
-    expect_open("value-is-too-long-for-a-short-key", error.is_some_and(|it| it.code == "54000"));
-}
-
-#[test]
 fn a_unique_index_holds_although_its_function_reads_a_table() {
     let group = Group::start(1);
     let owner = group.session(1);
@@ -156,4 +147,19 @@ fn a_temporary_table_of_a_new_type_fails_no_commit() {
         "temporary-object-fails-its-migration",
         is_created && owner.try_run("COMMIT").is_err(),
     );
+}
+
+#[test]
+fn a_function_resets_a_counter_to_its_argument_for_a_statement_that_reads_a_busy_table() {
+    let group = Group::in_mode(interlock_tests::Mode::Default, 1);
+    group.run(
+        "CREATE TABLE orders AS SELECT 1 id; CREATE SEQUENCE line START 9;
+         CREATE FUNCTION bill(first int) RETURNS int LANGUAGE plpgsql
+             AS $$BEGIN PERFORM setval('line', first, false); RETURN nextval('line'); END$$",
+    );
+    let job = group.repeatable_read(1);
+    job.run("BEGIN; TABLE orders");
+    group.run("INSERT INTO orders VALUES (2)");
+    let bill = job.try_run("SELECT bill(1) FROM orders WHERE id = 1");
+    expect_open("reset-of-a-counter-starves", bill.is_err_and(|it| it.code == "40001"));
 }
