@@ -46,3 +46,27 @@ Each of these tests then passed 30 runs of 30, at load averages of 125 to 240. N
 | Three tests of knex's `COMMIT` passed with a failed commit if the lock manager had moved. | They pass only with a commit. No setting keeps a busy machine from moving the manager, so in that case alone the story is staged on a new group. The two that see the error demand `40001`. The manager spoiled none of the 90 runs. |
 | The test of a plan that is older than a partition would have passed idly once its backlog had drained. | Its backlog outlasts the test's patience. It asserts that the plan came first, and that the reader waits. |
 | Three more tests of power cuts that make no copy could meet a timed checkpoint. | They have none, as before `c8069f58`. |
+
+## After `7ce0a2f1`
+
+One who wrote none of these tests judged them.
+
+| In doubt | Verdict |
+|---|---|
+| Five tests of knex's `COMMIT` stage their story again if the lock manager has moved. | **Too loose.** They did so for two minutes, which would hide a story that moves the manager by itself. A second move now fails them. One new staging remains, since a `40001` under a new manager is right, and no setting pins the manager. None of 100 runs needed it, at a load average of 120. |
+| `be4a1508` reversed the test that a short log fails a load. | **As strict.** The old test demanded [a bug](bugs/one-short-log-fails-every-load.md). Its `53100` is still demanded where the load needs that member, and all members must end identical. That the short member leaves service is a recorded cost. |
+| The test of a full disk accepts 200 from `/health` while only the log is full. | **Looser, and the system is at fault.** The member must still leave service. But it was `stopped` before `be4a1508`, and the test now has to make PostgreSQL meet the full disk. |
+
+Fourteen names of tests at `b3742c03` have gone.
+
+| Test | What became of it |
+|---|---|
+| `a_barrier_covers_only_…`, `only_a_transaction_that_can_be_run_again_…` | Renamed and stricter: they demand a barrier and locks in more cases. |
+| `a_cursor_that_is_run_again_…` | Renamed. It demands one answer, where it allowed `40001`. |
+| `a_writer_loses_its_commit_to_…`, `news_of_the_catalog_while_…` | Expected failures whose bugs are mended. Tests in `ddl` demand success. |
+| `a_small_transaction_gets_its_rows_…`, `more_rows_than_the_lock_table_holds_…` | Renamed and stricter: no lock may be refused. |
+| `a_statement_that_has_stopped_locking_…` | None stops locking. Both halves are in `transactions::bulk`, with lowered thresholds. |
+| `a_slow_whole_transaction_…`, `a_large_and_slow_whole_transaction_…` | They waited for screening to end, which the seller's own lock now prevents. The rest of both stories is kept. |
+| `a_rider_that_has_waited_…`, `with_locking_convoys_run_…` | Only optimistic transactions ride, and a test demands that. The second keeps its other assertions. |
+| `a_very_large_load_that_reads_…` | **Lost:** it had an earlier writer outlast a load that reserves its table. That is back in `transactions::bulk`, and now both must commit. |
+| `asyncpg_gets_past_…` | Renamed. asyncpg must now get in. It may try more than twice, since the port closes a moment after the refusal. |

@@ -19,7 +19,7 @@ An independent tester found two faults in that fix, and both are mended.
 - Those locks used up the 32,768 of the transaction's writes, so with locking on an update of 65 rows then locked its table (`rl-small-update-locks-its-whole-table.py`). They are now counted apart.
 - Past 8,192 rows without a key, equal rows shared one lock (`rl-equal-rows-are-still-silently-not-locked.py`). Each that is selected now gets a number. The time for that grows with the square of the number of rows that are equal.
 
-**Test.** `transactions::lock_limits`, and the proxy's `a_small_transaction_gets_its_rows_on_a_member_whose_share_is_taken`.
+**Test.** `transactions::lock_limits`, and the proxy's `a_small_transaction_is_not_folded_on_a_member_whose_share_is_taken`.
 
 **Cost.** A transaction that locks over 262,144 rows now fails, which PostgreSQL's users rarely do. One with over 32,768 is slower, and the lock table may take twice the memory. With locking on, a bulk `SELECT ... FOR` no longer locks its whole table.
 

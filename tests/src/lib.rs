@@ -47,7 +47,7 @@ pub use ordeal::Ordeal;
 pub use plain::Plain;
 pub use programs::{Output, executable, interlock, run};
 pub use raw::{Raw, requests};
-pub use scratch::scratch_dir;
+pub use scratch::{Evidence, evidence_dir, scratch_dir};
 pub use session::{PROCESS_ID, Pending, Session, SqlError};
 pub use stopped::Stopped;
 use tokio::runtime::Runtime;

@@ -1,13 +1,13 @@
 //! The clients and the checker of `interlock verify`, for tests that choose their own faults.
 
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use interlock_verify::check::check;
 use interlock_verify::history::Micros;
 use interlock_verify::{Fault, Summary, Trial};
 
-use crate::Group;
+use crate::{Group, evidence_dir};
 
 /// Transactions a second; two busy cores can carry several groups at this rate.
 const RATE: u32 = 200;
@@ -74,6 +74,14 @@ impl<'a> Ordeal<'a> {
         let history = self.trial.finish();
         let findings = check(&history);
         println!("{}", Summary(&history));
-        assert!(findings.is_empty(), "{findings}");
+        if !findings.is_empty() {
+            let dir = evidence_dir();
+            // No trouble with these files may hide the findings.
+            let _ = history.save(&dir.path().join("history.jsonl"));
+            for id in self.group.members() {
+                let _ = fs::write(dir.path().join(format!("member-{id}.log")), self.group.log(id));
+            }
+            panic!("{findings}");
+        }
     }
 }

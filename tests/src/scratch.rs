@@ -3,10 +3,10 @@
 //! `scripts/test` names a directory in memory, since flushes to one disk would bound how many
 //! groups can run at once. The tests in nextest's group `disk` stay on a real disk.
 
-use std::env;
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::{env, thread};
 
 use tempfile::TempDir;
 
@@ -21,6 +21,29 @@ pub fn dir_with_mode(mode: u32) -> TempDir {
     let mut builder = tempfile::Builder::new();
     builder.prefix("interlock-test-").permissions(Permissions::from_mode(mode));
     builder.tempdir_in(parent).expect("could not create a temporary directory")
+}
+
+/// A directory that stays if its test fails, for what a second run would not show again.
+pub struct Evidence(TempDir);
+
+/// It lies outside the directory in memory, which is removed after each run.
+pub fn evidence_dir() -> Evidence {
+    Evidence(TempDir::with_prefix("interlock-evidence-").expect("could not create a directory"))
+}
+
+impl Evidence {
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+}
+
+impl Drop for Evidence {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.0.disable_cleanup(true);
+            eprintln!("kept {}", self.path().display());
+        }
+    }
 }
 
 /// Where the groups of this run share one result of `initdb`.

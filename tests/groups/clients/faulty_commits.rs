@@ -29,8 +29,9 @@ fn await_loss_of_locks(group: &Group, member: u64) {
 
 /// The `story` must end in a commit. A busy machine can move the lock manager at any time, and a new one cannot tell
 /// what a member has missed. That is another story, which proves nothing of this one. Any other failure is final.
+/// So is a second move, which is so rare that the story itself would be its cause.
 fn commits_under_one_manager(story: impl Fn(&Group, u64, u64) -> Result<(), String>) {
-    eventually(|| {
+    let stage = || {
         let group = box_office();
         let leader = group.leader();
         let manager = || {
@@ -43,7 +44,8 @@ fn commits_under_one_manager(story: impl Fn(&Group, u64, u64) -> Result<(), Stri
             assert_ne!(manager(), before, "{failure}");
             println!("the lock manager has moved: {failure}");
         })
-    });
+    };
+    stage().or_else(|_| stage()).expect("the lock manager has moved in two groups of two");
 }
 
 /// Even under a new lock manager, no other error is right.

@@ -3,7 +3,9 @@
 
 use std::process::Command;
 
-use interlock_tests::{Group, Ordeal, Output, eventually, interlock, run, scratch_dir, wait_until};
+use interlock_tests::{
+    Evidence, Group, Ordeal, Output, eventually, evidence_dir, interlock, run, wait_until,
+};
 use interlock_verify::check::Anomaly::{self, *};
 use interlock_verify::check::check;
 use interlock_verify::history::{Freshness, History, Mode, Statement, Transaction};
@@ -17,7 +19,7 @@ const FAULTS: &str = "--faults=kill,kill-majority,kill-all,stop,pause,partition,
 
 #[test]
 fn a_short_run_passes_and_its_history_can_be_checked_again() {
-    let dir = scratch_dir();
+    let dir = evidence_dir();
     let out = dir.path().to_str().unwrap();
     let arguments = [
         "verify",
@@ -45,7 +47,7 @@ fn a_short_run_passes_and_its_history_can_be_checked_again() {
 
 #[test]
 fn the_promises_hold_while_a_member_is_half_alive() {
-    let dir = scratch_dir();
+    let dir = evidence_dir();
     for fault in ["large-packets", "hung-disk"] {
         let options = "--members=3 --seconds=2 --rate=100 --seed=1 --pause-max=60 --workloads=mutexes --mode=optimistic";
         let mut arguments =
@@ -57,7 +59,7 @@ fn the_promises_hold_while_a_member_is_half_alive() {
 
 #[test]
 fn members_come_back_with_their_databases_after_shortages_and_a_clock_that_is_set_back() {
-    let dir = scratch_dir();
+    let dir = evidence_dir();
     for fault in ["full-disk", "out-of-memory", "stall", "clock"] {
         let options = "--members=3 --seconds=2 --rate=100 --seed=1 --pause-max=60 --workloads=cells --mode=default";
         let mut arguments =
@@ -70,7 +72,7 @@ fn members_come_back_with_their_databases_after_shortages_and_a_clock_that_is_se
 /// Each of these faults begins with a burst of schema changes, so some are caught in their vote.
 #[test]
 fn constraints_locks_schema_changes_and_a_restore_hold_under_faults() {
-    let dir = scratch_dir();
+    let dir = evidence_dir();
     let faults = "--faults=kill,kill-all,pause,partition,postgres-crash,stutter";
     let arguments = [
         "verify",
@@ -96,7 +98,7 @@ fn constraints_locks_schema_changes_and_a_restore_hold_under_faults() {
 
 #[test]
 fn with_locking_no_increment_is_lost_and_no_two_holders_commit_under_faults() {
-    let dir = scratch_dir();
+    let dir = evidence_dir();
     let faults = "--faults=kill,kill-all,pause,partition,postgres-crash,stutter";
     let arguments = [
         "verify",
@@ -123,7 +125,7 @@ fn with_locking_no_increment_is_lost_and_no_two_holders_commit_under_faults() {
 
 #[test]
 fn promises_hold_when_members_crash_without_a_reboot() {
-    let dir = scratch_dir();
+    let dir = evidence_dir();
     let faults = "--faults=crash,crash-and-roll-back";
     let arguments = [
         "verify",
@@ -139,8 +141,7 @@ fn promises_hold_when_members_crash_without_a_reboot() {
 }
 
 /// Runs `interlock verify` on three members, and returns its output and its history.
-fn verify(options: &str) -> (Output, History) {
-    let dir = scratch_dir();
+fn verify(dir: &Evidence, options: &str) -> (Output, History) {
     let mut arguments = vec!["verify", "--members=3", "--rate=300", "--seed=1", "--pause-max=60"];
     arguments.extend(options.split(' ').chain(["--out", dir.path().to_str().unwrap()]));
     let output = interlock(&arguments);
@@ -151,7 +152,8 @@ fn verify(options: &str) -> (Output, History) {
 
 #[track_caller]
 fn holds_in(modes: &[Mode], options: &str) {
-    let (output, history) = verify(options);
+    let dir = evidence_dir();
+    let (output, history) = verify(&dir, options);
     output.succeeds();
     let committed = history.transactions.iter().filter(|it| it.is_acknowledged_write());
     for mode in modes {
@@ -189,7 +191,9 @@ fn no_rival_fails_a_commit_in_a_mixture_of_modes() {
 /// Clients that ask for nothing get neither locks nor synchronized snapshots from this group.
 #[test]
 fn it_catches_a_group_whose_defaults_were_changed() {
+    let dir = evidence_dir();
     let (output, history) = verify(
+        &dir,
         "--mode=default --seconds=5 --faults=slow --workloads=cells \
          --set=postgres.settings.interlock.optimistic=on \
          --set=postgres.settings.interlock.consistency=auto",

@@ -185,6 +185,17 @@ fn a_load_of_any_size_and_a_rival_for_any_of_its_rows_wait_for_each_other() {
 }
 
 #[test]
+fn a_load_that_reserves_its_table_and_an_earlier_writer_of_another_row_both_commit() {
+    on_both_with(SMALL, &seats(0), |Stage { ann, bob, observer, .. }| {
+        bob.run(&format!("BEGIN; {}", load(0, 1)));
+        ann.run(&format!("BEGIN; {}; TABLE seat LIMIT 1", load(1, COARSE)));
+        ann.run("COMMIT");
+        bob.run("COMMIT");
+        assert_eq!(observer.number("SELECT count(*) FROM seat"), i64::from(COARSE) + 1);
+    });
+}
+
+#[test]
 fn folded_locks_hold_up_no_sale_and_no_other_load() {
     on_both_with(SMALL, &seats(1), |Stage { ann, bob, observer, .. }| {
         ann.run(&format!("BEGIN; {}", load(10, 4 * FOLDED)));
