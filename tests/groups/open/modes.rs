@@ -66,24 +66,3 @@ fn a_withdrawn_password_reads_nothing_on_a_member_that_is_cut_off() {
     let has_read = interlock_dev::wait_until(interlock_tests::PATIENCE, || Ok(reads())).is_ok();
     expect_open("withdrawn-password-reads", has_read);
 }
-
-#[test]
-fn a_function_with_its_own_level_does_not_hide_that_a_block_asked_for_synchronized_reads() {
-    let group = Group::in_mode(interlock_tests::Mode::Default, 3);
-    group.run(
-        "CREATE TABLE seat (); CREATE FUNCTION sold() RETURNS int LANGUAGE plpgsql
-             SET interlock.consistency = synchronized AS 'BEGIN RETURN count(*) FROM seat; END'",
-    );
-    let reader = group.session(3);
-    reader.run("TABLE seat; SET interlock.consistency = local");
-    reader.run("BEGIN; SELECT set_config('interlock.consistency', 'synchronized', true), sold()");
-    group.partition(&[3]);
-    interlock_tests::eventually(|| {
-        group.try_session(1)?.try_run("INSERT INTO seat DEFAULT VALUES")
-    });
-    let count = reader.try_run("SELECT count(*) FROM seat");
-    expect_open(
-        "function-hides-a-request-for-synchronized-reads",
-        count.is_ok_and(|it| it == ["0"]),
-    );
-}

@@ -409,3 +409,36 @@ fn a_local_block_reads_without_the_group_after_a_synchronized_function() {
     group.partition(&[3]);
     reader.run("TABLE seat");
 }
+
+#[test]
+fn a_function_with_its_own_level_does_not_hide_that_a_block_asked_for_synchronized_reads() {
+    const ASK: &str = "SELECT set_config('interlock.consistency', 'synchronized', true)";
+    let group = Group::in_mode(Mode::Default, 3);
+    group.run(
+        "CREATE TABLE seat (); CREATE FUNCTION sold() RETURNS int LANGUAGE plpgsql
+             SET interlock.consistency = synchronized AS 'BEGIN RETURN count(*) FROM seat; END';
+         CREATE FUNCTION stay() RETURNS void LANGUAGE plpgsql SET interlock.consistency = synchronized
+             AS 'BEGIN PERFORM FROM seat; SET interlock.consistency = synchronized; END'",
+    );
+    let detour =
+        "SAVEPOINT s; SET LOCAL interlock.consistency = local; SELECT sold(); ROLLBACK TO s";
+    let ways = [
+        format!("{ASK}, sold()"),
+        "SELECT stay()".into(),
+        format!("{ASK}; {detour}"),
+        format!("{ASK}; SELECT 1"),
+        ASK.into(),
+    ];
+    let readers = ways.map(|way| {
+        let reader = group.session(3);
+        reader.run("TABLE seat; SET interlock.consistency = local");
+        reader.run(&format!("BEGIN; {way}"));
+        reader
+    });
+    group.partition(&[3]);
+    interlock_tests::eventually(|| {
+        group.try_session(1)?.try_run("INSERT INTO seat DEFAULT VALUES")
+    });
+    let counts = readers.map(|it| it.try_run("SELECT count(*) FROM seat").map_err(|it| it.code));
+    assert_eq!(counts, [(); 5].map(|()| Err("57P03".into())));
+}

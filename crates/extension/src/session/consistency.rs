@@ -40,6 +40,9 @@ static RETRIES: GucSetting<i32> = GucSetting::<i32>::new(20);
 /// Whether this transaction asked for synchronized reads, and has not yet waited for the group.
 static BARRIER_DUE: Local<bool> = Local::new(false);
 
+/// Whether it has asked for them at any time, and the gateway has yet to hear of that.
+static IS_UNTOLD: Local<bool> = Local::new(false);
+
 /// Whether the gateway passes barriers anyway: for the session, and for this transaction.
 static IS_SESSION_SYNCHRONIZED: Local<bool> = Local::new(false);
 static HAS_TOLD: Local<bool> = Local::new(false);
@@ -122,6 +125,7 @@ unsafe extern "C-unwind" fn assigned(level: c_int, _extra: *mut c_void) {
     // SAFETY: a plain global. Outside a live transaction this is a rollback restoring a value.
     if level == SYNCHRONIZED && unsafe { LEVEL != SYNCHRONIZED && pg_sys::IsTransactionState() } {
         BARRIER_DUE.set(is_client() && !IS_SESSION_SYNCHRONIZED.get() && !HAS_TOLD.get());
+        IS_UNTOLD.set(BARRIER_DUE.get());
     }
 }
 
@@ -132,8 +136,10 @@ fn is_local() -> bool {
 }
 
 fn is_barrier_due() -> bool {
+    // A function's barrier does not stand for a level that outlasts the call.
+    let is_due = BARRIER_DUE.get() || IS_UNTOLD.get() && !is_set_by_function();
     // SAFETY: a plain global.
-    BARRIER_DUE.get() && unsafe { LEVEL == SYNCHRONIZED }
+    is_due && unsafe { LEVEL == SYNCHRONIZED }
 }
 
 /// Notes the settings that the gateway knows of.
@@ -143,14 +149,22 @@ pub fn settle(settings: &Settings) {
 
 fn tell_of_level() {
     HAS_TOLD.set(true);
+    IS_UNTOLD.set(false);
     super::tell_gateway(&Report::Synchronized);
 }
 
 /// Whether the level comes of a function's `SET` clause, and so ends with that call.
 fn is_set_by_function() -> bool {
-    // SAFETY: the record lives as long as the process, and its stack as long as the transaction.
-    let last = unsafe { (*builtin(CONSISTENCY_NAME)).stack.as_ref() };
-    last.is_some_and(|it| it.state == pg_sys::GucStackState::GUC_SAVE)
+    use pg_sys::GucStackState::{GUC_LOCAL, GUC_SAVE};
+    // SAFETY: the record is an enum's. It lives as long as the process, and its stack as long as the transaction.
+    unsafe {
+        let last = (*builtin(CONSISTENCY_NAME)).stack.as_ref();
+        // A plain `SET` outlasts all calls around it.
+        let passing = std::iter::successors(last, |it| it.prev.as_ref())
+            .take_while(|it| matches!(it.state, GUC_SAVE | GUC_LOCAL));
+        let outermost = passing.filter(|it| it.state == GUC_SAVE).last();
+        outermost.is_some_and(|it| it.prior.val.enumval != SYNCHRONIZED)
+    }
 }
 
 fn pass_barrier() {
@@ -197,6 +211,12 @@ pub fn before_statement(reads: impl FnOnce() -> Reads) {
     // This statement may have been sent while that barrier was under way.
     let follows_set = SET_IN.with(Option::take).is_some_and(|it| it != message_start());
     let is_synchronized = level == SYNCHRONIZED || is_each_statement_synchronized();
+    // After `set_config`, the gateway has passed no barrier for this message, nor will it for the next.
+    let is_asked_for = is_barrier_due() && isolation::is_read_committed();
+    if is_asked_for {
+        barriers::note_work();
+    }
+    let reads = || if is_asked_for { Reads::Tables } else { reads() };
     if follows_set && level == SYNCHRONIZED || is_synchronized && barriers::is_due(reads) {
         pass_barrier();
         locks::doubt();
@@ -340,11 +360,13 @@ pub fn before_copy(needs_group: bool) {
 
 /// The gateway knows the setting of a session that it has just moved here.
 pub fn changed_client() {
+    IS_UNTOLD.set(false);
     BARRIER_DUE.set(false);
 }
 
 pub fn after_transaction() {
     HAS_TOLD.set(false);
+    IS_UNTOLD.set(false);
     PASSED_IN.set(0);
     SET_IN.set(None);
     BARRIER_DUE.set(false);
