@@ -93,3 +93,51 @@ fn no_attempt_times_the_deferred_checks_of_its_commit() {
     rival.run("COMMIT");
     sale.wait().unwrap();
 }
+
+/// The planner runs the function's query outside any portal, as a commit runs its checks.
+#[test]
+fn a_function_that_the_planner_runs_leaves_no_attempt_untimed() {
+    let group = Group::in_mode(interlock_tests::Mode::Default, 1);
+    let (ann, rival, observer) = (group.session(1), group.session(1), group.superuser(1));
+    ann.run(
+        "CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0);
+         CREATE FUNCTION one() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT 1); END'",
+    );
+    ann.run("SET statement_timeout = '12s'");
+    rival.run("BEGIN; UPDATE train SET sold = 1");
+    let sale =
+        ann.send("UPDATE train SET sold = sold + one() WHERE (SELECT pg_sleep(11)) IS NOT NULL");
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    interlock_tests::wait_until("it sleeps", || {
+        sale.is_answered() || observer.number(sleepers) > 0
+    });
+    rival.run("COMMIT");
+    assert_eq!(sale.wait().unwrap_err().code, "57014");
+}
+
+/// The backlog would outlast the test's patience.
+#[test]
+fn a_statement_that_waits_for_its_barrier_heeds_its_timeout() {
+    let group = Group::start_with(3, &["replication.staleness_max_ms=600000"]);
+    group.run("CREATE TABLE backlog ()");
+    let behind = group.follower();
+    let [lone, careful, relaxed, pooled] = [(); 4].map(|()| group.synchronized(behind));
+    for session in [&lone, &careful, &relaxed, &pooled] {
+        session.run("SET interlock.optimistic = off; SET statement_timeout = '5s'");
+    }
+    careful.run("BEGIN; SAVEPOINT s");
+    relaxed.run("BEGIN; SET LOCAL statement_timeout = 0");
+    let writer = group.session(group.others(&[behind])[0]);
+    group.slow(behind, 1);
+    for _ in 0..2 * interlock_tests::PATIENCE.as_secs() {
+        writer.run("INSERT INTO backlog DEFAULT VALUES");
+    }
+    let untimed = [relaxed.send("TABLE backlog"), pooled.send("CLOSE ALL; RESET ALL")];
+    for read in [lone.send("TABLE backlog"), careful.send("TABLE backlog")] {
+        assert_eq!(read.wait().unwrap_err().code, "57014");
+    }
+    group.slow(behind, 0);
+    untimed.into_iter().for_each(|it| drop(it.wait().unwrap()));
+    careful.run("ROLLBACK TO s");
+    careful.run("COMMIT");
+}

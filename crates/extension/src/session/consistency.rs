@@ -286,7 +286,8 @@ fn fail_to_catch_up() {
 
 /// A query is about to start, or else a `COPY`, which has no plan.
 pub fn before_query(plan: Option<&pg_sys::PlannedStmt>, is_for_foreign_key: bool) {
-    if statement::is_at_commit() {
+    // The planner too runs functions outside any portal.
+    if statement::is_at_commit() && !super::is_planning() {
         super::timeout::before_deferred_check();
     }
     before_late_query();
