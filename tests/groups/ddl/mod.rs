@@ -4,6 +4,7 @@ pub mod announcements;
 mod autovacuum;
 mod bystanders;
 mod commits;
+mod dated_claims;
 mod discards;
 mod extensions;
 mod fences;

@@ -5,7 +5,7 @@ mod as_postgresql;
 pub mod bulk;
 mod cancels;
 mod caught_errors;
-mod commits;
+pub mod commits;
 mod conflicts;
 mod constraints;
 pub mod crowds;

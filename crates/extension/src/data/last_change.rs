@@ -80,7 +80,12 @@ pub fn of_locker(table: Oid) -> Position {
     Position(shared().lockers[slot(table)].load(SeqCst))
 }
 
-/// The last commit that removed a primary key from this table, under another keying than this.
+/// The last commit that removed a primary key from this table.
+pub fn of_removal(table: Oid) -> Position {
+    shared().removals[slot(table)].last()
+}
+
+/// The last that did so under another keying than this.
 pub fn of_removal_not_under(table: Oid, keying: Key) -> Position {
     shared().removals[slot(table)].last_not_under(keying)
 }

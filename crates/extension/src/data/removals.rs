@@ -29,6 +29,10 @@ impl Removals {
         self.last.store(position.0, SeqCst);
     }
 
+    pub fn last(&self) -> Position {
+        Position(self.last.load(SeqCst))
+    }
+
     /// No removal after this position was under another keying.
     pub fn last_not_under(&self, keying: Key) -> Position {
         let last = self.last.load(SeqCst);

@@ -17,6 +17,7 @@ use crate::data::table::{Change, Table};
 use crate::pg::backend::Local;
 use crate::pg::error::raise;
 use crate::pg::{catalog, compat, isolation};
+use crate::schema::claims::has_stopped_writers_of;
 
 /// Claims that are checked by one question to the member.
 const BATCH_CLAIMS_MAX: usize = 4096;
@@ -170,7 +171,12 @@ fn check_later_from(since: Position, table: &Rc<Table>, claims: impl Iterator<It
 pub fn note_new_key(table: &Rc<Table>) {
     let start = start::position();
     let is_hidden = |keying| last_change::of_removal_not_under(table.oid, keying) > start;
-    if last_change::of_schema() > start && table.keying().is_some_and(is_hidden) {
+    let is_hidden_by_itself = has_stopped_writers_of(table.oid)
+        && last_change::of_removal(table.oid) > start
+        && is_rekeyed_by_itself(table);
+    if is_hidden_by_itself
+        || last_change::of_schema() > start && table.keying().is_some_and(is_hidden)
+    {
         check_later(table, std::iter::empty());
         UNCHECKED.with(|it| it.iter_mut().for_each(|batch| batch.is_in_doubt = true));
     }

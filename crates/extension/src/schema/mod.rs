@@ -136,7 +136,7 @@ pub fn before_hand_off() {
 
 pub fn on_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
     fences::on_savepoint_rollback(savepoint);
-    claims::on_savepoint_rollback();
+    claims::on_savepoint_rollback(savepoint);
     table_locks::on_savepoint_rollback(savepoint);
     contents::forget_locks();
     rebuilt::roll_back_to(savepoint);

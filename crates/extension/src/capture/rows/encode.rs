@@ -136,7 +136,7 @@ impl Encoder {
         let as_locker =
             (!has_written || locked_at < written_at).then_some((table.row_lockers, locked_at));
         let adopted_at = || crate::schema::claims::snapshots::adopted_at(events[0].table);
-        let unchecked = table.unchecked_key().map(|key| (key, locked_at));
+        let unchecked = table.unchecked_key().filter(|_| has_written).map(|key| (key, written_at));
         for (key, since) in writers.map(|key| (key, written_at)).chain(as_locker).chain(unchecked) {
             let claim = Claim::shared(key);
             match since.or_else(adopted_at) {

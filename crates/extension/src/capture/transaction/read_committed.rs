@@ -243,11 +243,6 @@ pub fn first_used_at(table: &Table) -> Option<Position> {
     POSITIONS.with(|it| Some(it.as_ref()?.tables.get(&table.key)?.first))
 }
 
-/// The position of the first statement that wrote or locked a row in any table.
-pub fn first_operation_at() -> Option<Position> {
-    POSITIONS.with(|it| it.as_ref()?.tables.values().map(|used| used.first).min())
-}
-
 pub fn savepoint() {
     with(|it| it.savepoints.push([it.claimed.len(), it.recent.len(), it.written.len()]));
 }

@@ -52,7 +52,15 @@ struct Held {
     checked_from: FxHashMap<Claim, Position>,
     covered: Covered,
     /// Tables whose writers are stopped although it has not locked them, by every name they have had.
-    stopped: Vec<(Oid, Name)>,
+    stopped: Vec<Stopped>,
+}
+
+struct Stopped {
+    table: Oid,
+    name: Name,
+    /// From here on the group has kept out the writers and lockers of its rows.
+    since: Position,
+    savepoint: pg_sys::SubTransactionId,
 }
 
 static HELD: Local<Option<Held>> = Local::new(None);
@@ -222,7 +230,14 @@ pub fn stop_writers_of(table: Oid, name: Name) {
     for claim in against_row_claims(&name) {
         transaction::claim_from(Position::FUTURE_RESERVED, claim, &name.relation);
     }
-    held(|held| held.stopped.push((table, name)));
+    let since = transaction::visible_position();
+    // SAFETY: a transaction is running.
+    let savepoint = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    held(|held| held.stopped.push(Stopped { table, name, since, savepoint }));
+}
+
+pub fn has_stopped_writers_of(table: Oid) -> bool {
+    HELD.with(|held| held.iter().flat_map(|it| &it.stopped).any(|it| it.table == table))
 }
 
 /// The claims that conflict with every write set that has written or locked rows of a table.
@@ -250,16 +265,16 @@ fn claim_all_locked() {
     await_drawers(&stopped);
     // The transaction may have used such a table after changing the names or labels that claims on
     // its rows are hashed from. Others' claims would not meet its own, so it takes the whole table.
-    for (table, name) in stopped {
+    for Stopped { table, name, since, .. } in stopped {
         let holds = |mode| catalog::holds_lock(table, mode);
         // A sequence has no such claims, and the transaction would lose to its own ceiling. If it drew
         // from a copy instead, it has the lock that is claimed below.
         let has_rows = Class::of(table).is_none_or(|it| !it.is(pg_sys::RELKIND_SEQUENCE));
         if has_rows && (holds(pg_sys::RowShareLock) || holds(pg_sys::RowExclusiveLock)) {
             for claim in against_row_claims(&name) {
-                match transaction::read_committed::first_operation_at() {
-                    Some(position) => transaction::claim_from(position, claim, &name.relation),
-                    None => transaction::claim(claim, &name.relation),
+                match takes_locks() {
+                    true => transaction::claim_from(since, claim, &name.relation),
+                    false => transaction::claim(claim, &name.relation),
                 }
             }
         } else if (pg_sys::ShareUpdateExclusiveLock..=pg_sys::AccessExclusiveLock).any(holds) {
@@ -273,14 +288,15 @@ fn claim_all_locked() {
 
 /// Has every member hold the sequences among `stopped`, whose drawers would otherwise lose at their
 /// commits. Until now they could draw, as on PostgreSQL.
-fn await_drawers(stopped: &[(Oid, Name)]) {
-    let lock = |(relation, name): &(Oid, Name)| {
-        let sequence = Class::of(*relation).filter(|it| it.is(pg_sys::RELKIND_SEQUENCE))?;
+fn await_drawers(stopped: &[Stopped]) {
+    let lock = |Stopped { table, name, .. }: &Stopped| {
+        let sequence = Class::of(*table).filter(|it| it.is(pg_sys::RELKIND_SEQUENCE))?;
         Some(TableLock { key: name.key(), ..TableLock::on(&sequence, pg_sys::ShareLock) })
     };
     // The other members know each by its first name.
     let mut seen = FxHashSet::default();
-    let shared = stopped.iter().filter(|it| seen.insert(it.0) && !table_locks::has_created(it.0));
+    let shared =
+        stopped.iter().filter(|it| seen.insert(it.table) && !table_locks::has_created(it.table));
     tables::lock(&shared.filter_map(lock).collect::<Vec<_>>(), Purpose::Change, true);
 }
 
@@ -316,9 +332,10 @@ pub fn commit_apart(change: &Change, mut set: WriteSet) -> Verdict {
     }
 }
 
-pub fn on_savepoint_rollback() {
+pub fn on_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
     HELD.with(|held| {
         if let Some(held) = held {
+            held.stopped.retain(|it| it.savepoint < savepoint);
             held.claimed.clear();
             held.checked_from.clear();
             held.covered = Covered::default();
