@@ -145,8 +145,8 @@ No test has yet had upgrades under faults, backups under sales, interrupted tran
 
 **Leads**
 
-- A full log's room may be measured only every 10 s, so its member can fetch a database just after room was made. `set_witnessed` also clears the mark of a log whose older entries are unreadable.
-- A frozen member is still silence to `recover`. An import does not carry `client_encoding`, nor a backup `interlock.portable_types`.
+- A full log's room may be measured only every 10 s, so its member can fetch a database just after room was made. `set_witnessed` also clears the mark of a log whose older entries are unreadable. Both are mended.
+- A frozen member is still silence to `recover`. An import does not carry `client_encoding`, nor a backup `interlock.portable_types`. All three are mended.
 - If the deputy's backend is replaced, an owner does not borrow its lock again, and may get a false `40P01`.
 - `statement_timeout` may not cover a first attempt's wait at the gateway's barrier.
 - A failed test of `verify` deletes its history.

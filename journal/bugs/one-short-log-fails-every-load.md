@@ -17,4 +17,4 @@ Open jobs count together, where each under 16 MB used to escape.
 
 **Cost.** The short member used to stay in service. It is now out until it has fetched the database, and the group can spare one member fewer meanwhile.
 
-**Independent attack.** [A death while the load is open then stops sales](full-log-and-a-dead-member-stop-sales.md).
+**Independent attack.** [A death while the load is open then stopped sales](full-log-and-a-dead-member-stop-sales.md), which is mended.

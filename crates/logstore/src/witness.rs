@@ -166,7 +166,7 @@ impl Witness {
         let written = file.as_deref().filter(|file| !file.size_bytes().is_ok_and(|size| size == 0));
 
         let last = written.map(Record::read);
-        let is_witnessed = !is_marked
+        let mut is_witnessed = !is_marked
             && !is_corrupt
             && last.flatten().is_some_and(|last| last.is_trusted && last.describes(&record));
         let is_another = last.flatten().is_some_and(|last| !last.describes(&record));
@@ -179,7 +179,7 @@ impl Witness {
             Some(_) | None => Continuity::Unknown,
         };
         if continuity == Continuity::Current && !is_readable_after(state.unwrap_or(0))? {
-            continuity = Continuity::Incomplete;
+            (continuity, is_witnessed) = (Continuity::Incomplete, false);
         }
         // The marker goes first: the new record will describe this log, and so no longer accuse it.
         let is_marked = continuity == Continuity::Incomplete;

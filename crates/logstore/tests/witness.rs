@@ -174,7 +174,8 @@ fn a_log_is_not_current_if_an_entry_that_is_still_needed_is_damaged_or_missing()
         let mut files = machine.copy();
         injure(&mut files);
         machine.put_back(&files);
-        assert_eq!(machine.restart(), Continuity::Incomplete);
+        let Opened { continuity, is_witnessed, .. } = machine.opened();
+        assert_eq!((continuity, is_witnessed), (Continuity::Incomplete, false));
     }
 }
 

@@ -205,12 +205,18 @@ impl Member {
     /// The state of its parts, unless the member is joining or leaving. Then it comes with a reason.
     fn state_of(&self, parts: &Parts) -> (State, Option<&'static str>) {
         let is_learner = |peer: &Peer| peer.status().borrow().learners.contains(&self.config.id);
+        let is_full = |peer: &Peer| peer.status().borrow().is_full;
         match parts.state() {
             State::Online | State::Lagging | State::Minority if self.gateway.is_draining() => {
                 (State::Draining, Some("asked to shut down, or to leave the group"))
             }
             State::Online if parts.peer.as_ref().is_some_and(is_learner) => {
                 (State::Recovering, Some("waiting to be made a voter"))
+            }
+            State::Lagging | State::Minority | State::Recovering
+                if parts.peer.as_ref().is_some_and(is_full) =>
+            {
+                (State::Stopped, None)
             }
             state => (state, None),
         }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use interlock_peer::Peer;
-use interlock_peer::transfer::Files;
+use interlock_peer::transfer::{Files, Need};
 use interlock_replicator::{Failure, Replicator};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -32,6 +32,12 @@ const HAND_OVER_WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// A PostgreSQL that hangs must not hold up a shutdown.
 const LAST_QUESTION_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// How long a full log may take to make room by shedding a job.
+const SHEDDING_WAIT_MAX: Duration = Duration::from_secs(60);
+
+const STARTING: &str = "waiting for PostgreSQL";
+const SILENT: &str = "PostgreSQL is not answering";
 
 /// How an attempt ended.
 enum Trouble {
@@ -144,8 +150,12 @@ impl Supervisor {
     /// by a transfer. One that is closed is tried now and then, since it may be what fills the disk.
     fn lacks_room(&self, waited: Duration) -> bool {
         let dir = &self.member.dir;
-        match self.member.peer().map(|peer| peer.status().borrow().clone()) {
-            Ok(log) if log.failure.is_none() => !dir.has_room_for_database() && !log.has_overflowed,
+        let has_failed = self.member.recipient.lock().need(false) == Some(Need::Failed);
+        match self.member.peer().map(|peer| (peer.status().borrow().clone(), peer.room())) {
+            Ok((log, room)) if log.failure.is_none() => {
+                let transfer_helps = log.has_overflowed || has_failed && room.is_log_to_blame;
+                !dir.has_room_for_database() && !transfer_helps
+            }
             _ => dir.is_full() && waited < PAUSE_MAX,
         }
     }
@@ -180,14 +190,9 @@ impl Supervisor {
 
     async fn run_database(&mut self, peer: &Peer) -> Result<Infallible, Trouble> {
         self.secure_database(peer).await.map_err(|error| Trouble::Passing(error.to_string()))?;
-        let mut group = peer.status();
+        let member = self.member.clone();
         tokio::select! {
-            group = group.wait_for(|group| group.needs_state) => {
-                Err(Trouble::Passing(match group.is_ok_and(|it| it.has_overflowed) {
-                    true => transfer::OVERFLOWED.into(),
-                    false => "the leader's log has moved on without this member".into(),
-                }))
-            }
+            reason = await_need_of_state(&member, peer) => Err(Trouble::Passing(reason.into())),
             ended = self.serve(peer) => ended,
         }
     }
@@ -234,7 +239,10 @@ impl Supervisor {
             Err(error) => return Err(Trouble::Fatal(error)),
         };
         // Now, since a log that has filled its volume would keep the next checkpoint from coming.
-        if let Some(index) = files.own_checkpoint().filter(|&it| it <= peer.log_figures().last) {
+        // Without a database, the checkpoint may be a donor's.
+        if files.has_database
+            && let Some(index) = files.own_checkpoint().filter(|&it| it <= peer.log_figures().last)
+        {
             peer.release(index);
         }
         (self.log_has_opened, self.files) = (true, Some(files));
@@ -296,7 +304,7 @@ impl Supervisor {
         let silent = |silent| {
             member.replicator().iter().for_each(|it| it.set_unresponsive(silent));
             match silent {
-                true => member.enter(State::Stopped, "PostgreSQL is not answering"),
+                true => member.enter(State::Stopped, SILENT),
                 false => member.serve(),
             }
         };
@@ -328,7 +336,7 @@ impl Supervisor {
 
     async fn start_postgres(&mut self) -> Result<(), Trouble> {
         let member = &self.member;
-        member.enter(State::Starting, "waiting for PostgreSQL");
+        member.enter(State::Starting, STARTING);
         let old_files = OldFiles::list(&member.postgres).await;
         let server = Server::spawn(&member.postgres).await;
         let server = server.map_err(|error| self.undiagnosed(error.to_string()))?;
@@ -342,7 +350,16 @@ impl Supervisor {
             });
         }
         self.postgres_has_started = true;
-        check_recovery(member, old_files).await.map_err(|error| Trouble::Passing(error.to_string()))
+        let silent = |silent| match silent {
+            true => member.enter(State::Stopped, SILENT),
+            false => member.enter(State::Starting, STARTING),
+        };
+        tokio::select! {
+            checked = check_recovery(member, old_files) => {
+                checked.map_err(|error| Trouble::Passing(error.to_string()))
+            }
+            hang = watch_for_hang(&member.postgres, silent) => Err(Trouble::Hang(hang)),
+        }
     }
 
     /// What to make of it when PostgreSQL does not start, and its files are not to blame.
@@ -390,6 +407,20 @@ impl Supervisor {
         member.gateway.close().await;
         tracing::info!("shut down");
     }
+}
+
+/// Returns once the log cannot bring this member up to date, and says why.
+async fn await_need_of_state(member: &Member, peer: &Peer) -> &'static str {
+    let mut group = peer.status();
+    while group.wait_for(|it| it.needs_state).await.is_ok_and(|it| it.has_overflowed) {
+        // No donor helps while that job is open, but the next checkpoint here does.
+        let is_shedding = member.replicator().is_ok_and(|it| it.is_shedding());
+        let relieved = timeout(SHEDDING_WAIT_MAX, group.wait_for(|it| !it.has_overflowed));
+        if !is_shedding || !matches!(relieved.await, Ok(Ok(_))) {
+            return transfer::OVERFLOWED;
+        }
+    }
+    "the leader's log has moved on without this member"
 }
 
 /// Settles what only the catalog can tell about lost WAL, and about files that a crash has left.

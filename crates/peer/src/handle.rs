@@ -114,6 +114,7 @@ impl Peer {
         let driver = runtime.spawn(driver.run(inbound));
         runtime.spawn(network.clone().accept(listener));
         runtime.spawn(network.consult(config.seeds, shared.status.subscribe()));
+        runtime.spawn(storage::watch_room(shared.clone()));
         runtime.spawn(storage::scrub_log(shared.clone()));
         runtime.spawn(crate::generations::announce(shared.clone()));
         runtime.spawn(crate::generations::listen(shared.clone()));
@@ -217,6 +218,10 @@ impl Peer {
             flush_micros: storage.flush_micros.load(Relaxed),
             sent_bytes: network.sent_bytes.load(Relaxed),
         }
+    }
+
+    pub fn room(&self) -> interlock_consensus::Room {
+        self.shared.storage.gauge.room()
     }
 
     /// What the decisions of state transfer go by.

@@ -26,6 +26,9 @@ const UPKEEP_EVERY_BYTES: usize = 256 << 10;
 /// With less room than this, a log keeps nothing for others and prepares no segment.
 const AMPLE_ROOM_BYTES: u64 = 20 << 20;
 
+/// Well within the time after which a full log makes its member fetch a database.
+const MEASURE_EVERY: Duration = Duration::from_millis(500);
+
 /// Old entries are read back at this pace, which gets through 80 GB in a day.
 const SCRUB_BYTES: usize = 1 << 20;
 const SCRUB_EVERY: Duration = Duration::from_secs(1);
@@ -300,12 +303,18 @@ pub fn tend_log(shared: &Shared) {
     }
 }
 
+/// Others may fill the volume, or make room on it, while nothing is written here.
+pub async fn watch_room(shared: Arc<Shared>) {
+    loop {
+        shared.storage.wake_upkeep();
+        tokio::time::sleep(MEASURE_EVERY).await;
+    }
+}
+
 /// Reads released entries back, so that damage is found before another member depends on them.
 pub async fn scrub_log(shared: Arc<Shared>) {
     let mut next = Index::MAX;
     loop {
-        // Others may fill the volume while nothing is written here.
-        shared.storage.wake_upkeep();
         if next > shared.storage.released.load(Relaxed) {
             tokio::time::sleep(SCRUB_REST).await;
             next = 0;

@@ -52,7 +52,11 @@ pub async fn keep(
     loop {
         let request = tokio::time::timeout(POLL, requests.recv()).await.ok().flatten();
         let read = shared.tally.lock().log_bytes;
-        if request.is_none() && read - read_at_last < spacing_bytes(&shared) {
+        // A full log takes nothing more, and so would never reach the spacing.
+        let may_free_room = read > read_at_last
+            && shared.peer.status().borrow().is_full
+            && shared.peer.room().is_log_to_blame;
+        if request.is_none() && !may_free_room && read - read_at_last < spacing_bytes(&shared) {
             continue;
         }
         read_at_last = read;

@@ -437,6 +437,11 @@ impl Replicator {
         self.shared.voiding.is_halted.load(Relaxed)
     }
 
+    /// Whether a job is open whose changes the log does not keep.
+    pub fn is_shedding(&self) -> bool {
+        self.shared.jobs.borrow().iter().any(|job| job.source.is_shed())
+    }
+
     /// Like [`checkpoint`](Self::checkpoint), but slower, and waits for nothing to be applied.
     pub async fn checkpoint_as_it_stands(&self) -> Result<(Index, Vec<u8>), Failure> {
         checkpoint::rebuild(&self.shared).await

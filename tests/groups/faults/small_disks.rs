@@ -5,7 +5,9 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use interlock_tests::{Group, Load, MemberId, State, WAL_LANDMARK, eventually, run, wait_until};
+use interlock_tests::{
+    Group, Load, MemberId, State, Stopped, WAL_LANDMARK, eventually, run, wait_until,
+};
 
 /// A small file system of its own.
 struct SmallDisk(PathBuf);
@@ -53,6 +55,24 @@ fn a_member_whose_log_is_the_first_to_lack_room_stops_serving_and_returns() {
             group.log(id).contains(LOG_IS_FULL) || group.state(id) == Some(State::Stopped)
         });
     });
+}
+
+#[test]
+fn a_member_whose_log_alone_lacks_room_counts_as_stopped() {
+    let volume = interlock_tests::scratch_dir();
+    let disk = SmallDisk::mount(volume.path());
+    let group = Group::start(3);
+    group.wipe(3);
+    move_the_log_of_member_3(&group, volume.path());
+    disk.leave(4 << 20);
+    wait_until("its log is full", || {
+        group.status(3).reason.is_some_and(|it| it.contains(LOG_IS_FULL))
+    });
+    eventually(|| group.try_session(1)?.try_run("CREATE TABLE IF NOT EXISTS sale ()"));
+    group.wait_for_state(3, State::Stopped);
+    assert!(group.admin(3).get("/health").is_err());
+    disk.resize("400m");
+    group.wait_online(&[3]);
 }
 
 const LOG_IS_FULL: &str = "the log takes no more entries";
@@ -226,12 +246,12 @@ fn a_member_that_starts_on_a_full_disk_says_so_and_goes_on_once_there_is_room() 
 
 const MAP: &str = "CREATE TABLE map (seats text); ALTER TABLE map ALTER seats SET STORAGE EXTERNAL";
 
-pub fn load_of(megabytes: u32) -> String {
+fn load_of(megabytes: u32) -> String {
     format!("INSERT INTO map SELECT repeat('x', 100000) FROM generate_series(1, {megabytes} * 10)")
 }
 
-/// Member 3 has 100 MB for its log, which cannot be trimmed while a load is open.
-pub fn beside_a_short_log(test: fn(&Group)) {
+/// Member 3 has 100 MB for its log.
+fn beside_a_short_log(test: fn(&Group)) {
     let volume = interlock_tests::scratch_dir();
     let _disk = SmallDisk::mount_with("size=100m", volume.path());
     let group = Group::start_with(3, &["replication.log_retention=1MB"]);
@@ -258,6 +278,58 @@ fn a_load_commits_though_the_leaders_log_cannot_hold_it() {
         eventually(|| group.admin(3).hand_over(Some(MemberId(3))));
         group.session(1).run(&load_of(110));
     });
+}
+
+#[test]
+fn sales_go_on_if_a_member_dies_while_an_open_load_fills_anothers_log() {
+    beside_a_short_log(|group| {
+        group.run("CREATE TABLE sale ()");
+        eventually(|| group.admin(1).hand_over(Some(MemberId(1))));
+        // Member 2 tries no job before it has applied this, so the load stays open.
+        let (loader, stopped) = (group.session(1), Stopped::appliers(group, &[2]));
+        loader.run("INSERT INTO map VALUES ('')");
+        let _load = loader.send(&load_of(110));
+        wait_until("more is logged than member 3 can hold", || {
+            group.status(2).log.size_bytes > 100 << 20
+        });
+        group.kill(2);
+        drop(stopped);
+        eventually(|| group.try_session(1)?.try_run("INSERT INTO sale DEFAULT VALUES"));
+        group.restart(2);
+    });
+}
+
+/// Member 3 is like one whose log has not kept a job: it has acknowledged what it cannot apply.
+#[test]
+fn a_member_that_fetches_a_database_keeps_the_entries_that_only_its_donor_has_too() {
+    let group = Group::start_with(3, &["replication.log_retention=1MB"]);
+    group.run(MAP);
+    group.assert_identical();
+    eventually(|| group.admin(1).hand_over(Some(MemberId(1))));
+    [2, 3].into_iter().for_each(|id| group.stop(id));
+    let set = |setting| super::state_transfer::set(&group, 3, setting);
+    set("database=absent");
+    group.restart(3);
+    for _ in 0..6 {
+        let sale = "INSERT INTO map VALUES (repeat('x', 500000))";
+        eventually(|| group.try_session(1)?.try_run(sale));
+    }
+    group.stop(3);
+    fs::remove_dir_all(group.data_dir(3).join("pg")).unwrap();
+    set("database=interlock");
+    set("replication.transfer_rate=64kB");
+    group.restart(3);
+    wait_until("it receives", || {
+        group.admin(3).status().is_ok_and(|it| it.transfer.is_some_and(|it| it.bytes_done > 0))
+    });
+    group.wipe(1);
+    group.stop(3);
+    set("replication.transfer_rate=1GB");
+    [3, 2].into_iter().for_each(|id| group.restart(id));
+    assert_eq!(
+        eventually(|| group.try_session(2)?.try_run("SELECT count(*) >= 6 FROM map")),
+        ["t"]
+    );
 }
 
 #[test]

@@ -261,3 +261,15 @@ fn a_postgres_that_is_shut_down_during_its_first_start_is_started_again() {
     group.wait_online(&[1]);
     assert!(group.log(1).contains("exit status: 0"));
 }
+
+#[test]
+fn a_postgres_whose_first_login_hangs_is_started_again() {
+    let group = Group::start(1);
+    group.stop(1);
+    // The timer of the second would end the sleep of the first.
+    for setting in ["post_auth_delay=600", "authentication_timeout=600"] {
+        super::state_transfer::set(&group, 1, &format!("postgres.settings.{setting}"));
+    }
+    group.restart(1);
+    wait_until("it gives up", || group.log(1).contains("PostgreSQL has not answered"));
+}

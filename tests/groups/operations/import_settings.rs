@@ -1,10 +1,11 @@
 //! `interlock init`: a database means what it meant before, lacks no commit, and has a superuser.
 
 use std::fs;
+use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use interlock_tests::{
-    Group, Machine, MemberId, Session, State, copy, eventually, interlock, wait_until,
+    Group, Machine, MemberId, Session, State, copy, eventually, interlock, run, wait_until,
 };
 
 use super::import::{import, source};
@@ -328,4 +329,25 @@ fn a_restore_of_a_stopped_member_keeps_its_settings_and_needs_its_log_applied() 
         let session = machine.session(group.url(1).split([':', '@']).nth(2).unwrap());
         assert_eq!(session.value(kept), "300|Europe/Berlin|read committed");
     }
+}
+
+#[test]
+fn an_import_keeps_the_encoding_of_clients_that_name_none() {
+    let (mut machine, output) = import("ALTER SYSTEM SET client_encoding = 'LATIN1'");
+    output.succeeds();
+    start(&mut machine);
+    let mut psql = Command::new("psql");
+    psql.env_remove("PGCLIENTENCODING").args([&machine.url("secret"), "-XAtc"]);
+    assert_eq!(run(psql.arg("SELECT length('ü')")).succeeds().trim(), "2");
+    assert_eq!(machine.session("secret").value("SELECT length('ü')"), "1");
+}
+
+#[test]
+fn a_restore_keeps_the_types_that_its_operator_has_vouched_for() {
+    let (mut original, _) = import("");
+    let setting = "'interlock.portable_types' = 'semver, public.complex'";
+    original.edit("\n[postgres.settings]", &format!("\n[postgres.settings]\n{setting}"));
+    start(&mut original);
+    let (_machine, session) = restored(&original);
+    assert_eq!(session.value("SHOW interlock.portable_types"), "semver, public.complex");
 }

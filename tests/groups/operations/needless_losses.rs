@@ -144,6 +144,17 @@ fn a_recovery_is_refused_while_another_build_answers_unless_that_is_said_to_be_n
 }
 
 #[test]
+fn a_recovery_is_refused_while_a_member_that_it_leaves_out_is_frozen() {
+    let group = Group::start(3);
+    group.stop(1);
+    group.kill(3);
+    group.pause(2);
+    group.operate(1, &ALONE).fails_with("member 2 is running");
+    set(&group, 1, "peers.blocked=[2]");
+    group.operate(1, &ALONE).succeeds();
+}
+
+#[test]
 fn a_recovery_is_refused_if_its_only_survivor_has_no_database() {
     let group = Group::start(3);
     group.members().into_iter().for_each(|id| group.kill(id));

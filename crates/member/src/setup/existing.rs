@@ -8,7 +8,7 @@ use interlock_writeset::Position;
 
 use super::backup::UNFINISHED;
 use super::found::{EXTENSION_SQL, Login, found_with};
-use super::source_settings::{AUTO_CONF, SourceSettings};
+use super::source_settings::{AUTO_CONF, PORTABLE_TYPES, SourceSettings};
 use super::stopped_member::StoppedMember;
 use crate::data_dir::INCOMING;
 use crate::error::{Context, Error, Result};
@@ -75,6 +75,8 @@ pub struct Report {
     pub findings: Vec<Finding>,
     /// The superuser that was given a password, because an existing database had none with one.
     pub superuser: Option<Login>,
+    /// A line that each member needs under `[postgres.settings]`.
+    pub setting: Option<String>,
 }
 
 pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
@@ -168,7 +170,12 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
         run("ALTER TABLE interlock.applied ADD COLUMN IF NOT EXISTS digest int8")?;
         run("UPDATE interlock.applied SET position = 0, digest = 0")?;
         run("UPDATE interlock.voided SET voided_at = -voided_at WHERE voided_at > 0")?;
-        Ok(Report { findings, superuser })
+        let types = settings.get(PORTABLE_TYPES).map(toml::Value::from);
+        let setting = types.map(|types| format!("\"{PORTABLE_TYPES}\" = {types}"));
+        findings.extend(
+            setting.iter().map(|it| format!("give each further member this one's setting {it}")),
+        );
+        Ok(Report { findings, superuser, setting })
     })
 }
 

@@ -65,17 +65,25 @@ pub fn init(
     if let Origin::Existing(source) = origin {
         existing::require_outside(source, &place.data_dir)?;
     }
-    settle(place, &Invitation::to_found(database, address)?, |config| match origin {
+    settle(place, &Invitation::to_found(database, address)?, |config, draft| match origin {
         Origin::Empty(founding) => {
             found(std::slice::from_ref(config), size, founding).map(|()| Report::default())
         }
-        Origin::Existing(source) => found_on(config, size, source),
+        Origin::Existing(source) => {
+            let report = found_on(config, size, source)?;
+            if let Some(line) = &report.setting {
+                // The template ends with `[postgres.settings]`.
+                let text = std::fs::read_to_string(draft).on("read", draft)?;
+                files::replace(draft, format!("{text}{line}\n").as_bytes())?;
+            }
+            Ok(report)
+        }
     })
 }
 
 /// Prepares this machine for the member that was invited. It fetches the database when it runs.
 pub fn join(place: &Place, invitation: &Invitation) -> Result<()> {
-    settle(place, invitation, |config| DataDir::claim(config).map(drop))
+    settle(place, invitation, |config, _| DataDir::claim(config).map(drop))
 }
 
 /// Writes a member's settings and credentials, and takes them back if `prepare` fails, or at
@@ -83,7 +91,7 @@ pub fn join(place: &Place, invitation: &Invitation) -> Result<()> {
 fn settle<T>(
     place: &Place,
     invitation: &Invitation,
-    prepare: impl FnOnce(&Config) -> Result<T>,
+    prepare: impl FnOnce(&Config, &Path) -> Result<T>,
 ) -> Result<T> {
     let file = std::path::absolute(&place.config_file).on("resolve", &place.config_file)?;
     let dir = file.parent().unwrap_or(&file);
@@ -107,7 +115,7 @@ fn settle<T>(
     let settled = files::replace(&draft, settings.as_bytes()).and_then(|()| {
         credentials.iter().try_for_each(write)?;
         let config = Config::load(&draft)?;
-        let prepared = prepare(&config)?;
+        let prepared = prepare(&config, &draft)?;
         if let Some(owner) = Owner::of(dir) {
             owner.give(&config.data_dir.canonicalize().on("resolve", &config.data_dir)?)?;
             paths().chain([&draft]).try_for_each(|path| owner.give(path))?;

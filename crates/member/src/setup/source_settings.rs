@@ -12,6 +12,9 @@ use crate::{Config, files};
 /// What `ALTER SYSTEM` writes. A group's backup has its member's settings there.
 pub const AUTO_CONF: &str = "postgresql.auto.conf";
 
+/// No database can have this setting, so a restore puts it among its founder's.
+pub const PORTABLE_TYPES: &str = "interlock.portable_types";
+
 /// As in PostgreSQL.
 const INCLUDE_DEPTH_MAX: u32 = 10;
 
@@ -20,6 +23,7 @@ const CARRIED: &[&str] = &[
     "array_nulls",
     "backslash_quote",
     "bytea_output",
+    "client_encoding",
     "datestyle",
     "default_text_search_config",
     "default_transaction_isolation",
@@ -32,6 +36,7 @@ const CARRIED: &[&str] = &[
     "interlock.locking",
     "interlock.optimistic",
     "interlock.retries",
+    "interlock.trial_patience",
     "interlock.yield_to_locks",
     "intervalstyle",
     "lc_monetary",
@@ -156,6 +161,7 @@ impl SourceSettings {
         let mut all = Self::default();
         let absent = Vec::from_iter((!all.read_if_present(file, 0)).then(|| file.to_owned()));
         let own = all.carried().filter(|(name, value)| !settings::is_built_in(name, value));
+        let own = own.chain(all.get(PORTABLE_TYPES).map(|types| (PORTABLE_TYPES, types)));
         let values = own.map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
         Self { values, has_main_file: true, absent, ..all }
     }
@@ -207,7 +213,11 @@ impl SourceSettings {
     /// The names of all the others.
     pub fn left_behind(&self) -> Vec<&str> {
         let carried: BTreeSet<_> = self.carried().map(|(name, _)| name).collect();
-        self.values.keys().map(String::as_str).filter(|name| !carried.contains(name)).collect()
+        self.values
+            .keys()
+            .map(String::as_str)
+            .filter(|&name| !carried.contains(name) && name != PORTABLE_TYPES)
+            .collect()
     }
 
     fn carried(&self) -> impl Iterator<Item = (&str, &str)> {
@@ -266,7 +276,8 @@ fn settings_files(dir: &Path) -> io::Result<BTreeSet<PathBuf>> {
 pub fn note_in_backup(config: &Config, backup: &Path) -> Result<()> {
     let own = settings::overrides(config);
     let libraries = own.get("shared_preload_libraries").map(String::as_str);
-    let carried = own.iter().filter(|(name, _)| is_carried(name, libraries));
+    let carried =
+        own.iter().filter(|(name, _)| is_carried(name, libraries) || *name == PORTABLE_TYPES);
     let text: String = carried.map(|(name, value)| settings::line(name, value)).collect();
     files::replace(&backup.join(AUTO_CONF), text.as_bytes())
 }

@@ -1,11 +1,12 @@
 //! The receiving side of a state transfer.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use interlock_peer::Peer;
 use interlock_peer::transfer::{ASK_AGAIN, Extent, Files, Need, Pace, Step, View, Willingness};
+use interlock_peer::{Index, Peer};
 use interlock_replicator::{checkpoint_index, tell_absence};
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
@@ -248,12 +249,11 @@ async fn fetch(
     tracing::info!("receiving the database from member {donor}");
 
     // A log that reaches the checkpoint is kept. Either way, new entries pile up during the copy.
-    let restart_log = async |base| {
-        peer.install(base).await.map_err(failed("restart the log")).map(|()| peer.release(index))
-    };
+    let restart_log = async |base| peer.install(base).await.map_err(failed("restart the log"));
     // The checkpoint may need the log's room. After a crash the old one lies before the log.
     if peer.status().borrow().is_full {
         restart_log(offer.base.clone()).await?;
+        peer.release(index);
     }
     // From here on a crash leaves no database, so the next start comes back here.
     let (dir, lock) = (member.dir.clone(), member.incoming.clone().lock_owned().await);
@@ -265,9 +265,11 @@ async fn fetch(
     let label = tokio::select! {
         label = download(stream, &incoming, rate, &figures) => label?,
         () = show_progress(member, donor, &figures) => unreachable!("it never ends"),
+        never = release_once_spared(member, peer, index) => match never {},
         left = find_faster_donor(member, peer, donor, &figures) => return left.map(|()| false),
     };
     in_background(move || incoming.finish(&label)).await?;
+    peer.release(index);
 
     let Figures { extent, file_bytes, wal_bytes } = figures.into_inner();
     let [size, sent, wal] = [extent.total, file_bytes, wal_bytes].map(|it| Size(it).rounded());
@@ -279,6 +281,22 @@ async fn fetch(
     let files = Files { has_database: true, checkpoint: Some(index), ..Files::default() };
     member.recipient.lock().examine(files, index);
     Ok(true)
+}
+
+/// Lets the log be trimmed to `index` once a majority with databases has it that far, or the disk is full.
+/// Until then only the donor may have some commits too, and it may lose them before the copy is whole.
+async fn release_once_spared(member: &Member, peer: &Peer, index: Index) -> Infallible {
+    while member.dir.has_room_for_database() && peer.room().bytes > 0 {
+        let voters = peer.status().borrow().voters.clone();
+        let statuses = member.group().await.into_iter().filter_map(|it| it.status);
+        let holders = statuses.filter(|it| it.replication.is_some() && it.log.readable >= index);
+        if 2 * holders.filter(|it| voters.contains(&it.id)).count() > voters.len() {
+            break;
+        }
+        sleep(ASK_AGAIN).await;
+    }
+    peer.release(index);
+    std::future::pending().await
 }
 
 async fn show_progress(member: &Member, donor: MemberId, figures: &Mutex<Figures>) {

@@ -74,6 +74,9 @@ pub enum DialError {
     /// Nobody answers, which is common and needs no comment.
     #[error("{0}")]
     Absent(io::Error),
+    /// As a frozen member does, or a proxy before a dead one.
+    #[error("it accepts a connection, and says nothing")]
+    Mute,
     #[error("{0}")]
     Unfit(String),
     #[error("{0}")]
@@ -160,7 +163,7 @@ impl Network {
         if !matches!(greeted, Ok(Err(DialError::Absent(_)))) {
             self.with_patience(address, |patience| patience.handshake_ended(began.elapsed()));
         }
-        greeted.map_err(io::Error::from)?
+        greeted.unwrap_or(Err(DialError::Mute))
     }
 
     pub(super) async fn say_hello(

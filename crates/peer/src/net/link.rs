@@ -170,7 +170,8 @@ impl Link {
     }
 
     fn note_outcome(&self, network: &Network, to: MemberId, error: Option<&DialError>) {
-        let trouble = error.filter(|error| !matches!(error, DialError::Absent(_)));
+        let trouble =
+            error.filter(|error| !matches!(error, DialError::Absent(_) | DialError::Mute));
         let trouble = trouble.map(|error| format!("cannot talk to member {to}: {error}"));
         let before = mem::replace(&mut *self.trouble.lock(), trouble.clone());
         if let Some(trouble) = trouble.filter(|trouble| before.as_ref() != Some(trouble)) {

@@ -202,6 +202,7 @@ impl Follower {
             self.cap = self.shared.apply_rate.load(Relaxed);
             self.dispatch().await;
             self.locks.take_notes();
+            self.shed_jobs();
             let awaits_recovery = self.start_trials();
             let limit = *pace.borrow_and_update();
             self.publish(limit);
@@ -325,6 +326,18 @@ impl Follower {
         Ok(())
     }
 
+    /// Gives up the jobs that would fill the log, which could then not take their end.
+    fn shed_jobs(&mut self) {
+        let (peer, jobs) = (&self.shared.peer, &mut self.ledger.jobs);
+        let room = peer.room();
+        if room.is_log_to_blame && jobs.first_needed().is_some() {
+            let log_bytes_max = room.bytes.saturating_add(peer.log_figures().size_bytes);
+            jobs.shed(self.shared.config.member, log_bytes_max, room.bytes == 0);
+            let shed = jobs.open().iter().filter(|job| job.source.is_shed());
+            shed.for_each(|job| self.workers.roll_back(job.id()));
+        }
+    }
+
     /// Has a worker try each open job that all earlier commits are applied for. Says whether one
     /// must wait for the end of recovery: until then the job may be long over, and may be what
     /// crashed PostgreSQL.
@@ -340,7 +353,8 @@ impl Follower {
             return true;
         }
         let applied = self.schedule.applied();
-        let due = open.iter().filter(|job| job.source.prepared_at <= applied);
+        let due =
+            open.iter().filter(|job| job.source.prepared_at <= applied && !job.source.is_shed());
         due.for_each(|job| self.workers.start_trial(job));
         false
     }

@@ -144,6 +144,9 @@ struct Run {
 
 impl Run {
     async fn work(mut self) -> Result<(), Failure> {
+        if self.source.is_shed() {
+            return Err(Failure::Log(format!("it had no room to keep job {}", self.source.job)));
+        }
         let mut tried = self.try_and_vote().await;
         let batch = self.await_turn().await;
         let (mut retries, mut attempt) = (Retries::default(), Attempt::Decided);

@@ -1,4 +1,5 @@
-//! The open jobs and their votes. Like the certifier, this is a function of the log alone.
+//! The open jobs and their votes. Like the certifier, this is a function of the log alone,
+//! except for which jobs are shed. No verdict depends on that.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -28,16 +29,29 @@ pub struct Source {
 /// Spares comparing a megabyte of write set.
 impl PartialEq for Source {
     fn eq(&self, other: &Self) -> bool {
-        self.prepared_at == other.prepared_at
+        (self.prepared_at, self.is_shed()) == (other.prepared_at, other.is_shed())
     }
 }
 
 /// Where in the log a large job's changes lie. No member keeps them in memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fragments {
-    /// No entry before this one holds any.
+    /// No entry before this one holds any that this member needs.
     pub first: Index,
     pub bytes: u64,
+    /// The entry of the latest that was read since the checkpoint.
+    #[serde(skip)]
+    latest: Index,
+}
+
+/// Stands for the size of a job that this member has shed. It is more than any log holds.
+const SHED_BYTES: u64 = 1 << 56;
+
+impl Source {
+    /// Whether this member's log does not keep the changes. README.md, "Shedding", has the argument.
+    pub fn is_shed(&self) -> bool {
+        self.fragments.is_some_and(|it| it.bytes == SHED_BYTES)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +119,21 @@ impl Board {
         self.open.iter().filter_map(|job| Some(job.source.fragments?.first)).min()
     }
 
+    /// Sheds the jobs that `me` cannot have voted for, and that its log cannot keep. That could grow to
+    /// `log_bytes_max`.
+    pub fn shed(&mut self, me: MemberId, log_bytes_max: u64, is_log_full: bool) {
+        for job in self.open.iter_mut().filter(|it| it.origin != me && !it.source.is_shed()) {
+            let has_declined = job.votes.get(&me) == Some(&Vote::NoRoom);
+            if let Some(fragments) = &mut job.source.fragments
+                && (fragments.bytes > log_bytes_max || is_log_full && has_declined)
+            {
+                tracing::warn!("the log has no room to keep job {}", job.source.job);
+                fragments.bytes = SHED_BYTES;
+                fragments.first = fragments.first.max(fragments.latest);
+            }
+        }
+    }
+
     /// Consumes one command, and one of the certifier's positions. Commands about a job that has
     /// ended change nothing, so the first decision in the log stands. Returns the jobs that it ends.
     /// `objection` is what screening has against the command's claims.
@@ -151,7 +180,16 @@ impl Board {
                 open.progress.insert(from.member, percent);
                 false
             }
-            (JobCommand::Prepare(_) | JobCommand::Changes { .. }, Some(_)) | (_, None) => false,
+            (JobCommand::Changes { .. }, Some(open)) => {
+                if let Some(fragments) = &mut open.source.fragments {
+                    fragments.latest = from.index;
+                    if fragments.bytes == SHED_BYTES {
+                        fragments.first = from.index;
+                    }
+                }
+                false
+            }
+            (JobCommand::Prepare(_), Some(_)) | (_, None) => false,
         };
         let Some(Job { source, waiter, listed_in, .. }) =
             commits.then(|| self.remove(job)).flatten()
@@ -205,9 +243,11 @@ impl Board {
                 job,
                 prepared_at: certifier.position(),
                 write_set: Bytes::copy_from_slice(prepare.write_set),
-                fragments: prepare
-                    .bytes_to_follow
-                    .map(|bytes| Fragments { first: from.index, bytes }),
+                fragments: prepare.bytes_to_follow.map(|bytes| Fragments {
+                    first: from.index,
+                    bytes,
+                    latest: 0,
+                }),
             },
             spec: set.job.unwrap_or_default(),
             origin: from.member,
