@@ -87,3 +87,25 @@ fn a_new_label_in_a_key_hides_no_rival_from_its_own_migration() {
         }
     }
 }
+
+#[test]
+fn a_table_that_takes_anothers_name_loses_to_no_earlier_lock_of_that_one() {
+    let tables = "CREATE SCHEMA live; CREATE TABLE live.fare (pence int);
+                  CREATE SCHEMA next; CREATE TABLE next.fare (pence int)";
+    on_both(tables, |it| {
+        for swap in [
+            "ALTER TABLE live.fare RENAME TO old; ALTER TABLE next.fare SET SCHEMA live;
+             ALTER TABLE live.old SET SCHEMA next; ALTER TABLE next.old RENAME TO fare",
+            "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live;
+             ALTER SCHEMA old RENAME TO next",
+        ] {
+            it.ann.run("BEGIN; INSERT INTO next.fare VALUES (1)");
+            it.bob.run("BEGIN; LOCK live.fare IN SHARE MODE; COMMIT");
+            it.bob.run("CREATE INDEX by_pence ON live.fare (pence); DROP INDEX live.by_pence");
+            it.ann.run(swap);
+            it.ann.run("INSERT INTO live.fare VALUES (2)");
+            it.ann.run("COMMIT");
+            assert_eq!(it.bob.number("SELECT sum(pence) FROM live.fare"), 3);
+        }
+    });
+}

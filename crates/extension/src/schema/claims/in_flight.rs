@@ -66,6 +66,7 @@ pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects, trace
         let name = table.name();
         if let Some(former) = former(&name) {
             claims::stop_writers_of(table.0.oid, former);
+            claims::table_locks::note_renamed(table.0.oid);
         }
         let values = Claim::exclusive(keys::values(name.key()));
         transaction::claim_from(Position::FUTURE, values, &name.relation);

@@ -121,6 +121,7 @@ pub fn claim_former_names(effects: &Effects) {
         if Class::of(*relation).is_none_or(|now| now.name() != *name) {
             transaction::claim_late(Claim::exclusive(name.key()), &name.relation);
             table_locks::note(*relation, &LockKeys::named(name), pg_sys::AccessExclusiveLock);
+            table_locks::note_renamed(*relation);
         }
     }
 }

@@ -133,8 +133,9 @@ fn would_lose(table: Oid, mode: u32, known: Known) -> bool {
 /// The transaction is about to be handed off.
 pub fn claim() {
     for ((table, mode), known) in NAMED.with(std::mem::take) {
+        let renamed_at = table_locks::renamed_at(table.into());
         for (since, claim, name) in claims_on(table.into(), mode, known) {
-            transaction::claim_from(since, claim, &name);
+            transaction::claim_from(since.max(renamed_at), claim, &name);
         }
     }
 }

@@ -44,6 +44,8 @@ struct Locks {
     strong: FxHashMap<Key, Strong>,
     /// Nobody else can have held a lock on these.
     created: FxHashSet<Oid>,
+    /// The relations that it has given other names, and when.
+    renamed: Vec<(Oid, Position, SubTransactionId)>,
     /// They are to be claimed even if the transaction changes nothing.
     make_it_a_write: bool,
 }
@@ -70,6 +72,14 @@ fn locks<R>(use_it: impl FnOnce(&mut Locks) -> R) -> R {
 
 pub fn note_created(relations: &[Oid]) {
     locks(|it| it.created.extend(relations));
+}
+
+/// A relation has got a name that may have been another's until now.
+pub fn note_renamed(relation: Oid) {
+    // SAFETY: a transaction is running.
+    let savepoint = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    let now = transaction::visible_position();
+    locks(|it| it.renamed.push((relation, now, savepoint)));
 }
 
 /// Notes the tables that the transaction has locked against writers, which must be fenced by now.
@@ -258,8 +268,28 @@ fn note_read_at(relation: Oid, at: Position) {
 
 /// The position at which this relation was first used in this mode, or a stronger one.
 pub fn first_use(relation: Oid, mode: u32) -> Option<Position> {
-    let in_mode = |mode| FIRST_USES.with(|all| all.get(&(relation, mode)).copied());
+    let in_mode = |it| match mode {
+        pg_sys::NoLock => first_use_in(relation, it),
+        _ => claimed_from(relation, it),
+    };
     (mode..=pg_sys::RowExclusiveLock).filter_map(in_mode).min()
+}
+
+fn first_use_in(relation: Oid, mode: u32) -> Option<Position> {
+    FIRST_USES.with(|all| all.get(&(relation, mode)).copied())
+}
+
+/// The position since which the relation has been held in this mode under its present name.
+fn claimed_from(relation: Oid, mode: u32) -> Option<Position> {
+    first_use_in(relation, mode).map(|used_at| used_at.max(renamed_at(relation)))
+}
+
+/// When the transaction gave this relation its present name, or zero.
+pub fn renamed_at(relation: Oid) -> Position {
+    LOCKS.with(|locks| {
+        let renames = locks.iter().flat_map(|it| &it.renamed).filter(|it| it.0 == relation);
+        renames.map(|it| it.1).max().unwrap_or_default()
+    })
 }
 
 /// A savepoint's locks have been released. Others may now pass, and a later use starts anew.
@@ -284,7 +314,7 @@ pub fn note_weakly_locked(tables: &[Class], mode: u32) {
 
 /// Makes a claim that stands for a weak lock on this relation.
 pub fn claim_weak(relation: Oid, mode: u32, claim: Claim, name: &str) {
-    match FIRST_USES.with(|all| all.get(&(relation, mode)).copied()) {
+    match claimed_from(relation, mode) {
         Some(position) => transaction::claim_from(position, claim, name),
         None => transaction::claim(claim, name),
     }
@@ -298,7 +328,7 @@ pub fn claim_used() {
         let Some(mode) = mode_of_use(relation) else { continue };
         if let Some(keys) = LockKeys::of(relation) {
             let claim = Claim::shared(keys.shared_by(mode));
-            let first_use = |mode| FIRST_USES.with(|all| all.get(&(relation, mode)).copied());
+            let first_use = |mode| claimed_from(relation, mode);
             for weaker in pg_sys::AccessShareLock..mode {
                 let claim = Claim::shared(keys.shared_by(weaker));
                 first_use(weaker).inspect(|&it| transaction::claim_from(it, claim, &keys.name));
@@ -330,7 +360,10 @@ fn claim_from_snapshots() {
 /// to it or to savepoints within it.
 pub fn on_savepoint_rollback(savepoint: SubTransactionId) {
     LOCKS.with(|locks| {
-        locks.iter_mut().for_each(|it| it.strong.retain(|_, lock| lock.savepoint < savepoint));
+        if let Some(locks) = locks {
+            locks.strong.retain(|_, lock| lock.savepoint < savepoint);
+            locks.renamed.retain(|it| it.2 < savepoint);
+        }
     });
 }
 
