@@ -203,6 +203,15 @@ pub fn after_set(is_reset: bool) {
     }
 }
 
+/// Likewise the next statement of a query string must find what was created while this one ran.
+pub fn after_answer() {
+    if barriers::is_due_before_names() && is_client() && is_each_statement_synchronized() {
+        super::timeout::start_next_statements();
+        pass_barrier();
+        locks::doubt();
+    }
+}
+
 /// A client's statement is about to read or write. Its snapshot must be no older than its barrier,
 /// and its transaction must still have its locks.
 pub fn before_statement(reads: impl FnOnce() -> Reads) {
