@@ -26,6 +26,7 @@ impl Fence {
 
     /// Puts `keys` behind the fence, and waits until all that came before is visible here.
     pub async fn enclose(&self, keys: Vec<Key>) -> Result<(), CommitError> {
+        self.shared.guarded_fences.lock().insert(self.id);
         self.shared.submit(Command::RaiseFence(self.id, keys)).await.map(drop)
     }
 
@@ -37,6 +38,7 @@ impl Fence {
 
 impl Drop for Fence {
     fn drop(&mut self) {
+        self.shared.guarded_fences.lock().remove(&self.id);
         self.shared.announce(Command::LiftFence(self.id));
     }
 }

@@ -10,7 +10,7 @@ use interlock_certifier::Fence;
 use interlock_peer::{Index, Peer, PeerStatus, Vigil};
 use interlock_writeset::{FenceId, JobId, MemberId, Position, Registration, Timeline, codec};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use crate::command::{Command, Reply, Ticket};
@@ -71,6 +71,8 @@ pub struct Shared {
     /// Writers are answered up to this position.
     pub pace: watch::Sender<Position>,
     pub fences: watch::Sender<Vec<(FenceId, MemberId)>>,
+    /// Those that a [guard](crate::Fence) keeps up. Any other in this member's name is to be lifted.
+    pub guarded_fences: Mutex<FxHashSet<FenceId>>,
     /// The open jobs, as far as the log has been read.
     pub jobs: watch::Sender<Vec<Job>>,
     pub coordinator: Mutex<Coordinator>,
@@ -126,6 +128,7 @@ impl Shared {
             applied: watch::Sender::default(),
             pace: watch::Sender::new(Position(u64::MAX)),
             fences: watch::Sender::default(),
+            guarded_fences: Mutex::default(),
             jobs: watch::Sender::default(),
             coordinator: Mutex::default(),
             pacing: Pacing::default(),

@@ -305,6 +305,27 @@ fn a_member_that_missed_an_order_and_is_stuck_at_a_later_commit_does_not_show_th
     group.assert_identical();
 }
 
+/// No member that serves sees the holder's member restart, and that one is stuck before it serves.
+#[test]
+fn a_fence_falls_although_its_member_restarted_while_all_were_stuck() {
+    let group = start(3, &[FAILS]);
+    group.run("CREATE TABLE shelf (n int)");
+    let (migration, client) = (group.session(3), group.session(1));
+    group.stop(2);
+    group.wait_online(&[1, 3]);
+    migration.run("BEGIN; ALTER TABLE shelf ADD note text");
+    let _commit = commit_poison(&group, 1, &client);
+    wait_stuck(&group, &[1, 3]);
+    group.kill(3);
+    group.restart(3);
+    let position = wait_stuck(&group, &[3, 1]);
+    wait_for_silence(&group, &[3], 2);
+    command(&group, 3, &["void", &position, "--accept-loss"]).succeeds();
+    group.wait_online(&[1, 3]);
+    wait_until("the fence falls", || group.status(1).replication.is_some_and(|it| it.fences == 0));
+    group.session(1).run("INSERT INTO shelf VALUES (1)");
+}
+
 /// A member shows that it has left out a voided commit by a row with the void's position.
 #[test]
 fn no_void_in_a_backup_can_pass_for_one_of_the_restored_group() {

@@ -282,7 +282,6 @@ impl Control {
         let mut monitor = shared.monitor.lock();
         // Read under the lock, since other threads take in gossip too.
         let now = shared.now();
-        let before = monitor.standing();
         if let Some(reason) = monitor.tick(now, seen) {
             tracing::info!("now {}: {reason}", monitor.standing());
         }
@@ -297,9 +296,9 @@ impl Control {
         shared.pace.send_if_modified(|old| std::mem::replace(old, limit) != limit);
 
         if standing == Standing::Online {
-            // Before it first serves, any fence in this member's name is from an earlier life.
-            let gone = |holder| match holder == shared.config.member {
-                true => before == Standing::Recovering,
+            // A member answers for its own fences, and the others do while it is away.
+            let is_abandoned = |fence, holder| match holder == shared.config.member {
+                true => !shared.guarded_fences.lock().contains(&fence),
                 false => {
                     let has_restarted = matches!(
                         monitor.standing_of(now, holder),
@@ -308,7 +307,7 @@ impl Control {
                     has_restarted || monitor.is_gone(now, holder)
                 }
             };
-            let due = self.fences.due(now, &shared.fences.borrow(), gone);
+            let due = self.fences.due(now, &shared.fences.borrow(), is_abandoned);
             due.into_iter().for_each(|fence| shared.announce(Command::LiftFence(fence)));
         }
         shared.set_standing(standing);
