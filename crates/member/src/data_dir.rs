@@ -65,8 +65,16 @@ struct Label {
 
 /// The id of the group, if `root` is a member's data directory or a copy of one.
 pub fn group_of(root: &Path) -> Option<u128> {
-    let label: Label = toml::from_str(&fs::read_to_string(root.join(LABEL)).ok()?).ok()?;
-    u128::from_str_radix(&label.group, 16).ok()
+    u128::from_str_radix(&label_in(root)?.group, 16).ok()
+}
+
+/// Whether every file of the database there is as it was at its last shutdown, and was trusted then.
+pub fn is_sealed(root: &Path) -> Result<bool> {
+    Ok(label_in(root).and_then(|label| label.seal) == Some(provenance::seal(&root.join(PG))?))
+}
+
+fn label_in(root: &Path) -> Option<Label> {
+    toml::from_str(&fs::read_to_string(root.join(LABEL)).ok()?).ok()
 }
 
 fn free_bytes(path: &Path) -> u64 {

@@ -313,7 +313,9 @@ fn a_restore_of_a_stopped_member_keeps_its_settings_and_needs_its_log_applied() 
     let sources = [group.data_dir(3), group.data_dir(3).join("pg")];
     let restore =
         |machine: &Machine, at: usize| machine.init(&["--from", sources[at].to_str().unwrap()]);
-    restore(&Machine::bare(), 1).fails_with("log has commits that it has not applied");
+    let refusal = restore(&Machine::bare(), 1);
+    assert!(refusal.stderr.contains("rename `log`"), "{refusal:?}");
+    refusal.fails_with("log has commits that it has not applied");
 
     [1, 2].into_iter().for_each(|id| group.kill(id));
     group.operate(3, &["recover", "--survivors", "3", "--accept-loss"]).succeeds();
@@ -350,4 +352,37 @@ fn a_restore_keeps_the_types_that_its_operator_has_vouched_for() {
     start(&mut original);
     let (_machine, session) = restored(&original);
     assert_eq!(session.value("SHOW interlock.portable_types"), "semver, public.complex");
+}
+
+#[test]
+fn a_copy_that_may_not_be_whole_is_restored_only_on_the_operators_word() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE sale AS SELECT generate_series(1, 1000) seat");
+    let table = group.backdoor(1).value("SELECT pg_relation_filepath('public.sale')");
+    let [backup, member] = ["backup", "copy"].map(|name| group.dir().join(name));
+    group.operate(1, &["backup", backup.to_str().unwrap()]).succeeds();
+    fs::remove_file(backup.join("backup_manifest")).unwrap();
+    group.stop(1);
+    copy(&group.data_dir(1), &member);
+    fs::write(member.join("pg").join(table), "").unwrap();
+    for source in [backup, member] {
+        let restore = || Machine::bare().init(&["--from", source.to_str().unwrap()]);
+        restore().fails_with("may not be whole");
+        fs::write(source.join("accept-copy"), "").unwrap();
+        restore().succeeds();
+    }
+}
+
+#[test]
+fn a_restore_keeps_a_members_settings_without_its_log_and_says_if_it_lacks_them() {
+    let group = Group::start_with(1, &["postgres.settings.timezone=Europe/Berlin"]);
+    group.stop(1);
+    let (member, bare) = (group.data_dir(1), group.dir().join("bare"));
+    copy(&member.join("pg"), &bare);
+    fs::rename(member.join("log"), member.join("unused")).unwrap();
+    for (source, note) in [(member, "timezone = 'Europe/Berlin'"), (bare, "its member's settings")]
+    {
+        let said = Machine::bare().init(&["--from", source.to_str().unwrap()]).succeeds();
+        assert!(said.contains(note), "{said}");
+    }
 }

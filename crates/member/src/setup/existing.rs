@@ -52,8 +52,11 @@ const LOWER_OIDS: &str = "
 
 const RESTORE_OIDS: &str = "SELECT pg_temp.swap_next_oid(next) FROM pg_temp.former_oid";
 
+/// A file by which an operator says that a copy is whole.
+const ACCEPTED: &str = "accept-copy";
+
 /// Whatever tied the copy to the server it came from.
-const TIES: [&str; 3] = ["standby.signal", AUTO_CONF, "backup_manifest"];
+const TIES: [&str; 4] = ["standby.signal", AUTO_CONF, "backup_manifest", ACCEPTED];
 
 /// Nothing if a superuser can log in. Otherwise the one that `initdb` made or, in a group's backup,
 /// a name that is free.
@@ -80,7 +83,7 @@ pub struct Report {
 }
 
 pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
-    let member = StoppedMember::at(source);
+    let (member, word) = (StoppedMember::at(source), source.join(ACCEPTED));
     let source = &member.as_ref().map_or_else(|| source.to_owned(), StoppedMember::database);
     let refuse = |why: &str| refusal(source, why);
     let state = server_state(source);
@@ -122,10 +125,27 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
         let version = run(migrations::FORMAT_SQL)?.pop();
         let format = version.as_deref().map(migrations::known_format).transpose();
         let format = format.map_err(|why| refuse(&why.to_string()))?;
+        let is_backup = source.join("backup_label").exists();
+        let doubt = match &member {
+            Some(member) => (!member.is_sealed()?).then_some("its files' sizes or times are not as its member left them, or that distrusted them"),
+            None => (format.is_some() && is_backup && !is_untouched_backup(source)).then_some("it has no backup_manifest"),
+        };
+        if let Some(doubt) = doubt.filter(|_| !word.exists()) {
+            return Err(refuse(&format!(
+                "it may not be whole, since {doubt}; if you have nothing better, or know that it is, \
+                 create the file \"{}\"",
+                word.display()
+            )));
+        }
         let mut findings = survey(SURVEY)?;
         let settings = match &member {
             _ if format.is_none() => settings,
-            None => SourceSettings::of_backup(source),
+            None => {
+                let lack = "it is neither a backup nor in its data directory, so it lacks its member's \
+                            settings, such as the time zone, and any commits that were only in the log";
+                findings.extend((!is_backup).then(|| lack.to_owned()));
+                SourceSettings::of_backup(source)
+            }
             Some(member) => {
                 let applied = run("SELECT position FROM interlock.applied")?.pop();
                 let applied = Position(applied.and_then(|it| it.parse().ok()).unwrap_or(0));

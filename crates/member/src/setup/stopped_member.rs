@@ -8,7 +8,8 @@ use interlock_writeset::Position;
 
 use super::Finding;
 use super::source_settings::SourceSettings;
-use crate::data_dir::{CERTIFIER, ETC, LOG, PG, group_of};
+use crate::data_dir::{CERTIFIER, ETC, LOG, PG, group_of, is_sealed};
+use crate::error::Result;
 
 pub struct StoppedMember {
     root: PathBuf,
@@ -28,6 +29,10 @@ impl StoppedMember {
         self.root.join(PG)
     }
 
+    pub fn is_sealed(&self) -> Result<bool> {
+        is_sealed(&self.root)
+    }
+
     pub fn settings(&self) -> SourceSettings {
         SourceSettings::of_member(&self.root.join(ETC).join("postgresql.conf"))
     }
@@ -38,8 +43,8 @@ impl StoppedMember {
             Ok(last) if last <= applied => Ok(None),
             Ok(_) => Err(
                 "its member's log has commits that it has not applied; to keep them, run `interlock \
-                 recover` on that member, start it, and take a backup; to go without them, copy `pg` \
-                 elsewhere and name that",
+                 recover` on that member, start it, and take a backup; to go without them, rename `log` \
+                 in a copy of the data directory",
             ),
             Err(failure) => Ok(Some(format!(
                 "it may lack commits that its member had not applied, since its log could not be read: {failure}"
