@@ -33,3 +33,7 @@ CREATE TEXT SEARCH CONFIGURATION de (COPY = german);
 CREATE FUNCTION stems(text) RETURNS tsvector IMMUTABLE LANGUAGE sql AS $$SELECT to_tsvector('de', $1)$$;
 CREATE TABLE halt AS SELECT 'Bern' AS name;
 CREATE INDEX by_stems ON halt USING gin (stems(name));
+
+-- Before format 8, the clause that is skipped gave the default.
+CREATE TABLE pass AS SELECT 1 AS holder;
+ALTER TABLE pass ADD IF NOT EXISTS ends date DEFAULT current_date + 1, ADD IF NOT EXISTS ends date DEFAULT current_date + 30;

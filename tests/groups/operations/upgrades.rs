@@ -75,6 +75,7 @@ fn a_member_that_was_down_for_the_upgrade_ends_like_the_others() {
         session.run("INSERT INTO sale VALUES (3, 'free')");
         session.fails("INSERT INTO sale VALUES (1, 'sold')", "23505");
         session.fails("INSERT INTO sale VALUES (2, 'held')", "23505");
+        assert_eq!(session.number("INSERT INTO pass VALUES (2) RETURNING ends - current_date"), 30);
 
         let to_mend = "SELECT split_part(unnest(interlock.keys_to_mend()), '\"', 2)";
         assert_eq!(

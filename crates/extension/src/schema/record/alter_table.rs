@@ -310,14 +310,23 @@ fn reads_local_numbers(tree: Tree) -> bool {
 
 /// Prepares a statement for an applier: new constraints are not validated again, and defaults
 /// give way to the values they gave. Returns a statement that then puts the defaults back.
-pub fn spare_evaluation(tree: Tree, fills: &[(String, Option<String>)]) -> Option<Tree> {
+pub fn spare_evaluation(
+    tree: Tree,
+    fills: &[(String, Option<String>)],
+    format: u32,
+) -> Option<Tree> {
     let trust =
         |constraint: Tree| constraint.edit::<pg_sys::Constraint>(|it| it.skip_validation = true);
     of_kind(tree, AlterTableType::AT_AddConstraint).iter().for_each(|it| trust(Tree(it.def)));
     added_columns(tree).flat_map(|column| each(column.constraints)).for_each(trust);
 
     let mut restorations = null();
-    for definition in column_definitions(tree) {
+    let definitions: Vec<_> = match format {
+        // Those builds also put back the default of a clause that was skipped, and members must agree.
+        ..=7 => of_kind(tree, AlterTableType::AT_AddColumn).iter().map(|it| Tree(it.def)).collect(),
+        8.. => column_definitions(tree).collect(),
+    };
+    for definition in definitions {
         definition.edit::<pg_sys::ColumnDef>(|column| {
             let name = word(column.colname);
             let Some((_, value)) = fills.iter().find(|(filled, _)| filled == name) else { return };

@@ -145,7 +145,8 @@ fn run(statement: &Statement, build: Build) {
         let mark = statement.outline.as_ref().map(footprint::before_replay);
         // With the session's role changed too, not even RESET ROLE leads back to the superuser.
         catalog::with_settings(&[("session_authorization", &statement.session_role)], || {
-            let execute = || without_effects(statement, || execute(statement, build, raw, source));
+            let execute =
+                || without_effects(statement, || execute(statement, format, build, raw, source));
             let execute = || type_oids::from_nonce(statement.nonce, execute);
             let execute = || fixed_path::as_in_format(format, execute);
             let execute = || watch(|| as_author(statement, tree, execute));
@@ -232,7 +233,13 @@ fn as_author(statement: &Statement, tree: Tree, run: impl FnOnce()) {
     }
 }
 
-fn execute(statement: &Statement, build: Build, raw: *mut pg_sys::RawStmt, source: *const c_char) {
+fn execute(
+    statement: &Statement,
+    format: u32,
+    build: Build,
+    raw: *mut pg_sys::RawStmt,
+    source: *const c_char,
+) {
     let tree = tree::statement_of(raw);
     if index::is_built_in_background(tree) {
         resend::without_calls(|| index::create_empty(tree, source));
@@ -243,18 +250,18 @@ fn execute(statement: &Statement, build: Build, raw: *mut pg_sys::RawStmt, sourc
         return created.into_iter().for_each(index::finish_in_replay);
     }
     if build == Build::IfPossible {
-        return index::without_those_relied_on(tree, || process(statement, raw, source));
+        return index::without_those_relied_on(tree, || process(statement, format, raw, source));
     }
     index::finish_those_relied_on(tree);
-    process(statement, raw, source);
+    process(statement, format, raw, source);
 }
 
-fn process(statement: &Statement, raw: *mut pg_sys::RawStmt, source: *const c_char) {
+fn process(statement: &Statement, format: u32, raw: *mut pg_sys::RawStmt, source: *const c_char) {
     let tree = tree::statement_of(raw);
     extensions::pin_version(tree, &statement.extensions);
     alter_table::adjust(tree);
     statement.bound.iter().for_each(|bound| digests::substitute_bound(tree, bound));
-    let restoration = alter_table::spare_evaluation(tree, &statement.fills);
+    let restoration = alter_table::spare_evaluation(tree, &statement.fills, format);
     // SAFETY: a `CreateTableAsStmt` always has a target. Its rows follow as changes.
     tree.edit::<pg_sys::CreateTableAsStmt>(|it| unsafe { (*it.into).skipData = true });
 
