@@ -109,3 +109,24 @@ fn a_table_that_takes_anothers_name_loses_to_no_earlier_lock_of_that_one() {
         }
     });
 }
+
+#[test]
+fn a_refill_under_other_keys_overwrites_no_sale() {
+    let group = Group::in_mode(Mode::Default, 2);
+    group.run(
+        "CREATE TYPE class AS ENUM ('first'); CREATE TABLE copy (sold int);
+         CREATE TABLE quota (class class PRIMARY KEY, sold int); INSERT INTO quota VALUES ('first', 0)",
+    );
+    let migration = group.session(2);
+    for (change, table) in [
+        ("ALTER TYPE class RENAME VALUE 'first' TO 'premium'", "quota"),
+        ("ALTER TABLE quota RENAME TO stock", "stock"),
+    ] {
+        migration.run("BEGIN; INSERT INTO copy SELECT sold FROM quota");
+        group.run("UPDATE quota SET sold = sold + 1");
+        let refill = format!("INSERT INTO {table} SELECT enum_first(NULL::class), sold FROM copy");
+        migration.fails(&format!("{change}; TRUNCATE {table}; {refill}"), "40001");
+        migration.run("ROLLBACK");
+    }
+    assert_eq!(migration.number("SELECT sold FROM quota"), 2);
+}

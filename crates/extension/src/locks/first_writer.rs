@@ -18,6 +18,7 @@ use crate::pg::backend::Local;
 use crate::pg::error::raise;
 use crate::pg::{catalog, compat, isolation};
 use crate::schema::claims::has_stopped_writers_of;
+use crate::schema::claims::table_locks::renamed_at;
 
 /// Claims that are checked by one question to the member.
 const BATCH_CLAIMS_MAX: usize = 4096;
@@ -50,10 +51,14 @@ pub fn note_truncation(table: Oid) {
     WIPED.with(|all| all.push((table, subtransaction, has_missed_rows)));
 }
 
-/// Raises `40001` if a new row may be the stale copy of one of those. A row key would tell whether it is.
+/// Raises `40001` if a new row may be the stale copy of one of those. A row key would tell whether it is,
+/// unless it has changed since.
 pub fn check_refill(table: &Table) {
     if WIPED.with(|all| all.iter().any(|it| it.0 == table.oid && it.2))
-        && table.row_index().is_none()
+        && (table.row_index().is_none()
+            || is_rekeyed_by_another(table)
+            || (has_stopped_writers_of(table.oid) || renamed_at(table.oid) > Position(0))
+                && is_rekeyed_by_itself(table))
     {
         lose(table);
     }
