@@ -24,8 +24,3 @@
 **What remains.** One statement can use up the time of the others. A batch that raises its timeout has it anew in each attempt, and `lock_timeout` is for each wait.
 
 **A rerun also timed its commit's deferred checks,** which PostgreSQL does not (`rerun-times-out-a-batchs-commit.py`, from an independent test). The backend now reports that they begin. The test is `clients::clocks::no_attempt_times_the_deferred_checks_of_its_commit`.
-
-**A function that the planner ran passed for such a check,** so that attempt went untimed (`clients::clocks::a_function_that_the_planner_runs_leaves_no_attempt_untimed`). We found that while following a lead about a procedure's `COMMIT`.
-By reading, that lead is false: a procedure commits within a portal, and so reports no checks. Its commit ends the unit, and its backend's timer runs on.
-
-**To time each statement of a batch** the backend would have to flush after each, in every first attempt of a session with a timeout. That was not built: the batch as a whole is never later than on PostgreSQL.

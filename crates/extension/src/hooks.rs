@@ -397,7 +397,6 @@ unsafe extern "C-unwind" fn analyzed(
         session::libraries::redirect_if_loaded();
         session::portals::watch_message();
         session::query_text::after_analysis((*state).p_sourcetext);
-        session::barriers::after_analysis((*state).p_sourcetext, &*query);
         session::after_analysis((*state).p_sourcetext);
         schema::claims::fresh_plans::after_analysis();
         schema::claims::named_tables::after_analysis(query);

@@ -1,7 +1,7 @@
 //! Promises 4 and 7: what a read may and may not miss.
 
-use interlock_tests::requests::{CopyData, CopyDone, Request, Sync, pipeline, query};
-use interlock_tests::{Group, Load, Mode, Raw, wait_until};
+use interlock_tests::requests::{CopyData, CopyDone, Sync, pipeline, query};
+use interlock_tests::{Group, Load, Mode, Raw, SqlError, wait_until};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -209,7 +209,7 @@ fn each_statement_of_a_function_a_query_string_or_a_pipeline_is_synchronized() {
 
 /// Runs `later` as the second statement of a query string, on a member that has yet to apply `change`. That is
 /// acknowledged while the first statement runs.
-fn run_behind(schema: &str, change: &str, later: &str) -> Result<(), String> {
+pub fn run_behind(schema: &str, change: &str, later: &str) -> Result<Vec<String>, SqlError> {
     run_past_gate(
         schema,
         change,
@@ -217,52 +217,31 @@ fn run_behind(schema: &str, change: &str, later: &str) -> Result<(), String> {
     )
 }
 
-/// Likewise in a pipeline, where it is planned before its barrier.
-pub fn pipe_behind(schema: &str, change: &str, later: &str) -> Result<(), String> {
-    let later = format!("/* gated */ {later}");
-    let statements = pipeline(&["SELECT FROM pg_relation_size('pg_publication')", &later]);
-    send_past_gate(schema, change, &[statements, vec![Sync]].concat())
-}
-
 /// Likewise for any query that first waits for a lock on `pg_publication`.
-fn run_past_gate(schema: &str, change: &str, sql: &str) -> Result<(), String> {
-    send_past_gate(schema, change, &[query(&format!("/* gated */ {sql}"))])
-}
-
-/// Returns the replies if one is an error.
-fn send_past_gate(schema: &str, change: &str, requests: &[Request]) -> Result<(), String> {
+fn run_past_gate(schema: &str, change: &str, sql: &str) -> Result<Vec<String>, SqlError> {
     let group = Group::start_with(3, &[super::snapshots::PATIENT]);
     group.run(&format!("CREATE TABLE backlog (); {schema}"));
     let behind = group.follower();
-    let (writer, gate) = (group.session(group.leader()), group.backdoor(behind));
-    let mut client = interlock_tests::eventually(|| Raw::try_connect(&group.url(behind), &[]));
-    assert!(client.query("SET interlock.retries = 0; TABLE backlog").contains("C:SELECT"));
+    let (writer, gate, client) =
+        (group.session(group.leader()), group.backdoor(behind), group.session(behind));
+    client.run("SET interlock.retries = 0; TABLE backlog");
     gate.run("BEGIN; LOCK pg_publication");
-    client.send(requests);
-    let answer = std::thread::spawn(move || client.replies_through("Z"));
+    let answer = client.send(&format!("/* gated */ {sql}"));
     wait_until("it waits", || !gate.run("SELECT FROM pg_locks WHERE NOT granted").is_empty());
     group.slow(behind, 1);
     (0..100).for_each(|_| drop(writer.run("INSERT INTO backlog DEFAULT VALUES")));
     writer.run(change);
     gate.run("ROLLBACK");
     let at_barrier = "SELECT FROM pg_stat_activity WHERE query ^@ '/* gated */' AND wait_event_type = 'Extension'";
-    wait_until("it ends or waits", || answer.is_finished() || !gate.run(at_barrier).is_empty());
+    wait_until("it ends or waits", || answer.is_answered() || !gate.run(at_barrier).is_empty());
     group.slow(behind, 0);
-    let replies = answer.join().unwrap();
-    let is_error = |reply: &str| reply.starts_with("E:") || reply == "closed";
-    if replies.split(", ").any(is_error) { Err(replies) } else { Ok(()) }
+    answer.wait()
 }
 
 #[test]
 fn a_later_insert_gets_a_value_that_has_been_given_up() {
     let schema = "CREATE TABLE booking (id int PRIMARY KEY, seat int UNIQUE); INSERT INTO booking VALUES (1, 7)";
     run_behind(schema, "DELETE FROM booking", "INSERT INTO booking VALUES (2, 7)").unwrap();
-    pipe_behind(schema, "DELETE FROM booking", "INSERT INTO booking VALUES (2, 7)").unwrap();
-}
-
-#[test]
-fn a_later_statement_of_a_query_string_finds_a_table_that_has_just_been_created() {
-    run_behind("", "CREATE TABLE fare ()", "TABLE fare").unwrap();
 }
 
 /// The value is given up after the statement's barrier, and before it asks for its lock.
@@ -347,8 +326,7 @@ fn a_later_statement_does_not_miss_a_row_that_has_moved_to_a_new_partition() {
     let gate = group.backdoor(behind);
     let has_lock =
         |which: &str| !gate.run(&format!("SELECT FROM pg_locks WHERE {which}")).is_empty();
-    // The brackets keep its barrier from coming before its plan.
-    for (day, read) in [(1, format!("{GATE}; ({COUNT})")), (2, "SELECT count_later()".into())] {
+    for (day, read) in [(1, format!("{GATE}; {COUNT}")), (2, "SELECT count_later()".into())] {
         reader.run(COUNT);
         gate.run("BEGIN; LOCK pg_publication");
         let count = reader.send(&read);
@@ -406,7 +384,6 @@ fn a_later_insert_finds_a_partition_that_has_just_been_attached() {
         "CREATE TABLE booking (day int) PARTITION BY LIST (day); CREATE TABLE day_1 (day int)";
     let attach = "ALTER TABLE booking ATTACH PARTITION day_1 FOR VALUES IN (1)";
     run_behind(schema, attach, "INSERT INTO booking VALUES (1)").unwrap();
-    pipe_behind(schema, attach, "INSERT INTO booking VALUES (1)").unwrap();
 }
 
 #[test]

@@ -3,8 +3,6 @@
 //! The gateway passes one before the first statement after each ReadyForQuery. That stands for no statement
 //! that begins later, in the same query string, pipeline or function: the one before may have taken any time.
 
-use std::ffi::c_char;
-
 use pgrx::pg_sys;
 
 use crate::capture::transaction::{snapshot, statement};
@@ -16,12 +14,6 @@ use crate::pg::tree::all;
 
 /// No statement has run since the last barrier.
 static HAS_JUST_PASSED: Local<bool> = Local::new(true);
-
-/// When the query string began, if its next statement seems to name a table.
-static NAMES_FOLLOW_IN: Local<Option<pg_sys::TimestampTz>> = Local::new(None);
-
-/// How much of that statement is looked at. Past it, a `FROM` goes unseen.
-const LOOKAHEAD_BYTES_MAX: usize = 4096;
 
 /// What a statement may see of other clients' commits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,44 +59,6 @@ pub fn note_work() {
 
 pub fn has_just_passed() -> bool {
     HAS_JUST_PASSED.get()
-}
-
-/// Looks ahead from a statement of a query string.
-///
-/// # Safety
-/// `source` is null, or the text from which `query` has been analyzed.
-pub unsafe fn after_analysis(source: *const c_char, query: &pg_sys::Query) {
-    // SAFETY: plain globals. A statement with a length ends at a semicolon within its source.
-    unsafe {
-        if source.is_null() || source != pg_sys::debug_query_string || query.stmt_len <= 0 {
-            return;
-        }
-        let rest = source.add((query.stmt_location + query.stmt_len + 1) as usize);
-        let rest =
-            std::slice::from_raw_parts(rest.cast(), libc::strnlen(rest, LOOKAHEAD_BYTES_MAX));
-        let message = pg_sys::GetCurrentStatementStartTimestamp();
-        NAMES_FOLLOW_IN.set(seems_to_name_table(rest).then_some(message));
-    }
-}
-
-/// Only a hint about the first statement. It must not hold for a `COMMIT`, housekeeping or a pool's reset.
-fn seems_to_name_table(sql: &[u8]) -> bool {
-    let first = sql.trim_ascii_start().split(|&it| it == b';').next().unwrap_or_default();
-    let mut words = first.split(|it| !it.is_ascii_alphabetic());
-    let is =
-        |word: &[u8], any: &[&str]| any.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes()));
-    let command = words.next().unwrap_or_default();
-    is(command, &["insert", "update", "delete", "merge", "with", "table"])
-        || is(command, &["select"]) && words.any(|it| is(it, &["from"]))
-}
-
-/// A statement has been answered. Returns whether the next should pass its barrier before it looks up its names.
-pub fn is_due_before_names() -> bool {
-    // SAFETY: these only read globals.
-    let is_next = NAMES_FOLLOW_IN.with(Option::take).is_some_and(|it| unsafe {
-        it == pg_sys::GetCurrentStatementStartTimestamp() && pg_sys::IsTransactionState()
-    });
-    is_next && !has_just_passed() && isolation::is_read_committed()
 }
 
 /// Whether a query that has just started has left its barrier to the first that reads with its snapshot. That may

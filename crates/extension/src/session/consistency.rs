@@ -203,15 +203,6 @@ pub fn after_set(is_reset: bool) {
     }
 }
 
-/// Likewise the next statement of a query string must find what was created while this one ran.
-pub fn after_answer() {
-    if barriers::is_due_before_names() && is_client() && is_each_statement_synchronized() {
-        super::timeout::start_next_statements();
-        pass_barrier();
-        locks::doubt();
-    }
-}
-
 /// A client's statement is about to read or write. Its snapshot must be no older than its barrier,
 /// and its transaction must still have its locks.
 pub fn before_statement(reads: impl FnOnce() -> Reads) {
@@ -295,8 +286,7 @@ fn fail_to_catch_up() {
 
 /// A query is about to start, or else a `COPY`, which has no plan.
 pub fn before_query(plan: Option<&pg_sys::PlannedStmt>, is_for_foreign_key: bool) {
-    // The planner too runs functions outside any portal.
-    if statement::is_at_commit() && !super::is_planning() {
+    if statement::is_at_commit() {
         super::timeout::before_deferred_check();
     }
     before_late_query();

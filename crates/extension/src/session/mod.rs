@@ -59,6 +59,7 @@ use self::settings::Settings;
 pub use self::settings::{has_set_parsing, present_reading};
 pub use self::temporary::note_created;
 pub use self::temporary::touch as after_temporary_definition;
+pub use self::timeout::after_answer;
 use crate::capture::transaction::{self, statement};
 use crate::hooks::Utility;
 use crate::locks;
@@ -316,12 +317,6 @@ fn discarded(target: pg_sys::DiscardMode::Type) {
     }
     temporary::touch();
     consistency::after_set(true);
-}
-
-/// A client's statement has had its last reply.
-pub fn after_answer() {
-    timeout::after_answer();
-    consistency::after_answer();
 }
 
 fn is_pooled() -> bool {

@@ -58,16 +58,6 @@ pub fn after_answer() {
     }
 }
 
-/// The next statement of a query string waits before PostgreSQL has started its timer.
-pub fn start_next_statements() {
-    // SAFETY: a plain global, and PostgreSQL lets a timer run on that it finds running.
-    unsafe {
-        if pg_sys::StatementTimeout > 0 {
-            sys::enable_timeout_after(sys::TimeoutId::STATEMENT_TIMEOUT, pg_sys::StatementTimeout);
-        }
-    }
-}
-
 /// A commit is about to run a query. PostgreSQL does not time that, and nor must the gateway.
 pub fn before_deferred_check() {
     static TOLD_IN: Local<pg_sys::TimestampTz> = Local::new(0);

@@ -144,20 +144,13 @@ impl Conversation {
         };
     }
 
-    /// Whether the client may go back to a savepoint after an error.
-    pub(super) fn may_go_on(&self) -> bool {
-        self.has_savepoint && self.is_running() && !self.is_doomed()
-    }
-
     /// The client has asked to cancel. Once there is a write set, it is too late.
     pub fn cancel(&mut self) {
         self.is_canceled |= !self.expected.is_empty();
-        let may_go_on = self.may_go_on();
+        let may_go_on = self.has_savepoint && self.is_running() && !self.is_doomed();
         match (&mut self.phase, self.need) {
             (Phase::Riding(ride), _) => ride.is_canceled = true,
-            (Phase::Serving, Need::Barrier) if may_go_on => {
-                self.fail_in_backend(errors::canceled())
-            }
+            (Phase::Serving, Need::Barrier) if may_go_on => self.cancel_in_backend(),
             (Phase::Serving, Need::Barrier | Need::Backend) => {
                 self.refuse(None, |_| errors::canceled())
             }

@@ -209,8 +209,6 @@ pub struct Conversation {
     synchronized_before: u64,
     /// The message that goes ahead although its barrier has failed, since it only resets the session.
     barrier_waived_at: Option<u64>,
-    /// When the last wait for a barrier began, if `statement_timeout` covers it.
-    timed_barrier_began: Option<Duration>,
 
     backend: Option<Box<Backend>>,
     /// The backend has come for the message at the cursor, and is not to be released unused.
@@ -292,7 +290,6 @@ impl Conversation {
             first: true,
             synchronized_before: 0,
             barrier_waived_at: None,
-            timed_barrier_began: None,
             backend: None,
             just_leased: false,
             is_on_spare: false,
@@ -324,7 +321,7 @@ impl Conversation {
         if self.may_have_committed {
             self.committed_at = Some(conditions.now);
         }
-        let need = loop {
+        self.need = loop {
             if steps.is_exceeded(self.cursor) {
                 self.terminate(&errors::no_progress());
             }
@@ -340,9 +337,6 @@ impl Conversation {
                 break need;
             }
         };
-        if std::mem::replace(&mut self.need, need) != need && need == Need::Barrier {
-            self.timed_barrier_began = self.is_barrier_timed().then_some(conditions.now);
-        }
         if self.unit.is_none() {
             self.output.show();
         }

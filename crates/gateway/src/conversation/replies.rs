@@ -236,10 +236,7 @@ impl Conversation {
                 }
             }
             Report::RaisedTimeout => {
-                self.unit.iter_mut().for_each(|it| it.has_raised_timeout = true);
-                if let Transaction::Running(running) = &mut self.transaction {
-                    running.has_raised_timeout = true;
-                }
+                self.unit.iter_mut().for_each(|it| it.has_raised_timeout = true)
             }
             Report::Unrepeatable => self.show(),
             Report::Private => self.backend().is_private = true,

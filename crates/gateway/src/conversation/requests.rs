@@ -176,7 +176,7 @@ impl Conversation {
         self.move_if_free().then_some(Step::Again)
     }
 
-    pub(super) fn message<'a>(&self, input: &'a Tape) -> Result<Option<Message<'a>>, Violation> {
+    fn message<'a>(&self, input: &'a Tape) -> Result<Option<Message<'a>>, Violation> {
         let (at, unread) = (self.cursor.at, input.from(self.cursor.at));
         let Some((mut request, length)) = Request::first(unread, self.message_bytes_max)? else {
             return Ok(None);
@@ -405,8 +405,8 @@ impl Conversation {
         self.turn_away(kind, housekeeping.is_some(), cause, error(kind));
     }
 
-    /// Fails the message that waits for a barrier within its backend, so that savepoints survive.
-    pub(super) fn fail_in_backend(&mut self, error: Diagnostic) {
+    /// Cancels the message that waits for a barrier within its backend, so that savepoints survive.
+    pub(super) fn cancel_in_backend(&mut self) {
         let message = self.message(&self.input).ok().flatten();
         let Message { request, at, length, .. } =
             message.expect("a need comes from a whole message");
@@ -415,7 +415,7 @@ impl Conversation {
             return;
         }
         let ends_in_ready = matches!(request, Request::Query { .. } | Request::FunctionCall { .. });
-        self.send_refusal(error);
+        self.send_refusal(errors::canceled());
         if ends_in_ready {
             self.send(Request::Sync, Reply::Sync);
         }

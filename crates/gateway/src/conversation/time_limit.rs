@@ -3,8 +3,6 @@
 //! A backend starts that timer anew for each attempt. The gateway cannot tell how long each statement of a
 //! batch has taken, so a unit has the timeout once for each, which is the most that it could take on PostgreSQL.
 //! One that raises its timeout is left to its backend.
-//!
-//! No backend's timer runs while a message waits for its barrier. That wait has a whole timeout of its own.
 
 use std::time::Duration;
 
@@ -16,37 +14,12 @@ use crate::sql::{self, Kind};
 use crate::{Cause, errors};
 
 impl Conversation {
-    /// When to call [`Self::time_out`].
-    pub fn deadline(&mut self) -> Option<Duration> {
-        let timeout = Duration::from_millis(self.session.statement_timeout_ms.into());
-        if timeout.is_zero() || !matches!(self.phase, Phase::Serving) {
-            return None;
-        }
-        self.rerun_deadline(timeout).into_iter().chain(self.barrier_deadline(timeout)).min()
-    }
-
-    fn barrier_deadline(&self, timeout: Duration) -> Option<Duration> {
-        self.timed_barrier_began.filter(|_| self.need == Need::Barrier).map(|it| it + timeout)
-    }
-
-    /// Whether the message that needs a barrier may time out there. Drivers expect no error from housekeeping or
-    /// a reset, and a session must be able to raise its timeout.
-    pub(super) fn is_barrier_timed(&self) -> bool {
-        let is_exempt = self.session.statement_timeout_ms == 0
-            || self.is_whole_reset
-            || self.may_have_committed
-            || matches!(&self.transaction, Transaction::Running(it) if it.has_raised_timeout);
-        !is_exempt
-            && self.message(&self.input).ok().flatten().is_some_and(|it| {
-                it.head.alone() != Kind::Setting
-                    && self.housekeeping_in(it.request).is_none()
-                    && !matches!(it.request, Request::Query { text } if sql::mentions(text, &["statement_timeout"]))
-            })
-    }
-
     /// When the unit has run out of time, if it is being run again.
-    fn rerun_deadline(&mut self, timeout: Duration) -> Option<Duration> {
-        let is_timed = !matches!(&self.transaction, Transaction::Running(it) if it.is_checking);
+    pub fn rerun_deadline(&mut self) -> Option<Duration> {
+        let timeout = Duration::from_millis(self.session.statement_timeout_ms.into());
+        let is_timed = !timeout.is_zero()
+            && matches!(self.phase, Phase::Serving)
+            && !matches!(&self.transaction, Transaction::Running(it) if it.is_checking);
         let unit =
             self.unit.as_ref().filter(|it| it.retries > 0 && is_timed && !it.has_raised_timeout)?;
         let began = unit.began?;
@@ -55,11 +28,10 @@ impl Conversation {
         (count > 0).then(|| began + timeout * count)
     }
 
-    /// Fails the work whose [`Self::deadline`] has passed.
+    /// Fails the unit whose [`Self::rerun_deadline`] has passed.
     pub fn time_out(&mut self) {
         self.show();
         match self.need {
-            Need::Barrier if self.may_go_on() => self.fail_in_backend(errors::timed_out()),
             Need::Barrier | Need::Backend => self.refuse(None, |_| errors::timed_out()),
             _ if self.is_running() => self.roll_back(Cause::LocalConflict, errors::timed_out()),
             _ => {}

@@ -77,8 +77,6 @@ pub struct Running {
     pub awaits_table: bool,
     /// Its deferred checks have begun.
     pub is_checking: bool,
-    /// Its statements may have more time than the session's `statement_timeout`.
-    pub has_raised_timeout: bool,
     /// It has asked for synchronized reads, whatever the session says.
     pub is_synchronized: bool,
     /// The running statement must not succeed unless the session may keep its backend.
