@@ -152,3 +152,7 @@ No test has yet had upgrades under faults, backups under sales, interrupted tran
 - A failed test of `verify` deletes its history.
 - `is_checking` lasts for a whole attempt, so a rerun may go untimed after a procedure's `COMMIT`. In one run a table lock still waited 5.7 s for a concurrent build's turn.
 - No independent test has run `2f0ca608`, `a0469fa8` or `0486419d`.
+
+## After `c3616d4c`
+
+[The standing fence](bugs/fence-outlives-its-member.md) and the operator's leads above are mended. [The last search](search-at-c3616d4c.md) has what is left. Take the hang of the schema fuzzer first.

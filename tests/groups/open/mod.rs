@@ -5,6 +5,7 @@ mod disks;
 mod gateway;
 mod hangs;
 mod local_numbers;
+mod migrations;
 mod modes;
 mod read_committed;
 mod recovery;
