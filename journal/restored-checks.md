@@ -70,3 +70,7 @@ Fourteen names of tests at `b3742c03` have gone.
 | `a_rider_that_has_waited_…`, `with_locking_convoys_run_…` | Only optimistic transactions ride, and a test demands that. The second keeps its other assertions. |
 | `a_very_large_load_that_reads_…` | **Lost:** it had an earlier writer outlast a load that reserves its table. That is back in `transactions::bulk`, and now both must commit. |
 | `asyncpg_gets_past_…` | Renamed. asyncpg must now get in. It may try more than twice, since the port closes a moment after the refusal. |
+
+Since `99f0bd7c` a member whose log alone is full is `stopped`, and a new test demands that of `/health`.
+
+The tests that changed from `c3616d4c` to `99f0bd7c` are as strict as before, or stricter. Four expected failures became tests that demand the right answer. This reader saw no later change.

@@ -96,3 +96,16 @@ Whole runs of a clean clone, with 41 threads at load averages of about 95 to 210
 | `27928fea`, by `.ci/run` | The third failed. |
 | `33c9551d`, twice | The third failed both times, and the fourth once. |
 | `2b2115ab`, `2f0ca608`, `7b098987`, `371bf046` | Passed |
+
+## After `7ce0a2f1`
+
+Whole runs of a clean clone, with 41 threads at load averages of about 85 to 185.
+
+| Commit | Result |
+|---|---|
+| `7ce0a2f1`, `c3616d4c`, `322ad2ce`, `b5db332c` twice, `f5f17ce8` | Passed |
+| `99f0bd7c`, four times | Two passed. Two failed `no_mix_of_schema_changes_and_writes_stops_a_member`. |
+| `8c7e014b`, `1cb1424f`, `ab849ce2` | Passed |
+
+**That is a hang of the system, and we did not find its cause.** With no fault, five and seven of nine clients got no answer for two minutes. A fence stood until they left.
+At `037ad76c` the test passed 40 of 40 runs, one at a time. With twenty at once beside a whole run, 16 of 243 failed. No older build was tried in that way, and no hung group's waits were seen.
