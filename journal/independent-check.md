@@ -1033,3 +1033,15 @@ The first exited 2: the two modules for Node.js were not installed, and its crow
 
 **7,535 interleavings of 227 pairs of programs, and 156 of `schema`, had no wrong outcome, hang or error.** Seven had an outcome that a slower replay did not give again. In those shown, a slow statement was taken for a blocked one, and overlapped the next.
 Two of them booked a place twice, which by reading PostgreSQL allows too: one function unlocks before its commit, and the other pair takes different locks.
+
+## At `3972d20b`
+
+The unchanged checker ran once on a release build: 28 runs, 561 faults, 876,860 transactions and 440,656 acknowledged commits. None was lost. Seeds 2 and 10 passed. Five runs failed. Their causes are the checker's labels, and nobody has read those records.
+
+| Seed | Violations | Label |
+|---|---|---|
+| 28 | `rival failed a COMMIT`, 38 times (D72) | K3 |
+| 1, 4, 25 | `no outcome`, 5, 3 and 1 times (B14, D18) | K69 |
+| 110 | `stalled`, once (B17, D52) | K37 |
+
+That build opens the data of `de37ec2` and `b3742c03`. The reproductions, drivers and interleavings were not run again.

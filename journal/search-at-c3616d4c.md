@@ -4,7 +4,7 @@ Three independent tests found twelve bugs. Six are mended, three have expected f
 
 ## The test of the fixes
 
-It was given `c3616d4c`, `322ad2ce`, `9cd345d5`, `55193a60` and `f5f17ce8`, and was cut short. It found two regressions:
+It was given `c3616d4c`, `322ad2ce`, `9cd345d5`, `55193a60` and `f5f17ce8`, and was cut short: it ran only the last, and half of `9cd345d5`. It found two regressions:
 
 - `9cd345d5` [let a refill overwrite a sale](bugs/refill-under-other-keys-overwrites-a-sale.md). That is mended.
 - With `f5f17ce8`, a `statement_timeout` at the gateway's barrier failed the `COMMIT` of `COMMIT; SELECT ...` while two members paused. That commit is undone, so the timeout again does not cover that wait.
@@ -17,7 +17,7 @@ Mends for the rare failed `COMMIT`s of known-defects.md, and for temporary objec
 
 ## A hang of the schema fuzzer
 
-`ddl::schema_fuzz` failed in two whole runs of four at `99f0bd7c`, at a load of about 90. Six whole runs from `7ce0a2f1` to `f5f17ce8` had passed, and so did three at `8c7e014b` and `1cb1424f`. Alone on a busy machine, the test passed 40 times of 40.
+`ddl::schema_fuzz` failed in two whole runs of four at `99f0bd7c`, at a load of about 90. Six whole runs from `7ce0a2f1` to `f5f17ce8` had passed, and so did three at `8c7e014b` and `1cb1424f`. Alone on a busy machine, the test passed 40 times of 40. With 20 copies at once, at `037ad76c`, it hung in 16 runs of 243, and only four of those logs name a fence. No earlier build was tried that way.
 
 With no fault, most clients got no answer for 120 s. Members logged that a transaction "has fenced off what writers need", once on one member and once on two. It ended when the clients left, so it looks like a cycle through a fence that the search for deadlocks does not see.
 
