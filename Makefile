@@ -1,29 +1,35 @@
 # Every target first installs the Debian packages that it needs and the machine lacks.
 
-# The major version of PostgreSQL. Only 15 is supported, and `check-port` alone takes another.
-PG ?= 15
-ifneq ($(PG),15)
-ifneq ($(MAKECMDGOALS),check-port)
-$(error PostgreSQL $(PG) is not supported yet; `make check-port PG=$(PG)` lists what does not compile)
-endif
+# The major version of PostgreSQL: 15, 16, 17 or 18.
+export PG ?= 15
+
+# Debian's pg_config speaks for the newest version that is installed, and the workspace is built for 15.
+ifneq ($(wildcard /usr/lib/postgresql/1[6-9]/bin/pg_config),)
+export PGRX_PG_CONFIG_PATH ?= /usr/lib/postgresql/15/bin/pg_config
 endif
 
-CARGO ?= cargo
+export CARGO ?= cargo
 TARGET = $(or $(CARGO_TARGET_DIR),target)
 RELEASE = $(TARGET)/release
+# The extension for another version than 15 is compiled apart, by scripts/build-extension.
+PRODUCT = -p interlock $(if $(filter 15,$(PG)),-p interlock-extension)
 
-.PHONY: build test check check-port lints test-debug test-release record-formats audit demo package
+.PHONY: build test check lints deny advisories test-debug test-release record-formats audit demo package
 
 ## Leaves target/release/interlock, and the extension beside it, ready to run.
 build:
 	@scripts/install-packages build
-	$(CARGO) build --release --locked -p interlock -p interlock-extension
+	@scripts/install-postgres $(PG) >/dev/null
+	$(CARGO) build --release --locked $(PRODUCT)
+	scripts/build-extension $(PG) release
+	@echo $(PG) >$(RELEASE)/postgresql-default
 
 ## Format, lints and all tests, most of them with real groups. The three parts run side by side.
 test:
 	@scripts/install-packages build test
 	@scripts/install-node-packages
 	@scripts/install-nextest
+	@[ $(PG) = 15 ] || scripts/install-pgbackrest "$$($$(scripts/install-postgres $(PG)) --bindir)"
 	@$(MAKE) --no-print-directory --jobs=3 --keep-going lints test-release test-debug
 
 ## Format, lints, the unit tests and a few stories of real groups: under a minute once it is built.
@@ -31,33 +37,37 @@ check:
 	@scripts/install-packages build
 	@$(MAKE) --no-print-directory --jobs=2 lints test-debug NEXTEST_PROFILE=check
 
-## Lists what keeps the extension from compiling for PostgreSQL 16, 17 or 18, as in `make check-port PG=18`.
-check-port:
-	@scripts/install-packages build
-	pg_config=$$(scripts/install-postgres $(PG)) && PGRX_PG_CONFIG_PATH=$$pg_config $(CARGO) check --locked \
-		-p interlock-extension --no-default-features --features pg$(PG) --target-dir $(TARGET)/pg$(PG) --message-format short
-
 # In a directory of its own, so that it waits for no other build.
 lints:
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --quiet --workspace --all-targets --locked --target-dir $(TARGET)/clippy -- -D warnings
+	scripts/build-extension $(PG) clippy
+
+## Checks the licences and sources of the dependencies against deny.toml.
+deny:
+	scripts/cargo-deny check bans licenses sources
+
+## Looks the dependencies up in RustSec's database. It needs the internet, so `test` leaves it out.
+advisories:
+	scripts/cargo-deny check advisories
 
 test-debug:
 	scripts/test
 
 # Link-time optimization can break what the extension does with PostgreSQL's symbols.
 test-release:
-	$(CARGO) build --quiet --release --locked -p interlock -p interlock-extension
+	$(CARGO) build --quiet --release --locked $(PRODUCT)
+	scripts/build-extension $(PG) release
 	INTERLOCK_EXECUTABLE=$(abspath $(RELEASE))/interlock scripts/test transactions::outside_effects
 
-## Records samples of today's encodings in formats/, after a change to one. See docs/upgrading.md.
+## Records samples of today's encodings in formats/, after a change to one. See formats/README.md.
 record-formats:
 	INTERLOCK_RECORD_FORMATS=1 scripts/test format_tests
 
 ## Checks the promises again, with a recorder and a checker that share no code with the rest.
 audit: build
 	@scripts/install-packages audit
-	tools/audit/run $(RELEASE)/interlock
+	scripts/with-postgres $(PG) tools/audit/run $(RELEASE)/interlock
 
 ## Sells seats through five members, and kills the leader midway.
 demo: build
@@ -66,4 +76,4 @@ demo: build
 ## A Debian package with a systemd unit, in target/release.
 package: build
 	@scripts/install-packages package
-	scripts/build-package $(RELEASE)
+	scripts/build-package $(RELEASE) $(PG)

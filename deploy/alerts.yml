@@ -51,6 +51,22 @@ groups:
           summary: "{{ $labels.instance }} has stopped serving"
           description: Something local failed, and it has not healed by itself. Its log says what.
 
+      - alert: InterlockSlotFallsBehind
+        expr: >-
+          max by (job, slot)
+          (interlock_slot_retained_bytes / ignoring (slot) group_left interlock_slot_retention_bytes) > 0.5
+        labels: { severity: page }
+        annotations:
+          summary: Replication slot {{ $labels.slot }} holds back over half of what it may
+          description: Its consumer is slow or gone. Past replication.slot_retention the slot is lost.
+
+      - alert: InterlockSlotIsLost
+        expr: max by (job, slot) (interlock_slot_lost) == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: Replication slot {{ $labels.slot }} fell too far behind, and is lost
+          description: Drop it, make a new one, and have its consumer copy the data again.
+
       - alert: InterlockVoidedACommit
         expr: max by (job) (increase(interlock_voided_commits_total[10m])) > 0
         labels: { severity: page }
@@ -95,7 +111,7 @@ groups:
           description: Once the log no longer reaches back to it, it must fetch the whole database.
 
       - alert: InterlockMemberTakesNoWrites
-        expr: interlock_ready == 0 unless interlock_transfer_done_bytes
+        expr: interlock_ready == 0 unless interlock_transfer_done_bytes unless interlock_donating == 1
         for: 10m
         labels: { severity: ticket }
         annotations:
@@ -169,3 +185,30 @@ groups:
           description: >-
             Once it has expired, open connections go on but no new one is made. Renew it before you
             restart any member.
+
+      # These three suit the default intervals in [archive].
+      - alert: InterlockCannotBeRestored
+        expr: >-
+          max by (job) (interlock_archive_wal_timestamp_seconds * (interlock_archive_backup_timestamp_seconds > bool 0))
+          < time() - 900
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: The last 15 minutes of {{ $labels.job }} are in no archive that has a backup
+          description: "`interlock status` says why. It is expected only during a group's first backup."
+
+      - alert: InterlockArchiveBehind
+        expr: interlock_archive_wal_timestamp_seconds < time() - 900 or interlock_archive_failing == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} fails to archive, or is far behind with it"
+          description: "`interlock status` says why. Past archive.queue_max it drops its WAL, and needs a new full backup."
+
+      - alert: InterlockBackupOverdue
+        expr: interlock_archive_backup_timestamp_seconds < time() - 30 * 3600
+        for: 6h
+        labels: { severity: ticket }
+        annotations:
+          summary: The newest backup of {{ $labels.instance }} is over 36 hours old, or there is none
+          description: A restore must replay all WAL since. `interlock status` says why backups fail.

@@ -14,15 +14,31 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [contradictions](contradictions.md): where the documents disagreed, and which was right.
 - [strict-checks](strict-checks.md): checks that could not fail, and what they demand now.
 - [set-aside-work](set-aside-work.md): features that were built and did not land, and the fixes that came from them.
+- [observed-defects](observed-defects.md): smaller defects and slowness, with their measurements, and what was fuzzed.
+
+## Records behind the manual
+
+- [manual](manual.md): what the manual keeps, where the rest went, and the tests that keep it true.
+- [promise-checks](promise-checks.md): the source and the checks of each promise, and earlier verdicts.
+- [compatibility-runs](compatibility-runs.md): applications, drivers and PostgreSQL's own tests, file by file.
+- [scenario-runs](scenario-runs.md): long work, slow members, overload and large data, on one machine.
+- [separate-machine-runs](separate-machine-runs.md): rates, faults and an hour's outage, on separate machines.
+- [one-machine-runs](one-machine-runs.md): peaks, faults, hot rows and contended workloads of the builds before the lane.
+- [headline-runs](headline-runs.md): the sale in both modes, beside earlier builds, PostgreSQL 18, Galera and Group Replication.
+- [contended-runs](contended-runs.md): workloads with locks and hot rows in each mode, beside quorum PostgreSQL 18.
+- [beyond-the-plain-sale](beyond-the-plain-sale.md): an ORM, enquiries, nine members, many groups, the change feed, and 1 ms between members.
 
 ## The whole
 
 - [architecture](architecture.md): stock PostgreSQL behind a gateway, and why only the applier commits.
+- [change-feed](change-feed.md): slots that belong to the group, and why appliers record the feed in a table.
+- [moving-in](moving-in.md): following a running PostgreSQL, and why that is a client and no subscription.
 - [format-versions](format-versions.md): one number for all formats, migrations at the start, and testing them without the old build.
 - [no-rival-fails-a-commit](no-rival-fails-a-commit.md): locks in batches behind a bulk statement, and the two cases that remain.
 - [right-by-default](right-by-default.md): READ COMMITTED for real, and why the first writer still wins.
 - [cost-of-the-new-default](cost-of-the-new-default.md): the rate and latency of READ COMMITTED with locks, beside the former default.
 - [baseline](baseline.md): v0.1.0, beside Galera and quorum PostgreSQL.
+- [profile-guided-builds](profile-guided-builds.md): what a profile gained, and why builds use none.
 - [speed](speed.md): where a sale's time goes, what paid and what did not.
 - [kept-executors](kept-executors.md): not building a prepared statement's executor for every run.
 - [few-under-way](few-under-way.md): fewer transactions at once sell more, but only for some clients.
@@ -52,11 +68,13 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [table-locks](table-locks.md): migrations that lost sales, and moving a snapshot forward.
 - [schema-locks](schema-locks.md): stopping only whom PostgreSQL's locks would stop, and passing locks to a job's worker.
 - [table-locks-on-every-member](table-locks-on-every-member.md): PostgreSQL's own strong locks on every member, in place of weak ones in the group.
+- [locks-for-schema-claims](locks-for-schema-claims.md): the claims on names, on the epoch and on what a migration reads fail no `COMMIT`.
 - [locks-before-fences](locks-before-fences.md): whatever takes a whole table locks it first, so that it fails nobody's `COMMIT`.
 - [claims](claims.md): a seat sold twice, locks and equalities that claims missed, and conflicts by overlap.
 - [read-committed-rule](read-committed-rule.md): why one snapshot broke programs for READ COMMITTED, and the claims and errors that mend them.
 - [apply](apply.md): writing straight to the heap, and what that costs.
-- [backlogs](backlogs.md): prefetching for large transactions and updates, so that a member catches up on cold data.
+- [goals-beyond-memory](goals-beyond-memory.md): the nine goals for large data and a member's return, with figures and misses.
+- [backlogs](backlogs.md): prefetching, more appliers and what failed, so that a member catches up on cold data.
 - [busy-rows](busy-rows.md): finding a row past the versions that an old snapshot keeps, and what did not help with data larger than memory.
 - [schema](schema.md): replicating schema changes without stopping a member.
 - [user-code](user-code.md): a sandbox and a digest instead of guessing what a user's function will do.
@@ -68,7 +86,8 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [sessions](sessions.md): settings, temporary tables, `NOTIFY` and advisory locks on pooled backends.
 - [keys-and-names](keys-and-names.md): one search path for every function that computes a key, and no `reg*` in a unique one.
 - [createrole](createrole.md): which roles the database's owner may manage on PostgreSQL 15.
-- [generated-declarations](generated-declarations.md): taking PostgreSQL's symbols from its headers, and what is left to do for 16 to 18.
+- [generated-declarations](generated-declarations.md): taking PostgreSQL's symbols from its headers.
+- [postgres-versions](postgres-versions.md): one executable for PostgreSQL 15 to 18, and what compiled there and was wrong.
 
 ## Serving clients
 
@@ -80,6 +99,10 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [what-errors-promise](what-errors-promise.md): `53000`, a failed COMMIT and `interlock.outcome()` each said something untrue.
 - [session-identity](session-identity.md): keeping a session with its role, and ending sessions that have no backend.
 - [memory](memory.md): why a member grew although what it held did not.
+- [relays](relays.md): a hot row's turn passes on at `COMMIT`, and its holders commit as one convoy.
+- [turns-for-a-shape](turns-for-a-shape.md): turns for transactions whose rows cannot be told; what did not help batches, and where a small statement's time goes.
+- [reserving-a-batchs-rows](reserving-a-batchs-rows.md): how a batch gets through busy rows without closing their table.
+- [cost-of-a-small-statement](cost-of-a-small-statement.md): the gateway's hop and the barriers, and their floor.
 - [hot-rows](hot-rows.md): turns and convoys for a row that everyone wants, and forwarding, which lost.
 
 ## Running a member
@@ -90,8 +113,9 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [certificates](certificates.md): who holds the authority's key, expiry without a time bomb, and channel binding.
 - [crash-recovery](crash-recovery.md): where the time goes after a crash, and spacing checkpoints by records.
 - [room-to-lose-a-member](room-to-lose-a-member.md): estimating whether the others could carry the load.
-- [crash-start](crash-start.md): noticing lost WAL without reading the tables, and why a power cut still reads them.
+- [crash-start](crash-start.md): noticing lost WAL without reading the tables, by a mark in memory and by a gap in the LSNs.
 - [checkpoints](checkpoints.md): why they now come by the clock, and what that does to the bytes written.
+- [donor-steps-aside](donor-steps-aside.md): a copy without WAL, in several streams, and when the group cannot spare its donor.
 - [resumable-transfer](resumable-transfer.md): a copy that resumes and sends only what differs, and how little members share.
 - [transfer-decisions](transfer-decisions.md): who gives a database and when a copy is kept, as a pure core under simulation.
 - [state-transfer](state-transfer.md): copying a database to a member, and adopting an existing one.
@@ -100,7 +124,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 
 - [test-tooling](test-tooling.md): real groups on one machine, and where the tests' time goes.
 - [unsteady-tests](unsteady-tests.md): each test that failed now and then, its cause and its mend.
-- [first-lane](first-lane.md): where the first shared lane is kept, what it gained, and why it is not in the tree.
+- [first-lane](first-lane.md): where the first shared lane is kept, what it gained, and why it was left out at first.
 - [simulation](simulation.md): the seeded simulation, the fuzzers and the model, and what they found.
 - [verify](verify.md): how `interlock verify` knows what happened.
 - [checking-locks](checking-locks.md): interleavings, PostgreSQL's isolation specs and verify, for locks and READ COMMITTED.
@@ -115,6 +139,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [independent-check](independent-check.md): a second checker, faults on separate machines, and tests that were changed after failing.
 - [applications-by-default](applications-by-default.md): real applications, drivers, interleavings and PostgreSQL's own tests, run against the new default.
 - [earlier-findings](earlier-findings.md): the reproductions of mended bugs, run against the new default, and the fate of each that did not pass.
+- [final-check-as-users](final-check-as-users.md): reproductions, drivers, applications and the guide, tried on a late build, with every failure.
 - [lock-queues](lock-queues.md): an applier behind a queue of clients, and members that took turns at lagging.
 - [holding-up-appliers](holding-up-appliers.md): what one role can make an applier wait for, how we tried to prevent that, and why we stopped.
 - [voiding](voiding.md): the last resort for a commit that no member can apply, and when it needs an operator.
@@ -131,7 +156,25 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [row-locks](row-locks.md): locking rows across members, and READ COMMITTED for programs that never retry.
 - [comparing-replies](comparing-replies.md): holding every reply on random schemas against plain PostgreSQL's.
 - [long-haul-benchmark](long-haul-benchmark.md): how the long haul deletes and audits old bookings, and the sale as an ORM sends it.
+- [the-hour](the-hour.md): the main job for an hour on separate machines, with data beyond memory and a member down.
 - [random-schedules](random-schedules.md): comparing random concurrent transactions with plain PostgreSQL.
 - [equal-rows](equal-rows.md): counting the equal rows of a table without a key, so that `SKIP LOCKED` hands them out one by one.
 - [spreading-clients](spreading-clients.md): evening out the load after a fault, without harming clients that know one host.
 - [pinning](pinning.md): pinned loops and real-time priority by default, and the workload that pinning hurt.
+- [point-in-time-recovery](point-in-time-recovery.md): who archives, and how a restore stops between two commits of one batch.
+- [maintenance-databases](maintenance-databases.md): `postgres` and `template1` without a new format, and `DISABLE TRIGGER ALL`.
+- [installing](installing.md): getting the extension through `cargo install`.
+- [pg-cron](pg-cron.md): running each firing of a job once in the group.
+- [operating-left-undone](operating-left-undone.md): what waits for a new format, and what was built without one.
+- [eject](eject.md): taking Interlock out of a database, where it lies.
+- [lane](lane.md): one backend that runs many clients' simple statements, and buffers their writes.
+- [lane-executor](lane-executor.md): running PostgreSQL's whole executor in a lane, and falling back without running anything again.
+- [lane-in-the-gateway](lane-in-the-gateway.md): how a conversation uses a shared lane, and falls back from it.
+- [lane-locks](lane-locks.md): READ COMMITTED and row locks for transactions that have no backend.
+- [lane-on-five-members](lane-on-five-members.md): what the lane gains in each mode on a quiet machine, and the goals that it misses.
+- [login-bursts](login-bursts.md): why a thousand logins at once time out together, and how they now take turns.
+- [rolling-upgrades](rolling-upgrades.md): raising the format by a command in the log.
+- [lock-batches](lock-batches.md): one request for a statement's rows, and for the first free rows of `SKIP LOCKED`.
+- [lock-leases](lock-leases.md): sparing a holder's statements the check of its locks.
+- [quiet-members](quiet-members.md): where the time goes at 200 sales a second.
+- [layers](layers.md): untangling the extension's imports, and turning a conversation's flags into states.

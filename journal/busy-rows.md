@@ -40,7 +40,7 @@ little there, so we counted the pages of `seat` that a sale visits. One run each
 
 ## Data four times memory
 
-[The figures](../docs/scenarios.md#data-larger-than-memory) are from one run of each variant, and the two runs of the defaults differ by a quarter. Twice the appliers,
+[The figures](scenario-runs.md#data-larger-than-memory) are from one run of each variant, and the two runs of the defaults differ by a quarter. Twice the appliers,
 batches four times as large and an eager background writer all fell within that, so none was kept. While a backlog is applied, half of
 the member's cores are idle even with eight appliers. Larger buffers gave the best backlog, once, and deserve a second look.
 

@@ -11,8 +11,8 @@ certifier would abort the loser. So the checks had to count conflicts as well as
 | Check | What only it can show |
 |---|---|
 | [Interleavings](../tests/groups/interleavings/README.md), with locking on | That two programs end as on PostgreSQL, and with no `40001`. |
-| [PostgreSQL's isolation specs](../docs/compatibility.md#postgresqls-isolation-specs) | Cases that we did not think of, written by those who wrote the locks. |
-| [`interlock verify --locking`](../tools/verify/README.md#with-locking) | Faults, many clients, and both isolation levels on the same rows. |
+| [PostgreSQL's isolation specs](compatibility-runs.md#postgresqls-isolation-specs) | Cases that we did not think of, written by those who wrote the locks. |
+| [`interlock verify --locking`](../tools/verify/README.md#the-modes) | Faults, many clients, and both isolation levels on the same rows. |
 | [`interlock bench --workload`](../docs/tools.md#interlock-bench) | Crowds, with an audit, and the same load on plain PostgreSQL. |
 
 **Telling when a session is blocked.** PostgreSQL's tester asks its one server. A group has waits in three lock managers, in the

@@ -25,4 +25,19 @@ No wrong answer was found. Three differences were, each within the first four ca
 
 After that, four runs of 5,000 statements on one member, and three of 10,000 on three, had no difference. About 85% of statements succeed. The rest fail with some twenty SQLSTATEs, over a third of them only because their block had failed.
 
+## Overlapping writers, and a profile for applications
+
+[The first lane](first-lane.md) got 53 of 16,000 statements. Nearly every table had a domain, a trigger or a generated column, and a quarter of transactions were simple queries. The profile `application` has plainer tables with more rows.
+
+A lane keeps many transactions in one process, so writers had to overlap. But a group may rightly settle a conflict otherwise than PostgreSQL does.
+
+| Option | Verdict |
+|---|---|
+| Accept a `40001` from the group | Not built: it would hide every needless one. |
+| Give each writer its own keys | Not built: unique values and foreign keys still meet. |
+| Shuffle whole transactions, and drop those that wait on PostgreSQL | Not enough. A write after a rival's commit does not wait there, and gets `40001` here. |
+| The same, but all write before any commits | Chosen. Every conflict is then a wait, which a `lock_timeout` shows. The case is run again without them, since they drew from sequences. |
+
+The new profile met one more documented difference in its second case: a pipeline that inserts, updates and then fails is run twice, and its insert gets 2 where PostgreSQL gives 1. Those are left out too.
+
 It was not tried against a planted bug in the server. Its test plants a different `DateStyle` on one side.

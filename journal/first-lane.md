@@ -1,7 +1,7 @@
 # A first shared lane, kept in the history
 
-Commit `1e409987` holds a shared lane for optimistic transactions, in the gateway and in PostgreSQL, behind a switch. It is an ancestor of the present code, but **none of it is in the tree.**
-`git cherry-pick 5a1ab77f..1e409987` brings it in, with its two journal entries, `lane.md` and `lane-in-the-gateway.md`.
+Commit `1e409987` holds a shared lane for optimistic transactions, in the gateway and in PostgreSQL, behind a switch. It was left out of the tree at first, and later became the start of
+[the lane](lane.md) and of [its half in the gateway](lane-in-the-gateway.md).
 
 | Three members on four busy cores, off and on | Servers' µs a sale | Sales a second |
 |---|--:|--:|

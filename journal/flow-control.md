@@ -49,7 +49,7 @@ forgotten while a member recovers or is past the staleness bound, and
 **A slow return that is meant.** A member that stuttered is online 6 s after it is left alone, because
 its lateness is averaged over 3 s and must fall from nearly all of the time to a tenth. A shorter
 memory would bring it back sooner, and would also let a passing hiccup send a member's clients away.
-We left it. The runs are in [docs/scenarios.md](../docs/scenarios.md).
+We left it. The runs are in [scenario-runs](scenario-runs.md).
 
 ## A slow disk and a slow link
 

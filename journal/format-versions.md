@@ -9,7 +9,7 @@ checkpoint, the messages and our SQL objects at once.
 `FORMAT` covers all of them, as in b1fc1ab. The label, the checkpoint's byte and the handshake's version follow from it. The handshake says `FORMAT + 6`, because
 format 5 already spoke 11, and a plain 6 could be taken for a much older build's protocol. A log segment keeps its own number, since its framing has not changed.
 
-b1fc1ab also kept the format in the membership, and raised it by a logged command, for rolling upgrades. That is not ported: nothing would use it yet.
+b1fc1ab also kept the format in the membership, and raised it by a logged command, for rolling upgrades. [Rolling upgrades](rolling-upgrades.md) were later built another way.
 
 ## Files are read, not rewritten
 

@@ -14,7 +14,9 @@ Two things are in no header and stay by hand: the lexer's entry point, and the q
 
 The same commit's test of the layers came along. It found 88 imports that run upward. They are listed, and the test fails for a new one and for a listed one that has gone, so the list stays true.
 
-## Where the port stands
+## Where the port stood
+
+It has been [done since](postgres-versions.md). This is the list that it began with.
 
 **Nothing runs on 16, 17 or 18.** `make check-port PG=18` compiles the extension against conda-forge's headers, and every other target refuses such a `PG`. The member's side, which finds an installation and
 the extension for it, is not ported.

@@ -7,7 +7,7 @@ partition is a filter inside the member and a kill leaves the page cache intact.
 **What we did.** Someone who wrote none of it listed the promises, wrote a second recorder and checker
 without reading `verify`'s (`tools/audit`, Python on libpq), and ran them on separate virtual
 machines with real faults. `make audit` repeats the check on one machine, in about five minutes.
-The newest outcome is [at the end](#repeated-after-the-fixes-for-correctness).
+The newest outcome is [at the end](#the-final-check).
 
 ## The promises, and how each is checked
 
@@ -778,6 +778,8 @@ All changes to `tests/groups/faults` and `open` since `de37ec2` were read. No li
 - A machine's old memory and an overwritten file are now limits. Their tests make the same steps, and still demand that the loss shows.
 - 29 names have gone. 24 have a successor under another name, which was matched by its name and commit, and not always read. Three tested code that was deleted: `only_a_copy_of_a_whole_table_is_taken_for_one`,
   `an_answer_is_never_too_early_however_much_is_forgotten` and `a_member_keeps_its_port_while_it_does_not_listen`. The two of old asyncpg became one, which asks only that it does as against PostgreSQL. That is weaker, and is in the changelog.
+  A later count found 30, and all were then read. Ten successors are as strict, twelve expected failures became ordinary tests (four under narrower conditions), five tested deleted code, and three were weaker.
+  The third had lost its `REINDEX` from another member, which is back.
 
 **Not run:** the recorder's standard set, groups founded with five members, real disks, release builds, the other nine drivers, dumps and restores of sequences.
 
@@ -911,6 +913,7 @@ That was so only in the default mode; `de37ec2` gave `40001`. PostgreSQL allows 
 The same six runs, in the default mode and with modes mixed, were repeated on the release build that has all of these mends, by one of their authors: 124 faults, 141,921 acknowledged commits, and no violation.
 They include no power cut on all members. A data directory of `de37ec2` opened whole.
 
+<<<<<<< HEAD
 ## The independent check at `91e54cb6`
 
 The shared checker's standard set ran once, unchanged, on the release build of `91c32fd5`, from which `91e54cb6` differs only in documents.
@@ -1045,3 +1048,145 @@ The unchanged checker ran once on a release build: 28 runs, 561 faults, 876,860 
 | 110 | `stalled`, once (B17, D52) | K37 |
 
 That build opens the data of `de37ec2` and `b3742c03`. The reproductions, drivers and interleavings were not run again.
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+## Lanes, the feed and recovery, at 182905ce
+
+By someone who wrote none of this code, on debug builds and a very busy machine, with lanes on. The builds were `b15335a9`, `182905ce` and drafts of the default mode's lane between them.
+
+### What failed
+
+| Finding | Now |
+|---|---|
+| **A seat could be sold twice** in the default mode's lane. Between two overlapping writers of a row, its table or schema was renamed, its key was retyped, or the enum label in its key was renamed. Both committed. With the label, the second had even read the seat as free. | Mended by `2db9fef7`. On a build of that change, all five stories gave `40001` at the update. |
+| **`move-in` reported success with wrong data,** in two ways. An `ENABLE ALWAYS` trigger fired again, and doubled its rows. An update that sent only an identity column was dropped. | Mended by `3af43d4e`: both now end in an error. Checked again. |
+| **A subscriber stopped for good** when two rows swapped their ranges under a computed exclusion constraint. | Mended by `a4614cd8`. Checked again. |
+| [A false deadlock](bugs/fallback-deadlocks-with-a-bulk-insert.md) when a transaction leaves its lane. | Open. |
+| `interlock verify` **failed** at `b15335a9`, with seed 101 and 13,141 commits. A schema change got a false `40P01`. | It fits the race that `0474710f` narrows. We did not show that it was that one. |
+| At `f70e164d`, `REINDEX TABLE CONCURRENTLY` under the default mode's load got `40P01` in 3 of 106 tries with lanes, and in 4 of 185 without. Some took 8 to 14 s, and in two such runs all commits paused for 2 and 2.5 s. | Old: the build from before this work had 6 in 129, and slow ones too, but no such pause. The cause is not known, and no test forces it. |
+
+No random run showed any of the first four. Each came from reading the code, or from a story that was written for one doubt.
+
+### What held
+
+| Check | Result |
+|---|---|
+| 122 stories, in the default and the optimistic mode, on a group with lanes and one without. The metrics said which statements a lane had run. | Only the findings above, and the small differences below. |
+| Row security, `SET ROLE` and six changes of rights, for three roles in optimistic lanes | Each change counted at the next statement, and no role saw another's rows. |
+| Eight runs of 48 clients whose transactions fit a lane, with money, seats, parents, unique names and a hot row. Between them they had schema changes, cancels, ended lanes and killed members. Six also rebuilt the tables from the feed. | 160,962 acknowledged commits, and no violation. Two more runs ended in faults of the script, one of them after a false alarm of its own. |
+| Among those: a donor that stepped aside while the leader was killed, and two reboots of all members with 1.3 GB each | The donor went back to work, and commits paused for 0.3 s. Each start searched in the background. No WAL was really lost. |
+| Among those: a rolling upgrade with a step back, the finalizing and a wiped member, under a plain subscriber | The subscriber had the group's counts and balances. Restores to a position before the finalizing and one after it were exact, and so was the second once ejected. An ejected backup ran too. |
+| Two runs of the recorder, on three members with modes mixed | 23 faults and 18,842 acknowledged commits, and no violation. |
+| A commit that nobody could apply, while a member had long been cut off | It was voided. That member stopped, came back and agreed. |
+| 27 kinds of table and change, fed to a plain subscriber | The stop above. In two, a row that an update brought into a row filter lost its unchanged TOASTed value. PostgreSQL leaves that out too. |
+| 900 random statements that lock or skip rows, against PostgreSQL, at `b15335a9` | Nine differed. In the eight that we read, the results were equal, and a row that the statement had already updated was also locked `FOR UPDATE`. |
+
+**The recorder says little about lanes.** Only 7,232 statements of its 36,221 transactions ran in one. By reading, most group tests enter none either, since they send each text once and without parameters.
+
+**Small differences with lanes.**
+
+- Optimistic rivals on one member meet at `COMMIT`, as those on two members do. So `SKIP LOCKED` does not skip a row that one has written.
+- A loser's DETAIL could say "an object" in place of its table. Its author has mended that.
+- A deferred foreign key can be reported from its other side.
+- An update of a table that refers to itself succeeded, with a consistent result, where a backend gives `23503`.
+- A session that has used `SET ROLE` goes on after that right is revoked, as on PostgreSQL, until it needs a backend.
+
+**The lock lease,** by reading. A write set still names its registration, and a barrier still asks a majority, so neither goes by a clock. The manual's assumption is the one that the code makes.
+Its "no commit" means one that writes. A transaction that only locks has no verdict. No test or simulation that we saw runs clocks at different rates.
+
+### Changed tests
+
+The changes from `b3742c03` to `b15335a9` were read, and not run again. Two open tests went with their bugs, and each has an ordinary successor.
+
+| Test | Verdict |
+|---|---|
+| `what_cannot_be_replicated_is_refused` | Five statements fewer, since publications and `UNLOGGED` are now accepted. |
+| `a_member_that_lacks_a_file_names_it_and_resumes_once_it_is_there` | **A little weaker.** It no longer asks for `$libdir/` in the complaint. |
+| `a_function_that_needs_another_path_computes_no_key`, `a_client_does_not_get_keys_that_were_read_under_another_clients_path`, `a_build_for_another_owner_does_not_guess_at_that_owners_schema` | **Weaker from PostgreSQL 17 on.** Any of three errors for an unknown name passes, so a misspelled statement would too. As strict on 15. |
+| `a_function_that_is_called_at_the_commit_changes_nothing` | **Weaker from 16 on.** It no longer tries to leave read-only mode, and does not assert that PostgreSQL refuses that. |
+| `protocol_fuzz` | **Weaker on 18,** where it avoids a Sync straight after a Query within a pipeline. A fixed case stands in. |
+| Five races in `ddl` that now lose their table locks | As strict about the certifier. The waiting that replaces the race is tested in `ddl::commits`. |
+| Three in `schema_races` whose writer now commits, and `a_very_large_load_that_reads_commits_only_once_no_other_writer_is_in_its_rows` | As strict. They expect the new answer, and check what is stored. |
+
+## The changes since `00249686`
+
+By someone who wrote none of them, on debug builds from `e8f11809` on.
+
+| Finding | Now |
+|---|---|
+| **`ENABLE TRIGGER ALL` on a partitioned table left a partition's foreign key off,** and an orphan was stored. PostgreSQL gives `23503`. | Mended. |
+| A role without `CONNECT` on the group's database could take the application's advisory locks from `postgres`. | Mended. |
+| In `postgres`, `pg_replication_slots` was empty while the group had a slot, and `pg_current_wal_lsn()` was the member's own. | Both are refused there. |
+| **With lanes, `ALTER SEQUENCE` failed `COMMIT`s of the default mode,** with no fault: 84 of 2,648, and none of 2,859 without lanes. Nothing locks the sequence while a statement waits for its value or falls back. Nothing wrong is stored. | Mended by `6c7f2880`, which we wrote ourselves. None of 8,046 then failed. |
+| A holder that leaves its lane, and then updates an indexed column, still [deadlocks with a bulk insert](bugs/fallback-deadlocks-with-a-bulk-insert.md). | Not mended. |
+| `cron.unschedule()` takes no row lock, so a rival fails its `COMMIT` with `40001`. The members agreed afterwards. | Not mended. |
+
+The recorder showed the sequence's bug once, and passed that run, since it only counts such a `COMMIT` while a member is down. We read that line, and then provoked it without a fault.
+
+| What held | |
+|---|---|
+| 154 stories of the default mode, with lanes and without | Beyond the deadlock, only the small differences above. |
+| A minute of 48 clients that fit a lane, with schema changes, cancels and a feed | 22,000 commits, 33,465 statements in lanes, and no violation. |
+| About 60 statements in `postgres` and `template1`, by three roles | None stored anything on one member alone, or gained a right. |
+| 13 logins against rules for addresses, some with forged PROXY headers, and 80 straight after a `GRANT` or `REVOKE` on another member | Each was decided rightly. |
+| Three firings of four pg_cron jobs. The scheduler was frozen just before one, and cut off before another. | Each ran once, with its role's rights. |
+| Changes of 70 to 60,000 rows that exchange their keys, for the appliers' new search | The members were identical. |
+| Five trial runs of the recorder | No violation. |
+
+The gateway's flags that became states were only read, and we saw no change of behaviour.
+
+### Changed tests
+
+These were read up to `c182d4fe`, and not run again.
+
+| Test | Verdict |
+|---|---|
+| The four in `faults::limits` | As strict as the open tests that they were. Two also require that sales go on or resume. They now assert the waiting that used to count as a bug. |
+| `a_member_with_a_full_disk_…` | As strict. `53100` passes only on that member, and counts as not committed. |
+| `a_composite_value_in_flight_…` | The same assertions. Its `COMMIT` no longer races the applier, which it did only by chance. |
+| `a_concurrent_build_that_crashes_…` | As strict. By hand, the log has one such line for each crash. |
+| `a_weak_lock_by_name_…` | The same assertions, after a wait that by chance used to be missing. |
+| `an_index_that_looks_names_up_…` | **A little weaker.** It repeats a `REINDEX` after `22012`. A lane that kept its `xmin` also caused that error, and `65e32c84` mended it. This test would no longer notice. |
+| `sessions_that_sit_on_backends_…` | As strict, but with lanes off. |
+| `faults::crash_starts` | As strict. Its large databases now set `disk_keeps_flushed_writes`, and a new test has the default. |
+| `what_cannot_be_replicated_is_refused`, `a_change_to_a_role_counts_…`, `a_scheduler_whose_jobs_would_never_run_is_refused` | They follow three refusals that were lifted. Each feature has its own tests. |
+| `a_lock_that_came_and_went_…`, `a_change_that_passes_the_holder_…`, `members_serve_every_series_…`, `documents::layers`, and the successors of two open tests | Stricter. |
+| The new `loads_that_extend_one_table_…` | It passes if it never sees a waiter. |
+
+`fuzz --compare` left out more transactions than its README said. That now states the rule.
+
+## The final check
+
+On the release build of `34ef4150`, with ten cores of one machine, by someone who wrote none of that commit. Each run was made once.
+
+**Nine runs of the recorder had 207 faults, 263,603 transactions and 154,078 acknowledged commits. Eight passed, and seed 26 failed.** None lost a commit or sold a seat twice.
+`interlock verify` passed in all five modes, with three members, seeds 301 to 305, and 96,229 commits.
+
+| Seed | Mode | Also | Faults | Commits | Statements in lanes | Commits in the feed |
+|---|---|---|--:|--:|--:|--:|
+| 41 | Default | Five members, an upgrade | 31 | 19,567 | 9,991 | 20,804 |
+| 42 | Mixed | An upgrade, real disks | 29 | 14,120 | 9,394 | 15,151 |
+| 43 | Optimistic | An upgrade, real disks | 33 | 14,804 | 14,309 | 16,003 |
+| 44 | Locking, which has no lanes | An upgrade, real disks | 32 | 22,285 | 0 | 23,383 |
+| 45 | Mixed | Real disks, mostly power cuts | 34 | 15,550 | 13,288 | 16,429 |
+| 46 | Mixed | Long faults, for backlogs | 6 | 19,762 | 14,248 | 20,935 |
+| 47 | Default | Commits that nobody can apply | 8 | 7,002 | 6,412 | 7,442 |
+| 48 | Default | | 0 | 13,801 | 12,983 | 14,449 |
+| 26 | Default | Commits that nobody can apply, and only the old clients | 34 | 27,187 | 11,880 | No feed |
+
+The recorder gained three things.
+
+- **48 clients whose transactions fit a lane** work on the other clients' rows, so every old check applies. The table has the members' own counts. There were 33,571 fallbacks.
+- **A consumer of the feed** moves between members, and starts from the end of its last commit. Each commit must come once, whole, and in an order that agrees with the clock.
+  Replaying them must give ten of the final tables. Six lies were planted in a good record, and each was noticed.
+- **An upgrade** from the build before these changes takes its steps among the faults. There were 17 steps forward and three back. Both builds write format 8, so nothing was finalized.
+
+Real disks are file systems on loop devices, which lose what was not flushed. They had 26 power cuts on one member, and eight on all members that no other fault was handling.
+
+| What failed | Cause |
+|---|---|
+| **Seed 26, against B14 and D18.** `interlock.outcome` said `unknown`, 2.1 s after the transaction began. | The recorder's check is stricter than the promise. Its operator had just run `void --accept-loss` on that very commit, and D18 allows `unknown` after a void on an order. The client had got `58000`, and nothing was stored. |
+| In seed 42 a `COMMIT` got `40001` from a rival, though it held that table in `ACCESS EXCLUSIVE` mode. | Two of three members were failing, so the recorder only counts it. We did not trace it. Nine more failed under faults for lost locks. |
+
+**Not checked here:** any later commit, separate machines, the customer's rate, PostgreSQL 16 to 18, and the recorder's 17 standard runs.
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)

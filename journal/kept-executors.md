@@ -14,7 +14,7 @@ but builds its executor anew each time, and for one row that costs nearly as muc
 
 Groups taking turns on Xeon, 480 clients, the median of four runs of 2 s: backends fell from 307 to 252 µs a sale, and sales rose from
 33,000 to 35,000. The machine was noisy: the runs were 34.3, 29.1, 28.5 and 33.0 thousand before, and 36.4, 28.2, 29.7 and 35.0 after.
-[docs/performance.md](../docs/performance.md) has the longer comparison.
+[one-machine-runs](one-machine-runs.md) has the longer comparison.
 
 ## What makes it safe
 

@@ -5,7 +5,7 @@ its turn: a `COPY` of 2 million rows stopped all sales for 4.6 s. Its claims als
 transaction that ran for longer than that history reached could never commit.
 
 A large transaction is now a [job](jobs.md), so members apply it beside the sales. Three questions remained. The rejected
-options were weighed and not built. Figures from a quiet machine are in [docs/scenarios.md](../docs/scenarios.md).
+options were weighed and not built. Figures from a quiet machine are in [scenario-runs](scenario-runs.md).
 
 ## When its changes enter the log
 

@@ -57,7 +57,7 @@ Five such runs then showed none among 27,943. We first blamed the half second fo
 ## What it costs, and what is left
 
 - Long writers that always overlap now hold up `CREATE INDEX CONCURRENTLY`, and in the end it holds up new ones. It used to roll them back.
-- The claims on the catalog and on the schema epoch stand for no table, and still fail commits: [known-defects.md](../docs/known-defects.md) says when. To lock every table that shares them would let any role stop any other's writes.
+- The claims on the catalog and on the schema epoch stand for no table, and went on failing commits [until they got locks of their own](locks-for-schema-claims.md).
 - One who had a table before a job reserved it, and has written a key that the job wrote without a lock, loses at `COMMIT`.
 - A migration with one snapshot gets a fence at its third try. If nobody locks rows, it then waits for the fenced inserts that needed no lock, and can starve. It should lock its tables first.
 - A batch that always loses before its 64th row is not known for one, and gets no protection.

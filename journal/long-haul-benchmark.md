@@ -20,7 +20,7 @@ These were reasoned, and the alternatives were not built.
 
 The ORM's payment takes its amount from reading its own booking back, so a wrong read of one's own write fails the audit.
 
-## Not measured
+## Its size
 
 After 6,000 sales, 250 services took 34 MB, and 58 MB on the member that loaded them. The size option rests on that one reading.
-The scenario has run only for seconds, on megabytes, in a debug build. No figure of speed comes from it yet.
+In [the first full run](the-hour.md), 8,000 megabytes came to 7.7 GB.

@@ -72,7 +72,7 @@ too. Now a long queue is enough, and three more runs shed no regular and kept 87
 
 **Then `brisk_max` came,** and the share fell to 55%. With two transactions under way the mean stayed
 low, so a full loop seemed to have time for refusals. A lower bar for "full" gave 65%, and lifting that
-limit during an overload 83%, one short run each. [The final runs](../docs/scenarios.md#overload) have both.
+limit during an overload 83%, one short run each. [The final runs](scenario-runs.md#overload) have both.
 
 **Refusing BEGIN** would save up to two of a refusal's three round trips, and was rejected on paper. If
 it left the session idle, a client that did not look would run its statements one by one, outside any

@@ -57,4 +57,4 @@ several backends that commit as one.
 ## Beside sales
 
 At `c5ebe2e` the load of 20 million rows had a p99 of 33 ms, and three other steps missed 50 ms, by up to 60. In an earlier run its share of time was mostly 0.1 to 0.4,
-so it took minutes. We tried no other constants, and a looser limit than 4 ms may do as well. The figures are in [docs/scenarios.md](../docs/scenarios.md#long-work-beside-sales).
+so it took minutes. We tried no other constants, and a looser limit than 4 ms may do as well. The figures are in [scenario-runs](scenario-runs.md#long-work-beside-sales).

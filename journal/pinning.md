@@ -5,7 +5,7 @@ waited for one. Pinning was a setting that nobody would find, and `interlock dev
 on the member's own cores. So our published figures were not what a user got.
 
 All figures are from five members and five drivers on separate machines of 8 cores, with TLS. Runs are 4 to 6 s, and the same build
-differs by a tenth from one minute to the next. [separate-machines.md](../docs/separate-machines.md) has the comparison of the result, with repeats.
+differs by a tenth from one minute to the next. [separate-machines.md](separate-machine-runs.md) has the comparison of the result, with repeats.
 
 ## How many loops
 

@@ -1,6 +1,6 @@
 # Separate machines: two attempts at 30,000 a second
 
-The current figures are in [docs/separate-machines.md](../docs/separate-machines.md).
+The figures are in [separate-machine-runs](separate-machine-runs.md).
 
 ## The first attempt
 
@@ -68,7 +68,7 @@ We had chosen the quieter machines among 18. The first nine that we were given h
 ### Figures
 
 Commit `f33b59f`, with the settings that `init` writes, TLS everywhere, and CUBIC for TCP. The load is the
-[yardstick](../docs/tools.md#scripts)'s `sale`, from 18 other machines of 4 or 8 cores. We had each driver write out its histograms,
+[yardstick](../scripts/README.md)'s `sale`, from 18 other machines of 4 or 8 cores. We had each driver write out its histograms,
 and added them up, so a p99 is that of all sales. Afterwards the yardstick's check passed on every member, with equal digests.
 
 | Members | Load | Clients | Seconds | Sales a second | p99, ms |

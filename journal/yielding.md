@@ -110,7 +110,7 @@ A job that reserves whole tables now has its listed claims screened too, if it i
 
 **Past 4 million claims,** by reading, no grant waits for a listed claim, so a holder could come between a job's list and its verdict, if it had the table before the job closed that. A request for a new value names no table, so the manager cannot tell that it is reserved.
 The grant could say that some table is, and the statement then ask its member which. We chose less: a job whose reads depend on its rows is proposed only once it has closed those tables and their users have gone.
-If one stays for 5 s, or the tables cannot be closed, a whole transaction runs again with locks, and any other gets `40001`. The race itself was never shown; the test holds the rule.
+If one stays for 5 s, or the tables cannot be closed, a whole transaction runs again with locks, and any other gets `40001`. The race itself was never shown; the test holds the rule. [Later](bugs/commit-loses-to-a-listed-row.md) requests came to name their tables, and this rule went.
 
 ## Starvation
 

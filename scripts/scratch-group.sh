@@ -1,6 +1,9 @@
 # Sourced by the scripts that try what others wrote against a group of three.
 #
-# INTERLOCK names the binary, and WORK a directory for the results. Data is removed at exit.
+# INTERLOCK names the binary, and WORK a directory for the results. Data is removed at exit. PG is the
+# major version of PostgreSQL, as for make.
+
+[ -n "${INTERLOCK_POSTGRES_VERSION:-}" ] || exec "$(dirname "$0")/with-postgres" "${PG:-15}" "$0" "$@"
 
 interlock=${INTERLOCK:-$(dirname "$0")/../target/release/interlock}
 work=${WORK:-$(mktemp -d)}
@@ -68,12 +71,15 @@ check_group() {
 fetch_source() {
     tree=${1:-}
     if [ -z "$tree" ]; then
-        local apt=$work/apt major
-        major=$(pg_config --version | grep -oE '[0-9]+' | head -1)
+        local apt=$work/apt major=$INTERLOCK_POSTGRES_VERSION
+        local -A later_releases=([17]=trixie [18]=forky)
         mkdir -p "$apt"/{lists/partial,parts}
         # The machine's own mirrors, without changing its configuration.
-        apt-get indextargets --format 'deb-src $(REPO_URI) $(RELEASE) main' 'Origin: Debian' |
-            sort -u >"$apt/sources.list"
+        if [ -n "${later_releases[$major]:-}" ]; then
+            apt-get indextargets --format "deb-src \$(REPO_URI) ${later_releases[$major]} main" 'Label: Debian'
+        else
+            apt-get indextargets --format 'deb-src $(REPO_URI) $(RELEASE) main' 'Origin: Debian'
+        fi | sort -u >"$apt/sources.list"
         local get=(apt-get -qq -o "Dir::Etc::SourceList=$apt/sources.list" -o "Dir::Cache=$apt"
             -o "Dir::Etc::SourceParts=$apt/parts" -o "Dir::State::Lists=$apt/lists"
             -o "APT::Sandbox::User=$(id -un)")

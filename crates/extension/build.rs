@@ -56,27 +56,38 @@ const GUARDED: &str = "
     toast_flatten_tuple
     transformIndexStmt
 
+<<<<<<< HEAD
     ClientAuthentication_hook(_type)?
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+    bytea_output
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     fmgr_builtins
     fmgr_nbuiltins
     PqCommMethods
     XactLastCommitEnd
+    BackgroundWorkerList
 
     BTCycleId
     BTPageOpaqueData
     BTScanInsert(Data)?
+    ByteaOutputType
     CopyFromRoutine
     CopyFromStateData
     CopySource
     EolType
     FmgrBuiltin
     FormData_pg_(constraint|depend|inherits|language|partitioned_table|sequence|sequence_data|ts_config|ts_dict)
+    GIST(ScanOpaqueData|SearchHeapItem|STATE)
+    GistNSN
     MultirangeType
     PartitionKey(Data)?
     PgStat_SubXactStatus
     PQcommMethods
     SharedInval.*(Msg|Message)
     timeout_handler_proc
+    bkend
+    RegisteredBgWorker
     TimeoutId
 
     (C|INTERNAL|SQL)languageId
@@ -114,10 +125,16 @@ const UNGUARDED: &str = "
     FreeErrorData
     GetCurrentCommandId
     geterrcode
+    hash_search_with_hash_value
     GetUserId
+    gistrescan
+    hash_seq_init
+    hash_seq_search
     heap_endscan
     IncrTupleDescRefCount
     index_endscan
+    index_insert
+    index_insert_cleanup
     iswalpha
     LockRelationOid
     MemoryContextAlloc
@@ -132,9 +149,11 @@ const UNGUARDED: &str = "
     pq_buffer_has_data
     pq_buffer_remaining_data
     pq_endmsgread
+    pq_getbyte
     pq_is_reading_msg
     pq_peekbyte
     pq_startmsgread
+    RangeVarCallbackMaintainsTable
     RangeVarCallbackOwnsRelation
     RangeVarCallbackOwnsTable
     RegisterSnapshot

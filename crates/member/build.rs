@@ -1,7 +1,6 @@
-//! Builds in what a member must know of the extension: its SQL, and which PostgreSQL it is for.
+//! Builds in the extension's SQL and its migrations, which a member runs.
 
 use std::path::PathBuf;
-use std::process::Command;
 use std::{env, fs, io};
 
 fn main() -> io::Result<()> {
@@ -17,11 +16,6 @@ fn main() -> io::Result<()> {
     }
     migrations.sort_by_key(|&(format, _)| format);
     fs::write(out_dir.join("migrations.rs"), format!("&{migrations:?}"))?;
-
-    println!("cargo::rerun-if-env-changed=PGRX_PG_CONFIG_PATH");
-    let pg_config = env::var_os("PGRX_PG_CONFIG_PATH").unwrap_or_else(|| "pg_config".into());
-    let bin_dir = Command::new(pg_config).arg("--bindir").output()?.stdout;
-    println!("cargo::rustc-env=INTERLOCK_POSTGRES_BIN_DIR={}", String::from_utf8_lossy(&bin_dir));
     Ok(())
 }
 

@@ -7,12 +7,11 @@
 **Cause.** PostgreSQL takes a bad record for the end of its WAL. Its tables held later commits, which the member applied again.
 
 **Fix.** After a crash the member reads the WAL before PostgreSQL does. It notes five times a second how far the WAL is flushed. If the WAL ends before
-that, or some page is newer than its end, or it goes on past a bad record and the status of transactions has been written since the last checkpoint, the database is treated as a torn copy.
+that, or some page is newer than its end, or it goes on past a bad record and `pg_xact` has a commit that the readable part lacks, the database is treated as a torn copy.
 
 **Test.** `faults::damaged_databases`: `a_flipped_bit_in_the_wal_doubles_no_booking`, `a_wal_that_has_lost_its_end_doubles_no_booking`.
 
-**Cost.** After a crash the WAL is read twice, and so is each table's file that was written both since the last checkpoint and in the last minute. The member
-does not vote until that is done, which takes long on a large database that is written all over. One more connection to
+**Cost.** After a crash the WAL is read twice. [crash-start.md](../crash-start.md) says when the tables are read too. One more connection to
 PostgreSQL, and five small flushes a second.
 
 **Independent attack.** A WAL that lost its end after the last surviving note was not noticed, and a power cut can lose half a minute of unflushed notes. Now the note is flushed, and

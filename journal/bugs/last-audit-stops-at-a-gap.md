@@ -11,7 +11,7 @@
 
 **Cause.** A checkpoint had removed the segment that the auditor was reading. It then skipped to the oldest record that was left, and left the reading to its next look. The look at a shutdown has no next one.
 
-**Fix.** A look reads on after it has skipped (`member/src/floors.rs`). The same test, unchanged, then failed in 0 runs of 100.
+**Fix.** A look reads on after it has skipped (`member/src/integrity/min_page_lsn.rs`). The same test, unchanged, then failed in 0 runs of 100.
 
 **Wrong guess.** That the auditor's first look had come after the checkpoint. It comes every 100 ms.
 

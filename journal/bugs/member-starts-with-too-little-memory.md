@@ -2,7 +2,7 @@
 
 **State:** mended
 
-**Scripts:** none. It is in `docs/scenarios.md`, and was not reproduced again.
+**Scripts:** none. It is in [scenario-runs](../scenario-runs.md), and was not reproduced again.
 
 **Cause.** Under a bulk load the member's own process takes 130 MB beside PostgreSQL. Nothing said so, or checked it.
 

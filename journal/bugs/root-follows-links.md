@@ -10,7 +10,7 @@
 
 **Fix.** A draft is created exclusively. A transfer opens each part of a path without following links, and a tree is pruned or given away through open directories. The owner of a link on the way to the settings, or of their directory, counts as their owner.
 
-**Test.** `replacing_a_file_follows_no_link` and `a_walk_is_not_led_out_of_its_tree` in `member/src/files.rs`, and the test in `owner.rs`, which shows its bug only to root.
+**Test.** `replacing_a_file_follows_no_link` and `a_walk_is_not_led_out_of_its_tree` in `member/src/storage/files.rs`, and the test in `owner.rs`, which shows its bug only to root.
 
 **Cost.** None.
 

@@ -17,7 +17,7 @@ where they used to stop after 1,024 round trips.
 
 **Cost.** A round trip to the leader for each row, up to 8,192 of a table in a statement. That holds for writes with locking on, and for `SELECT ... FOR` and each row that
 it skips in both modes. On one very busy machine, through a follower, an insert of 19,000 rows took 3.1 s for 0.35, and an update of 20,000 took 3.0 s for 0.58.
-Statements of one row, and `COPY`, cost what they did. [A plain scan](scan-pays-a-round-trip-for-each-row.md) has since got its speed back.
+Statements of one row, and `COPY`, cost what they did. [A plain scan](scan-pays-a-round-trip-for-each-row.md) has since got its speed back, and [so have most other statements](../lock-batches.md).
 
 **Tried and failed.** On paper, stricter conditions for fetching ahead. Any expression that can raise an error tells, by which of two errors comes first.
 

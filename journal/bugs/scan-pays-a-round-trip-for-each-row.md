@@ -9,7 +9,7 @@
 **Cause.** A round trip for each row, and nothing else. The time is linear in the rows, up to the 32,768 that a statement locks with locking off: about 0.04 ms each through the lock manager's member,
 and 0.3 ms through another, on a busy machine.
 
-**Fix.** A plain sequential scan that is sure to lock the rest of a page asks for those rows together, and gets all or none without waiting (`locks/pages.rs`). No row is fetched ahead.
+**Fix,** since replaced by [batches for most statements](../lock-batches.md). A plain sequential scan that is sure to lock the rest of a page asks for those rows together, and gets all or none without waiting (`locks/pages.rs`). No row is fetched ahead.
 [The README](../../crates/extension/src/locks/README.md#lock-first) has the conditions, and says why no query can tell. The script now takes 32 s.
 
 **Test.** `transactions::pages`. The first counts the backend's waits, and fails without the fix. The others check that a scan holds nothing early.

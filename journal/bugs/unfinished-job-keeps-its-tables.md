@@ -30,6 +30,9 @@ So the entry stays open, with that test and its limit. A default of 10 s would a
 the table that long in the first, or aborts a sound change in the second. Nor can the table be given up while the job stays open: a sale that commits meanwhile is in no trial, so a rewrite that then commits would drop an acknowledged row, against promise 1.
 On PostgreSQL, a schema change that never ends keeps its table for good. Here only that table waits, and for a bounded time that the client can shorten.
 
+**A reviewer's verdict: some wait is a limit, but the minute is a choice.** No timeout tells a slow trial from an endless one. Yet aborting a sound change breaks no promise, and costs only a retry, while waiting stops a table's sales.
+So a shorter default would be just as correct, and would pass the open test. This is a trade-off that was decided for migrations, and not something that nobody can mend.
+
 ## What to avoid
 
 Run migrations with a `statement_timeout`, or lower `interlock.trial_patience`.

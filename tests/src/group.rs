@@ -189,6 +189,13 @@ impl Group {
         self.dev.superuser_url(MemberId(id)).expect("no such member")
     }
 
+    /// A superuser's URL that lists every member.
+    pub fn superuser_url_of_all(&self) -> String {
+        let address = |id| self.url(id).split(['@', '/']).nth(3).unwrap().to_owned();
+        let all: Vec<_> = self.members().into_iter().map(address).collect();
+        self.superuser_url(1).replace(&address(1), &all.join(","))
+    }
+
     pub fn data_dir(&self, id: u64) -> PathBuf {
         self.dev.data_dir(MemberId(id))
     }
@@ -248,7 +255,7 @@ impl Group {
     /// A connection that changes one member's database behind the group's back.
     #[track_caller]
     pub fn backdoor(&self, id: u64) -> Session {
-        let (socket, port) = (self.data_dir(id).join("run"), self.superuser(id).value("SHOW port"));
+        let (socket, port) = (self.data_dir(id).join("run"), self.operator(id).value("SHOW port"));
         let login = "user=interlock_system dbname=interlock options='-c interlock.applier=on'";
         let url = format!("host={} port={port} {login}", socket.display());
         let session = Session::connect(&url).expect("the private socket takes the member's role");

@@ -26,6 +26,7 @@ mod load;
 mod machine;
 mod ordeal;
 mod plain;
+mod postgres;
 mod programs;
 mod raw;
 mod scratch;
@@ -45,7 +46,10 @@ pub use load::{Load, LoadReport};
 pub use machine::{Machine, processes_in};
 pub use ordeal::Ordeal;
 pub use plain::Plain;
-pub use programs::{Output, executable, interlock, run};
+pub use postgres::{
+    fails_for_its_path, force_parallel_mode, pg_config, postgres_major, read_file_symbol,
+};
+pub use programs::{Output, executable, interlock, next_executable, run};
 pub use raw::{Raw, requests};
 pub use scratch::{Evidence, evidence_dir, scratch_dir};
 pub use session::{PROCESS_ID, Pending, Session, SqlError};

@@ -33,6 +33,7 @@ pub struct Load {
 #[derive(Default)]
 struct Shared {
     last_receipt: AtomicI64,
+    pause: Mutex<Option<Duration>>,
     member_with_full_disk: Mutex<Option<u64>>,
     report: Mutex<LoadReport>,
 }
@@ -68,6 +69,12 @@ impl Load {
             RUNTIME.spawn(write(group.url(member), member, shared.clone(), stop.subscribe()))
         });
         Self { writers: writers.collect(), shared, stop }
+    }
+
+    /// Has each writer pause between its tries, so that the members have capacity to spare on any machine.
+    pub fn lighten(self) -> Self {
+        *self.shared.pause.lock() = Some(Duration::from_millis(50));
+        self
     }
 
     /// Lets this member's writers get PostgreSQL's error for a full disk. Such a transaction must not commit.
@@ -154,7 +161,12 @@ async fn write(url: String, member: u64, shared: Arc<Shared>, stop: watch::Recei
     while !*stop.borrow() {
         if let Ok((client, connection)) = tokio_postgres::connect(&url, NoTls).await {
             tokio::spawn(connection);
-            while !*stop.borrow() && transfer(&client, member, &shared).await {}
+            while !*stop.borrow() && transfer(&client, member, &shared).await {
+                let pause = *shared.pause.lock();
+                if let Some(pause) = pause {
+                    tokio::time::sleep(pause).await;
+                }
+            }
         }
         tokio::time::sleep(RECONNECT_PAUSE).await;
     }

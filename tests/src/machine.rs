@@ -24,6 +24,8 @@ pub struct Machine {
     authority_key: OnceLock<PathBuf>,
     /// A directory of compiled locales, which come before the system's.
     pub locales: Option<PathBuf>,
+    /// The major version of PostgreSQL that it prefers, if not that of the tests.
+    pub postgres_major: Option<u32>,
     _reservation: Reservation,
 }
 
@@ -37,6 +39,7 @@ impl Machine {
             member: None,
             authority_key: OnceLock::new(),
             locales: None,
+            postgres_major: None,
             _reservation: reservation,
         }
     }
@@ -64,6 +67,7 @@ impl Machine {
         let mut command = Command::new(executable());
         command.env("INTERLOCK_CONFIG", self.path("interlock.toml")).current_dir(self.dir.path());
         command.envs(self.locales.as_ref().map(|path| ("LOCPATH", path)));
+        command.envs(self.postgres_major.map(|it| ("INTERLOCK_POSTGRES_VERSION", it.to_string())));
         command
     }
 

@@ -131,10 +131,16 @@ pub fn looks_made_up(name: &str) -> bool {
     LABELS.iter().any(|label| without_number(name).ends_with(label))
 }
 
+/// Likewise for a `NOT NULL` constraint, which has a name from PostgreSQL 17 on.
+pub fn looks_made_up_for_not_null(name: &str) -> bool {
+    without_number(name).ends_with("_not_null")
+}
+
 /// Whether PostgreSQL could have come to this name because its first choice was taken. It then adds
 /// a number, or to the name of an array type another underscore.
 pub fn steps_around_others(name: &str) -> bool {
-    looks_made_up(name) && without_number(name) != name || name.starts_with("__")
+    (looks_made_up(name) || looks_made_up_for_not_null(name)) && without_number(name) != name
+        || name.starts_with("__")
 }
 
 /// What a made-up name has in common with all those that PostgreSQL tried before it.

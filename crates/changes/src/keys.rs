@@ -83,6 +83,11 @@ pub fn role(name: &str) -> Key {
     within(DDL, name.as_bytes())
 }
 
+/// Exclusive for every change to the replication slot with this name.
+pub fn slot(name: &str) -> Key {
+    within(table("interlock", "slots"), name.as_bytes())
+}
+
 /// The key of something that `bytes` tell apart from all else in `scope`.
 ///
 /// The hash is one-way. Otherwise a role could work out a row for a table of its own that has the key

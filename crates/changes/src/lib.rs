@@ -13,6 +13,7 @@ pub mod overlap;
 mod row;
 pub mod schema;
 pub mod sequence;
+pub mod slot;
 pub mod stream;
 mod summary;
 
@@ -45,6 +46,13 @@ pub enum Change<'a> {
     LockedSequence(schema::Sequence),
     /// The pid of the client that has sent the notifications which follow.
     NotifiedBy(i32),
+    /// The script that brings our SQL objects up to a new format.
+    Upgrade(&'a str),
+    /// The replication slot of this name is now so, or gone.
+    Slot(&'a str, Option<slot::Slot>),
+    /// Begins or ends a stretch in which a schema change empties tables and puts their rows back.
+    /// The change feed leaves that out.
+    Reloading(bool),
 }
 
 /// An order to end a role's sessions on every member.
@@ -114,6 +122,7 @@ mod format_tests {
             ("twin", keys::twin(table, 2)),
             ("login", keys::login("ann")),
             ("role", keys::role("ann")),
+            ("slot", keys::slot("warehouse")),
             ("SCHEMA_EPOCH", keys::SCHEMA_EPOCH),
             ("CATALOG", keys::CATALOG),
             ("ADVISORY", keys::ADVISORY),

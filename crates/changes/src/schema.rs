@@ -6,7 +6,7 @@ use std::fmt;
 use interlock_writeset::{Key, MemberId};
 use serde::{Deserialize, Serialize};
 
-use crate::footprint::{Subject, looks_made_up};
+use crate::footprint::{Subject, looks_made_up, looks_made_up_for_not_null};
 use crate::keys;
 
 /// A table, materialized view or sequence.
@@ -134,7 +134,13 @@ impl Outline {
         let all = taken_keys.chain(freed_keys).chain(needed.iter().map(Subject::key));
         Self {
             digest: all.map(Key::bits).fold(0, u64::wrapping_add),
-            made_up: taken.iter().filter(|it| looks_made_up(&it.relation)).cloned().collect(),
+            made_up: taken
+                .iter()
+                .filter(|it| {
+                    looks_made_up(&it.relation) || looks_made_up_for_not_null(&it.relation)
+                })
+                .cloned()
+                .collect(),
             changed: Vec::new(),
             namesakes: Vec::new(),
             attached: Vec::new(),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use crate::schema::Schema;
 use crate::{Change, Row, stream};
 
 /// Further kinds of change are only counted.
@@ -30,10 +31,14 @@ impl Summary {
                     kinds.for_each(|what| self.count(&place, what));
                     continue;
                 }
+                Ok(Change::Schema(Schema::Truncate(table))) => {
+                    self.count(&format!(" in {table}"), "truncation");
+                    continue;
+                }
                 Ok(Change::Schema(_)) => "schema change",
                 Ok(Change::Sequence(_) | Change::LockedSequence(_)) => "sequence change",
                 Ok(Change::Notify(_)) => "notification",
-                Ok(Change::NotifiedBy(_)) => continue,
+                Ok(Change::NotifiedBy(_) | Change::Reloading(_)) => continue,
                 Ok(Change::Terminate(_)) => "termination",
                 _ => "other change",
             };

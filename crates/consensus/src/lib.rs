@@ -23,7 +23,7 @@ pub mod transfer;
 pub use deduplicator::Repeats;
 pub use interlock_logstore::{Index, Term};
 pub use membership::{Change, LogBase, MEMBERS_MAX, Membership, RecoveryOrder};
-pub use message::{Body, Heartbeat, Lane, Message, Parcel, TermAnswer};
+pub use message::{Body, Heartbeat, Lane, Message, TermAnswer, WireEntry};
 pub use node::{
     InstallError, Node, Output, Room, Status, TERMS_SKIPPED_AFTER_LOSS, VouchError, Waiting,
 };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use interlock_logstore::{Ballot, Entry, Outline, Write};
+use interlock_logstore::{Entry, LogMetadata, TermAndVote, Write};
 use interlock_writeset::{MemberId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -79,7 +79,7 @@ impl Membership {
     }
 
     /// The last membership that a log knows to be committed. Empty for an empty log.
-    pub fn committed_in(outline: &Outline) -> Self {
+    pub fn committed_in(outline: &LogMetadata) -> Self {
         let pin = outline.pin(outline.commit);
         pin.and_then(|(_, body)| Self::decode(body)).unwrap_or_default()
     }
@@ -87,7 +87,11 @@ impl Membership {
     /// What each founder's log starts with.
     pub fn founding_write(&self) -> Write {
         let entry = Entry { index: 1, term: 1, ..self.entry() };
-        Write::Append { ballot: Ballot { term: 1, vote: 0 }, commit: 1, entries: vec![entry] }
+        Write::Append {
+            term_and_vote: TermAndVote { term: 1, vote: 0 },
+            commit: 1,
+            entries: vec![entry],
+        }
     }
 
     pub fn learners(&self) -> impl Iterator<Item = MemberId> {

@@ -25,7 +25,7 @@ pub struct Message {
 
 /// A log entry in transit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Parcel {
+pub struct WireEntry {
     pub term: Term,
     pub head: Bytes,
     #[serde(skip)]
@@ -39,12 +39,12 @@ pub struct Heartbeat {
     /// The index and term after which the leader's log begins.
     pub base: (Index, Term),
     /// Echoed, to confirm the reads that were asked for before it was sent.
-    pub pulse: u64,
+    pub read_seq: u64,
     /// The leader is able to commit, and hears the receiver.
     pub working: bool,
     /// Where the leader's log ends.
     pub last: Index,
-    /// Echoes the receiver's last `Alive`.
+    /// Echoes the receiver's last `HeartbeatResponse`.
     pub awaited: Option<u64>,
 }
 
@@ -55,7 +55,7 @@ pub enum Body {
         term: Term,
         after: (Index, Term),
         commit: Index,
-        entries: Vec<Parcel>,
+        entries: Vec<WireEntry>,
     },
     /// The sender's log is flushed, and matches the leader's, up to `index`.
     Appended {
@@ -65,7 +65,7 @@ pub enum Body {
         holds_state: bool,
     },
     /// The sender lacks the entry `index`. Its log may match up to `hint`.
-    Mismatch {
+    AppendRejected {
         term: Term,
         index: Index,
         hint: (Index, Term),
@@ -76,9 +76,9 @@ pub enum Body {
         commit: Index,
     },
     Heartbeat(Heartbeat),
-    Alive {
+    HeartbeatResponse {
         term: Term,
-        pulse: u64,
+        read_seq: u64,
         needs_state: bool,
         /// How far it could answer with `Appended`, if it holds state.
         held: Option<Index>,
@@ -89,33 +89,33 @@ pub enum Body {
         /// That one is long overdue, and it asks for another leader.
         complains: bool,
     },
-    /// A `trial` is Raft's pre-vote: it changes nobody's term.
-    Canvass {
+    /// A `pre_vote` changes nobody's term.
+    RequestVote {
         term: Term,
-        trial: bool,
-        invited: bool,
+        pre_vote: bool,
+        is_transfer: bool,
         last: (Index, Term),
         /// In a forced recovery, where its log ends without what an unfinished one has added.
         settled: Option<(Index, Term)>,
         commit: (Index, Term),
     },
     /// `candidate` is the incarnation that asked.
-    Grant {
+    VoteGranted {
         term: Term,
-        trial: bool,
+        pre_vote: bool,
         candidate: u64,
         /// What an operator has ordered on the sender, which the candidate must heed.
         order: Option<RecoveryOrder>,
         /// All whom the orders that the sender has heard of name.
         survivors: BTreeSet<MemberId>,
     },
-    Deny {
+    VoteRejected {
         term: Term,
-        trial: bool,
+        pre_vote: bool,
         commit: (Index, Term),
     },
     /// The leader invites the receiver to succeed it.
-    Invite {
+    TimeoutNow {
         term: Term,
     },
     /// The leader has stepped down.
@@ -123,7 +123,7 @@ pub enum Body {
         term: Term,
     },
     Propose {
-        entries: Vec<Parcel>,
+        entries: Vec<WireEntry>,
     },
     /// Asks the leader to have a quorum confirm a read.
     Read {
@@ -179,7 +179,7 @@ pub enum Lane {
 }
 
 impl Body {
-    fn parcels_mut(&mut self) -> &mut [Parcel] {
+    fn entries_mut(&mut self) -> &mut [WireEntry] {
         match self {
             Self::Append { entries, .. } | Self::Propose { entries } => entries,
             _ => &mut [],
@@ -193,7 +193,8 @@ impl Body {
         let is_order = |RecoveryOrder { survivors, .. }: &RecoveryOrder| {
             survivors.len() <= MEMBERS_MAX && !survivors.contains(&MemberId(0))
         };
-        let is_readable = |parcel: &Parcel| Head::is_well_formed(&parcel.head, &parcel.body);
+        let is_readable =
+            |wire_entry: &WireEntry| Head::is_well_formed(&wire_entry.head, &wire_entry.body);
         match self {
             Self::Append { term, after, entries, .. } => {
                 let terms = entries.iter().map(|entry| entry.term);
@@ -202,19 +203,30 @@ impl Body {
                     && [after.1].into_iter().chain(terms).chain([*term]).is_sorted()
                     && entries.iter().all(is_readable)
             }
-            Self::Propose { entries } => (entries.iter())
-                .all(|parcel| is_readable(parcel) && Head::peek_proposal(&parcel.head).is_some()),
-            Self::Mismatch { term, index, hint } => {
+            Self::Propose { entries } => (entries.iter()).all(|wire_entry| {
+                is_readable(wire_entry) && Head::peek_proposal(&wire_entry.head).is_some()
+            }),
+            Self::AppendRejected { term, index, hint } => {
                 is_term(term) && *index < COUNTER_MAX && hint.0 <= *index
             }
-            Self::Canvass { term, last, .. } => is_term(term) && is_entry(last),
+            Self::RequestVote { term, last, .. } => is_term(term) && is_entry(last),
             Self::Appended { term, .. }
             | Self::Commit { term, .. }
             | Self::Heartbeat(Heartbeat { term, .. })
+<<<<<<< HEAD
             | Self::Alive { term, .. }
             | Self::Deny { term, .. }
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+            | Self::Alive { term, .. }
+            | Self::Grant { term, .. }
+            | Self::Deny { term, .. }
+=======
+            | Self::HeartbeatResponse { term, .. }
+            | Self::VoteGranted { term, .. }
+            | Self::VoteRejected { term, .. }
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             | Self::InTerm(TermAnswer { term, .. })
-            | Self::Invite { term } => is_term(term),
+            | Self::TimeoutNow { term } => is_term(term),
             Self::Grant { term, order, .. } => is_term(term) && order.as_ref().is_none_or(is_order),
             Self::Recover { order, .. } => is_order(order),
             Self::Serving
@@ -234,7 +246,7 @@ impl Message {
         match self.body {
             Body::Append { .. }
             | Body::Appended { .. }
-            | Body::Mismatch { .. }
+            | Body::AppendRejected { .. }
             | Body::Commit { .. }
             | Body::Propose { .. } => Lane::Bulk,
             _ => Lane::Control,
@@ -243,10 +255,12 @@ impl Message {
 
     /// The encoding is these parts, end to end.
     pub fn encode(mut self) -> Vec<Bytes> {
-        let parcels = self.body.parcels_mut();
-        let lengths: Vec<usize> = parcels.iter().map(|parcel| parcel.body.len()).collect();
+        let wire_entries = self.body.entries_mut();
+        let lengths: Vec<usize> =
+            wire_entries.iter().map(|wire_entry| wire_entry.body.len()).collect();
         let mut parts = vec![Bytes::new()];
-        parts.extend(parcels.iter_mut().map(|parcel| std::mem::take(&mut parcel.body)));
+        parts
+            .extend(wire_entries.iter_mut().map(|wire_entry| std::mem::take(&mut wire_entry.body)));
         parts[0] = codec::encode(&(self, lengths)).into();
         parts
     }
@@ -255,12 +269,12 @@ impl Message {
         let ((mut message, lengths), rest): ((Self, Vec<usize>), _) =
             postcard::take_from_bytes(bytes).ok()?;
         let mut rest = bytes.slice(bytes.len() - rest.len()..);
-        let parcels = message.body.parcels_mut();
-        if parcels.len() != lengths.len() {
+        let wire_entries = message.body.entries_mut();
+        if wire_entries.len() != lengths.len() {
             return None;
         }
-        for (parcel, length) in parcels.iter_mut().zip(lengths) {
-            parcel.body = (length <= rest.len()).then(|| rest.split_to(length))?;
+        for (wire_entry, length) in wire_entries.iter_mut().zip(lengths) {
+            wire_entry.body = (length <= rest.len()).then(|| rest.split_to(length))?;
         }
         rest.is_empty().then_some(message)
     }

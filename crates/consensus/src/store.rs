@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 
-use interlock_logstore::{Entry, Outline};
+use interlock_logstore::{Entry, LogMetadata};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError, eraftpb};
 
 use crate::Index;
@@ -17,7 +17,7 @@ const RECENT_BYTES_MAX: usize = 16 << 20;
 const FETCHED_RUNS_MAX: usize = 4;
 
 pub struct Store {
-    pub outline: Outline,
+    pub outline: LogMetadata,
     /// The end of the log, without gaps.
     recent: VecDeque<Entry>,
     recent_bytes: usize,
@@ -27,7 +27,7 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn new(outline: Outline) -> Self {
+    pub fn new(outline: LogMetadata) -> Self {
         let (recent, fetched) = (VecDeque::new(), VecDeque::new());
         Self { outline, recent, recent_bytes: 0, fetched, missed: Cell::new(None) }
     }
@@ -85,8 +85,8 @@ impl Store {
 impl Storage for Store {
     fn initial_state(&self) -> raft::Result<RaftState> {
         let mut state = RaftState::default();
-        state.hard_state.term = self.outline.ballot.term;
-        state.hard_state.vote = self.outline.ballot.vote;
+        state.hard_state.term = self.outline.term_and_vote.term;
+        state.hard_state.vote = self.outline.term_and_vote.vote;
         state.hard_state.commit = self.outline.commit;
         Ok(state)
     }

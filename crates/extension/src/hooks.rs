@@ -1,4 +1,24 @@
 //! Every PostgreSQL hook, installed once. Each calls into the modules in plain sequence.
+//!
+//! PostgreSQL calls them in this order for a client's transaction:
+//!
+//! | When | Hook | What it is for |
+//! |---|---|---|
+//! | A statement is parsed | [`analyzed`] | Notes its text and the tables that it names, before rules replace them. |
+//! | It is planned, unless its plan is cached | [`planner`], [`relation_info`] | Edits the query, and notes what the plan depends on. |
+//! | A query starts | [`executor_start`] | Settles its snapshot, and then checks the plan against that. |
+//! | It runs | [`executor_run`], [`executor_finish`] | Takes locks ahead, and tells a second writer that it has lost. |
+//! | It ends | [`executor_end`] | Notes its tag, which a hand-off would keep from the client. |
+//! | Any other statement runs | [`process_utility`] | Has it replicated, kept in the session, or refused. |
+//! | The transaction commits or aborts | [`transaction_event`] | Hands it off by [`commit::run`], and then forgets it. |
+//! | Its locks go | [`resources_released`] | Waits for the group, which is safe once no applier can wait for us. |
+//!
+//! [`object_access`], [`call_hook`], [`subtransaction_event`] and [`log`] may come anywhere in between. Rows
+//! pass no hook: `row_locks/heap.rs` locks each before it is written, and `capture/rows` notes it afterwards.
+//!
+//! Within a hook, a comment marks each step that relies on the one before.
+//!
+//! A lane has no client, and no transaction of one. So there most hooks only pass the call on.
 
 use std::ffi::{c_char, c_int, c_void};
 
@@ -7,26 +27,33 @@ use pgrx::pg_sys::{SubXactEvent, XactEvent};
 use pgrx::{pg_guard, pg_sys};
 
 use crate::capture::convoy;
-use crate::capture::transaction::{self, hand_off, in_place};
+use crate::capture::transaction::{self, statement};
+use crate::commit::{self, hand_off, in_place};
 use crate::data::values::oid_watch;
-use crate::data::{position, sandbox};
-use crate::locks::{rerun, running};
+use crate::data::{findings, invalidations, position, sandbox};
+use crate::locks::{self, running};
 use crate::pg::backend::Local;
 use crate::pg::settings::{is_background, is_client};
 use crate::pg::sys::unguarded::{
-    standard_ExecutorFinish, standard_ExecutorRun, standard_ExecutorStart, standard_ProcessUtility,
-    standard_planner,
+    standard_ExecutorFinish, standard_ExecutorStart, standard_planner,
 };
+<<<<<<< HEAD
 use crate::pg::{link, rethrow};
 use crate::schema::claims::kept_queries;
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use crate::pg::{link, rethrow};
+=======
+use crate::pg::utility::{self, Utility};
+use crate::pg::{barriers, compat, rethrow};
+use crate::row_locks::{self, ahead, rerun};
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::session::local_ids::{addresses, system_columns};
 use crate::tuning::{executors, memory, small_tables, wal_writer};
-use crate::{locks, schema, sequences, session};
+use crate::{lane, schema, sequences, session, write_set};
 
 /// The hooks that other libraries installed before ours.
 #[derive(Clone, Copy)]
 struct Previous {
-    process_utility: pg_sys::ProcessUtility_hook_type,
     executor_start: pg_sys::ExecutorStart_hook_type,
     executor_run: pg_sys::ExecutorRun_hook_type,
     executor_finish: pg_sys::ExecutorFinish_hook_type,
@@ -43,7 +70,6 @@ struct Previous {
 }
 
 static PREVIOUS: Local<Previous> = Local::new(Previous {
-    process_utility: None,
     executor_start: None,
     executor_run: None,
     executor_finish: None,
@@ -63,7 +89,6 @@ pub fn install() {
     // SAFETY: the postmaster is loading libraries, which is when hooks are to be set.
     unsafe {
         PREVIOUS.set(Previous {
-            process_utility: pg_sys::ProcessUtility_hook,
             executor_start: pg_sys::ExecutorStart_hook,
             executor_run: pg_sys::ExecutorRun_hook,
             executor_finish: pg_sys::ExecutorFinish_hook,
@@ -78,6 +103,7 @@ pub fn install() {
             memory_request: pg_sys::shmem_request_hook,
             memory_startup: pg_sys::shmem_startup_hook,
         });
+        utility::NEXT_HOOK.set(pg_sys::ProcessUtility_hook);
         pg_sys::ProcessUtility_hook = Some(process_utility);
         pg_sys::ExecutorStart_hook = Some(executor_start);
         pg_sys::object_access_hook = Some(object_access);
@@ -87,7 +113,7 @@ pub fn install() {
         pg_sys::needs_fmgr_hook = Some(needs_call_hook);
         pg_sys::fmgr_hook = Some(call_hook);
         pg_sys::emit_log_hook = Some(log);
-        pg_sys::ExecutorRun_hook = Some(executor_run);
+        pg_sys::ExecutorRun_hook = Some(compat::run_hook::<ExecutorRun>);
         pg_sys::ExecutorFinish_hook = Some(executor_finish);
         pg_sys::ExecutorEnd_hook = Some(executor_end);
         pg_sys::shmem_request_hook = Some(memory_request);
@@ -107,11 +133,15 @@ unsafe extern "C-unwind" fn memory_request() {
         // SAFETY: it was installed to be called at this point.
         unsafe { pg_guard_ffi_boundary(|| next()) };
     }
+    // This is the first hook to run once all libraries are loaded.
+    crate::capture::pg_cron::stop_launcher();
     position::request_memory();
     crate::data::last_change::request_memory();
-    crate::tuning::busy_rows::request_memory();
+    crate::data::lasting_snapshots::request_memory();
+    locks::lasting::request_memory();
+    crate::indexes::busy_rows::request_memory();
     wal_writer::request_memory();
-    crate::capture::undecided::request_memory();
+    crate::locks::undecided::request_memory();
     crate::pg::deputy::request_memory();
     sequences::request_memory();
     schema::request_memory();
@@ -126,9 +156,11 @@ unsafe extern "C-unwind" fn memory_startup() {
     }
     position::attach_memory();
     crate::data::last_change::attach_memory();
-    crate::tuning::busy_rows::attach_memory();
+    crate::data::lasting_snapshots::attach_memory();
+    locks::lasting::attach_memory();
+    crate::indexes::busy_rows::attach_memory();
     wal_writer::attach_memory();
-    crate::capture::undecided::attach_memory();
+    crate::locks::undecided::attach_memory();
     crate::pg::deputy::attach_memory();
     sequences::attach_memory();
     schema::attach_memory();
@@ -152,71 +184,7 @@ unsafe extern "C-unwind" fn relation_info(
     }
 }
 
-/// One utility statement on its way to being run. The pointers live as long as the hook's call.
-#[derive(Clone, Copy)]
-pub struct Utility {
-    pub planned: *mut pg_sys::PlannedStmt,
-    pub source: *const c_char,
-    pub read_only_tree: bool,
-    pub context: pg_sys::ProcessUtilityContext::Type,
-    pub params: pg_sys::ParamListInfo,
-    pub environment: *mut pg_sys::QueryEnvironment,
-    pub destination: *mut pg_sys::DestReceiver,
-    pub completion: *mut pg_sys::QueryCompletion,
-}
-
-impl Utility {
-    /// The parse tree.
-    pub fn node(&self) -> *mut pg_sys::Node {
-        // SAFETY: PostgreSQL always passes a planned statement.
-        unsafe { (*self.planned).utilityStmt }
-    }
-
-    pub fn tag(&self) -> pg_sys::NodeTag {
-        // SAFETY: a utility statement always has a parse tree.
-        unsafe { (*self.node()).type_ }
-    }
-
-    pub fn is_top_level(&self) -> bool {
-        self.context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_TOPLEVEL
-    }
-
-    /// Whether its transaction ends with it.
-    pub fn is_alone(&self) -> bool {
-        // SAFETY: it only reads the transaction's state.
-        self.is_top_level() && unsafe { !pg_sys::IsTransactionBlock() }
-    }
-
-    /// The same statement, with a parse tree that may be changed.
-    pub fn with_own_tree(&self) -> Self {
-        // SAFETY: PostgreSQL always passes a planned statement.
-        let planned = unsafe { pg_sys::copyObjectImpl(self.planned.cast()) }.cast();
-        Self { planned, read_only_tree: false, ..*self }
-    }
-
-    /// Lets PostgreSQL run the statement.
-    pub fn run(&self) {
-        let Self { planned, source, read_only_tree, context, .. } = *self;
-        let Self { params, environment, destination, completion, .. } = *self;
-        // SAFETY: these are the arguments that the hook was called with.
-        unsafe {
-            let next = PREVIOUS.get().process_utility.unwrap_or(standard_ProcessUtility);
-            rethrow::call(|| {
-                next(
-                    planned,
-                    source,
-                    read_only_tree,
-                    context,
-                    params,
-                    environment,
-                    destination,
-                    completion,
-                )
-            });
-        }
-    }
-}
-
+/// Runs any statement that is no query, in a client or in an applier.
 #[allow(clippy::too_many_arguments)]
 unsafe extern "C-unwind" fn process_utility(
     planned: *mut pg_sys::PlannedStmt,
@@ -246,11 +214,18 @@ unsafe extern "C-unwind" fn process_utility(
         // A read-only tree belongs to a cached plan, which is freed if the statement aborts a
         // transaction, as a procedure may. PostgreSQL would make this copy anyway.
         let utility = if read_only_tree { utility.with_own_tree() } else { utility };
-        transaction::statement::around_utility(&utility, || {
+        write_set::before_utility(&utility);
+        transaction::statement::around_utility(&utility, locks::advisory::after_statement, || {
             sandbox::before_utility();
             locks::owed::end_streak();
+            // The session goes outside, so that its barrier comes before the statement takes any lock.
             session::around_utility(&utility, || schema::run(&utility));
+<<<<<<< HEAD
             locks::owed::settle();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+            lane::take_over::after_utility();
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             locks::first_writer::check();
             session::libraries::redirect_if_loaded();
         });
@@ -261,6 +236,7 @@ unsafe extern "C-unwind" fn process_utility(
     unsafe { rethrow::hook(run) };
 }
 
+/// PostgreSQL is about to use a function or a schema, or is creating, altering or dropping an object.
 #[pg_guard]
 unsafe extern "C-unwind" fn object_access(
     access: pg_sys::ObjectAccessType::Type,
@@ -272,6 +248,9 @@ unsafe extern "C-unwind" fn object_access(
     if let Some(next) = PREVIOUS.get().object_access {
         // SAFETY: these are the arguments that the hook was called with.
         unsafe { pg_guard_ffi_boundary(|| next(access, catalog, object, part, argument)) };
+    }
+    if access == pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE && lane::is_serving() {
+        return lane::admission::before_function(object);
     }
     if access == pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE && is_client() {
         session::before_function(object);
@@ -299,6 +278,7 @@ unsafe extern "C-unwind" fn object_access(
         }
         schema::before_function(object);
         sandbox::before_function(object);
+        crate::apply::record::before_function(object);
     }
     schema::on_object_access(access, catalog, object, part);
 }
@@ -306,6 +286,9 @@ unsafe extern "C-unwind" fn object_access(
 /// A function that is not built in may be about to be called. PostgreSQL tells us of most when it looks
 /// them up, but of one with `SECURITY DEFINER` or `SET` only as each call starts.
 fn before_call(function: pg_sys::Oid) {
+    if lane::is_serving() {
+        return lane::admission::before_call(function);
+    }
     executors::before_function(function);
     schema::note_call(function);
     session::libraries::before_call(function);
@@ -325,13 +308,19 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
     before_call(function);
     schema::record::event_triggers::is_of_interest(function)
         || sandbox::needs_hook(function)
+<<<<<<< HEAD
         || session::dblink::needs_hook(function)
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+        || crate::capture::pg_cron::is_unschedule(function)
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         || session::fixed_path::of(function).is_some()
         || oid_watch::forbids_inlining(function)
         || system_columns::forbids_inlining(function)
         || PREVIOUS.get().needs_call_hook.is_some_and(asks)
 }
 
+/// A call of a function for which [`needs_call_hook`] said yes starts or ends.
 #[pg_guard]
 unsafe extern "C-unwind" fn call_hook(
     event: pg_sys::FmgrHookEventType::Type,
@@ -355,6 +344,7 @@ unsafe extern "C-unwind" fn call_hook(
             session::dblink::after_call((*function).fn_oid);
         }
         schema::record::event_triggers::on_call(event, (*function).fn_oid);
+        crate::capture::pg_cron::on_call(event, (*function).fn_oid);
         sandbox::on_call(event, &mut *function, &mut *private);
         // This comes last, since PostgreSQL reports no end of a call whose start has failed.
         if starts {
@@ -394,6 +384,9 @@ unsafe extern "C-unwind" fn analyzed(
         if let Some(next) = PREVIOUS.get().analyzed {
             pg_guard_ffi_boundary(|| next(state, query, jumble));
         }
+        if lane::is_serving() {
+            return;
+        }
         session::libraries::redirect_if_loaded();
         session::portals::watch_message();
         session::query_text::after_analysis((*state).p_sourcetext);
@@ -414,6 +407,10 @@ unsafe extern "C-unwind" fn planner(
     // an error in the planner may jump over it.
     unsafe {
         let query = pg_sys::panic::pgrx_extern_c_guard(|| sequences::identity::redirect(query));
+        let next = PREVIOUS.get().planner.unwrap_or(standard_planner);
+        if lane::is_serving() {
+            return next(query, source, options, params);
+        }
         let is_marked = pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::examine(query, source));
         pg_sys::panic::pgrx_extern_c_guard(session::before_planning);
         let named =
@@ -421,14 +418,32 @@ unsafe extern "C-unwind" fn planner(
         let kept = pg_sys::panic::pgrx_extern_c_guard(|| kept_queries::copy(query, source, named));
         let system_columns = pg_sys::panic::pgrx_extern_c_guard(|| system_columns::examine(query));
         let writes = schema::record::inlined_writes::declared(&*query);
+<<<<<<< HEAD
         let news = schema::claims::outdated_plans::news_count();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        let was_planning = session::IS_PLANNING.with(|it| std::mem::replace(it, true));
+        let news = schema::claims::outdated_plans::news_count();
+=======
+        let was_planning = statement::IS_PLANNING.with(|it| std::mem::replace(it, true));
+        let plan_start =
+            pg_sys::panic::pgrx_extern_c_guard(schema::claims::outdated_plans::before_planning);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         let guarded_calls = session::guarded_calls();
+<<<<<<< HEAD
         let next = PREVIOUS.get().planner.unwrap_or(standard_planner);
         let plan = session::around_planner(|| {
             system_columns.plan(query, |query| next(query, source, options, params))
         });
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        let next = PREVIOUS.get().planner.unwrap_or(standard_planner);
+        let plan = system_columns.plan(query, |query| next(query, source, options, params));
+        session::IS_PLANNING.set(was_planning);
+=======
+        let plan = system_columns.plan(query, |query| next(query, source, options, params));
+        statement::IS_PLANNING.set(was_planning);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         (*plan).dependsOnRole |= session::guarded_calls() != guarded_calls;
-        schema::claims::outdated_plans::after_planning(news);
+        schema::claims::outdated_plans::after_planning(&*plan, plan_start);
         pg_sys::panic::pgrx_extern_c_guard(|| {
             schema::record::inlined_writes::check(&*plan, writes)
         });
@@ -445,16 +460,29 @@ unsafe extern "C-unwind" fn planner(
     }
 }
 
+/// Readies a query, whose plan may have been cached before another member's migration.
 unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags: c_int) {
     // SAFETY: these are the arguments that the hook was called with, and this frame owns nothing.
     unsafe {
         rethrow::hook(|| {
+            if lane::is_serving() {
+                let build = || pg_guard_ffi_boundary(|| build_executor(query, flags));
+                return lane::executor::start(query, build);
+            }
             session::libraries::redirect_if_loaded();
-            let mut outset = schema::claims::fresh_plans::outset(&*query);
-            let news = schema::claims::outdated_plans::news_count();
+
+            // Note what the plan was made from, before anything takes in news of the catalogs.
+            let mut plan_start = schema::claims::fresh_plans::plan_start(&*query);
+            let news = invalidations::news_count();
             sandbox::before_plan(&*(*query).plannedstmt);
+<<<<<<< HEAD
             locks::owed::at_edge_of(&*query, flags);
             session::copies::before_start(&*query);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+
+            // Settle the snapshot. A barrier, or a query that locks rows, may move it forward.
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             session::before_settings_are_used();
             session::before_query(
                 (*query).plannedstmt.as_ref(),
@@ -463,29 +491,31 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             transaction::read_committed::before_statement();
             schema::replay::widened_types::before_plan(&*(*query).plannedstmt);
             rerun::before_start(query);
+
+            // That snapshot may see a migration which the plan lacks. Then plan again, or fail.
             if is_client() {
                 schema::claims::snapshots::before_start(&*query);
                 schema::claims::renames::refresh();
-                outset = schema::claims::fresh_plans::before_start(&mut *query, outset);
+                plan_start = schema::claims::fresh_plans::before_start(&mut *query, plan_start);
             }
             if transaction::is_capturing() {
                 schema::claims::outdated_plans::before_start(&*(*query).plannedstmt, news);
             }
             transaction::workers::refuse_nested(&*query);
+
+            // Build the executor. `workers` counts the functions that this looks up.
             let readied = transaction::workers::before_start(&*(*query).plannedstmt);
-            let build = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
-            if keeps_executors() {
-                rethrow::call(|| executors::start(&mut *query, flags, |query| build(query, flags)));
-            } else {
-                rethrow::call(|| build(query, flags));
-            }
+            rethrow::call(|| build_executor(query, flags));
             if flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int != 0 {
                 return;
             }
+
+            // Only now is it known which tables the query opens, and which partitions are pruned.
+            // Their check may move the snapshot once more, so the plan is checked again behind it.
             if is_client() {
                 let is_final = !session::barriers::is_left_by(&*(*query).plannedstmt);
                 schema::claims::snapshots::check_query(&*query, is_final);
-                schema::claims::fresh_plans::check_since(&*query, outset);
+                schema::claims::fresh_plans::check_since(&*query, plan_start);
                 system_columns::before_run(&*(*query).plannedstmt);
                 addresses::check_caller(&*(*query).plannedstmt);
                 crate::capture::rows::routing::omit_detaching(&*query);
@@ -504,25 +534,48 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
     }
 }
 
-unsafe extern "C-unwind" fn executor_run(
-    query: *mut pg_sys::QueryDesc,
-    direction: pg_sys::ScanDirection::Type,
-    count: u64,
-    once: bool,
-) {
-    let next = PREVIOUS.get().executor_run.unwrap_or(standard_ExecutorRun);
-    let is_last = once || count == 0;
+/// # Safety
+/// The arguments are those of `ExecutorStart`, and the caller owns nothing.
+unsafe fn build_executor(query: *mut pg_sys::QueryDesc, flags: c_int) {
+    let build = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
+    // SAFETY: as the caller promises.
+    unsafe {
+        match keeps_executors() {
+            true => executors::start(&mut *query, flags, |query| build(query, flags)),
+            false => build(query, flags),
+        }
+    }
+}
+
+struct ExecutorRun;
+
+impl compat::RunHook for ExecutorRun {
+    const RUN: unsafe fn(*mut pg_sys::QueryDesc, compat::Fetch) = executor_run;
+}
+
+unsafe fn executor_run(query: *mut pg_sys::QueryDesc, fetch: compat::Fetch) {
+    let next = PREVIOUS.get().executor_run;
+    let (direction, is_last) = (fetch.direction, fetch.is_last());
     // SAFETY: these are the arguments that the hook was called with, and this frame owns nothing.
     unsafe {
+        if lane::is_serving() {
+            return fetch.run(next, query);
+        }
         // A portal that is taken up again passes no other hook.
         schema::claims::fresh_plans::note_statement();
         if (*query).already_executed && is_client() {
             rethrow::hook(|| locks::before_statement(false));
         }
+<<<<<<< HEAD
         session::barriers::note_work();
         let is_exhaustive = count == 0 && direction == pg_sys::ScanDirection::ForwardScanDirection;
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        let is_exhaustive = count == 0 && direction == pg_sys::ScanDirection::ForwardScanDirection;
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         let execute = move |query| {
-            running::around(query, is_exhaustive, || next(query, direction, count, once))
+            let run = || running::around(query, || fetch.run(next, query));
+            ahead::around(query, fetch, barriers::has_message_passed_barrier, run)
         };
         let last_release = locks::held::last_release();
         addresses::record_result(query, || {
@@ -546,8 +599,12 @@ unsafe extern "C-unwind" fn executor_run(
 /// This is where the rest of a `WITH` that writes is run.
 unsafe extern "C-unwind" fn executor_finish(query: *mut pg_sys::QueryDesc) {
     let next = PREVIOUS.get().executor_finish.unwrap_or(standard_ExecutorFinish);
+    if lane::is_serving() {
+        // SAFETY: this is the argument that the hook was called with, and this frame owns nothing.
+        return unsafe { next(query) };
+    }
     // SAFETY: this is the argument that the hook was called with, and this frame owns nothing.
-    running::around(query, false, || unsafe { next(query) });
+    running::around(query, || unsafe { next(query) });
     // SAFETY: likewise.
     unsafe {
         rethrow::hook(|| {
@@ -572,8 +629,13 @@ fn after_statement_work() {
 unsafe extern "C-unwind" fn executor_end(query: *mut pg_sys::QueryDesc) {
     // SAFETY: this is the argument that the hook was called with.
     unsafe {
-        transaction::statement::at_executor_end(query);
-        sequences::batches::after_statement();
+        if !lane::is_serving() {
+            transaction::statement::at_executor_end(query, locks::advisory::after_statement);
+            sequences::batches::after_statement();
+        }
+        if running::query().is_null() {
+            sequences::supplied::forget();
+        }
         match PREVIOUS.get().executor_end {
             Some(next) => pg_guard_ffi_boundary(|| next(query)),
             None if keeps_executors() && pg_guard_ffi_boundary(|| executors::park(&mut *query)) => {
@@ -588,7 +650,7 @@ unsafe extern "C-unwind" fn executor_end(query: *mut pg_sys::QueryDesc) {
 fn keeps_executors() -> bool {
     let Previous { executor_start, executor_end, object_access, .. } = PREVIOUS.get();
     let is_alone = executor_start.is_none() && executor_end.is_none() && object_access.is_none();
-    is_alone && is_client() && !convoy::is_running() && !schema::is_watching()
+    is_alone && is_client() && !convoy::is_running() && !findings::is_watching()
 }
 
 /// Not guarded itself: the rollback after a hand-off is on the hot path, and jumping from a frame
@@ -596,7 +658,8 @@ fn keeps_executors() -> bool {
 unsafe extern "C-unwind" fn transaction_event(event: XactEvent::Type, _: *mut c_void) {
     // SAFETY: this is the outermost Rust frame, and it owns nothing.
     unsafe {
-        if pg_sys::panic::pgrx_extern_c_guard(|| on_transaction_event(event)) {
+        if !lane::is_serving() && pg_sys::panic::pgrx_extern_c_guard(|| on_transaction_event(event))
+        {
             hand_off::roll_back();
         }
     }
@@ -610,6 +673,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
     }
     match event {
         XactEvent::XACT_EVENT_PRE_COMMIT if is_client() => {
+<<<<<<< HEAD
             session::on_commit_begun();
             transaction::caught_conflicts::check();
             schema::before_client_commit();
@@ -629,6 +693,31 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
                 link::send_report(&hand_off::encode(session::before_hand_off(), None));
                 schema::claims::fences::on_hand_off();
                 locks::handed_off();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+            session::on_commit_begun();
+            transaction::caught_conflicts::check();
+            locks::unlocked::before_commit();
+            schema::before_client_commit();
+            sequences::before_commit();
+            schema::claims::before_commit();
+            schema::claim_weak_locks();
+            session::before_commit();
+            if !hand_off::is_needed() {
+                transaction::read_committed::release_snapshot();
+                session::before_local_commit();
+            } else if in_place::is_in_procedure()
+                || session::Kept::is_needed()
+                || transaction::statement::has_rest_to_keep()
+            {
+                in_place::commit();
+            } else {
+                link::send_report(&hand_off::encode(session::before_hand_off(), None));
+                schema::claims::fences::on_hand_off();
+                locks::handed_off();
+=======
+            let is_handed_off = commit::run();
+            if is_handed_off {
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
                 return true;
             }
         }
@@ -640,23 +729,33 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             in_place::at_commit();
             session::terminate::at_commit();
             position::at_commit();
+            // The steps above finish the commit. Those below forget the transaction.
             transaction::end();
+            locks::last_holders::end();
+            sequences::on_transaction_end();
             if !schema::claims::fences::outlasts_commit() {
-                locks::end();
+                row_locks::end();
             }
             schema::on_transaction_end();
             session::after_transaction(true);
+            // The locks and the session ask above whether this was a convoy.
             convoy::after_transaction();
         }
         XactEvent::XACT_EVENT_ABORT => {
             position::at_abort();
+            sequences::supplied::forget();
             crate::data::last_change::at_abort();
+            // These two tell the gateway of state that `transaction::end` clears.
             transaction::abandoned::at_abort();
+            row_locks::report_batch();
             transaction::statement::at_abort();
             transaction::end();
-            locks::end();
+            locks::last_holders::end();
+            sequences::on_transaction_end();
+            row_locks::end();
             schema::on_transaction_end();
             session::after_transaction(false);
+            // The locks and the session ask above whether this was a convoy.
             convoy::after_transaction();
         }
         _ => {}
@@ -667,6 +766,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
     false
 }
 
+/// Is called in three phases after a transaction or a savepoint has ended: before, at and after the release of its locks.
 #[pg_guard]
 unsafe extern "C-unwind" fn resources_released(
     phase: pg_sys::ResourceReleasePhase::Type,
@@ -674,6 +774,9 @@ unsafe extern "C-unwind" fn resources_released(
     is_top_level: bool,
     _argument: *mut c_void,
 ) {
+    if lane::is_serving() {
+        return;
+    }
     if is_top_level && phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_LOCKS {
         position::before_locks_released();
     }
@@ -706,12 +809,14 @@ unsafe extern "C-unwind" fn subtransaction_event(
     _argument: *mut c_void,
 ) {
     match event {
+        _ if lane::is_serving() => {}
         SubXactEvent::SUBXACT_EVENT_START_SUB => transaction::savepoint(),
         SubXactEvent::SUBXACT_EVENT_COMMIT_SUB => transaction::release_savepoint(),
         SubXactEvent::SUBXACT_EVENT_ABORT_SUB => {
             transaction::roll_back_to_savepoint();
             transaction::statement::at_savepoint_abort();
-            locks::roll_back_to(id);
+            // The group's locks are released here, and `resources_released` waits until that is known.
+            row_locks::roll_back_to(id);
             schema::on_savepoint_rollback(id);
             schema::record::interrupted::on_unknown_error();
             session::after_savepoint_rollback(id);

@@ -6,19 +6,28 @@
 
 mod apply;
 mod capture;
+mod commit;
 mod data;
+mod feed;
 mod hooks;
+mod indexes;
+mod lane;
 mod locks;
 mod pg;
+mod row_locks;
 mod schema;
 mod sequences;
 mod session;
 mod tuning;
+mod write_set;
 
-use self::capture::{rows, transaction};
-use self::data::{rewrites, table, values};
+use self::capture::rows;
+use self::data::{table, values};
 use self::pg::{isolation, settings};
-use self::tuning::{busy_rows, executors, memory};
+use self::tuning::{executors, memory};
+use crate::indexes::{busy_rows, insert_guard};
+use crate::pg::rewrites;
+use crate::row_locks::heap;
 // `#[pg_guard]` on an `extern` block looks for this module at the root of the crate.
 use pgrx::pg_sys::ffi;
 use pgrx::{pg_guard, pg_sys};
@@ -31,6 +40,7 @@ pub extern "C-unwind" fn _PG_init() {
     if unsafe { !pg_sys::process_shared_preload_libraries_in_progress } {
         pgrx::error!("interlock must be loaded through shared_preload_libraries");
     }
+    pg::compat::check_lexer();
     settings::define();
     pg::deputy::define();
     pg::pulse::start();
@@ -41,18 +51,20 @@ pub extern "C-unwind" fn _PG_init() {
     isolation::enforce();
     rewrites::install();
     data::high_water::install(session::libraries::redirect_in_server);
+    data::lost_pages::install(session::libraries::redirect_in_server);
     rows::duplicates::install();
     rows::locks::install();
     rows::speculation::install();
-    table::insert_guard::install();
-    locks::heap::install();
+    insert_guard::install();
+    heap::install();
     locks::pings::install(session::barriers::note_passed, session::after_answer);
     capture::disk_reserve::install();
     values::dropped::install();
-    transaction::bitmap_scans::install();
+    pg::compat::extend_bitmap_scans();
     session::query_text::install();
     sequences::bypass::install();
     session::libraries::install();
+    feed::install();
     busy_rows::install();
     table::watch_catalog();
     session::fixed_path::watch_catalog();

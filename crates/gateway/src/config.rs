@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::pin::Pin;
 use std::time::Duration;
 
 use interlock_writeset::MemberId;
@@ -13,7 +14,7 @@ pub struct GatewayConfig {
     /// PostgreSQL's private socket directory, and the port in its socket's name.
     pub socket_dir: PathBuf,
     pub port: u16,
-    /// The one database that clients may ask for.
+    /// The group's database.
     pub database: String,
     /// Event loops, each a thread with its own clients and backends.
     pub loops: usize,
@@ -21,8 +22,30 @@ pub struct GatewayConfig {
     pub cores: Vec<usize>,
     /// Whether to close sessions so that clients go to other members.
     pub load_balance: bool,
+    /// Whether simple transactions begin in a lane.
+    pub shared_lane: bool,
+    /// A `pg_hba.conf`. Without one, every role may log in from anywhere.
+    pub hba_file: Option<PathBuf>,
+    /// Connections from these ranges begin with a PROXY header.
+    pub proxies: Vec<ipnet::IpNet>,
     pub limits: Limits,
     pub tls: Option<Tls>,
+}
+
+/// Is asked about each login to a database other than the group's, with that name and the role's OID.
+pub type OtherDatabases =
+    Box<dyn Fn(&str, u32) -> Pin<Box<dyn Future<Output = OtherDatabase> + Send>> + Send + Sync>;
+
+pub enum OtherDatabase {
+    /// The client's backends are to connect to the database of this name.
+    Ready(&'static str),
+    Missing,
+    /// The role lacks the right to connect.
+    Forbidden,
+    /// It holds what no member would replicate.
+    Unfit,
+    /// PostgreSQL could not be asked.
+    Unavailable,
 }
 
 #[derive(Clone, Debug)]

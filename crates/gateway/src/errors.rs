@@ -65,6 +65,30 @@ pub fn locks_lost() -> Diagnostic {
     serialization_failure("lost locks", detail.to_owned(), None)
 }
 
+/// What a backend says at a statement, where [`locks_lost`] is for a commit.
+pub fn locks_found_lost() -> Diagnostic {
+    Diagnostic::new("40001", "could not serialize access because its locks were lost")
+        .detail("This member lost touch with its group.")
+}
+
+pub fn second_writer(table: &str) -> Diagnostic {
+    let detail = format!(
+        "Another transaction has committed the same row of table \"{table}\" since this one began."
+    );
+    serialization_failure("concurrent update", detail, None)
+}
+
+pub fn deadlock(cycle: String) -> Diagnostic {
+    Diagnostic::new("40P01", "deadlock detected").detail(cycle)
+}
+
+pub fn timed_out(is_for_locks: bool) -> Diagnostic {
+    match is_for_locks {
+        true => Diagnostic::new("55P03", "canceling statement due to lock timeout"),
+        false => Diagnostic::new("57014", "canceling statement due to statement timeout"),
+    }
+}
+
 pub fn evicted() -> Diagnostic {
     Diagnostic::new("40001", "transaction was rolled back to free its backend")
         .detail("It had held the backend for long, and no other was left for waiting clients.")
@@ -292,4 +316,15 @@ pub fn out_of_memory() -> Diagnostic {
 pub fn too_many_pinned() -> Diagnostic {
     Diagnostic::new("53300", "terminating connection because too many sessions keep a backend")
         .detail("Temporary tables, held cursors, PREPARE and LISTEN each keep one.")
+}
+
+/// Whether it is a conflict, a timeout or a lack of resources.
+pub fn is_of_circumstance(sqlstate: &[u8]) -> bool {
+    matches!(sqlstate, [b'4', b'0', ..] | [b'5', b'3' | b'4' | b'7', ..] | b"55P03")
+}
+
+pub fn lane_ended() -> Diagnostic {
+    Diagnostic::new("40001", "could not keep the transaction's snapshot")
+        .detail("Its backend was terminated, or was idle and needed for waiting clients.")
+        .hint("Retry the transaction, and keep transactions short.")
 }

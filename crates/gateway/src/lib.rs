@@ -12,14 +12,16 @@ mod balance;
 mod config;
 mod conversation;
 mod errors;
+mod hba;
 mod hot;
+mod lane;
 mod pool;
 mod shell;
 mod sql;
 mod stats;
 mod terminations;
 
-pub use config::{GatewayConfig, Limits, Tls};
+pub use config::{GatewayConfig, Limits, OtherDatabase, OtherDatabases, Tls};
 pub use pool::RESERVED_BACKENDS;
 pub use shell::{Draining, Freeze, Gateway, SAMPLE_PERIOD, StartError, Watchdog};
 pub use stats::{Cause, Histogram, PoolStats, Stage, Stats};

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use interlock_link::lane::Reason;
 use serde::{Deserialize, Serialize};
 
 /// Tables counted by name in one loop. Conflicts on further ones count only by cause.
@@ -10,6 +11,7 @@ const TABLES_MAX: usize = 256;
 
 /// Counters run from the start of the process; `clients` and `pool` are as of now.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Stats {
     pub clients: u64,
     pub logins: u64,
@@ -23,6 +25,9 @@ pub struct Stats {
     /// Convoys that committed, and how many of the commits rode in them.
     pub convoys: u64,
     pub convoyed: u64,
+    /// Statements that ran in a lane, and transactions that left one for an ordinary backend, by reason.
+    pub lane_statements: u64,
+    pub lane_fallbacks: BTreeMap<String, u64>,
     /// Every attempt that failed, whether or not its client was told.
     pub aborts: BTreeMap<Cause, u64>,
     pub conflicts_by_table: BTreeMap<String, u64>,
@@ -153,6 +158,7 @@ impl Histogram {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct PoolStats {
     pub backends: u64,
     pub idle: u64,
@@ -160,7 +166,10 @@ pub struct PoolStats {
     pub pinned: u64,
     /// Closed by the gateway, and still running.
     pub exiting: u64,
-    /// Transactions that wait for a backend.
+    /// Serving as lanes, and the transactions in those.
+    pub lanes: u64,
+    pub in_lanes: u64,
+    /// Transactions that wait for a backend or a lane.
     pub queued: u64,
     /// Transactions that wait for their verdict.
     pub committing: u64,
@@ -174,7 +183,34 @@ pub(crate) struct Loss {
     pub retried: bool,
 }
 
+/// Why a transaction has left its lane for an ordinary backend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fallback {
+    Refused(Reason),
+    /// Its client has sent something that only a backend serves.
+    Message,
+    Size,
+    LaneStalled,
+    LaneEnded,
+}
+
+impl Fallback {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Refused(reason) => reason.name(),
+            Self::Message => "message",
+            Self::Size => "size",
+            Self::LaneStalled => "lane_stalled",
+            Self::LaneEnded => "lane_ended",
+        }
+    }
+}
+
 impl Stats {
+    pub(crate) fn record_fallback(&mut self, reason: Fallback) {
+        *self.lane_fallbacks.entry(reason.name().into()).or_default() += 1;
+    }
+
     pub(crate) fn record_loss(&mut self, loss: Loss) {
         *self.aborts.entry(loss.cause).or_default() += 1;
         self.retries += u64::from(loss.retried);
@@ -194,6 +230,10 @@ impl Stats {
         self.commits += other.commits;
         self.convoys += other.convoys;
         self.convoyed += other.convoyed;
+        self.lane_statements += other.lane_statements;
+        for (reason, count) in &other.lane_fallbacks {
+            *self.lane_fallbacks.entry(reason.clone()).or_default() += count;
+        }
         self.retries += other.retries;
         for (&cause, count) in &other.aborts {
             *self.aborts.entry(cause).or_default() += count;
@@ -210,6 +250,8 @@ impl Stats {
         self.pool.idle += other.pool.idle;
         self.pool.pinned += other.pool.pinned;
         self.pool.exiting += other.pool.exiting;
+        self.pool.lanes += other.pool.lanes;
+        self.pool.in_lanes += other.pool.in_lanes;
         self.pool.queued += other.pool.queued;
         self.pool.committing += other.pool.committing;
     }

@@ -94,6 +94,6 @@ mod tests {
         [1, 2].into_iter().for_each(|role| record.record(RoleEvent::Altered { role }, NOW));
         record.record(RoleEvent::Terminated { role: 1, spared: None }, NOW);
         assert_eq!(record.altered(NOW), [2]);
-        assert_eq!(record.altered(NOW + LISTED_FOR), []);
+        assert!(record.altered(NOW + LISTED_FOR).is_empty());
     }
 }

@@ -17,6 +17,9 @@ pub struct Signing {
     /// How long the certificates are valid
     #[arg(long, default_value_t = CERTIFICATE_DAYS, value_parser = clap::value_parser!(u16).range(1..))]
     days: u16,
+    /// Another name or address by which clients reach the members, such as a load balancer's
+    #[arg(long = "alias", value_name = "NAME")]
+    aliases: Vec<String>,
 }
 
 impl Signing {
@@ -27,7 +30,9 @@ impl Signing {
             }
             path => path.as_deref().map(secret::read).transpose()?,
         };
-        Ok(Signer::present(config, key, self.days)?)
+        let mut signer = Signer::present(config, key, self.days)?;
+        signer.aliases.clone_from(&self.aliases);
+        Ok(signer)
     }
 }
 
@@ -62,10 +67,11 @@ impl CertificateCommand {
         match self {
             Self::Issue { target, new_authority, signing, file } => {
                 let config = file.load()?;
-                let signer = match new_authority {
+                let mut signer = match new_authority {
                     true => Signer::successor(&config, &target, signing.days)?,
                     false => signing.signer(&config)?,
                 };
+                signer.aliases = signing.aliases;
                 for path in signer.issue(&config, &target)? {
                     println!("{}", path.display());
                 }

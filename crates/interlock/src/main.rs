@@ -1,9 +1,13 @@
-//! The command line. It parses arguments and prints results; the work is done in libraries.
+// The command line. It parses arguments and prints results; the work is done in libraries.
 
+mod archive;
 mod certificate;
+mod eject;
+mod generate;
 mod logging;
 mod operator;
 mod status;
+mod upgrade;
 mod void;
 
 use std::path::PathBuf;
@@ -13,6 +17,9 @@ use clap::{Args, Parser, Subcommand};
 use interlock_member::{Config, Owner, admin};
 
 const CONFIG_FILE: &str = "/etc/interlock/interlock.toml";
+
+/// The extension, in an executable that `cargo install` has built. Otherwise it is empty.
+static EXTENSION: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/extension.so"));
 
 /// Five to nine PostgreSQL servers as one database, in which every member accepts writes.
 #[derive(Parser)]
@@ -44,6 +51,16 @@ enum Command {
     Check(operator::Check),
     /// Copy the database of the member on this machine, while writes go on
     Backup(operator::Backup),
+    /// Look into the archive that `init --from-archive` restores from
+    #[command(subcommand)]
+    Archive(archive::ArchiveCommand),
+    /// Copy a running PostgreSQL into the group, and follow its changes
+    MoveIn(interlock_move_in::MoveIn),
+    /// Turn the stopped member on this machine, or a backup, into a plain PostgreSQL
+    Eject(eject::Eject),
+    /// Finish a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// Fail, and say why, if the group would stop without the member on this machine
     CanStop(ConfigFile),
     /// Declare that no running member's disk is an old copy, so that they may vote again
@@ -54,6 +71,9 @@ enum Command {
     Recover(operator::Recover),
     /// Give up a commit that no member can apply
     Void(void::Void),
+    /// Write shell completions or manual pages
+    #[command(subcommand)]
+    Generate(generate::Generate),
     /// Run groups on this machine, and inflict faults on them
     Dev(interlock_dev::cli::DevArgs),
     /// Put a group through random faults under load, and check that it keeps its promises
@@ -90,6 +110,9 @@ impl ConfigFile {
 fn main() -> ExitCode {
     let cli = Cli::parse();
     logging::start();
+    if let Some(major) = option_env!("EXTENSION_MAJOR").and_then(|it| it.parse().ok()) {
+        interlock_member::Installation::embed_extension(major, EXTENSION);
+    }
     match execute(cli.command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -110,11 +133,16 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Certificate(command) => command.run(),
         Command::Check(check) => check.run(),
         Command::Backup(backup) => backup.run(),
+        Command::Archive(command) => command.run(),
+        Command::MoveIn(move_in) => move_in.run(),
+        Command::Eject(eject) => eject.run(),
+        Command::Upgrade(command) => command.run(),
         Command::CanStop(file) => status::can_stop(&file),
         Command::AcceptCopy(file) => operator::accept_copy(&file),
         Command::Vouch(file) => operator::vouch(&file),
         Command::Recover(recover) => recover.run(),
         Command::Void(void) => void.run(),
+        Command::Generate(generate) => generate.run(),
         Command::Dev(args) => interlock_dev::cli::run(args),
         Command::Verify(verify) => verify.run(),
         Command::Fuzz(fuzz) => fuzz.run(),

@@ -65,6 +65,8 @@ pub struct Init {
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
     #[command(flatten)]
+    restore: crate::archive::RestoreArgs,
+    #[command(flatten)]
     place: PlaceArgs,
 }
 
@@ -72,14 +74,12 @@ impl Init {
     pub fn run(self) -> Result<()> {
         let place = self.place.place();
         let login = |role: String| Login { role, password: secret::draw() };
-        let origin = self.from.map_or_else(
-            || {
-                let owner = login(self.owner.unwrap_or_else(|| self.database.clone()));
-                let superuser = (owner.role != "postgres").then(|| login("postgres".into()));
-                Origin::Empty(Founding { owner, superuser, locale: self.locale })
-            },
-            Origin::Existing,
-        );
+        let existing = self.restore.source(&place.config_file)?.or(self.from.map(Origin::Existing));
+        let origin = existing.unwrap_or_else(|| {
+            let owner = login(self.owner.unwrap_or_else(|| self.database.clone()));
+            let superuser = (owner.role != "postgres").then(|| login("postgres".into()));
+            Origin::Empty(Founding { owner, superuser, locale: self.locale })
+        });
         let report = setup::init(&place, &self.address, self.members, &self.database, &origin)?;
         for finding in &report.findings {
             println!("note: {finding}");
@@ -283,6 +283,9 @@ impl Check {
 pub struct Backup {
     /// A directory that is empty or does not exist
     target: PathBuf,
+    /// Copy what this member has, without catching up with the group. It needs no majority
+    #[arg(long)]
+    accept_stale: bool,
     #[command(flatten)]
     file: ConfigFile,
 }
@@ -295,9 +298,12 @@ impl Backup {
             std::fs::create_dir_all(&self.target).with_context(context)?;
             owner.give(&self.target)?;
         }
-        if let Some(stuck) = setup::back_up(&self.file.load_as_owner()?, &self.target)? {
+        if let Some(first) =
+            setup::back_up(&self.file.load_as_owner()?, &self.target, self.accept_stale)?
+        {
+            let why = if self.accept_stale { "has not caught up" } else { "is stuck" };
             println!(
-                "note: this member is stuck, so the copy may lack commits from position {stuck} on"
+                "note: this member {why}, so the copy may lack commits from position {first} on"
             );
         }
         println!(

@@ -3,9 +3,10 @@
 use std::io::{IsTerminal, Write};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use interlock_member::admin::Client;
+use interlock_member::archive::Timestamp;
 use interlock_member::config::Size;
 use interlock_member::{Listing, Status, stop_hazard};
 
@@ -37,7 +38,10 @@ impl StatusArgs {
         };
         let mut out = std::io::stdout();
         if !self.watch {
-            return Ok(writeln!(out, "{}", self.render(&client.group()?)?)?);
+            let group = client.group()?;
+            writeln!(out, "{}", self.render(&group)?)?;
+            ensure!(has_majority(&group), "no majority of the group answers");
+            return Ok(());
         }
         let clear = if out.is_terminal() && !self.json { CLEAR_SCREEN } else { "" };
         loop {
@@ -72,6 +76,14 @@ pub fn can_stop(file: &ConfigFile) -> Result<()> {
     Ok(())
 }
 
+/// Whether most of the voters that some member knows have answered.
+fn has_majority(group: &[Listing]) -> bool {
+    let statuses = || group.iter().filter_map(|listing| listing.status.as_ref());
+    statuses().any(|Status { voters, .. }| {
+        2 * statuses().filter(|it| voters.contains(&it.id)).count() > voters.len()
+    })
+}
+
 /// A last line for the table, if the group works but cannot do without some of its members.
 fn margin(group: &[Listing]) -> Option<String> {
     let statuses = || group.iter().filter_map(|listing| listing.status.as_ref());
@@ -80,6 +92,19 @@ fn margin(group: &[Listing]) -> Option<String> {
     let needed: Vec<String> = needed.map(|status| status.id.to_string()).collect();
     let list = needed.join(", ");
     (!needed.is_empty()).then(|| format!("warning: stopping any of {list} would stop the group"))
+}
+
+/// A line under the table, for a member that archives.
+fn archive_line(status: &Status) -> Option<String> {
+    let archive = status.archive.as_ref()?;
+    let age = |time: i64| match (time, Timestamp::now().as_second() - time) {
+        (0, _) => "not yet".to_owned(),
+        (_, seconds @ ..600) => format!("{seconds} s ago"),
+        (_, seconds) => format!("{} h {} min ago", seconds / 3600, seconds / 60 % 60),
+    };
+    let (wal, backup) = (age(archive.archived_until), age(archive.last_backup));
+    let queued = Size(archive.queued_bytes).rounded();
+    Some(format!("archive of member {}: WAL {wal}, backup {backup}, {queued} waiting", status.id))
 }
 
 fn table(group: &[Listing]) -> String {
@@ -94,7 +119,13 @@ fn table(group: &[Listing]) -> String {
         None => line([&id.to_string(), "unreachable", "", "", "", ""]),
     };
     let head = line(["MEMBER", "STATE", "ROLE", "APPLIED", "LAG", ""]);
-    let lines = [head].into_iter().chain(group.iter().map(row)).chain(margin(group));
+    let archives = group.iter().filter_map(|listing| archive_line(listing.status.as_ref()?));
+    let lines = [head]
+        .into_iter()
+        .chain(group.iter().map(row))
+        .chain(archives)
+        .chain(crate::upgrade::note(group))
+        .chain(margin(group));
     lines.map(|line| line.trim_end().to_owned()).collect::<Vec<_>>().join("\n")
 }
 

@@ -17,11 +17,15 @@ use crate::{ClientList, ClientPid, ClientScope, ClientSignal};
 pub const ASK_SOCKET_NAME: &str = "member";
 
 /// Lists `name--version` for each extension that a server could install, and again with
-/// ` by default` for the version that it would choose.
+/// ` by default` for the version that it would choose. pg_cron counts only if it is preloaded, which
+/// its settings show.
 pub const OFFERED_EXTENSIONS_SQL: &CStr = c"
-    SELECT name || '--' || version FROM pg_available_extension_versions()
-    UNION ALL SELECT name || '--' || default_version || ' by default'
-    FROM pg_available_extensions() WHERE default_version IS NOT NULL";
+    SELECT name || '--' || version FROM (
+        SELECT name, version FROM pg_available_extension_versions()
+        UNION ALL SELECT name, default_version || ' by default'
+        FROM pg_available_extensions() WHERE default_version IS NOT NULL
+    ) offered
+    WHERE name <> 'pg_cron' OR pg_settings_get_flags('cron.log_run') IS NOT NULL";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ask<'a> {

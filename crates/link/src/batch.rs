@@ -3,6 +3,10 @@
 use interlock_writeset::{Position, codec};
 use serde::{Deserialize, Serialize};
 
+/// The prefix of the logical message that holds a batch's record. Archives keep these, so another
+/// encoding needs another prefix.
+pub const BATCH_RECORD_PREFIX: &str = "interlock.batch.1";
+
 /// Certified changes that become visible together, in one PostgreSQL transaction.
 ///
 /// Several appliers work side by side. Each applies the early ones, waits until `after` is visible,
@@ -17,6 +21,11 @@ pub struct Batch<'a> {
     /// In the order of the log.
     #[serde(borrow)]
     pub write_sets: Vec<(Changes<'a>, Phase)>,
+    /// Unless it is empty, this goes into the WAL once `after` is visible, for a point-in-time recovery.
+    #[serde(serialize_with = "codec::as_bytes")]
+    pub record: &'a [u8],
+    /// The position of each of `write_sets`. Any that is left out is `upto`.
+    pub positions: Vec<Position>,
 }
 
 /// When an applier may write a write set.

@@ -48,8 +48,9 @@ fn has_clock_literal(mut rest: &[u8], always_escapes: bool) -> bool {
     }
 }
 
+/// Whether this text, read as a time, may stand for the present.
 /// Within an array, a range or a row, quotes and backslashes may stand between a word's letters.
-fn has_clock_word(literal: &[u8]) -> bool {
+pub fn has_clock_word(literal: &[u8]) -> bool {
     let is_at = |at: usize, word: &[u8]| {
         let mut rest = literal[at..].iter();
         let mut next_letter = || rest.find(|it| !b"\\\"".contains(it)).map(u8::to_ascii_lowercase);

@@ -21,6 +21,8 @@ mod clients;
 mod clock;
 mod deputy;
 mod draw;
+pub mod lane;
+mod lane_locks;
 mod locales;
 mod lock;
 mod report;
@@ -30,11 +32,11 @@ mod thresholds;
 pub use backend_rpc::{
     ASK_SOCKET_NAME, Answer, Ask, Canceler, OFFERED_EXTENSIONS_SQL, RoleEvent, SessionAsk,
 };
-pub use batch::{Attempt, Batch, Changes, Fragment, Phase};
+pub use batch::{Attempt, BATCH_RECORD_PREFIX, Batch, Changes, Fragment, Phase};
 pub use clients::{
     ClientList, ClientListing, ClientPid, ClientScope, ClientSignal, ClientState, Holder, LoginRole,
 };
-pub use clock::{may_have_literal, may_read_the_clock};
+pub use clock::{has_clock_word, may_have_literal, may_read_the_clock};
 pub use deputy::{
     DeputyOrders, DeputyReport, LocalTransaction, RequestReport, TableRequest, ticket,
 };
@@ -42,7 +44,7 @@ pub use draw::{Draw, Drawn, ValueBatch, Wish};
 pub use locales::LOCALES_IN_USE_SQL;
 pub use lock::{
     COMMIT_PATIENCE, Grant, LOCK_SOCKET_NAME, LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk,
-    LockListing, LockMode, LockRefusal, LockRelease, LockRequest, LockScope, TableMode, WaitPolicy,
+    LockListing, LockMode, LockRefusal, LockRelease, LockRequest, LockReturn, LockScope, TableMode, WaitPolicy,
 };
 pub use report::{
     Abandoned, Adoption, Begun, Consistency, HAND_OFF_SQLSTATE, HandOff, KeptInBackend,
@@ -65,8 +67,24 @@ pub const PULSE_VARIABLE: &str = "INTERLOCK_PULSE";
 /// written, the first word of that file is raised to the page's LSN. It stays 0 if that cannot be done.
 pub const HIGH_WATER_VARIABLE: &str = "INTERLOCK_HIGH_WATER";
 
+/// In PostgreSQL's data directory: ranges of LSNs that its recovery has skipped, each a line of two
+/// numbers. A page with such an LSN was written from WAL that is lost. Copies of the database have it too.
+pub const GAPS_FILE: &str = "interlock_gaps";
+
+/// Made beside it by whoever finds such a page.
+pub const LOST_PAGE_FILE: &str = "interlock_lost_page";
+
+/// What [`GAPS_FILE`] says. A copy that was under way when it was removed has zeros, which say nothing.
+pub fn parse_gaps(text: &str) -> Vec<std::ops::RangeInclusive<u64>> {
+    let gap = |(first, last): (&str, &str)| Some(first.parse().ok()?..=last.parse().ok()?);
+    text.lines().filter_map(|line| gap(line.split_once(' ')?)).collect()
+}
+
 /// In a backend's startup packet: the OID, as an `i32`, of the role that its user name must mean.
 pub const LOGIN_ROLE_SETTING: &str = "interlock.login_role";
+
+/// The setting by which the gateway marks the backend that runs a replication connection's SQL.
+pub const REPLICATION_SETTING: &std::ffi::CStr = c"interlock.replication_connection";
 
 /// A transaction that writes this many rows is a batch, and gets a fence if it loses.
 pub const BATCH_ROWS_MIN: usize = 64;

@@ -186,6 +186,10 @@ pub enum WaitPolicy {
     FirstFree { seen: Position },
     /// Take none, unless all are free.
     AllOrNone,
+    /// Wait for so many of the first, and take the others up to one that is not free.
+    WhileFree { waited_for: u32 },
+    /// Like `Skip`. A row also counts as taken if a commit after this position has held it.
+    SkipUnseen { granted_max: u32, seen: Position },
 }
 
 /// Asks for some locks, which are taken in order. An owner has one request open at a time.
@@ -225,6 +229,14 @@ pub struct LockRelease {
     /// The next holder of one of these must see all that was acknowledged before now. Not so if a
     /// commit has claimed them, or if their client can have done nothing under them.
     pub is_barrier: bool,
+}
+
+/// Gives back, unused, some of the locks that one request has got for a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockReturn {
+    pub owner: LockOwner,
+    pub request: u64,
+    pub locks: Vec<Lock>,
 }
 
 impl LockRelease {
@@ -276,6 +288,14 @@ pub enum LockAsk {
         held: Option<HeldLocks>,
         patience: Duration,
     },
+    /// Answered like `Release`.
+    Return(LockReturn),
+    /// Gives the locks of a transaction that leaves its lane to its backend, as if request `number` had got them.
+    Inherit {
+        from: HeldLocks,
+        to: LockOwner,
+        number: u64,
+    },
 }
 
 /// How long a commit waits out a fault, if its client would take an error for success. Meanwhile it keeps a
@@ -297,6 +317,7 @@ pub enum LockAnswer {
     Drawn(crate::Drawn),
     /// If the locks had to be taken again: their registration, and the last commit before their loss.
     Outlasted(Option<(Registration, Position)>),
+    Inherited(Vec<Lock>),
 }
 
 /// A lock that is held or wanted somewhere in the group.
@@ -333,6 +354,8 @@ pub enum LockRefusal {
     TimedOut,
     /// It would wait for ever. The text describes the cycle.
     Deadlock(String),
+    /// A transaction in a lane is to wait in a backend instead.
+    LeaveLane,
     /// The member lost its registration, and so all of its locks.
     Lost,
     /// The member does not serve. Raise this error.

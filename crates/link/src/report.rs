@@ -189,6 +189,8 @@ pub struct Adoption<'a> {
     /// The [`Session::state`] to go on with, if that changes. An empty one is a new backend's.
     pub state: Option<&'a [u8]>,
     pub begun: Option<Begun>,
+    #[serde(borrow)]
+    pub lane: Option<crate::lane::Duty<'a>>,
 }
 
 /// A transaction block whose `BEGIN` the gateway has answered, and sends next.

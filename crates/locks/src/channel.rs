@@ -98,6 +98,11 @@ impl<M: Message> Channel<M> {
         }
     }
 
+    /// Whether there may be reason to send a packet.
+    pub fn has_packet(&self) -> bool {
+        self.sent < self.outgoing.len() || self.owes_acknowledgement
+    }
+
     /// The next packet to send, if there is reason to send one.
     pub fn next_packet(&mut self) -> Option<Packet<M>> {
         let (first, mut messages) = (self.acknowledged + self.sent as u64, Vec::new());

@@ -80,7 +80,8 @@ impl Graph {
 
     /// If there is a deadlock, `start` is its victim, but for two cases. A statement goes before a `COMMIT`,
     /// whose failure some drivers take for success. And one that a coarse fold keeps out goes before its
-    /// holder, who would otherwise never get through a busy table.
+    /// holder, who would otherwise never get through a busy table. If that is committing, one that waits at a statement
+    /// is preferred, since some drivers take a failed `COMMIT` for success.
     pub fn break_cycles_through(&mut self, table: &mut Table, start: Party) {
         while table.wanted(start, self.waits).is_some()
             && let Some(mut cycle) = self.cycle_through(table, start)
@@ -107,10 +108,18 @@ impl Graph {
                 table.promote(party);
                 continue;
             }
+<<<<<<< HEAD
             let can_be_refused = |&at: &usize| at == 0 || self.waits_for_rows(table, cycle[at]);
             let cost =
                 |&at: &usize| (table.is_committing(cycle[at]), !table.is_closed_out(cycle[at]));
             let victim = (0..cycle.len()).filter(can_be_refused).min_by_key(cost).unwrap_or(0);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+            let is_at_statement = |&party: &Party| {
+                table.wanted(party, self.waits).is_some() && !table.is_committing(party)
+            };
+            let victim = cycle.iter().position(is_at_statement).unwrap_or(0);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             cycle.rotate_left(victim);
             table.refuse(cycle[0], self.describe(table, &cycle));
         }

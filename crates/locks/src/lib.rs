@@ -30,7 +30,7 @@ pub use everywhere::{Duties, Findings};
 pub use lookout::Lookout;
 pub use lost::{Loss, Losses};
 pub use manager::{Health, Manager};
-pub use modes::conflicts;
+pub use modes::{claims_of, conflicts};
 pub use protocol::{LocalWait, Note};
 pub use proxy::{Proxy, Surroundings};
 pub use screen::{EntryId, Screen, Unlocked};

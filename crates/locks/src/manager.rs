@@ -12,6 +12,7 @@ use crate::absences::Absences;
 use crate::channel::Channel;
 use crate::deadlock::Graph;
 use crate::everywhere::Progress;
+use crate::modes::claims_of;
 use crate::lost::lost_registration;
 use crate::protocol::{Body, Note, ToManager, ToProxy};
 use crate::reports::Reports;
@@ -95,7 +96,7 @@ pub struct Manager {
     absences: Absences,
     table: Table,
     screener: Screener,
-    /// Requests that wait for the last declaration, or for commits that their owners have seen. Each
+    /// Requests that wait for the last declaration, for the certifier, or for commits that their owners have seen. Each
     /// owner has one at most.
     deferred: Vec<(MemberId, LockRequest)>,
     /// How far the log had been read at the last flush.
@@ -173,7 +174,7 @@ impl Manager {
                 is_evicting: false,
             });
         }
-        self.start_deferred();
+        self.start_deferred(None);
     }
 
     /// Takes in a release that the log holds. The member's own would come only after it has applied
@@ -224,6 +225,7 @@ impl Manager {
                 });
                 self.table.release(member, &release);
             }
+            ToManager::Return(unused) => self.table.give_back(member, &unused),
             ToManager::TablesTaken(ticket) => {
                 link.tables.note_answer(ticket);
                 link.unanswered_ticks = 0;
@@ -243,20 +245,28 @@ impl Manager {
                 graph.into_iter().for_each(|graph| self.break_cycles(graph));
             }
         }
-        self.start_deferred();
+        self.start_deferred(None);
     }
 
-    fn start_deferred(&mut self) {
+    fn start_deferred(&mut self, certifier: Option<&Certifier>) {
         if self.links.values().all(|link| link.undeclared_ticks.is_none()) {
             if !std::mem::replace(&mut self.has_opened, true) {
                 self.table.releases.record_all();
             }
             let is_due = |(_, request): &mut (_, LockRequest)| match request.policy {
                 WaitPolicy::FirstFree { seen } => seen <= self.certified,
-                WaitPolicy::Block | WaitPolicy::Skip { .. } | WaitPolicy::AllOrNone => true,
+                WaitPolicy::SkipUnseen { .. } => certifier.is_some(),
+                _ => true,
             };
             for (member, request) in self.deferred.extract_if(.., is_due) {
-                self.table.acquire(member, request);
+                match (request.policy, certifier) {
+                    (WaitPolicy::SkipUnseen { seen, .. }, Some(certifier)) => {
+                        let is_unseen = |claim| certifier.last_rival(claim, seen) > Some(seen);
+                        self.table
+                            .acquire_unless(member, request, |it| claims_of(it).any(is_unseen));
+                    }
+                    _ => self.table.acquire(member, request),
+                }
             }
         }
     }
@@ -391,7 +401,7 @@ impl Manager {
     ) -> Option<ScreeningSwitch> {
         let certifier = log.certifier;
         (self.certified, self.has_open_jobs) = (certifier.position(), certifier.has_open_jobs());
-        self.start_deferred();
+        self.start_deferred(Some(certifier));
         while let Some(party) = self.table.unchecked.pop() {
             Graph::new(u64::MAX).break_cycles_through(&mut self.table, party);
         }
@@ -438,8 +448,10 @@ impl Manager {
             if self.has_opened {
                 self.table.everywhere.tell(&mut link.tables, &mut link.channel);
             }
+            let certified = link.undeclared_ticks.is_none().then_some(self.certified);
             while let Some(packet) = link.channel.next_packet() {
-                send(member, Note { epoch, registration, body: Body::ToProxy(packet) });
+                let body = Body::ToProxy { certified, packet };
+                send(member, Note { epoch, registration, body });
             }
         }
         switch
@@ -544,11 +556,11 @@ mod tests {
             proxy.follow(log.roster());
             proxy.set_applied(log.position());
             let mut manager = Manager::new(log.position(), log.roster());
-            let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
+            let scope = LockScope::Transaction;
             let [first, next] = [1, 2].map(|pid| LockOwner { pid, serial: 1 });
             for owner in [first, next] {
                 let locks = vec![Lock { key: Key::from_hash(2), mode }];
-                proxy.acquire(LockRequest::new(owner, 1, scope, policy, locks), ());
+                proxy.acquire(LockRequest::new(owner, 1, locks), ());
             }
             let mut answers = exchange(&mut proxy, &mut manager, &log);
             assert!(manager.wants_read_index());
@@ -622,8 +634,15 @@ mod tests {
 
     fn ask(manager: &mut Manager, pid: i32, policy: WaitPolicy) {
         let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::Update }];
+<<<<<<< HEAD
         let (owner, scope) = (owner(pid), LockScope::Transaction);
         let request = LockRequest::new(owner, 1, scope, policy, locks);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        let (owner, scope) = (owner(pid), LockScope::Transaction);
+        let request = LockRequest { owner, number: 1, scope, policy, locks };
+=======
+        let request = LockRequest { policy, ..LockRequest::new(owner(pid), 1, locks) };
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         manager.take(MEMBER, ToManager::Acquire(request));
     }
 
@@ -657,8 +676,15 @@ mod tests {
         let key = |job: i32| Key::from_hash(2 * job as u64);
         for job in 1..=3 {
             let locks = vec![Lock { key: key(job), mode: LockMode::Running }];
+<<<<<<< HEAD
             let (owner, scope, policy) = (owner(job), LockScope::Transaction, WaitPolicy::Block);
             let request = LockRequest::new(owner, 1, scope, policy, locks);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+            let (owner, scope, policy) = (owner(job), LockScope::Transaction, WaitPolicy::Block);
+            let request = LockRequest { owner, number: 1, scope, policy, locks };
+=======
+            let request = LockRequest::new(owner(job), 1, locks);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             manager.take(MEMBER, ToManager::Acquire(request));
         }
         let mut graph = Graph::new(0);

@@ -1,7 +1,7 @@
 //! What a member's proxy and the lock manager say to each other.
 
 use interlock_link::{
-    Lock, LockListing, LockMode, LockRelease, LockRequest, LockScope, TableRequest,
+    Lock, LockListing, LockMode, LockRelease, LockRequest, LockReturn, LockScope, TableRequest,
 };
 use interlock_writeset::{Key, LockOwner, MemberId, Position, Registration};
 use serde::{Deserialize, Serialize};
@@ -31,7 +31,11 @@ pub enum Body {
         applied: Position,
         packet: Packet<ToManager>,
     },
-    ToProxy(Packet<ToProxy>),
+    ToProxy {
+        /// How much of the log the manager has read, once the receiver has declared its locks.
+        certified: Option<Position>,
+        packet: Packet<ToProxy>,
+    },
     /// For a member that may be too far behind to read of this epoch in the log.
     NewManager(MemberId),
 }
@@ -83,7 +87,12 @@ pub enum ToManager {
     Waits(u64, Vec<LocalWait<LockOwner>>),
     /// Answers [`ToProxy::TablesWanted`], once those who are in its way have been declared.
     TablesTaken(Key),
+<<<<<<< HEAD
     Fold(LockOwner, Folding),
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+    Return(LockReturn),
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -137,9 +146,9 @@ pub enum LocalWait<B> {
 impl Message for ToManager {
     fn bytes(&self) -> usize {
         32 + match self {
-            Self::Declare(_, Holding { locks, .. }) | Self::Acquire(LockRequest { locks, .. }) => {
-                10 * locks.len()
-            }
+            Self::Declare(_, Holding { locks, .. })
+            | Self::Acquire(LockRequest { locks, .. })
+            | Self::Return(LockReturn { locks, .. }) => 10 * locks.len(),
             Self::Waits(_, waits) => 28 * waits.len(),
             _ => 0,
         }

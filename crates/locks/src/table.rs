@@ -4,7 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 
 use interlock_link::{
-    Lock, LockListing, LockMode, LockRelease, LockRequest, LockScope, TableMode, WaitPolicy,
+    Lock, LockListing, LockMode, LockRelease, LockRequest, LockReturn, LockScope, TableMode,
+    WaitPolicy,
 };
 use interlock_writeset::{Claim, Key, LockOwner, MemberId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -307,11 +308,21 @@ impl Table {
     }
 
     pub fn acquire(&mut self, member: MemberId, request: LockRequest) {
+        self.acquire_unless(member, request, |_| false);
+    }
+
+    /// Like [`acquire`](Self::acquire). A request that skips also passes over what `is_skipped`.
+    pub fn acquire_unless(
+        &mut self,
+        member: MemberId,
+        request: LockRequest,
+        is_skipped: impl Fn(Lock) -> bool,
+    ) {
         let party = Party { member, owner: request.owner };
         self.withdraw(party);
         self.settle();
         let Some(&lender) = self.lenders.get(&(member, party.owner.pid)) else {
-            self.start(party, request);
+            self.start(party, request, is_skipped);
             return self.settle();
         };
         // No queue moves between the end of a place and the grant to its backend.
@@ -319,7 +330,7 @@ impl Table {
             request.locks.iter().any(|it| it.key == place.key && conflicts(it.mode, place.mode))
         };
         self.drop_held(lender, false, |held| is_used(held.lock));
-        self.start(party, request);
+        self.start(party, request, is_skipped);
         // With a place that it has yet to use, its wait could close a cycle that the table does not see.
         if self.waiting.contains_key(&party) {
             self.drop_held(lender, false, |_| true);
@@ -346,7 +357,7 @@ impl Table {
         }
     }
 
-    fn start(&mut self, party: Party, request: LockRequest) {
+    fn start(&mut self, party: Party, request: LockRequest, is_skipped: impl Fn(Lock) -> bool) {
         if request.policy != WaitPolicy::Block {
             self.end_places(party, &request);
         }
@@ -355,6 +366,7 @@ impl Table {
                 && it.folds.in_the_way(request.table, party, lock).next().is_none()
         };
         let granted_max = match request.policy {
+<<<<<<< HEAD
             WaitPolicy::Block => return self.advance(party, request, 0, None),
             WaitPolicy::Skip { granted_max } => granted_max,
             WaitPolicy::FirstFree { .. } => 1,
@@ -364,7 +376,29 @@ impl Table {
                 } else {
                     0
                 }
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+            WaitPolicy::Block => return self.advance(party, request, 0, None),
+            WaitPolicy::Skip { granted_max } => granted_max,
+            WaitPolicy::FirstFree { .. } => 1,
+            WaitPolicy::AllOrNone => {
+                if request.locks.iter().all(|&it| self.admits(party, it)) {
+                    u32::MAX
+                } else {
+                    0
+                }
+=======
+            WaitPolicy::Block | WaitPolicy::WhileFree { .. } => {
+                return self.advance(party, request, 0, None);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             }
+            WaitPolicy::Skip { granted_max } | WaitPolicy::SkipUnseen { granted_max, .. } => {
+                granted_max
+            }
+            WaitPolicy::FirstFree { .. } => 1,
+            WaitPolicy::AllOrNone if request.locks.iter().all(|&it| self.admits(party, it)) => {
+                u32::MAX
+            }
+            WaitPolicy::AllOrNone => 0,
         };
         // A coarse fold cannot tell which rows are free, so it is waited for like a lock on the table.
         let is_in_doubt = |&lock: &Lock| {
@@ -378,7 +412,8 @@ impl Table {
         }
         let mut granted = Vec::new();
         for (index, &lock) in (0..).zip(&request.locks) {
-            if granted.len() < granted_max as usize && is_free(self, lock) {
+            if granted.len() < granted_max as usize && is_free(self, lock) && !is_skipped(lock)
+            {
                 self.hold(party, Held::of(&request, lock));
                 granted.push(index);
             } else if granted.len() < granted_max as usize {
@@ -419,6 +454,15 @@ impl Table {
             self.withdraw(party);
         }
         self.drop_held(party, release.is_barrier, |held| release.covers(held.scope, held.number));
+        self.settle();
+    }
+
+    pub fn give_back(&mut self, member: MemberId, unused: &LockReturn) {
+        let (party, goes) =
+            (Party { member, owner: unused.owner }, FxHashSet::from_iter(&unused.locks));
+        self.drop_held(party, false, |held| {
+            held.number == unused.request && goes.contains(&held.lock)
+        });
         self.settle();
     }
 
@@ -513,6 +557,11 @@ impl Table {
         self.waiting.get(&party).map(|it| it.since)
     }
 
+    /// Whether a party waits in the commit of its transaction.
+    pub fn is_committing(&self, party: Party) -> bool {
+        self.waiting.get(&party).is_some_and(|it| it.request.is_at_commit)
+    }
+
     /// The lock that a party waits for, if it is among [`waiters_since`](Self::waiters_since).
     pub fn wanted(&self, party: Party, waits: u64) -> Option<Lock> {
         let waiting = self.waiting.get(&party).filter(|it| it.since < waits)?;
@@ -601,11 +650,19 @@ impl Table {
     /// Takes a request's locks from index `from` on, until one must be waited for. It has an
     /// `arrival` if it has waited for an earlier one.
     fn advance(&mut self, party: Party, request: LockRequest, from: usize, arrival: Option<u64>) {
+        let mut granted = request.locks.len();
         for (next, &lock) in request.locks.iter().enumerate().skip(from) {
             self.unfold_for(party, request.table, lock);
             if self.admits(party, lock) {
                 self.hold(party, Held::of(&request, lock));
                 continue;
+            }
+            if matches!(request.policy, WaitPolicy::WhileFree { waited_for } if next >= waited_for as usize)
+            {
+                granted = next;
+                let holder = self.foreign_holders(party, lock).next();
+                self.skipped_for.extend(holder);
+                break;
             }
             // Whoever has all rows of a table may yet ask for the very row that this request has got.
             if lock.mode == LockMode::TableShared {
@@ -625,7 +682,7 @@ impl Table {
             return self.unchecked.extend(self.held.contains_key(&party).then_some(party));
         }
         self.everywhere.add(party, request.number, &request.locks);
-        let outcome = Ok((0..request.locks.len() as u32).collect());
+        let outcome = Ok((0..granted as u32).collect());
         self.decide(party, request, arrival.is_some(), outcome);
     }
 
@@ -734,7 +791,13 @@ mod tests {
         let lock = |&key: &u64| Lock { key: Key::from_hash(key), mode: LockMode::Turn };
         let locks = keys.iter().map(lock).collect();
         let (owner, scope) = (LockOwner { pid: 0, serial }, LockScope::Transaction);
+<<<<<<< HEAD
         let request = LockRequest::new(owner, 0, scope, WaitPolicy::Block, locks);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        let request = LockRequest { owner, number: 0, scope, policy: WaitPolicy::Block, locks };
+=======
+        let request = LockRequest { scope, ..LockRequest::new(owner, 0, locks) };
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         table.acquire(MemberId(serial / 10), request);
     }
 
@@ -754,7 +817,13 @@ mod tests {
         let ask = |table: &mut Table, serial, mode| {
             let locks = vec![Lock { key: Key::from_hash(2), mode }];
             let (owner, scope) = (LockOwner { pid: 0, serial }, LockScope::Transaction);
+<<<<<<< HEAD
             let request = LockRequest::new(owner, 0, scope, WaitPolicy::Block, locks);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+            let request = LockRequest { owner, number: 0, scope, policy: WaitPolicy::Block, locks };
+=======
+            let request = LockRequest { scope, ..LockRequest::new(owner, 0, locks) };
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             table.acquire(MemberId(serial / 10), request);
         };
         let rows = LockMode::Table(TableMode::RowShare);
@@ -775,7 +844,16 @@ mod tests {
         let party = Party { member: MemberId(serial / 10), owner: LockOwner { pid, serial } };
         let locks = keys.iter().map(|&key| Lock { key: Key::from_hash(key), mode }).collect();
         let (owner, scope, policy) = (party.owner, LockScope::Transaction, WaitPolicy::Block);
+<<<<<<< HEAD
         table.acquire(party.member, LockRequest::new(owner, 0, scope, policy, locks));
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        table.acquire(party.member, LockRequest { owner, number: 0, scope, policy, locks });
+=======
+        table.acquire(
+            party.member,
+            LockRequest { scope, policy, ..LockRequest::new(owner, 0, locks) },
+        );
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         party
     }
 

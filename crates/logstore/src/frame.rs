@@ -13,7 +13,7 @@ use std::io;
 use bytes::{Buf, BufMut, Bytes};
 use crc32c::{crc32c, crc32c_append};
 
-use crate::{Ballot, Entry, File, Index};
+use crate::{Entry, File, Index, TermAndVote};
 
 pub const HEADER_BYTES: usize = 32;
 
@@ -22,7 +22,7 @@ const COPIED_BODY_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub struct Frame {
-    pub ballot: Ballot,
+    pub term_and_vote: TermAndVote,
     pub commit: Index,
     /// Consecutive. They replace whatever the log held from the first of them on.
     pub entries: Vec<Entry>,
@@ -73,8 +73,8 @@ impl Frame {
         let copied = |entry: &Entry| entry.weight_bytes().min(COPIED_BODY_BYTES_MAX);
         let mut small = Vec::with_capacity(64 + self.entries.iter().map(copied).sum::<usize>());
         small.put_bytes(0, HEADER_BYTES);
-        small.put_u64_le(self.ballot.term);
-        small.put_u64_le(self.ballot.vote);
+        small.put_u64_le(self.term_and_vote.term);
+        small.put_u64_le(self.term_and_vote.vote);
         small.put_u64_le(self.commit);
         // Each large body, with the place in `small` where it belongs.
         let mut large = Vec::new();
@@ -109,8 +109,10 @@ impl Frame {
         if crc32c(&payload) != header.payload_crc {
             return None;
         }
-        let ballot =
-            Ballot { term: payload.try_get_u64_le().ok()?, vote: payload.try_get_u64_le().ok()? };
+        let term_and_vote = TermAndVote {
+            term: payload.try_get_u64_le().ok()?,
+            vote: payload.try_get_u64_le().ok()?,
+        };
         let commit = payload.try_get_u64_le().ok()?;
         let mut entries = Vec::new();
         for index in header.first..header.first.checked_add(header.entries.into())? {
@@ -124,7 +126,7 @@ impl Frame {
             let (head, body) = (payload.split_to(head_bytes), payload.split_to(body_bytes));
             entries.push(Entry { index, term, pinned, head, body });
         }
-        payload.is_empty().then_some(Self { ballot, commit, entries })
+        payload.is_empty().then_some(Self { term_and_vote, commit, entries })
     }
 }
 

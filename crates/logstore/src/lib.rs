@@ -3,7 +3,7 @@
 //! Invariant: once [`Log::write`] returns, what it wrote survives a power cut, and no read ever
 //! returns an entry other than the one last written at that index. Damage is reported, not served.
 //!
-//! A segment opens with an [`Outline`] of the whole log before it, so starting up reads only the
+//! A segment opens with an [`LogMetadata`] of the whole log before it, so starting up reads only the
 //! last segment, however much is retained. (To pass for current, a log must also show that the
 //! entries which its member still needs are readable.) One frame follows for each flush. Bytes that were once
 //! flushed are never written over while their segment is part of the log.
@@ -25,9 +25,9 @@ use std::io;
 use bytes::Bytes;
 pub use disk::{Directory, Disk, File};
 pub use log::{Log, Opened, Repair, Write};
-pub use metadata::{Ballot, Outline};
+pub use metadata::{LogMetadata, TermAndVote};
 pub use retention::Volume;
-pub use segment_set::{Limits, Shelf};
+pub use segment_set::{Limits, SegmentSet};
 pub use witness::{Continuity, Evidence};
 
 /// Counts log entries from 1. An entry packs many commands, so this is not a position.
@@ -42,7 +42,7 @@ pub type Term = u64;
 pub struct Entry {
     pub index: Index,
     pub term: Term,
-    /// The body of a pinned entry stays in the [`Outline`] until a later one is trimmed too.
+    /// The body of a pinned entry stays in the [`LogMetadata`] until a later one is trimmed too.
     pub pinned: bool,
     pub head: Bytes,
     pub body: Bytes,

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::frame::Frame;
-use crate::receipt::{Place, Receipt};
+use crate::receipt::{FileOffset, Receipt};
 use crate::segment::{Name, SegmentReader, preamble};
 use crate::segment_set::{Catalog, SPARE, Segment, Spare};
 use crate::witness::{Mark, Witness, remove_marker};
 use crate::{
-    Ballot, Continuity, Disk, Entry, Evidence, File, Index, Limits, LogError, Outline, Shelf,
+    Continuity, Disk, Entry, Evidence, File, Index, Limits, LogError, LogMetadata, SegmentSet,
+    TermAndVote,
 };
 
 /// Writes stop being merged into a frame at this size, because a frame is read whole.
@@ -21,9 +22,9 @@ const MERGED_FRAME_BYTES_MAX: usize = 4 << 20;
 #[derive(Clone, Debug)]
 pub enum Write {
     /// The entries are consecutive, and replace whatever the log held from the first of them on.
-    Append { ballot: Ballot, commit: Index, entries: Vec<Entry> },
+    Append { term_and_vote: TermAndVote, commit: Index, entries: Vec<Entry> },
     /// Drops every entry and starts afresh from this empty outline.
-    Restart(Outline),
+    Restart(LogMetadata),
     /// Records that the member is no longer a suspect, for its next start to find.
     Trusted,
 }
@@ -42,7 +43,7 @@ pub enum Repair {
 /// The one writer of a log. After any error it must be dropped.
 pub struct Log {
     group: u128,
-    shelf: Arc<Shelf>,
+    segment_set: Arc<SegmentSet>,
     name: Name,
     file: Box<dyn File>,
     offset: u64,
@@ -67,7 +68,7 @@ impl Log {
         disk: Arc<dyn Disk>,
         group: u128,
         limits: Limits,
-        may_lose: impl FnOnce(&Outline) -> bool,
+        may_lose: impl FnOnce(&LogMetadata) -> bool,
     ) -> Result<(Self, Option<Repair>), LogError> {
         let opened = Self::open_with(disk, group, limits, Evidence::none(), may_lose)?;
         Ok((opened.log, opened.repair))
@@ -80,7 +81,7 @@ impl Log {
         group: u128,
         limits: Limits,
         mut evidence: Evidence,
-        may_lose: impl FnOnce(&Outline) -> bool,
+        may_lose: impl FnOnce(&LogMetadata) -> bool,
     ) -> Result<Opened, LogError> {
         let mut found = list(&*disk)?;
         let (receipt, secret) =
@@ -129,20 +130,22 @@ impl Log {
         let catalog = Mutex::new(Catalog { segments, ..Catalog::default() });
         let (spare, witness) = (Mutex::new(None), Mutex::new(witness));
         let receipt = Mutex::new(receipt);
-        let shelf = Arc::new(Shelf { disk, limits, catalog, spare, witness, receipt, secret });
+        let segment_set =
+            Arc::new(SegmentSet { disk, limits, catalog, spare, witness, receipt, secret });
         // Never write on in the old segment: what lies beyond a tear could come back to life.
-        let log = Self::start_segment(shelf, group, serial, outline)?;
+        let log = Self::start_segment(segment_set, group, serial, outline)?;
         Ok(Opened { log, repair, continuity, is_witnessed, is_accepted })
     }
 
     /// Reads the outline of a log that nobody is writing, whatever its group, and changes nothing.
-    pub fn inspect(disk: &dyn Disk) -> Result<Outline, LogError> {
+    pub fn inspect(disk: &dyn Disk) -> Result<LogMetadata, LogError> {
         match list(disk)?.last() {
             Some(last) => Ok(replay(disk, last.name, None)?.0),
-            None => Ok(Outline::default()),
+            None => Ok(LogMetadata::default()),
         }
     }
 
+<<<<<<< HEAD
     /// Like [`Log::inspect`], and visits in order the entries after `after`, committed or not.
     pub fn inspect_entries(
         disk: &dyn Disk,
@@ -173,6 +176,38 @@ impl Log {
 
     pub fn shelf(&self) -> &Arc<Shelf> {
         &self.shelf
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    pub fn shelf(&self) -> &Arc<Shelf> {
+        &self.shelf
+=======
+    /// Visits the entries after `after` of a log that nobody is writing, committed or not, and
+    /// changes nothing. Returns false if some of them are trimmed or unreadable.
+    pub fn scan(
+        disk: &dyn Disk,
+        mut after: Index,
+        mut visit: impl FnMut(&crate::Entry),
+    ) -> Result<bool, LogError> {
+        let (outline, segments) = (Self::inspect(disk)?, list(disk)?);
+        let first = segments.iter().rposition(|it| it.name.after <= after).unwrap_or(0);
+        for &Segment { name, .. } in &segments[first..] {
+            let mut reader = SegmentReader::new(name, disk.open(&name.to_string())?)?;
+            let (_, _, mut offset) = reader.preamble()?;
+            while let Some((frame, next)) = reader.frame(offset)? {
+                for entry in &frame.entries {
+                    if entry.index == after + 1 && outline.term(entry.index) == Some(entry.term) {
+                        visit(entry);
+                        after += 1;
+                    }
+                }
+                offset = next;
+            }
+        }
+        Ok(after >= outline.last())
+    }
+
+    pub fn segment_set(&self) -> &Arc<SegmentSet> {
+        &self.segment_set
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 
     /// Whether each write also flushes its receipt. That takes a second flush, and is needed where
@@ -185,7 +220,7 @@ impl Log {
     pub fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), LogError> {
         self.write_in_frames(writes).inspect_err(|_| {
             // After a failed write or flush, what the disk shows may not be what it holds.
-            let _ = self.shelf.witness.lock().set_trusted(false);
+            let _ = self.segment_set.witness.lock().set_trusted(false);
         })
     }
 
@@ -194,7 +229,7 @@ impl Log {
         let mut merged_bytes = 0;
         for write in writes {
             match write {
-                Write::Append { ballot, commit, entries } => {
+                Write::Append { term_and_vote, commit, entries } => {
                     let frame = merged.get_or_insert_default();
                     if let Some(first) = entries.first() {
                         let kept = frame.entries.partition_point(|old| old.index < first.index);
@@ -202,7 +237,7 @@ impl Log {
                     }
                     merged_bytes += entries.iter().map(Entry::weight_bytes).sum::<usize>();
                     frame.entries.extend(entries);
-                    (frame.ballot, frame.commit) = (ballot, commit);
+                    (frame.term_and_vote, frame.commit) = (term_and_vote, commit);
                     if merged_bytes >= MERGED_FRAME_BYTES_MAX {
                         merged_bytes = 0;
                         self.flush(merged.take())?;
@@ -214,16 +249,16 @@ impl Log {
                 }
                 Write::Trusted => {
                     self.flush(merged.take())?;
-                    if self.shelf.witness.lock().take_marker() {
-                        remove_marker(&*self.shelf.disk)?;
+                    if self.segment_set.witness.lock().take_marker() {
+                        remove_marker(&*self.segment_set.disk)?;
                     }
-                    self.shelf.witness.lock().set_trusted(true)?;
+                    self.segment_set.witness.lock().set_trusted(true)?;
                 }
             }
         }
         self.flush(merged)?;
-        let end = Place { serial: self.name.serial, offset: self.offset };
-        let receipt = self.shelf.receipt.lock();
+        let end = FileOffset { serial: self.name.serial, offset: self.offset };
+        let receipt = self.segment_set.receipt.lock();
         Ok(receipt.as_ref().map_or(Ok(()), |it| it.write(end, self.flushes_receipt))?)
     }
 
@@ -234,18 +269,18 @@ impl Log {
             && (first <= self.name.after || self.offset >= self.capacity_bytes)
         {
             // Keeps the rule that a segment holds only entries after the one in its name.
-            let mut outline = self.shelf.outline();
-            outline.ballot = frame.ballot;
+            let mut outline = self.segment_set.outline();
+            outline.term_and_vote = frame.term_and_vote;
             outline.truncate(first - 1);
             self.roll(outline)?;
         }
-        let next = self.shelf.witness.lock().flushed().after(&frame);
-        self.shelf.witness.lock().begin(next)?;
-        let end = frame.write(&*self.file, self.offset, self.name.salt(self.shelf.secret))?;
+        let next = self.segment_set.witness.lock().flushed().after(&frame);
+        self.segment_set.witness.lock().begin(next)?;
+        let end = frame.write(&*self.file, self.offset, self.name.salt(self.segment_set.secret))?;
         self.file.sync()?;
-        self.shelf.witness.lock().finish()?;
+        self.segment_set.witness.lock().finish()?;
 
-        let mut catalog = self.shelf.catalog.lock();
+        let mut catalog = self.segment_set.catalog.lock();
         absorb(&mut catalog.outline, &frame);
         debug_assert_eq!(Mark::of(&catalog.outline), next);
         if let Some(first) = first {
@@ -258,37 +293,41 @@ impl Log {
         Ok(())
     }
 
-    fn roll(&mut self, outline: Outline) -> Result<(), LogError> {
-        self.shelf.witness.lock().trim(outline.base())?;
-        self.shelf.witness.lock().begin(Mark::of(&outline))?;
-        let next =
-            Self::start_segment(self.shelf.clone(), self.group, self.name.serial + 1, outline)?;
+    fn roll(&mut self, outline: LogMetadata) -> Result<(), LogError> {
+        self.segment_set.witness.lock().trim(outline.base())?;
+        self.segment_set.witness.lock().begin(Mark::of(&outline))?;
+        let next = Self::start_segment(
+            self.segment_set.clone(),
+            self.group,
+            self.name.serial + 1,
+            outline,
+        )?;
         *self = Self { flushes_receipt: self.flushes_receipt, ..next };
-        Ok(self.shelf.witness.lock().finish()?)
+        Ok(self.segment_set.witness.lock().finish()?)
     }
 
     fn start_segment(
-        shelf: Arc<Shelf>,
+        segment_set: Arc<SegmentSet>,
         group: u128,
         serial: u64,
-        mut outline: Outline,
+        mut outline: LogMetadata,
     ) -> Result<Self, LogError> {
-        let disk = &*shelf.disk;
+        let disk = &*segment_set.disk;
         let name = Name { serial, after: outline.last() };
-        let mut spare = shelf.spare.lock();
+        let mut spare = segment_set.spare.lock();
         let Spare { file, size_bytes } = match spare.take() {
             Some(spare) => spare,
             None => Spare { file: disk.create(SPARE)?, size_bytes: 0 },
         };
         // Named only once its preamble is flushed, so a bad preamble is always corruption.
-        let preamble = preamble(name.salt(shelf.secret), group, &outline);
+        let preamble = preamble(name.salt(segment_set.secret), group, &outline);
         file.write_at(&preamble, 0)?;
         file.sync()?;
         disk.rename(SPARE, &name.to_string())?;
         disk.sync()?;
 
         let offset = preamble.len() as u64;
-        let mut catalog = shelf.catalog.lock();
+        let mut catalog = segment_set.catalog.lock();
         outline.trim(catalog.outline.base());
         let frames = mem::take(&mut catalog.frames);
         if let Some(finished) = catalog.segments.back().map(|last| last.name)
@@ -303,8 +342,8 @@ impl Log {
         replaced.iter().try_for_each(|segment| disk.remove(&segment.name.to_string()))?;
 
         // The frame that crosses this line should still fit in the prepared part of the file.
-        let capacity_bytes = size_bytes.max(shelf.limits.segment_bytes_min) / 64 * 63;
-        Ok(Self { group, shelf, name, file, offset, capacity_bytes, flushes_receipt: false })
+        let capacity_bytes = size_bytes.max(segment_set.limits.segment_bytes_min) / 64 * 63;
+        Ok(Self { group, segment_set, name, file, offset, capacity_bytes, flushes_receipt: false })
     }
 }
 
@@ -326,7 +365,7 @@ fn take_replaced(segments: &mut VecDeque<Segment>, after: Index, base: Index) ->
 fn is_readable_after(
     disk: &dyn Disk,
     segments: &VecDeque<Segment>,
-    outline: &Outline,
+    outline: &LogMetadata,
     index: Index,
 ) -> Result<bool, LogError> {
     let ends = segments.iter().skip(1).map(|next| next.name.after);
@@ -340,9 +379,9 @@ fn is_readable_after(
     Ok(true)
 }
 
-fn absorb(outline: &mut Outline, frame: &Frame) {
+fn absorb(outline: &mut LogMetadata, frame: &Frame) {
     frame.entries.iter().for_each(|entry| outline.append(entry));
-    outline.ballot = frame.ballot;
+    outline.term_and_vote = frame.term_and_vote;
     outline.commit = outline.commit.max(frame.commit.min(outline.last()));
 }
 
@@ -351,7 +390,7 @@ fn replay(
     disk: &dyn Disk,
     name: Name,
     group: Option<u128>,
-) -> Result<(Outline, Option<Repair>, Place), LogError> {
+) -> Result<(LogMetadata, Option<Repair>, FileOffset), LogError> {
     let file = disk.open(&name.to_string())?;
     // If only the process died, the last frame may be readable and yet not flushed.
     file.sync()?;
@@ -373,5 +412,5 @@ fn replay(
     } else {
         reader.header(offset)?.map(|_| Repair::TornTail)
     };
-    Ok((outline, repair, Place { serial: name.serial, offset }))
+    Ok((outline, repair, FileOffset { serial: name.serial, offset }))
 }

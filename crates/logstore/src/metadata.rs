@@ -7,15 +7,15 @@ use crate::{Entry, Index, Term};
 
 /// The latest term a member has seen, and whom it voted for in it (0 for nobody).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ballot {
+pub struct TermAndVote {
     pub term: Term,
     pub vote: u64,
 }
 
 /// The log holds the entries after `base`, up to `last`, and `base <= commit <= last`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outline {
-    pub ballot: Ballot,
+pub struct LogMetadata {
+    pub term_and_vote: TermAndVote,
     /// A lower bound of what the group has committed.
     pub commit: Index,
     base: Index,
@@ -26,10 +26,17 @@ pub struct Outline {
     pins: Vec<(Index, Bytes)>,
 }
 
-impl Outline {
+impl LogMetadata {
     /// An empty log that goes on after the committed entry `base`.
-    pub fn after(base: Index, term: Term, pin: (Index, Bytes), ballot: Ballot) -> Self {
-        Self { ballot, commit: base, base, last: base, terms: vec![(base, term)], pins: vec![pin] }
+    pub fn after(base: Index, term: Term, pin: (Index, Bytes), term_and_vote: TermAndVote) -> Self {
+        Self {
+            term_and_vote,
+            commit: base,
+            base,
+            last: base,
+            terms: vec![(base, term)],
+            pins: vec![pin],
+        }
     }
 
     pub fn base(&self) -> Index {

@@ -12,7 +12,7 @@ use crc32c::{crc32c, crc32c_append};
 use interlock_writeset::codec;
 
 use crate::frame::{Frame, HEADER_BYTES, Header};
-use crate::{Disk, File, Index, LogError, Outline};
+use crate::{Disk, File, Index, LogError, LogMetadata};
 
 const MAGIC: &[u8; 8] = b"ILOCKLOG";
 const VERSION: u32 = 2;
@@ -60,7 +60,7 @@ impl fmt::Display for Name {
     }
 }
 
-pub fn preamble(salt: u64, group: u128, outline: &Outline) -> Vec<u8> {
+pub fn preamble(salt: u64, group: u128, outline: &LogMetadata) -> Vec<u8> {
     let payload = codec::encode(&(salt.to_le_bytes(), group, outline));
     let mut out = MAGIC.to_vec();
     out.put_u32_le(VERSION);
@@ -107,7 +107,7 @@ impl SegmentReader {
     }
 
     /// The group, the log before this segment, and the offset of the first frame.
-    pub fn preamble(&mut self) -> Result<(u128, Outline, u64), LogError> {
+    pub fn preamble(&mut self) -> Result<(u128, LogMetadata, u64), LogError> {
         let name = self.name;
         let fixed = self.bytes(0, PREAMBLE_FIXED_BYTES as u64)?.ok_or_else(|| name.corrupt())?;
         let mut rest = fixed.strip_prefix(MAGIC).ok_or_else(|| name.corrupt())?;
@@ -120,7 +120,7 @@ impl SegmentReader {
         if version != VERSION {
             return Err(LogError::Version { found: version, expected: VERSION });
         }
-        match codec::decode::<([u8; 8], u128, Outline)>(&payload) {
+        match codec::decode::<([u8; 8], u128, LogMetadata)>(&payload) {
             Ok((_, group, outline)) if outline.last() == name.after => {
                 Ok((group, outline, (fixed.len() + payload.len()) as u64))
             }
@@ -210,6 +210,6 @@ mod format_tests {
     fn the_format_is_as_recorded() {
         let outline = interlock_golden::sample();
         interlock_golden::values("log-segment", [("a preamble", preamble(1, 2, &outline))]);
-        interlock_golden::stored::<Outline>("log-outline");
+        interlock_golden::stored::<LogMetadata>("log-outline");
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::receipt::Receipt;
 use crate::segment::{FrameMap, Name, SegmentReader};
 use crate::witness::Witness;
-use crate::{Disk, Entry, File, Index, LogError, Outline};
+use crate::{Disk, Entry, File, Index, LogError, LogMetadata};
 
 pub(crate) const SPARE: &str = "spare";
 
@@ -43,7 +43,7 @@ pub(crate) struct Segment {
 /// What is flushed. Its lock is never held across a call to the disk.
 #[derive(Default)]
 pub(crate) struct Catalog {
-    pub outline: Outline,
+    pub outline: LogMetadata,
     /// In order of both serial and index. The last is being written.
     pub segments: VecDeque<Segment>,
     pub written_bytes: u64,
@@ -88,7 +88,7 @@ pub(crate) struct Spare {
     pub size_bytes: u64,
 }
 
-pub struct Shelf {
+pub struct SegmentSet {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) limits: Limits,
     pub(crate) catalog: Mutex<Catalog>,
@@ -98,8 +98,8 @@ pub struct Shelf {
     pub(crate) secret: u64,
 }
 
-impl Shelf {
-    pub fn outline(&self) -> Outline {
+impl SegmentSet {
+    pub fn outline(&self) -> LogMetadata {
         self.catalog.lock().outline.clone()
     }
 
@@ -176,7 +176,7 @@ impl Shelf {
         self.tend_retaining(released, self.limits.retention_bytes)
     }
 
-    /// Like [`Shelf::tend`], with another retention than the one that the log was opened with.
+    /// Like [`SegmentSet::tend`], with another retention than the one that the log was opened with.
     pub fn tend_retaining(&self, released: Index, retention_bytes: u64) -> Result<bool, LogError> {
         let over = self.size_bytes() > retention_bytes;
         Ok((over && self.trim_oldest(released)?) || self.grow_spare()?)

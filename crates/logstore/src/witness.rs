@@ -15,7 +15,7 @@ use interlock_writeset::{MemberId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::Frame;
-use crate::{Ballot, Disk, File, Index, LogError, Outline, Term};
+use crate::{Disk, File, Index, LogError, LogMetadata, Term, TermAndVote};
 
 const MARKER: &str = "incomplete";
 
@@ -69,16 +69,16 @@ impl Evidence {
 /// and a term name one entry, and with it all the entries before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mark {
-    ballot: Ballot,
+    term_and_vote: TermAndVote,
     commit: Index,
     last: Index,
     last_term: Term,
 }
 
 impl Mark {
-    pub fn of(outline: &Outline) -> Self {
+    pub fn of(outline: &LogMetadata) -> Self {
         let (last, last_term) = (outline.last(), outline.term(outline.last()).unwrap_or(0));
-        Self { ballot: outline.ballot, commit: outline.commit, last, last_term }
+        Self { term_and_vote: outline.term_and_vote, commit: outline.commit, last, last_term }
     }
 
     /// Where the log stands once `frame` is written.
@@ -86,7 +86,7 @@ impl Mark {
         let end = frame.entries.last().map(|entry| (entry.index, entry.term));
         let (last, last_term) = end.unwrap_or((self.last, self.last_term));
         let commit = self.commit.max(frame.commit.min(last));
-        Self { ballot: frame.ballot, commit, last, last_term }
+        Self { term_and_vote: frame.term_and_vote, commit, last, last_term }
     }
 }
 
@@ -150,7 +150,7 @@ impl Witness {
     pub fn open(
         disk: &dyn Disk,
         group: u128,
-        outline: &Outline,
+        outline: &LogMetadata,
         is_corrupt: bool,
         evidence: Evidence,
         is_readable_after: impl FnOnce(Index) -> Result<bool, LogError>,

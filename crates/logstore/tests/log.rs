@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use interlock_logstore::{
-    Ballot, Continuity, Directory, Entry, Evidence, Index, Limits, Log, LogError, Opened, Outline,
-    Repair, Term, Write,
+    Continuity, Directory, Entry, Evidence, Index, Limits, Log, LogError, LogMetadata, Opened,
+    Repair, Term, TermAndVote, Write,
 };
 use tempfile::TempDir;
 
@@ -28,8 +28,8 @@ fn entry(index: Index, term: Term) -> Entry {
 
 fn append(log: &mut Log, commit: Index, entries: impl IntoIterator<Item = Entry>) {
     for entry in entries {
-        let ballot = Ballot { term: entry.term, vote: 1 };
-        log.write([Write::Append { ballot, commit, entries: vec![entry] }]).unwrap();
+        let term_and_vote = TermAndVote { term: entry.term, vote: 1 };
+        log.write([Write::Append { term_and_vote, commit, entries: vec![entry] }]).unwrap();
     }
 }
 
@@ -38,9 +38,9 @@ fn entries(indexes: impl IntoIterator<Item = Index>, term: Term) -> Vec<Entry> {
 }
 
 fn read_all(log: &Log) -> Result<Vec<Entry>, LogError> {
-    let (outline, mut all) = (log.shelf().outline(), Vec::new());
+    let (outline, mut all) = (log.segment_set().outline(), Vec::new());
     while outline.base() + (all.len() as Index) < outline.last() {
-        all.extend(log.shelf().read(outline.base() + all.len() as Index + 1, 1000)?);
+        all.extend(log.segment_set().read(outline.base() + all.len() as Index + 1, 1000)?);
     }
     Ok(all)
 }
@@ -78,7 +78,7 @@ fn entries_replaced_across_segments_stay_replaced() {
     drop(log);
     let (log, _) = open(dir.path());
     assert_eq!(read_all(&log).unwrap(), expected);
-    assert_eq!(log.shelf().outline().ballot, Ballot { term: 2, vote: 1 });
+    assert_eq!(log.segment_set().outline().term_and_vote, TermAndVote { term: 2, vote: 1 });
 }
 
 #[test]
@@ -108,8 +108,8 @@ fn damage_in_an_older_segment_is_found_by_reading_and_can_be_abandoned() {
     let (log, repair) = open(dir.path());
     assert_eq!(repair, None);
     assert!(matches!(read_all(&log), Err(LogError::Corrupt { .. })));
-    assert!(!log.shelf().trim_damage(20, 0).unwrap());
-    log.shelf().abandon_from(20).unwrap();
+    assert!(!log.segment_set().trim_damage(20, 0).unwrap());
+    log.segment_set().abandon_from(20).unwrap();
     drop(log);
     assert_eq!(read_all(&open(dir.path()).0).unwrap(), entries(1..=19, 1));
 }
@@ -121,25 +121,26 @@ fn only_released_entries_are_trimmed_and_their_files_are_used_again() {
     for index in 1..=1000 {
         append(&mut log, index, [entry(index, 1)]);
         let released = if index < 400 { 0 } else { index };
-        while log.shelf().tend(released).unwrap() {}
-        assert!(log.shelf().base() <= released);
-        assert!(released == 0 || log.shelf().size_bytes() <= LIMITS.retention_bytes);
+        while log.segment_set().tend(released).unwrap() {}
+        assert!(log.segment_set().base() <= released);
+        assert!(released == 0 || log.segment_set().size_bytes() <= LIMITS.retention_bytes);
     }
-    assert!(matches!(log.shelf().read(1, 1), Err(LogError::Trimmed(1))));
+    assert!(matches!(log.segment_set().read(1, 1), Err(LogError::Trimmed(1))));
     drop(log);
     // The last segment is a recycled file, full of frames from its earlier use.
     let (log, repair) = open(dir.path());
     assert_eq!(repair, None);
-    assert_eq!(read_all(&log).unwrap(), entries(log.shelf().base() + 1..=1000, 1));
+    assert_eq!(read_all(&log).unwrap(), entries(log.segment_set().base() + 1..=1000, 1));
 }
 
 #[test]
 fn a_restart_leaves_only_the_new_base() {
     let dir = written(60);
-    let outline = Outline::after(500, 3, (400, "members".into()), Ballot { term: 3, vote: 0 });
+    let outline =
+        LogMetadata::after(500, 3, (400, "members".into()), TermAndVote { term: 3, vote: 0 });
     open(dir.path()).0.write([Write::Restart(outline.clone())]).unwrap();
     assert_eq!(files(dir.path()).len(), 1);
-    assert_eq!(open(dir.path()).0.shelf().outline(), outline);
+    assert_eq!(open(dir.path()).0.segment_set().outline(), outline);
 }
 
 #[test]

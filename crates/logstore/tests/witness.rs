@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use interlock_logstore::{
-    Ballot, Continuity, Directory, Entry, Evidence, Index, Limits, Log, Opened, Term, Write,
+    Continuity, Directory, Entry, Evidence, Index, Limits, Log, Opened, Term, TermAndVote, Write,
 };
 use interlock_writeset::MemberId;
 use tempfile::TempDir;
@@ -83,14 +83,18 @@ impl Machine {
 
 fn append(index: Index, term: Term) -> Write {
     let entry = Entry { index, term, body: vec![b'x'; 300].into(), ..Entry::default() };
-    Write::Append { ballot: Ballot { term: 2, vote: 0 }, commit: 30, entries: vec![entry] }
+    Write::Append {
+        term_and_vote: TermAndVote { term: 2, vote: 0 },
+        commit: 30,
+        entries: vec![entry],
+    }
 }
 
 #[test]
 fn the_log_that_was_left_is_current_until_the_machine_reboots() {
     let (machine, log) = Machine::start();
-    while log.shelf().tend(30).unwrap() {}
-    assert!(log.shelf().base() > 0);
+    while log.segment_set().tend(30).unwrap() {}
+    assert!(log.segment_set().base() > 0);
     drop(log);
     assert_eq!([machine.restart(), machine.restart()], [Continuity::Current; 2]);
     assert_eq!([machine.reboot(), machine.restart()], [Continuity::Unknown; 2]);
@@ -99,7 +103,7 @@ fn the_log_that_was_left_is_current_until_the_machine_reboots() {
 #[test]
 fn a_copy_that_lacks_any_one_write_is_not_current_however_often_it_is_opened() {
     let hard_state = |term, vote, commit| Write::Append {
-        ballot: Ballot { term, vote },
+        term_and_vote: TermAndVote { term, vote },
         commit,
         entries: vec![],
     };
@@ -212,7 +216,7 @@ fn a_disk_that_is_never_rolled_back_is_current_after_a_reboot_unless_it_was_repa
 fn an_operators_acceptance_lasts_until_the_log_is_trusted_or_loses_more() {
     let ends: [fn(&mut Machine, Log); 5] = [
         |_, mut log| log.write([Write::Trusted]).unwrap(),
-        |_, log| log.shelf().abandon_from(Index::MAX).unwrap(),
+        |_, log| log.segment_set().abandon_from(Index::MAX).unwrap(),
         |machine, _| machine.state = None,
         |machine, mut log| {
             let before = machine.copy();
@@ -228,7 +232,7 @@ fn an_operators_acceptance_lasts_until_the_log_is_trusted_or_loses_more() {
     for (case, end) in ends.into_iter().enumerate() {
         let (mut machine, _) = Machine::start();
         machine.state = None;
-        machine.open().0.shelf().accept().unwrap();
+        machine.open().0.segment_set().accept().unwrap();
         machine.state = Some(Index::MAX);
         assert_eq!(machine.reboot(), Continuity::Incomplete);
         let Opened { log, is_accepted, .. } = machine.opened();

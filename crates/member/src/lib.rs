@@ -4,55 +4,54 @@
 //! Clients reach PostgreSQL only while a replicator that was started on that very postmaster is
 //! attached, and no PostgreSQL outlives its member.
 //!
-//! Start reading at `supervisor`. The operator's offline commands are in [`setup`].
+//! Start reading at `lifecycle/supervisor.rs`. `member.rs` holds the running parts, which all folders share.
+//!
+//! | Folder | Subject |
+//! |---|---|
+//! | `lifecycle`, [`config`] | Starting, supervising and stopping the parts, and their settings |
+//! | `postgres`, `migrations` | Running PostgreSQL, and bringing our tables in it up to date |
+//! | `storage`, `integrity` | The data directory, and noticing that a tool has changed it |
+//! | `group`, `transfer`, `check` | Work with other members: calls, fetching a database, comparing data |
+//! | `status`, `stall`, `capacity`, `http` | What a member reports, and where operators reach it |
+//! | [`archive`] | The continuous backup |
+//! | [`setup`] | The operator's offline commands |
 
-pub mod admin;
-mod can_stop;
+pub mod archive;
 mod capacity;
 mod census;
-mod certificates;
 mod check;
 pub mod config;
-mod data_dir;
+mod cron;
 mod drain;
-mod emptied;
 mod enrolment;
 mod error;
-mod extensions;
-mod extents;
-mod files;
-mod floors;
+mod group;
 mod http;
-mod inventory;
-mod landmarks;
-mod locales;
+mod integrity;
+mod lifecycle;
 mod member;
 mod migrations;
-mod owner;
-mod peer_rpc;
 mod postgres;
-mod process;
-mod provenance;
-mod relapses;
 mod removal;
-mod restart;
-pub mod secret;
 pub mod setup;
 mod stall;
 mod status;
-mod supervisor;
+mod storage;
 mod transfer;
-mod tripwires;
-mod wiring;
 
-pub use can_stop::stop_hazard;
 pub use capacity::Capacity;
-pub use certificates::Expiries;
 pub use check::{CheckReport, Difference};
 pub use config::Config;
 pub use error::{Error, Result};
+pub use group::certificates::Expiries;
+pub use group::slots::Slots;
+pub use group::upgrade::FormatRaise;
+pub use http::admin;
 pub use interlock_replicator::StuckCommit;
-pub use owner::Owner;
-pub use process::run;
+pub use lifecycle::process::run;
+pub use postgres::{Installation, MAJORS};
 pub use stall::{Stall, StallCause};
+pub use status::can_stop::stop_hazard;
 pub use status::{Listing, State, Status, Transfer};
+pub use storage::owner::Owner;
+pub use storage::secret;

@@ -12,11 +12,12 @@ use interlock_replicator::{Crashes, Replicator, Standing};
 use interlock_writeset::{MemberId, Position};
 use parking_lot::Mutex;
 
+use crate::archive::ArchiveStatus;
 use crate::check::Marks;
-use crate::data_dir::DataDir;
 use crate::error::{Error, Result};
-use crate::peer_rpc::{self, Request};
+use crate::group::peer_rpc::{self, Request};
 use crate::postgres::Postgres;
+use crate::storage::data_dir::DataDir;
 use crate::transfer::Donations;
 use crate::{Capacity, Config, Expiries, Listing, Stall, StallCause, State, Status, Transfer};
 
@@ -37,6 +38,7 @@ pub struct Member {
     /// The commit index when another member last took the lead to give this one its longer log.
     pub longer_log_sought_at: AtomicU64,
     pub marks: Marks,
+    pub archive: Mutex<ArchiveStatus>,
     pub crashes: Arc<Mutex<Crashes>>,
     pub expiries: Mutex<Expiries>,
     parts: Mutex<Parts>,
@@ -57,6 +59,7 @@ struct Parts {
     stall: Option<Stall>,
     stalls: u64,
     capacity: Capacity,
+    slots: crate::Slots,
     /// Rehearsed faults, which outlast the part that they were given to.
     apply_rate: u64,
     blocked: Vec<MemberId>,
@@ -88,6 +91,7 @@ impl Member {
             incoming,
             longer_log_sought_at: 0.into(),
             marks,
+            archive: Mutex::default(),
             crashes,
             expiries,
             parts,
@@ -184,6 +188,10 @@ impl Member {
         self.parts.lock().capacity = capacity;
     }
 
+    pub fn show_slots(&self, slots: crate::Slots) {
+        self.parts.lock().slots = slots;
+    }
+
     pub fn show_transfer(&self, transfer: Transfer) {
         self.parts.lock().transfer = Some(transfer);
     }
@@ -237,18 +245,26 @@ impl Member {
         let expiries = *self.expiries.lock();
         let cuts = (replication.iter().flat_map(|it| &it.cut_off_from))
             .map(|id| format!("its link to member {id} is down, though others reach that member"));
+        let archive = self.config.archive.as_ref().map(|_| self.archive.lock().clone());
         let warnings: Vec<_> = expiries
             .warning(SystemTime::now())
             .into_iter()
             .chain(cuts)
             .chain(group.shortage())
             .chain(parts.capacity.warning())
+            .chain((parts.apply_rate > 0).then(|| {
+                format!("it was told to apply at most {} commits a second", parts.apply_rate)
+            }))
+            .chain(archive.as_ref().and_then(ArchiveStatus::warning))
+            .chain(parts.slots.warnings())
             .collect();
         let (state, reason) = self.state_of(&parts);
         Status {
             id: self.config.id,
             group: self.config.group.clone(),
-            version: env!("CARGO_PKG_VERSION").to_owned(),
+            version: crate::group::upgrade::RELEASE.to_owned(),
+            format: parts.replicator.as_ref().map(Replicator::format),
+            format_newest: interlock_replicator::FORMAT_NEWEST,
             pid: std::process::id(),
             postgres_pid: parts.postgres_pid,
             state,
@@ -271,6 +287,8 @@ impl Member {
             failures: parts.failures,
             disk_free_bytes: self.dir.free_bytes(),
             capacity: parts.capacity,
+            archive,
+            slots: parts.slots,
             certificates_expire: expiries,
             log: parts.peer.as_ref().map(Peer::log_figures).unwrap_or_default(),
             replication,
@@ -332,6 +350,9 @@ impl Parts {
             }
             (None, State::Lagging) if group.is_obstructed => {
                 "its link to the leader carries small messages but no commits; check its MTU"
+            }
+            (None, State::Lagging) if self.replicator.iter().any(Replicator::has_stepped_aside) => {
+                "it has stepped aside to give its database, and catches up afterwards"
             }
             (None, State::Lagging) => {
                 "slower than the majority, in applying or by its disk or link"

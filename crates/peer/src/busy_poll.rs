@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use crate::scheduling::NormalPriority;
 
 /// A turn at a hot row takes less than this wherever waking is a noticeable part of it.
-const VIGIL_TIME: Duration = Duration::from_millis(2);
+const POLL_TIME: Duration = Duration::from_millis(2);
 
 /// One look for work that takes this long shows that the thread or its core has other things to
 /// do. A thread that sleeps then gets its core back sooner than one that has given way.
@@ -20,20 +20,20 @@ const LOOK_TIME_MAX: Duration = Duration::from_micros(500);
 const REST_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
-pub struct Vigil {
+pub struct BusyPoll {
     until: watch::Sender<Instant>,
 }
 
-impl Default for Vigil {
+impl Default for BusyPoll {
     fn default() -> Self {
         Self { until: watch::Sender::new(Instant::now()) }
     }
 }
 
-impl Vigil {
+impl BusyPoll {
     /// Says that work is about to come.
     pub fn call(&self) {
-        self.until.send_replace(Instant::now() + VIGIL_TIME);
+        self.until.send_replace(Instant::now() + POLL_TIME);
     }
 
     /// A task for the single-threaded runtime that is to heed the calls.

@@ -83,9 +83,14 @@ impl Authority {
     }
 
     /// Makes what the member on `host` shows to PostgreSQL clients. It admits nobody to the group.
-    pub fn for_clients(&self, host: &str, expires: SystemTime) -> Result<Credentials, PeerError> {
+    pub fn for_clients(
+        &self,
+        host: &str,
+        aliases: &[String],
+        expires: SystemTime,
+    ) -> Result<Credentials, PeerError> {
         let names = [host, "localhost", "127.0.0.1"].map(String::from);
-        let mut params = CertificateParams::new(names).map_err(invalid)?;
+        let mut params = CertificateParams::new([&names, aliases].concat()).map_err(invalid)?;
         params.distinguished_name.push(DnType::CommonName, host);
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         // Strict verifiers, such as Python's, insist on it.

@@ -21,8 +21,8 @@ use crate::scheduling::{Priority, make_real_time};
 use crate::shared::{Inbox, Shared};
 use crate::storage::{self, Storage};
 use crate::{
-    COMMAND_BYTES_MAX, Index, LogBase, LogFigures, PeerConfig, PeerError, PeerStatus, Reader,
-    Stream, Vigil, offline,
+    BusyPoll, COMMAND_BYTES_MAX, Index, LogBase, LogFigures, PeerConfig, PeerError, PeerStatus,
+    Reader, Stream, offline,
 };
 
 /// A request to the leader is repeated this often until it shows its effect.
@@ -40,7 +40,7 @@ const UNAIDED_WAIT_MAX: Duration = Duration::from_secs(2);
 pub struct Peer {
     shared: Arc<Shared>,
     running: Arc<Running>,
-    vigil: Vigil,
+    busy_poll: BusyPoll,
 }
 
 struct Running {
@@ -68,7 +68,7 @@ impl Peer {
         let (storage, log) = Storage::open(&config)?;
         let order = offline::read_order(&*storage.directory, doubt).map_err(LogError::Io)?;
         let incarnation = rand::random();
-        let outline = storage.shelf.outline();
+        let outline = storage.segment_set.outline();
         let mut node =
             Node::new(config.id, incarnation, outline, storage.continuity, config.timing);
         node.set_holds_state(config.holds_state);
@@ -119,8 +119,8 @@ impl Peer {
         runtime.spawn(crate::generations::announce(shared.clone()));
         runtime.spawn(crate::generations::listen(shared.clone()));
         runtime.spawn(crate::arrival::exchange(shared.clone(), generation));
-        let vigil = Vigil::default();
-        runtime.spawn(vigil.keep());
+        let busy_poll = BusyPoll::default();
+        runtime.spawn(busy_poll.keep());
 
         let parts = shared.clone();
         let thread = thread::Builder::new()
@@ -130,7 +130,7 @@ impl Peer {
             })
             .map_err(PeerError::Thread)?;
         let running = Running { shared: shared.clone(), thread: Mutex::new(Some(thread)) };
-        Ok(Self { shared, running: Arc::new(running), vigil })
+        Ok(Self { shared, running: Arc::new(running), busy_poll })
     }
 
     /// Drawn at random at each start.
@@ -165,8 +165,8 @@ impl Peer {
     }
 
     /// The one that the core's thread keeps.
-    pub fn vigil(&self) -> &Vigil {
-        &self.vigil
+    pub fn busy_poll(&self) -> &BusyPoll {
+        &self.busy_poll
     }
 
     /// An index that covers every commit acknowledged before the call. Pending without a quorum.
@@ -209,10 +209,10 @@ impl Peer {
     pub fn log_figures(&self) -> LogFigures {
         let Shared { storage, network, progress, last_index, .. } = &*self.shared;
         LogFigures {
-            base: storage.shelf.base(),
+            base: storage.segment_set.base(),
             last: last_index.load(Relaxed),
             readable: progress.borrow().readable,
-            size_bytes: storage.shelf.size_bytes(),
+            size_bytes: storage.segment_set.size_bytes(),
             retention_bytes: storage.retention_bytes.load(Relaxed),
             flushes: storage.flushes.load(Relaxed),
             flush_micros: storage.flush_micros.load(Relaxed),
@@ -405,8 +405,8 @@ impl Peer {
     /// An operator says that the copy on this disk is the best that any member will have. That holds
     /// across restarts, until this member counts in elections again or its disk loses more.
     pub async fn accept_copy(&self) -> Result<(), PeerError> {
-        let shelf = self.shared.storage.shelf.clone();
-        let noted = tokio::task::spawn_blocking(move || shelf.accept()).await;
+        let segment_set = self.shared.storage.segment_set.clone();
+        let noted = tokio::task::spawn_blocking(move || segment_set.accept()).await;
         noted.map_err(|error| PeerError::Thread(error.into()))??;
         self.call(Node::accept_copy).await
     }

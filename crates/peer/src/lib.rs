@@ -27,7 +27,7 @@ mod storage;
 mod visitor;
 mod witness;
 
-pub use busy_poll::Vigil;
+pub use busy_poll::BusyPoll;
 pub use config::{DiskTrust, GroupId, PeerConfig};
 pub use credentials::{Authority, Credentials, Facts};
 pub use error::PeerError;
@@ -38,7 +38,13 @@ pub use interlock_consensus::{
 };
 pub use net::tls::Tls;
 pub use net::{Stream, caller_in};
+<<<<<<< HEAD
 pub use offline::{Recovery, check_size, force_recover, found, inspect_entries};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+pub use offline::{Recovery, check_size, force_recover, found};
+=======
+pub use offline::{Recovery, check_size, force_recover, found, scan_log};
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub use reader::Reader;
 pub use scheduling::{Priority, make_real_time};
 pub use status::{LogFigures, PeerStatus};

@@ -8,8 +8,8 @@ use std::{fs, io};
 
 use interlock_consensus::{Membership, RecoveryOrder};
 use interlock_logstore::{
-    Continuity, Directory, Entry, Evidence, File, Limits, Log, LogError, Opened, Repair, Shelf,
-    Write,
+    Continuity, Directory, Entry, Evidence, File, Limits, Log, LogError, Opened, Repair,
+    SegmentSet, Write,
 };
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::mpsc;
@@ -65,7 +65,7 @@ impl<T> Mailbox<T> {
 
 pub struct Storage {
     pub directory: Arc<Directory>,
-    pub shelf: Arc<Shelf>,
+    pub segment_set: Arc<SegmentSet>,
     pub gauge: Gauge,
     pub continuity: Continuity,
     pub is_witnessed: bool,
@@ -116,7 +116,7 @@ impl Storage {
         } else {
             generations.begin_next()?;
         }
-        let last = log.shelf().outline().last();
+        let last = log.segment_set().outline().last();
         match repair {
             Some(Repair::TornTail) => tracing::info!("dropped a torn write after log entry {last}"),
             Some(Repair::Corruption { segment }) => tracing::warn!(
@@ -131,7 +131,7 @@ impl Storage {
         }
         let storage = Self {
             directory,
-            shelf: log.shelf().clone(),
+            segment_set: log.segment_set().clone(),
             gauge: Gauge::new(),
             continuity,
             is_witnessed,
@@ -163,7 +163,7 @@ impl Storage {
         if let Some(nominal_bytes) = self.nominal_bytes
             && let Some(volume) = self.directory.volume()
         {
-            let bytes = volume.retention_bytes(self.shelf.size_bytes(), nominal_bytes);
+            let bytes = volume.retention_bytes(self.segment_set.size_bytes(), nominal_bytes);
             self.retention_bytes.store(bytes, Relaxed);
         }
     }
@@ -184,7 +184,7 @@ impl Storage {
     /// Drops the order for a forced recovery once the flushed log shows it carried out. Left
     /// lying, it would strike again after the group has grown.
     fn end_recovery(&self, order: &mut Option<RecoveryOrder>) -> Result<(), LogError> {
-        let committed = || Membership::committed_in(&self.shelf.outline());
+        let committed = || Membership::committed_in(&self.segment_set.outline());
         if order.take_if(|order| order.is_spent(&committed())).is_some() {
             offline::remove_order(&*self.directory)?;
         }
@@ -193,7 +193,8 @@ impl Storage {
 
     /// Whether the log would pass for current after a reboot, with nobody to show what it lacks.
     fn answers_for_itself(&self) -> bool {
-        self.never_rolled_back || Membership::committed_in(&self.shelf.outline()).voters.len() == 1
+        self.never_rolled_back
+            || Membership::committed_in(&self.segment_set.outline()).voters.len() == 1
     }
 
     /// The next start is to find an empty log.
@@ -208,14 +209,14 @@ impl Storage {
 
     /// Once nothing writes any more: leaves a log that the next start can heal, and unlocks it.
     pub fn finish(&self) {
-        let has_others = Membership::committed_in(&self.shelf.outline()).voters.len() > 1;
+        let has_others = Membership::committed_in(&self.segment_set.outline()).voters.len() > 1;
         let abandoned = self.is_abandoned.load(Relaxed).then_some(0);
         if let Some(index) = abandoned.or(self.damaged.lock().filter(|_| has_others))
-            && let Err(error) = self.shelf.abandon_from(index)
+            && let Err(error) = self.segment_set.abandon_from(index)
         {
             tracing::error!("could not set the damaged part of the log aside: {error}");
         }
-        let distrust = || self.shelf.abandon_from(Index::MAX).map_err(io::Error::other);
+        let distrust = || self.segment_set.abandon_from(Index::MAX).map_err(io::Error::other);
         if let Err(error) = self.generations.give_way(distrust) {
             tracing::error!("could not note that this disk is an old one: {error}");
         }
@@ -249,7 +250,7 @@ pub fn write_log(
     let mut bytes = 0;
     let mut pin = None;
     while let Some(writes) = storage.writes.take() {
-        if std::mem::replace(&mut pin, storage.shelf.committed_pin()) != pin {
+        if std::mem::replace(&mut pin, storage.segment_set.committed_pin()) != pin {
             log.set_flushes_receipt(storage.answers_for_itself());
         }
         for write in &writes {
@@ -279,8 +280,9 @@ pub fn write_log(
 pub fn tend_log(shared: &Shared) {
     let storage = &shared.storage;
     let tend = || -> Result<(), LogError> {
-        let base = storage.shelf.base();
+        let base = storage.segment_set.base();
         storage.update_retention();
+<<<<<<< HEAD
         storage.measure_room();
         let released = storage.released.load(Relaxed);
         let has_worked = match storage.gauge.room().bytes < AMPLE_ROOM_BYTES {
@@ -290,6 +292,13 @@ pub fn tend_log(shared: &Shared) {
             }
         };
         if has_worked {
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        let retention_bytes = storage.retention_bytes.load(Relaxed);
+        if storage.shelf.tend_retaining(storage.released.load(Relaxed), retention_bytes)? {
+=======
+        let retention_bytes = storage.retention_bytes.load(Relaxed);
+        if storage.segment_set.tend_retaining(storage.released.load(Relaxed), retention_bytes)? {
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             storage.wake_upkeep();
         }
         note_trimming(shared, base);
@@ -319,7 +328,7 @@ pub async fn scrub_log(shared: Arc<Shared>) {
             tokio::time::sleep(SCRUB_REST).await;
             next = 0;
         }
-        next = next.max(shared.storage.shelf.base() + 1);
+        next = next.max(shared.storage.segment_set.base() + 1);
         if next <= shared.storage.released.load(Relaxed) {
             let shared = shared.clone();
             let read = tokio::task::spawn_blocking(move || read_log(&shared, next, SCRUB_BYTES));
@@ -330,7 +339,7 @@ pub async fn scrub_log(shared: Arc<Shared>) {
 }
 
 fn note_trimming(shared: &Shared, base_before: Index) {
-    let base = shared.storage.shelf.base();
+    let base = shared.storage.segment_set.base();
     if base > base_before {
         shared.submit(move |node| node.trimmed(base));
     }
@@ -340,7 +349,7 @@ fn note_trimming(shared: &Shared, base_before: Index) {
 /// peer, whose next start fetches the entries from the other members.
 pub fn read_log(shared: &Shared, from: Index, bytes_max: usize) -> Result<Vec<Entry>, LogError> {
     let storage = &shared.storage;
-    let error = match storage.shelf.read(from, bytes_max) {
+    let error = match storage.segment_set.read(from, bytes_max) {
         Err(error) if !matches!(error, LogError::Trimmed(_)) => error,
         other => return other,
     };
@@ -348,8 +357,8 @@ pub fn read_log(shared: &Shared, from: Index, bytes_max: usize) -> Result<Vec<En
         return Err(error);
     }
     if matches!(error, LogError::Corrupt { .. }) {
-        let base = storage.shelf.base();
-        let is_gone = storage.shelf.trim_damage(from, storage.released.load(Relaxed));
+        let base = storage.segment_set.base();
+        let is_gone = storage.segment_set.trim_damage(from, storage.released.load(Relaxed));
         note_trimming(shared, base);
         if is_gone.is_ok_and(|is_gone| is_gone) {
             tracing::warn!("{error}; it was no longer needed here, and has been trimmed");

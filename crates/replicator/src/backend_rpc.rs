@@ -17,7 +17,7 @@ use tokio::net::{UnixListener, UnixStream};
 
 use crate::sequences::Proposal;
 use crate::state::Shared;
-use crate::{CommitError, Failure, Fence, Replicator, history, locks};
+use crate::{CommitError, Failure, Fence, Replicator, Writes, history, locks};
 
 /// An ask carries at most a small write set.
 const ASK_BYTES_MAX: u32 = 16 << 20;
@@ -93,7 +93,10 @@ impl Backend {
                 self.proposal.take().ok_or(CommitError::Malformed)?.applied().await?,
             ),
             Ask::Commit(write_set) => {
-                Answer::Verdict(self.replicator.commit(Bytes::copy_from_slice(write_set)).await?)
+                let write_set = Bytes::copy_from_slice(write_set);
+                Answer::Verdict(
+                    self.replicator.commit(write_set, Writes::Locked, None, None).await?,
+                )
             }
             Ask::Fence { fence, keys } => {
                 self.fence.take_if(|old| old.id() != fence);
@@ -157,12 +160,14 @@ async fn converse_about_locks(
     loop {
         let (number, ask): (u64, LockAsk) =
             codec::decode(&read_frame(&mut socket).await?).map_err(io::Error::other)?;
-        if let LockAsk::Acquire { request, .. } = &ask {
-            *pid = Some(request.owner.pid);
+        match &ask {
+            LockAsk::Acquire { request, .. } => *pid = Some(request.owner.pid),
+            LockAsk::Inherit { to, .. } => *pid = Some(to.pid),
+            _ => {}
         }
         let answer = tokio::select! {
             biased;
-            answer = locks::answer(shared, ask) => answer,
+            answer = locks::requests::answer(shared, ask) => answer,
             // The backend has gone on to another ask, or has hung up.
             _ = socket.fill_buf() => continue,
         };

@@ -1,4 +1,4 @@
-//! Saves the ledger, so that the log before it can be trimmed.
+//! Saves the state machine, so that the log before it can be trimmed.
 //!
 //! A checkpoint is written only once PostgreSQL has flushed everything before it. So whatever
 //! PostgreSQL forgets in a crash lies after the checkpoint, and is still in the log.
@@ -10,15 +10,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlock_peer::Index;
-use interlock_writeset::{FORMAT, Position, codec};
+use interlock_writeset::{Position, codec};
 use tokio::sync::{mpsc, oneshot};
 
+<<<<<<< HEAD
 use crate::Failure;
 use crate::apply::Task;
 use crate::format::{Ledger5, Ledger6};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use crate::Failure;
+use crate::format::{Ledger5, Ledger6};
+=======
+use crate::format::{StateMachine5, StateMachine6};
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::postgres::Connection;
 use crate::state::Shared;
-use crate::state_machine::Ledger;
+use crate::state_machine::StateMachine;
+use crate::{FORMAT_NEWEST, Failure};
 
 const FILE_NAME: &str = "checkpoint";
 
@@ -77,61 +85,61 @@ fn spacing_bytes(shared: &Shared) -> u64 {
 }
 
 async fn take(shared: &Arc<Shared>) -> Result<(Index, Vec<u8>), Failure> {
-    let Some(ledger) = shared.ledger().await else { return Err(shared.failed().await) };
-    shared.applied_through(ledger.index).await;
+    let Some(machine) = shared.machine().await else { return Err(shared.failed().await) };
+    shared.applied_through(machine.index).await;
     let mut connection = Connection::open(&shared.config).await?;
     let durable = connection.position("SELECT interlock.flush()").await?;
-    assert!(durable >= ledger.stored, "flushed {durable}, but had applied {}", ledger.stored);
+    assert!(durable >= machine.stored, "flushed {durable}, but had applied {}", machine.stored);
 
     let dir = shared.config.dir.clone();
     // Whoever stops the replicator may replace the directory next, so it waits for this write.
     let running = shared.running();
     let save = tokio::task::spawn_blocking(move || {
         let _running = running;
-        let bytes = encode(&ledger);
-        install_checkpoint(&dir, &bytes).map(|()| (ledger.log_needed_after(), bytes))
+        let bytes = encode(&machine);
+        install_checkpoint(&dir, &bytes).map(|()| (machine.log_needed_after(), bytes))
     });
     let saved = save.await.map_err(|_| Failure::Stopped)?;
     saved.map_err(|error| Failure::Disk(format!("could not write a checkpoint: {error}")))
 }
 
-/// The latest checkpoint that PostgreSQL is not behind, for a member whose ledger has run ahead of
+/// The latest checkpoint that PostgreSQL is not behind, for a member whose state machine has run ahead of
 /// a commit that it cannot apply. It is worked out anew from the last one, and is not stored.
 pub async fn rebuild(shared: &Shared) -> Result<(Index, Vec<u8>), Failure> {
-    let mut ledger = load(&shared.config.dir, shared.config.group).await?;
+    let mut machine = load(&shared.config.dir, shared.config.group).await?;
     let mut connection = Connection::open(&shared.config).await?;
     let durable = connection.position("SELECT interlock.flush()").await?;
     let readable = shared.peer.log_figures().readable;
-    // A ledger cannot step back, so a copy finds out how far to go.
-    let last = read_on(shared, &mut ledger.clone(), readable, durable).await?;
-    read_on(shared, &mut ledger, last, durable).await?;
-    assert!(durable >= ledger.stored, "flushed {durable}, but had applied {}", ledger.stored);
-    Ok((ledger.log_needed_after(), encode(&ledger)))
+    // A state machine cannot step back, so a copy finds out how far to go.
+    let last = read_on(shared, &mut machine.clone(), readable, durable).await?;
+    read_on(shared, &mut machine, last, durable).await?;
+    assert!(durable >= machine.stored, "flushed {durable}, but had applied {}", machine.stored);
+    Ok((machine.log_needed_after(), encode(&machine)))
 }
 
 /// Reads up to the entry `last`, or to the first that needs more than `durable`. Returns the last
 /// that does not.
 async fn read_on(
     shared: &Shared,
-    ledger: &mut Ledger,
+    machine: &mut StateMachine,
     last: Index,
     durable: Position,
 ) -> Result<Index, Failure> {
     let unreadable = |error: &dyn std::error::Error| Failure::Log(error.to_string());
-    let mut reader = shared.peer.reader(ledger.index);
-    while ledger.index < last {
+    let mut reader = shared.peer.reader(machine.index);
+    while machine.index < last {
         let entries = reader.next(REBUILD_READ_BYTES).await.map_err(|error| unreadable(&error))?;
         for entry in entries.iter().take_while(|entry| entry.index <= last) {
-            let before = ledger.index;
-            ledger.read(entry, drop).map_err(|error| unreadable(&error))?;
-            if ledger.stored > durable {
+            let before = machine.index;
+            machine.read(entry, drop)?;
+            if machine.stored > durable {
                 return Ok(before);
             }
         }
-        ledger.certifier.take_forgotten();
+        machine.certifier.take_forgotten();
         tokio::task::yield_now().await;
     }
-    Ok(ledger.index)
+    Ok(machine.index)
 }
 
 /// Makes `bytes`, as another member's [`Replicator::checkpoint`](crate::Replicator::checkpoint)
@@ -156,8 +164,8 @@ pub fn checkpoint_index(dir: &Path) -> Option<Index> {
     }
 }
 
-/// The last checkpoint, or the ledger of an empty log if none was ever taken.
-pub async fn load(dir: &Path, group: u128) -> Result<Ledger, Failure> {
+/// The last checkpoint, or the state machine of an empty log if none was ever taken.
+pub async fn load(dir: &Path, group: u128) -> Result<StateMachine, Failure> {
     let dir = dir.to_owned();
     let load = tokio::task::spawn_blocking(move || read(&dir, group));
     load.await.map_err(|_| Failure::Stopped)?
@@ -167,7 +175,7 @@ fn read(dir: &Path, group: u128) -> Result<Ledger, Failure> {
     let path = dir.join(FILE_NAME);
     match fs::read(&path) {
         Ok(bytes) => decode(&bytes),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Ledger::of_group(group)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(StateMachine::of_group(group)),
         Err(error) => Err(Failure::Disk(format!("could not read {}: {error}", path.display()))),
     }
 }
@@ -189,14 +197,14 @@ pub fn last_logged_commit(dir: &Path, log_dir: &Path, group: u128) -> Result<Pos
     is_whole.then_some(last).ok_or_else(|| Failure::Log("an entry is malformed".into()))
 }
 
-fn encode(ledger: &Ledger) -> Vec<u8> {
-    let mut bytes = [MAGIC, &[FORMAT as u8]].concat();
-    codec::encode_into(ledger, &mut bytes);
+fn encode(machine: &StateMachine) -> Vec<u8> {
+    let mut bytes = [MAGIC, &[machine.format() as u8]].concat();
+    codec::encode_into(machine, &mut bytes);
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
     bytes
 }
 
-fn decode(bytes: &[u8]) -> Result<Ledger, Failure> {
+fn decode(bytes: &[u8]) -> Result<StateMachine, Failure> {
     let damaged = || Failure::Damaged("the certifier's checkpoint is corrupt".into());
     let (content, checksum) = bytes.split_last_chunk().ok_or_else(damaged)?;
     if crc32c::crc32c(content) != u32::from_le_bytes(*checksum) {
@@ -204,9 +212,24 @@ fn decode(bytes: &[u8]) -> Result<Ledger, Failure> {
     }
     let parts = content.strip_prefix(MAGIC).and_then(<[u8]>::split_first);
     match parts.map(|(&format, body)| (format.into(), body)) {
+<<<<<<< HEAD
         Some((7..=FORMAT, body)) => codec::decode(body).map_err(|_| damaged()),
         Some((6, body)) => codec::decode(body).map(Ledger6::into).map_err(|_| damaged()),
         Some((FORMAT_5, body)) => codec::decode(body).map(Ledger5::into).map_err(|_| damaged()),
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        Some((FORMAT, body)) => codec::decode(body).map_err(|_| damaged()),
+        Some((6, body)) => codec::decode(body).map(Ledger6::into).map_err(|_| damaged()),
+        Some((FORMAT_5, body)) => codec::decode(body).map(Ledger5::into).map_err(|_| damaged()),
+=======
+        Some((format, _)) if format > FORMAT_NEWEST => Err(Failure::Format(format)),
+        Some((raised_to @ 7.., body)) => {
+            Ok(StateMachine { raised_to, ..codec::decode(body).map_err(|_| damaged())? })
+        }
+        Some((6, body)) => codec::decode(body).map(StateMachine6::into).map_err(|_| damaged()),
+        Some((FORMAT_5, body)) => {
+            codec::decode(body).map(StateMachine5::into).map_err(|_| damaged())
+        }
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         _ => Err(Failure::Disk("the certifier's checkpoint was written by another version".into())),
     }
 }
@@ -218,11 +241,11 @@ mod tests {
     #[tokio::test]
     async fn a_checkpoint_comes_back_whole_or_not_at_all() {
         let dir = tempfile::tempdir().unwrap();
-        let mut ledger = load(dir.path(), 1).await.unwrap();
-        ledger.stored = ledger.certifier.advance();
-        let bytes = encode(&ledger);
+        let mut machine = load(dir.path(), 1).await.unwrap();
+        machine.stored = machine.certifier.advance();
+        let bytes = encode(&machine);
         install_checkpoint(dir.path(), &bytes).unwrap();
-        assert_eq!(load(dir.path(), 1).await.unwrap().stored, ledger.stored);
+        assert_eq!(load(dir.path(), 1).await.unwrap().stored, machine.stored);
 
         for at in 0..bytes.len() {
             let mut flipped = bytes.clone();

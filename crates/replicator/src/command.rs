@@ -11,6 +11,7 @@ use interlock_writeset::{
 use serde::{Deserialize, Serialize};
 
 use crate::CommitError;
+use crate::apply::now_micros;
 use crate::jobs::{JobCommand, JobError};
 use crate::voiding::VoidCommand;
 
@@ -62,6 +63,8 @@ pub enum Command<'a> {
     /// The same for `UnlockedJob`.
     WholeJob(Position, JobId, Option<LockOwner>, #[serde(borrow)] JobCommand<'a>),
     Screening(ScreeningSwitch),
+    /// The group uses this format from here on, unless it does already. Every member runs the script.
+    RaiseFormat(u32, &'a str),
 }
 
 impl<'a> Command<'a> {
@@ -73,6 +76,7 @@ impl<'a> Command<'a> {
         }
     }
 
+    /// Encodes the command for the log, followed by the present time.
     pub fn encode(&self, ticket: Ticket) -> Bytes {
         let payload = match self {
             Self::Write(bytes) | Self::UnlockedWrite(bytes) | Self::WholeWrite(_, bytes) => {
@@ -80,13 +84,21 @@ impl<'a> Command<'a> {
             }
             _ => 0,
         };
-        let mut out = Vec::with_capacity(payload + 24);
-        codec::encode_into(&(ticket, self), &mut out);
+        let mut out = Vec::with_capacity(payload + 32);
+        codec::encode_into(&(ticket, self, now_micros()), &mut out);
         out.into()
     }
 
     pub fn decode(bytes: &'a [u8]) -> Result<(Ticket, Self), codec::Malformed> {
-        codec::decode(bytes)
+        Self::decode_timed(bytes).map(|(ticket, command, _)| (ticket, command))
+    }
+
+    /// Also returns when it was proposed, in microseconds since 1970. Before format 8 that is 0.
+    pub fn decode_timed(bytes: &'a [u8]) -> Result<(Ticket, Self, i64), codec::Malformed> {
+        #[cfg(feature = "next-release")]
+        let bytes = crate::next_release::strip_checksum(bytes);
+        let ((ticket, command), rest) = codec::decode_prefix(bytes)?;
+        Ok((ticket, command, if rest.is_empty() { 0 } else { codec::decode(rest)? }))
     }
 }
 

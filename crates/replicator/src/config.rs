@@ -26,6 +26,8 @@ pub struct ReplicatorConfig {
     pub database: String,
     /// Backends that apply batches side by side.
     pub appliers: usize,
+    /// Whether each batch leaves its [record](crate::BatchRecord) in the WAL.
+    pub records_batches: bool,
     /// Where the thread that certifies runs with real-time priority. Empty means not at all.
     pub real_time_cores: Vec<usize>,
     /// Where backends leave the files of large transactions.
@@ -38,7 +40,13 @@ pub struct ReplicatorConfig {
     pub staleness_max: Duration,
     /// How long a schema change may keep writers off its tables.
     pub fence_age_max: Duration,
+<<<<<<< HEAD
     pub thresholds: Thresholds,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+    /// A member that has been silent for this long has no say in voiding later commits.
+    pub silence_max: Duration,
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 pub type PreemptHook = Box<dyn Fn(i32, u64, Option<&str>) -> bool + Send + Sync>;

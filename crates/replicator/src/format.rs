@@ -9,13 +9,13 @@ use interlock_writeset::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::jobs::Board;
-use crate::state_machine::Ledger;
+use crate::state_machine::StateMachine;
 use crate::timeline::Lineage;
 use crate::voiding::Reports;
 
-/// The ledger of format 5.
+/// The state machine of format 5.
 #[derive(Serialize, Deserialize)]
-pub struct Ledger5 {
+pub struct StateMachine5 {
     index: Index,
     stored: Position,
     digest: u64,
@@ -26,23 +26,35 @@ pub struct Ledger5 {
     repeats: Repeats,
 }
 
-impl From<Ledger5> for Ledger {
-    fn from(old: Ledger5) -> Self {
-        let Ledger5 { index, stored, digest, certifier, lineage, jobs, reports, repeats } = old;
+impl From<StateMachine5> for StateMachine {
+    fn from(old: StateMachine5) -> Self {
+        let StateMachine5 { index, stored, digest, certifier, lineage, jobs, reports, repeats } =
+            old;
         let screening = Screening::default();
-        Self { index, stored, digest, certifier, lineage, jobs, reports, repeats, screening }
+        Self {
+            index,
+            stored,
+            digest,
+            certifier,
+            lineage,
+            jobs,
+            reports,
+            repeats,
+            screening,
+            raised_to: 0,
+        }
     }
 }
 
-/// The ledger of format 6.
+/// The state machine of format 6.
 #[derive(Serialize, Deserialize)]
-pub struct Ledger6 {
-    rest: Ledger5,
+pub struct StateMachine6 {
+    rest: StateMachine5,
     is_screening: bool,
 }
 
-impl From<Ledger6> for Ledger {
-    fn from(Ledger6 { rest, is_screening }: Ledger6) -> Self {
+impl From<StateMachine6> for StateMachine {
+    fn from(StateMachine6 { rest, is_screening }: StateMachine6) -> Self {
         let state = screening_state(is_screening);
         Self { screening: Screening { state, since: Position::default() }, ..rest.into() }
     }
@@ -65,9 +77,10 @@ mod format_tests {
         assert_eq!(interlock_golden::recorded_formats(), Vec::from_iter(FORMAT_OLDEST..=FORMAT));
         interlock_golden::stored_for(Command::decode, "log-command");
         interlock_golden::stored::<interlock_certifier::Stamp>("log-stamp");
+        interlock_golden::stored::<crate::BatchRecord>("batch-record");
         interlock_golden::stored::<WriteSet>("write-set");
-        interlock_golden::stored::<Ledger5>("checkpoint-5");
-        interlock_golden::stored::<Ledger6>("checkpoint-6");
-        interlock_golden::current::<Ledger>("checkpoint");
+        interlock_golden::stored::<StateMachine5>("checkpoint-5");
+        interlock_golden::stored::<StateMachine6>("checkpoint-6");
+        interlock_golden::current::<StateMachine>("checkpoint");
     }
 }

@@ -7,78 +7,99 @@
 //! One [`Replicator`] serves one life of PostgreSQL. A restarted PostgreSQL may have forgotten its
 //! last commits, so nothing that was known about the previous life is carried over.
 //!
-//! The decisions are in `ledger`, `jobs::{board, coordinator, throttle}`,
-//! `apply::schedule` and `flow::{monitor, pace, reach, cuts, fences}`, which do no I/O. `README.md` has the argument.
+//! A write set goes in at `commit`, and its answer comes out of `apply`.
+//!
+//! The decisions are in `state_machine`, `jobs::{open_jobs, coordinator, throttle}`,
+//! `apply::schedule` and `flow::{monitor, pace, quorum_rtt, cuts, fences}`, which do no I/O. `README.md` has the argument.
 
 #![forbid(unsafe_code)]
 
 mod apply;
 mod backend_rpc;
 mod checkpoint;
-mod closed_tables;
 mod command;
+mod commit;
 mod config;
-mod deputy;
 mod error;
 mod flow;
 mod format;
 mod guards;
-mod hand_offs;
 mod history;
 mod jobs;
 mod locks;
 pub mod memory;
+<<<<<<< HEAD
 mod missed_locks;
 mod own_locks;
 mod patient_commit;
 mod places;
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+mod own_locks;
+mod places;
+=======
+#[cfg(feature = "next-release")]
+mod next_release;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 mod postgres;
 mod resubmission;
-mod screening;
 mod sequences;
 mod signals;
-mod slow_commits;
 mod state;
 mod state_machine;
 mod stats;
 mod timeline;
+mod unapplied;
 mod voiding;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+pub use apply::{BatchRecord, CommitContent, RecordedCommit};
 use bytes::Bytes;
 pub use checkpoint::{checkpoint_index, install_checkpoint, last_logged_commit};
-pub use closed_tables::ClosedTables;
 pub use config::{AskHook, Hooks, MarkHook, PreemptHook, ReplicatorConfig, SessionsHook};
 pub use error::{CommitError, Failure, Unavailable};
-pub use flow::Standing;
+pub use flow::{Aside, Standing};
 pub use guards::Fence;
-pub use hand_offs::Undecided;
 use interlock_link::ASK_SOCKET_NAME;
 pub use interlock_link::Writes;
-pub use interlock_peer::Vigil;
+pub use interlock_peer::BusyPoll;
 use interlock_peer::{Index, Peer};
 use interlock_writeset::{
-    FenceId, HeldLocks, Key, MemberId, Outcome, Position, TransactionId, Verdict, WriteSet, codec,
+    FenceId, HeldLocks, Key, MemberId, Outcome, Position, TransactionId, WriteSet, codec,
 };
 pub use jobs::{JobError, JobStatus, Vote};
+<<<<<<< HEAD
 pub use locks::{KeptLocks, Turn};
 pub use places::Place;
 pub use signals::{end_backend, signal_backend};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+pub use locks::{KeptLocks, Turn};
+pub use places::Place;
+=======
+pub use locks::KeptLocks;
+pub use locks::closed_tables::ClosedTables;
+pub use locks::courier::batch_lock_requests;
+pub use locks::hand_offs::Undecided;
+pub use locks::lane_locks::LaneLocks;
+pub use locks::places::Place;
+pub use locks::turn::Turn;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub use stats::{MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
+pub use unapplied::count_unapplied;
 pub use voiding::{Crashes, Lives, StuckCommit, VoidError, tell_absence};
 
 use crate::command::{Command, Reply};
-use crate::history::Listings;
 use crate::locks::Locks;
-use crate::screening::Backoff;
-use crate::state::{Shared, next_ticket};
+use crate::state::Shared;
+
+/// The newest format that this executable supports.
+pub const FORMAT_NEWEST: u32 = interlock_writeset::FORMAT + cfg!(feature = "next-release") as u32;
 
 /// Requests that may wait for the thread that certifies. Further ones wait for room.
-const LEDGER_REQUESTS_MAX: usize = 256;
+const MACHINE_REQUESTS_MAX: usize = 256;
 
 /// How long the news of losing to a fence is held back while that fence stands. A client that
 /// retries at once would otherwise fill the log with losers.
@@ -108,22 +129,24 @@ impl Replicator {
         peer: Peer,
         hooks: Hooks,
     ) -> Result<Self, Failure> {
-        let ledger = checkpoint::load(&config.dir, config.group).await?;
+        let machine = checkpoint::load(&config.dir, config.group).await?;
         let asks = backend_rpc::listen(&config.socket_dir, ASK_SOCKET_NAME)?;
         let (locks, lock_notes) = Locks::new(&config, peer.clone());
-        let (ledgers, ledger_requests) = mpsc::channel(LEDGER_REQUESTS_MAX);
-        let shared = Arc::new(Shared::new(config, peer, hooks, locks, ledgers));
+        let (machine_requests, requested) = mpsc::channel(MACHINE_REQUESTS_MAX);
+        let shared = Arc::new(Shared::new(config, peer, hooks, locks, machine_requests));
+        shared.format.store(machine.format(), Relaxed);
         let (checkpoints, requests) = mpsc::channel(1);
         let replicator = Self { shared: shared.clone(), checkpoints };
-        apply::start(shared.clone(), ledger, ledger_requests, lock_notes).await?;
+        apply::start(shared.clone(), machine, requested, lock_notes).await?;
         shared.spawn(checkpoint::keep(shared.clone(), requests));
         shared.spawn(history::keep(shared.clone()));
         shared.spawn(flow::control(shared.clone()));
-        shared.spawn(flow::watch_reach(shared.clone()));
+        shared.spawn(flow::watch_quorum_rtt(shared.clone()));
         shared.spawn(flow::watch_leader(shared.clone()));
         shared.spawn(voiding::log_absences(shared.clone()));
+        shared.spawn(voiding::log_silences(shared.clone()));
         shared.spawn(backend_rpc::serve(replicator.clone(), asks));
-        shared.spawn(locks::answer_manager(shared.clone()));
+        shared.spawn(locks::local_waits::answer_manager(shared.clone()));
         Ok(replicator)
     }
 
@@ -172,6 +195,7 @@ impl Replicator {
         }
     }
 
+<<<<<<< HEAD
     /// Puts an encoded write set through the log, and returns its verdict once that position is
     /// visible here. A loser waits too, so that its retry sees the winner.
     pub async fn commit(&self, write_set: Bytes) -> Result<Verdict, CommitError> {
@@ -321,6 +345,147 @@ impl Replicator {
         let _ = tokio::time::timeout(FENCE_PATIENCE, cleared).await;
     }
 
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    /// Puts an encoded write set through the log, and returns its verdict once that position is
+    /// visible here. A loser waits too, so that its retry sees the winner.
+    pub async fn commit(&self, write_set: Bytes) -> Result<Verdict, CommitError> {
+        self.commit_in_turn(write_set, Writes::Locked, None, None).await
+    }
+
+    /// Like [`commit`](Self::commit), and passes `turn` on right behind the write set. `rows` ends
+    /// with the verdict, even if that is then held back.
+    pub async fn commit_in_turn(
+        &self,
+        write_set: Bytes,
+        writes: Writes,
+        turn: Option<Turn>,
+        rows: Option<Undecided>,
+    ) -> Result<Verdict, CommitError> {
+        let set = decode(&write_set)?;
+        if set.job.is_some() {
+            drop(turn);
+            return Box::pin(self.commit_job(&write_set, writes, None, std::future::pending()))
+                .await;
+        }
+        let held = set.locks;
+        let keep = || held.map(|held| self.shared.locks.keep(held)).transpose();
+        let (Ok(locks), Ok(spare)) = (keep(), keep()) else {
+            return Ok(Verdict::LocksLost);
+        };
+        let mut verdict = if history::is_too_old(&self.shared, &set) {
+            drop(turn);
+            Box::pin(self.commit_old(set, writes, locks)).await?
+        } else {
+            let began_at = history::oldest_position(&set);
+            drop(set);
+            self.propose(write_set.clone(), writes, began_at, turn, locks).await?
+        };
+        drop(rows);
+        if resubmission::may_follow(verdict) {
+            verdict = Box::pin(self.resubmit(&write_set, writes, spare.as_ref(), verdict)).await?;
+        }
+        self.shared.locks.release_decided(held, verdict == Verdict::Commit).await;
+        if matches!(verdict, Verdict::Reserved { .. }) {
+            self.hold_back(verdict).await;
+        }
+        Ok(verdict)
+    }
+
+    /// Submits a write set again for as long as the leader cannot screen it.
+    async fn propose(
+        &self,
+        write_set: Bytes,
+        writes: Writes,
+        began_at: Position,
+        mut turn: Option<Turn>,
+        locks: Option<KeptLocks>,
+    ) -> Result<Verdict, CommitError> {
+        if writes == Writes::Locked {
+            return self.propose_once(Command::Write(&write_set), turn, locks).await;
+        }
+        let command = match writes {
+            Writes::Skipped { .. } => Command::WholeWrite(began_at, &write_set),
+            Writes::PartlyLocked { read_at: Some(at) } => Command::WholeWrite(at, &write_set),
+            _ => Command::UnlockedWrite(&write_set),
+        };
+        let mut backoff = Backoff::FIRST;
+        loop {
+            let Ok(locks) = locks.as_ref().map(KeptLocks::try_clone).transpose() else {
+                return Ok(Verdict::LocksLost);
+            };
+            match self.propose_once(command.clone(), turn.take(), locks).await? {
+                Verdict::Unscreened => backoff.wait().await,
+                verdict => return Ok(verdict),
+            }
+        }
+    }
+
+    async fn propose_once(
+        &self,
+        command: Command<'_>,
+        turn: Option<Turn>,
+        locks: Option<KeptLocks>,
+    ) -> Result<Verdict, CommitError> {
+        let (command, reply) = self.shared.enroll(next_ticket(), command, locks).await?;
+        let end_of_turn = turn.as_ref().and_then(Turn::end_in_log);
+        self.shared.peer.propose_together([command].into_iter().chain(end_of_turn));
+        let proposed_at = Instant::now();
+        let reply = reply.await.map_err(|_| CommitError::Unknown)?;
+        self.shared.pacing.note_commit(proposed_at.elapsed());
+        reply.into_verdict()
+    }
+
+    /// For a write set whose snapshot is older than the certifier's history.
+    async fn commit_old(
+        &self,
+        mut set: WriteSet<'_>,
+        writes: Writes,
+        locks: Option<KeptLocks>,
+    ) -> Result<Verdict, CommitError> {
+        let began_at = history::oldest_position(&set);
+        match history::revalidate(&self.shared, &mut set, Listings::GiveUp).await? {
+            Some(loss) => Ok(loss),
+            None => self.propose(codec::encode(&set).into(), writes, began_at, None, locks).await,
+        }
+    }
+
+    /// Like [`commit`](Self::commit), for a write set that is marked as a job. That can take hours,
+    /// so `cancel` may ask for an abort meanwhile. Dropping the future does the same.
+    pub async fn commit_job(
+        &self,
+        write_set: &[u8],
+        writes: Writes,
+        trial_timeout: Option<Duration>,
+        cancel: impl Future<Output = ()>,
+    ) -> Result<Verdict, CommitError> {
+        let set = decode(write_set)?;
+        let held = set.locks;
+        let _locks = held.map(|held| self.shared.locks.keep(held)).transpose()?;
+        let user = self.shared.locks.slow_commits.enter(&set);
+        let verdict = jobs::run(&self.shared, set, &user, writes, trial_timeout, cancel).await;
+        drop(user);
+        if verdict != Err(CommitError::Unknown) {
+            self.shared.locks.release_decided(held, verdict == Ok(Verdict::Commit)).await;
+        }
+        let verdict = verdict?;
+        self.hold_back(verdict).await;
+        Ok(verdict)
+    }
+
+    /// Waits a while for the end of the fence or the job that a write set was turned away by.
+    async fn hold_back(&self, verdict: Verdict) {
+        let cleared = async {
+            match verdict {
+                Verdict::Fenced { fence, .. } => resubmission::fall_of(&self.shared, fence).await,
+                Verdict::Reserved { job, .. } => self.shared.job_ended(job).await,
+                _ => {}
+            }
+        };
+        let _ = tokio::time::timeout(FENCE_PATIENCE, cleared).await;
+    }
+
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     /// Waits for a turn at the rows with these keys, one after the other. A snapshot taken then
     /// sees all earlier turns.
     pub async fn turn(&self, keys: &[Key]) -> Result<Turn, CommitError> {
@@ -346,7 +511,7 @@ impl Replicator {
 
     /// Whether any transaction in the group has locked a row in the last few seconds.
     pub async fn has_row_lockers(&self) -> bool {
-        self.shared.with_ledger(|it| it.screening.is_on()).await == Some(true)
+        self.shared.with_machine(|it| it.screening.is_on()).await == Some(true)
     }
 
     /// Has other writers of a transaction's rows on this member wait until the result is dropped.
@@ -371,6 +536,23 @@ impl Replicator {
     /// committed. Returns how many commits were voided: those that saw it go too.
     pub async fn void(&self, position: Position) -> Result<usize, VoidError> {
         voiding::force(&self.shared, position).await
+    }
+
+    /// Commits nothing, and waits until that is applied here. Its [record](BatchRecord) follows those
+    /// of all commits that were acknowledged before this call.
+    pub async fn heartbeat(&self) -> Result<(), CommitError> {
+        self.shared.submit(Command::Pulse).await.map(drop)
+    }
+
+    /// The format that the group uses, as far as this member has read the log.
+    pub fn format(&self) -> u32 {
+        self.shared.format.load(Relaxed)
+    }
+
+    /// Has the group go on to `format`, and every member run `script` at that position. A member whose
+    /// build lacks the format stops there.
+    pub async fn raise_format(&self, format: u32, script: &str) -> Result<(), CommitError> {
+        self.shared.submit(Command::RaiseFormat(format, script)).await.map(drop)
     }
 
     /// Logs a mark, at which every member calls [`Hooks::mark`].
@@ -417,6 +599,11 @@ impl Replicator {
 
     pub fn stats(&self) -> Stats {
         Stats::gather(&self.shared)
+    }
+
+    /// A number that grows whenever a replication slot is made, lost or dropped.
+    pub fn slot_changes(&self) -> u64 {
+        self.shared.tally.lock().slot_changes
     }
 
     /// The last log entry that is wholly applied.

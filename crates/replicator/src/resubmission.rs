@@ -80,7 +80,7 @@ fn outlasts_jobs(set: &WriteSet, claim: u32) -> bool {
 /// Waits for the end of a job that has turned a write set away, if that `is_harmless` or reserves whole tables. Returns whether
 /// it has ended. It gives up if the job waits for a reader, who may be waiting for that write set's locks.
 async fn await_job(shared: &Shared, job: JobId, is_harmless: bool) -> Result<bool, CommitError> {
-    let is_escalated = shared.with_ledger(move |it| it.certifier.is_escalated(job)).await;
+    let is_escalated = shared.with_machine(move |it| it.certifier.is_escalated(job)).await;
     if !is_harmless && is_escalated.flatten() == Some(false) {
         return Ok(false);
     }

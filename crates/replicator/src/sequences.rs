@@ -18,7 +18,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use crate::CommitError;
 use crate::command::{Command, Reply, Ticket};
 use crate::state::{Shared, next_ticket};
-use crate::state_machine::Ledger;
+use crate::state_machine::StateMachine;
 
 /// The peer channel that the counters' notes travel on.
 const SEQUENCE_CHANNEL: u8 = 7;
@@ -145,7 +145,7 @@ impl SequenceService {
 
     /// Takes in what has arrived, so that a busy log cannot starve it. Then it sends what is due, and
     /// answers the draws that waited for `applied`.
-    pub fn flush(&mut self, ledger: &Ledger, applied: Position) {
+    pub fn flush(&mut self, machine: &StateMachine, applied: Position) {
         for _ in 0..self.notes.len() {
             let Ok((from, bytes)) = self.notes.try_recv() else { break };
             self.take(from, &bytes);
@@ -162,7 +162,7 @@ impl SequenceService {
             }
         }
         if let Some(manager) = &mut self.manager {
-            if self.read_index.take_if(|index| *index <= ledger.index).is_some() {
+            if self.read_index.take_if(|index| *index <= machine.index).is_some() {
                 manager.confirm_read();
             }
             if manager.wants_read_index() {
@@ -171,7 +171,7 @@ impl SequenceService {
             }
             manager.see_applied(applied);
             let send = |to, note| if to == me { proxy.hear(note) } else { tell(to, note) };
-            manager.flush(&ledger.certifier, send);
+            manager.flush(&machine.certifier, send);
             for Raise { sequence, number, write_set } in manager.take_raises() {
                 let ticket = next_ticket();
                 self.raises.insert(ticket, (sequence, number));

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use interlock_certifier::Fence;
-use interlock_peer::{Index, Peer, PeerStatus, Vigil};
+use interlock_peer::{BusyPoll, Index, Peer, PeerStatus};
 use interlock_writeset::{FenceId, JobId, MemberId, Position, Registration, Timeline, codec};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -19,7 +19,7 @@ use crate::history::Archive;
 use crate::jobs::{Coordinator, GroupView, Job, Pacing};
 use crate::locks::{KeptLocks, Locks};
 use crate::sequences::Sequences;
-use crate::state_machine::{Ledger, LedgerRequest};
+use crate::state_machine::{MachineRequest, StateMachine};
 use crate::stats::SlowAppliers;
 use crate::voiding::Voiding;
 use crate::{CommitError, Failure, Hooks, ReplicatorConfig, Standing, Tally};
@@ -77,7 +77,7 @@ pub struct Shared {
     pub jobs: watch::Sender<Vec<Job>>,
     pub coordinator: Mutex<Coordinator>,
     pub pacing: Pacing,
-    ledgers: mpsc::Sender<LedgerRequest>,
+    machine_requests: mpsc::Sender<MachineRequest>,
     pub archive: Archive,
     pub locks: Arc<Locks>,
     pub sequences: Sequences,
@@ -87,7 +87,7 @@ pub struct Shared {
     /// This member's registration, and the last commit before that. No snapshot has the registration's own position.
     pub registered: Mutex<(Option<Registration>, Position)>,
     /// The one that the replicator's thread keeps.
-    pub vigil: Vigil,
+    pub busy_poll: BusyPoll,
     /// Whether the last turn had its round to itself.
     pub is_log_quiet: AtomicBool,
     pub standings: watch::Sender<Standing>,
@@ -96,7 +96,15 @@ pub struct Shared {
     pub tally: Mutex<Tally>,
     pub slow_appliers: Mutex<SlowAppliers>,
     pub apply_rate: AtomicU64,
+    /// Changes when a position past `burst_after` is applied. Flow control sleeps through the others.
+    pub bursts: watch::Sender<()>,
+    pub burst_after: AtomicU64,
+    /// The state machine's. Nothing of a later format may be proposed, sent or stored.
+    pub format: AtomicU32,
     pub is_unresponsive: AtomicBool,
+    /// How many [`Aside`](crate::Aside)s exist, and whether the log is left unread for them.
+    pub asides: AtomicU64,
+    pub is_paused: AtomicBool,
     pub cuts: Mutex<Cuts>,
     /// Copies of what the hot path asks, which take no lock to read.
     standing: AtomicU8,
@@ -116,7 +124,7 @@ impl Shared {
         peer: Peer,
         hooks: Hooks,
         locks: Arc<Locks>,
-        ledgers: mpsc::Sender<LedgerRequest>,
+        machine_requests: mpsc::Sender<MachineRequest>,
     ) -> Self {
         Self {
             monitor: Mutex::new(Monitor::new(config.member, config.staleness_max)),
@@ -132,20 +140,25 @@ impl Shared {
             jobs: watch::Sender::default(),
             coordinator: Mutex::default(),
             pacing: Pacing::default(),
-            ledgers,
+            machine_requests,
             archive: Archive::default(),
             locks,
             sequences: Sequences::default(),
             voiding: Voiding::default(),
             registered: Mutex::default(),
             timeline: Mutex::default(),
-            vigil: Vigil::default(),
+            busy_poll: BusyPoll::default(),
             is_log_quiet: AtomicBool::new(false),
             standings: watch::Sender::new(Standing::Recovering),
             tally: Mutex::default(),
             slow_appliers: Mutex::default(),
             apply_rate: AtomicU64::new(0),
+            bursts: watch::Sender::new(()),
+            burst_after: AtomicU64::new(0),
+            format: AtomicU32::new(0),
             is_unresponsive: AtomicBool::new(false),
+            asides: AtomicU64::new(0),
+            is_paused: AtomicBool::new(false),
             standing: AtomicU8::new(Standing::Recovering as u8),
             has_leader: AtomicBool::new(false),
             fresh_until_micros: AtomicU64::new(0),
@@ -206,23 +219,34 @@ impl Shared {
 
     /// Waits until all that was committed before this call is applied.
     pub async fn barrier(&self) {
-        let began = self.now();
+        let (began, asked_at) = (self.now(), crate::apply::monotonic_nanos());
         self.applied_through(self.peer.read_index().await).await;
+        self.renew_lock_lease(asked_at);
         self.keep_fresh_until(began + self.config.staleness_max);
     }
 
-    /// A copy of the ledger as far as the log has been read, unless the replicator has stopped.
-    pub async fn ledger(&self) -> Option<Ledger> {
-        self.with_ledger(Ledger::clone).await
+    /// A member that lags lets its lease run out, so that it can give up its row locks.
+    pub(crate) fn renew_lock_lease(&self, asked_at_nanos: u64) {
+        if self.standing() == Standing::Online {
+            self.locks.lease.renew(asked_at_nanos);
+        }
+    }
+
+    /// A copy of the state machine as far as the log has been read, unless the replicator has stopped.
+    pub async fn machine(&self) -> Option<StateMachine> {
+        self.with_machine(StateMachine::clone).await
     }
 
     /// Calls `look` on the thread that certifies, between two entries.
-    pub async fn with_ledger<T: Send + 'static>(
+    pub async fn with_machine<T: Send + 'static>(
         &self,
-        look: impl FnOnce(&Ledger) -> T + Send + 'static,
+        look: impl FnOnce(&StateMachine) -> T + Send + 'static,
     ) -> Option<T> {
         let (reply, answer) = oneshot::channel();
-        self.ledgers.send(Box::new(|ledger| drop(reply.send(look(ledger))))).await.ok()?;
+        self.machine_requests
+            .send(Box::new(|machine| drop(reply.send(look(machine)))))
+            .await
+            .ok()?;
         answer.await.ok()
     }
 
@@ -257,6 +281,8 @@ impl Shared {
         patient_until: Duration,
     ) -> Result<(Bytes, oneshot::Receiver<Reply>), CommitError> {
         let bytes = command.encode(ticket);
+        #[cfg(feature = "next-release")]
+        let bytes = crate::next_release::add_checksum(bytes, self.format.load(Relaxed));
         let room = self.admit(bytes.len()).await.map_err(CommitError::Refused)?;
         let (waiter, reply) = oneshot::channel();
         {
@@ -349,7 +375,7 @@ impl Shared {
     pub fn turn_passed(&self, commits: usize) {
         self.is_log_quiet.store(commits <= 1, Relaxed);
         if commits <= 1 && self.peer.status().borrow().leader == Some(self.config.member) {
-            self.peer.vigil().call();
+            self.peer.busy_poll().call();
         }
     }
 

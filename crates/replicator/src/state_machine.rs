@@ -2,9 +2,12 @@
 
 use bytes::Bytes;
 use interlock_certifier::{Certifier, Roster, Screening, ScreeningSwitch, Stamp};
+use interlock_changes::Change;
 use interlock_link::LockRelease;
 use interlock_peer::{Committed, Index, Repeats};
-use interlock_writeset::{MemberId, Position, Registration, Verdict, WriteSet, codec};
+use interlock_writeset::{
+    FORMAT_ROLLING, MemberId, Position, Registration, Verdict, WriteSet, codec,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -14,10 +17,11 @@ use crate::format::screening_state;
 use crate::jobs::{Board, Ending, Proposer};
 use crate::timeline::Lineage;
 use crate::voiding::{Event, Reports};
+use crate::{FORMAT_NEWEST, Failure};
 
 /// The state a checkpoint holds. `format.rs` says how to change it, or anything in it.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct StateMachine {
     /// The last entry that was read.
     pub index: Index,
     /// The last position that PostgreSQL had to store. A PostgreSQL that is behind it is missing
@@ -32,15 +36,21 @@ pub struct Ledger {
     pub reports: Reports,
     pub repeats: Repeats,
     pub screening: Screening,
+    /// The last format that the log has raised the group to. A checkpoint has it in its header.
+    #[serde(skip)]
+    pub raised_to: u32,
 }
 
-/// Something to be done with the ledger as it stands between two entries.
-pub type LedgerRequest = Box<dyn FnOnce(&Ledger) + Send>;
+/// Something to be done with the state machine as it stands between two entries.
+pub type MachineRequest = Box<dyn FnOnce(&StateMachine) + Send>;
 
 /// What one command came to.
 pub struct Step {
     pub position: Position,
     pub caller: Caller,
+    pub member: MemberId,
+    /// By that member's clock, in microseconds since 1970. No verdict may depend on it.
+    pub proposed_at: i64,
     pub effect: Effect,
 }
 
@@ -60,8 +70,8 @@ pub struct Effect {
     pub voiding: Option<Box<Event>>,
 }
 
-impl Ledger {
-    /// The ledger of the empty log of the group with this id.
+impl StateMachine {
+    /// The state machine of the empty log of the group with this id.
     pub fn of_group(group: u128) -> Self {
         Self { lineage: Lineage::of_group(group), ..Self::default() }
     }
@@ -72,7 +82,19 @@ impl Ledger {
     }
 
     /// Reads the next entry, and passes on a step for each command that is not a repeat.
-    pub fn read(
+    pub fn read(&mut self, entry: &Committed, each: impl FnMut(Step)) -> Result<(), Failure> {
+        let read = self.read_commands(entry, each);
+        read.map_err(|error| Failure::Log(format!("entry {}: {error}", entry.index)))?;
+        if self.raised_to > FORMAT_NEWEST { Err(Failure::Format(self.raised_to)) } else { Ok(()) }
+    }
+
+    /// The format that the group uses at this place of the log.
+    pub fn format(&self) -> u32 {
+        self.raised_to.max(FORMAT_ROLLING)
+    }
+
+    /// Stops at a raise to a format that this build does not know.
+    fn read_commands(
         &mut self,
         entry: &Committed,
         mut each: impl FnMut(Step),
@@ -85,7 +107,7 @@ impl Ledger {
         };
         let stamp = entry.stamp.as_deref().map(codec::decode::<Stamp>).transpose()?;
         for (number, bytes) in (0..).zip(&proposal.commands) {
-            let (ticket, command) = Command::decode(bytes)?;
+            let (ticket, command, proposed_at) = Command::decode_timed(bytes)?;
             let objection = match command {
                 Command::UnlockedWrite(_)
                 | Command::UndatedWholeWrite(_)
@@ -104,6 +126,9 @@ impl Ledger {
             // No snapshot is the worse for missing a pulse, and no database.
             let is_pulse = command == Command::Pulse;
             let mut effect = self.decide(proposal.member, caller, command, bytes, objection)?;
+            if self.raised_to > FORMAT_NEWEST {
+                break;
+            }
             let position = self.certifier.position();
             if let Some(Task::Apply(work)) = &mut effect.task {
                 if !is_pulse {
@@ -116,7 +141,7 @@ impl Ledger {
                 }
                 work.digest = self.digest;
             }
-            each(Step { position, caller, effect });
+            each(Step { position, caller, member: proposal.member, proposed_at, effect });
         }
         Ok(())
     }
@@ -223,8 +248,20 @@ impl Ledger {
                 let switch = ScreeningSwitch { epoch, to: screening_state(is_on) };
                 self.screening.switch(self.certifier.roster(), switch, Position::default());
             }
+            Command::RaiseFormat(format, script) => {
+                self.certifier.advance();
+                effect.reply = Some(Reply::Done);
+                if format > self.format() {
+                    self.raised_to = format;
+                    let mut changes = Vec::new();
+                    Change::Upgrade(script).write(&mut changes);
+                    let work = Work { changes: changes.into(), alone: true, ..Work::default() };
+                    effect.task = Some(Task::Apply(work));
+                }
+            }
             Command::Pulse => {
                 self.certifier.advance();
+                effect.reply = Some(Reply::Done);
                 effect.task = Some(Task::Apply(Work::default()));
             }
             Command::Mark(token) => {

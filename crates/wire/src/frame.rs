@@ -77,6 +77,10 @@ impl<'a> Fields<'a> {
         self.array().map(u32::from_be_bytes)
     }
 
+    pub fn u64(&mut self) -> Result<u64, Violation> {
+        self.array().map(u64::from_be_bytes)
+    }
+
     /// Checks that nothing is left over.
     pub fn end(self) -> Result<(), Violation> {
         if self.0.is_empty() { Ok(()) } else { Err(Violation::Format) }

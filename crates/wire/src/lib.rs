@@ -9,6 +9,7 @@ pub mod backend;
 mod diagnostic;
 mod frame;
 pub mod frontend;
+pub mod proxy;
 pub mod scram;
 pub mod startup;
 

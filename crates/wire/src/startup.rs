@@ -6,6 +6,8 @@ use crate::{Fields, Violation, backend, put_message};
 const PACKET_BYTES_MAX: usize = 10_000;
 
 const VERSION_3_0: u32 = 3 << 16;
+/// Version 3.2, of PostgreSQL 18, only allows longer cancel keys than 3.0. Ours fit both.
+const MINOR_MAX: u16 = 2;
 const CANCEL_CODE: u32 = 1234 << 16 | 5678;
 const TLS_CODE: u32 = 1234 << 16 | 5679;
 const GSS_CODE: u32 = 1234 << 16 | 5680;
@@ -76,6 +78,14 @@ impl Startup {
         Self { minor: 0, pairs: strings.flat_map(|string| string.bytes().chain([0])).collect() }
     }
 
+    /// A packet for version 3.0 with the same settings, but for `old`, and then a new one.
+    #[must_use]
+    pub fn replacing(&self, old: &[u8], new: (&[u8], &[u8])) -> Self {
+        let kept = self.pairs().filter(|it| it.0 != old && !it.0.starts_with(EXTENSION_PREFIX));
+        let pairs = kept.chain([new]).flat_map(|it| [it.0, b"\0", it.1, b"\0"].concat());
+        Self { minor: 0, pairs: pairs.collect() }
+    }
+
     pub fn put(&self, out: &mut Vec<u8>) {
         out.extend((self.pairs.len() as u32 + 9).to_be_bytes());
         out.extend((VERSION_3_0 | u32::from(self.minor)).to_be_bytes());
@@ -98,13 +108,13 @@ impl Startup {
         self.pairs().filter(|pair| pair.0 == name.as_bytes()).last().map(|pair| pair.1)
     }
 
-    /// Tells a client that asked for more than plain 3.0 that this is all it gets.
+    /// Tells a client that asked for a later version than 3.2, or for extensions, what it gets.
     pub fn negotiate(&self, out: &mut Vec<u8>) {
         let names = self.pairs().map(|pair| pair.0);
         let unknown: Vec<_> = names.filter(|name| name.starts_with(EXTENSION_PREFIX)).collect();
-        if self.minor > 0 || !unknown.is_empty() {
-            let (version, count) =
-                (VERSION_3_0.to_be_bytes(), (unknown.len() as u32).to_be_bytes());
+        if self.minor > MINOR_MAX || !unknown.is_empty() {
+            let version = (VERSION_3_0 | u32::from(self.minor.min(MINOR_MAX))).to_be_bytes();
+            let count = (unknown.len() as u32).to_be_bytes();
             let mut parts = vec![&version[..], &count[..]];
             parts.extend(unknown.into_iter().flat_map(|name| [name, b"\0"]));
             put_message(out, backend::NEGOTIATE_PROTOCOL_VERSION, &parts);
@@ -125,6 +135,17 @@ mod tests {
         assert_eq!(Opening::body_length(*packet.first_chunk().unwrap()), Ok(packet.len() - 4));
         assert_eq!(startup.get("user"), Some(&b"b"[..]));
         assert_eq!(Opening::decode(&packet[4..]), Ok(Opening::Startup(startup)));
+    }
+
+    #[test]
+    fn a_client_is_told_of_a_version_only_if_it_asked_for_a_later_one() {
+        let told = |minor| {
+            let mut out = Vec::new();
+            Startup { minor, ..Startup::new(&[]) }.negotiate(&mut out);
+            out
+        };
+        assert_eq!([told(0), told(2)], [[], []]);
+        assert_eq!(told(3), b"v\0\0\0\x0c\0\x03\0\x02\0\0\0\0");
     }
 
     proptest! {

@@ -29,10 +29,15 @@ pub fn encode_to<T: Serialize + ?Sized>(value: &T, out: impl std::io::Write) {
 
 /// Reads a value that fills `bytes`, borrowing from them where the type allows.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
-    match postcard::take_from_bytes(bytes)? {
+    match decode_prefix(bytes)? {
         (value, []) => Ok(value),
         (_, rest) => Err(Malformed::Trailing(rest.len())),
     }
+}
+
+/// Reads a value from the start of `bytes`, and returns it with what follows.
+pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
+    Ok(postcard::take_from_bytes(bytes)?)
 }
 
 /// For `#[serde(serialize_with)]`: writes a byte slice with one copy instead of byte by byte.

@@ -14,7 +14,7 @@ mod lock;
 mod verdict;
 
 pub use claim::{Claim, Key, Mode, consolidate};
-pub use format::{FORMAT, FORMAT_OLDEST};
+pub use format::{FORMAT, FORMAT_OLDEST, FORMAT_ROLLING};
 pub use ids::{FenceId, JobId, MemberId, Position, Timeline, TransactionId};
 pub use job::{ClaimRun, Extent, JobSpec, Spool};
 pub use lock::{HeldLocks, LockOwner, Registration};

@@ -4,7 +4,7 @@
 use std::time::Instant;
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Raw, Stopped, optimistic_groups, wait_until};
+use interlock_tests::{Group, Raw, Stopped, fails_for_its_path, optimistic_groups, wait_until};
 use interlock_wire::frontend::{NO_VALUES, Target};
 
 pub fn one_loop(schema: &str) -> Group {
@@ -200,7 +200,7 @@ fn a_client_does_not_get_keys_that_were_read_under_another_clients_path() {
     );
     for (function, key) in [("place", "place(n)"), ("placed", "(@@@ n)")] {
         let keyed = format!("CREATE TABLE seat (n int); CREATE UNIQUE INDEX ON seat ({key})");
-        group.session(1).fails(&keyed, "0A000");
+        fails_for_its_path(&group.session(1), &keyed);
         group.run(&format!(
             "CREATE OR REPLACE FUNCTION {function}(n int) RETURNS int IMMUTABLE LANGUAGE sql
                  AS 'SELECT n + abs(10)'"

@@ -29,8 +29,9 @@ fn a_change_to_a_role_counts_at_once_on_every_member() {
 
     admin.run("ALTER ROLE ann SET work_mem = '7MB'");
     assert!(Raw::connect(&url).query("SHOW work_mem").contains("D:7MB"));
-    assert_eq!(refusal(&url, &[("database", "postgres")]), "E:3D000");
-    assert_eq!(refusal(&url, &[("replication", "database")]), "E:0A000");
+    assert_eq!(refusal(&url, &[("database", "template0")]), "E:3D000");
+    assert_eq!(refusal(&url, &[("replication", "true")]), "E:0A000");
+    assert_eq!(refusal(&url, &[("replication", "database")]), "E:42501");
     assert_eq!(refusal(&url, &[("options", "-c work_mem=lots")]), "E:22023");
     assert_eq!(refusal(&url, &[("options", "-c interlock.applier=on")]), "E:0A000");
 
@@ -78,7 +79,8 @@ fn the_first_packet_may_ask_for_more_than_there_is() {
         raw.replies_through("R")
     };
     let mut silent = Raw::dial(&group.url(1));
-    assert_eq!(answer(b"\0\0\0\x10\0\x03\0\x02user\0a\0\0"), "v, R");
+    assert_eq!(answer(b"\0\0\0\x10\0\x03\0\x02user\0a\0\0"), "R");
+    assert_eq!(answer(b"\0\0\0\x10\0\x03\0\x03user\0a\0\0"), "v, R");
     assert_eq!(answer(b"\0\0\0\x19\0\x03\0\0user\0a\0_pq_.x\0y\0\0"), "v, R");
     assert_eq!(answer(b"\0\0\0\x08\0\x04\0\0"), "E:0A000, closed");
     assert_eq!(answer(b"\0\0\0\x09\0\x03\0\0\0"), "E:28000, closed");
@@ -120,6 +122,22 @@ fn tls_can_be_required() {
     let sql = "CREATE TABLE t AS SELECT repeat('x', 100) FROM generate_series(1, 50000); TABLE t";
     let rows = run(Command::new("psql").args(["-XAtq", &url, "-c", sql])).succeeds();
     assert_eq!(rows.len(), 50_000 * 101);
+
+    // A client may begin with TLS, if it names the protocol. This one asks for version 4.0.
+    let address = Raw::dial(&group.url(1)).socket().peer_addr().unwrap();
+    let direct = |options: &str| {
+        let packet = r"\0\0\0\10\0\4\0\0";
+        let script =
+            format!("printf '{packet}' | openssl s_client -quiet -connect {address} {options}");
+        run(Command::new("sh").args(["-c", &script])).stdout
+    };
+    assert!(direct("-alpn postgresql").contains("unsupported frontend protocol 4.0"));
+    assert_eq!([direct(""), direct("-alpn h2")], ["", ""]);
+    if interlock_tests::postgres_major() >= 18 {
+        let url =
+            format!("{url}&sslnegotiation=direct&min_protocol_version=3.2&channel_binding=require");
+        run(Command::new("psql").args(["-X", &url, "-c", "SELECT"])).succeeds();
+    }
 }
 
 /// The hash that is bound follows the certificate's signature, so each kind is tried with libpq.

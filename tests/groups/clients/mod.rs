@@ -1,5 +1,6 @@
 //! What clients see of the gateway, with stock drivers and with raw messages.
 
+mod addresses;
 mod applications;
 pub mod balance;
 mod caches;
@@ -10,6 +11,7 @@ mod leftovers;
 mod limits;
 mod logins;
 pub mod losers;
+mod maintenance_databases;
 mod node_libraries;
 mod notifications;
 mod pgbench;

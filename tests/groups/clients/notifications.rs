@@ -5,7 +5,13 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
+<<<<<<< HEAD
 use interlock_tests::{Group, Load, Raw, Session, eventually, optimistic_groups, wait_until};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use interlock_tests::{Group, Load, Session, optimistic_groups, wait_until};
+=======
+use interlock_tests::{Group, Load, Session, force_parallel_mode, optimistic_groups, wait_until};
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 /// All that `listener` hears up to a last notification sent now.
 fn heard(listener: &Session) -> Vec<String> {
@@ -126,7 +132,7 @@ fn a_notification_is_not_lost_in_a_parallel_worker() {
         "CREATE FUNCTION remind() RETURNS int PARALLEL SAFE LANGUAGE plpgsql
          AS $$ BEGIN PERFORM pg_notify('reminder', ''); RETURN 1; END $$",
     );
-    session.run("SET max_parallel_workers_per_gather = 1; SET force_parallel_mode = on");
+    session.run(&format!("SET max_parallel_workers_per_gather = 1; {}", force_parallel_mode()));
     session.run("CREATE DOMAIN reminded AS int CHECK (VALUE = remind())");
     session.fails(r#"SELECT n::text FROM json_to_record('{"n": 1}') it (n reminded)"#, "25000");
     // No worker gets a query that names the function.

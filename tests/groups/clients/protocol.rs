@@ -302,3 +302,15 @@ fn a_member_that_is_stopped_lets_transactions_finish() {
     assert_eq!(busy.replies_through("Z"), "E:57P01, closed");
     assert_eq!(group.session(2).value("SELECT n FROM t"), "7");
 }
+
+/// On plain PostgreSQL 18 that Sync commits nothing, and the next statement gets an internal error.
+#[test]
+fn a_pipeline_that_ends_in_a_query_and_then_a_sync_commits() {
+    let group = group_with_a_row(1);
+    let (mut client, other) = (Raw::connect(&group.url(1)), group.session(1));
+    for (round, last) in (1..).zip(["", "SELECT 1"]) {
+        client.exchange(&[pipeline(&["UPDATE t SET n = n + 1"]), vec![query(last)]].concat());
+        assert_eq!(client.exchange(&[Sync]), "Z:I");
+        assert_eq!(other.number("SELECT n FROM t"), round);
+    }
+}

@@ -53,7 +53,26 @@ const STATEMENTS: &[&str] = &[
 /// such changes conflict.
 fn script(random: &mut StdRng, changes_schema: bool) -> Vec<u8> {
     let mut bytes = Vec::new();
-    let mut send = |requests: &[Request]| requests.iter().for_each(|it| it.put(&mut bytes));
+    let (mut has_executed, mut is_mixed) = (false, false);
+    let mut send = |requests: &[Request]| {
+        for request in requests {
+            match request {
+                Request::Execute { .. } => has_executed = true,
+                Request::Query { .. } => is_mixed |= has_executed,
+                // Plain PostgreSQL 18 would lose the transaction here, and is no guide. The gateway
+                // does better, which `protocol.rs` tests.
+                Sync if is_mixed && interlock_tests::postgres_major() >= 18 => {
+                    [parse("empty", ""), Request::Close(Target::Statement(b"empty"))]
+                        .iter()
+                        .for_each(|it| it.put(&mut bytes));
+                    (has_executed, is_mixed) = (false, false);
+                }
+                Sync => has_executed = false,
+                _ => {}
+            }
+            request.put(&mut bytes);
+        }
+    };
     for _ in 0..random.random_range(1..16) {
         let sql = *STATEMENTS.choose(random).unwrap();
         let name = *["", "a", "b", "c"].choose(random).unwrap();

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use interlock_tests::requests::{EXECUTE, Request, bind, parse};
-use interlock_tests::{Group, Plain, Raw, Session, run, wait_until};
+use interlock_tests::{Group, Plain, Raw, Session, postgres_major, run, wait_until};
 use interlock_wire::frontend::NO_VALUES;
 
 const SCHEMA: &str = "
@@ -150,10 +150,14 @@ fn compare_with_plain_postgres(group: &Group) {
 }
 
 fn kept_executors(session: &Session) -> i64 {
-    session.number(
-        "SELECT count(*) FROM pg_backend_memory_contexts
-         WHERE name = 'ExecutorState' AND parent = 'CachedPlan'",
-    )
+    let parent = match postgres_major() {
+        ..18 => "parent",
+        _ => "(SELECT p.name FROM context p WHERE p.path[p.level] = c.path[c.level - 1])",
+    };
+    session.number(&format!(
+        "WITH context AS MATERIALIZED (TABLE pg_backend_memory_contexts)
+         SELECT count(*) FROM context c WHERE name = 'ExecutorState' AND {parent} = 'CachedPlan'"
+    ))
 }
 
 #[test]

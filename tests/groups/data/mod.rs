@@ -1,6 +1,7 @@
 //! Every member ends up with the same rows and values, as one PostgreSQL would have them.
 
 mod appliers;
+mod backlogs;
 mod busy_rows;
 mod compatibility;
 mod early_refusals;

@@ -213,8 +213,19 @@ fn a_concurrent_index_whose_rows_cannot_be_sent_says_what_is_left() {
     wait_until("the rows are being sent", || {
         watcher.number("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") > 0
     });
+<<<<<<< HEAD
     // The first row has spelled this name, and its lock on that is lost.
     all[1].run("ALTER TABLE rival RENAME TO renamed");
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    // Rows for an index on a user's function lose to a change that could take a name from them.
+    all[1].run("CREATE TABLE rival ()");
+    all[1].run("ALTER TABLE rival RENAME TO renamed");
+=======
+    // The first row has been encoded, and loses to a change that takes its name without waiting.
+    let renamer = group.superuser(2);
+    renamer.run("SET interlock.rehearse_lost_table_locks = on");
+    renamer.run("ALTER TABLE rival RENAME TO renamed");
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     all[1].run("SELECT setval('gate', 1)");
     let error = build.wait().unwrap_err();
     assert_eq!(error.code, "57014");
@@ -382,4 +393,33 @@ fn a_build_leaves_out_long_values_that_only_an_old_snapshot_can_see() {
     assert_eq!(group.synchronized(3).number(PAGES), 1);
     all[2].run("SET enable_seqscan = off");
     assert_eq!(all[2].number("SELECT count(*) FROM t WHERE v > ''"), 20);
+}
+
+#[test]
+fn an_index_that_keeps_only_a_summary_takes_values_of_any_length() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE EXTENSION ltree;
+         CREATE TABLE t (days int4multirange, paths ltree[], fares nummultirange,
+                         EXCLUDE USING gist (days WITH &&));
+         CREATE INDEX i ON t USING gist (paths); CREATE INDEX ON t USING gist (fares)",
+    );
+    let all = sessions(&group);
+    let insert = |first: i32| {
+        format!(
+            "INSERT INTO t SELECT range_agg(int4range(n, n + 1)), array_agg(('a.b' || n)::ltree)
+             FROM generate_series({first}, 4000, 4) n"
+        )
+    };
+    for (session, first) in all.iter().zip(1..) {
+        session.run(&insert(first));
+    }
+    all[0].fails(&insert(3), "23P01");
+    // The bounds of these can themselves be of any length.
+    let fares = "SELECT range_agg(numrange(n, n + 1)) FROM generate_series(1, 4000, 4) n";
+    all[0].fails(&format!("INSERT INTO t (fares) {fares}"), "54000");
+    for session in &all {
+        assert_eq!(session.value(VALIDITY), "t");
+    }
+    group.assert_identical();
 }

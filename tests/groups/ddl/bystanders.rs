@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
-use interlock_tests::{Group, eventually, wait_until};
+use interlock_tests::{Group, SqlError, eventually, wait_until};
 
 use crate::transactions::row_locks::blocked;
 
@@ -79,7 +79,16 @@ fn beside_sales(group: &Group, sale: &str, work: impl FnOnce() + Send) {
 fn maintenance_beside_steady_sales_fails_no_commit() {
     let group = start();
     let owner = group.session(1);
-    beside_sales(&group, SALE, || MAINTENANCE.iter().for_each(|sql| drop(owner.run(sql))));
+    // Only this one also rewrites the catalogs, and no table lock keeps an applier from needing those.
+    let has_lost_a_catalog = |sql: &str, error: &SqlError| {
+        sql == "VACUUM FULL" && error.detail.starts_with("A change to an object committed first")
+    };
+    beside_sales(&group, SALE, || {
+        for sql in MAINTENANCE {
+            let check = |it: &SqlError| assert!(has_lost_a_catalog(sql, it), "{sql}: {it:?}");
+            eventually(|| owner.try_run(sql).inspect_err(check));
+        }
+    });
 }
 
 #[test]
@@ -174,6 +183,39 @@ fn a_load_that_reserves_its_whole_table_fails_no_commit() {
     assert_eq!(observer.number("SELECT sales FROM till"), 2);
 }
 
+#[test]
+fn a_load_that_reserves_its_whole_table_fails_no_commit_over_one_of_its_own_rows() {
+    let group = Group::start(2);
+    let columns: Vec<_> = (0..64).map(|it| format!("c{it} int UNIQUE")).collect();
+    group.run(&format!("CREATE TABLE seat (id int PRIMARY KEY, {})", columns.join(", ")));
+    let [loader, before, during, observer] = [1, 2, 2, 1].map(|id| group.session(id));
+    let load = |last: u32| {
+        let values = ["n"; 65].join(", ");
+        loader.run(&format!(
+            "BEGIN; INSERT INTO seat SELECT {values} FROM generate_series(1, {last}) n"
+        ));
+    };
+    before.run("BEGIN; INSERT INTO seat VALUES (66001)");
+    load(66_001);
+    loader.fails("COMMIT", "40001");
+    before.run("COMMIT");
+
+    during.run("BEGIN; INSERT INTO seat VALUES (0); SAVEPOINT s");
+    load(66_000);
+    let commit = loader.send("COMMIT");
+    let has_job = || observer.number("SELECT count(*) FROM interlock.jobs") > 0;
+    wait_until("the load is prepared", || commit.is_answered() || has_job());
+    // The load yields if it has yet to list that row.
+    let insert = during.try_run("INSERT INTO seat VALUES (20000)");
+    assert_ne!(insert.is_ok(), commit.wait().is_ok());
+    if let Err(error) = insert {
+        assert_eq!(error.code, "23505");
+        during.run("ROLLBACK TO s");
+    }
+    during.run("COMMIT");
+    assert_eq!(observer.number("SELECT count(*) FROM seat WHERE id IN (0, 20000, 66001)"), 3);
+}
+
 const SEATS: &str =
     "CREATE TABLE seat (id int PRIMARY KEY, n int); CREATE TABLE sale (id serial PRIMARY KEY);
     INSERT INTO seat SELECT generate_series(0, 300), 0";
@@ -197,6 +239,26 @@ fn a_batch_that_keeps_losing_gets_through_and_fails_no_commit() {
             }
         }
     });
+}
+
+/// A new connection with one retry never loses often enough to close the table.
+#[test]
+fn a_batch_that_is_run_again_gets_through_by_reserving_its_rows() {
+    let group = Group::start(2);
+    group.run(SEATS);
+    let sale = "UPDATE seat SET n = n + 1 WHERE id = (SELECT (random() * 300)::int)";
+    for sale in [sale, &format!("BEGIN; {sale}")] {
+        beside_sales(&group, sale, || {
+            wait_until("the batch has got through", || {
+                let batch = group.session(1);
+                batch.run("SET interlock.retries = 1");
+                let done = batch.try_run("BEGIN; SELECT pg_sleep(0.2); UPDATE seat SET n = 0");
+                let done = done.inspect_err(|it| assert_eq!(it.code, "40001"));
+                batch.run(if done.is_ok() { "COMMIT" } else { "ROLLBACK" });
+                done.is_ok()
+            });
+        });
+    }
 }
 
 #[test]

@@ -3,10 +3,9 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use interlock_dev::MemberId;
-use interlock_tests::{Group, run, wait_until};
+use interlock_tests::{Group, pg_config, wait_until};
 
 /// A base type made of one of PostgreSQL's own, under another name.
 fn base_type(name: &str, like: &str) -> String {
@@ -40,26 +39,6 @@ fn a_value_of_an_unknown_base_type_is_refused_unless_the_operator_vouches_for_it
     group.assert_identical();
 }
 
-#[test]
-fn a_scheduler_whose_jobs_would_never_run_is_refused() {
-    let preload = "postgres.settings.shared_preload_libraries=pg_cron";
-    let group = Group::start_with(1, &[preload, "postgres.settings.cron.database_name=interlock"]);
-    let root = group.superuser(1);
-    root.fails("CREATE EXTENSION pg_cron", "0A000");
-    assert_eq!(root.value("SELECT to_regnamespace('cron') IS NULL"), "t");
-
-    // An older build installed it. These stand for what that left.
-    root.run(
-        "CREATE FUNCTION schedule(text, text) RETURNS int8 LANGUAGE c AS '$libdir/pg_cron', 'cron_schedule';
-         CREATE FUNCTION reload() RETURNS trigger LANGUAGE c AS '$libdir/pg_cron', 'cron_job_cache_invalidate';
-         CREATE TABLE job (command text);
-         CREATE TRIGGER reload AFTER INSERT ON job EXECUTE FUNCTION reload()",
-    );
-    root.fails("SELECT schedule('* * * * *', 'SELECT')", "0A000");
-    root.fails("INSERT INTO job VALUES ('SELECT')", "0A000");
-    root.run("DROP TABLE job; DROP FUNCTION schedule, reload");
-}
-
 /// A PostgreSQL of one member's own, whose files are links to the machine's. The server finds
 /// them relative to its program.
 struct Installation(PathBuf);
@@ -81,12 +60,29 @@ impl Installation {
         let server = directory("--bindir").join("postgres");
         this.remove(&server);
         fs::copy(&server, this.own(&server)).unwrap();
+        this.relocate(&this.own(&server));
         let setting = format!("postgres.bin_dir={}", this.own(&directory("--bindir")).display());
         group.stop(id);
         group.dev().set(MemberId(id), &setting.parse().unwrap()).unwrap();
         group.restart(id);
         group.wait_online(&[id]);
         this
+    }
+
+    /// conda's builds go by paths in the program instead, which have room for longer ones.
+    fn relocate(&self, server: &Path) {
+        let mut program = fs::read(server).unwrap();
+        for shared in ["--sharedir", "--pkglibdir"].map(directory) {
+            let own = format!("{}\0", self.own(&shared).display());
+            let padded = format!("{:\0<1$}", shared.display().to_string(), own.len());
+            let windows = program.windows(own.len()).enumerate();
+            let places: Vec<_> =
+                windows.filter(|it| it.1 == padded.as_bytes()).map(|it| it.0).collect();
+            for at in places {
+                program[at..][..own.len()].copy_from_slice(own.as_bytes());
+            }
+        }
+        fs::write(server, program).unwrap();
     }
 
     fn own(&self, shared: &Path) -> PathBuf {
@@ -103,7 +99,7 @@ impl Installation {
 }
 
 fn directory(option: &str) -> PathBuf {
-    run(Command::new("pg_config").arg(option)).succeeds().trim().into()
+    pg_config(option).into()
 }
 
 fn control_file(extension: &str) -> PathBuf {
@@ -157,9 +153,10 @@ fn a_member_that_lacks_a_file_names_it_and_resumes_once_it_is_there() {
     group.wait_online(&[1, 2]);
     client.run("CREATE EXTENSION hstore; CREATE TABLE t AS SELECT 'a => b'::hstore h");
     group.restart(3);
-    for (file, complaint) in
-        [(control_file("hstore"), "extension \"hstore\" version 1.8"), (library, "$libdir/hstore")]
-    {
+    for (file, complaint) in [
+        (control_file("hstore"), "extension \"hstore\" version 1.8"),
+        (library, "hstore\": No such file"),
+    ] {
         // More often than any other failure may come before the database is replaced.
         let failures = group.status(3).failures + 4;
         wait_until("it has tried again and again, and says why", || {

@@ -17,6 +17,7 @@ mod migrations;
 mod nesting;
 mod new_partitions;
 mod objects;
+mod pg_cron;
 pub mod online;
 mod rivals;
 mod roles;

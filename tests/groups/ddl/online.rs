@@ -3,7 +3,13 @@
 use interlock_replicator::{JobStatus, Vote};
 use interlock_tests::{
     Group, Load, MemberId, Pending, Session, SqlError, block_on, eventually, optimistic_groups,
+<<<<<<< HEAD
     wait_until,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    Group, Load, MemberId, Pending, Session, block_on, eventually, optimistic_groups, wait_until,
+=======
+    postgres_major, wait_until,
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 };
 
 const VALIDITY: &str = "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('one_each')";
@@ -499,7 +505,13 @@ fn a_pending_detach_is_finalized_although_the_parent_has_gained_a_column() {
         changer.fails(&format!("ALTER TABLE sale RENAME {column} TO other"), "0A000");
     }
     group.run("ALTER TABLE sale RENAME channel TO outlet");
-    group.run("ALTER TABLE north DETACH PARTITION monday FINALIZE");
+    let finalize = "ALTER TABLE north DETACH PARTITION monday FINALIZE";
+    // PostgreSQL 18 itself cannot, for as long as the column is there.
+    if postgres_major() >= 18 {
+        changer.fails(finalize, "42804");
+        group.run("ALTER TABLE sale DROP outlet");
+    }
+    group.run(finalize);
     group.run("ALTER TABLE sale RENAME day TO other");
     group.run("INSERT INTO monday (line, day) VALUES (1, 2)");
     for outside in ["(2, 2)", "(1, 1)"] {

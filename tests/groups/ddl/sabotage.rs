@@ -1,6 +1,8 @@
 //! What an ordinary role might do, by accident or not, to stop a group or make its members differ.
 
-use interlock_tests::{Group, Session, Stopped, eventually, wait_until};
+use interlock_tests::{
+    Group, Session, Stopped, eventually, postgres_major, read_file_symbol, wait_until,
+};
 
 /// No member has had to restart its PostgreSQL or copy another's, and all hold the same.
 #[track_caller]
@@ -273,11 +275,12 @@ fn a_batch_that_is_cancelled_halfway_is_applied_again_and_once() {
     let group = Group::start(3);
     let (all, client) = (witnesses(&group), group.session(1));
     // The sandbox takes a superuser's functions at their word.
-    group.superuser(1).run(
+    group.superuser(1).run(&format!(
         "CREATE FUNCTION read_file(text, int8, int8, bool) RETURNS text
-             LANGUAGE internal IMMUTABLE STRICT AS 'pg_read_file_v2';
+             LANGUAGE internal IMMUTABLE STRICT AS '{}';
          CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'",
-    );
+        read_file_symbol()
+    ));
     // The arguments must vary, or the planner would make each call only once.
     client.run(
         "CREATE TABLE t (n int);
@@ -536,6 +539,12 @@ fn no_spelling_names_what_only_one_member_has() {
     let schema = other.value("SELECT pg_my_temp_schema()::regnamespace");
     let (escaped, number) = (&schema[1..], client.value("SELECT 's'::regclass::oid"));
     let trigger = client.value("SELECT tgname FROM pg_trigger WHERE tgrelid = 't'::regclass");
+    // From 16 on, a leading zero makes it octal.
+    let padded = if postgres_major() < 16 {
+        number.clone()
+    } else {
+        format!("{:o}", number.parse::<u32>().unwrap())
+    };
     let accepted: Vec<_> = [
         format!(
             r#"ALTER DEFAULT PRIVILEGES IN SCHEMA U&"\0070{escaped}" GRANT ALL ON TABLES TO PUBLIC"#
@@ -546,7 +555,7 @@ fn no_spelling_names_what_only_one_member_has() {
         format!("CREATE MATERIALIZED VIEW v AS SELECT '{number}'::regclass"),
         format!("ALTER TABLE t ALTER n SET DEFAULT nextval(E'\\x3{number}')"),
         format!("CREATE INDEX ON t (n) WHERE n::regclass <> '{number}'::regclass"),
-        format!("CREATE FUNCTION f() RETURNS int8 RETURN nextval('0{number}')"),
+        format!("CREATE FUNCTION f() RETURNS int8 RETURN nextval('0{padded}')"),
         format!(r#"COMMENT ON TRIGGER "{trigger}" ON t IS 'mine'"#),
         "CREATE TABLE listed (c regclass) PARTITION BY LIST (c)".into(),
     ]

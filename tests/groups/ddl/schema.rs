@@ -353,13 +353,8 @@ fn what_cannot_be_replicated_is_refused() {
         "CREATE LANGUAGE l HANDLER plpgsql_call_handler",
         "CREATE TRANSFORM FOR int LANGUAGE sql (TO SQL WITH FUNCTION int4recv(internal))",
         "ALTER COLLATION \"C\" REFRESH VERSION",
-        "CREATE PUBLICATION p",
         "CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p",
         "SECURITY LABEL ON TABLE t IS 'x'",
-        "CREATE UNLOGGED TABLE u ()",
-        "CREATE UNLOGGED TABLE u AS SELECT 1",
-        "CREATE UNLOGGED SEQUENCE u",
-        "ALTER TABLE counted SET UNLOGGED",
         "EXPLAIN ANALYZE CREATE TABLE u AS SELECT 1",
         "CLUSTER",
         "SELECT lo_create(0)",
@@ -371,7 +366,6 @@ fn what_cannot_be_replicated_is_refused() {
         "ALTER DOMAIN d ADD CHECK (VALUE > random())",
         "COPY counted (n) FROM STDIN WHERE n > 0",
         "SET standard_conforming_strings = off; COMMENT ON TABLE t IS 'a\\n'",
-        "ALTER TABLE t DISABLE TRIGGER ALL",
         &format!("ALTER TABLE t DISABLE TRIGGER {capture}"),
         &format!("ALTER TABLE t ENABLE REPLICA TRIGGER {capture}"),
         &format!("ALTER TRIGGER {capture} ON t RENAME TO mine"),
@@ -379,6 +373,75 @@ fn what_cannot_be_replicated_is_refused() {
     ];
     for statement in refused {
         assert_ne!(session.fails(statement, "0A000").hint, "", "{statement}");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_superuser_loads_rows_in_any_order_while_all_triggers_are_disabled() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE train (id int PRIMARY KEY);
+         CREATE TABLE booking (id int PRIMARY KEY, train int REFERENCES train, seat int UNIQUE DEFERRABLE);
+         CREATE TABLE stop (train int REFERENCES train) PARTITION BY LIST (train);
+         CREATE TABLE any_stop PARTITION OF stop DEFAULT",
+    );
+    let [owner, other] = [2, 3].map(|id| group.synchronized(id));
+    let switch = |verb: &str| {
+        let of = |table| format!("ALTER TABLE {table} {verb} TRIGGER ALL;");
+        group.superuser(1).run(&["train", "booking", "stop"].map(of).concat());
+    };
+    owner.fails("ALTER TABLE booking DISABLE TRIGGER ALL", "42501");
+
+    switch("DISABLE");
+    owner.run("INSERT INTO booking VALUES (1, 1, 1); INSERT INTO stop VALUES (1)");
+    other.fails("INSERT INTO booking VALUES (2, 1, 1)", "23505");
+    other.run("INSERT INTO train VALUES (1)");
+    owner.run("DELETE FROM train");
+    other.run("INSERT INTO train VALUES (1)");
+    owner.fails("ALTER TABLE booking ENABLE TRIGGER ALL", "42501");
+    group.assert_identical();
+
+    switch("ENABLE");
+    let root = group.superuser(1);
+    root.run("ALTER TABLE any_stop DISABLE TRIGGER ALL");
+    root.run("ALTER TABLE stop ENABLE TRIGGER ALL");
+    root.fails(
+        "ALTER TABLE booking DROP CONSTRAINT booking_train_fkey, DISABLE TRIGGER ALL",
+        "0A000",
+    );
+    for session in [&owner, &other] {
+        session.fails("INSERT INTO booking VALUES (2, 2, 2)", "23503");
+        session.fails("INSERT INTO stop VALUES (2)", "23503");
+        session.fails("DELETE FROM train", "23503");
+        assert_eq!(
+            session.number("SELECT count(*) FROM booking JOIN train ON train = train.id"),
+            1
+        );
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn what_is_declared_unlogged_is_logged_on_every_member() {
+    let group = Group::start(3);
+    for sql in [
+        "CREATE UNLOGGED TABLE hold (id serial PRIMARY KEY)",
+        "CREATE UNLOGGED TABLE copied AS SELECT 1 AS id",
+        "SELECT 2 AS id INTO UNLOGGED selected",
+        "CREATE UNLOGGED SEQUENCE ticket",
+        "ALTER TABLE hold SET UNLOGGED",
+        "INSERT INTO hold VALUES (3)",
+    ] {
+        group.run(sql);
+    }
+    for id in group.members() {
+        let session = group.synchronized(id);
+        assert_eq!(session.number("SELECT count(*) FROM pg_class WHERE relpersistence = 'u'"), 0);
+        assert_eq!(
+            session.run("TABLE copied UNION TABLE selected UNION TABLE hold ORDER BY 1"),
+            ["1", "2", "3"]
+        );
     }
     group.assert_identical();
 }

@@ -1,6 +1,6 @@
 //! A replay runs under its author's settings, and stores the ones that PostgreSQL would.
 
-use interlock_tests::{Group, Mode};
+use interlock_tests::{Group, Mode, postgres_major};
 
 #[test]
 fn any_setting_that_the_session_changed_is_in_force_in_a_replay() {
@@ -38,21 +38,29 @@ fn settings_are_stored_as_postgresql_would_store_them() {
     let group = Group::in_mode(Mode::Default, 3);
     let client = group.session(1);
     let database = client.value("SELECT current_database()");
+    // From 16 on, PostgreSQL lets a function set only the default.
+    let level = if postgres_major() < 16 {
+        "transaction_isolation"
+    } else {
+        "default_transaction_isolation"
+    };
     for statement in [
         "ALTER ROLE CURRENT_USER RESET sepgsql.permissive",
         "ALTER ROLE CURRENT_USER SET transaction_isolation = 'read committed'",
         &format!("ALTER DATABASE {database} SET transaction_isolation = 'repeatable read'"),
-        "CREATE FUNCTION f() RETURNS int SET transaction_isolation = 'read committed' RETURN 1",
+        &format!("CREATE FUNCTION f() RETURNS int SET {level} = 'read committed' RETURN 1"),
         "DO $$ BEGIN END $$; ALTER ROLE CURRENT_USER SET plpgsql.check_asserts = off",
-        "SET LOCAL lock_timeout = '7s'; SET LOCAL search_path = public, \"A b\";
+        &format!(
+            "SET LOCAL lock_timeout = '7s'; SET LOCAL search_path = public, \"A b\";
          CREATE FUNCTION g() RETURNS int SET lock_timeout FROM CURRENT SET search_path FROM CURRENT
-             SET transaction_isolation FROM CURRENT RETURN 1",
+             SET {level} FROM CURRENT RETURN 1"
+        ),
     ] {
         client.run(statement);
     }
     assert_eq!(
         group.synchronized(2).run("SELECT unnest(proconfig) FROM pg_proc WHERE proname = 'g'"),
-        ["lock_timeout=7s", "search_path=public, \"A b\"", "transaction_isolation=read committed"]
+        ["lock_timeout=7s", "search_path=public, \"A b\"", &format!("{level}=read committed")]
     );
     group.stop(3);
     group.restart(3);

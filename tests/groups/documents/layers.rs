@@ -6,21 +6,23 @@ use std::path::Path;
 use super::{files, read, repository};
 
 /// From the top down. Modules of one layer may import each other.
-const LAYERS: [&[&str]; 9] = [
+const LAYERS: [&[&str]; 14] = [
     &["lib", "hooks"],
+    &["lane"],
     &["apply"],
+    &["feed"],
+    &["commit"],
     &["session"],
+    &["row_locks"],
+    &["indexes"],
+    &["schema", "sequences", "write_set"],
     &["locks"],
-    &["schema", "sequences"],
     &["capture"],
     &["data"],
     &["tuning"],
     // An exported macro is named from the crate's root.
     &["pg", "sql_function"],
 ];
-
-/// Lists the imports that still run upward, one a line.
-const EXCEPTIONS: &str = "tests/groups/documents/upward-imports.txt";
 
 fn layer_of(module: &str) -> Option<usize> {
     LAYERS.iter().position(|layer| layer.contains(&module))
@@ -76,17 +78,9 @@ fn no_import_of_the_extension_runs_upward() {
     }
     assert!(files.len() > 100, "only {} files were found", files.len());
 
-    let listed = BTreeSet::from_iter(read(EXCEPTIONS).lines().map(str::to_owned));
-    let (new, gone) = (&found - &listed, &listed - &found);
-    let strike = String::from_iter(gone.iter().map(|line| format!(r" -e '\|^{line}$|d'")));
     assert!(
-        gone.is_empty(),
-        "exceptions have gone. Strike them with\n\nsed -i{strike} {EXCEPTIONS}\n"
-    );
-    assert!(
-        new.is_empty(),
-        "these imports run upward: {new:#?}\nMove what they use down, or have the caller pass it in. \
-         If a file has only moved, move its lines in {EXCEPTIONS}."
+        found.is_empty(),
+        "these imports run upward: {found:#?}\nMove what they use down, or have the caller pass it in."
     );
 }
 

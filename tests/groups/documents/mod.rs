@@ -1,7 +1,11 @@
-//! Keeps the documents true: what they say of the extension's layers and declarations.
+//! Keeps the documents true: their links, the manual's references, and what they say of the
+//! extension's layers and declarations.
 
 mod declarations;
 mod layers;
+mod links;
+mod loops;
+mod manual;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -17,7 +21,7 @@ fn files(dir: &Path, extension: &str) -> Vec<PathBuf> {
         let (path, name) = (entry.path(), entry.file_name());
         if entry.file_type().unwrap().is_dir() && name != "target" && name != ".git" {
             found.extend(files(&path, extension));
-        } else if path.extension().is_some_and(|it| it == extension) {
+        } else if path.extension().unwrap_or_default() == extension {
             found.push(path);
         }
     }

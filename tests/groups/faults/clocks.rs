@@ -1,15 +1,23 @@
 //! A member judges its database by the times of its files, and keeps a sound one whatever those are.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use interlock_dev::Rig;
 use interlock_tests::{
+<<<<<<< HEAD
     Death, Group, MemberId, Stopped, untimed_checkpoints, wait_until, with_and_without_a_reboot,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use interlock_tests::{Death, Group, MemberId, Stopped, wait_until, with_and_without_a_reboot};
+=======
+    Death, Group, MemberId, Stopped, WAL_LANDMARK, find_in_files, wait_until,
+    with_and_without_a_reboot,
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 };
 
-use super::damaged_databases::TORN;
+use super::damaged_databases::{TORN, move_first_page_past_the_wal};
 
 const HOUR: i64 = 3600;
 
@@ -131,7 +139,50 @@ fn wal_that_is_lost_after_the_clock_was_set_back_is_noticed() {
     let now = SystemTime::now();
     wait_until("there is a pulse", || written_at(&group.data_dir(1).join("pulse")) > now);
     group.cut_power(1);
-    super::damaged_databases::move_first_page_past_the_wal(&group, &table);
+    move_first_page_past_the_wal(&group, &table);
+    group.restart(1);
+    assert!(!group.is_online_before_saying(1, TORN));
+    assert!(group.log(1).contains("WAL cannot be read past"));
+}
+
+/// Does `write` while the clock is an hour behind, and cuts the power once it has caught up.
+fn write_while_the_clock_is_behind(group: &Group, write: impl FnOnce()) {
+    set_clock(group, 1, -HOUR);
+    await_heartbeats(group);
+    write();
+    await_heartbeats(group);
+    set_clock(group, 1, 0);
+    await_heartbeats(group);
+    group.cut_power(1);
+}
+
+/// The checkpoint's time is in the past again, and the page's is earlier still.
+#[test]
+fn wal_that_is_lost_after_a_clock_that_was_set_back_has_caught_up_is_noticed() {
+    let group = lone_railway();
+    sell_and_write(&group);
+    let table = group.table_file(1, "booking");
+    write_while_the_clock_is_behind(&group, || move_first_page_past_the_wal(&group, &table));
+    group.restart(1);
+    assert!(!group.is_online_before_saying(1, TORN));
+    assert!(group.log(1).contains("WAL cannot be read past"));
+}
+
+/// The whole transaction lies after the bad record, and only its status has been written.
+#[test]
+fn a_commit_past_a_bad_record_is_noticed_though_its_status_seems_older_than_the_checkpoint() {
+    let group = lone_railway();
+    sell_and_write(&group);
+    let session = group.backdoor(1);
+    session.run(WAL_LANDMARK);
+    session.run("BEGIN; SET LOCAL synchronous_commit = on");
+    session.run("SELECT pg_logical_emit_message(true, '', repeat('x', 30000))");
+    let xid = session.number("INSERT INTO booking VALUES (3) RETURNING xmin");
+    session.run("COMMIT");
+    write_while_the_clock_is_behind(&group, || group.write_commit_status(1, xid));
+    let (segment, at) = find_in_files(&group.data_dir(1).join("pg/pg_wal"), "lost from here");
+    segment.write_all_at(b"L", at).unwrap();
+    fs::write(group.data_dir(1).join("pg/pgsql_tmp_interlock_flushed"), "").unwrap();
     group.restart(1);
     assert!(!group.is_online_before_saying(1, TORN));
     assert!(group.log(1).contains("WAL cannot be read past"));

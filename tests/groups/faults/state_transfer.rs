@@ -14,7 +14,7 @@ use interlock_tests::{
 
 /// So slow that a test can count on catching the transfer under way.
 pub const CRAWL: &str = "replication.transfer_rate=32kB";
-const FULL_SPEED: &str = "replication.transfer_rate=200MB";
+pub const FULL_SPEED: &str = "replication.transfer_rate=200MB";
 
 pub fn set(group: &Group, id: u64, setting: &str) {
     group.dev().set(MemberId(id), &setting.parse().unwrap()).unwrap();

@@ -144,6 +144,348 @@ fn a_mistake_in_the_settings_ends_the_member_and_costs_no_data() {
     assert!(machine.data_dir().join("pg/PG_VERSION").exists());
 }
 
+<<<<<<< HEAD
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+/// A small file system of its own, where this user may mount one.
+struct SmallDisk(PathBuf);
+
+impl SmallDisk {
+    fn mount(at: &Path) -> Option<Self> {
+        Self::mount_with("size=400m", at)
+    }
+
+    fn mount_with(options: &str, at: &Path) -> Option<Self> {
+        let mut mount = Command::new("mount");
+        let mounted = run(mount.args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(at));
+        (mounted.code == Some(0)).then(|| Self(at.to_owned()))
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        run(Command::new("umount").arg("--lazy").arg(&self.0));
+    }
+}
+
+#[test]
+fn a_member_with_a_full_disk_stops_serving_and_returns_once_there_is_room() {
+    let group = Group::start(3);
+    let id = group.follower();
+    group.wipe(id);
+    fs::create_dir_all(group.data_dir(id)).unwrap();
+    let Some(_disk) = SmallDisk::mount(&group.data_dir(id)) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    group.restart(id);
+    let load = Load::start(&group);
+    group.run("CREATE TABLE bulk (filler text)");
+    load.wait_for_commits_on(&[id], 20);
+
+    let filler = group.data_dir(id).join("filler");
+    let mut file = fs::File::create(&filler).unwrap();
+    while file.write_all(&[1; 1 << 16]).is_ok() {}
+    let writer = group.session(group.others(&[id])[0]);
+    wait_until("it says that its disk is full", || {
+        writer.run("INSERT INTO bulk SELECT md5(n::text) FROM generate_series(1, 1000) n");
+        group.status(id).reason.is_some_and(|reason| reason.contains("the disk is full"))
+    });
+    assert!(group.admin(id).get("/health").is_err());
+    load.wait_for_commits_on(&group.others(&[id]), 20);
+
+    drop(file);
+    fs::remove_file(filler).unwrap();
+    load.wait_for_commits_on(&[id], 20);
+    load.finish(&group);
+}
+
+/// `spill` makes temporary files of over 100 MB on member 1. The rest of its disk is filled before `crash`.
+fn temporary_files_have_filled_the_disk(spill: &str, crash: fn(&Group)) {
+    let group = Group::start(3);
+    group.run("CREATE TABLE booking AS SELECT 1 seat");
+    group.wipe(1);
+    let Some(_disk) = SmallDisk::mount(&group.data_dir(1)) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    group.restart(1);
+    let _report = eventually(|| {
+        let report = group.try_session(1)?;
+        report.try_run(&format!("BEGIN; {spill}")).map(|_| report)
+    });
+    group.pause(1);
+    let transfers = || group.log(1).matches("receiving the database").count();
+    let before = transfers();
+    let mut filler = fs::File::create(group.data_dir(1).join("filler")).unwrap();
+    while filler.write_all(&[1; 1 << 16]).is_ok() {}
+    crash(&group);
+    assert_eq!(eventually(|| group.try_session(1)?.try_run("TABLE booking")), ["1"]);
+    assert_eq!(transfers(), before);
+}
+
+#[test]
+fn a_member_that_restarts_frees_a_disk_that_a_querys_temporary_files_have_filled() {
+    temporary_files_have_filled_the_disk(
+        "DECLARE report SCROLL CURSOR FOR SELECT repeat(md5(generate_series(1, 70000)::text), 50);
+         MOVE ALL IN report",
+        |group| {
+            group.kill(1);
+            group.restart(1);
+        },
+    );
+}
+
+#[test]
+fn a_member_whose_postgres_crashes_frees_a_disk_that_a_temporary_table_has_filled() {
+    temporary_files_have_filled_the_disk(
+        "CREATE TEMP TABLE report AS SELECT repeat(md5(generate_series(1, 70000)::text), 50)",
+        |group| {
+            group.kill_postgres(1);
+            group.resume(1);
+        },
+    );
+}
+
+#[test]
+fn a_log_is_trimmed_to_fit_a_volume_that_is_smaller_than_its_retention() {
+    let volume = interlock_tests::scratch_dir();
+    let Some(_disk) = SmallDisk::mount_with("size=100m", volume.path()) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    let group = Group::start_with(1, &[&format!("log_dir={}", volume.path().display())]);
+    group.run("CREATE TABLE bulk (filler text)");
+    let (writer, base, mut kilobytes) = (group.session(1), group.status(1).log.base, 0);
+    wait_until("it has trimmed its log", || {
+        // Past 32 MB the volume would soon count as full, so a slow checkpoint is waited for.
+        if kilobytes < 20_000 {
+            writer.run("INSERT INTO bulk SELECT repeat('x', 1000) FROM generate_series(1, 500)");
+            kilobytes += 500;
+        }
+        group.status(1).log.base > base
+    });
+}
+
+#[test]
+fn by_default_a_log_keeps_a_share_of_its_volume_and_gives_way_when_that_fills() {
+    let volume = interlock_tests::scratch_dir();
+    let Some(_disk) = SmallDisk::mount_with("size=150g", volume.path()) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    let group = Group::start_with(1, &[&format!("log_dir={}", volume.path().display())]);
+    group.stop(1);
+    let mut config = group.dev().config(MemberId(1)).unwrap();
+    config.replication.log_retention = None;
+    config.save(&group.dev().config_path(MemberId(1))).unwrap();
+    group.restart(1);
+    group.wait_online(&[1]);
+    let before = group.status(1).log;
+    assert!(before.retention_bytes > 40 << 30, "{before:?}");
+    group.run("CREATE TABLE bulk (filler text)");
+    let writer = group.session(1);
+    while group.status(1).log.size_bytes < 100 << 20 {
+        writer.run(
+            "INSERT INTO bulk SELECT string_agg(gen_random_uuid()::text, '')
+             FROM generate_series(1, 20000) n GROUP BY n / 40",
+        );
+    }
+    assert_eq!(group.status(1).log.base, before.base);
+
+    // As if others had taken the rest, while this group is idle.
+    run(Command::new("mount").args(["-o", "remount,size=260m"]).arg(volume.path())).succeeds();
+    wait_until("it has made room", || group.status(1).log.size_bytes < 90 << 20);
+    writer.run("INSERT INTO bulk VALUES ('one more')");
+}
+
+#[test]
+fn a_member_that_starts_on_a_full_disk_says_so_and_goes_on_once_there_is_room() {
+    let group = Group::start(3);
+    let id = group.follower();
+    group.wipe(id);
+    let Some(_disk) = SmallDisk::mount(&group.data_dir(id)) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    // The only name that an empty data directory may hold.
+    let filler = group.data_dir(id).join("lost+found");
+    let mut file = fs::File::create(&filler).unwrap();
+    while file.write_all(&[1; 1 << 16]).is_ok() {}
+    drop(file);
+
+    group.restart(id);
+    group.wait_for_state(id, State::Stopped);
+    assert!(group.status(id).reason.unwrap().contains("No space left on device"));
+    fs::remove_file(filler).unwrap();
+    group.wait_for_state(id, State::Online);
+}
+
+=======
+/// A small file system of its own, where this user may mount one.
+struct SmallDisk(PathBuf);
+
+impl SmallDisk {
+    fn mount(at: &Path) -> Option<Self> {
+        Self::mount_with("size=400m", at)
+    }
+
+    fn mount_with(options: &str, at: &Path) -> Option<Self> {
+        let mut mount = Command::new("mount");
+        let mounted = run(mount.args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(at));
+        (mounted.code == Some(0)).then(|| Self(at.to_owned()))
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        run(Command::new("umount").arg("--lazy").arg(&self.0));
+    }
+}
+
+#[test]
+fn a_member_with_a_full_disk_stops_serving_and_returns_once_there_is_room() {
+    let group = Group::start(3);
+    let id = group.follower();
+    group.wipe(id);
+    fs::create_dir_all(group.data_dir(id)).unwrap();
+    let Some(_disk) = SmallDisk::mount(&group.data_dir(id)) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    group.restart(id);
+    let load = Load::start(&group).with_full_disk_on(id);
+    group.run("CREATE TABLE bulk (filler text)");
+    load.wait_for_commits_on(&[id], 20);
+
+    let filler = group.data_dir(id).join("filler");
+    let mut file = fs::File::create(&filler).unwrap();
+    while file.write_all(&[1; 1 << 16]).is_ok() {}
+    let writer = group.session(group.others(&[id])[0]);
+    wait_until("it says that its disk is full", || {
+        writer.run("INSERT INTO bulk SELECT md5(n::text) FROM generate_series(1, 1000) n");
+        group.status(id).reason.is_some_and(|reason| reason.contains("the disk is full"))
+    });
+    assert!(group.admin(id).get("/health").is_err());
+    load.wait_for_commits_on(&group.others(&[id]), 20);
+
+    drop(file);
+    fs::remove_file(filler).unwrap();
+    load.wait_for_commits_on(&[id], 20);
+    load.finish(&group);
+}
+
+/// `spill` makes temporary files of over 100 MB on member 1. The rest of its disk is filled before `crash`.
+fn temporary_files_have_filled_the_disk(spill: &str, crash: fn(&Group)) {
+    let group = Group::start(3);
+    group.run("CREATE TABLE booking AS SELECT 1 seat");
+    group.wipe(1);
+    let Some(_disk) = SmallDisk::mount(&group.data_dir(1)) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    group.restart(1);
+    let _report = eventually(|| {
+        let report = group.try_session(1)?;
+        report.try_run(&format!("BEGIN; {spill}")).map(|_| report)
+    });
+    group.pause(1);
+    let transfers = || group.log(1).matches("receiving the database").count();
+    let before = transfers();
+    let mut filler = fs::File::create(group.data_dir(1).join("filler")).unwrap();
+    while filler.write_all(&[1; 1 << 16]).is_ok() {}
+    crash(&group);
+    assert_eq!(eventually(|| group.try_session(1)?.try_run("TABLE booking")), ["1"]);
+    assert_eq!(transfers(), before);
+}
+
+#[test]
+fn a_member_that_restarts_frees_a_disk_that_a_querys_temporary_files_have_filled() {
+    temporary_files_have_filled_the_disk(
+        "DECLARE report SCROLL CURSOR FOR SELECT repeat(md5(generate_series(1, 70000)::text), 50);
+         MOVE ALL IN report",
+        |group| {
+            group.kill(1);
+            group.restart(1);
+        },
+    );
+}
+
+#[test]
+fn a_member_whose_postgres_crashes_frees_a_disk_that_a_temporary_table_has_filled() {
+    temporary_files_have_filled_the_disk(
+        "CREATE TEMP TABLE report AS SELECT repeat(md5(generate_series(1, 70000)::text), 50)",
+        |group| {
+            group.kill_postgres(1);
+            group.resume(1);
+        },
+    );
+}
+
+#[test]
+fn a_log_is_trimmed_to_fit_a_volume_that_is_smaller_than_its_retention() {
+    let volume = interlock_tests::scratch_dir();
+    let Some(_disk) = SmallDisk::mount_with("size=100m", volume.path()) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    let group = Group::start_with(1, &[&format!("log_dir={}", volume.path().display())]);
+    group.run("CREATE TABLE bulk (filler text)");
+    let (writer, base, mut kilobytes) = (group.session(1), group.status(1).log.base, 0);
+    wait_until("it has trimmed its log", || {
+        // Past 32 MB the volume would soon count as full, so a slow checkpoint is waited for.
+        if kilobytes < 20_000 {
+            writer.run("INSERT INTO bulk SELECT repeat('x', 1000) FROM generate_series(1, 500)");
+            kilobytes += 500;
+        }
+        group.status(1).log.base > base
+    });
+}
+
+#[test]
+fn by_default_a_log_keeps_a_share_of_its_volume_and_gives_way_when_that_fills() {
+    let volume = interlock_tests::scratch_dir();
+    let Some(_disk) = SmallDisk::mount_with("size=150g", volume.path()) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    let group = Group::start_with(1, &[&format!("log_dir={}", volume.path().display())]);
+    group.stop(1);
+    let mut config = group.dev().config(MemberId(1)).unwrap();
+    config.replication.log_retention = None;
+    config.save(&group.dev().config_path(MemberId(1))).unwrap();
+    group.restart(1);
+    group.wait_online(&[1]);
+    let before = group.status(1).log;
+    assert!(before.retention_bytes > 40 << 30, "{before:?}");
+    group.run("CREATE TABLE bulk (filler text)");
+    let writer = group.session(1);
+    while group.status(1).log.size_bytes < 100 << 20 {
+        writer.run(
+            "INSERT INTO bulk SELECT string_agg(gen_random_uuid()::text, '')
+             FROM generate_series(1, 20000) n GROUP BY n / 40",
+        );
+    }
+    assert_eq!(group.status(1).log.base, before.base);
+
+    // As if others had taken the rest, while this group is idle.
+    run(Command::new("mount").args(["-o", "remount,size=260m"]).arg(volume.path())).succeeds();
+    wait_until("it has made room", || group.status(1).log.size_bytes < 90 << 20);
+    writer.run("INSERT INTO bulk VALUES ('one more')");
+}
+
+#[test]
+fn a_member_that_starts_on_a_full_disk_says_so_and_goes_on_once_there_is_room() {
+    let group = Group::start(3);
+    let id = group.follower();
+    group.wipe(id);
+    let Some(_disk) = SmallDisk::mount(&group.data_dir(id)) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    // The only name that an empty data directory may hold.
+    let filler = group.data_dir(id).join("lost+found");
+    let mut file = fs::File::create(&filler).unwrap();
+    while file.write_all(&[1; 1 << 16]).is_ok() {}
+    drop(file);
+
+    group.restart(id);
+    group.wait_for_state(id, State::Stopped);
+    assert!(group.status(id).reason.unwrap().contains("No space left on device"));
+    fs::remove_file(filler).unwrap();
+    group.wait_for_state(id, State::Online);
+}
+
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 /// What failed may free some room as it gives up, so the disk need not look full afterwards. A
 /// PostgreSQL that only says so forces that.
 #[test]

@@ -73,6 +73,24 @@ tests:
       - expr: *firing
         eval_time: 11m
 
+  - name: The consumer of a slot stalls
+    interval: 1m
+    input_series:
+      - { series: 'interlock_slot_retention_bytes{job="interlock",instance="a"}', values: '100x20' }
+      - { series: 'interlock_slot_retained_bytes{job="interlock",instance="a",slot="s"}', values: '0+10x10 0x9' }
+      - { series: 'interlock_slot_lost{job="interlock",instance="a",slot="s"}', values: '0x10 1x9' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="InterlockSlotFallsBehind"}', value: 1 }
+      - expr: *firing
+        eval_time: 11m
+        exp_samples:
+          - { labels: '{alertname="InterlockSlotIsLost"}', value: 1 }
+
   - name: A commit is voided
     interval: 1m
     input_series:
@@ -300,3 +318,35 @@ tests:
         exp_samples:
           - { labels: '{alertname="InterlockCertificateExpiresSoon"}', value: 1 }
           - { labels: '{alertname="InterlockCertificateExpires"}', value: 1 }
+
+  - name: One member stops archiving, and an hour later so does the other
+    interval: 1m
+    input_series:
+      - { series: 'interlock_archive_wal_timestamp_seconds{job="interlock",instance="a"}', values: '0+60x10 600x100' }
+      - { series: 'interlock_archive_wal_timestamp_seconds{job="interlock",instance="b"}', values: '0+60x70 4200x40' }
+      - { series: 'interlock_archive_backup_timestamp_seconds{job="interlock",instance="a"}', values: '1x110' }
+      - { series: 'interlock_archive_backup_timestamp_seconds{job="interlock",instance="b"}', values: '1x110' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 29m
+      - expr: *firing
+        eval_time: 90m
+        exp_samples:
+          - { labels: '{alertname="InterlockArchiveBehind"}', value: 1 }
+      - expr: *firing
+        eval_time: 100m
+        exp_samples:
+          - { labels: '{alertname="InterlockArchiveBehind"}', value: 1 }
+          - { labels: '{alertname="InterlockCannotBeRestored"}', value: 1 }
+
+  - name: A backup that is 30 hours old is not followed by another
+    interval: 4m
+    input_series:
+      - { series: 'interlock_archive_backup_timestamp_seconds{job="interlock",instance="a"}', values: '-108000x110' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5h50m
+      - expr: *firing
+        eval_time: 6h10m
+        exp_samples:
+          - { labels: '{alertname="InterlockBackupOverdue"}', value: 1 }

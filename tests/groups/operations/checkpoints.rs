@@ -1,6 +1,6 @@
 //! When PostgreSQL takes its checkpoints.
 
-use interlock_tests::{Group, MemberId, wait_until};
+use interlock_tests::{Group, MemberId, postgres_major, wait_until};
 
 /// Each reload would make autovacuum begin its nap again.
 #[test]
@@ -17,8 +17,10 @@ fn checkpoints_come_by_the_clock_and_no_setting_is_reloaded_for_them() {
     assert_eq!(session.value("SHOW checkpoint_timeout"), "32s");
     assert_eq!(session.value("SHOW max_wal_size"), "768MB");
     let loaded_at = session.value("SELECT pg_conf_load_time()");
-    wait_until("a checkpoint is due", || {
-        session.number("SELECT checkpoints_timed FROM pg_stat_bgwriter") > 0
-    });
+    let timed = match postgres_major() {
+        ..17 => "SELECT checkpoints_timed FROM pg_stat_bgwriter",
+        _ => "SELECT num_timed FROM pg_stat_checkpointer",
+    };
+    wait_until("a checkpoint is due", || session.number(timed) > 0);
     assert_eq!(session.value("SELECT pg_conf_load_time()"), loaded_at);
 }

@@ -126,8 +126,9 @@ fn what_a_group_would_not_create_is_not_imported() {
     refusal(
         "CREATE TABLE series (of regclass PRIMARY KEY, name text);
          CREATE FUNCTION fold(v text) RETURNS text IMMUTABLE RETURN lower(v);
-         CREATE FUNCTION key(v text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT fold(v)';
-         CREATE INDEX ON series (key(name))",
+         CREATE FUNCTION key(v text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT v';
+         CREATE INDEX ON series (key(name));
+         CREATE OR REPLACE FUNCTION key(v text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT fold(v)'",
         &["whose unique key has type regclass", "looks \"fold\" up by the search path"],
     );
 }

@@ -1,17 +1,22 @@
 //! The operator's commands, and what `deploy/` ships.
 
 mod alerts;
+mod archive;
 mod backups;
 mod capacity;
 mod certificates;
 mod changes;
 mod checkpoints;
+mod container;
+mod day_two;
+mod eject;
 mod haproxy;
 pub mod import;
 mod import_settings;
 mod locales;
 mod needless_losses;
 mod operator;
+mod rolling_upgrades;
 mod stalls;
 mod status_page;
 mod upgrades;

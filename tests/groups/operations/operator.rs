@@ -8,8 +8,8 @@ use std::process::Command;
 
 use interlock_member::admin;
 use interlock_tests::{
-    Group, Load, Machine, MemberId, Session, State, executable, interlock, run, scratch_dir,
-    wait_until,
+    Group, Load, Machine, MemberId, Session, State, executable, interlock, postgres_major, run,
+    scratch_dir, wait_until,
 };
 use nix::sys::signal::Signal;
 
@@ -221,7 +221,8 @@ fn what_root_does_for_a_member_belongs_to_the_owner_of_its_settings() {
     machine.init(&[]).succeeds();
     // The build directory may be closed to that user.
     let extension = operators.path().join("extension.so");
-    fs::copy(executable().with_file_name("libinterlock_extension.so"), &extension).unwrap();
+    let library = format!("libinterlock_extension_{}.so", postgres_major());
+    fs::copy(executable().with_file_name(library), &extension).unwrap();
     machine.edit("[postgres]", &format!("[postgres]\nextension = {extension:?}"));
     machine.start();
     machine.wait_for_state(State::Online);

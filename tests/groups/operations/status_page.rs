@@ -56,6 +56,23 @@ fn the_page_shows_members_charts_and_conflicts_but_no_row() {
 }
 
 #[test]
+fn the_charts_reach_back_to_before_the_page_was_opened() {
+    let group = Group::start(1);
+    eventually(|| {
+        let readings = serde_json::from_str(&group.admin(1).get("/history").map_err(drop)?);
+        readings.ok().filter(|it: &Vec<serde_json::Value>| it.len() >= 2).ok_or(())
+    });
+    eventually(|| {
+        let page = wait_for_page(&group, 1, &["<path d=\"M"]);
+        let lag = page.rsplit_once("<path d=\"M").unwrap().1.split_once('"').unwrap().0;
+        let x = |point: &str| point.split_once(' ').unwrap().0.parse::<f64>().unwrap();
+        let xs: Vec<_> = lag.split(['M', 'L']).map(x).collect();
+        // The page's own few seconds would fill only the last tenth of the chart.
+        if xs[0] < 0.75 * xs[xs.len() - 1] { Ok(()) } else { Err(xs) }
+    });
+}
+
+#[test]
 fn the_page_is_not_green_during_a_stall() {
     let group = Group::start(1);
     let (client, _stopped) = (group.session(1), Stopped::appliers(&group, &[1]));

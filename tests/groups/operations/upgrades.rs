@@ -25,6 +25,9 @@ const OUR_OBJECTS: &str = "
     LEFT JOIN pg_proc p ON (classid, objid) = (p.tableoid, p.oid)
     LEFT JOIN pg_class c ON (classid, objid) = (c.tableoid, c.oid) WHERE deptype = 'e' ORDER BY 1";
 
+/// The major version of PostgreSQL that the stored databases have.
+const STORED_MAJOR: u32 = 15;
+
 #[test]
 fn a_group_of_format_5_that_was_killed_opens_in_place_with_the_commits_in_its_log() {
     let mut group = OldGroup::unpack("group-5");
@@ -141,6 +144,7 @@ fn a_migration_that_is_interrupted_at_each_step_runs_again() {
 fn a_backup_of_format_4_is_restored() {
     let (archive, contents) = unpack("backup-4");
     let mut machine = Machine::bare();
+    machine.postgres_major = Some(STORED_MAJOR);
     machine.init(&["--from", archive.path().join("backup").to_str().unwrap()]).succeeds();
     allow_other_locales(&machine);
     machine.start();
@@ -294,7 +298,10 @@ impl Drop for OldGroup {
 
 /// Uses all that `schema.sql` made, through each session. `last_setval` is that of the invoices.
 fn assert_working(sessions: &[Session], last_setval: i64) {
-    let objects_of_a_new_group = Group::start(1).session(1).run(OUR_OBJECTS);
+    let programs =
+        interlock_member::Installation::find(&Default::default(), STORED_MAJOR).unwrap().bin_dir;
+    let setting = format!("postgres.bin_dir={}", programs.display());
+    let objects_of_a_new_group = Group::start_with(1, &[&setting]).session(1).run(OUR_OBJECTS);
     for (session, n) in sessions.iter().zip(1..) {
         assert_eq!(session.run(OUR_OBJECTS), objects_of_a_new_group);
         session.run(&format!("INSERT INTO customer (email) VALUES ('new{n}@bahn.example')"));

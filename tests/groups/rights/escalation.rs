@@ -1,6 +1,6 @@
 //! `CREATEROLE`, which the database's owner has, leads to no right over the server.
 
-use interlock_tests::{Group, Mode, Session, eventually};
+use interlock_tests::{Group, Mode, Session, eventually, postgres_major};
 
 #[test]
 fn the_owner_joins_no_predefined_role_and_reads_no_password() {
@@ -91,6 +91,10 @@ fn the_owner_still_manages_ordinary_roles_and_they_do_not_manage_it() {
     group
         .superuser(1)
         .run("CREATE ROLE reader; CREATE TABLE fare (); GRANT SELECT ON fare TO reader");
+    // From 16 on, PostgreSQL lets it manage only the roles that it has created or been given.
+    if postgres_major() >= 16 {
+        group.superuser(1).run("GRANT reader TO app WITH ADMIN OPTION");
+    }
     owner.run("CREATE ROLE desk LOGIN CREATEROLE PASSWORD 'd' IN ROLE reader; GRANT desk TO app");
     owner.run("ALTER ROLE reader RENAME TO clerk; ALTER ROLE clerk SET work_mem = '8MB'");
     owner.run("ALTER ROLE CURRENT_USER SET work_mem = '8MB'; DROP ROLE IF EXISTS nobody");

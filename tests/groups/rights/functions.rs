@@ -63,7 +63,9 @@ fn a_function_that_is_called_at_the_commit_changes_nothing() {
     partner.run(
         "CREATE FUNCTION own.act() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
              IF current_setting('own.script', true) <> '' THEN
-                 PERFORM set_config('transaction_read_only', NULL, false);
+                 -- Later versions refuse this reset themselves.
+                 PERFORM set_config('transaction_read_only', NULL, false)
+                     WHERE current_setting('server_version_num')::int < 160000;
                  EXECUTE current_setting('own.script');
              END IF; END $$;
          CREATE FUNCTION own.key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql

@@ -1,7 +1,9 @@
 //! Index functions run under one search path, and those that would need another are refused.
 
 use interlock_replicator::Vote;
-use interlock_tests::{Group, MemberId, Pending, Session, Stopped, eventually, wait_until};
+use interlock_tests::{
+    Group, MemberId, Pending, Session, Stopped, eventually, fails_for_its_path, wait_until,
+};
 
 use super::{PARTNER, partner};
 
@@ -212,11 +214,14 @@ const LOOSEN: &str = "
         AS $$ BEGIN RETURN is_kept() AND state = 'sold'::extensions.citext; END $$";
 
 /// Has member 1 set the index `sold` aside without its entries, and its worker come back to it.
+/// From 17 on, PostgreSQL looks only into `pg_catalog` while it builds.
 fn lose_entries(group: &Group) {
     group.backdoor(1).run(
         "SET search_path = public, extensions;
          CREATE OR REPLACE FUNCTION is_kept() RETURNS bool IMMUTABLE RETURN false;
+         CREATE FUNCTION pg_catalog.is_kept() RETURNS bool IMMUTABLE RETURN false;
          REINDEX INDEX sold;
+         DROP FUNCTION pg_catalog.is_kept;
          CREATE OR REPLACE FUNCTION is_kept() RETURNS bool IMMUTABLE RETURN true;
          UPDATE pg_index SET indisvalid = false, indcheckxmin = false
              WHERE indexrelid = 'sold'::regclass",
@@ -463,7 +468,7 @@ fn a_build_for_another_owner_does_not_guess_at_that_owners_schema() {
     let (changer, kiosk) = (group.superuser(1), partner(&group, 1));
     changer.run("ALTER TABLE seat OWNER TO partner");
     is_refused(&changer, "CREATE UNIQUE INDEX CONCURRENTLY ON seat (place(n))");
-    is_refused(&changer, "CREATE UNIQUE INDEX ON seat (place(n))");
+    fails_for_its_path(&changer, "CREATE UNIQUE INDEX ON seat (place(n))");
     changer.run("ALTER FUNCTION place SET search_path = partner");
     changer.run("CREATE UNIQUE INDEX ON seat (place(n))");
     kiosk.run("SET enable_seqscan = off");

@@ -93,6 +93,29 @@ fn a_long_haul_on_given_servers_runs_their_commands_and_can_fail() {
 }
 
 #[test]
+fn drivers_share_a_long_haul_and_a_later_one_resumes_it() {
+    let (plain, dir) = (Plain::start(), scratch_dir());
+    let (url, dir) = (&plain.url, dir.path());
+    let haul = |more: &str| {
+        let arguments = "bench long-haul --seconds=3 --down-seconds=0 --rate=400 --clients=4";
+        let mut command = Command::new(executable());
+        command.args(arguments.split(' ')).args(["--any-speed", "--urls", url]);
+        run(command.args(more.split(' ')).current_dir(dir))
+    };
+    haul("--services=4 --resume").fails_with("--load-only");
+    haul("--services=4 --load-only").succeeds();
+    haul("--services=5 --resume").fails_with("another --megabytes or --services");
+    std::thread::scope(|scope| {
+        for driver in ["2/3", "3/3"] {
+            let more = format!("--services=4 --resume --start-at=0 --driver={driver}");
+            scope.spawn(move || haul(&more).succeeds());
+        }
+    });
+    let report = haul("--services=4 --resume").succeeds();
+    assert!(report.contains("ok      seats and bookings agree"), "{report}");
+}
+
+#[test]
 fn every_kind_of_transaction_passes_the_audit() {
     let group = Group::start(3);
     for scenario in ["hot", "hot-sale", "hot-interactive", "reprice", "enquiries"] {

@@ -185,6 +185,7 @@ fn a_wrong_password_is_refused() {
     assert_eq!(group.session(1).number("SELECT 1"), 1);
 }
 
+<<<<<<< HEAD
 /// Runs these verbs side by side. Each must succeed.
 fn at_once(group: &Group, verbs: &[&str]) {
     interlock_dev::map_in_parallel(verbs, verbs.len(), |verb| dev(group.dir(), verb).succeeds());
@@ -203,4 +204,21 @@ fn commands_that_come_at_once_all_take_effect() {
     group.kill(3);
     at_once(&group, &["start 3"; 4]);
     group.assert_identical();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+#[test]
+fn completions_and_manual_pages_are_generated_for_nested_commands() {
+    let dir = scratch_dir();
+    let script = dir.path().join("completions");
+    fs::write(&script, interlock(&["generate", "completions", "bash"]).succeeds()).unwrap();
+    let press_tab = r#"source "$0"; COMP_WORDS=(interlock member rep); COMP_CWORD=2
+        _interlock interlock rep member; echo "${COMPREPLY[@]}""#;
+    let offered = interlock_tests::run(Command::new("bash").args(["-c", press_tab]).arg(script));
+    assert_eq!(offered.succeeds(), "replace\n");
+
+    interlock(&["generate", "man", dir.path().to_str().unwrap()]).succeeds();
+    let page = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+    assert!(page("interlock.1").contains(r"interlock\-member(1)"));
+    assert!(page("interlock-member-replace.1").contains(r"\-\-invitation"));
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }

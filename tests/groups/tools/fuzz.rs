@@ -54,6 +54,11 @@ fn two_groups_with_different_settings_answer_as_plain_postgresql_does() {
 }
 
 #[test]
+fn what_applications_send_is_answered_as_by_plain_postgresql() {
+    survives("--compare --profile=application --seed=1 --statements=2000 --members=1");
+}
+
+#[test]
 fn a_comparison_finds_a_wrong_answer_and_shrinks_its_case() {
     let (group, dir) = (Group::in_mode(interlock_tests::Mode::Default, 1), scratch_dir());
     let (_server, plain) = Target::start_plain(dir.path()).unwrap();
@@ -119,7 +124,7 @@ fn the_oracle_finds_a_violation_of_each_kind_of_constraint() {
          INSERT INTO booking VALUES (NULL, 'ann', '[1,5)', NULL, -1, NULL, 3);
          INSERT INTO day VALUES (1);
          ALTER DOMAIN pence ADD CONSTRAINT positive CHECK (VALUE > 0) NOT VALID;
-         ALTER TABLE booking ADD CONSTRAINT is_paid CHECK (paid IS NOT NULL) NOT VALID",
+         ALTER TABLE booking ADD CONSTRAINT is_paid CHECK (num_nulls(paid) = 0) NOT VALID",
     );
     let verdict = inspect(&target).unwrap();
     assert!(verdict.findings.is_empty() && verdict.not_checked == 0, "{verdict:#?}");

@@ -12,6 +12,10 @@
 
 PG_MODULE_MAGIC;
 
+#if PG_VERSION_NUM >= 160000
+#define RelationMapOidToFilenode RelationMapOidToFilenumber
+#endif
+
 static Oid old_file;
 
 static void on_invalidation(Datum argument, Oid relation) {

@@ -4,7 +4,7 @@
 //! second member applies the winner and rolls back whoever is in its way, which would hide a
 //! missing claim. So the race is also run with that member's applier held back.
 
-use interlock_tests::{Group, Mode, Session, eventually, wait_until};
+use interlock_tests::{Group, Mode, Session, eventually, postgres_major, wait_until};
 
 /// Two statements, and what happens when they overlap.
 enum Pair {
@@ -382,28 +382,56 @@ fn foreign_keys_with_actions_collations_and_rows_that_change_partition() {
     let track = Track::new();
     let orphan = |child, parent| violate("23503", child, parent);
     let cleared = |child, parent| Pair::Clash([(child, Some("23503")), (parent, None)]);
+    // From 18 on, PostgreSQL wants a nondeterministic collation on both sides of a foreign key.
+    let [one, other] =
+        if postgres_major() < 18 { ["\"C\"", "\"default\""] } else { ["caseless"; 2] };
+    let restricted = if postgres_major() < 18 { "23503" } else { "23001" };
     track.race(
-        "CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        &format!("CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
          CREATE TABLE line (name text COLLATE caseless PRIMARY KEY, length numeric UNIQUE);
-         CREATE TABLE nulled (line varchar COLLATE \"C\" REFERENCES line ON DELETE SET NULL);
-         CREATE TABLE reset (line text DEFAULT 'spare' REFERENCES line ON UPDATE SET DEFAULT);
+         CREATE TABLE nulled (line varchar COLLATE {one} REFERENCES line ON DELETE SET NULL);
+         CREATE TABLE reset (line text COLLATE {other} DEFAULT 'spare' REFERENCES line ON UPDATE SET DEFAULT);
          CREATE TABLE strict (length int REFERENCES line (length) ON DELETE RESTRICT);
          CREATE TABLE day (id int PRIMARY KEY) PARTITION BY RANGE (id);
          CREATE TABLE early PARTITION OF day FOR VALUES FROM (0) TO (10);
          CREATE TABLE late PARTITION OF day DEFAULT;
          CREATE TABLE trip (day int REFERENCES day, sold bool) PARTITION BY LIST (sold);
          CREATE TABLE sold PARTITION OF trip FOR VALUES IN (true);
-         CREATE TABLE unsold PARTITION OF trip DEFAULT",
+         CREATE TABLE unsold PARTITION OF trip DEFAULT"),
         "DELETE FROM nulled; DELETE FROM reset; DELETE FROM strict; DELETE FROM line;
          DELETE FROM trip; DELETE FROM day; INSERT INTO line VALUES ('North', 5.0), ('spare', 1);
          INSERT INTO day VALUES (1), (2); INSERT INTO trip VALUES (2, false)",
         &[
             cleared("INSERT INTO nulled VALUES ('NORTH')", "DELETE FROM line WHERE length = 5"),
             cleared("INSERT INTO reset VALUES ('north')", "UPDATE line SET name = 'South' WHERE length = 5"),
-            orphan("INSERT INTO strict VALUES (5)", "DELETE FROM line WHERE length = 5"),
+            Pair::Clash([("INSERT INTO strict VALUES (5)", Some("23503")), ("DELETE FROM line WHERE length = 5", Some(restricted))]),
             orphan("INSERT INTO trip VALUES (1)", "UPDATE day SET id = 11 WHERE id = 1"),
             orphan("UPDATE trip SET day = 1, sold = true", "DELETE FROM day WHERE id = 1"),
             pass("UPDATE trip SET sold = true", "DELETE FROM day WHERE id = 1"),
+        ],
+    );
+    track.group.assert_identical();
+}
+
+#[test]
+fn keys_without_overlaps_and_foreign_keys_over_periods() {
+    if postgres_major() < 18 {
+        return;
+    }
+    let track = Track::new();
+    track.race(
+        "CREATE TABLE price (id int, valid int4range, pence int, PRIMARY KEY (id, valid WITHOUT OVERLAPS));
+         CREATE TABLE sale (id int, valid int4range, FOREIGN KEY (id, PERIOD valid) REFERENCES price)",
+        "DELETE FROM sale; DELETE FROM price; INSERT INTO price VALUES (1, '[0,10)'), (1, '[10,20)'), (1, '[900,910)')",
+        &[
+            violate("23P01", "INSERT INTO price VALUES (1, '[30,40)')", "INSERT INTO price VALUES (1, '[39,50)')"),
+            violate("23P01", "INSERT INTO price VALUES (1, '[30,40)')", "UPDATE price SET valid = '[10,31)' WHERE valid @> 10"),
+            pass("INSERT INTO price VALUES (1, '[30,40)')", "INSERT INTO price VALUES (2, '[30,40)')"),
+            pass("UPDATE price SET pence = 1 WHERE valid @> 0", "UPDATE price SET pence = 2 WHERE valid @> 900"),
+            clash("UPDATE price SET pence = 1 WHERE valid @> 0", "UPDATE price SET pence = 2 WHERE valid @> 9"),
+            pass("INSERT INTO sale VALUES (1, '[5,15)')", "UPDATE price SET pence = 1 WHERE valid @> 10"),
+            violate("23503", "INSERT INTO sale VALUES (1, '[5,15)')", "DELETE FROM price WHERE valid @> 10"),
+            violate("23503", "INSERT INTO sale VALUES (1, '[5,15)')", "UPDATE price SET valid = '[0,9)' WHERE valid @> 0"),
         ],
     );
     track.group.assert_identical();

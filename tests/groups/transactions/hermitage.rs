@@ -4,7 +4,7 @@
 //! another, and learns later that it lost. By default they are those of READ COMMITTED, but for lost updates.
 
 use interlock_tests::requests::{self, pipeline, query};
-use interlock_tests::{Group, Mode, Raw, Session};
+use interlock_tests::{Group, Mode, Raw, Session, postgres_major};
 
 use super::row_locks::blocked;
 
@@ -347,8 +347,12 @@ fn no_route_leads_to_another_isolation_level() {
         group.session(1).fails(&(route.replace("{}", "SERIALIZABLE") + "; SELECT"), "0A000");
     }
     let session = group.session(1);
-    session.run("BEGIN; RESET transaction_isolation");
-    assert_eq!(level(&session), "read committed");
+    if postgres_major() < 16 {
+        session.run("BEGIN; RESET transaction_isolation");
+        assert_eq!(level(&session), "read committed");
+    } else {
+        session.fails("BEGIN; RESET transaction_isolation", "0A000");
+    }
 
     let url =
         |level| format!("{}?options=-c%20default_transaction_isolation%3D{level}", group.url(1));

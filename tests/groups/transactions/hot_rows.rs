@@ -914,6 +914,7 @@ fn a_rider_skips_a_row_that_is_locked_on_any_member() {
     worker.run("COMMIT");
 }
 
+<<<<<<< HEAD
 /// The second kind of session is optimistic only in name, since it has chosen its level.
 #[test]
 fn no_transaction_that_takes_locks_rides_in_a_convoy() {
@@ -1028,4 +1029,135 @@ fn a_block_that_rides_dates_from_its_begin() {
         vec![()]
     };
     crowd(client, || wait_for_followers(&group, 20));
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+#[test]
+fn steps_that_share_a_turn_commit_once_each_and_keep_their_own_sequences() {
+    const SELL: &str = "UPDATE train SET sold = sold + 1 WHERE id = 1";
+    optimistic_groups();
+    let group = start("CREATE TABLE sale (id serial PRIMARY KEY, buyer text UNIQUE)");
+    let mut sales = Vec::new();
+    for manner in ["simple", "string", "extended", "pipeline"] {
+        let client = |number, member, goes_on: &dyn Fn() -> bool| {
+            let mut raw = Raw::connect(&group.url(member));
+            let mut send = |statements: &[&str]| match manner {
+                "simple" | "string" => raw.query(&statements.join("; ")),
+                _ => raw.exchange(&[pipeline(statements), vec![requests::Sync]].concat()),
+            };
+            let sell = |attempt| {
+                let buyer = format!("{manner} {number} {attempt}");
+                let note = format!("INSERT INTO sale (buyer) VALUES ('{buyer}') RETURNING buyer");
+                let mut replies = send(&["BEGIN"]) + &send(&[SELL]);
+                replies += &match manner {
+                    "simple" | "extended" => send(&[&note]) + &send(&["COMMIT"]),
+                    _ => send(&[&note, "COMMIT"]),
+                };
+                if !replies.ends_with("C:COMMIT, Z:I") {
+                    assert!(replies.contains("40001"), "{replies}");
+                    send(&["ROLLBACK"]);
+                    return None;
+                }
+                let drawn = send(&["SELECT currval('sale_id_seq')"]);
+                Some(format!("{buyer}|{}", drawn.split_once("D:")?.1.split_once(',')?.0))
+            };
+            (0..).take_while(|_| goes_on()).filter_map(sell).collect()
+        };
+        sales.extend(crowd(client, || wait_for_followers(&group, 20)));
+    }
+    let session = group.synchronized(1);
+    let mut stored = session.run("SELECT buyer || '|' || id FROM sale");
+    sales.sort();
+    stored.sort();
+    assert_eq!(sales, stored);
+    assert_eq!(session.number("SELECT sold FROM train"), sales.len() as i64);
+    group.assert_identical();
+}
+
+#[test]
+fn steps_that_share_a_turn_commit_only_if_all_that_they_were_told_still_holds() {
+    optimistic_groups();
+    let group = start("SELECT");
+    let client = |_, member, goes_on: &dyn Fn() -> bool| {
+        let session = group.session(member);
+        let sell = |_| {
+            session.run("BEGIN");
+            let sale = "UPDATE train SET sold = sold + 1 WHERE id = 1 RETURNING (sold - 1) / 20";
+            let coach = unless_lost(session.try_run(sale));
+            unless_lost(session.try_run(if coach.is_some() { "COMMIT" } else { "ROLLBACK" }))?;
+            coach?[0].parse::<i64>().ok()
+        };
+        (0..).take_while(|_| goes_on()).filter_map(sell).collect()
+    };
+    let mut coaches = crowd(client, || {
+        wait_for_followers(&group, 20);
+        wait_for_sales(&group, 1, 200);
+    });
+    coaches.sort_unstable();
+    let sold = group.synchronized(1).number("SELECT sold FROM train");
+    assert_eq!(coaches, Vec::from_iter((0..sold).map(|seat| seat / 20)));
+}
+
+#[test]
+fn steps_that_share_a_turn_still_lose_to_a_concurrent_writer_of_another_row() {
+    optimistic_groups();
+    let group = start(
+        "CREATE TABLE seat (id int PRIMARY KEY, sales int);
+         INSERT INTO seat SELECT generate_series(0, 99), 0",
+    );
+    let (began, losses) = (std::time::Instant::now(), AtomicU64::new(0));
+    let client = |number, member, goes_on: &dyn Fn() -> bool| {
+        let (session, rival) = (group.session(member), group.session(1 + member % 3));
+        let book = format!("UPDATE seat SET sales = sales + 1 WHERE id = {number}");
+        for attempt in (number..).take_while(|_| goes_on()) {
+            session.run("BEGIN");
+            // The losses that we cause can stop a shape's relays for a minute, so the shape changes now and then.
+            let alias = "t".repeat(1 + began.elapsed().as_secs() as usize / 4);
+            let steps = [&format!("UPDATE train {alias} SET sold = sold + 1 WHERE id = 1"), &book];
+            if !steps.iter().all(|it| unless_lost(session.try_run(it)).is_some()) {
+                session.run("ROLLBACK");
+            } else if attempt % 10 == 0 && unless_lost(rival.try_run(&book)).is_some() {
+                session.fails("COMMIT", "40001");
+                losses.fetch_add(1, Relaxed);
+            } else {
+                unless_lost(session.try_run("COMMIT"));
+            }
+        }
+        vec![()]
+    };
+    crowd(client, || {
+        wait_for_followers(&group, 125);
+        wait_until("many have lost", || losses.load(Relaxed) >= 30);
+    });
+    group.assert_identical();
+}
+
+#[test]
+fn a_crowd_that_keeps_clashing_stops_losing_although_its_first_statement_names_no_row() {
+    optimistic_groups();
+    let group = start(
+        "CREATE TABLE coach (id int PRIMARY KEY, sold int);
+         INSERT INTO coach SELECT generate_series(0, 3), 0",
+    );
+    let streak = &AtomicU64::new(0);
+    let client = |number: u64, member, goes_on: &dyn Fn() -> bool| {
+        let session = group.session(member);
+        let sell = |attempt: u64| {
+            let (one, other) = (attempt % 4, (attempt + 1) % 4);
+            session.run("BEGIN");
+            session.run("TABLE train");
+            let update = |id| format!("UPDATE coach SET sold = sold + 1 WHERE id = {id};");
+            let sale = update(one.min(other)) + &update(one.max(other));
+            let sold = unless_lost(session.try_run(&sale));
+            let end =
+                unless_lost(session.try_run(if sold.is_some() { "COMMIT" } else { "ROLLBACK" }));
+            let committed = sold.and(end);
+            streak.update(Relaxed, Relaxed, |it| if committed.is_some() { it + 1 } else { 0 });
+            committed
+        };
+        (number..).take_while(|_| goes_on()).filter_map(sell).collect()
+    };
+    let sales = crowd(client, || wait_until("nobody loses", || streak.load(Relaxed) >= 50));
+    let sold = group.synchronized(1).number("SELECT sum(sold) FROM coach");
+    assert_eq!(sold, 2 * sales.len() as i64);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }

@@ -1,7 +1,7 @@
 //! A holder that has lost its lock cannot act on it, and the next holder sees what the last one did.
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Load, Raw, Session, State, wait_until};
+use interlock_tests::{Group, Load, Raw, Session, State, eventually, wait_until};
 
 use super::row_locks::blocked;
 use super::snapshots::{PATIENT, set_locking};
@@ -52,6 +52,33 @@ fn a_lock_protects_what_is_written_through_another_connection_however_its_holder
     waiting.wait().unwrap();
     bob.run(&format!("{NEXT}; COMMIT"));
     assert_sold_once(&group);
+}
+
+/// The holder renews its lease for as long as it can.
+#[test]
+fn no_statement_of_a_busy_holder_succeeds_once_another_has_its_row() {
+    let group = start();
+    for (is_optimistic, is_on_leader) in [(true, false), (true, true), (false, false)] {
+        group.wait_online(&group.members());
+        let id = if is_on_leader { group.leader() } else { group.follower() };
+        let holder = if is_optimistic { group.optimistic(id) } else { group.session(id) };
+        let next = group.session(group.others(&[id])[0]);
+        let lock = |session: &Session| {
+            eventually(|| session.try_run(&format!("ROLLBACK; BEGIN; {ROW}")));
+        };
+        lock(&holder);
+        std::thread::scope(|scope| {
+            let taken_over = scope.spawn(|| (group.partition(&[id]), lock(&next)));
+            loop {
+                let is_late = taken_over.is_finished();
+                if holder.try_run("SELECT").is_err() {
+                    break;
+                }
+                assert!(!is_late);
+            }
+        });
+        group.heal();
+    }
 }
 
 /// Ecto keeps two migrations apart in this way.

@@ -66,7 +66,7 @@ fn table_locks_conflict_across_members_as_on_one_server() {
             for (his, conflict) in MODES.into_iter().zip(conflicts.chars()) {
                 if conflict == 'X' {
                     bob.fails(&format!("{begin}; {} NOWAIT", lock(his)), "55P03");
-                // Two in `SHARE` mode wait for each other, as `differences.md` says.
+                // Two in `SHARE` mode wait for each other: see `crates/extension/corner-cases.md`.
                 } else if [hers, his] != ["SHARE"; 2] {
                     bob.run(&format!("{begin}; {}", lock(his)));
                 }

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use interlock_tests::{Group, Session};
+use interlock_tests::{Group, Session, force_parallel_mode};
 
 use super::row_locks::blocked;
 
@@ -70,7 +70,7 @@ fn parallel_workers_of_clients_and_of_appliers_take_the_setting() {
     let ann = session(&group, 1);
     ann.run("SET max_parallel_maintenance_workers = 2; SET max_parallel_workers_per_gather = 2");
     ann.run("CREATE UNIQUE INDEX ON wide (n)");
-    assert_eq!(ann.number("SET force_parallel_mode = on; SELECT count(*) FROM wide"), 1000);
+    assert_eq!(ann.number(&format!("{}; SELECT count(*) FROM wide", force_parallel_mode())), 1000);
 }
 
 /// Each case is what Ann does first, what Bob must then wait with, and what PostgreSQL answers him

@@ -9,8 +9,9 @@ use interlock_tests::{Group, Mode, Pending, Session, eventually, wait_until};
 /// holds 10 to 19 equal, and so on. It stops at the gate when it compares two that end in 1 and 2.
 const GATE: &str = "
     CREATE EXTENSION btree_gist;
-    CREATE FUNCTION read_file(text, int8, int8, bool) RETURNS text
-    LANGUAGE internal IMMUTABLE STRICT AS 'pg_read_file_v2';
+    DO $$ BEGIN EXECUTE format(
+        'CREATE FUNCTION read_file(text, int8, int8, bool) RETURNS text LANGUAGE internal IMMUTABLE STRICT AS %L',
+        (SELECT prosrc FROM pg_proc WHERE oid = 'pg_read_file(text, int8, int8, bool)'::regprocedure)); END $$;
     CREATE FUNCTION pass_gate(file text = 'gate') RETURNS void LANGUAGE plpgsql AS
     'BEGIN WHILE public.read_file(file, 0, 0, true) IS NOT NULL LOOP PERFORM pg_sleep(0.005); END LOOP; END';
     CREATE FUNCTION by_tens(a int, b int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS

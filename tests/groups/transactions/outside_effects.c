@@ -5,6 +5,7 @@
 #include "fmgr.h"
 #include "utils/fmgroids.h"
 #include "utils/fmgrprotos.h"
+#include "utils/builtins.h"
 
 PG_MODULE_MAGIC;
 
@@ -35,4 +36,13 @@ Datum draw(PG_FUNCTION_ARGS) {
         case 8: return OidFunctionCall3(F_SETVAL_REGCLASS_INT8_BOOL, sequence, nine, BoolGetDatum(true));
         default: return nine;
     }
+}
+
+/* Stands for adminpack's pg_file_write, which PostgreSQL no longer has from 17 on. */
+PG_FUNCTION_INFO_V1(append_to_file);
+Datum append_to_file(PG_FUNCTION_ARGS) {
+    FILE *file = fopen(text_to_cstring(PG_GETARG_TEXT_PP(0)), "a");
+    fputs(text_to_cstring(PG_GETARG_TEXT_PP(1)), file);
+    fclose(file);
+    PG_RETURN_VOID();
 }

@@ -1,6 +1,6 @@
 //! A statement is run again only if it cannot have acted outside the database.
 
-use interlock_tests::{Group, Mode, Session};
+use interlock_tests::{Group, Mode, Session, postgres_major};
 
 use super::lock_queues::{compile, compile_with};
 use super::row_locks::blocked;
@@ -27,9 +27,11 @@ fn box_office(extensions: &str) -> (Group, Session) {
 
 #[test]
 fn a_statement_that_has_acted_through_a_function_in_c_is_not_run_again() {
-    let (group, bob) = box_office(
-        r#"CREATE EXTENSION adminpack; CREATE EXTENSION pgcrypto; CREATE EXTENSION "uuid-ossp""#,
-    );
+    let (group, bob) = box_office(r#"CREATE EXTENSION pgcrypto; CREATE EXTENSION "uuid-ossp""#);
+    bob.run(&match postgres_major() {
+        ..17 => "CREATE EXTENSION adminpack".to_owned(),
+        _ => format!("CREATE FUNCTION pg_file_write(text, text, bool) RETURNS void AS '{}', 'append_to_file' LANGUAGE c", compile(&group, "outside_effects")),
+    });
     let told = lose_after(&group, &bob, "SELECT pg_file_write('payments', '5', true) FROM seat");
     assert_eq!(bob.value("SELECT pg_read_file('payments')"), "5");
     assert_eq!(told.as_deref(), Some("40001"));

@@ -1,7 +1,15 @@
 //! A snapshot is never older than its barrier or its locks, and never moves under what has used it.
 
 use interlock_tests::requests::*;
+<<<<<<< HEAD
 use interlock_tests::{Group, Mode, Plain, Raw, Session, wait_until};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use interlock_tests::{Group, Mode, Plain, Raw, Session, block_on, wait_until};
+=======
+use interlock_tests::{
+    Group, Mode, Plain, Raw, Session, block_on, force_parallel_mode, postgres_major, wait_until,
+};
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use interlock_wire::frontend::NO_VALUES;
 
 use super::plain_locks::UNSEEN;
@@ -296,6 +304,10 @@ fn a_reset_does_not_change_the_level_of_a_running_transaction() {
         "SET transaction_isolation TO DEFAULT",
         "SELECT set_config('transaction_isolation', NULL, true)",
     ] {
+        if postgres_major() >= 16 {
+            ann.fails(reset, "0A000");
+            continue;
+        }
         ann.run(&format!("BEGIN; SELECT; SAVEPOINT s; {reset}"));
         assert_eq!(level(&ann), "read committed");
         ann.run("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT; SAVEPOINT s");
@@ -740,7 +752,7 @@ fn with_functions_for_workers() -> (Group, Session) {
          CREATE AGGREGATE tally(int) (sfunc = step, stype = int8, parallel = safe)",
     );
     let ann = group.synchronized(2);
-    ann.run("SET max_parallel_workers_per_gather = 1; SET force_parallel_mode = on");
+    ann.run(&format!("SET max_parallel_workers_per_gather = 1; {}", force_parallel_mode()));
     (group, ann)
 }
 

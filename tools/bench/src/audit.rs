@@ -1,10 +1,8 @@
 //! Holds every member's tables against what the clients were told.
 
-use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use interlock_dev::DevGroup;
 use serde::Serialize;
@@ -14,6 +12,9 @@ use crate::railway::{Ledger, Railway, SEATS_PER_SERVICE};
 
 /// A member may have a long backlog to apply before it answers.
 const CATCH_UP_SECONDS_MAX: u64 = 600;
+
+/// How long after a run's end another driver's last buyer may still be served.
+const LAST_SALES_TIME_MAX: Duration = Duration::from_secs(20);
 
 const TABLES: [&str; 5] = ["fare", "seat", "booking", "payment", "seat_map"];
 
@@ -47,6 +48,36 @@ pub fn audit_logs(groups: &[DevGroup]) -> Option<Finding> {
 async fn audit_group(railway: &Railway) -> Result<Vec<Finding>> {
     let members = (0..railway.members.len()).map(|member| reach(railway, member, 0));
     let clients = try_join_all(members).await?;
+    let driver = railway.share().index as usize;
+    let (of_payments, of_tables) =
+        tokio::try_join!(audit_payments(railway, &clients[driver % clients.len()]), async {
+            if driver == 0 { audit_tables(railway, &clients).await } else { Ok(Vec::new()) }
+        },)?;
+    let findings = of_payments.into_iter().chain(of_tables);
+    Ok(findings.map(|(claim, violations)| Finding { claim, violations }).collect())
+}
+
+/// Holds this driver's payments against what its clients were told.
+async fn audit_payments(railway: &Railway, client: &Client) -> Result<Vec<(&'static str, u64)>> {
+    let mut payments = railway.payment_ids(client).await?;
+    let of_history = railway.history.as_ref().map(|history| {
+        let (missing, survivors) = history.undo_deletions(&mut payments);
+        [
+            ("every old payment is present or was deleted", missing),
+            ("no deleted payment came back", survivors),
+        ]
+    });
+    let (lost, phantom) = compare_payments(&mut railway.ledger.lock(), payments);
+    let of_ledger =
+        [("every acknowledged sale is present", lost), ("no aborted sale left a trace", phantom)];
+    Ok(of_ledger.into_iter().chain(of_history.into_iter().flatten()).collect())
+}
+
+/// Checks that the members agree, and that their tables make sense. One driver does so for all.
+async fn audit_tables(railway: &Railway, clients: &[Client]) -> Result<Vec<(&'static str, u64)>> {
+    if railway.share().drivers > 1 {
+        tokio::time::sleep(LAST_SALES_TIME_MAX).await;
+    }
     let digests = try_join_all(clients.iter().map(|client| digest(client, railway))).await?;
     let unequal = digests.iter().filter(|&digest| *digest != digests[0]).count();
 
@@ -57,37 +88,21 @@ async fn audit_group(railway: &Railway) -> Result<Vec<Finding>> {
     let checks = railway.options.workload.checks().into_iter().zip(1..);
     let checks =
         checks.map(async |((claim, sql), member)| Ok((claim, count(member, sql).await? as u64)));
-    let (mut payments, of_workload, seats, sold) = tokio::try_join!(
-        payment_ids(&clients[0]),
+    let (mut findings, seats, sold) = tokio::try_join!(
         try_join_all(checks),
         count(4, "SELECT count(*) FROM seat"),
         count(4, "SELECT sold FROM seat_map"),
     )?;
-    let of_history = railway.history.as_ref().map(|history| {
-        let (missing, survivors) = history.undo_deletions(&mut payments);
-        [
-            ("every old payment is present or was deleted", missing),
-            ("no deleted payment came back", survivors),
-        ]
-    });
-    let mut ledger = railway.ledger.lock();
-    let (lost, phantom) = compare_payments(&mut ledger, payments);
+    let ledger = railway.ledger.lock();
     let least = ledger.acknowledged.hot_increments;
     let miscount = sold.abs_diff(sold.clamp(least, least + ledger.unknown.hot_increments));
     let missing_seats = seats.abs_diff(i64::from(railway.services) * i64::from(SEATS_PER_SERVICE));
-    let of_ledger =
-        [("every acknowledged sale is present", lost), ("no aborted sale left a trace", phantom)];
-    let of_tables = [
+    findings.extend([
         ("no seat is missing", missing_seats),
         ("the hot row counted every commit", miscount),
         ("all members hold identical data", unequal as u64),
-    ];
-    let findings = of_ledger
-        .into_iter()
-        .chain(of_history.into_iter().flatten())
-        .chain(of_workload)
-        .chain(of_tables);
-    Ok(findings.map(|(claim, violations)| Finding { claim, violations }).collect())
+    ]);
+    Ok(findings)
 }
 
 /// A connection to `member`, once that has caught up. It may take `more_seconds` than usual.
@@ -114,11 +129,6 @@ async fn digest(client: &Client, railway: &Railway) -> Result<Vec<String>> {
         digests.push(client.query_one(&sql, &[]).await?.get(0));
     }
     Ok(digests)
-}
-
-async fn payment_ids(client: &Client) -> Result<Vec<i64>> {
-    let rows = pin!(client.query_raw("SELECT id FROM payment", [0i64; 0]).await?);
-    Ok(rows.map_ok(|row| row.get::<_, i64>(0)).try_collect().await?)
 }
 
 /// How many acknowledged payments are missing, and how many are stored that cannot have committed.

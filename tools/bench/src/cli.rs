@@ -11,7 +11,6 @@ use interlock_dev::{DevGroup, Plan, Setting, Site};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use crate::audit::{Finding, audit, audit_logs};
-use crate::history::History;
 use crate::long_haul::LongHaul;
 use crate::password::set_stretching;
 use crate::railway::{Options, Railway, SEATS_PER_SERVICE};
@@ -119,6 +118,7 @@ pub fn run(mut args: BenchArgs) -> Result<()> {
         None => measure(&args, &[])?,
     };
 
+    let Some(report) = report else { return Ok(()) };
     let text = if args.json { serde_json::to_string(&report)? } else { format!("\n{report}") };
     writeln!(std::io::stdout(), "{text}")?;
     let path = args.chart.unwrap_or_else(|| format!("{}.svg", scenario.name()).into());
@@ -148,14 +148,15 @@ fn start_groups(args: &BenchArgs) -> Result<Site> {
     Site::up(&Plan { groups, settings, rigs, ..Plan::new(dir, args.members) })
 }
 
-fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
+/// Returns no report if it was only to load the tables.
+fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Option<Report>> {
     let scenario = args.scenario;
     let long_haul = (scenario == Scenario::LongHaul).then_some(&args.long_haul);
     let services =
         args.services.unwrap_or(long_haul.map_or(scenario.services(), LongHaul::services));
     let tls = args.tls_root.as_deref().map(tls::connector).transpose()?;
     let railway = |urls: &[String]| {
-        let history = long_haul.map(|_| History::new(services));
+        let history = long_haul.map(|it| it.history(services)).transpose()?;
         Railway::new(urls, services, args.options, history, tls.clone())
     };
     let railways = match groups {
@@ -174,10 +175,21 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let since = Instant::now();
-    let loads = stream::iter(&railways).map(Railway::load).buffer_unordered(GROUPS_LOADED_AT_ONCE);
-    runtime.block_on(loads.try_collect::<()>())?;
+    let verb = if args.long_haul.resume {
+        runtime.block_on(railways[0].resume())?;
+        "Found"
+    } else {
+        let loads =
+            stream::iter(&railways).map(Railway::load).buffer_unordered(GROUPS_LOADED_AT_ONCE);
+        runtime.block_on(loads.try_collect::<()>())?;
+        "Loaded"
+    };
     let seats = grouped(services as u64 * SEATS_PER_SERVICE as u64 * railways.len() as u64);
-    eprintln!("Loaded {seats} seats in {:.1} s", since.elapsed().as_secs_f64());
+    eprintln!("{verb} {seats} seats in {:.1} s", since.elapsed().as_secs_f64());
+    if args.long_haul.load_only {
+        return Ok(None);
+    }
+    args.long_haul.wait_for_start()?;
 
     if scenario.has_long_work() {
         runtime.block_on(long_work::prepare(&railways[0]))?;
@@ -234,7 +246,7 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
         failed_steps
             .map(|violations| Finding { claim: "every step of the work succeeded", violations }),
     );
-    Ok(Report::new(scenario.name(), peak, recording, findings))
+    Ok(Some(Report::new(scenario.name(), peak, recording, findings)))
 }
 
 /// Sales a second that one group manages in a closed loop.

@@ -6,22 +6,27 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use num_integer::Integer;
 use parking_lot::Mutex;
 use tokio_postgres::Error;
 
 use crate::railway::{Effect, SEATS_PER_SERVICE};
+use crate::share::{IDS_PER_BATCH, Share, batch_of};
 use crate::workload::Till;
 
 /// About what a service takes with its seats, bookings, payments and their indexes.
 pub const BYTES_PER_SERVICE: f64 = 130e3;
 
-/// The ids that one transaction clears. It then stays below the 2,048 rows of a large one.
-pub const IDS_PER_BATCH: i64 = 400;
+const SOLD_PER_SERVICE: i64 = SEATS_PER_SERVICE as i64 / 2;
 
 /// A prime that scatters neighbouring seats over the ids, as real sales would have.
 const SCATTER: i64 = 2_147_483_647;
 
 pub const SCHEMA: &str = "CREATE INDEX ON payment (booking)";
+
+/// The number of services, the newest id and the oldest booking that an earlier run left.
+pub const SURVEY: &str = "
+    SELECT (SELECT max(service) FROM fare), (SELECT max(id) FROM payment), min(id) FROM booking";
 
 /// Seats come first, as in a sale, so that the two cannot deadlock.
 const FREE_SEATS: &str = "
@@ -35,6 +40,7 @@ const DELETE_PAYMENTS: &str = "DELETE FROM payment WHERE booking = ANY ($1) RETU
 pub struct History {
     /// The highest id that was loaded.
     pub last_id: i64,
+    pub share: Share,
     progress: Mutex<Progress>,
 }
 
@@ -61,9 +67,10 @@ impl Drop for Batch<'_> {
 }
 
 impl History {
-    pub fn new(services: i32) -> Self {
+    pub fn new(services: i32, share: Share) -> Self {
         Self {
             last_id: i64::from(services) * i64::from(SEATS_PER_SERVICE),
+            share,
             progress: Mutex::default(),
         }
     }
@@ -77,16 +84,43 @@ impl History {
         )
     }
 
-    /// Returns the statements that add the bookings and payments of the seats of `services`.
-    pub fn bookings(services: RangeInclusive<i32>) -> String {
-        let (first, last) = services.into_inner();
-        let sold =
-            format!("FROM seat WHERE service BETWEEN {first} AND {last} AND booking IS NOT NULL");
+    /// Whether this driver sells the seat. One that begins free goes with the seat before it.
+    pub fn has_seat(&self, service: i32, seat: i32) -> bool {
+        let place = i64::from(service - 1) * SOLD_PER_SERVICE + i64::from(seat / 2);
+        let rank = i128::from(place) * i128::from(SCATTER) % i128::from(self.last_id / 2);
+        self.share.has_id(2 + 2 * rank as i64)
+    }
+
+    /// Returns the statements that add as many bookings and payments as `services` have. They are
+    /// stored in the order of their ids, as sales leave them.
+    pub fn bookings(&self, services: RangeInclusive<i32>) -> String {
+        let first = i64::from(services.start() - 1) * SOLD_PER_SERVICE;
+        let last = i64::from(*services.end()) * SOLD_PER_SERVICE - 1;
+        let places = self.last_id / 2;
+        let unscatter = SCATTER.extended_gcd(&places).x.rem_euclid(places);
+        let sold = format!(
+            "FROM generate_series({first}::bigint, {last}) rank,
+                 int8((rank::numeric * {unscatter} + {places} - 1) % {places}) place,
+                 LATERAL (SELECT 2 + 2 * rank, 1 + place / {SOLD_PER_SERVICE},
+                     2 + place % {SOLD_PER_SERVICE} * 2) sold (booking, service, seat)"
+        );
         format!(
             "INSERT INTO booking SELECT booking, service, seat, 1 + random() * 1e7, 4500, false,
                  'Passenger <' || md5(booking::text) || '@mail.example>', now() {sold};
              INSERT INTO payment SELECT booking, booking, 4500, 'PAY-' || left(md5(booking::text), 25) {sold}"
         )
+    }
+
+    /// Goes on where an earlier run ended, which left this driver the sorted `payments`.
+    pub fn resume(&self, oldest_booking: i64, payments: &[i64]) {
+        let mut progress = self.progress.lock();
+        progress.batches_begun = batch_of(oldest_booking);
+        let gone = self.loaded_ids().filter(|id| payments.binary_search(id).is_err());
+        progress.deleted_payments = gone.collect();
+    }
+
+    fn loaded_ids(&self) -> impl Iterator<Item = i64> {
+        (2..=self.last_id).step_by(2).filter(|&id| self.share.has_id(id))
     }
 
     /// Deletes one batch of old bookings with their payments, and frees their seats. If none is old
@@ -114,7 +148,8 @@ impl History {
 
     fn next_batch(&self, newest_id: i64) -> Option<Batch<'_>> {
         let mut progress = self.progress.lock();
-        let number = progress.to_repeat.pop().unwrap_or(progress.batches_begun);
+        let number =
+            progress.to_repeat.pop().unwrap_or(self.share.batch_from(progress.batches_begun));
         (number < self.batches_due(newest_id)).then(|| {
             progress.batches_begun = progress.batches_begun.max(number + 1);
             Batch { history: self, number, is_done: false }
@@ -125,11 +160,11 @@ impl History {
         (newest_id - self.last_id) / IDS_PER_BATCH
     }
 
-    /// Returns how many batches are left undone, beyond a twentieth of all and one more.
+    /// Returns how many batches are left undone, beyond a twentieth of all and one for each driver.
     pub fn batches_overdue(&self, newest_id: i64) -> u64 {
         let (progress, due) = (self.progress.lock(), self.batches_due(newest_id));
         let undone = due - progress.batches_begun + progress.to_repeat.len() as i64;
-        (undone - due / 20 - 1).max(0) as u64
+        (undone - due / 20 - self.share.drivers).max(0) as u64
     }
 
     /// Turns the `stored` payments into those that the run's sales would have left, had none been
@@ -144,7 +179,7 @@ impl History {
         stored.dedup();
         let loaded = stored.partition_point(|&id| id <= self.last_id);
         stored.drain(..loaded);
-        ((self.last_id / 2).abs_diff(loaded as i64), survivors as u64)
+        (self.loaded_ids().count().abs_diff(loaded) as u64, survivors as u64)
     }
 }
 
@@ -157,7 +192,7 @@ mod tests {
         let doubtful_payments = [(0, vec![4])].into();
         let progress =
             Progress { deleted_payments: vec![2, 7], doubtful_payments, ..Progress::default() };
-        let history = History { last_id: 6, progress: progress.into() };
+        let history = History { last_id: 6, share: Share::default(), progress: progress.into() };
         let cases = [
             (vec![8, 6], (0, 0)),
             (vec![4, 6, 8], (0, 0)),

@@ -24,6 +24,7 @@ mod scenario;
 mod schema;
 mod selling;
 mod service;
+mod share;
 mod stage;
 mod stream;
 mod tally;

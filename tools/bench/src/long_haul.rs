@@ -1,7 +1,7 @@
 //! The long haul's own options, its member's absence, and its verdict on speed.
 
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
@@ -9,10 +9,11 @@ use futures_util::future::try_join_all;
 use interlock_dev::DevGroup;
 
 use crate::audit::{Finding, reach};
-use crate::history::BYTES_PER_SERVICE;
+use crate::history::{BYTES_PER_SERVICE, History};
 use crate::railway::Railway;
 use crate::report::Figures;
 use crate::run::Recording;
+use crate::share::{IDS_PER_BATCH, Share};
 use crate::stage::Stage;
 
 /// How long all members are up before one goes, if the run is long enough.
@@ -36,11 +37,40 @@ pub struct LongHaul {
     /// With --urls, a shell command that starts that member again
     #[arg(long, value_name = "COMMAND", requires = "stop_command")]
     start_command: Option<String>,
+    /// With --urls, load the tables and sell nothing
+    #[arg(long, requires = "urls")]
+    pub load_only: bool,
+    /// With --urls, go on with the tables that an earlier long haul of the same size left
+    #[arg(long, requires = "urls", conflicts_with_all = ["load_only", "locking"])]
+    pub resume: bool,
+    /// Be one of several drivers, such as 2/5. Each has its own --rate and --clients
+    #[arg(long, value_name = "NUMBER/OF", requires_all = ["resume", "start_at"])]
+    driver: Option<Share>,
+    /// When to begin selling, in seconds since 1970. A driver that is late says so, and begins at once
+    #[arg(long, value_name = "TIME")]
+    start_at: Option<u64>,
 }
 
 impl LongHaul {
     pub fn services(&self) -> i32 {
         (f64::from(self.megabytes) * 1e6 / BYTES_PER_SERVICE).ceil() as i32
+    }
+
+    pub fn history(&self, services: i32) -> Result<History> {
+        let history = History::new(services, self.driver.unwrap_or_default());
+        let has_seats_for_all = history.share.drivers * IDS_PER_BATCH <= history.last_id;
+        ensure!(has_seats_for_all, "there are too few seats for so many drivers");
+        Ok(history)
+    }
+
+    pub fn wait_for_start(&self) -> Result<()> {
+        let Some(start) = self.start_at.map(Duration::from_secs) else { return Ok(()) };
+        let now = UNIX_EPOCH.elapsed()?;
+        match start.checked_sub(now) {
+            Some(wait) => std::thread::sleep(wait),
+            None => eprintln!("This driver begins {:.1} s late", (now - start).as_secs_f64()),
+        }
+        Ok(())
     }
 
     /// Refuses an absence that cannot be brought about, before anything is loaded.

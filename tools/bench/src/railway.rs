@@ -1,11 +1,14 @@
 //! One group that is being sold through: where it listens, its tables, and what it has promised.
 
+use std::num::NonZeroUsize;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
+use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use interlock_dev::{Mode, set_locking};
 use parking_lot::Mutex;
@@ -19,6 +22,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use crate::history::{self, History};
 use crate::schema;
 use crate::selling::Selling;
+use crate::share::{IDS_PER_BATCH, Share};
 
 pub const SEATS_PER_SERVICE: i32 = 500;
 
@@ -61,6 +65,9 @@ pub struct Options {
     /// Ask for REPEATABLE READ [default: the server's own level]
     #[arg(long)]
     repeatable_read: bool,
+    /// The most threads for each kind of client [default: a quarter of the cores]
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
 }
 
 pub struct Railway {
@@ -144,7 +151,22 @@ impl Railway {
 
     /// Every try takes a new id, so that the audit notices if an aborted one left a row.
     pub fn new_id(&self) -> i64 {
-        self.last_id.fetch_add(1, Ordering::Relaxed) + 1
+        let next = |id| self.share().id_after(id);
+        next(self.last_id.update(Ordering::Relaxed, Ordering::Relaxed, next))
+    }
+
+    pub fn share(&self) -> Share {
+        self.history.as_ref().map(|it| it.share).unwrap_or_default()
+    }
+
+    /// Returns the ids of this driver's payments.
+    pub async fn payment_ids(&self, client: &Client) -> Result<Vec<i64>> {
+        let Share { index, drivers } = self.share();
+        let sql = format!(
+            "SELECT id FROM payment WHERE (id - 1) / {IDS_PER_BATCH} % {drivers} = {index}"
+        );
+        let rows = pin!(client.query_raw(&sql, [0i64; 0]).await?);
+        Ok(rows.map_ok(|row| row.get::<_, i64>(0)).try_collect().await?)
     }
 
     pub fn newest_id(&self) -> i64 {
@@ -182,13 +204,46 @@ impl Railway {
         Ok(client)
     }
 
-    /// Creates the tables and fills them with random fares.
-    pub async fn load(&self) -> Result<()> {
+    /// Chooses the clients' mode and schema, and returns the schema's name.
+    async fn choose_settings(&self) -> Result<&str> {
         let client = self.connect(0, true).await.context("could not connect to member 1")?;
         let has_optimistic: bool = client.query_one(HAS_OPTIMISTIC, &[]).await?.get(0);
         self.is_optimistic.store(has_optimistic && !self.options.default_mode, Ordering::Relaxed);
         let name = schema::choose_name(&client).await?;
-        let name = self.schema.get_or_init(|| name);
+        Ok(self.schema.get_or_init(|| name))
+    }
+
+    async fn learn_isolation(&self, client: &Client) -> Result<()> {
+        let second_writer_commits = client.query_one(SECOND_WRITER_COMMITS, &[]).await?.get(0);
+        self.second_writer_commits.store(second_writer_commits, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Takes over the tables of an earlier long haul. Its payments count as acknowledged.
+    pub async fn resume(&self) -> Result<()> {
+        let history = self.history.as_ref().context("only a long haul can be resumed")?;
+        self.choose_settings().await?;
+        let client = self.connect(history.share.index as usize % self.members.len(), true).await?;
+        self.learn_isolation(&client).await?;
+        let found = client.query_one(history::SURVEY, &[]).await;
+        let found =
+            found.context("could not read an earlier run's tables; use --load-only first")?;
+        ensure!(
+            found.get::<_, Option<i32>>(0) == Some(self.services),
+            "the tables were loaded with another --megabytes or --services"
+        );
+        self.last_id.fetch_max(found.try_get(1)?, Ordering::Relaxed);
+        let mut payments = self.payment_ids(&client).await?;
+        payments.sort_unstable();
+        history.resume(found.try_get(2)?, &payments);
+        payments.retain(|&id| id > history.last_id);
+        self.ledger.lock().acknowledged.payments = payments;
+        Ok(())
+    }
+
+    /// Creates the tables and fills them with random fares.
+    pub async fn load(&self) -> Result<()> {
+        let name = self.choose_settings().await?;
         let client = self.connect(0, true).await?;
         schema::replace(&client, name).await?;
         execute(&client, &self.options.workload.schema()).await?;
@@ -206,8 +261,7 @@ impl Railway {
         // Each member plans its own queries, from statistics of its own.
         try_join_all((0..self.members.len()).map(async |member| {
             let client = self.connect(member, true).await?;
-            let second_writer_commits = client.query_one(SECOND_WRITER_COMMITS, &[]).await?.get(0);
-            self.second_writer_commits.store(second_writer_commits, Ordering::Relaxed);
+            self.learn_isolation(&client).await?;
             execute(&client, &format!("VACUUM ANALYZE {filled}")).await
         }))
         .await?;
@@ -224,7 +278,7 @@ impl Railway {
         for first in firsts {
             let last = self.services.min(first + SERVICES_PER_CHUNK as i32 - 1);
             let (booking, bookings) = match &self.history {
-                Some(history) => (history.first_booking(), History::bookings(*first..=last)),
+                Some(history) => (history.first_booking(), history.bookings(*first..=last)),
                 None => ("NULL".into(), String::new()),
             };
             let sql = format!(

@@ -105,8 +105,8 @@ impl<'a> Crowd<'a> {
         start: Instant,
     ) -> Vec<ScopedJoinHandle<'scope, Result<()>>> {
         let clients = self.stream.clients * self.targets.len();
-        let threads_max =
-            thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
+        let quarter = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
+        let threads_max = self.targets[0].0.options.threads.map_or(quarter, usize::from);
         let threads = clients.div_ceil(CLIENTS_PER_THREAD).min(threads_max);
         let lead = if self.stream.is_stampede { Duration::ZERO } else { CONNECT_LEAD };
         let drive = move |first: usize| {

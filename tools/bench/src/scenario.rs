@@ -5,7 +5,7 @@ use clap::ValueEnum;
 use interlock_dev::{DevGroup, Rig};
 
 use crate::faults;
-use crate::history::IDS_PER_BATCH;
+use crate::share::IDS_PER_BATCH;
 use crate::stage::Stage;
 use crate::stream::Stream;
 use crate::workload::Workload;

@@ -71,7 +71,17 @@ pub struct Wish {
 }
 
 impl Wish {
+    /// Draws a wish for one of the seats that this driver sells.
     pub fn draw(random: &mut SmallRng, railway: &Railway) -> Self {
+        loop {
+            let wish = Self::draw_any(random, railway);
+            if railway.history.as_ref().is_none_or(|it| it.has_seat(wish.service, wish.seat)) {
+                return wish;
+            }
+        }
+    }
+
+    fn draw_any(random: &mut SmallRng, railway: &Railway) -> Self {
         let services = railway.services;
         let among = if random.random_bool(POPULAR_SHARE) { POPULAR_SERVICES } else { services };
         let place =

@@ -62,6 +62,12 @@ enum Verb {
     Resume(Member),
     /// Kill a member if need be, and empty its disk
     Wipe(Member),
+    /// Have a member run another executable from its next start on, to rehearse an upgrade
+    Install {
+        #[command(flatten)]
+        member: Member,
+        executable: PathBuf,
+    },
     /// Cap the transactions that a member applies each second
     Slow {
         #[command(flatten)]
@@ -170,6 +176,7 @@ pub fn run(DevArgs { dir, group: number, verb }: DevArgs) -> Result<()> {
         Verb::Pause(Member { id }) => group()?.pause(id),
         Verb::Resume(Member { id }) => group()?.resume(id),
         Verb::Wipe(Member { id }) => group()?.wipe(id),
+        Verb::Install { member, executable } => group()?.install(member.id, &executable),
         Verb::Slow { member, apply_rate } => group()?.slow(member.id, apply_rate),
         Verb::Disk { member, disk } => group()?.set_disk(member.id, disk),
         Verb::Link { member, link } => group()?.set_link(member.id, link),

@@ -14,6 +14,9 @@ use crate::site::create_passable_dir;
 use crate::wait::{map_in_parallel, wait_until};
 use crate::{MemberId, Plan, Rig, Setting, Site};
 
+/// In a member's directory, if it has an executable of its own.
+const EXECUTABLE_LINK: &str = "executable";
+
 pub(crate) const DATABASE: &str = "interlock";
 pub(crate) const OWNER: &str = "app";
 pub(crate) const SUPERUSER: &str = "admin";
@@ -215,6 +218,16 @@ impl DevGroup {
         all[all.len().saturating_sub(lines)..].join("\n")
     }
 
+    /// Has a member run another executable from its next start on.
+    pub fn install(&self, id: MemberId, executable: &Path) -> Result<()> {
+        self.config(id)?;
+        let executable =
+            executable.canonicalize().with_context(|| format!("could not find {executable:?}"))?;
+        let link = self.member_dir(id).join(EXECUTABLE_LINK);
+        let _ = std::fs::remove_file(&link);
+        Ok(std::os::unix::fs::symlink(executable, link)?)
+    }
+
     /// Returns once the process runs. A member that already runs is left alone.
     pub fn start(&self, id: MemberId) -> Result<()> {
         self.start_capped(id, None)
@@ -224,7 +237,8 @@ impl DevGroup {
     pub fn start_capped(&self, id: MemberId, bytes: Option<u64>) -> Result<()> {
         let _lock = self.lock(id)?;
         if self.process(id).is_none() {
-            let mut command = Command::new(&self.site.manifest.executable);
+            let own = self.member_dir(id).join(EXECUTABLE_LINK).read_link();
+            let mut command = Command::new(own.as_ref().unwrap_or(&self.site.manifest.executable));
             command.args(["run", "--config"]).arg(self.config_path(id)).current_dir("/");
             command.envs(self.preloaded(id).map(|libraries| ("LD_PRELOAD", libraries)));
             if let Some(bytes) = bytes {
@@ -274,7 +288,7 @@ impl DevGroup {
 
     /// Copies a member's database into the new directory `target`, as `interlock backup` does.
     pub fn back_up(&self, id: MemberId, target: &Path) -> Result<()> {
-        setup::back_up(&self.config(id)?, target)?;
+        setup::back_up(&self.config(id)?, target, false)?;
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! `interlock fuzz`.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -8,7 +9,7 @@ use clap::{Args, value_parser};
 use interlock_dev::{DevGroup, Modes, Plan, Setting};
 
 use crate::compare::CASE_STATEMENTS;
-use crate::{Comparison, Log, Outcome, Round, Summary, Target, replay};
+use crate::{Comparison, Log, Outcome, Profile, Round, Summary, Target, replay};
 
 #[derive(Args)]
 pub struct Fuzz {
@@ -56,6 +57,9 @@ pub struct Fuzz {
     /// Send the same transactions to a group and to plain PostgreSQL, and compare every reply
     #[arg(long, conflicts_with_all = ["rounds", "sessions", "plain", "serial", "keep"])]
     compare: bool,
+    /// What the compared transactions are like
+    #[arg(long, default_value = "broad", requires = "compare")]
+    profile: Profile,
     /// Compare a second group too, which has this setting besides those of --set
     #[arg(long, value_name = "NAME=VALUE", requires = "compare", conflicts_with = "dir")]
     versus: Vec<Setting>,
@@ -118,7 +122,7 @@ impl Fuzz {
         for seed in first..first + if self.replay.is_some() { 1 } else { cases } {
             let mismatch = match &self.replay {
                 Some(path) => comparison.replay(serde_json::from_slice(&fs::read(path)?)?)?,
-                None => comparison.run(seed)?,
+                None => comparison.run(seed, self.profile)?,
             };
             let Some(mismatch) = mismatch else { continue };
             println!("seed {seed} FAILED {}\nShrinking the case.\n", mismatch.difference);
@@ -130,7 +134,7 @@ impl Fuzz {
             bail!("a group and plain PostgreSQL differ");
         }
         println!("No difference.\n{}", comparison.tally);
-        Ok(())
+        groups.iter().filter_map(|it| it.group.as_ref()).try_for_each(report_lanes)
     }
 
     fn run_round(&self, seed: u64, target: &Target) -> Result<Outcome> {
@@ -153,6 +157,18 @@ impl Fuzz {
         }
         Ok(outcome)
     }
+}
+
+fn report_lanes(group: &DevGroup) -> Result<()> {
+    let (mut answered, mut fallbacks) = (0, BTreeMap::<_, u64>::new());
+    for gateway in group.status()?.into_iter().filter_map(|it| Some(it.answer?.gateway)) {
+        answered += gateway.lane_statements;
+        for (reason, count) in gateway.lane_fallbacks {
+            *fallbacks.entry(reason).or_default() += count;
+        }
+    }
+    println!("{answered} statements were answered in lanes. Fallbacks: {fallbacks:?}");
+    Ok(())
 }
 
 fn save_logs(dir: &Path, target: &Target) -> Result<()> {

@@ -43,9 +43,20 @@ impl Grammar {
         Self::parse(include_str!("../grammar/compared.txt")).expect("the built-in grammar is sound")
     }
 
+    /// Like [`Self::compared`], with some rules replaced by what applications mostly send.
+    pub fn of_applications() -> Self {
+        let text = include_str!("../grammar/application.txt");
+        Self::compared().with_rules(text).expect("the built-in grammar is sound")
+    }
+
     /// Reads rules. Their names start a line and end in a colon. Each alternative is indented by
     /// two spaces, may begin with a weight such as `3*`, and goes on in lines indented further.
     pub fn parse(text: &str) -> Result<Self> {
+        Self::default().with_rules(text)
+    }
+
+    /// Adds the rules in `text`, each in place of any with its name.
+    fn with_rules(mut self, text: &str) -> Result<Self> {
         let lines = text.lines().filter(|line| !line.trim().is_empty());
         let lines: Vec<_> = lines.filter(|line| !line.trim_start().starts_with("# ")).collect();
         let (mut grammar, mut names) = (Self::default(), Vec::new());
@@ -61,8 +72,9 @@ impl Grammar {
                 names = heading.split(", ").map(String::from).collect();
             }
         }
-        grammar.rules.values().flatten().try_for_each(|each| grammar.check(&each.template))?;
-        Ok(grammar)
+        self.rules.extend(grammar.rules);
+        self.rules.values().flatten().try_for_each(|each| self.check(&each.template))?;
+        Ok(self)
     }
 
     pub fn rule(&self, name: &str) -> Option<&[Alternative]> {

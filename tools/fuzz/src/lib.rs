@@ -21,7 +21,7 @@ mod target;
 mod template;
 mod workload;
 
-pub use compare::{Case, Comparison, Mismatch};
+pub use compare::{Case, Comparison, Mismatch, Profile};
 pub use log::Log;
 pub use oracle::{Finding, Kind, Verdict};
 pub use round::{Outcome, Round, inspect, replay};

@@ -27,7 +27,7 @@ const INSPECTOR_OPTIONS: &str = "-c interlock.consistency=synchronized -c search
     -c quote_all_identifiers=off -c transform_null_equals=off -c xmloption=content -c row_security=off \
     -c client_encoding=UTF8 -c client_min_messages=error -c constraint_exclusion=off -c lc_monetary=C \
     -c default_transaction_read_only=off -c statement_timeout=0 -c lock_timeout=0 -c role=none \
-    -c force_parallel_mode=off -c max_parallel_workers_per_gather=0 -c jit=off -c work_mem=4MB \
+    -c max_parallel_workers_per_gather=0 -c jit=off -c work_mem=4MB \
     -c enable_seqscan=on -c enable_indexscan=on -c enable_bitmapscan=on -c enable_hashjoin=on \
     -c enable_nestloop=on -c enable_sort=on -c exit_on_error=off";
 
@@ -71,7 +71,9 @@ impl Target {
 
     /// Starts a plain PostgreSQL in `dir`, with the owner, the database and the defaults of a group.
     pub fn start_plain(dir: &Path) -> Result<(PlainPostgres, Self)> {
-        let server = PlainPostgres::start(dir, &["--timezone=UTC", "--jit=off"])?;
+        // Without autovacuum, only a session's lock can make another wait.
+        let server =
+            PlainPostgres::start(dir, &["--timezone=UTC", "--jit=off", "--autovacuum=off"])?;
         let mut superuser = Self::plain(&server.url("postgres"))?.members[0].dial("plain", "")?;
         superuser.query("CREATE ROLE app LOGIN CREATEROLE")?;
         superuser

@@ -115,7 +115,7 @@ impl Samples {
     fn assert(&self, name: &str) {
         let is_recording = std::env::var_os("INTERLOCK_RECORD_FORMATS").is_some();
         if let Err(complaint) = self.check(Path::new(REPOSITORY), name, is_recording) {
-            panic!("{complaint}. See \"Changing a format\" in {GUIDE}.");
+            panic!("{complaint}. See formats/README.md.");
         }
     }
 

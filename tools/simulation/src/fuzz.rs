@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use interlock_logstore::{Ballot, Disk, Entry, Limits, Log, Write};
+use interlock_logstore::{Disk, Entry, Limits, Log, TermAndVote, Write};
 
 use crate::{Dice, MemoryDisk, Tally, Weather, nemesis};
 
@@ -54,10 +54,10 @@ pub fn log_reader(seed: u64) -> Tally {
         tally.add("damaged logs", 1);
         let Ok((log, repair)) = Log::open(Arc::new(disk), 1, limits, |_| true) else { continue };
         tally.add("repairs on opening", repair.is_some().into());
-        let outline = log.shelf().outline();
+        let outline = log.segment_set().outline();
         let mut next = outline.base() + 1;
         while next <= outline.last() {
-            let entries = log.shelf().read(next, 1024).unwrap_or_default();
+            let entries = log.segment_set().read(next, 1024).unwrap_or_default();
             tally.add("entries reported corrupt", entries.is_empty().into());
             for (entry, index) in entries.iter().zip(next..) {
                 assert_eq!((entry.index, Some(entry.term)), (index, outline.term(index)));
@@ -88,9 +88,9 @@ fn random_log(dice: &mut Dice, limits: Limits) -> (MemoryDisk, Vec<Entry>) {
         last += count;
         commit = if dice.percent(30) { dice.within(commit..=last) } else { commit };
         written.extend(entries.clone());
-        let ballot = Ballot { term, vote: 0 };
-        log.write([Write::Append { ballot, commit, entries }]).expect("the disk works");
-        log.shelf().tend(0).expect("the disk works");
+        let term_and_vote = TermAndVote { term, vote: 0 };
+        log.write([Write::Append { term_and_vote, commit, entries }]).expect("the disk works");
+        log.segment_set().tend(0).expect("the disk works");
     }
     (disk, written)
 }

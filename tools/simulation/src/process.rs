@@ -67,7 +67,7 @@ impl Process {
         while self.is_applying && self.ledger.index < readable {
             let next = self.ledger.index + 1;
             if entries.first().is_none_or(|first| first.index != next) {
-                entries = match self.log.shelf().read(next, 4096) {
+                entries = match self.log.segment_set().read(next, 4096) {
                     Err(LogError::Trimmed(_)) => return Ok(()),
                     other => other?,
                 };

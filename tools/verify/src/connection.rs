@@ -11,7 +11,7 @@ use bytes::BytesMut;
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::IsNull;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
-use postgres_protocol::message::backend::{DataRowBody, ErrorResponseBody, Message};
+use postgres_protocol::message::backend::{DataRowBody, ErrorResponseBody, Header, Message};
 use postgres_protocol::message::frontend;
 
 use crate::history::{Member, ServerError};
@@ -71,6 +71,18 @@ pub struct Connection {
 impl Connection {
     /// `patience` bounds each wait for the server, now and later.
     pub fn open(endpoint: &Endpoint, options: &str, patience: Duration) -> anyhow::Result<Self> {
+        Self::open_with(endpoint, ("options", options), patience)
+    }
+
+    pub fn open_for_replication(endpoint: &Endpoint, patience: Duration) -> anyhow::Result<Self> {
+        Self::open_with(endpoint, ("replication", "database"), patience)
+    }
+
+    fn open_with(
+        endpoint: &Endpoint,
+        parameter: (&str, &str),
+        patience: Duration,
+    ) -> anyhow::Result<Self> {
         let stream = TcpStream::connect(&endpoint.address)?;
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(patience))?;
@@ -82,8 +94,7 @@ impl Connection {
             parsing: VecDeque::new(),
             names_used: 0,
         };
-        let parameters =
-            [("user", &*endpoint.user), ("database", &*endpoint.database), ("options", options)];
+        let parameters = [("user", &*endpoint.user), ("database", &*endpoint.database), parameter];
         frontend::startup_message(parameters, &mut connection.output)?;
         connection.log_in(&endpoint.password)?;
         Ok(connection)
@@ -211,14 +222,31 @@ impl Connection {
             if let Some(message) = Message::parse(&mut self.input)? {
                 return Ok(message);
             }
-            let mut chunk = [0; 16 << 10];
-            match self.stream.read(&mut chunk) {
-                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                Ok(bytes) => self.input.extend_from_slice(&chunk[..bytes]),
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
+            self.read_more()?;
+        }
+    }
+
+    /// Like [`Self::next_message`], for messages of any type. Returns the type and the body.
+    pub fn next_raw_message(&mut self) -> io::Result<(u8, BytesMut)> {
+        loop {
+            match Header::parse(&self.input)?.map(|it| (it.tag(), 1 + it.len() as usize)) {
+                Some((kind, length)) if length <= self.input.len() => {
+                    return Ok((kind, self.input.split_to(length).split_off(5)));
+                }
+                _ => self.read_more()?,
             }
         }
+    }
+
+    fn read_more(&mut self) -> io::Result<()> {
+        let mut chunk = [0; 16 << 10];
+        match self.stream.read(&mut chunk) {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(bytes) => self.input.extend_from_slice(&chunk[..bytes]),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
     }
 }
 

@@ -11,6 +11,7 @@ pub use interlock_dev::Mode;
 use serde::{Deserialize, Serialize};
 
 use crate::workloads::bookings::{Action, Alias, Booking, Extra, Refund};
+use crate::workloads::feed::Reading;
 use crate::workloads::locks::Lock;
 use crate::workloads::mutexes::{Entry, Mutex};
 use crate::workloads::restore::Restore;
@@ -35,6 +36,8 @@ pub struct History {
     /// One for each distinct content found at the end; a healthy group has exactly one.
     pub audits: Vec<Audit>,
     pub restore: Option<Restore>,
+    /// What the change feed's consumers got, each one's in order.
+    pub readings: Vec<Reading>,
     /// What the driver waited for in vain.
     pub stalls: Vec<String>,
     /// Lines in the members' logs that admit a divergence or a crash of their own making.
@@ -369,6 +372,7 @@ enum Line {
     Inquiry(Inquiry),
     Audit(Audit),
     Restore(Restore),
+    Reading(Reading),
 }
 
 impl History {
@@ -382,6 +386,7 @@ impl History {
             .chain(self.transactions.iter().cloned().map(Line::Transaction))
             .chain(self.inquiries.iter().cloned().map(Line::Inquiry))
             .chain(self.audits.iter().cloned().map(Line::Audit))
+            .chain(self.readings.iter().cloned().map(Line::Reading))
             .chain(self.restore.iter().cloned().map(Line::Restore));
         let write = || {
             let mut file = BufWriter::new(File::create(path)?);
@@ -414,6 +419,7 @@ impl History {
                 Line::Transaction(transaction) => history.transactions.push(transaction),
                 Line::Inquiry(inquiry) => history.inquiries.push(inquiry),
                 Line::Audit(audit) => history.audits.push(audit),
+                Line::Reading(reading) => history.readings.push(reading),
                 Line::Restore(restore) => history.restore = Some(restore),
             }
         }

@@ -90,6 +90,14 @@ impl fmt::Display for Summary<'_> {
         if undisturbed > 0 {
             writeln!(f, "{undisturbed} commits with locks had no excuse to fail")?;
         }
+        if let readings @ [_, ..] = &self.0.readings[..] {
+            let commits: usize = readings.iter().map(|it| it.commits.len()).sum();
+            writeln!(
+                f,
+                "the change feed gave {commits} commits through {} connections",
+                readings.len()
+            )?;
+        }
         if let Some(restore) = &self.0.restore {
             let answers = tally(restore.answers.iter().map(|(_, answer)| answer.clone()));
             writeln!(f, "a group that was founded on a backup answered: {answers}")?;

@@ -17,6 +17,7 @@ use crate::history::{Audit, Episode, Freshness, History, Member, Micros, Tables,
 use crate::pauses::{Spell, long_pauses};
 use crate::sql;
 use crate::workloads::Workload;
+use crate::workloads::feed::Consumers;
 use crate::workloads::restore::Backup;
 use crate::workloads::schema::Migrations;
 
@@ -47,6 +48,7 @@ pub struct Trial {
     /// Whose logs to search for alarms.
     group: Option<DevGroup>,
     backup: Option<Backup>,
+    consumers: Option<Consumers>,
     spells: Vec<Spell>,
     pause_max: Duration,
 }
@@ -91,7 +93,10 @@ impl Trial {
     ) -> Result<Self> {
         let endpoints = endpoints(group)?;
         prepare(&endpoints[0])?;
+        let consumers = workloads.contains(&Workload::Feed).then(|| Consumers::start(group));
+        let consumers = consumers.transpose().context("could not make a slot")?;
         let mut trial = Self::start_with(workloads, modes, endpoints, seed, rate)?;
+        trial.consumers = consumers;
         trial.group = Some(group.clone());
         Ok(trial)
     }
@@ -163,6 +168,7 @@ impl Trial {
             history,
             group: None,
             backup: None,
+            consumers: None,
             spells: Vec::new(),
             pause_max: PATIENCE,
         };
@@ -300,6 +306,9 @@ impl Trial {
         let _ = self.note(asked);
         self.history.inquiries = inquirer.record;
         self.audit();
+        if let Some(consumers) = self.consumers.take() {
+            self.history.readings = self.note(consumers.finish()).unwrap_or_default();
+        }
         if let (Some(backup), Some(group)) = (&self.backup, &self.group) {
             let restore = backup.restore(group, &names).context("could not restore the backup");
             self.history.restore = self.note(restore).ok();
@@ -373,7 +382,7 @@ fn specialist(workload: Workload) -> Option<Role> {
         Workload::Locks => Some(Role::Locker),
         Workload::Schema => Some(Role::Migrator),
         Workload::Mutexes => Some(Role::Holder),
-        Workload::Cells | Workload::Restore => None,
+        Workload::Cells | Workload::Restore | Workload::Feed => None,
     }
 }
 

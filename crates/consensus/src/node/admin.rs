@@ -2,7 +2,7 @@
 //!
 //! Requests are best effort: the caller repeats one until it sees the effect.
 
-use interlock_logstore::{Outline, Write};
+use interlock_logstore::{LogMetadata, Write};
 use interlock_writeset::MemberId;
 use raft::StateRole;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
@@ -186,7 +186,7 @@ impl Node {
         } else {
             self.proposer.truncated(0);
             self.disk.truncated(0);
-            let outline = Outline::after(index, term, membership, self.ballot());
+            let outline = LogMetadata::after(index, term, membership, self.term_and_vote());
             *self.raft.mut_store() = Store::new(outline.clone());
             let log = &mut self.raft.raft_log;
             (log.unstable.offset, log.committed) = (index + 1, index);

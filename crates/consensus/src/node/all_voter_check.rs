@@ -11,7 +11,7 @@ use crate::{Trust, is_quorum};
 pub struct RollCall {
     /// The heartbeat that every voter must answer. It was sent after each of their present
     /// incarnations was first heard. `None` if a new one has been heard since.
-    pub pulse: Option<u64>,
+    pub read_seq: Option<u64>,
     /// Whether one has ever been completed in this term, which vouches for the leader itself.
     pub passed: bool,
 }
@@ -20,19 +20,19 @@ impl Node {
     /// Call before sending heartbeats.
     pub(super) fn start_roll_call(&mut self) {
         if let Some(leading) = &mut self.leading
-            && leading.roll_call.pulse.is_none()
+            && leading.roll_call.read_seq.is_none()
         {
-            leading.reads.pulse += 1;
-            leading.roll_call.pulse = Some(leading.reads.pulse);
+            leading.reads.read_seq += 1;
+            leading.roll_call.read_seq = Some(leading.reads.read_seq);
         }
     }
 
     pub(super) fn finish_roll_call(&mut self) {
         let Some(leading) = &self.leading else { return };
-        let Some(pulse) = leading.roll_call.pulse else { return };
+        let Some(read_seq) = leading.roll_call.read_seq else { return };
         let voters = &self.membership.voters;
         let answers = voters.iter().filter_map(|voter| leading.followers.get(voter));
-        let present = answers.filter(|follower| follower.pulse >= pulse).map(|it| it.trust);
+        let present = answers.filter(|follower| follower.read_seq >= read_seq).map(|it| it.trust);
         let present = present.chain([self.trust()]);
         // Capped, because a trusted majority says nothing of the votes that the others forgot.
         if is_quorum(voters.len(), present.clone().map(|trust| trust.min(Trust::Suspect)))

@@ -13,7 +13,7 @@ use interlock_writeset::MemberId;
 use super::Node;
 use crate::proposal::{Head, stamp};
 use crate::store::to_raft;
-use crate::{Body, Index, Parcel, Stamper};
+use crate::{Body, Index, Stamper, WireEntry};
 
 /// The next round does not wait longer than this for the one before, so that a slow network or
 /// disk costs its delay once and not twice.
@@ -43,15 +43,15 @@ impl Node {
         self.stamper = Some(stamper);
     }
 
-    pub(super) fn accept_proposals(&mut self, from: MemberId, parcels: Vec<Parcel>) {
+    pub(super) fn accept_proposals(&mut self, from: MemberId, wire_entries: Vec<WireEntry>) {
         let Some(rounds) = self.leading.as_mut().map(|leading| &mut leading.rounds) else { return };
         if !self.membership.addresses.contains_key(&from)
             || rounds.gathered_bytes > GATHERED_BYTES_MAX
         {
             return;
         }
-        for parcel in parcels {
-            let entry = Entry { head: parcel.head, body: parcel.body, ..Entry::default() };
+        for wire_entry in wire_entries {
+            let entry = Entry { head: wire_entry.head, body: wire_entry.body, ..Entry::default() };
             rounds.gathered_bytes += entry.weight_bytes();
             rounds.gathered.push(entry);
         }

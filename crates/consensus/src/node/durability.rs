@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use interlock_logstore::{Ballot, Entry, Outline, Write};
+use interlock_logstore::{Entry, LogMetadata, TermAndVote, Write};
 use interlock_writeset::MemberId;
 
 use super::Node;
@@ -23,7 +23,7 @@ pub struct PendingWrite {
     pub bytes: usize,
     /// When the others committed it without this member.
     pub overtaken_at: Option<Duration>,
-    changes_ballot: bool,
+    changes_vote: bool,
     held: Vec<(MemberId, Message)>,
 }
 
@@ -31,7 +31,7 @@ pub struct Durability {
     pub pending: VecDeque<PendingWrite>,
     pending_bytes: usize,
     /// As of the last write that was asked for.
-    ballot: Ballot,
+    term_and_vote: TermAndVote,
     /// Set when the commit index must be written even if nothing else has to be.
     pub commit_matters: bool,
     published: Index,
@@ -39,19 +39,19 @@ pub struct Durability {
 }
 
 impl Durability {
-    pub fn new(outline: &Outline) -> Self {
+    pub fn new(outline: &LogMetadata) -> Self {
         Self {
             pending: VecDeque::new(),
             pending_bytes: 0,
-            ballot: outline.ballot,
+            term_and_vote: outline.term_and_vote,
             commit_matters: false,
             published: outline.commit,
             fetching: false,
         }
     }
 
-    pub fn is_ballot_flushed(&self) -> bool {
-        !self.pending.iter().any(|write| write.changes_ballot)
+    pub fn is_vote_flushed(&self) -> bool {
+        !self.pending.iter().any(|write| write.changes_vote)
     }
 
     pub fn is_backed_up(&self, room_bytes: u64) -> bool {
@@ -123,7 +123,7 @@ impl Node {
 
     fn become_trusted(&mut self) {
         (self.trusted, self.vouched) = (true, Vouched::No);
-        // The write that follows carries no ballot, so any change of it is written first.
+        // The write that follows carries no term and no vote, so any change of those is written first.
         self.write(Vec::new());
         self.start_write(Write::Trusted, 0);
     }
@@ -144,31 +144,36 @@ impl Node {
         entries
     }
 
-    pub(super) fn ballot(&self) -> Ballot {
-        Ballot { term: self.raft.term, vote: self.raft.vote }
+    pub(super) fn term_and_vote(&self) -> TermAndVote {
+        TermAndVote { term: self.raft.term, vote: self.raft.vote }
     }
 
     /// Asks for a write if there is anything to write.
     pub(super) fn write(&mut self, entries: Vec<Entry>) {
-        let ballot = self.ballot();
-        if !entries.is_empty() || ballot != self.disk.ballot || self.disk.commit_matters {
+        let term_and_vote = self.term_and_vote();
+        if !entries.is_empty()
+            || term_and_vote != self.disk.term_and_vote
+            || self.disk.commit_matters
+        {
             let bytes = entries.iter().map(Entry::weight_bytes).sum();
-            self.start_write(Write::Append { ballot, commit: self.commit(), entries }, bytes);
+            self.start_write(
+                Write::Append { term_and_vote, commit: self.commit(), entries },
+                bytes,
+            );
         }
     }
 
     pub(super) fn start_write(&mut self, write: Write, bytes: usize) {
-        let (ballot, last) = (self.ballot(), self.last_index());
-        let changes_ballot = ballot != self.disk.ballot;
-        let pending =
-            PendingWrite { last, bytes, overtaken_at: None, changes_ballot, held: vec![] };
+        let (term_and_vote, last) = (self.term_and_vote(), self.last_index());
+        let changes_vote = term_and_vote != self.disk.term_and_vote;
+        let pending = PendingWrite { last, bytes, overtaken_at: None, changes_vote, held: vec![] };
         self.disk.pending.push_back(pending);
         self.disk.pending_bytes += bytes;
-        (self.disk.ballot, self.disk.commit_matters) = (ballot, false);
+        (self.disk.term_and_vote, self.disk.commit_matters) = (term_and_vote, false);
         self.output.writes.push(write);
     }
 
-    /// For a message that promises something about the log or the ballot.
+    /// For a message that promises something about the log, the term or the vote.
     pub(super) fn send_when_flushed(&mut self, to: MemberId, body: Body) {
         let message = self.message(body);
         match self.disk.pending.back_mut() {

@@ -62,7 +62,7 @@ pub(super) const MINORITY_MAX: usize = 4;
 
 impl Node {
     /// The connection from `member` has closed. If it was the leader, there is no need to wait for
-    /// its silence: should it be alive after all, the others will ignore this member's canvassing.
+    /// its silence: should it be alive after all, the others will ignore its requests for votes.
     pub fn disconnected(&mut self, member: MemberId) {
         if member != self.id && self.leader() == Some(member) {
             self.raft.leader_id = raft::INVALID_ID;
@@ -168,57 +168,58 @@ impl Node {
         self.election.stand_at = self.now + wait + self.election.up_to(wait);
     }
 
-    pub(super) fn give_candidate_time(&mut self, trial: bool) {
-        if trial {
+    pub(super) fn give_candidate_time(&mut self, pre_vote: bool) {
+        if pre_vote {
             self.election.stand_at = self.election.stand_at.max(self.now + STAGGER);
         }
     }
 
     pub(super) fn hear_election(&mut self, from: MemberId, trust: Trust, body: Body) {
-        if let Body::Canvass { last, .. } = body {
+        if let Body::RequestVote { last, .. } = body {
             self.shown_logs.insert(from, (last, self.now));
             if self.voter_ahead_of(last).is_some() {
                 return;
             }
         }
-        if let Body::Canvass { term, last, trial, .. } = body
+        if let Body::Canvass { term, last, pre_vote, .. } = body
             && self.counts_on_order
         {
             self.skip_terms_unless_past(term, last.1);
-            if !trial && term >= self.term() {
+            if !pre_vote && term >= self.term() {
                 self.note_election();
             }
         }
         let term_before = self.term();
         // A commit of an earlier term than the last one here is further on only in a lost history.
-        if let Body::Canvass { commit, .. } = body
+        if let Body::RequestVote { commit, .. } = body
             && Some(commit.1) >= self.outline().term(self.commit())
         {
             self.election.rival_commit = self.election.rival_commit.max(commit.0);
         }
-        if let Body::Grant { term, trial: false, .. } | Body::Deny { term, trial: false, .. } = body
+        if let Body::VoteGranted { term, pre_vote: false, .. }
+        | Body::VoteRejected { term, pre_vote: false, .. } = body
         {
             self.slowness.answered(term, self.now);
         }
         match body {
             // raft-rs would vote for the same member twice in a term. But that member may have
             // forgotten that it won, and would then fill one term with two different logs.
-            Body::Canvass { term, trial, .. }
+            Body::RequestVote { term, pre_vote, .. }
                 if term == self.term() && self.raft.vote == from.0 =>
             {
-                if trial {
+                if pre_vote {
                     // It learns from this that it has used the term already.
-                    self.send(from, Body::Deny { term, trial, commit: (0, 0) });
+                    self.send(from, Body::VoteRejected { term, pre_vote, commit: (0, 0) });
                 }
             }
-            Body::Grant { term, trial, candidate, survivors, .. } => {
+            Body::VoteGranted { term, pre_vote, candidate, survivors, .. } => {
                 if candidate == self.incarnation && !survivors.iter().any(|&it| self.leaves_out(it))
                 {
-                    self.count_grant(from, trust, term, trial);
+                    self.count_grant(from, trust, term, pre_vote);
                 }
             }
             // A sole voter would win on the spot, and may not lead with unflushed entries.
-            Body::Invite { .. } if self.membership.voters.len() < 2 || self.is_full() => {}
+            Body::TimeoutNow { .. } if self.membership.voters.len() < 2 || self.is_full() => {}
             _ => self.deliver(from, body),
         }
         if self.term() != term_before {
@@ -231,7 +232,7 @@ impl Node {
     }
 
     /// raft-rs is shown no vote until together they make a quorum.
-    fn count_grant(&mut self, from: MemberId, trust: Trust, term: Term, trial: bool) {
+    fn count_grant(&mut self, from: MemberId, trust: Trust, term: Term, pre_vote: bool) {
         let round = match self.raft.state {
             StateRole::PreCandidate => (self.term() + 1, true),
             StateRole::Candidate => (self.term(), false),
@@ -241,8 +242,9 @@ impl Node {
             self.election.grants.clear();
         }
         // Votes gathered over a long time could come from more than a minority of old disks.
-        let is_late = !trial && self.now > self.election.stand_at;
-        if (term, trial) != round || is_late || self.raft.raft_log.persisted < self.last_index() {
+        let is_late = !pre_vote && self.now > self.election.stand_at;
+        if (term, pre_vote) != round || is_late || self.raft.raft_log.persisted < self.last_index()
+        {
             return;
         }
         let own_trust = self.trust();
@@ -265,11 +267,12 @@ impl Node {
         if may_lack_commits && self.skip_terms_unless_past(term, self.last_entry().1) {
             return;
         }
-        if !trial {
+        if !pre_vote {
             self.note_election();
         }
         let term = term + if trial && may_be_outgrown { self.draw_term() } else { 0 };
         for voter in mem::take(&mut self.election.grants).into_keys() {
+<<<<<<< HEAD
             self.deliver(
                 voter,
                 Body::Grant {
@@ -280,6 +283,11 @@ impl Node {
                     survivors: [].into(),
                 },
             );
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+            self.deliver(voter, Body::Grant { term, trial, candidate: self.incarnation });
+=======
+            self.deliver(voter, Body::VoteGranted { term, pre_vote, candidate: self.incarnation });
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use interlock_writeset::MemberId;
 
 use super::{APPEND_BYTES_MAX, Node};
-use crate::{Body, Heartbeat, Index, Parcel, Term, Trust};
+use crate::{Body, Heartbeat, Index, Term, Trust, WireEntry};
 
 /// How long commands wait for an acknowledgement to travel with, before they go alone.
 const FORWARD_WAIT_MAX: Duration = Duration::from_millis(2);
@@ -69,7 +69,7 @@ impl Node {
     }
 
     fn answer_heartbeat(&mut self, leader: MemberId, heartbeat: Heartbeat) {
-        let Heartbeat { term, base: (base, base_term), pulse, working, .. } = heartbeat;
+        let Heartbeat { term, base: (base, base_term), read_seq, working, .. } = heartbeat;
         (self.progress.leader_last, self.progress.echoed) = (heartbeat.last, heartbeat.awaited);
         if working {
             self.working_at = Some(self.now);
@@ -85,8 +85,15 @@ impl Node {
         let awaited = self.proposer.first_unlogged().map(|(sequence, _)| sequence);
         let awaited = awaited.filter(|_| self.proposer.has_travelling());
         let complains = self.complains_of(leader);
-        let alive =
-            Body::Alive { term, pulse, needs_state, held, starved_ticks, awaited, complains };
+        let alive = Body::HeartbeatResponse {
+            term,
+            read_seq,
+            needs_state,
+            held,
+            starved_ticks,
+            awaited,
+            complains,
+        };
         self.send(leader, alive);
     }
 
@@ -138,7 +145,7 @@ impl Node {
                 self.send(leader, Body::Propose { entries: mem::take(&mut entries) });
             }
             bytes += entry.weight_bytes();
-            entries.push(Parcel { term: 0, head: entry.head, body: entry.body });
+            entries.push(WireEntry { term: 0, head: entry.head, body: entry.body });
         }
         self.send(leader, Body::Propose { entries });
     }

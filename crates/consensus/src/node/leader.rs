@@ -31,14 +31,14 @@ const HAND_OVER_DOUBLINGS_MAX: u32 = 3;
 pub struct Follower {
     pub trust: Trust,
     pub heard_at: Option<Duration>,
-    pub pulse: u64,
+    pub read_seq: u64,
     /// Its acknowledgements count although it may still be a suspect.
     pub answered_roll: bool,
     /// Whether it last said that it has a database, and how far it has acknowledged while it had one.
     holds_state: bool,
     held: Index,
     advanced_at: Duration,
-    /// As it last said in `Alive`, and how often in a row it has complained there.
+    /// As it last said in `HeartbeatResponse`, and how often in a row it has complained there.
     pub starved_ticks: u32,
     awaited: Option<u64>,
     pub complaints: u32,
@@ -49,7 +49,7 @@ impl Default for Follower {
         Self {
             trust: Trust::Blank,
             heard_at: None,
-            pulse: 0,
+            read_seq: 0,
             answered_roll: false,
             holds_state: false,
             held: 0,
@@ -157,10 +157,10 @@ impl Node {
 
     pub(super) fn hear_follower(&mut self, from: MemberId, trust: Trust, body: Body) {
         let (term, index) = match body {
-            Body::Appended { term, index, .. } | Body::Mismatch { term, index, .. } => {
+            Body::Appended { term, index, .. } | Body::AppendRejected { term, index, .. } => {
                 (term, index)
             }
-            Body::Alive { term, .. } => (term, 0),
+            Body::HeartbeatResponse { term, .. } => (term, 0),
             _ => return,
         };
         if term > self.term() {
@@ -174,19 +174,27 @@ impl Node {
             return;
         }
         if !leading.followers.contains_key(&from) {
-            leading.roll_call.pulse = None;
+            leading.roll_call.read_seq = None;
         }
         let follower = leading.followers.entry(from).or_default();
         follower.trust = follower.trust.max(trust);
         follower.heard_at = Some(self.now);
         match body {
-            Body::Alive { pulse, needs_state, held, starved_ticks, awaited, complains, .. } => {
+            Body::HeartbeatResponse {
+                read_seq,
+                needs_state,
+                held,
+                starved_ticks,
+                awaited,
+                complains,
+                ..
+            } => {
                 (follower.starved_ticks, follower.awaited) = (starved_ticks, awaited);
                 follower.complaints =
                     if complains { follower.complaints.saturating_add(1) } else { 0 };
                 follower.holds_state = held.is_some();
                 follower.held = follower.held.max(held.unwrap_or(0));
-                follower.pulse = follower.pulse.max(pulse);
+                follower.read_seq = follower.read_seq.max(read_seq);
                 if !needs_state && self.now >= follower.advanced_at + self.timing.heartbeat {
                     follower.advanced_at = self.now;
                     self.nudge(from, body);
@@ -257,14 +265,16 @@ impl Node {
     }
 
     pub(super) fn send_heartbeats(&mut self) {
-        let Some(pulse) = self.leading.as_ref().map(|leading| leading.reads.pulse) else { return };
+        let Some(read_seq) = self.leading.as_ref().map(|leading| leading.reads.read_seq) else {
+            return;
+        };
         let (term, commit, base) = (self.term(), self.commit(), self.outline().base());
         let base = (base, self.outline().term(base).unwrap_or(0));
         let can_commit = self.can_commit();
         for member in self.others() {
             let working = can_commit && self.is_heard(self.follower(member));
             let (last, awaited) = (self.last_index(), self.follower(member).awaited);
-            let heartbeat = Heartbeat { term, commit, base, pulse, working, last, awaited };
+            let heartbeat = Heartbeat { term, commit, base, read_seq, working, last, awaited };
             self.send(member, Body::Heartbeat(heartbeat));
         }
     }

@@ -28,7 +28,7 @@ use std::time::Duration;
 pub use admin::{InstallError, VouchError};
 use bytes::Bytes;
 pub use forks::TERMS_SKIPPED_AFTER_LOSS;
-use interlock_logstore::{Continuity, Entry, Outline, Write};
+use interlock_logstore::{Continuity, Entry, LogMetadata, Write};
 use interlock_writeset::MemberId;
 use raft::{Raft, StateRole, eraftpb};
 pub use room::Room;
@@ -138,7 +138,7 @@ impl Node {
     pub fn new(
         id: MemberId,
         incarnation: u64,
-        outline: Outline,
+        outline: LogMetadata,
         continuity: Continuity,
         timing: Timing,
     ) -> Self {
@@ -244,10 +244,15 @@ impl Node {
             Body::Append { .. } | Body::Commit { .. } | Body::Heartbeat(_) => {
                 self.follow(from, body)
             }
-            Body::Appended { .. } | Body::Mismatch { .. } | Body::Alive { .. } => {
+            Body::Appended { .. }
+            | Body::AppendRejected { .. }
+            | Body::HeartbeatResponse { .. } => {
                 self.hear_follower(from, trust, body);
             }
-            Body::Canvass { .. } | Body::Grant { .. } | Body::Deny { .. } | Body::Invite { .. } => {
+            Body::RequestVote { .. }
+            | Body::VoteGranted { .. }
+            | Body::VoteRejected { .. }
+            | Body::TimeoutNow { .. } => {
                 self.hear_election(from, trust, body);
             }
             Body::Resign { term } => self.hear_resignation(from, trust, term),
@@ -327,7 +332,7 @@ impl Node {
         (self.last_index(), self.outline().term(self.last_index()).unwrap_or(0))
     }
 
-    fn outline(&self) -> &Outline {
+    fn outline(&self) -> &LogMetadata {
         &self.raft.store().outline
     }
 

@@ -49,7 +49,7 @@ type Tickets = BTreeMap<MemberId, (u64, u64)>;
 #[derive(Default)]
 pub struct Confirming {
     /// Raised for each batch, so that no earlier answer to a heartbeat can confirm it.
-    pub pulse: u64,
+    pub read_seq: u64,
     batch: Tickets,
     waiting: Tickets,
 }
@@ -186,7 +186,7 @@ impl Node {
             && reads.batch.is_empty()
             && !reads.waiting.is_empty()
         {
-            reads.pulse += 1;
+            reads.read_seq += 1;
             reads.batch = mem::take(&mut reads.waiting);
             self.send_heartbeats();
             // A sole voter needs nobody's answer.
@@ -197,7 +197,7 @@ impl Node {
     fn answer_reads(&mut self) {
         let Some(reads) = self.leading.as_ref().map(|leading| &leading.reads) else { return };
         let Some(index) = self.read_index().filter(|_| !reads.batch.is_empty()) else { return };
-        if self.on_quorum(reads.pulse, |_, follower| follower.pulse) < Some(reads.pulse) {
+        if self.on_quorum(reads.read_seq, |_, follower| follower.read_seq) < Some(reads.read_seq) {
             return;
         }
         let commit = (index, self.term());

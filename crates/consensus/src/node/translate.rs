@@ -7,7 +7,7 @@ use raft::{CAMPAIGN_TRANSFER, ProgressState};
 
 use super::{APPEND_BYTES_MAX, Node};
 use crate::store::to_raft;
-use crate::{Body, Heartbeat, Parcel, Term};
+use crate::{Body, Heartbeat, Term, WireEntry};
 
 pub fn raft_message(kind: Kind, from: MemberId, term: Term) -> eraftpb::Message {
     eraftpb::Message { msg_type: kind, from: from.0, term, ..Default::default() }
@@ -17,7 +17,7 @@ impl Node {
     /// Hands raft-rs a message that it has an equivalent for.
     pub(super) fn deliver(&mut self, from: MemberId, body: Body) {
         let new = |kind, term| raft_message(kind, from, term);
-        let vote_reply = |trial, term| match trial {
+        let vote_reply = |pre_vote, term| match pre_vote {
             true => new(Kind::MsgRequestPreVoteResponse, term),
             false => new(Kind::MsgRequestVoteResponse, term),
         };
@@ -29,7 +29,7 @@ impl Node {
                     (index, log_term) = (index + 1, skipped.term);
                 }
 
-                let unpack = |(Parcel { term, head, body }, index)| {
+                let unpack = |(WireEntry { term, head, body }, index)| {
                     to_raft(Entry { index, term, head, body, pinned: false })
                 };
                 let entries = entries.into_iter().zip(index + 1..).map(unpack).collect();
@@ -38,7 +38,7 @@ impl Node {
             Body::Appended { term, index, .. } => {
                 eraftpb::Message { index, ..new(Kind::MsgAppendResponse, term) }
             }
-            Body::Mismatch { term, index, hint: (reject_hint, log_term) } => {
+            Body::AppendRejected { term, index, hint: (reject_hint, log_term) } => {
                 let reply = new(Kind::MsgAppendResponse, term);
                 eraftpb::Message { index, reject: true, reject_hint, log_term, ..reply }
             }
@@ -46,23 +46,23 @@ impl Node {
             Body::Commit { term, .. } | Body::Heartbeat(Heartbeat { term, .. }) => {
                 new(Kind::MsgHeartbeat, term)
             }
-            Body::Alive { term, .. } => new(Kind::MsgHeartbeatResponse, term),
-            Body::Canvass { term, trial, invited, last, settled, commit } => {
+            Body::HeartbeatResponse { term, .. } => new(Kind::MsgHeartbeatResponse, term),
+            Body::RequestVote { term, pre_vote, is_transfer, last, settled, commit } => {
                 let last = self.weigh_log(last, settled);
                 eraftpb::Message {
                     index: last.0,
                     log_term: last.1,
                     commit: commit.0,
                     commit_term: commit.1,
-                    context: if invited { CAMPAIGN_TRANSFER.into() } else { Default::default() },
-                    ..new(if trial { Kind::MsgRequestPreVote } else { Kind::MsgRequestVote }, term)
+                    context: if is_transfer { CAMPAIGN_TRANSFER.into() } else { Default::default() },
+                    ..new(if pre_vote { Kind::MsgRequestPreVote } else { Kind::MsgRequestVote }, term)
                 }
             }
-            Body::Grant { term, trial, .. } => vote_reply(trial, term),
-            Body::Deny { term, trial, commit: (commit, commit_term) } => {
-                eraftpb::Message { reject: true, commit, commit_term, ..vote_reply(trial, term) }
+            Body::VoteGranted { term, pre_vote, .. } => vote_reply(pre_vote, term),
+            Body::VoteRejected { term, pre_vote, commit: (commit, commit_term) } => {
+                eraftpb::Message { reject: true, commit, commit_term, ..vote_reply(pre_vote, term) }
             }
-            Body::Invite { term } => new(Kind::MsgTimeoutNow, term),
+            Body::TimeoutNow { term } => new(Kind::MsgTimeoutNow, term),
             other => unreachable!("raft-rs has no use for {other:?}"),
         };
         self.step(message);
@@ -72,31 +72,31 @@ impl Node {
     pub(super) fn dispatch(&mut self, message: eraftpb::Message) {
         let eraftpb::Message { msg_type: kind, term, index, log_term, reject, .. } = message;
         let (to, commit) = (MemberId(message.to), (message.commit, message.commit_term));
-        let trial = matches!(kind, Kind::MsgRequestPreVote | Kind::MsgRequestPreVoteResponse);
+        let pre_vote = matches!(kind, Kind::MsgRequestPreVote | Kind::MsgRequestPreVoteResponse);
         let body = match kind {
             Kind::MsgAppend => return self.dispatch_append(message),
             Kind::MsgAppendResponse if reject => {
-                Body::Mismatch { term, index, hint: (message.reject_hint, log_term) }
+                Body::AppendRejected { term, index, hint: (message.reject_hint, log_term) }
             }
             Kind::MsgAppendResponse => {
                 self.following.matched = self.following.matched.max(index);
                 Body::Appended { term, index, holds_state: self.holds_state }
             }
             Kind::MsgRequestVote | Kind::MsgRequestPreVote => {
-                let invited = message.context == CAMPAIGN_TRANSFER;
+                let is_transfer = message.context == CAMPAIGN_TRANSFER;
                 let settled = self.recovery.is_some().then(|| self.settled_end());
-                Body::Canvass { term, trial, invited, last: (index, log_term), settled, commit }
+                Body::RequestVote { term, pre_vote, is_transfer, last: (index, log_term), settled, commit }
             }
             Kind::MsgRequestVoteResponse | Kind::MsgRequestPreVoteResponse if reject => {
-                Body::Deny { term, trial, commit }
+                Body::VoteRejected { term, pre_vote, commit }
             }
             Kind::MsgRequestVoteResponse | Kind::MsgRequestPreVoteResponse => {
-                self.give_candidate_time(trial);
+                self.give_candidate_time(pre_vote);
                 let candidate = self.contacts[&to].incarnation;
                 let survivors = self.recovery.clone().map(|it| it.survivors).unwrap_or_default();
-                Body::Grant { term, trial, candidate, order: self.own_order(), survivors }
+                Body::VoteGranted { term, pre_vote, candidate, order: self.own_order(), survivors }
             }
-            Kind::MsgTimeoutNow => return self.send(to, Body::Invite { term }),
+            Kind::MsgTimeoutNow => return self.send(to, Body::TimeoutNow { term }),
             // Heartbeats are answered with more than raft-rs knows.
             _ => return,
         };
@@ -104,12 +104,12 @@ impl Node {
     }
 
     fn dispatch_append(&mut self, message: eraftpb::Message) {
-        let pack = |entry: eraftpb::Entry| Parcel {
+        let pack = |entry: eraftpb::Entry| WireEntry {
             term: entry.term,
             head: entry.context,
             body: entry.data,
         };
-        let mut entries: Vec<Parcel> = message.entries.into_iter().map(pack).collect();
+        let mut entries: Vec<WireEntry> = message.entries.into_iter().map(pack).collect();
         // A probe is repeated until it is answered, so it must not carry a huge entry.
         let progress = self.raft.prs().get(message.to);
         if progress.is_some_and(|progress| progress.state == ProgressState::Probe)
@@ -121,7 +121,7 @@ impl Node {
         let body = Body::Append { term: message.term, after, commit: self.commit(), entries };
         // The leader's entries go out while it flushes them, but not while a crash could make it
         // forget its term and use it again.
-        if self.disk.is_ballot_flushed() {
+        if self.disk.is_vote_flushed() {
             self.send(to, body);
         } else {
             self.send_when_flushed(to, body);

@@ -3,28 +3,50 @@
 pub mod fault_injection;
 mod finder;
 mod inserts;
+mod nearby;
 mod patience;
 mod prefetch;
+pub mod record;
 mod target;
+mod upgrade;
 mod voided;
 
 use std::collections::VecDeque;
 
+<<<<<<< HEAD
 pub use crate::data::blockers::{holders, open_relation};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+pub use crate::data::blockers::{holders, open_relation};
+use crate::data::position;
+=======
+use crate::data::position;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::data::values::{mismatch, well_formed};
 use crate::data::{last_change, position};
 pub use crate::pg::backend::argument;
 use crate::pg::backend::{Local, Scratch};
+<<<<<<< HEAD
 use crate::pg::catalog;
 pub use crate::pg::lock_queue::{awaits_against, holds_against, relation_tag};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+pub use crate::pg::lock_queue::{awaits_against, holds_against, relation_tag};
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::pg::settings::require_applier;
 use crate::tuning::wal_writer;
+<<<<<<< HEAD
 use crate::{schema, sequences, session, sql_function};
 pub use finder::scan_keys;
 use interlock_changes::schema::Name;
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use crate::{schema, sequences, session, sql_function};
+pub use finder::scan_keys;
+=======
+use crate::{feed, schema, sequences, session, sql_function};
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use interlock_changes::{Change, Row, Rows, stream};
 use interlock_link::{Attempt, Batch, Changes, Fragment, Phase};
-use interlock_writeset::codec;
+use interlock_writeset::{Position, codec};
 use pgrx::pg_sys::{self, Datum};
 use prefetch::Walk;
 use rustc_hash::FxHashMap;
@@ -50,12 +72,25 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
     // The member may send a batch again if it never heard how the first try ended.
     if position::visible() < batch.upto {
         let is_retry = IS_UNDER_WAY.with(|it| std::mem::replace(it, true));
+        feed::record::begin(false);
         let mut applier = Applier::new(if is_retry { Attempt::Retry } else { Attempt::Decided });
         // A retry goes without, so that a failure in prefetching cannot hold a batch up for good.
         if !is_retry && prefetch::is_worthwhile() {
             Walk::ALL.into_iter().for_each(|walk| applier.prefetch(&batch, walk));
         }
+<<<<<<< HEAD
         let rest = applier.apply_early(&batch.write_sets);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        applier.apply_all(&batch.early);
+=======
+        // A batch that goes alone may set a sequence, which no rollback undoes. So its record goes first.
+        let is_next = position::visible() == batch.after;
+        if is_next {
+            record::write(batch.record);
+        }
+        let mut positions = batch.positions.iter().copied().chain(std::iter::repeat(batch.upto));
+        applier.apply_commits(&batch.early, &mut positions);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         position::wait_for(batch.after);
         if position::visible() != batch.after {
             mismatch(format_args!(
@@ -64,9 +99,19 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
                 position::visible()
             ));
         }
+        if !is_next {
+            record::write(batch.record);
+        }
         applier.drop_snapshot();
+<<<<<<< HEAD
         applier.apply_all(&rest);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        applier.apply_all(&batch.late);
+=======
+        applier.apply_commits(&batch.late, positions);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         applier.close();
+        feed::record::finish(batch.upto);
         schema::before_commit(batch.upto);
         position::store(batch.upto, batch.digest);
         crate::data::last_change::record_rows(batch.upto);
@@ -81,6 +126,7 @@ unsafe fn replay(call: pg_sys::FunctionCallInfo) -> Datum {
     // SAFETY: the function is strict, and takes one `bytea`.
     let fragment: Fragment = well_formed(codec::decode(unsafe { argument(call) }));
     crate::pg::deputy::borrow_the_rest();
+<<<<<<< HEAD
     let run = || {
         let mut applier = Applier::new(fragment.attempt);
         applier.is_job = true;
@@ -92,7 +138,28 @@ unsafe fn replay(call: pg_sys::FunctionCallInfo) -> Datum {
         Attempt::Trial => crate::capture::disk_reserve::try_piece(run),
         _ => run(),
     }
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    let mut applier = Applier::new(fragment.attempt);
+    applier.is_job = true;
+    applier.windows_after = Some(0);
+    applier.apply_all(&[fragment.changes]);
+    applier.close();
+=======
+    feed::record::begin(true);
+    let mut applier = Applier::new(fragment.attempt);
+    applier.is_job = true;
+    applier.windows_after = Some(0);
+    applier.apply_all(fragment.changes);
+    applier.close();
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     Datum::null()
+}
+
+/// Whether a change has rows enough to be written like a job's.
+fn is_bulk(change: Rows) -> bool {
+    // The length spares a sale the counting.
+    change.rows.len() > 4 * prefetch::WINDOW_ROWS
+        && stream::read::<Row>(change.rows).nth(prefetch::WINDOW_ROWS).is_some()
 }
 
 struct Applier<'a> {
@@ -159,13 +226,25 @@ impl<'a> Applier<'a> {
         })
     }
 
-    fn apply_all(&mut self, write_sets: &[Changes<'a>]) {
-        for change in write_sets.iter().flat_map(|changes| Change::read_all(changes.0)) {
+    fn apply_commits(
+        &mut self,
+        write_sets: &[Changes<'a>],
+        positions: impl Iterator<Item = Position>,
+    ) {
+        for (&changes, position) in write_sets.iter().zip(positions) {
+            self.apply_all(changes);
+            feed::record::end_commit(position);
+        }
+    }
+
+    fn apply_all(&mut self, changes: Changes<'a>) {
+        for change in Change::read_all(changes.0) {
             match well_formed(change) {
                 Change::Rows(Rows { schema, table, rows: [], .. }) => note_locker(schema, table),
                 Change::Rows(rows) => self.apply_rows(rows),
                 Change::Schema(change) => {
                     self.prepare_for_schema_change();
+                    feed::record::before_schema_change(&change);
                     crate::tuning::pacing::pausable(|| schema::apply(&change, self.attempt));
                 }
                 Change::Terminate(termination) => session::terminate::apply(&termination),
@@ -173,6 +252,12 @@ impl<'a> Applier<'a> {
                 Change::LockedSequence(change) => sequences::page::apply_past_lock(&change),
                 Change::Notify(notification) => session::notify::apply(&notification),
                 Change::NotifiedBy(pid) => session::notify::apply_sender(pid),
+                Change::Upgrade(script) => upgrade::run(script),
+                Change::Slot(name, slot) => feed::slot_table::apply(name, slot.as_ref()),
+                Change::Reloading(is_on) => {
+                    self.prepare_for_schema_change();
+                    feed::record::set_reloading(is_on);
+                }
                 Change::Void(commit) => voided::record(&commit),
                 Change::ConfirmVoid { at, commits } => voided::confirm(at, commits),
             }
@@ -181,24 +266,28 @@ impl<'a> Applier<'a> {
 
     fn apply_rows(&mut self, rows: Rows<'a>) {
         let (is_job, prefetches) = (self.is_job, self.windows_after == Some(0));
+        let may_prefetch = self.attempt != Attempt::Retry;
         self.windows_after = self.windows_after.map(|changes| changes.saturating_sub(1));
+        feed::record::before_rows(rows.continues);
         let (target, snapshot, memory) = self.target(rows);
-        target.prefetches = prefetches;
-        if is_job {
-            target.insert_in_runs();
-        }
+        target.recorder.iter_mut().for_each(|it| it.before_rows(rows, is_job));
+        target.is_bulk = is_job || is_bulk(rows);
+        target.prefetches = prefetches || target.is_bulk && may_prefetch;
         // SAFETY: the snapshot is a copy, and is kept until the finders are closed.
         unsafe { target.apply(rows, snapshot, memory) };
     }
 
-    /// Stops at the first change that is not to rows, as tables may be different after it.
+    /// Stops at the first change that is neither to rows nor to a sequence, as tables may be different after it.
     fn prefetch(&mut self, batch: &Batch<'a>, walk: Walk) {
         let changes = batch.write_sets.iter().flat_map(|(it, _)| Change::read_all(it.0));
+        let changes = changes.filter(|change| !matches!(change, Ok(Change::Sequence(_))));
         let tables = changes.map_while(|change| match change {
             Ok(Change::Rows(rows)) => Some(rows),
             _ => None,
         });
-        let mut rows = tables.enumerate().flat_map(|(at, table)| {
+        // The pages of a bulk change would be gone again by the time it came to them.
+        let small = tables.enumerate().filter(|&(_, table)| !is_bulk(table));
+        let mut rows = small.flat_map(|(at, table)| {
             stream::read::<Row>(table.rows).map(move |row| (at, table, row))
         });
         for (_, table, row) in rows.by_ref().take(prefetch::ROWS_MAX) {

@@ -12,7 +12,7 @@ use pgrx::pg_sys::panic::CaughtError;
 
 use crate::pg::backend::{Local, now};
 use crate::pg::deadline;
-use crate::schema::Subtransaction;
+use crate::pg::subtransaction::Subtransaction;
 
 /// How long users' functions may take in one batch. Past it, their indexes are set aside.
 const BATCH_TIME_MAX: Duration = Duration::from_secs(5);

@@ -11,17 +11,20 @@ use pgrx::pg_sys::{self, Oid, Relation, Snapshot};
 
 use super::finder::{Finder, lock_version};
 use super::inserts::{InsertRun, insert_all};
+use super::nearby::Nearby;
 use super::prefetch::{self, Walk};
 use super::{Attempt, patience};
 use crate::data::blockers::{open_relation, report_holders};
 use crate::data::last_change;
 use crate::data::table::{Entry, OpenIndexes, Table, Tuple, Version, tid_of};
 use crate::data::values::{fields, mismatch, well_formed};
+use crate::feed::rows::RowRecorder;
+use crate::indexes::busy_rows;
 use crate::pg::backend::{Local, Scratch};
-use crate::pg::compat;
+use crate::pg::compat::{self, NewEntries};
+use crate::pg::subtransaction::Subtransaction;
 use crate::schema::replay::widened_types;
-use crate::schema::{Subtransaction, set_aside};
-use crate::tuning::busy_rows;
+use crate::schema::set_aside;
 
 /// The command that began the rows which are being applied. Their pieces all look for rows as of then.
 static FIRST_COMMAND: Local<pg_sys::CommandId> = Local::new(0);
@@ -43,9 +46,12 @@ pub struct Target {
     has_removed: bool,
     /// Whether it prefetches as it goes, because nobody has done so beforehand.
     pub prefetches: bool,
-    inserts_in_runs: bool,
+    /// Whether it seeks old rows beside each other, and writes new ones many at a time.
+    pub is_bulk: bool,
     /// Room for the rows of one such run.
     run_tuples: Vec<Tuple>,
+    /// Set while the change feed needs its rows.
+    pub recorder: Option<RowRecorder>,
 }
 
 impl Target {
@@ -76,16 +82,11 @@ impl Target {
                 incomplete: Vec::new(),
                 has_removed: false,
                 prefetches: false,
-                inserts_in_runs: false,
+                is_bulk: false,
                 run_tuples: Vec::new(),
+                recorder: RowRecorder::open(relation, is_wary),
             }
         }
-    }
-
-    /// Has new rows written many at a time. Not if an index is computed, since what its functions
-    /// allocate must be freed after each row.
-    pub fn insert_in_runs(&mut self) {
-        self.inserts_in_runs = !self.table.indexes.iter().any(|index| index.is_computed);
     }
 
     /// Applies a stream of rows as one command, which does not see its own writes. So each row is
@@ -121,7 +122,9 @@ impl Target {
         let rows = || stream::read::<Row>(rows).map(well_formed);
         let mut found_ahead = None;
         let (mut entries, mut was_held) = (Vec::new(), false);
-        let mut run = InsertRun::default();
+        // What the functions of a computed index allocate must be freed after each row.
+        let inserts_in_runs = self.is_bulk && !table.indexes.iter().any(|index| index.is_computed);
+        let (mut run, mut nearby) = (InsertRun::default(), Nearby::default());
         let (mut ahead, mut window) = (rows(), Vec::new());
         for (at, row) in rows().enumerate() {
             if self.prefetches && at % prefetch::WINDOW_ROWS == 0 && found_ahead.is_none() {
@@ -131,7 +134,7 @@ impl Target {
                 unsafe { self.prefetch_window(&window, snapshot, memory) };
             }
             if let Row::Insert(values) = row
-                && self.inserts_in_runs
+                && inserts_in_runs
                 && entries.is_empty()
             {
                 run.push(values);
@@ -158,7 +161,14 @@ impl Target {
             let finder = self.finder.get_or_insert_with(|| unsafe {
                 Finder::open(self.relation, table, &mut self.indexes, snapshot)
             });
-            let place = if table.identity.is_some() {
+            let place = if table.identity.is_some() && self.is_bulk {
+                // SAFETY: the table is open, and the snapshot is the finder's.
+                memory.run(|| unsafe {
+                    finder.entries = 0;
+                    let by_index = || finder.find(table, identity);
+                    nearby.find(self.relation, table, snapshot, identity, by_index)
+                })
+            } else if table.identity.is_some() {
                 memory.run(|| finder.find(table, identity))
             } else {
                 let found = found_ahead.get_or_insert_with(|| {
@@ -212,7 +222,8 @@ impl Target {
             for (tid, tuple) in insert_all(self.relation, &mut tuples).into_iter().zip(&mut tuples)
             {
                 std::mem::swap(&mut self.tuple, tuple);
-                self.add_entries(tid, false, &[]);
+                self.add_entries(tid, None, &[]);
+                self.recorder.iter_mut().for_each(|it| it.inserted(&self.tuple));
             }
         });
         self.run_tuples = tuples;
@@ -237,9 +248,10 @@ impl Target {
                         0,
                         null_mut(),
                     );
-                    self.add_entries((*new).t_self, false, entries);
+                    self.add_entries((*new).t_self, None, entries);
                 }
                 (Row::Update { changed, .. }, Some((tid, version))) => {
+                    self.recorder.iter_mut().for_each(|it| it.before_update(&self.tuple));
                     self.changed.clear();
                     for (column, bytes) in fields(changed) {
                         self.tuple.set(column, table.read_value(column, bytes));
@@ -254,8 +266,9 @@ impl Target {
                         &table.name,
                         table.referable.iter().any(|it| self.changed.contains(it)),
                     );
-                    if compat::update_version(relation, &mut { *tid }, new) {
-                        self.add_entries((*new).t_self, true, entries);
+                    let wanted = compat::update_version(relation, &mut { *tid }, new);
+                    if wanted != NewEntries::None {
+                        self.add_entries((*new).t_self, Some(wanted), entries);
                     }
                 }
                 (Row::Delete { has_moved, .. }, Some((tid, version))) => {
@@ -266,6 +279,7 @@ impl Target {
                     "a row with an identity comes with its place, and entries never come here"
                 ),
             }
+            self.recorder.iter_mut().for_each(|it| it.written(row, &self.tuple, &self.changed));
             if let Some((_, version)) = old {
                 version.release();
                 self.note_removal(row);
@@ -286,15 +300,22 @@ impl Target {
         }
     }
 
+    /// Gives a new version its index entries. `update` says which it needs, unless it is an insert's.
     unsafe fn add_entries(
         &mut self,
         tid: pg_sys::ItemPointerData,
-        is_update: bool,
+        update: Option<NewEntries>,
         sent: &[(&str, &[u8])],
     ) {
         let table = self.table.clone();
         for (at, index) in table.indexes.iter().enumerate() {
-            let is_unchanged = is_update && !index.reads_any(&self.changed);
+            if update == Some(NewEntries::Summaries)
+                // SAFETY: the index is open.
+                && unsafe { !compat::is_summary(self.indexes.open(&table, at).0) }
+            {
+                continue;
+            }
+            let is_unchanged = update.is_some() && !index.reads_any(&self.changed);
             // SAFETY: the caller passes the version that `self.tuple` holds.
             let add = |target: &mut Self| unsafe { target.add_entry(at, tid, is_unchanged, sent) };
             // The origin may have needed no entry, for a row that an invalid index cannot hold.
@@ -316,7 +337,7 @@ impl Target {
     unsafe fn add_entry(
         &mut self,
         at: usize,
-        mut tid: pg_sys::ItemPointerData,
+        tid: pg_sys::ItemPointerData,
         is_unchanged: bool,
         sent: &[(&str, &[u8])],
     ) {
@@ -337,16 +358,19 @@ impl Target {
         let (relation, info) = self.indexes.open(&self.table, at);
         // SAFETY: the entry was made for this index, from the version at `tid`.
         unsafe {
-            pg_sys::index_insert(
-                relation,
-                entry.datums.as_mut_ptr(),
-                entry.nulls.as_mut_ptr(),
-                &mut tid,
-                self.relation,
-                pg_sys::IndexUniqueCheck::UNIQUE_CHECK_NO,
-                is_unchanged,
-                info,
-            );
+            if let Some(recorder) =
+                self.recorder.as_mut().filter(|_| !is_unchanged && index.is_valid)
+            {
+                let table = (&*self.table, self.relation);
+                recorder.collisions.check(
+                    table,
+                    relation,
+                    &entry,
+                    crate::data::keys::scan::scan_keys,
+                );
+            }
+            let values = (&mut entry.datums[..], &mut entry.nulls[..]);
+            compat::insert_entry(self.relation, (relation, info), values, tid, is_unchanged);
             let is_single = index.can_find && index.is_unique && index.is_immediate;
             if is_unchanged
                 && is_single

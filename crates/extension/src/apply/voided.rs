@@ -24,13 +24,7 @@ pub fn record(voided: &Voided) {
         voided.part.cast_signed().into_datum(),
         voided.write_set.into_datum(),
     ];
-    let mut nulls = values.map(|value| value.is_none());
-    let mut values = values.map(|value| value.unwrap_or(pg_sys::Datum::null()));
-    // SAFETY: the values are those of the table's columns, in order, and it has no index.
-    unsafe {
-        let row = pg_sys::heap_form_tuple(table.rd_att, values.as_mut_ptr(), nulls.as_mut_ptr());
-        pg_sys::simple_heap_insert(table.as_ptr(), row);
-    }
+    catalog::insert(&table, values);
 }
 
 /// Fails unless this member left out all the commits that were voided at position `at`.

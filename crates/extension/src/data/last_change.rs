@@ -4,8 +4,8 @@
 //! a snapshot's is the same now as in that snapshot. Relations share slots by their OIDs. That can
 //! make one seem to have changed, which costs at most a `40001`, and never hides a change.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use interlock_writeset::{Key, Position};
 use pgrx::pg_sys::{self, Oid};
@@ -13,6 +13,7 @@ use pgrx::pg_sys::{self, Oid};
 use super::removals::Removals;
 use crate::pg::backend::Local;
 use crate::pg::compat;
+use crate::pg::shared_memory::attach_zeroed;
 
 const SLOTS: usize = 1 << 16;
 
@@ -21,6 +22,9 @@ const SLOTS: usize = 1 << 16;
 struct Shared {
     schema: AtomicU64,
     functions: AtomicU64,
+    /// The deputy writes these two.
+    reopenings: AtomicU64,
+    is_any_closed: AtomicBool,
     /// Every statement reads these, so they share no cache line with what every batch writes.
     definitions: [AtomicU64; SLOTS],
     meanings: [AtomicU64; SLOTS],
@@ -54,16 +58,8 @@ pub fn request_memory() {
 }
 
 pub fn attach_memory() {
-    let (name, mut found) = (c"interlock last change".as_ptr(), false);
-    // SAFETY: only the postmaster runs this, and zeroes are valid for every field.
-    unsafe {
-        let shared: *mut Shared =
-            pg_sys::ShmemInitStruct(name, size_of::<Shared>(), &mut found).cast();
-        if !found {
-            shared.write_bytes(0, 1);
-        }
-        SHARED.set(shared);
-    }
+    // SAFETY: only the postmaster runs this, after `request_memory`, and zeroes are valid.
+    SHARED.set(unsafe { attach_zeroed(c"interlock last change", 1) }.as_ptr());
 }
 
 fn slot(relation: Oid) -> usize {
@@ -96,7 +92,7 @@ pub fn of_definition(relation: Oid) -> Position {
 }
 
 /// An older snapshot's rows may not fit the present definition of this relation or function, although
-/// no lock has said so. `schema/redefined.rs` lists the causes.
+/// no lock has said so. `schema/replay/redefined.rs` lists the causes.
 pub fn of_meaning(object: Oid) -> Position {
     Position(shared().meanings[slot(object)].load(SeqCst))
 }
@@ -124,6 +120,24 @@ pub fn of_schema() -> Position {
 /// The last schema change that created, altered or dropped a function.
 pub fn of_functions() -> Position {
     Position(shared().functions.load(SeqCst))
+}
+
+/// How often this member has let go of one of the group's table locks.
+pub fn reopenings() -> u64 {
+    shared().reopenings.load(SeqCst)
+}
+
+/// Whether it may hold one now.
+pub fn is_any_closed() -> bool {
+    shared().is_any_closed.load(SeqCst)
+}
+
+pub fn set_any_closed(is_any: bool) {
+    shared().is_any_closed.store(is_any, SeqCst);
+}
+
+pub fn before_reopening() {
+    shared().reopenings.fetch_add(1, SeqCst);
 }
 
 pub fn record_function_change(position: Position) {

@@ -20,8 +20,7 @@ use crate::data::table::{Tuple, place_of, tid_of};
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
 use crate::pg::settings::require_applier;
-use crate::pg::sys;
-use crate::pg::{compat, link};
+use crate::pg::{compat, link, sys};
 use crate::sql_function;
 
 /// Batches that shared memory remembers: about a second's worth at full load. A snapshot that is
@@ -123,10 +122,20 @@ pub fn newest() -> Position {
     committing.max(visible())
 }
 
+/// What [`of_first_statement`] has found for the running transaction.
+pub static OF_FIRST_STATEMENT: Local<Option<Position>> = Local::new(None);
+
+/// The position of a READ COMMITTED transaction's first statement, for all claims that have no better one.
+pub fn of_first_statement() -> Position {
+    let first = OF_FIRST_STATEMENT.get().unwrap_or_else(of_statement);
+    OF_FIRST_STATEMENT.set(Some(first));
+    first
+}
+
 /// The position from which to certify the running transaction.
 pub fn of_transaction() -> Position {
     if crate::pg::isolation::is_read_committed() {
-        return before_unannounced(crate::capture::transaction::read_committed::first_position());
+        return before_unannounced(of_first_statement());
     }
     // SAFETY: under snapshot isolation this is the transaction's one snapshot.
     before_unannounced(unsafe { of_snapshot(pg_sys::GetTransactionSnapshot()) })
@@ -188,11 +197,11 @@ pub unsafe fn of_snapshot(snapshot: Snapshot) -> Position {
     }
 }
 
-fn with_table<R>(lock: u32, use_it: impl FnOnce(Relation) -> R) -> R {
+pub fn with_table<R>(lock: u32, use_it: impl FnOnce(Relation) -> R) -> R {
     // SAFETY: the table is open during the call, and its lock stays until the transaction ends.
     unsafe {
         let schema = pg_sys::get_namespace_oid(c"interlock".as_ptr(), false);
-        let table = crate::apply::open_relation(
+        let table = super::blockers::open_relation(
             pg_sys::get_relname_relid(c"applied".as_ptr(), schema),
             lock,
         );
@@ -347,7 +356,6 @@ fn publish(xid: TransactionId, position: Position) {
 
 sql_function!("interlock_recover", recover);
 sql_function!("interlock_flush", flush);
-sql_function!("interlock_position", position);
 
 fn recover(_: pg_sys::FunctionCallInfo) -> Datum {
     require_applier("interlock.recover()");
@@ -373,16 +381,4 @@ pub fn make_durable() -> Position {
     // SAFETY: this is where a record ends, and it was stored before the position was.
     unsafe { pg_sys::XLogFlush(shared().commit_end.load(SeqCst)) };
     position
-}
-
-fn position(_: pg_sys::FunctionCallInfo) -> Datum {
-    // Its answer is a read of this table, so the snapshot must not move afterwards.
-    with_table(pg_sys::AccessShareLock, |table| {
-        // SAFETY: the table is open.
-        crate::capture::transaction::snapshot::note_used(std::iter::once(unsafe {
-            (*table).rd_id
-        }));
-    });
-    // SAFETY: a query is running.
-    unsafe { of_snapshot(pg_sys::GetActiveSnapshot()) }.0.into()
 }

@@ -6,19 +6,19 @@
 //! reads the member's state. Any such attempt is an error.
 //!
 //! The origin of a schema change follows the same rule without enforcing it. If a function breaks
-//! the rule there, its results travel instead (`schema/resend.rs`). That makes such statements
+//! the rule there, its results travel instead (`schema/replay/resend.rs`). That makes such statements
 //! work, but safety does not rest on it.
 
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Datum, FmgrHookEventType, Oid};
 
+use crate::data::findings;
 use crate::data::values::is_founding;
 use crate::pg::backend::Local;
 use crate::pg::catalog;
 use crate::pg::error::{fail, refuse};
 use crate::pg::settings::is_applier;
 use crate::pg::tree::word;
-use crate::schema;
 
 /// How the names start of built-in functions that are only `STABLE` because they format or parse.
 /// Wrapping one for an index is common, and the settings that they read travel with a statement.
@@ -119,7 +119,7 @@ fn is_sandboxed(function: Oid) -> bool {
         pg_sys::creating_extension
             && catalog::function(function).is_some_and(|it| pg_sys::superuser_arg(it.proowner))
     };
-    (is_enforced() || schema::is_watching()) && is_user_code(function) && !is_installer()
+    (is_enforced() || findings::is_watching()) && is_user_code(function) && !is_installer()
 }
 
 /// Whether PostgreSQL must tell [`on_call`] about this function, which also keeps it from being
@@ -228,7 +228,7 @@ pub fn before_utility() {
 
 fn forbid(deed: &str) {
     if !is_enforced() {
-        return schema::note_left_sandbox();
+        return findings::note_left_sandbox();
     }
     refuse(
         format!("cannot replicate a call of a function that {deed}"),

@@ -4,6 +4,7 @@
 //! It never waits. Each call brings its locks into line with the member's list of requests.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use interlock_changes::keys;
 use interlock_link::{
@@ -13,10 +14,11 @@ use interlock_writeset::{Key, Position, codec};
 use pgrx::pg_sys::{self, Datum, LOCKMODE, LockInstanceData, Oid};
 use rustc_hash::FxHashMap;
 
+use super::lasting;
 use super::tables::table_mode;
 use crate::data::values::well_formed;
 use crate::data::{last_change, position};
-use crate::pg::backend::Local;
+use crate::pg::backend::{Local, now};
 use crate::pg::lock_queue::{self, awaits_against, holds_against, relation_tag};
 use crate::pg::settings::{MEMBER_ID, require_applier};
 use crate::pg::{catalog, compat, deputy, link};
@@ -45,6 +47,7 @@ struct Duty {
     lacks_lock: bool,
     /// Those who were in the way at the first look, and still are.
     users: Option<BTreeSet<LocalTransaction>>,
+    first_look: Option<Duration>,
 }
 
 /// The relations by their keys, as they were once a position was visible.
@@ -70,6 +73,7 @@ unsafe fn hold_tables(call: pg_sys::FunctionCallInfo) -> Datum {
     let report = DUTIES.with(|duties| {
         let tickets: BTreeSet<Key> = orders.requests.iter().map(|it| it.ticket).collect();
         duties.extract_if(.., |it, _| !tickets.contains(it)).for_each(|(_, duty)| duty.end());
+        last_change::set_any_closed(orders.requests.iter().any(|it| !it.is_survey));
         take_on(duties, &orders.requests);
         if !orders.abandons_locks && duties.values().all(|it| !it.lacks_lock) {
             deputy::end_lapse(position::newest());
@@ -142,6 +146,7 @@ impl Duty {
 
     fn end(self) {
         for (table, (_, mode)) in self.tables.into_iter().filter(|_| !self.is_survey) {
+            last_change::before_reopening();
             // SAFETY: it holds this lock for its session.
             unsafe { pg_sys::LockRelease(&relation_tag(table), mode, true) };
         }
@@ -155,13 +160,44 @@ impl Duty {
         !self.is_survey && self.mode_on(waiter).is_some_and(|mode| awaits_against(waiter, mode))
     }
 
+    /// Brings the users up to date with the locks that are in the way now.
+    fn follow_users(
+        &mut self,
+        holds: &[&LockInstanceData],
+        is_guest: impl Fn(i32) -> bool,
+    ) -> &BTreeSet<LocalTransaction> {
+        let found: BTreeSet<_> = holds.iter().copied().map(transaction_of).collect();
+        let first_look = *self.first_look.get_or_insert_with(now);
+        let is_kept_by_lane = |lock: &LockInstanceData| {
+            let held =
+                (1..=pg_sys::RowExclusiveLock).filter(|mode| lock.holdMask & (1 << mode) != 0);
+            let (table, process) = (lock.locktag.locktag_field2.into(), process_of(lock.pid));
+            // SAFETY: it looks two modes up in a table.
+            held.filter(|&mode| unsafe {
+                pg_sys::DoLockModesConflict(self.tables[&table].1, mode as _)
+            })
+            .any(|mode| {
+                process.is_some_and(|it| lasting::is_kept_from(it, (table, mode), first_look))
+            })
+        };
+        let lanes: Vec<_> =
+            holds.iter().filter(|it| is_kept_by_lane(it)).map(|it| it.pid).collect();
+        let users = self.users.get_or_insert_with(|| found.clone());
+        // Whoever gets into a closed table has been a user all along, in a lane.
+        if !self.is_survey && !users.is_empty() {
+            users.extend(found.iter().filter(|it| is_clients(it.pid) && !is_guest(it.pid)));
+        }
+        users.retain(|it| found.contains(it) || self.is_survey && lanes.contains(&it.pid));
+        users
+    }
+
     fn has_user(&self, pid: i32) -> bool {
         self.users.iter().flatten().any(|it| it.pid == pid)
     }
 }
 
 fn transaction_of(lock: &LockInstanceData) -> LocalTransaction {
-    LocalTransaction { pid: lock.pid, number: lock.lxid }
+    LocalTransaction { pid: lock.pid, number: compat::owner_of_lock(lock).1 }
 }
 
 /// Finds who is in each request's way, and who waits for the deputy.
@@ -179,12 +215,11 @@ fn look(duties: &mut BTreeMap<Key, Duty>, orders: &DeputyOrders) -> DeputyReport
             let held = LockInstanceData { holdMask: lock.holdMask & !duty.passed_modes, ..**lock };
             duty.mode_on(lock).is_some_and(|mode| holds_against(&held, mode))
                 && !(is_own && lock.pid == request.owner.pid)
-                && !deputy::is_rehearsing(lock.backend, lock.pid)
+                && !deputy::is_rehearsing(compat::owner_of_lock(lock).0, lock.pid)
                 && (is_clients(lock.pid) || orders.workers.contains(&lock.pid))
         };
-        let found: BTreeSet<_> = locks.iter().filter(is_user).map(transaction_of).collect();
-        let users = duty.users.get_or_insert_with(|| found.clone());
-        users.retain(|it| found.contains(it));
+        let holds: Vec<_> = locks.iter().filter(is_user).collect();
+        let users = duty.follow_users(&holds, |pid| orders.guests.contains(&(pid, request.ticket)));
         let (users, has_unknown_table) = (users.iter().copied().collect(), duty.has_unknown_table);
         report.requests.push(RequestReport { users, has_unknown_table });
     }
@@ -210,7 +245,7 @@ fn attend(
         orders.requests.iter().filter(|it| duty_of(it).blocks(waiter)).collect();
     let Some(key) = blockers.first().map(|it| duty_of(it).tables[&table].0) else { return };
     blockers.retain(|it| !duty_of(it).has_user(pid) && !orders.guests.contains(&(pid, it.ticket)));
-    if blockers.is_empty() || deputy::is_rehearsing(waiter.backend, waiter.pid) {
+    if blockers.is_empty() || deputy::is_rehearsing(compat::owner_of_lock(waiter).0, waiter.pid) {
         return deputy::let_pass(pid, |it| it == table);
     }
     if !is_clients(pid) {
@@ -267,6 +302,14 @@ fn process_of(pid: i32) -> Option<&'static pg_sys::PGPROC> {
 fn is_clients(pid: i32) -> bool {
     let system_role = process_of(deputy::pid()).map(|it| it.roleId);
     process_of(pid).is_some_and(|it| {
+<<<<<<< HEAD
         is_ordinary_backend(it) && it.roleId != Oid::INVALID && Some(it.roleId) != system_role
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        !it.isBackgroundWorker && it.roleId != Oid::INVALID && Some(it.roleId) != system_role
+=======
+        compat::is_regular_backend(it)
+            && it.roleId != Oid::INVALID
+            && Some(it.roleId) != system_role
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     })
 }

@@ -3,28 +3,26 @@
 //! Callers only [`acquire`]. A transaction's locks end by themselves: with the savepoint or the
 //! transaction that took them or, after a hand-off, with the verdict on its write set.
 
+pub mod advisory;
 pub mod audit;
 mod deputy;
 pub mod first_writer;
-pub mod heap;
 pub mod held;
+pub mod last_holders;
+pub mod lasting;
 pub mod late_barrier;
 pub mod late_holder;
-pub mod local;
 pub mod missed_tables;
 pub mod owed;
-mod pages;
 pub mod patience;
 pub mod pings;
 mod queues;
-pub mod rerun;
-mod rows;
+pub mod spare;
 pub mod subjects;
 pub mod tables;
-mod twin_search;
 pub mod twins;
+pub mod undecided;
 pub mod unlocked;
-mod upsert;
 pub mod values;
 
 use std::io::{self, ErrorKind, Read, Write};
@@ -35,14 +33,15 @@ use std::time::Duration;
 
 use interlock_link::{
     Grant, LOCK_SOCKET_NAME, Lock, LockAnswer, LockAsk, LockListing, LockMode, LockRefusal,
-    LockRelease, LockRequest, LockScope, Report, WaitPolicy,
+    LockRelease, LockRequest, LockReturn, LockScope, Report, WaitPolicy,
 };
 use interlock_writeset::{HeldLocks, Key, LockOwner, Registration, codec};
 use pgrx::PgSqlErrorCode::*;
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{ereport, pg_sys};
 
-use crate::pg::backend::{Local, now};
+use crate::capture::transaction::statement;
+use crate::pg::backend::{Local, message_start, now};
 use crate::pg::compat::wait_for_socket;
 use crate::pg::error::{fail, fail_with, raise};
 use crate::pg::link::{fail_to_reach_member, socket_path};
@@ -64,6 +63,8 @@ struct State {
     last_ask: u64,
     /// The registration under which the locks that it holds were granted.
     registration: Option<Registration>,
+    /// None of them goes to another before this time.
+    leased_until: Duration,
     /// For each subtransaction that has asked for locks, its first request. Both ascend.
     first_requests: Vec<(pg_sys::SubTransactionId, u64)>,
     has_advisory_locks: bool,
@@ -90,6 +91,7 @@ static STATE: Local<State> = Local::new(State {
     serial: None,
     last_ask: 0,
     registration: None,
+    leased_until: Duration::ZERO,
     first_requests: Vec::new(),
     has_advisory_locks: false,
     message: (0, 0),
@@ -105,7 +107,12 @@ static STATE: Local<State> = Local::new(State {
 /// Takes locks for the transaction, at the cost of a round trip even if it has them already. It
 /// serves interrupts, and raises PostgreSQL's errors for `lock_timeout` and for a deadlock.
 pub fn acquire(locks: &[Lock], policy: WaitPolicy) -> Grant {
-    let (number, grant) = request(locks, LockScope::Transaction, policy);
+    acquire_in(&[], locks, policy)
+}
+
+/// Like [`acquire`], for rows and values of these tables.
+fn acquire_in(tables: &[Key], locks: &[Lock], policy: WaitPolicy) -> Result<Grant, TableFull> {
+    let (number, grant) = request(tables, locks, LockScope::Transaction, policy);
     note_grant(locks, number, &grant);
     grant
 }
@@ -125,14 +132,30 @@ fn acquire_rows(
 
 /// Like [`acquire`], for a lock that the transaction can do without. It gives up after `patience`,
 /// and rather than deadlock.
-fn acquire_within(lock: Lock, patience: Duration) -> Option<Grant> {
-    match try_request(&[lock], LockScope::Transaction, WaitPolicy::Block, Some(patience)) {
+pub fn acquire_within(lock: Lock, patience: Duration) -> Option<Grant> {
+    match try_request(&[], &[lock], LockScope::Transaction, WaitPolicy::Block, Some(patience)) {
         Ok((number, grant)) => {
             note_grant(&[lock], number, &grant);
             Some(grant)
         }
         Err(LockRefusal::TimedOut | LockRefusal::Deadlock(_)) => None,
         Err(refusal) => raise_refusal(refusal),
+    }
+}
+
+/// Takes over the locks that the transaction got while it was in a lane. It has no others yet.
+pub fn inherit(from: HeldLocks) {
+    let (to, number) = STATE.with(|state| (state.owner(), state.last_ask + 1));
+    // SAFETY: a transaction is running.
+    let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    // The rollback after a cancel must release them.
+    STATE.with(|state| {
+        state.first_requests.push((subtransaction, number));
+        state.registration = Some(from.registration);
+    });
+    match ask(&LockAsk::Inherit { from, to, number }) {
+        LockAnswer::Inherited(locks) => held::add_inherited(&locks, number),
+        answer => unreachable!("asked for a lane's locks and got {answer:?}"),
     }
 }
 
@@ -170,9 +193,19 @@ fn release_request(number: u64) {
     STATE.with(|state| state.release(LockScope::Transaction, number..=number, false));
 }
 
+/// Gives back, unused, some of what one request has got.
+fn give_back(request: u64, locks: Vec<Lock>) {
+    STATE.with(|state| {
+        if state.connection.is_some() && !locks.is_empty() {
+            let unused = LockReturn { owner: state.owner(), request, locks };
+            state.unconfirmed = state.send(&LockAsk::Return(unused)).ok();
+        }
+    });
+}
+
 /// Tells the gateway of a wait for a row, so that its writers can queue before their snapshots.
 pub fn report_contention(row: impl FnOnce() -> Key) {
-    crate::session::tell_gateway(&Report::Contended(row()));
+    crate::pg::link::tell_gateway(&Report::Contended(row()));
 }
 
 /// Runs what may wait for a table lock. The gateway ends that if the client has gone.
@@ -182,7 +215,7 @@ pub fn while_awaiting_table<R>(wait: impl FnOnce() -> R) -> R {
         return wait();
     }
     let tell = |is_waiting| {
-        crate::session::tell_gateway(&Report::AwaitsTable(is_waiting));
+        crate::pg::link::tell_gateway(&Report::AwaitsTable(is_waiting));
         crate::pg::link::flush();
     };
     tell(true);
@@ -200,7 +233,7 @@ fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
     }
     let is_on_row = |lock: &&Lock| lock.mode.without_write() <= LockMode::Update;
     if let Some(lock) = locks.iter().find(is_on_row).filter(|_| grant.has_waited) {
-        crate::session::tell_gateway(&Report::Queued(lock.key));
+        crate::pg::link::tell_gateway(&Report::Queued(lock.key));
     }
     // SAFETY: a transaction is running.
     let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
@@ -208,7 +241,7 @@ fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
     // SAFETY: it only reads the transaction's state.
     let is_first_in_block = is_first_lock && unsafe { pg_sys::IsTransactionBlock() };
     if is_first_in_block && !crate::capture::convoy::is_running() {
-        crate::session::tell_gateway(&Report::Locked);
+        crate::pg::link::tell_gateway(&Report::Locked);
     }
     STATE.with(|state| {
         let is_first = state.first_requests.last().is_none_or(|&(last, _)| last < subtransaction);
@@ -221,7 +254,7 @@ fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
 
 /// Like [`acquire`], for the session. Returns the number by which a granted lock is released.
 pub fn acquire_for_session(lock: Lock, policy: WaitPolicy) -> Option<(u64, Grant)> {
-    let (number, grant) = request(&[lock], LockScope::Session, policy);
+    let (number, grant) = request(&[], &[lock], LockScope::Session, policy);
     STATE.with(|state| state.session_requests += grant.granted.len());
     (!grant.granted.is_empty()).then_some((number, grant))
 }
@@ -235,6 +268,7 @@ pub fn release_for_session(number: u64) {
     });
 }
 
+<<<<<<< HEAD
 fn request(locks: &[Lock], scope: LockScope, policy: WaitPolicy) -> (u64, Grant) {
     request_in_time(None, locks, scope, policy, timeout())
         .unwrap_or_else(|refusal| raise_refusal(refusal))
@@ -244,9 +278,16 @@ fn request(locks: &[Lock], scope: LockScope, policy: WaitPolicy) -> (u64, Grant)
 /// the way to the manager, so a request whose time is up still gets its locks if all are free.
 fn request_in_time(
     table: Option<Key>,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+fn request(
+=======
+fn request(
+    tables: &[Key],
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     locks: &[Lock],
     scope: LockScope,
     policy: WaitPolicy,
+<<<<<<< HEAD
     timeout: Option<Duration>,
 ) -> Result<(u64, Grant), LockRefusal> {
     let ask = |policy, timeout| try_request_in(table, locks, scope, policy, timeout);
@@ -256,9 +297,23 @@ fn request_in_time(
             .ok_or(LockRefusal::TimedOut),
         result => result,
     }
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+) -> Result<(u64, Grant), TableFull> {
+    try_request(locks, scope, policy, timeout()).map_err(|refusal| match refusal {
+        LockRefusal::TableFull => TableFull,
+        refusal => raise_refusal(refusal),
+    })
+=======
+) -> Result<(u64, Grant), TableFull> {
+    try_request(tables, locks, scope, policy, timeout()).map_err(|refusal| match refusal {
+        LockRefusal::TableFull => TableFull,
+        refusal => raise_refusal(refusal),
+    })
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 fn try_request(
+    tables: &[Key],
     locks: &[Lock],
     scope: LockScope,
     policy: WaitPolicy,
@@ -301,10 +356,24 @@ fn request_once(
         }
     }
 
+<<<<<<< HEAD
     let is_for_commit = table.is_some() && crate::capture::transaction::statement::is_at_commit();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+    if policy == WaitPolicy::Block {
+        spare::give_back();
+    }
+    let (tables, is_at_commit) = (tables.to_vec(), statement::is_at_commit());
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     let sent = STATE.with(|state| {
         let (owner, number, locks) = (state.owner(), state.last_ask + 1, locks.to_vec());
+<<<<<<< HEAD
         let request = LockRequest { owner, number, scope, policy, locks, table, is_for_commit };
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        let request = LockRequest { owner, number, scope, policy, locks };
+=======
+        let request = LockRequest { owner, number, scope, policy, locks, tables, is_at_commit };
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         if state.message.0 != message_start() {
             state.message = (message_start(), number);
         }
@@ -322,7 +391,9 @@ fn request_once(
         if !state.holds_any() {
             state.registration = Some(grant.registration);
         }
-        state.registration != Some(grant.registration)
+        let is_lost = state.registration != Some(grant.registration);
+        state.leased_until = if is_lost { Duration::ZERO } else { grant.leased_until };
+        is_lost
     });
     if is_lost {
         raise_lost();
@@ -375,27 +446,27 @@ pub fn raise_lost() -> ! {
 fn lose_connection(error: io::Error) -> ! {
     let holds_any = STATE.with(|state| {
         (state.connection, state.registration) = (None, None);
+        state.leased_until = Duration::ZERO;
         state.holds_any()
     });
     if holds_any { raise_lost() } else { fail_to_reach_member(error) }
 }
 
-fn message_start() -> pg_sys::TimestampTz {
-    // SAFETY: it only reads a global.
-    unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
-}
-
 /// Raises an error if the group may have taken any of this backend's locks away. A client may act
 /// on a lock without writing, and takes a statement's success to mean that it still has it.
 ///
-/// Unless the check `is_exact`, it goes by as much of the log as the member has read. That is
+/// Unless the check `is_exact`, it goes by the lease, or by as much of the log as the member has read. That is
 /// enough after a barrier, and before a verdict.
 pub fn check_not_lost(is_exact: bool) {
-    while is_any_lost(is_exact) {
+    while (is_exact || is_lease_over()) && is_any_lost(is_exact) {
         if !patience::outlast_fault() {
             raise_lost();
         }
     }
+}
+
+fn is_lease_over() -> bool {
+    STATE.with(|state| state.holds_any() && state.leased_until <= now())
 }
 
 fn is_any_lost(is_exact: bool) -> bool {
@@ -408,9 +479,15 @@ fn is_any_lost(is_exact: bool) -> bool {
     };
     let Some((sent, granted_under)) = STATE.with(ask) else { return false };
     let answer = wait_for_answer(sent.unwrap_or_else(|error| lose_connection(error)));
-    granted_under.is_none() || answer != LockAnswer::Registration(granted_under)
+    let lease = match answer {
+        LockAnswer::Registration(lease) => lease.filter(|it| Some(it.0) == granted_under),
+        _ => None,
+    };
+    STATE.with(|state| state.leased_until = lease.map_or(Duration::ZERO, |it| it.1));
+    lease.is_none()
 }
 
+<<<<<<< HEAD
 /// Has the next statement check the locks, though it is part of the same message.
 pub fn doubt() {
     STATE.with(|state| state.checked_in = 0);
@@ -418,11 +495,20 @@ pub fn doubt() {
 
 /// Checks the locks, unless that has been done in this message with no [`doubt`] since. A convoy's
 /// riders hear nothing before its verdict.
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+/// Checks the locks that are older than the client's message, once for each message. A convoy's
+/// riders hear nothing before its verdict.
+=======
+/// Checks the locks that are older than the client's message, once for each message, unless they are leased.
+/// A convoy's riders hear nothing before its verdict.
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub fn before_statement(has_passed_barrier: bool) {
     if STATE.with(|state| state.checked_in != message_start())
         && !crate::capture::convoy::is_running()
     {
-        check_not_lost(!has_passed_barrier);
+        if is_lease_over() {
+            check_not_lost(!has_passed_barrier);
+        }
         STATE.with(|state| state.checked_in = message_start());
     }
 }
@@ -456,11 +542,28 @@ pub fn ask(ask: &LockAsk) -> LockAnswer {
     }
 }
 
+<<<<<<< HEAD
 /// Like [`ask`], but returns a refusal.
 pub fn try_ask(ask: &LockAsk) -> LockAnswer {
     confirm_releases();
     let sent = STATE.with(|state| state.send(ask));
     wait_for_answer(sent.unwrap_or_else(|error| lose_connection(error)))
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+/// Like [`ask`], but does not wait. Returns the ask's number, and the socket on which the answer will come.
+pub fn post(ask: &LockAsk) -> io::Result<(u64, i32)> {
+    STATE.with(|state| {
+        let number = state.send(ask).inspect_err(|_| state.connection = None)?;
+        Ok((number, state.connection.as_ref().expect("it has just been used").socket.as_raw_fd()))
+    })
+}
+
+/// The answer to what was [posted](post), if it has come.
+pub fn poll_answer(number: u64) -> io::Result<Option<LockAnswer>> {
+    STATE
+        .with(|state| state.receive(number).inspect_err(|_| state.connection = None))
+        .map(Result::ok)
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// The session's `lock_timeout`.
@@ -487,6 +590,11 @@ pub fn held() -> Option<HeldLocks> {
     held.map(|held| held.unwrap_or_else(|| raise_lost()))
 }
 
+/// Whether the transaction has locks, and has not left them to a write set.
+pub fn has_any() -> bool {
+    STATE.with(|state| !state.first_requests.is_empty())
+}
+
 /// Leaves the transaction's locks to its write set.
 pub fn handed_off() {
     STATE.with(|state| {
@@ -499,8 +607,14 @@ pub fn handed_off() {
 
 /// Forgets the locks that were taken since this subtransaction began. [`send_releases`] must follow.
 pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
+<<<<<<< HEAD
     heap::roll_back_to(subtransaction);
     pages::forget();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    heap::forget_speculation();
+    pages::forget();
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     first_writer::roll_back_to(subtransaction);
     audit::roll_back_to(subtransaction);
     owed::roll_back_to(subtransaction);
@@ -537,14 +651,25 @@ pub fn send_releases() {
 pub fn end() {
     roll_back_to(0);
     missed_tables::end();
+<<<<<<< HEAD
     patience::end();
     rows::end();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    rows::end();
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     twins::end();
     unlocked::end();
     values::end();
+<<<<<<< HEAD
     late_barrier::end();
     twin_search::end();
     rerun::end_transaction();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    twin_search::end();
+    rerun::end_transaction();
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     STATE.with(|state| {
         state.has_advisory_locks = false;
         state.serial.take_if(|_| state.session_requests == 0);
@@ -576,7 +701,6 @@ pub fn note_unheard(unused: Unused) {
 /// A query is about to call a function whose effects no rollback may undo, such as `dblink`'s.
 pub fn before_opaque_function() {
     STATE.with(|state| state.reached_out = message_start());
-    rerun::forgo();
 }
 
 fn has_reached_out() -> bool {
@@ -695,4 +819,12 @@ impl Connection {
         socket.set_nonblocking(true)?;
         Ok(Self { socket, received: Vec::new() })
     }
+}
+
+/// Lets the group's search for deadlocks see that this transaction will wait for a job's workers,
+/// and they for the readers in their way. Returns the key for [`JobSpec::running`].
+pub fn begin_wait_for_workers() -> Option<Key> {
+    let key = Key::from_hash(crate::pg::backend::random());
+    let lock = Lock { key, mode: LockMode::Running };
+    acquire(&[lock], WaitPolicy::Block).is_ok().then_some(key)
 }

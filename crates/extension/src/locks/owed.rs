@@ -14,7 +14,12 @@ use super::{first_writer, held};
 use crate::capture::transaction::snapshot;
 use crate::data::table::Table;
 use crate::pg::backend::Local;
+<<<<<<< HEAD
 use crate::pg::{catalog, isolation};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+use crate::pg::lock_queue;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 /// What the operations of one subtransaction in one table have gone ahead without.
 #[derive(Clone)]
@@ -66,18 +71,76 @@ pub fn add(table: &Rc<Table>, locks: &[Lock], claims: Vec<(Position, Claim)>) {
             debt.locks.extend(locks);
             debt.claims.extend(claims);
         } else {
+            announce();
             debts.push(Debt { table: table.clone(), subtransaction, locks: locks.into(), claims });
         }
     });
 }
 
+/// The lock of PostgreSQL's by which a transaction shows others that it owes locks, or has owed any.
+/// It is the speculative token 0, which PostgreSQL never uses.
+fn sign_of(xid: pg_sys::TransactionId) -> pg_sys::LOCKTAG {
+    pg_sys::LOCKTAG {
+        locktag_field1: xid.into(),
+        locktag_type: pg_sys::LockTagType::LOCKTAG_SPECULATIVE_TOKEN as _,
+        locktag_lockmethodid: pg_sys::DEFAULT_LOCKMETHOD as _,
+        ..Default::default()
+    }
+}
+
+fn announce() {
+    // SAFETY: the transaction has written, and nobody else asks for this lock.
+    unsafe {
+        let sign = sign_of(pg_sys::GetTopTransactionId());
+        pg_sys::LockAcquire(&sign, pg_sys::ExclusiveLock as _, false, false);
+    }
+}
+
+/// Whether this is the id of another running transaction that has owed locks, or of a part of one.
+pub fn is_debtor(xid: pg_sys::TransactionId) -> bool {
+    // SAFETY: the parent of one that was running just now is still known.
+    xid != pg_sys::InvalidTransactionId
+        && lock_queue::is_held(&sign_of(unsafe { pg_sys::SubTransGetTopmostTransaction(xid) }))
+}
+
+pub fn has_debts() -> bool {
+    COUNT.get() > 0
+}
+
 /// Waits for the locks that are owed, and raises `40001` if a rival has got in before them. Those of outer
 /// subtransactions also stay owed, since a rollback of this one would release them.
 pub fn settle() {
+<<<<<<< HEAD
     for at in 0..DEBTS.with(|debts| debts.len()) {
         let Debt { table, mut locks, claims, .. } = DEBTS.with(|debts| debts[at].clone());
         held::acquire(table.key, &mut locks, true);
         held::keep_all();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    if DEBTS.with(|debts| debts.is_empty()) {
+        return;
+    }
+    let subtransaction = running_subtransaction();
+    let mut locks = DEBTS.with(|debts| {
+        let due = debts.iter().filter(|it| it.subtransaction >= subtransaction);
+        due.flat_map(|it| &it.locks).copied().collect()
+    });
+    held::acquire(&mut locks, true);
+    for Debt { table, claims, .. } in take_from(subtransaction) {
+=======
+    if DEBTS.with(|debts| debts.is_empty()) {
+        return;
+    }
+    let subtransaction = running_subtransaction();
+    let (tables, mut locks): (Vec<_>, _) = DEBTS.with(|debts| {
+        let due = debts.iter().filter(|it| it.subtransaction >= subtransaction);
+        (
+            due.clone().map(|it| it.table.key).collect(),
+            due.flat_map(|it| &it.locks).copied().collect(),
+        )
+    });
+    held::acquire(&tables, &mut locks, true);
+    for Debt { table, claims, .. } in take_from(subtransaction) {
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         first_writer::check_granted(&table, claims);
         first_writer::check();
     }

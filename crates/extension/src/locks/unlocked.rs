@@ -4,7 +4,7 @@
 use interlock_link::Writes;
 
 use crate::pg::backend::Local;
-use crate::pg::settings::YIELD_TO_LOCKS;
+use crate::pg::settings::{YIELD_TO_LOCKS, is_client};
 
 static HAS_WRITTEN: Local<bool> = Local::new(false);
 
@@ -19,4 +19,14 @@ pub fn writes() -> Writes {
 
 pub fn end() {
     HAS_WRITTEN.set(false);
+}
+
+/// Like [`before_lasting_effect`], and also keeps the gateway from running the transaction again.
+pub fn before_outside_effect() {
+    if is_client() {
+        convoy::refuse_at_once();
+        crate::locks::unlocked::before_lasting_effect();
+        crate::pg::link::tell_gateway(&Report::Unrepeatable);
+        link::flush();
+    }
 }

@@ -3,10 +3,11 @@
 use std::cell::{RefCell, RefMut};
 use std::ffi::{CStr, c_char};
 use std::mem::ManuallyDrop;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use pgrx::pg_sys;
+use pgrx::pg_sys::{self, Oid};
 
 /// State that belongs to one backend. Do not call into PostgreSQL from within [`Local::with`]
 /// if that can run SQL or raise an error: a hook might want the same state.
@@ -238,4 +239,39 @@ pub unsafe fn argument<'a>(call: pg_sys::FunctionCallInfo) -> &'a [u8] {
         let argument = (*call).args.as_slice(1)[0].value;
         pgrx::varlena_to_byte_slice(pg_sys::pg_detoast_datum_packed(argument.cast_mut_ptr()))
     }
+}
+
+/// Runs `run` as this role. `restrictions` are PostgreSQL's `SECURITY_*` flags.
+pub fn as_role<R>(role: Oid, restrictions: u32, run: impl FnOnce() -> R) -> R {
+    let (mut former, mut context) = (Oid::INVALID, 0);
+    // SAFETY: after an error, the abort restores both.
+    unsafe {
+        pg_sys::GetUserIdAndSecContext(&mut former, &mut context);
+        pg_sys::SetUserIdAndSecContext(role, context | restrictions as i32);
+        let result = run();
+        pg_sys::SetUserIdAndSecContext(former, context);
+        result
+    }
+}
+
+/// A number that stands for the login role on every member.
+pub fn login_role() -> u64 {
+    // SAFETY: a transaction is running. A role that has been dropped has no name.
+    let name = unsafe {
+        let name = pg_sys::GetUserNameFromId(pg_sys::GetAuthenticatedUserId(), true);
+        if name.is_null() { "" } else { text(name) }
+    };
+    interlock_changes::keys::role(name).bits()
+}
+
+/// Marks the transaction as having used temporary objects, so that they are counted again at its commit.
+pub fn note_temporary_access() {
+    // SAFETY: a plain global, whose only other effect is on two-phase commit.
+    unsafe { pg_sys::MyXactFlags |= pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32 };
+}
+
+/// When the client's running message began, which tells one message from the next.
+pub fn message_start() -> pg_sys::TimestampTz {
+    // SAFETY: it only reads a global.
+    unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
 }

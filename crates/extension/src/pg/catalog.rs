@@ -178,6 +178,17 @@ pub fn open(relation: Oid, lock: u32) -> PgRelation {
     unsafe { PgRelation::from_pg_owned(pg_sys::relation_open(relation, lock as _)) }
 }
 
+/// Adds a row to one of our own tables, which must have columns of these values' types.
+pub fn insert<const N: usize>(table: &PgRelation, values: [Option<Datum>; N]) {
+    let mut nulls = values.map(|value| value.is_none());
+    let mut values = values.map(|value| value.unwrap_or(Datum::null()));
+    // SAFETY: as documented. Such a table has only plain indexes, like a catalog.
+    unsafe {
+        let row = pg_sys::heap_form_tuple(table.rd_att, values.as_mut_ptr(), nulls.as_mut_ptr());
+        pg_sys::CatalogTupleInsert(table.as_ptr(), row);
+    }
+}
+
 /// The table of an index; any other relation as it is.
 pub fn table_of(relation: Oid) -> Oid {
     let index = row::<pg_sys::FormData_pg_index>(SysCacheIdentifier::INDEXRELID, relation);
@@ -308,7 +319,7 @@ pub fn query(sql: &CStr, oids: &[Oid]) -> Vec<String> {
     if unsafe { pg_sys::superuser() } {
         return run_query(sql, oids);
     }
-    crate::schema::as_role(READS_ALL_DATA, 0, || run_query(sql, oids))
+    super::backend::as_role(READS_ALL_DATA, 0, || run_query(sql, oids))
 }
 
 fn run_query(sql: &CStr, oids: &[Oid]) -> Vec<String> {
@@ -345,5 +356,5 @@ pub fn null<T>() -> *mut T {
 
 /// Whether this transaction holds a lock of exactly this mode on a relation that is not shared.
 pub fn holds_lock(relation: Oid, mode: u32) -> bool {
-    crate::pg::compat::is_lock_held(&crate::apply::relation_tag(relation), mode as _)
+    crate::pg::compat::is_lock_held(&super::lock_queue::relation_tag(relation), mode as _)
 }

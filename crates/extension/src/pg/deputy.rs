@@ -10,6 +10,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid, PGPROC};
 
 use crate::pg::backend::Local;
+use crate::pg::shared_memory::attach_zeroed;
 use crate::pg::{compat, lock_queue};
 
 /// What the deputy must know of one backend. The slot of id 0, which none has, is the deputy's own.
@@ -69,15 +70,8 @@ pub fn request_memory() {
 }
 
 pub fn attach_memory() {
-    let (size, mut found) = (slot_count() * size_of::<Slot>(), false);
-    // SAFETY: only the postmaster runs this. The memory is aligned to a cache line, and zeroes are valid.
-    unsafe {
-        let slots = pg_sys::ShmemInitStruct(c"interlock deputy".as_ptr(), size, &mut found);
-        if !found {
-            slots.cast::<u8>().write_bytes(0, size);
-        }
-        SLOTS.set(slots.cast());
-    }
+    // SAFETY: only the postmaster runs this, after `request_memory`, and zeroes are valid.
+    SLOTS.set(unsafe { attach_zeroed(c"interlock deputy", slot_count()) }.as_ptr());
 }
 
 fn slots() -> &'static [Slot] {
@@ -86,9 +80,8 @@ fn slots() -> &'static [Slot] {
 }
 
 fn own_slot() -> Option<&'static Slot> {
-    // SAFETY: a plain global. Only a backend has an id, and they count from 1.
-    let id = unsafe { pg_sys::MyBackendId };
-    (id > 0).then(|| &slots()[id as usize])
+    let id = compat::backend_id();
+    (1..slot_count() as i32).contains(&id).then(|| &slots()[id as usize])
 }
 
 fn own_pid() -> i32 {

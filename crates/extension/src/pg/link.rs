@@ -14,9 +14,8 @@ use pgrx::{PgSqlErrorCode, pg_sys};
 use crate::pg::backend::{Local, text};
 use crate::pg::compat::wait_for_socket;
 use crate::pg::error::{fail, fail_with};
-use crate::pg::settings::is_client;
+use crate::pg::settings::{self, is_client};
 use crate::pg::sys::PqCommMethods;
-use crate::session;
 
 /// Queues a report. It leaves with PostgreSQL's next flush, at the latest with ReadyForQuery.
 pub fn report(report: &Report) {
@@ -25,11 +24,16 @@ pub fn report(report: &Report) {
 
 /// Like [`report`], for one that is encoded already.
 pub fn send_report(body: &[u8]) {
+    send_message(REPORT_MESSAGE_TYPE, body);
+}
+
+/// Queues a protocol message of any type.
+pub fn send_message(kind: u8, body: &[u8]) {
     // SAFETY: `body` outlives the call. A lost connection is noticed at the next read.
     unsafe {
         pg_guard_ffi_boundary(|| {
             (*PqCommMethods).putmessage.expect("every connection has one")(
-                REPORT_MESSAGE_TYPE as _,
+                kind as _,
                 body.as_ptr().cast(),
                 body.len(),
             )
@@ -72,7 +76,7 @@ pub fn ask_for_commit(ask: &Ask) -> Answer {
 
 /// Refuses a change by a client that did not come through the gateway.
 pub fn require_gateway() {
-    if is_client() && !session::is_from_gateway() {
+    if is_client() && !settings::is_from_gateway() {
         let code = PgSqlErrorCode::ERRCODE_READ_ONLY_SQL_TRANSACTION;
         fail(code, "cannot change replicated data through a member's private socket");
     }
@@ -300,5 +304,24 @@ impl Write for Patient<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+static IS_POOLED: Local<bool> = Local::new(false);
+
+/// Notes that the gateway has given this backend a client.
+pub fn note_pooled() {
+    IS_POOLED.set(true);
+}
+
+/// Whether the gateway holds this connection. Nobody else expects reports.
+pub fn is_pooled() -> bool {
+    IS_POOLED.get()
+}
+
+/// Sends a report, if the gateway is there to read it.
+pub fn tell_gateway(news: &Report) {
+    if is_pooled() {
+        report(news);
     }
 }

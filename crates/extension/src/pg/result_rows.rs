@@ -95,6 +95,18 @@ impl ResultRows {
         Self { store: result.setResult, layout: result.setDesc }
     }
 
+    /// Begins a result without rows.
+    ///
+    /// # Safety
+    /// The call is of a function that returns rows.
+    pub unsafe fn begin(call: FunctionCallInfo) -> Self {
+        // SAFETY: as the caller promises.
+        unsafe {
+            pg_sys::InitMaterializedSRF(call, 0);
+            Self::of(call)
+        }
+    }
+
     /// Removes all the rows, and returns them.
     pub fn take_all(&self) -> Vec<Row> {
         let mut rows = Vec::new();

@@ -2,8 +2,9 @@
 
 use std::ffi::{CStr, CString, c_int, c_void};
 
-use pgrx::pg_sys::GucSource;
-use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_guard, pg_sys};
+use pgrx::PgSqlErrorCode;
+use pgrx::pg_sys::{self, GucSource};
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
 
 use crate::pg::compat;
 use crate::pg::error::{fail, refuse};
@@ -153,11 +154,12 @@ unsafe extern "C-unwind" fn on_applier(is_on: bool, _extra: *mut c_void) {
 /// Lets the server's configuration outrank whatever the database's owner has stored with
 /// `ALTER DATABASE`, which could otherwise make the member's own work fail.
 pub fn ignore_stored_settings() {
-    for &variable in compat::guc_variables() {
+    compat::turn_off_transaction_timeout();
+    for variable in compat::guc_variables() {
         // SAFETY: records live as long as the process, and a source is only a rank.
         let variable = unsafe { &mut *variable };
         if variable.context == pg_sys::GucContext::PGC_USERSET {
-            variable.source = variable.source.max(GucSource::PGC_S_CLIENT);
+            compat::set_guc_source(variable, variable.source.max(GucSource::PGC_S_CLIENT));
             variable.reset_source = variable.reset_source.max(GucSource::PGC_S_CLIENT);
         }
     }
@@ -252,4 +254,12 @@ pub fn reject(message: &'static CStr, hint: &'static CStr) -> bool {
         pg_sys::GUC_check_errhint_string = hint.as_ptr().cast_mut();
     }
     false
+}
+
+/// The OID of the role that the gateway started this backend for. `session/identity.rs` defines it.
+pub static LOGIN_ROLE: GucSetting<i32> = GucSetting::<i32>::new(0);
+
+/// Whether the gateway started this backend. If not, it serves `interlock inspect`.
+pub fn is_from_gateway() -> bool {
+    LOGIN_ROLE.get() != 0
 }

@@ -35,6 +35,7 @@ tagged! {
     AlterFunctionStmt T_AlterFunctionStmt
     AlterObjectDependsStmt T_AlterObjectDependsStmt
     AlterObjectSchemaStmt T_AlterObjectSchemaStmt
+    AlterOwnerStmt T_AlterOwnerStmt
     AlterPolicyStmt T_AlterPolicyStmt
     AlterRoleSetStmt T_AlterRoleSetStmt
     AlterRoleStmt T_AlterRoleStmt
@@ -51,15 +52,18 @@ tagged! {
     Const T_Const
     Constraint T_Constraint
     CopyStmt T_CopyStmt
+    CreateEventTrigStmt T_CreateEventTrigStmt
     CreateExtensionStmt T_CreateExtensionStmt
     CreateFunctionStmt T_CreateFunctionStmt
     CreatePolicyStmt T_CreatePolicyStmt
     CreateRoleStmt T_CreateRoleStmt
     CreateStatsStmt T_CreateStatsStmt
     CreateSchemaStmt T_CreateSchemaStmt
+    CreateSeqStmt T_CreateSeqStmt
     CreateStmt T_CreateStmt
     CreateTableAsStmt T_CreateTableAsStmt
     CreateTrigStmt T_CreateTrigStmt
+    CreatedbStmt T_CreatedbStmt
     DefElem T_DefElem
     DropOwnedStmt T_DropOwnedStmt
     DropRoleStmt T_DropRoleStmt

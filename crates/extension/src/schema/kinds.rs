@@ -3,7 +3,7 @@
 use pgrx::pg_sys::{self, NodeTag, ObjectType};
 
 use crate::pg::catalog::{Class, resolve};
-use crate::pg::error::refuse;
+use crate::pg::error::{fail, refuse};
 use crate::pg::tree::{Tree, option_is_on, word};
 
 pub enum Kind {
@@ -101,6 +101,8 @@ impl Kind {
             | T_GrantRoleStmt
             | T_DropOwnedStmt
             | T_ReassignOwnedStmt
+            | T_CreatePublicationStmt
+            | T_AlterPublicationStmt
             | T_CreateEventTrigStmt
             | T_AlterEventTrigStmt
             | T_AlterDatabaseSetStmt => Self::Definition,
@@ -115,6 +117,35 @@ impl Kind {
             _ => unsupported(tree, "Its effects would not be the same on every member."),
         }
     }
+
+    /// Whether the statement may run in a [maintenance database](crate::pg::databases).
+    pub fn suits_any_database(&self, tree: Tree) -> bool {
+        match self {
+            Self::Local | Self::Copy | Self::Lock | Self::Vacuum | Self::Reindex => true,
+            Self::Definition => changes_only_shared_catalogs(tree),
+            _ => false,
+        }
+    }
+}
+
+/// Whether the statement does the same in every database. `DROP OWNED` and `REASSIGN OWNED` do not.
+fn changes_only_shared_catalogs(tree: Tree) -> bool {
+    use NodeTag::*;
+    use ObjectType::{OBJECT_DATABASE, OBJECT_PARAMETER_ACL, OBJECT_ROLE, OBJECT_TABLESPACE};
+    let object = (tree.get::<pg_sys::CommentStmt>().map(|it| it.objtype))
+        .or(tree.get::<pg_sys::GrantStmt>().map(|it| it.objtype))
+        .or(tree.get::<pg_sys::RenameStmt>().map(|it| it.renameType))
+        .or(tree.get::<pg_sys::AlterOwnerStmt>().map(|it| it.objectType));
+    matches!(object, Some(OBJECT_DATABASE | OBJECT_PARAMETER_ACL | OBJECT_ROLE | OBJECT_TABLESPACE))
+        || matches!(
+            tree.tag(),
+            T_CreateRoleStmt
+                | T_AlterRoleStmt
+                | T_AlterRoleSetStmt
+                | T_DropRoleStmt
+                | T_GrantRoleStmt
+                | T_AlterDatabaseSetStmt
+        )
 }
 
 /// The statement's tag, such as `ALTER TABLE`.
@@ -127,7 +158,16 @@ fn unsupported(tree: Tree, hint: &str) -> ! {
     refuse(format!("cannot replicate {}", command(tree)), hint)
 }
 
+/// Refuses a statement that creates, drops or alters a database. Programs that create theirs unless
+/// it exists go by PostgreSQL's error for that case.
 fn refuse_database(tree: Tree) -> ! {
+    if let Some(create) = tree.get::<pg_sys::CreatedbStmt>()
+        // SAFETY: a transaction is running, and the name is a C string.
+        && unsafe { pg_sys::get_database_oid(create.dbname, true) } != pg_sys::Oid::INVALID
+    {
+        let message = format!("database \"{}\" already exists", word(create.dbname));
+        fail(pgrx::PgSqlErrorCode::ERRCODE_DUPLICATE_DATABASE, message);
+    }
     unsupported(tree, "A group holds one database. Use a schema, or another group.")
 }
 

@@ -2,11 +2,13 @@
 //! README.md has the argument.
 
 pub mod claims;
+pub mod dropped;
 mod kinds;
 mod locales;
 pub mod online;
 pub mod record;
 pub mod replay;
+pub mod subcommands;
 
 use interlock_changes::schema::Schema;
 use interlock_link::Attempt;
@@ -15,23 +17,36 @@ use pgrx::pg_sys;
 pub use self::claims::weak_locks::claim as claim_weak_locks;
 use self::claims::{
     fences, footprint, fresh_plans, named_tables, outdated_plans, renames, snapshots, table_locks,
+    weak_locks,
 };
 use self::kinds::Kind;
-pub use self::online::Stage;
 pub use self::online::index::{keep_user_code_in_process, set_aside};
+<<<<<<< HEAD
 use self::online::{index, maintenance, rebuilt, worker};
 pub use self::record::as_role;
 pub use self::record::effects::{
     is_watching, note_call, note_exposed_oid, note_left_sandbox, on_object_access,
 };
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+pub use self::online::reindex::before_commit as before_client_commit;
+use self::online::{index, maintenance, worker};
+pub use self::record::as_role;
+pub use self::record::contents::before_commit as claim_weak_locks;
+pub use self::record::effects::{
+    is_watching, note_call, note_exposed_oid, note_left_sandbox, on_object_access,
+};
+=======
+pub use self::online::reindex::before_commit as before_client_commit;
+use self::online::{index, maintenance, worker};
+pub use self::record::effects::{note_call, on_object_access};
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use self::record::{alter_table, catalog_rebuilds, contents, effects, event_triggers, races};
 pub use self::replay::at_commit::before_commit;
 pub use self::replay::before_function;
 use self::replay::{at_commit, index_storage, order, redefined, type_oids, widened_types};
-use crate::hooks::Utility;
 use crate::pg::settings::{is_background, is_client, refuse_in_background};
-pub use crate::pg::subtransaction::Subtransaction;
 use crate::pg::tree::Tree;
+use crate::pg::utility::Utility;
 use crate::sequences;
 
 pub fn request_memory() {
@@ -48,9 +63,12 @@ pub fn attach_memory() {
 pub fn run(utility: &Utility) {
     // Asked first, because a `CALL` that ends its transaction may free its own tree.
     let alters_table = utility.tag() == pg_sys::NodeTag::T_AlterTableStmt;
-    let changes_type = alter_table::reads_constraints_by_snapshot(Tree(utility.node()));
+    let changes_type = alter_table::rebuilds_column(Tree(utility.node()));
     if changes_type {
         order::by_creation(|| dispatch(utility))
+    } else if utility.tag() == pg_sys::NodeTag::T_CreatePublicationStmt {
+        // PostgreSQL would warn that its own `wal_level` is too low.
+        crate::pg::catalog::with_settings(&[("client_min_messages", "error")], || dispatch(utility))
     } else {
         sequences::going_back::around_statement(Tree(utility.node()), || dispatch(utility))
     }
@@ -70,11 +88,19 @@ fn dispatch(utility: &Utility) {
         });
     }
     if is_part || is_scripted || !(is_client() || is_background()) {
+        if record::unlogged::may_be_in(tree) && !is_part {
+            let utility = utility.with_own_tree();
+            record::unlogged::make_logged(Tree(utility.node()));
+            return utility.run();
+        }
         return utility.run();
     }
     let kind = Kind::of(tree);
     if is_background() && !matches!(kind, Kind::Local | Kind::Lock | Kind::Vacuum) {
         refuse_in_background(kinds::command(tree));
+    }
+    if is_client() && !kind.suits_any_database(tree) {
+        crate::pg::databases::refuse_in_maintenance(kinds::command(tree));
     }
     let may_create = !matches!(kind, Kind::Local | Kind::Copy | Kind::Lock);
     let as_client = || catalog_rebuilds::limit_waits(tree, || run_as(kind, utility));
@@ -165,7 +191,13 @@ pub fn on_transaction_end() {
     redefined::on_transaction_end();
     renames::on_transaction_end();
     contents::forget_locks();
+<<<<<<< HEAD
     claims::weak_locks::on_transaction_end();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    contents::on_transaction_end();
+=======
+    weak_locks::on_transaction_end();
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     snapshots::on_transaction_end();
     widened_types::on_transaction_end();
     table_locks::on_transaction_end();

@@ -31,10 +31,14 @@ pub fn note(sequence: Oid, committed: impl FnOnce() -> (Position, Name)) {
     if !DRAWS.with(|all| all.contains_key(&sequence.to_u32())) {
         let (seen, name) = committed();
         // An applier releases the sequence's lock just before it shows its position.
-        let since = seen.max(last_change::of_lock(sequence));
-        let drawn = Drawn { keys: LockKeys::named(&name), since, set_at: since };
-        DRAWS.with(|all| all.insert(sequence.to_u32(), drawn));
+        note_from(sequence, seen.max(last_change::of_lock(sequence)), &name);
     }
+}
+
+/// A value has been drawn from the sequence as it was at this position, perhaps without its lock.
+pub fn note_from(sequence: Oid, since: Position, name: &Name) {
+    let drawn = || Drawn { keys: LockKeys::named(name), since, set_at: since };
+    DRAWS.with(|all| _ = all.entry(sequence.to_u32()).or_insert_with(drawn));
 }
 
 pub fn sequences() -> Vec<Oid> {

@@ -6,16 +6,14 @@ use std::ffi::{c_char, c_int, c_void};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, CoercionForm, Node, Oid};
 
-use crate::hooks::Utility;
-use crate::pg::backend::{text, walk};
+use crate::data::table::serial::NEXTVAL;
+use crate::pg::backend::walk;
 use crate::pg::catalog::{self, null};
 use crate::pg::error::refuse;
 use crate::pg::sys::unguarded::CopyFrom;
 use crate::pg::tree::{self, Tree};
+use crate::pg::utility::Utility;
 use crate::pg::{compat, rethrow};
-
-/// As sql/20-sequences.sql installs it.
-const NEXTVAL: Oid = Oid::from_u32(9901);
 
 /// Inserting into an identity column takes no right on its sequence. The parser never gives this
 /// form to a call of `nextval`, so nobody can forge the mark.
@@ -23,27 +21,6 @@ const IDENTITY_MARK: CoercionForm::Type = CoercionForm::COERCE_SQL_SYNTAX;
 
 pub fn is_for_identity(call: Tree) -> bool {
     call.get::<pg_sys::FuncExpr>().is_some_and(|call| call.funcformat == IDENTITY_MARK)
-}
-
-/// The identity columns of a table, and those whose default calls `nextval`.
-///
-/// # Safety
-/// `table` is open.
-pub unsafe fn serial_columns(table: pg_sys::Relation) -> Vec<usize> {
-    let call = format!(":funcid {} ", NEXTVAL.to_u32());
-    // SAFETY: as the caller promises. It has that many defaults, each the text of a tree.
-    unsafe {
-        let layout = (*table).rd_att;
-        let defaults = (*layout)
-            .constr
-            .as_ref()
-            .into_iter()
-            .flat_map(|all| (0..all.num_defval.into()).map(move |at| &*all.defval.add(at)));
-        let drawn = defaults.filter(|it| text(it.adbin).contains(&call));
-        let columns = compat::attributes(layout).iter().enumerate();
-        let identities = columns.filter(|it| it.1.attidentity != 0).map(|it| it.0);
-        identities.chain(drawn.map(|it| it.adnum as usize - 1)).collect()
-    }
 }
 
 fn call_for(draw: &pg_sys::NextValueExpr) -> Tree {
@@ -110,7 +87,10 @@ pub unsafe fn redirect(query: *mut pg_sys::Query) -> *mut pg_sys::Query {
 /// it ourselves, to get at the defaults before the first row.
 pub fn copy(utility: &Utility) {
     let copy = Tree(utility.node()).get::<pg_sys::CopyStmt>().expect("chosen by its tag");
-    if !copy.is_from || copy.attlist.is_null() {
+    // From 16 on, a marker in the data can ask for the default of a column that is listed.
+    let has_marker =
+        tree::all::<pg_sys::DefElem>(copy.options).any(|it| tree::word(it.defname) == "default");
+    if !copy.is_from || copy.attlist.is_null() && !has_marker {
         return utility.run();
     }
     // SAFETY: these are the steps of `DoCopy`, with its checks, on its statement.
@@ -119,7 +99,8 @@ pub fn copy(utility: &Utility) {
         let table = pgrx::PgRelation::from_pg_owned(table);
         let listed = pg_sys::CopyGetAttnums(table.rd_att, table.as_ptr(), copy.attlist);
         let is_drawn = |column: &pg_sys::FormData_pg_attribute| {
-            column.attidentity != 0 && !pg_sys::list_member_int(listed, column.attnum.into())
+            column.attidentity != 0
+                && (has_marker || !pg_sys::list_member_int(listed, column.attnum.into()))
         };
         let draws = table.tuple_desc().iter().any(is_drawn);
         if !draws || has_row_security(table.oid()) {

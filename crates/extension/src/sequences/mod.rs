@@ -13,6 +13,7 @@ mod names;
 pub mod page;
 pub mod private;
 mod set;
+pub mod supplied;
 
 use std::time::Duration;
 
@@ -22,16 +23,15 @@ use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid};
 use pgrx::{PgRelation, PgSqlErrorCode};
 
 pub use self::cache::{attach_memory, request_memory};
-pub use self::draws::claim as claim_draws;
+pub use self::draws::{claim as claim_draws, note_from as note_draw};
 use crate::capture::{convoy, transaction};
-use crate::locks;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
 use crate::pg::isolation;
 use crate::pg::settings::{is_client, refuse_in_background};
 use crate::pg::tree::Tree;
 use crate::schema::claims::{fences, table_locks};
-use crate::sql_function;
+use crate::{locks, sql_function, write_set};
 
 sql_function!("interlock_nextval", nextval);
 sql_function!("interlock_setval", setval);
@@ -125,7 +125,8 @@ fn class_of(sequence: &PgRelation) -> Class {
 
 fn require(sequence: &PgRelation, any_of: u32) {
     // SAFETY: the sequence is open.
-    let verdict = unsafe { pg_sys::pg_class_aclcheck(sequence.oid(), pg_sys::GetUserId(), any_of) };
+    let verdict =
+        unsafe { pg_sys::pg_class_aclcheck(sequence.oid(), pg_sys::GetUserId(), any_of as _) };
     if verdict != pg_sys::AclResult::ACLCHECK_OK {
         let message = format!("permission denied for sequence {}", sequence.name());
         fail(PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE, message);
@@ -216,7 +217,7 @@ fn try_nextval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Res
 }
 
 fn draw_shared(sequence: &PgRelation) -> Result<i64, Reserved> {
-    if let Some(value) = batches::pop(sequence.oid()) {
+    if let Some(value) = supplied::pop(sequence).or_else(|| batches::pop(sequence.oid())) {
         return Ok(value);
     }
     if private::is_locked(sequence) {
@@ -252,7 +253,15 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
         going_back::sets_literal(call),
     );
     if is_shared {
+<<<<<<< HEAD
         transaction::before_immediate_effect();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        locks::unlocked::before_lasting_effect();
+        transaction::before_immediate_effect();
+=======
+        locks::unlocked::before_lasting_effect();
+        write_set::before_immediate_effect();
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         // The value may rest on a table lock, or on row locks that were never taken. Only the
         // transaction's verdict shows that nobody came between.
         let lacks_locks =

@@ -19,6 +19,7 @@ use crate::pg::catalog::{self, Class};
 use crate::pg::compat;
 use crate::pg::settings::is_client;
 use crate::schema::claims::{self, fences};
+use crate::write_set;
 
 /// For each so many values that have been drawn from a copy, its shared ceiling is raised by one more
 /// than is needed. So a bulk load costs few commits, and a few draws leave no gap.
@@ -55,7 +56,7 @@ pub(super) fn is_locked(sequence: &PgRelation) -> bool {
 
 /// Makes the sequence private, so that its state commits with the transaction.
 pub(super) fn take(sequence: &PgRelation) {
-    transaction::excused(|| compat::copy_to_new_file(sequence.oid()));
+    write_set::excused(|| compat::copy_to_new_file(sequence.oid()));
     claims::claim_locked(&[]);
     let (file, seen) = (class_of(sequence).0.relfilenode, claims::settled_position());
     let taken = Taken { file, ceiling: page::read(sequence), seen, draws: 0 };

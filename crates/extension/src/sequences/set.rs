@@ -10,8 +10,8 @@ use pgrx::{PgRelation, pg_sys};
 use super::{Reserved, draws, give_up, names, page};
 use crate::capture::{convoy, transaction};
 use crate::data::table::LockKeys;
+use crate::locks::{self, unlocked};
 use crate::pg::link;
-use crate::{locks, session};
 
 /// Why the page moves.
 #[derive(Clone, Copy, PartialEq)]
@@ -42,7 +42,7 @@ pub fn set(sequence: &PgRelation, state: State) -> Result<(), Reserved> {
     }
     let set = WriteSet { snapshot, claims, late_claims, ..WriteSet::default() };
     // A second run would set the sequence back below what others have drawn meanwhile.
-    let on_commit = session::effects::before_acting;
+    let on_commit = unlocked::before_outside_effect;
     if publish(&Change::Sequence(change(name, state)), set, Cause::Setval, on_commit)
         != Verdict::Commit
     {

@@ -15,9 +15,10 @@ use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_gua
 
 use super::barriers::{self, Reads};
 use super::settings::Settings;
-use crate::capture::transaction::{in_place, snapshot, statement};
+use crate::capture::transaction::{snapshot, statement};
 use crate::locks;
-use crate::pg::backend::Local;
+use crate::pg::backend::{Local, message_start};
+use crate::pg::barriers::{LEVEL, LOCAL, SYNCHRONIZED, is_each_statement_synchronized};
 use crate::pg::error::{fail, raise};
 use crate::pg::settings::{builtin, is_client};
 use crate::pg::{isolation, link};
@@ -31,10 +32,7 @@ const LEVELS: [(&CStr, Option<Consistency>); 3] = [
     (c"local", Some(Consistency::Local)),
     (c"synchronized", Some(Consistency::Synchronized)),
 ];
-const LOCAL: c_int = 1;
-const SYNCHRONIZED: c_int = 2;
 
-static mut LEVEL: c_int = SYNCHRONIZED;
 static RETRIES: GucSetting<i32> = GucSetting::<i32>::new(20);
 
 /// Whether this transaction asked for synchronized reads, and has not yet waited for the group.
@@ -177,15 +175,11 @@ fn pass_barrier() {
     BARRIER_DUE.set(false);
 }
 
-fn message_start() -> pg_sys::TimestampTz {
-    // SAFETY: it only reads a global.
-    unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
-}
-
 /// PostgreSQL reads the catalogs before any hook of the next statement, so the wait comes now.
 /// A pool raises the error of its reset for the sale before it, so that fails only what it reads afterwards.
 pub fn after_set(is_reset: bool) {
     if is_barrier_due() && (isolation::is_read_committed() || !snapshot::has_run()) {
+<<<<<<< HEAD
         tell_of_level();
         if !is_reset {
             pass_barrier();
@@ -199,6 +193,13 @@ pub fn after_set(is_reset: bool) {
             BARRIER_DUE.set(false);
             return STALE.set(Some(Stale::Snapshot));
         }
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        super::tell_gateway(&Report::Synchronized);
+        pass_barrier();
+=======
+        crate::pg::link::tell_gateway(&Report::Synchronized);
+        pass_barrier();
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         SET_IN.set(Some(message_start()));
     }
 }
@@ -234,7 +235,28 @@ fn tell_of_one_snapshot() {
     // SAFETY: these only read the transaction's state.
     let is_fixed = unsafe { pg_sys::FirstSnapshotSet && pg_sys::IsTransactionBlock() };
     if is_fixed && !isolation::is_read_committed() && !snapshot::has_run() {
-        super::tell_gateway(&Report::OneSnapshot);
+        crate::pg::link::tell_gateway(&Report::OneSnapshot);
+    }
+}
+
+<<<<<<< HEAD
+/// Whether the gateway passes a barrier for each message of this transaction.
+pub fn is_each_statement_synchronized() -> bool {
+    // SAFETY: a plain global.
+    let level = unsafe { LEVEL };
+    level == SYNCHRONIZED && isolation::is_read_committed()
+        || level != LOCAL && isolation::is_locking_on()
+}
+
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+/// Whether all is visible that was acknowledged before the client sent its running message.
+pub fn has_message_passed_barrier() -> bool {
+    // SAFETY: these only read globals.
+    unsafe {
+        let is_first = !pg_sys::IsTransactionBlock()
+            || pg_sys::GetCurrentTransactionStartTimestamp() == message_start();
+        LEVEL == SYNCHRONIZED && is_first
+            || isolation::is_read_committed() && is_each_statement_synchronized()
     }
 }
 
@@ -246,6 +268,8 @@ pub fn is_each_statement_synchronized() -> bool {
         || level != LOCAL && isolation::is_locking_on()
 }
 
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 /// Under READ COMMITTED, passes a barrier for the checks that run at a commit, or during a
 /// `COPY` from the client. The gateway has passed none for those, since most have nothing to check.
 fn before_late_query() {
@@ -327,7 +351,8 @@ pub fn before_next_transaction() {
     }
     let goes_on = ANOTHER_FOLLOWS.with(std::mem::take) || statement::is_procedure_running();
     // A commit in place ends with one more transaction, after its verdict.
-    let settings = (goes_on && !in_place::is_under_way()).then(super::pooled_settings).flatten();
+    let settings =
+        (goes_on && !statement::is_committing_in_place()).then(super::pooled_settings).flatten();
     let ask = settings.and_then(|it| match of(&it) {
         Some(Consistency::Local) => None,
         Some(Consistency::Synchronized) => Some(Ask::Synchronize),

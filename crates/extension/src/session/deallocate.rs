@@ -6,11 +6,11 @@ use std::ffi::{CStr, CString};
 use interlock_link::{DOUBTFUL_NAME_REMARK, Report, UNKNOWN_STATEMENT_SQLSTATE, Waiter};
 use pgrx::{PgSqlErrorCode, pg_sys};
 
-use super::{is_pooled, pins, tell_gateway};
-use crate::hooks::Utility;
+use super::pins;
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
-use crate::pg::link::{self, VerdictSocket};
+use crate::pg::link::{self, VerdictSocket, is_pooled, tell_gateway};
+use crate::pg::utility::Utility;
 
 /// When the last message began that has deallocated something.
 static LAST_IN: Local<pg_sys::TimestampTz> = Local::new(0);

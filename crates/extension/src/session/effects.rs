@@ -1,15 +1,13 @@
 //! Deals with code whose effects we cannot see. A transaction that may have acted outside the database
 //! is not run again, and a backend that may have kept something in its memory serves no other client.
 
-use interlock_link::Report;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
 use super::compiled;
 use super::libraries::file_of;
-use crate::capture::convoy;
+use crate::locks::unlocked::before_outside_effect;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, C_LANGUAGE};
-use crate::pg::link;
 use crate::pg::settings::is_client;
 use crate::pg::sys;
 
@@ -23,6 +21,7 @@ const HARMLESS_LIBRARIES: &str = "_int amcheck autoinc bloom btree_gin btree_gis
 
 /// This function may be about to be called: by an expression, as a trigger, or to run a `DO` block.
 pub fn before_call(function: Oid) {
+<<<<<<< HEAD
     if function.to_u32() < pg_sys::FirstNormalObjectId || !is_client() {
         return;
     }
@@ -55,6 +54,23 @@ pub fn before_acting() {
         convoy::refuse_at_once();
         super::tell_gateway(&Report::Unrepeatable);
         link::flush();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    if function.to_u32() >= pg_sys::FirstNormalObjectId && is_client() && acts_outside(function) {
+        before_acting();
+    }
+}
+
+/// Something is about to be done that no rollback undoes.
+pub fn before_acting() {
+    if is_client() {
+        convoy::refuse_at_once();
+        crate::locks::unlocked::before_lasting_effect();
+        super::tell_gateway(&Report::Unrepeatable);
+        link::flush();
+=======
+    if function.to_u32() >= pg_sys::FirstNormalObjectId && is_client() && acts_outside(function) {
+        before_outside_effect();
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 }
 

@@ -15,7 +15,6 @@ use crate::pg::link;
 use crate::sql_function;
 
 sql_function!("interlock_open_session", open_session);
-sql_function!("interlock_adopt", adopt);
 sql_function!("interlock_notify", pg_notify);
 sql_function!("interlock_transaction_id", transaction_id);
 sql_function!("interlock_outcome", outcome);
@@ -29,10 +28,13 @@ unsafe fn open_session(call: FunctionCallInfo) -> Datum {
     Datum::null()
 }
 
-unsafe fn adopt(call: FunctionCallInfo) -> Datum {
+/// Adopts a session, and returns what else the gateway asks for.
+///
+/// # Safety
+/// The call is of `interlock.adopt`, and outlives the result.
+pub unsafe fn adopt<'a>(call: FunctionCallInfo) -> Option<super::Duty<'a>> {
     // SAFETY: PostgreSQL made the call record.
-    super::adopt(unsafe { gateway_argument(call) });
-    Datum::null()
+    super::adopt(unsafe { gateway_argument(call) })
 }
 
 /// These bytes are trusted to hold settings that only a superuser may make. So the call must be a
@@ -137,7 +139,7 @@ unsafe fn cancel_job(call: FunctionCallInfo) -> Datum {
     };
     link::ask(&Ask::CancelJob(
         job,
-        Canceler { role: super::login_role(), may_signal, is_superuser },
+        Canceler { role: crate::pg::backend::login_role(), may_signal, is_superuser },
     ));
     Datum::null()
 }

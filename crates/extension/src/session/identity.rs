@@ -7,10 +7,10 @@ use interlock_link::LOGIN_ROLE_SETTING;
 use pgrx::PgSqlErrorCode::{self, *};
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, GucSource, Oid};
-use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
+use pgrx::{GucContext, GucFlags, GucRegistry, pg_guard};
 
 use crate::pg::backend::{Local, text};
-use crate::pg::settings::{builtin, is_client};
+use crate::pg::settings::{LOGIN_ROLE, builtin, is_client};
 use crate::pg::sys;
 use crate::pg::tree::c_text;
 
@@ -20,7 +20,6 @@ pub const ROLE: &CStr = c"role";
 /// Marks a travelling role that is given by name. Others are given by OID.
 const BY_NAME: char = '=';
 
-static LOGIN_ROLE: GucSetting<i32> = GucSetting::<i32>::new(0);
 static CHECK_AUTHORIZATION: Local<pg_sys::GucStringCheckHook> = Local::new(None);
 
 /// The roles that the running transaction has created. The applier will give them other OIDs.
@@ -61,10 +60,6 @@ unsafe extern "C-unwind" fn leave_limit_to_gateway(port: *mut pg_sys::Port, stat
         }
         (*pg_sys::MyProc).isBackgroundWorker = true;
     }
-}
-
-pub fn has_login_role() -> bool {
-    LOGIN_ROLE.get() != 0
 }
 
 /// Refuses to start a backend if the name of its session's role now belongs to another role.

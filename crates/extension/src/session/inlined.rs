@@ -13,9 +13,9 @@ use pgrx::pg_sys::{self, Datum, Oid, ResourceReleasePhase, SysCacheIdentifier};
 
 use crate::data::sandbox;
 use crate::pg::backend::Local;
+use crate::pg::constraint::{self, Constraint};
 use crate::pg::settings::{builtin, is_client};
 use crate::pg::{catalog, compat};
-use crate::schema::replay::validation::{self, Constraint};
 
 /// The functions whose dependents have been looked up, and whether any of those is kept.
 static IS_BUILT_IN: Local<BTreeMap<u32, bool>> = Local::new(BTreeMap::new());
@@ -63,7 +63,7 @@ fn note_dependents(catalog: Oid, object: Oid) -> bool {
             let family = catalog::family(dependent);
             RELATIONS.with(|all| all.extend(family.into_iter().map(Oid::to_u32)));
             has_any = true;
-        } else if kind == validation::CONSTRAINTS && is_of_domain(dependent) {
+        } else if kind == constraint::CONSTRAINTS && is_of_domain(dependent) {
             HAS_DOMAIN.set(true);
             has_any = true;
         } else if kind == pg_sys::OperatorRelationId && catalog != kind {

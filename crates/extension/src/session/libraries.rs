@@ -94,7 +94,6 @@ fn load_count() -> u64 {
 /// A function that is not built in may be about to be called.
 pub fn before_call(function: Oid) {
     let Some(file) = file_of(function) else { return };
-    crate::schema::record::extensions::before_call(&file);
     if file == "interlock" || KNOWN.with(|known| known.contains(&file)) {
         return;
     }

@@ -4,9 +4,7 @@
 //! the backend. The invariant: whenever this backend is idle, the [`Session`] it last reported or
 //! adopted describes it. README.md has the argument.
 
-mod advisory;
 pub mod barriers;
-pub mod compiled;
 mod consistency;
 pub mod copies;
 pub mod dblink;
@@ -37,37 +35,57 @@ mod timeout;
 
 use std::ffi::CStr;
 
+use interlock_link::lane::Duty;
 use interlock_link::{Adoption, KeptInBackend, Report, Session};
 use interlock_writeset::codec;
 use pgrx::{PgSqlErrorCode, pg_sys};
 use serde::{Deserialize, Serialize};
 
+<<<<<<< HEAD
 pub use self::advisory::any_for_session as has_advisory_locks;
 pub use self::advisory::{after_statement, on_commit_begun};
 pub use self::consistency::{
     before_next_transaction, before_query, is_each_statement_synchronized,
 };
 pub use self::deferred_begin::date_transaction;
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+pub use self::advisory::any_for_session as has_advisory_locks;
+pub use self::advisory::{after_statement, on_commit_begun};
+pub use self::consistency::{
+    before_next_transaction, before_query, has_message_passed_barrier,
+    is_each_statement_synchronized,
+};
+=======
+pub use self::consistency::{before_next_transaction, before_query};
+pub use self::functions::adopt as adopt_by_call;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub use self::placeholders::are_new as has_new_custom_settings;
 pub use self::placeholders::before_use as before_settings_are_used;
 pub use self::plans::{
+<<<<<<< HEAD
     after_analysis, around_planner, before_inlining, guarded_calls, is_planning,
     note_settings as before_planning,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    IS_PLANNING, after_analysis, before_inlining, guarded_calls, note_settings as before_planning,
+=======
+    after_analysis, before_inlining, guarded_calls, note_settings as before_planning,
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 };
 pub use self::saved::Kept;
 use self::settings::Settings;
-pub use self::settings::{has_set_parsing, present_reading};
 pub use self::temporary::note_created;
-pub use self::temporary::touch as after_temporary_definition;
 pub use self::timeout::after_answer;
 use crate::capture::transaction::{self, statement};
-use crate::hooks::Utility;
-use crate::locks;
-use crate::pg::backend::{Local, text};
+use crate::locks::{self, advisory, last_holders, unlocked};
+use crate::pg::backend::{self, Local, text};
 use crate::pg::catalog::{self, C_LANGUAGE};
 use crate::pg::error::{fail, sqlstate};
+use crate::pg::link::{self, is_pooled, tell_gateway};
+use crate::pg::parser_settings::OF_PARSING;
 use crate::pg::settings::is_client;
-use crate::pg::{isolation, link};
+use crate::pg::utility::Utility;
+use crate::pg::{compiled, isolation};
+use crate::row_locks::rerun;
 use crate::sequences::currval::{self, Memory};
 
 /// What travels.
@@ -78,8 +96,6 @@ struct State {
 }
 
 struct Backend {
-    /// Whether the gateway holds this connection. Nobody else expects reports.
-    pooled: bool,
     /// The settings between transactions; unknown after a change of client that failed.
     settings: Option<Settings>,
     /// The settings that the committing transaction leaves.
@@ -89,7 +105,18 @@ struct Backend {
 }
 
 static BACKEND: Local<Backend> =
+<<<<<<< HEAD
     Local::new(Backend { pooled: false, settings: None, pending: None, known: (Vec::new(), None) });
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+static BACKEND: Local<Backend> = Local::new(Backend {
+    pooled: false,
+    settings: None,
+    pending: None,
+    known: (Vec::new(), false),
+});
+=======
+    Local::new(Backend { settings: None, pending: None, known: (Vec::new(), false) });
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 /// Whether the running transaction may have changed a setting for good. This and its like in the
 /// other modules keep everything here off the path of an ordinary transaction.
@@ -108,16 +135,6 @@ pub fn define() {
     settings::remember_configuration();
 }
 
-/// A number that stands for the login role on every member.
-pub fn login_role() -> u64 {
-    // SAFETY: a transaction is running. A role that has been dropped has no name.
-    let name = unsafe {
-        let name = pg_sys::GetUserNameFromId(pg_sys::GetAuthenticatedUserId(), true);
-        if name.is_null() { "" } else { crate::pg::backend::text(name) }
-    };
-    interlock_changes::keys::role(name).bits()
-}
-
 /// Begins a client's session on this backend.
 fn open(startup_packet: &[u8]) {
     forget();
@@ -132,16 +149,24 @@ fn settle(settings: Settings) {
     consistency::settle(&settings);
     timeout::settle(&settings);
     plans::keep_only_for(&settings);
-    compiled::keep_only_for(&settings);
+    if compiled::keep_only_for(settings.hash_of(OF_PARSING)) {
+        inlined::changed_reading();
+    }
     BACKEND.with(|backend| backend.settings = Some(settings));
 }
 
 /// Continues a client's session on this backend.
-fn adopt(argument: &[u8]) {
+fn adopt(argument: &[u8]) -> Option<Duty<'_>> {
     let malformed = |error: codec::Malformed| -> ! {
         fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
     };
+<<<<<<< HEAD
     let Adoption { write_locks, is_another_client, state, begun } =
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    let Adoption { write_locks, state } =
+=======
+    let Adoption { write_locks, state, lane } =
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         codec::decode(argument).unwrap_or_else(|it| malformed(it));
     isolation::WRITE_LOCKS.set(write_locks);
     deferred_begin::NEXT.set(begun);
@@ -149,7 +174,7 @@ fn adopt(argument: &[u8]) {
         compiled::changed_client();
         inlined::changed_reading();
     }
-    let Some(bytes) = state else { return };
+    let Some(bytes) = state else { return lane };
     let state = match bytes {
         [] => State { settings: Settings::NONE, sequences: Memory::default() },
         _ => codec::decode(bytes).unwrap_or_else(|it| malformed(it)),
@@ -165,6 +190,7 @@ fn adopt(argument: &[u8]) {
     if has_role_by_name {
         report_if_changed();
     }
+    lane
 }
 
 fn forget() -> Option<Settings> {
@@ -172,13 +198,13 @@ fn forget() -> Option<Settings> {
     isolation::begin_session();
     timeout::disarm();
     placeholders::changed_client();
-    if !BACKEND.with(|backend| backend.pooled) {
+    if !is_pooled() {
         timeout::shield_adoptions();
         plans::watch_names();
         plans::watch_roles();
     }
+    link::note_pooled();
     BACKEND.with(|backend| {
-        backend.pooled = true;
         backend.known.0.clear();
         backend.settings.take()
     })
@@ -256,7 +282,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                 before_query(None, false);
                 barriers::note_work();
                 if copy.is_program {
-                    effects::before_acting();
+                    unlocked::before_outside_effect();
                 }
                 consistency::around_copy(copy.is_from, run);
             }
@@ -315,23 +341,8 @@ fn discarded(target: pg_sys::DiscardMode::Type) {
     if matches!(target, pg_sys::DiscardMode::DISCARD_ALL | pg_sys::DiscardMode::DISCARD_SEQUENCES) {
         currval::discard();
     }
-    temporary::touch();
+    backend::note_temporary_access();
     consistency::after_set(true);
-}
-
-fn is_pooled() -> bool {
-    BACKEND.with(|backend| backend.pooled)
-}
-
-pub fn tell_gateway(report: &Report) {
-    if is_pooled() {
-        link::report(report);
-    }
-}
-
-/// Whether the gateway started this backend. If not, it serves `interlock inspect`.
-pub fn is_from_gateway() -> bool {
-    identity::has_login_role()
 }
 
 /// A role is being created, altered or dropped, tentatively or in an applier.
@@ -356,6 +367,7 @@ pub fn before_function(function: pg_sys::Oid) {
         oid if oid >= pg_sys::FirstNormalObjectId && is_volatile_c(function) => {
             SETTINGS_TOUCHED.set(true);
             locks::before_opaque_function();
+            rerun::forgo();
         }
         _ => {}
     }
@@ -378,9 +390,17 @@ pub fn on_uncaught_error(code: i32) {
 /// The transaction has reached its commit, and it is not yet decided whether to hand it off.
 pub fn before_commit() {
     advisory::claim_held();
+<<<<<<< HEAD
     local_ids::addresses::before_commit();
     // The member checks the locks of a write set, and may get them back. A session's cannot be.
     if transaction::has_held_advisory_lock() {
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    // The certifier has the last word on the locks of a write set.
+    if transaction::has_changes() || transaction::has_held_advisory_lock() {
+=======
+    // The certifier has the last word on the locks of a write set.
+    if transaction::has_changes() || last_holders::has_held_advisory_lock() {
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         locks::check_not_lost(!transaction::has_changes());
     }
     notify::add_to_write_set();
@@ -407,7 +427,7 @@ pub fn before_hand_off() -> Option<Session> {
     report_if_stale();
     let settings = BACKEND.with(|backend| {
         let pending = backend.pending.take();
-        pending.filter(|pending| backend.pooled && Some(pending) != backend.settings.as_ref())
+        pending.filter(|pending| is_pooled() && Some(pending) != backend.settings.as_ref())
     });
     let settings = settings.inspect(Settings::announce);
     match currval::with_names() {
@@ -420,7 +440,7 @@ pub fn before_hand_off() -> Option<Session> {
 pub fn after_transaction(committed: bool) {
     SETTINGS_TOUCHED.set(false);
     IS_CHANGING_CLIENT.set(false);
-    if !transaction::in_place::is_under_way() {
+    if !transaction::statement::is_committing_in_place() {
         isolation::follow_chain(committed);
     }
     if !committed {
@@ -472,7 +492,7 @@ fn report_if_stale() {
 }
 
 fn pooled_settings() -> Option<Settings> {
-    BACKEND.with(|backend| backend.settings.clone().filter(|_| backend.pooled))
+    BACKEND.with(|backend| backend.settings.clone().filter(|_| is_pooled()))
 }
 
 fn report_if_changed() {

@@ -49,6 +49,7 @@ pub(super) fn record(channel: &str, payload: &str) {
     if !is_client() {
         return;
     }
+    crate::pg::databases::refuse_in_maintenance("NOTIFY");
     let invalid = |message| fail(ERRCODE_INVALID_PARAMETER_VALUE, message);
     if channel.is_empty() {
         invalid("channel name cannot be empty");

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ffi::{CStr, CString};
 use std::ptr;
 
-use pgrx::pg_sys::{self, GucAction, GucContext, GucSource, config_generic};
+use pgrx::pg_sys::{self, GucSource, config_generic};
 
 use super::BACKEND;
 use crate::pg::backend::Local;
@@ -22,9 +22,9 @@ static COUNTS: Local<Option<(usize, usize)>> = Local::new(None);
 
 /// Whether the running transaction has made a placeholder, which no rollback takes back.
 pub fn are_new() -> bool {
-    COUNTS.get().is_some_and(|(all, custom)| {
-        all != compat::guc_variables().len() && custom != placeholders().count()
-    })
+    COUNTS
+        .get()
+        .is_some_and(|(all, custom)| all != compat::guc_count() && custom != placeholders().count())
 }
 
 /// The running transaction installs another session, so what it makes says nothing about that one.
@@ -56,61 +56,23 @@ pub fn before_use() {
     };
     let foreign: Vec<_> = placeholders().filter(is_foreign).map(ptr::from_ref).collect();
     if !foreign.is_empty() {
-        remove(&foreign);
+        // SAFETY: they are unset, and no record is borrowed.
+        unsafe { compat::remove_placeholders(&foreign) };
     }
-    known.iter().filter(|name| compat::find_guc(name).is_none()).for_each(|name| add(name));
-    COUNTS.set(Some((compat::guc_variables().len(), placeholders().count())));
+    known
+        .iter()
+        .filter(|name| compat::find_guc(name).is_none())
+        .for_each(|name| compat::add_placeholder(name));
+    COUNTS.set(Some((compat::guc_count(), placeholders().count())));
 }
 
 fn placeholders() -> impl Iterator<Item = &'static config_generic> {
-    // SAFETY: only `remove` frees a record, and it is not called while one is borrowed.
-    let records = compat::guc_variables().iter().map(|&record| unsafe { &*record });
+    // SAFETY: only `before_use` frees a record, and not while one is borrowed.
+    let records = compat::guc_variables().map(|record| unsafe { &*record });
     records.filter(|it| it.flags & pg_sys::GUC_CUSTOM_PLACEHOLDER as i32 != 0)
 }
 
 fn name_of(record: &config_generic) -> &CStr {
     // SAFETY: every record has a name.
     unsafe { CStr::from_ptr(record.name) }
-}
-
-/// Only tries a value out, which leaves nothing but the placeholder.
-fn add(name: &CStr) {
-    // SAFETY: the name is copied.
-    unsafe {
-        pg_sys::set_config_option(
-            name.as_ptr(),
-            c"".as_ptr(),
-            GucContext::PGC_USERSET,
-            GucSource::PGC_S_TEST,
-            GucAction::GUC_ACTION_SET,
-            false,
-            pg_sys::DEBUG5 as i32,
-            false,
-        );
-    }
-}
-
-/// PostgreSQL 15 keeps the length of its sorted array of settings to itself. So the array is built
-/// anew from the built-in ones, lengthened with stand-ins, and then filled with what is to stay.
-fn remove(foreign: &[*const config_generic]) {
-    let stays = |record: &*mut config_generic| !foreign.contains(&record.cast_const());
-    let kept: Vec<_> = compat::guc_variables().iter().copied().filter(stays).collect();
-    // SAFETY: nothing is iterating over the array. Until it is filled it lacks records, so a failure
-    // to allocate must end the process, which a critical section would do to the whole server.
-    unsafe {
-        let exits_on_error = std::ptr::replace(&raw mut pg_sys::ExitOnAnyError, true);
-        pg_sys::build_guc_variables();
-        for number in compat::guc_variables().len()..kept.len() {
-            add(&CString::new(format!("zz.n{number:08}")).expect("it has no zero byte"));
-        }
-        assert_eq!(compat::guc_variables().len(), kept.len(), "could not rebuild the settings");
-        let stand_ins: Vec<_> = placeholders().map(ptr::from_ref).collect();
-        ptr::copy_nonoverlapping(kept.as_ptr(), pg_sys::get_guc_variables(), kept.len());
-        pg_sys::ExitOnAnyError = exits_on_error;
-        // A placeholder that is unset owns nothing but its name.
-        for &record in foreign.iter().chain(&stand_ins) {
-            libc::free((*record).name.cast_mut().cast());
-            libc::free(record.cast_mut().cast());
-        }
-    }
 }

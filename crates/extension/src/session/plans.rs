@@ -15,10 +15,12 @@ use interlock_link::{Reading, Report, may_have_literal, may_read_the_clock};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, SubTransactionId};
 
-use super::settings::{OF_ANALYSIS, Settings};
+use super::settings::Settings;
+use crate::capture::transaction::statement::IS_PLANNING;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, C_LANGUAGE, SQL_LANGUAGE};
 use crate::pg::compat;
+use crate::pg::parser_settings::OF_ANALYSIS;
 use crate::pg::settings::{builtin, is_client};
 
 /// A hash of the settings under which the cached statements were analyzed.
@@ -30,10 +32,19 @@ static IS_MIXED: Local<bool> = Local::new(false);
 /// Likewise for the constraints of a domain, which PostgreSQL plans once and keeps with the type.
 static HAS_MIXED_DOMAIN: Local<bool> = Local::new(false);
 
+<<<<<<< HEAD
 /// The subtransaction in which the planner was entered, while it runs. An error jumps over its exit.
 static PLANNING_IN: Local<Option<SubTransactionId>> = Local::new(None);
 
 /// How often the planner has met a function that not everyone may execute, or has read its body.
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+/// An error may leave it set until the transaction ends, which errs on the safe side.
+pub static IS_PLANNING: Local<bool> = Local::new(false);
+
+/// How often the planner has met a function that not everyone may execute.
+=======
+/// How often the planner has met a function that not everyone may execute.
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 static GUARDED_CALLS: Local<u64> = Local::new(0);
 
 /// What the gateway was last told.
@@ -207,8 +218,8 @@ fn report_reading() {
             standard_conforming_strings: pg_sys::standard_conforming_strings,
         }
     };
-    if super::is_pooled() && READING.with(|told| told.replace(reading)) != Some(reading) {
-        super::tell_gateway(&Report::Reading(reading));
+    if crate::pg::link::is_pooled() && READING.with(|told| told.replace(reading)) != Some(reading) {
+        crate::pg::link::tell_gateway(&Report::Reading(reading));
     }
 }
 

@@ -17,7 +17,9 @@ impl Kept {
     /// Whether the commit leaves something that cannot travel with an ordinary hand-off, or its
     /// loss must release a lock.
     pub fn is_needed() -> bool {
-        pins::have_changed() || temporary::have_changed() || super::advisory::depend_on_verdict()
+        pins::have_changed()
+            || temporary::have_changed()
+            || crate::locks::advisory::depend_on_verdict()
     }
 
     /// Saves it from the committing transaction.

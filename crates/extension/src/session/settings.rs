@@ -16,11 +16,13 @@ use serde::{Deserialize, Serialize};
 use super::identity::{self, AUTHORIZATION, ROLE};
 use crate::pg::backend::Local;
 use crate::pg::compat;
+use crate::pg::parser_settings::{OF_ANALYSIS, OF_PARSING};
 
 /// These belong to one transaction, and `seed` is a command in the guise of a setting.
 const NOT_OF_THE_SESSION: [&CStr; 4] =
     [c"seed", c"transaction_deferrable", c"transaction_isolation", c"transaction_read_only"];
 
+<<<<<<< HEAD
 /// Setting it takes the right to a schema. A session that has passed that check keeps the value,
 /// whichever role it has become since.
 const CHECKED_ONCE: &CStr = c"default_text_search_config";
@@ -75,6 +77,59 @@ pub fn present_reading() -> u64 {
     hasher.finish()
 }
 
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+/// PostgreSQL reads a statement's literals by these, each time it analyzes the statement, or computes
+/// its constants by them when it plans. It does neither again for a cached one when they change.
+pub const OF_ANALYSIS: [&CStr; 12] = [
+    c"DateStyle",
+    c"IntervalStyle",
+    c"TimeZone",
+    c"array_nulls",
+    c"bytea_output",
+    c"extra_float_digits",
+    c"lc_monetary",
+    c"quote_all_identifiers",
+    c"standard_conforming_strings",
+    c"timezone_abbreviations",
+    c"transform_null_equals",
+    c"xmloption",
+];
+
+/// Those that change what a statement's text means.
+pub const OF_PARSING: [&CStr; 6] = [
+    c"backslash_quote",
+    c"client_encoding",
+    c"role",
+    c"search_path",
+    c"session_authorization",
+    c"standard_conforming_strings",
+];
+
+/// Whether the running transaction has set any of the above. A function's `SET` clause does not count.
+pub fn has_set_parsing() -> bool {
+    let mut records = OF_ANALYSIS.into_iter().chain(OF_PARSING).map(crate::pg::settings::builtin);
+    // SAFETY: records live as long as the process, and their stacks until the transaction's cleanup.
+    records.any(|record| unsafe {
+        std::iter::successors((*record).stack.as_ref(), |it| it.prev.as_ref())
+            .any(|it| it.state != pg_sys::GucStackState::GUC_SAVE)
+    })
+}
+
+/// A hash of the values by which a statement would be read and rewritten at this very moment.
+pub fn present_reading() -> u64 {
+    let mut hasher = DefaultHasher::new();
+    for name in OF_ANALYSIS.into_iter().chain(OF_PARSING).chain([c"row_security"]) {
+        // SAFETY: every version has these settings, and the value is used at once.
+        unsafe {
+            let value = pg_sys::GetConfigOption(name.as_ptr(), false, false);
+            (!value.is_null()).then(|| CStr::from_ptr(value)).hash(&mut hasher);
+        }
+    }
+    hasher.finish()
+}
+
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 /// Where a session differs from the server's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
@@ -243,7 +298,7 @@ pub fn is_seed_set() -> bool {
 fn variables() -> impl Iterator<Item = &'static config_generic> {
     // SAFETY: the records live as long as the process, and no caller changes a setting while it
     // iterates.
-    compat::guc_variables().iter().map(|&variable| unsafe { &*variable })
+    compat::guc_variables().map(|variable| unsafe { &*variable })
 }
 
 fn name_of(variable: &config_generic) -> &CStr {
@@ -355,7 +410,7 @@ fn withdraw_default(name: &CStr) {
     if let Some(variable) = compat::find_guc(name) {
         // SAFETY: a source is only a rank. Lowering it lets the assignment below through.
         unsafe {
-            (*variable).source = GucSource::PGC_S_DEFAULT;
+            compat::set_guc_source(&mut *variable, GucSource::PGC_S_DEFAULT);
             (*variable).reset_source = GucSource::PGC_S_DEFAULT;
         }
     }

@@ -15,11 +15,11 @@ use pgrx::{IntoDatum, pg_getarg};
 
 use super::identity::name_of;
 use crate::capture::transaction;
-use crate::hooks::Utility;
 use crate::pg::backend::{Local, random, text};
 use crate::pg::error::fail;
 use crate::pg::settings::is_client;
 use crate::pg::tree::{Tree, c_text};
+use crate::pg::utility::Utility;
 use crate::pg::{catalog, link};
 use crate::schema::claims;
 use crate::sql_function;
@@ -180,7 +180,7 @@ fn terminate(role: Oid) {
     if is_own || PENDING.with(|pending| !pending.events.is_empty()) {
         if let Some(token) = spared {
             PENDING.with(|pending| pending.token = spared);
-            super::tell_gateway(&Report::Terminating(token));
+            crate::pg::link::tell_gateway(&Report::Terminating(token));
         }
         transaction::push(&change);
         transaction::claim_from(seen, claim, "a role");

@@ -3,7 +3,7 @@
 //! PostgreSQL starts that timer for the FunctionCall that changes the session, while the backend still
 //! has the former client's settings. If it expired before the call could stop it, the new client would
 //! lose its connection. So a cancel is ignored from the start of a FunctionCall until it turns out
-//! to be a client's own.
+//! to be a client's own. So is `transaction_timeout`, which would end the backend.
 //!
 //! A timer may also expire after its statement's last check for interrupts. PostgreSQL then commits,
 //! says that it is ready, and fails the next message instead, whoever sends it. So such a timeout is
@@ -88,17 +88,21 @@ fn ms_of(settings: &Settings, name: &CStr) -> u32 {
 /// The gateway holds this backend from now on.
 pub fn shield_adoptions() {
     compat::set_signal_handler(libc::SIGINT, on_cancel);
+    compat::exempt_from_transaction_timeout(may_be_adopting);
+}
+
+/// Whether a FunctionCall is running that has not turned out to be a client's own. Signal handlers ask.
+fn may_be_adopting() -> bool {
+    // SAFETY: the status entry is null only at exit.
+    let status = unsafe { pg_sys::MyBEEntry.as_ref() };
+    status.is_some_and(|it| it.st_state == pg_sys::BackendState::STATE_FASTPATH)
+        && !HAS_CALLED_ANOTHER.load(Relaxed)
 }
 
 unsafe extern "C-unwind" fn on_cancel(signal: c_int) {
-    // SAFETY: the status entry is null only at exit, and that handler is the one we replaced.
-    unsafe {
-        let is_function_call = pg_sys::MyBEEntry
-            .as_ref()
-            .is_some_and(|it| it.st_state == pg_sys::BackendState::STATE_FASTPATH);
-        if !is_function_call || HAS_CALLED_ANOTHER.load(Relaxed) {
-            StatementCancelHandler(signal);
-        }
+    if !may_be_adopting() {
+        // SAFETY: that handler is the one we replaced.
+        unsafe { StatementCancelHandler(signal) };
     }
 }
 
@@ -108,8 +112,9 @@ pub fn before_function(function: pg_sys::Oid) {
     }
 }
 
-/// Stops the former client's timer.
+/// Stops the former client's timers.
 pub fn disarm() {
+    compat::stop_transaction_timer();
     // SAFETY: the timer is that client's, and so is a cancel that it has caused.
     unsafe {
         if pg_sys::StatementTimeout > 0 {
@@ -121,6 +126,7 @@ pub fn disarm() {
 
 /// The statement that ends the transaction has run, and is past being timed out.
 pub fn drop_unserved() {
+    compat::stop_transaction_timer();
     // SAFETY: it is for this backend to say when its timers no longer count.
     unsafe {
         for timer in [sys::TimeoutId::STATEMENT_TIMEOUT, sys::TimeoutId::LOCK_TIMEOUT] {
@@ -135,7 +141,7 @@ pub fn drop_unserved() {
 pub fn after_transaction() {
     HAS_CALLED_ANOTHER.store(false, Relaxed);
     // SAFETY: a plain global. A statement that commits on its way, as a procedure may, has a portal.
-    if unsafe { pg_sys::ActivePortal.is_null() } && super::is_pooled() {
+    if unsafe { pg_sys::ActivePortal.is_null() } && crate::pg::link::is_pooled() {
         drop_unserved();
     }
 }

@@ -1,6 +1,5 @@
 //! Makes PostgreSQL itself faster.
 
-pub mod busy_rows;
 pub mod executors;
 pub mod memory;
 pub mod pacing;

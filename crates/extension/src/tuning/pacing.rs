@@ -11,8 +11,7 @@ use std::time::{Duration, Instant};
 
 use pgrx::pg_sys;
 
-use crate::pg::compat;
-use crate::pg::compat::RelationFile;
+use crate::pg::compat::{self, RelationFile};
 
 /// Longer than the time between two signals, so that a backend which has stopped stays so.
 const SLEEP: Duration = Duration::from_millis(4);
@@ -65,7 +64,7 @@ pub unsafe fn shrink_dropped_files() {
             let path = &file.path();
             // Without the mark, the member would take the shorter file for an old copy.
             if std::fs::metadata(path).is_ok_and(|it| it.len() > 2 * SHRINK_BYTES)
-                && crate::data::rewrites::mark(file.number.to_u32()).is_ok()
+                && crate::pg::rewrites::mark(file.number.to_u32()).is_ok()
             {
                 file.drop_buffers();
                 let later = (1..).map(|segment| format!("{path}.{segment}"));

@@ -28,9 +28,9 @@ pub fn attach_memory() {
 
 /// The WAL writer puts its own latch there when it starts, so this is checked each time.
 pub fn leave_asleep() {
+    let Some(advertised) = crate::pg::compat::wal_writer_latch() else { return };
     // SAFETY: a pointer is written in one piece, and either latch may be set by anyone.
     unsafe {
-        let advertised = &raw mut (*pg_sys::ProcGlobal).walwriterLatch;
         if advertised.read_volatile() != UNOWNED.get() {
             advertised.write_volatile(UNOWNED.get());
         }

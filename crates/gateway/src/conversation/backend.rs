@@ -62,6 +62,8 @@ pub struct Backend {
     pub parameters: Parameters,
     /// What its last adoption said.
     pub write_locks: WriteLocks,
+    /// That adoption gave it a transaction to continue, which a cancel may have left undone.
+    pub has_duty: bool,
     /// As of its last ReadyForQuery.
     pub status: Status,
     pub has_begin: bool,
@@ -84,6 +86,7 @@ impl Backend {
             client: 0,
             is_private: false,
             write_locks: WriteLocks::default(),
+            has_duty: false,
             parameters: Parameters::default(),
             status: Status::Idle,
             has_begin: false,
@@ -97,7 +100,7 @@ impl Backend {
 
     /// Appends the call by which it adopts a session to `out`, which must then be sent to it.
     pub fn put_adoption(&mut self, out: &mut Vec<u8>, adoption: Adoption) {
-        self.write_locks = adoption.write_locks;
+        (self.write_locks, self.has_duty) = (adoption.write_locks, adoption.lane.is_some());
         put_function_call(out, ADOPT_OID, &codec::encode(&adoption));
     }
 

@@ -13,14 +13,14 @@ const BUSY_CAPACITY_BYTES_MAX: usize = 512 << 10;
 
 /// A place in all that the client has sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place {
+pub struct Cursor {
     /// Where a message starts.
     pub at: u64,
     /// If it is a Query, how many bytes of its text are done with.
     pub skip: usize,
 }
 
-impl Place {
+impl Cursor {
     pub fn start_of(at: u64) -> Self {
         Self { at, skip: 0 }
     }
@@ -28,13 +28,13 @@ impl Place {
 
 /// What the client has sent, from the oldest message that may have to be sent again.
 #[derive(Default)]
-pub struct Tape {
+pub struct ReplayBuffer {
     bytes: Vec<u8>,
     /// The place of `bytes[0]`.
     start: u64,
 }
 
-impl Tape {
+impl ReplayBuffer {
     pub fn append(&mut self, bytes: &[u8]) {
         self.bytes.extend_from_slice(bytes);
     }
@@ -166,6 +166,11 @@ impl Outbox {
     pub fn retract(&mut self, keep: usize) {
         self.bytes.truncate(self.shown + keep);
         self.release();
+    }
+
+    /// All that is yet to be written, shown or not.
+    pub fn unwritten(&self) -> &[u8] {
+        &self.bytes[self.written..]
     }
 
     pub fn writable(&self) -> &[u8] {

@@ -6,8 +6,9 @@ use interlock_replicator::CommitError;
 use interlock_wire::frontend::Request;
 use interlock_wire::{Diagnostic, Severity};
 
-use super::ending::Ending;
 use super::in_place::Wakeup;
+use super::states::{Extent, Move, Progress};
+use super::unwind::Ending;
 use super::{Conditions, Conversation, Drain, Need, Phase, Transaction};
 use crate::errors;
 use crate::pool::Activity;
@@ -16,26 +17,18 @@ use crate::pool::Activity;
 /// would raise the end of the session as the failure of that transaction.
 pub(super) const RESET_PATIENCE: Duration = Duration::from_secs(1);
 
-/// How far load balancing has got with sending the client to another member.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Move {
-    No,
-    Due,
-    Done,
-}
-
 impl Conversation {
     /// Has the session closed in place of its next transaction, so that its client reconnects.
     pub fn move_on(&mut self) {
-        self.moving = Move::Due;
+        self.departure.moving = Move::Due;
     }
 
     pub fn has_moved(&self) -> bool {
-        self.moving == Move::Done
+        self.departure.moving == Move::Done
     }
 
     pub(super) fn is_due_to_move(&self) -> bool {
-        self.moving == Move::Due
+        self.departure.moving == Move::Due
     }
 
     /// Closes a session that is between transactions if it has nothing to lose: no state that pins
@@ -43,10 +36,10 @@ impl Conversation {
     pub(super) fn move_if_free(&mut self) -> bool {
         let is_answered = self.expected.is_empty() && self.output.bytes.is_empty();
         if self.session.pinned || !is_answered {
-            self.moving = Move::No;
+            self.departure.moving = Move::No;
             return false;
         }
-        self.moving = Move::Done;
+        self.departure.moving = Move::Done;
         self.close(Some(&errors::moved()));
         true
     }
@@ -71,7 +64,7 @@ impl Conversation {
         let is_due = limit_ms > 0
             && self.need == Need::Nothing
             && matches!(self.phase, Phase::Serving)
-            && self.is_ready
+            && self.cycle.progress == Progress::Ready
             && self.output.bytes.is_empty()
             && !self.quantum.is_exhausted();
         is_due.then(|| (self.cursor.at, Duration::from_millis(limit_ms.into())))
@@ -86,14 +79,32 @@ impl Conversation {
         self.close(Some(&error));
     }
 
+<<<<<<< HEAD
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    /// psycopg 3 takes an error that answers a Sync alone for that Sync's result. It would take the
+    /// ReadyForQuery for the next statement's, and so report each success for the statement after it.
+    /// No order of replies keeps it in step, so its session is closed after that error.
+    pub(super) fn is_misled_by_failed_sync(&self) -> bool {
+        self.follows_flush && self.statements.are_of_psycopg
+    }
+
+=======
+    /// psycopg 3 takes an error that answers a Sync alone for that Sync's result. It would take the
+    /// ReadyForQuery for the next statement's, and so report each success for the statement after it.
+    /// No order of replies keeps it in step, so its session is closed after that error.
+    pub(super) fn is_misled_by_failed_sync(&self) -> bool {
+        self.cycle.progress == Progress::Flushed && self.statements.are_of_psycopg
+    }
+
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     /// The client will send no more. It may still be listening, so what it has sent is served.
     pub fn end_input(&mut self) {
-        self.has_input_ended = true;
+        self.departure.has_input_ended = true;
     }
 
     /// Closes a session whose client will send no more, once nothing else can move it on.
     pub(super) fn close_if_served(&mut self, need: Need) -> bool {
-        let is_served = self.has_input_ended
+        let is_served = self.departure.has_input_ended
             && need == Need::Nothing
             && matches!(self.phase, Phase::Serving)
             && self.activity() != Activity::Executing
@@ -116,7 +127,8 @@ impl Conversation {
     /// The client has gone. If it said goodbye first, what it sent before that is still served,
     /// unless that leaves a block open. It would only be rolled back, and keep its locks until then.
     pub fn hang_up(&mut self) {
-        let mut stays_open = matches!(&self.transaction, Transaction::Running(it) if (it.deferred || it.has_begun) && !it.may_end);
+        let mut stays_open =
+            matches!(&self.transaction, Transaction::Running(it) if it.extent == Extent::Block);
         let mut unread = self.input.from(self.cursor.at);
         while let Ok(Some((request, length))) = Request::first(unread, self.message_bytes_max) {
             match request {
@@ -131,13 +143,13 @@ impl Conversation {
 
     /// Whether the running statement waits for a strong table lock.
     pub fn awaits_table(&self) -> bool {
-        matches!((&self.phase, &self.transaction), (Phase::Serving, Transaction::Running(it)) if it.awaits_table)
+        matches!((&self.phase, &self.transaction), (Phase::Serving, Transaction::Running(it)) if it.reported.awaits_table)
     }
 
     /// Ends the conversation on an operator's order. A commit that is under way is answered first,
     /// so that its client is not left in doubt. If that is a job, it is canceled.
     pub fn dismiss(&mut self) {
-        self.is_dismissed = true;
+        self.departure.is_dismissed = true;
         if let Phase::Riding(ride) = &mut self.phase {
             ride.is_canceled = true;
         }
@@ -156,7 +168,7 @@ impl Conversation {
             self.wakeup = Some(Wakeup { socket, sqlstate, is_verdict: true });
         }
         self.interrupt |= !matches!(self.phase, Phase::Unwinding(_));
-        self.just_leased = false;
+        self.loan.is_new = false;
         self.phase = if self.is_running() {
             Phase::Unwinding(Box::new(Ending::Close))
         } else {
@@ -171,6 +183,22 @@ impl Conversation {
         self.expected.clear();
     }
 
+<<<<<<< HEAD
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    /// A pool raises whatever ends its reset as the failure of the transaction before it.
+    fn is_resetting_after_commit(&self) -> bool {
+        self.follows_commit
+            && matches!(&self.transaction, Transaction::Running(it) if it.only_resets)
+    }
+
+=======
+    /// A pool raises whatever ends its reset as the failure of the transaction before it.
+    fn is_resetting_after_commit(&self) -> bool {
+        self.cycle.follows_commit
+            && matches!(&self.transaction, Transaction::Running(it) if it.only_resets)
+    }
+
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     fn say_last_word(&mut self, error: Option<&Diagnostic>) {
         let unknown;
         let error = match &self.phase {
@@ -188,7 +216,7 @@ impl Conversation {
                 unknown = errors::interrupted_after_commit();
                 error.and(Some(&unknown))
             }
-            _ if self.may_have_committed || self.follows_commit && self.is_resetting() => {
+            _ if self.cycle.may_have_committed || self.follows_commit && self.is_resetting() => {
                 unknown = errors::closed_after_commit();
                 error.and(Some(&unknown))
             }

@@ -10,7 +10,7 @@ use interlock_wire::frontend::Request;
 use interlock_wire::{Frame, diagnostic_field};
 use interlock_writeset::codec;
 
-use super::rider::{Arrival, Trip, name_of};
+use super::rider::{BatchOutcome, BatchedTransaction, name_of};
 use super::statements::{Form, Statement};
 use super::{Conversation, Parameters};
 
@@ -24,13 +24,13 @@ const BOARD_COLUMNS: &[u8] = b"\0\x01board\0\0\0\0\0\0\0\0\0\0\x11\xff\xff\xff\x
 #[derive(Debug, PartialEq, Eq)]
 pub enum Breakdown {
     /// This rider was running, and this is what becomes of it.
-    Rider(usize, Arrival),
+    Rider(usize, BatchOutcome),
     Whole,
 }
 
 impl Conversation {
     /// The riders have passed their barriers, and have the settings of `session`.
-    pub fn convoy(session: &Session, trips: &[&Trip], unique: u64) -> Self {
+    pub fn convoy(session: &Session, trips: &[&BatchedTransaction], unique: u64) -> Self {
         let session = Rc::new(Session { retries: 0, ..session.clone() });
         let mut convoy = Self::new(Vec::new(), session, Parameters::default(), usize::MAX, unique);
         convoy.output = Default::default();
@@ -79,7 +79,7 @@ fn put_board(out: &mut Vec<u8>, sequence_memory: &[u8], begun_at: Option<Duratio
 }
 
 /// Deals out all that a convoy's conversation has said, as its riders are to get it if it commits.
-pub fn deal(output: &[u8], trips: &[&Trip]) -> Result<Vec<Arrival>, Breakdown> {
+pub fn deal(output: &[u8], trips: &[&BatchedTransaction]) -> Result<Vec<BatchOutcome>, Breakdown> {
     let mut output = Output(output);
     output.statement(|_| {}).map_err(|arrival| match arrival {
         Arrival::Unfit => Breakdown::Rider(0, arrival),
@@ -106,7 +106,7 @@ impl<'a> Output<'a> {
     }
 
     /// The call that follows a trip fires its deferred triggers, and so belongs to it.
-    fn trip(&mut self, trip: &Trip) -> Result<Arrival, Arrival> {
+    fn trip(&mut self, trip: &BatchedTransaction) -> Result<BatchOutcome, BatchOutcome> {
         let (mut replies, mut sequence_memory) = (Vec::new(), Vec::new());
         for _ in 0..trip.executes {
             self.statement(|frame| {
@@ -123,18 +123,18 @@ impl<'a> Output<'a> {
             DATA_ROW => sequence_memory = frame.body().get(6..).unwrap_or_default().to_vec(),
             _ => {}
         })?;
-        Ok(Arrival::Committed { replies, sequence_memory })
+        Ok(BatchOutcome::Committed { replies, sequence_memory })
     }
 
-    fn statement(&mut self, mut each: impl FnMut(Frame)) -> Result<(), Arrival> {
+    fn statement(&mut self, mut each: impl FnMut(Frame)) -> Result<(), BatchOutcome> {
         loop {
             // A convoy that took too long, or said too much, was cut off.
-            let frame = self.next().ok_or(Arrival::Alone)?;
+            let frame = self.next().ok_or(BatchOutcome::Alone)?;
             if frame.tag() == ERROR_RESPONSE {
                 return Err(match diagnostic_field(frame.body(), b'C') {
-                    Some(b"40001") => Arrival::Lost,
-                    Some(code) if code == CANNOT_RIDE_SQLSTATE.as_bytes() => Arrival::Unfit,
-                    _ => Arrival::Alone,
+                    Some(b"40001") => BatchOutcome::Lost,
+                    Some(code) if code == CANNOT_RIDE_SQLSTATE.as_bytes() => BatchOutcome::Unfit,
+                    _ => BatchOutcome::Alone,
                 });
             }
             each(frame);
@@ -165,20 +165,24 @@ mod tests {
 
     #[test]
     fn each_rider_gets_its_own_replies_or_the_blame() {
-        let simple = Trip { executes: 1, is_simple: true, ..Trip::default() };
-        let pipeline = Trip { executes: 2, ..Trip::default() };
+        let simple =
+            BatchedTransaction { executes: 1, is_simple: true, ..BatchedTransaction::default() };
+        let pipeline = BatchedTransaction { executes: 2, ..BatchedTransaction::default() };
         let deal = |tags, code| deal(&messages(tags, code), &[&simple, &pipeline]);
         let gets =
-            |tags| Arrival::Committed { replies: messages(tags, ""), sequence_memory: vec![] };
+            |tags| BatchOutcome::Committed { replies: messages(tags, ""), sequence_memory: vec![] };
         assert_eq!(deal("2DC 12nC 2NDC 2DC2Ds 2DC", ""), Ok(vec![gets("CN"), gets("2DC2Ds")]));
 
-        assert_eq!(deal("2DC 12nC 2!Z", "23503"), Err(Breakdown::Rider(0, Arrival::Alone)));
+        assert_eq!(deal("2DC 12nC 2!Z", "23503"), Err(Breakdown::Rider(0, BatchOutcome::Alone)));
         assert_eq!(
             deal("2DC 12nC 2!Z", CANNOT_RIDE_SQLSTATE),
-            Err(Breakdown::Rider(0, Arrival::Unfit))
+            Err(Breakdown::Rider(0, BatchOutcome::Unfit))
         );
-        assert_eq!(deal("2DC 12nC 2DC 2C2!Z", "40001"), Err(Breakdown::Rider(1, Arrival::Lost)));
-        assert_eq!(deal("2DC 12nC 2DC 2D", ""), Err(Breakdown::Rider(1, Arrival::Alone)));
+        assert_eq!(
+            deal("2DC 12nC 2DC 2C2!Z", "40001"),
+            Err(Breakdown::Rider(1, BatchOutcome::Lost))
+        );
+        assert_eq!(deal("2DC 12nC 2DC 2D", ""), Err(Breakdown::Rider(1, BatchOutcome::Alone)));
         assert_eq!(deal("!Z", "25006"), Err(Breakdown::Whole));
         assert_eq!(deal("2DC 12nC 2DC 2C2C 2DC !Z", "54000"), Err(Breakdown::Whole));
     }

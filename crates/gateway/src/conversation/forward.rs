@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use interlock_link::lane::Duty;
 use interlock_link::{Adoption, Begun, WriteLocks, resumed};
 use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target};
 use interlock_wire::{Diagnostic, put_message};
@@ -11,6 +12,7 @@ use super::backend::{ADOPT_OID, OPEN_SESSION_OID, Slot};
 use super::preparing::Resolved;
 use super::replies::{Expected, Reply, Source};
 use super::requests::{Message, Step};
+use super::states::{Batch, End, Extent, Flow, Snapshots};
 use super::transaction::QueryProgress;
 use super::{Conversation, Need, Running, Transaction};
 use crate::errors;
@@ -35,6 +37,9 @@ impl Conversation {
         if !self.is_running() {
             self.start_running(now);
         }
+        if let Some(step) = self.use_spent_portal(message) {
+            return step;
+        }
         match request {
             Request::Query { text } => self.query(text, message, now),
             Request::Parse { name: b"", text, types } => self.parse_unnamed(at, text, types),
@@ -47,7 +52,7 @@ impl Conversation {
                 return self.stall();
             }
             Request::Bind { statement: [_, ..], .. }
-                if self.running().may_deallocate && self.is_executing() =>
+                if self.running().bound.may_deallocate && self.is_executing() =>
             {
                 return self.stall();
             }
@@ -80,10 +85,19 @@ impl Conversation {
             Request::Describe(Target::Portal(_)) => self.send(request, Reply::Describe),
             Request::Execute { portal, .. } => {
                 let running = self.running();
+<<<<<<< HEAD
                 running.closing |= running.ending_portal.take_if(|it| **it == *portal).is_some();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+                running.closing |= running.ending_portal.take_if(|it| **it == *portal).is_some();
+                running.is_write_bound = false;
+=======
+                running.end.is_sent |=
+                    running.bound.ending_portal.take_if(|it| **it == *portal).is_some();
+                running.bound.is_write = false;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
                 self.running().executed = true;
                 self.send(request, Reply::Execute);
-                if self.running().copy_bound {
+                if self.running().bound.has_copy {
                     // Whatever followed it would be read as part of the COPY.
                     self.stall();
                 }
@@ -93,7 +107,7 @@ impl Conversation {
                 self.note_statement(Kind::Other, now);
                 self.send(request, Reply::Call);
             }
-            Request::Sync => self.send(request, Reply::Sync),
+            Request::Sync => self.sync(),
             Request::Flush => {
                 self.show();
                 self.flush();
@@ -108,12 +122,29 @@ impl Conversation {
         Step::Consumed(message.length)
     }
 
+    /// Sends the client's Sync.
+    ///
+    /// PostgreSQL 18 stays in a pipeline's implicit block through a Query. A Sync that follows with
+    /// no statement before it then reports the backend as idle without committing, and the next
+    /// statement, which may be another client's, fails. So we give that Sync an empty statement.
+    fn sync(&mut self) {
+        let running = self.running();
+        if running.has_mixed_protocols && !running.errored {
+            let slot = self.new_slot();
+            let empty = Request::Parse { name: slot.name(), text: b"", types: NO_TYPES };
+            self.send(empty, Reply::Reload);
+            self.backend().unwanted.push(slot);
+        }
+        self.send(Request::Sync, Reply::Sync);
+    }
+
     /// Queues the session and the deferred BEGIN, so that they leave in one write with the first
     /// statement. BEGIN goes without a Sync, so its reply comes back with that statement's too.
     pub(super) fn start_running(&mut self, now: Duration) {
         let deferred = matches!(self.transaction, Transaction::Deferred);
+        let extent = if deferred { Extent::Block } else { Extent::Implicit };
         self.transaction =
-            Transaction::Running(Running { began: now, deferred, ..Running::default() });
+            Transaction::Running(Running { began: now, deferred, extent, ..Running::default() });
         self.unit.iter_mut().for_each(|unit| _ = unit.began.get_or_insert(now));
         let is_chained = self.begin.as_ref().is_some_and(|it| it.chained);
         let is_patient = self.has_begun_like_knex();
@@ -124,6 +155,10 @@ impl Conversation {
         self.adopt(is_late.then_some(Begun { at: self.begun_at, is_chained, is_patient }));
         self.send_closures();
         match self.begin.take() {
+            // Any utility statement that takes no snapshot will do, for a backend to take over from a lane.
+            _ if !deferred && self.has_run_in_lane() => {
+                self.send_begin(b"", Some(b"SHOW transaction_isolation"))
+            }
             _ if !deferred => {}
             None => {
                 let has_begin = self.backend().has_begin;
@@ -139,8 +174,13 @@ impl Conversation {
                 self.begin = Some(begin);
             }
         }
-        if deferred && !self.has_begin_portal {
+        if deferred && !self.block.has_begin_portal {
             self.send(Request::Close(Target::Portal(b"")), Reply::BeginClosed);
+        }
+        self.leave_lane();
+        // The lane must let go of its tables, even if the statement that follows waits.
+        if self.running().lane_snapshot.is_some() {
+            self.flush();
         }
     }
 
@@ -163,15 +203,23 @@ impl Conversation {
         let backend = self.backend.as_mut().expect("a session is adopted by a backend");
         let same = |it: &Rc<_>| Rc::ptr_eq(it, &self.session) || it.state == self.session.state;
         let state = (!backend.session.as_ref().is_some_and(same)).then_some(&*self.session.state);
+<<<<<<< HEAD
         let is_another_client = std::mem::replace(&mut backend.client, self.client) != self.client;
         if state.is_some()
             || is_another_client
             || backend.write_locks != write_locks
             || begun.is_some()
         {
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        if state.is_some() || backend.write_locks != write_locks {
+=======
+        let lane = self.lane.as_ref().and_then(|it| it.continuation()).map(Duty::Continue);
+        let has_duty = lane.is_some() || backend.has_duty;
+        if state.is_some() || has_duty || backend.write_locks != write_locks {
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             let mut out = std::mem::take(&mut backend.outgoing.bytes);
             backend
-                .put_adoption(&mut out, Adoption { write_locks, is_another_client, state, begun });
+                .put_adoption(&mut out, Adoption { lane, write_locks, is_another_client, state, begun });
             backend.outgoing.bytes = out;
             backend.session = Some(self.session.clone());
             self.expected.push_back(Expected { at: self.cursor.at, reply: Reply::Adopt });
@@ -188,14 +236,23 @@ impl Conversation {
     /// transaction is handed off, the next one must not start before the verdict.
     fn expect(&mut self, reply: Reply) {
         let (last, running) = (reply.ends_in_ready(), self.running());
-        (running.unsynced, running.unflushed, running.stalled) = (!last, !last, last);
+        let has_open_execute = running.batch == Batch::Executing;
+        running.has_mixed_protocols |= last && has_open_execute && !matches!(reply, Reply::Sync);
+        running.batch = if last {
+            Batch::Synced
+        } else if has_open_execute || matches!(reply, Reply::Execute) {
+            Batch::Executing
+        } else {
+            Batch::Open
+        };
+        running.flow = if last { Flow::Stalled } else { Flow::Unflushed };
         self.expected.push_back(Expected { at: self.cursor.at, reply });
     }
 
     /// Sends nothing more until the backend has answered all that it has been sent.
     pub(super) fn stall(&mut self) -> Step {
-        self.running().stalled = true;
         self.flush();
+        self.running().flow = Flow::Stalled;
         Step::Wait(Need::Nothing)
     }
 
@@ -211,16 +268,22 @@ impl Conversation {
     }
 
     fn flush(&mut self) {
-        if std::mem::take(&mut self.running().unflushed) {
+        if self.running().flow == Flow::Unflushed {
+            self.running().flow = Flow::Flushed;
             Request::Flush.put(&mut self.backend().outgoing.bytes);
         }
     }
 
     pub(super) fn end_copy(&mut self, request: Request) {
         request.put(&mut self.backend().outgoing.bytes);
-        self.running().copying = false;
-        self.running().unflushed = self.running().unsynced;
-        self.flush();
+        let running = self.running();
+        running.copying = false;
+        if running.flow == Flow::Unflushed {
+            running.flow = Flow::Flushed;
+        }
+        if running.batch != Batch::Synced {
+            Request::Flush.put(&mut self.backend().outgoing.bytes);
+        }
     }
 
     /// The backend is made to fail at this very point, so that its transaction, its savepoints
@@ -236,7 +299,9 @@ impl Conversation {
         self.running().has_unnamed = false;
         self.running().query = Some(QueryProgress { start: self.cursor, completed: 0 });
         self.running().only_resets = sql::only_resets(text);
-        self.running().may_end |= sql::may_end_block(text);
+        if sql::may_end_block(text) {
+            self.running().extent = Extent::MayEnd;
+        }
         let preamble = resumed::preamble(message.done, text);
         let remark = self.remark_for(text);
         let parts = [&preamble, text, remark.as_bytes(), b"\0"];
@@ -255,16 +320,32 @@ impl Conversation {
             running.only_resets = resets && (running.only_resets || !running.executed);
             self.note_statement(message.head.kind, now);
             let running = self.running();
-            running.ending_portal.take_if(|it| **it == *portal);
+            running.bound.ending_portal.take_if(|it| **it == *portal);
             running.earlier_ending_portal.take_if(|it| **it == *portal);
             running.setting_portal = (message.head.kind == Kind::Setting).then(|| portal.into());
             if message.head.kind.ends_block() {
+<<<<<<< HEAD
                 running.earlier_ending_portal = running.ending_portal.replace(portal.into());
                 running.has_other_ending |= running.earlier_ending_portal.is_some();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+                running.has_other_ending |= running.ending_portal.replace(portal.into()).is_some();
+=======
+                running.bound.has_other_ending |=
+                    running.bound.ending_portal.replace(portal.into()).is_some();
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             }
+<<<<<<< HEAD
             self.running().copy_bound |= message.head.kind == Kind::Copy;
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+            running.is_write_bound = matches!(message.head.kind, Kind::Modify | Kind::Copy);
+            self.running().copy_bound |= message.head.kind == Kind::Copy;
+=======
+            running.bound.is_write = matches!(message.head.kind, Kind::Modify | Kind::Copy);
+            self.running().bound.has_copy |= message.head.kind == Kind::Copy;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             let statement = self.statements.get(statement).cloned();
-            self.running().may_deallocate |= statement.as_ref().is_some_and(|it| it.deallocates);
+            self.running().bound.may_deallocate |=
+                statement.as_ref().is_some_and(|it| it.deallocates);
             let sets_config = statement.as_ref().is_some_and(|it| it.sets_config);
             let housekeeping = statement.clone().filter(|it| it.housekeeping.is_some());
             let source = statement.zip(slot).map(|(statement, slot)| Source { statement, slot });
@@ -285,6 +366,7 @@ impl Conversation {
         let alone = closing && !self.is_executing();
         let running = self.running();
         running.executed = true;
+<<<<<<< HEAD
         running.setting_portal = None;
         running.has_begun |= kind.begins_block();
         // Outside a block, a procedure commits as it goes, whatever is sent behind it.
@@ -293,6 +375,21 @@ impl Conversation {
         running.has_snapshot &= !running.closing;
         running.keeps_snapshot &= !running.closing;
         (running.closing, running.has_ended) = (closing, false);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        running.has_begun |= kind.begins_block();
+        // Outside a block, a procedure commits as it goes, whatever is sent behind it.
+        let may_commit = kind == Kind::Other && !running.deferred && !running.has_begun;
+        running.may_end |= closing || may_commit;
+        running.has_snapshot &= !running.closing;
+        running.keeps_snapshot &= !running.closing;
+        (running.closing, running.has_ended) = (closing, false);
+=======
+        running.extent = running.extent.after(kind);
+        if running.end.is_sent {
+            running.snapshots = Snapshots::None;
+        }
+        running.end = End { is_sent: closing, has_run: false };
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         running.spared_until = if alone { now + CLOSING_GRACE } else { Duration::ZERO };
     }
 }

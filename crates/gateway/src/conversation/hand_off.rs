@@ -1,49 +1,48 @@
-//! A transaction that reached its commit: its write set leaves, the verdict comes back, and the
-//! client gets what PostgreSQL would have told it.
+//! Takes the write set of a transaction that has reached its commit, and keeps it until its
+//! [verdict](super::verdict).
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_link::{HandOff, Report, Resume};
-use interlock_replicator::{CommitError, Writes};
-use interlock_wire::backend::{EMPTY_QUERY_RESPONSE, put_command_complete};
-use interlock_wire::{Violation, put_message};
-use interlock_writeset::{FenceId, HeldLocks, Verdict, codec};
+use interlock_link::{HandOff, Report};
+use interlock_replicator::Writes;
+use interlock_wire::Violation;
+use interlock_writeset::{FenceId, HeldLocks, codec};
 
-use super::buffers::Place;
-use super::ending::Ending;
 use super::in_place::Committed;
+use super::lane::LaneTransaction;
 use super::replies::Reply;
-use super::transaction::Doom;
-use super::{Begin, Conversation, Parameters, Phase, Running, Skip, Transaction};
-use crate::{Cause, errors};
+use super::unwind::Ending;
+use super::{Conversation, Parameters, Phase, Transaction};
+use crate::lane::Snapshot;
 
 pub struct HandedOff {
     /// The encoded [`Report::HandOff`], and the write set within it.
-    report: Bytes,
+    pub report: Bytes,
     write_set: Bytes,
     /// The message during which the transaction reached its commit.
-    at: u64,
-    cut_short: CutShort,
+    pub at: u64,
+    pub cut_short: CutShort,
     /// As [`Running::began`].
     began: Duration,
     /// When it began to wait for its verdict.
     pub since: Duration,
     /// By how much the backend's offsets into that message exceed the client's.
-    shift: usize,
+    pub shift: usize,
     /// If it commits, the session will need this very backend.
     pub pins: bool,
     /// The session's reported settings after the rollback.
     pub parameters: Parameters,
     /// It only completes an index, which exists whatever the verdict.
-    index_logged: bool,
+    pub index_logged: bool,
     is_job: bool,
     writes: Writes,
     /// The client has asked to cancel. Only a job takes notice.
     pub is_canceled: bool,
     /// What came before it, if its backend has been unwound since.
-    earlier: Committed,
+    pub earlier: Committed,
+    /// Has its lane hold its tables until the verdict, so that no table lock fails it.
+    pub lane_snapshot: Option<Snapshot>,
 }
 
 impl HandedOff {
@@ -58,7 +57,7 @@ impl HandedOff {
 /// PostgreSQL commits before it sends the tag of a Query or an Execute, but after the replies
 /// that come before a Sync and the result of a FunctionCall.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum CutShort {
+pub enum CutShort {
     Query,
     EmptyQuery,
     Execute,
@@ -92,7 +91,7 @@ impl Conversation {
             }
             let parameters = self.parameters.clone();
             let index_logged =
-                matches!(&self.transaction, Transaction::Running(it) if it.index_logged);
+                matches!(&self.transaction, Transaction::Running(it) if it.reported.index_logged);
             let handed_off = HandedOff {
                 report,
                 write_set,
@@ -108,6 +107,7 @@ impl Conversation {
                 writes: hand_off.writes,
                 is_canceled: false,
                 earlier: self.committed(),
+                lane_snapshot: None,
             };
             if hand_off.waiter.is_some() {
                 self.phase = Phase::Certifying(handed_off);
@@ -119,6 +119,37 @@ impl Conversation {
             self.wake(waiter, "40001");
         }
         Ok(())
+    }
+
+    /// Hands off what a transaction has written in a lane, during the message at `at`.
+    pub(super) fn hand_off_buffer(
+        &mut self,
+        lane: &LaneTransaction,
+        at: u64,
+        cut_short: CutShort,
+        chain: bool,
+    ) {
+        let mut write_set = Vec::new();
+        let mut hand_off = lane.buffer.hand_off("COMMIT", lane.locks.held, &mut write_set);
+        (hand_off.writes, self.locks) = (lane.locks.writes(), lane.locks.held);
+        hand_off.resume.chain = chain.then_some("BEGIN");
+        let writes = hand_off.writes;
+        self.transaction = Transaction::None;
+        self.phase = Phase::Certifying(HandedOff {
+            report: codec::encode(&Report::HandOff(hand_off)).into(),
+            write_set: write_set.into(),
+            at,
+            cut_short,
+            shift: 0,
+            pins: false,
+            parameters: self.parameters.clone(),
+            index_logged: false,
+            is_job: false,
+            writes,
+            is_canceled: false,
+            earlier: Committed::default(),
+            lane_snapshot: lane.snapshot.clone().filter(|_| writes == Writes::Locked),
+        });
     }
 
     /// The fence of a transaction that has handed off. The caller must lift it, because the write
@@ -179,9 +210,10 @@ impl Conversation {
     }
 
     pub fn is_commit_canceled(&self) -> bool {
-        self.is_dismissed
+        self.departure.is_dismissed
             || matches!(&self.phase, Phase::Certifying(handed_off) if handed_off.is_canceled)
     }
+<<<<<<< HEAD
 
     pub fn decided(&mut self, outcome: Result<Verdict, CommitError>, now: Duration) {
         let Phase::Certifying(handed_off) = std::mem::replace(&mut self.phase, Phase::Serving)
@@ -289,4 +321,112 @@ impl Conversation {
             }
         }
     }
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+
+    pub fn decided(&mut self, outcome: Result<Verdict, CommitError>, now: Duration) {
+        let Phase::Certifying(handed_off) = std::mem::replace(&mut self.phase, Phase::Serving)
+        else {
+            unreachable!("a verdict comes only while it is needed");
+        };
+        let hand_off = handed_off.report();
+        self.may_have_committed |=
+            matches!(outcome, Ok(Verdict::Commit) | Err(CommitError::Unknown));
+        self.has_yielded &= outcome != Ok(Verdict::Commit);
+        self.has_yielded |= matches!(outcome, Ok(Verdict::Yielded { .. }));
+        let (cause, error) = match outcome {
+            Ok(Verdict::Commit) => {
+                return match hand_off.waiter {
+                    Some(waiter) => self.commit_in_place(&handed_off, waiter, now),
+                    None => self.resume(&handed_off, hand_off, now),
+                };
+            }
+            Ok(Verdict::Conflict { claim, .. }) if hand_off.draws.contains(&claim) => {
+                (Cause::Conflict, errors::sequence_changed(hand_off.table_of(claim)))
+            }
+            Ok(Verdict::Fenced { claim, .. } | Verdict::Reserved { claim, .. })
+                if hand_off.draws.contains(&claim) =>
+            {
+                (Cause::Fenced, errors::sequence_changed(hand_off.table_of(claim)))
+            }
+            Ok(Verdict::Conflict { claim, .. }) => {
+                (Cause::Conflict, errors::conflict(hand_off.table_of(claim)))
+            }
+            Ok(Verdict::Fenced { claim, .. } | Verdict::Reserved { claim, .. }) => {
+                (Cause::Fenced, errors::fenced(hand_off.table_of(claim)))
+            }
+            Ok(Verdict::Yielded { claim, .. }) => {
+                (Cause::Yielded, errors::yielded(hand_off.table_of(claim)))
+            }
+            Ok(Verdict::NeedsLocks) => (Cause::NeedsLocks, errors::needs_locks()),
+            Ok(Verdict::Unscreened) => unreachable!("the replicator submits such a one again"),
+            Ok(Verdict::SnapshotTooOld) => (Cause::SnapshotTooOld, errors::snapshot_too_old()),
+            Ok(Verdict::Disowned) => (Cause::Disowned, errors::disowned()),
+            Ok(Verdict::LocksLost) => (Cause::LocksLost, errors::locks_lost()),
+            Err(error @ CommitError::Unknown) => {
+                // Whatever the client reads next must include this commit, if there was one.
+                (self.first, self.synchronized_before) = (true, 0);
+                (Cause::Unknown, errors::no_verdict(error))
+            }
+            Err(error @ CommitError::TooLarge) => (Cause::TooLarge, errors::no_verdict(error)),
+            Err(error @ CommitError::Aborted(_)) => (Cause::JobFailed, errors::no_verdict(error)),
+            Err(error) => (Cause::Unavailable, errors::no_verdict(error)),
+        };
+        // The index exists, so no error will do that says that nothing has committed.
+        let has_index = handed_off.index_logged && cause != Cause::Unknown;
+        let error = if has_index { errors::index_left_invalid() } else { error };
+        if let Some(waiter) = hand_off.waiter {
+            return self.lose_in_place(waiter, Doom { cause, error });
+        }
+        let error = handed_off.earlier.qualify(error);
+        self.parameters = handed_off.parameters.clone();
+        if !self.retry(Some(cause), &error) {
+            self.fail(handed_off.at, error, false);
+        }
+    }
+
+    /// Makes up for what the rollback cut short, and carries on after the commit.
+    fn resume(&mut self, handed_off: &HandedOff, hand_off: HandOff, now: Duration) {
+        let HandOff { mut resume, session, .. } = hand_off;
+        self.output.release();
+        if matches!(handed_off.cut_short, CutShort::Query | CutShort::Execute) {
+            put_command_complete(&mut self.output.bytes, resume.tag);
+        } else {
+            // No statement was running, so this describes an earlier one, maybe another client's.
+            resume = Resume::default();
+        }
+        if handed_off.cut_short == CutShort::EmptyQuery {
+            put_message(&mut self.output.bytes, EMPTY_QUERY_RESPONSE, &[]);
+        }
+        self.show();
+        self.first = false;
+        self.forget_block();
+        // A Query has dropped the unnamed statement; that stays, and only later messages are undone.
+        self.statements.undo_from(handed_off.at + 1);
+        (self.cursor, self.skip) = match resume.rest_at {
+            Some(rest_at) if handed_off.cut_short == CutShort::Query => (
+                Place { at: handed_off.at, skip: rest_at as usize - handed_off.shift },
+                Skip::Nothing,
+            ),
+            _ => (Place::start_of(handed_off.at), Skip::Answered),
+        };
+        match session {
+            // Its reported settings came with the hand-off.
+            Some(session) => self.session = Rc::new(session),
+            None => self.parameters = handed_off.parameters.clone(),
+        }
+        if let Some(chain) = resume.chain {
+            self.begin = Some(Begin { text: chain.as_bytes().into(), chained: true });
+            self.transaction = Transaction::Deferred;
+        } else if self.backend.is_some() && self.session.pinned {
+            // A LISTEN must take effect now, and not when the client next speaks.
+            let write_locks = self.backend().write_locks;
+            self.adopt(write_locks);
+            if !self.expected.is_empty() {
+                let running = Running { began: now, stalled: true, ..Running::default() };
+                self.transaction = Transaction::Running(running);
+            }
+        }
+    }
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }

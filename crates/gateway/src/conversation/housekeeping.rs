@@ -18,7 +18,7 @@ use interlock_wire::backend::{self, put_command_complete};
 use interlock_wire::frontend::{NO_TYPES, Request, Target};
 
 use super::backend::SLOT_PREFIX;
-use super::buffers::Place;
+use super::buffers::Cursor;
 use super::local::is_empty_bind;
 use super::replies::{Expected, Reply};
 use super::requests::{Message, Step};
@@ -51,14 +51,16 @@ impl Conversation {
         }
         let (housekeeping, rest_at) = self.housekeeping_in(message.request)?;
         match self.transaction {
-            _ if housekeeping == Housekeeping::RollbackTo && !self.has_savepoint => return None,
+            _ if housekeeping == Housekeeping::RollbackTo && !self.block.has_savepoint => {
+                return None;
+            }
             Transaction::Doomed { in_block: true, .. } => {}
             Transaction::Failed(_) if housekeeping == Housekeeping::RollbackTo => {}
             _ => return None,
         }
         let is_ping = housekeeping == Housekeeping::Empty && self.cursor.skip == 0;
         match message.request {
-            Request::Query { .. } | Request::Execute { .. } if is_ping && self.has_locked => {
+            Request::Query { .. } | Request::Execute { .. } if is_ping && self.block.has_locked => {
                 self.terminate(&errors::pinged_without_locks());
                 return Some(Step::Again);
             }
@@ -76,8 +78,8 @@ impl Conversation {
             Request::Describe(Target::Portal(_)) => self.reply(backend::NO_DATA),
             Request::Bind { portal, statement, .. } => {
                 let statement = self.statements.get(statement)?.clone();
-                self.bound_ending.take_if(|it| *it.portal == *portal);
-                self.bound_housekeeping =
+                self.block.bound_ending.take_if(|it| *it.portal == *portal);
+                self.block.bound_housekeeping =
                     Some(BoundHousekeeping { portal: portal.into(), statement });
                 self.reply(backend::BIND_COMPLETE);
             }
@@ -102,7 +104,12 @@ impl Conversation {
                 self.statements.get(name)?
             }
             Request::Execute { portal, .. } | Request::Describe(Target::Portal(portal)) => {
-                &self.bound_housekeeping.as_ref().filter(|it| *it.portal == *portal)?.statement
+                &self
+                    .block
+                    .bound_housekeeping
+                    .as_ref()
+                    .filter(|it| *it.portal == *portal)?
+                    .statement
             }
             _ => return None,
         };
@@ -112,7 +119,7 @@ impl Conversation {
     fn perform(&mut self, housekeeping: &Housekeeping, at: u64) {
         match housekeeping {
             Housekeeping::Empty => return self.reply(backend::EMPTY_QUERY_RESPONSE),
-            Housekeeping::Savepoint => self.has_savepoint = true,
+            Housekeeping::Savepoint => self.block.has_savepoint = true,
             Housekeeping::Release => {}
             Housekeeping::RollbackTo => {
                 if let Transaction::Failed(error) = &self.transaction {
@@ -188,7 +195,7 @@ impl Conversation {
         at: u64,
         progress: Option<QueryProgress>,
         in_block: bool,
-    ) -> Option<Place> {
+    ) -> Option<Cursor> {
         // A later Parse may have replaced the statement that it names.
         self.statements.undo_from(at);
         let (place, request) = self.what_is_left(at, progress)?;
@@ -219,10 +226,10 @@ impl Conversation {
         &self,
         at: u64,
         progress: Option<QueryProgress>,
-    ) -> Option<(Place, Request<'_>)> {
+    ) -> Option<(Cursor, Request<'_>)> {
         let (mut request, _) =
             Request::first(self.input.from(at), self.message_bytes_max).ok()??;
-        let mut place = Place::start_of(at);
+        let mut place = Cursor::start_of(at);
         if let Request::Query { text } = &mut request {
             let progress = progress.filter(|it| it.start.at == at).unwrap_or_default();
             place.skip = progress.start.skip;

@@ -80,7 +80,7 @@ impl Conversation {
         self.wake(waiter, Waiter::COMMITTED);
         self.output.release();
         self.show();
-        self.first = false;
+        self.needs_first_barrier = false;
         let Running { began, committed, .. } = self.running();
         // The locks that an applier may have seen until now are gone.
         *began = now;

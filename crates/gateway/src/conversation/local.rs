@@ -7,6 +7,7 @@ use interlock_wire::backend::{self, put_command_complete};
 use interlock_wire::frontend::{NO_TYPES, Request, Target};
 use interlock_wire::{Diagnostic, Fields, Violation, put_message};
 
+use super::hand_off::CutShort;
 use super::requests::{Message, Step};
 use super::statements::{Description, Statement};
 use super::{Begin, BoundEnding, Conversation, Need, Transaction};
@@ -36,9 +37,13 @@ impl Conversation {
                         self.statements.of_sql.remove(name);
                     }
                     Target::Portal(name) => {
-                        self.has_begin_portal &= !name.is_empty();
-                        self.bound_ending.take_if(|it| *it.portal == *name);
-                        self.bound_housekeeping.take_if(|it| *it.portal == *name);
+                        self.block.has_begin_portal &= !name.is_empty();
+                        self.lane
+                            .iter_mut()
+                            .filter(|_| name.is_empty())
+                            .for_each(|it| it.portal = None);
+                        self.block.bound_ending.take_if(|it| *it.portal == *name);
+                        self.block.bound_housekeeping.take_if(|it| *it.portal == *name);
                     }
                 }
                 self.reply(backend::CLOSE_COMPLETE);
@@ -83,7 +88,7 @@ impl Conversation {
 
     /// The COMMIT or ROLLBACK that the client has bound to this portal, if any.
     pub(super) fn ending_in(&self, portal: &[u8]) -> Option<Control> {
-        self.bound_ending.as_ref().filter(|it| *it.portal == *portal).map(|it| it.control)
+        self.block.bound_ending.as_ref().filter(|it| *it.portal == *portal).map(|it| it.control)
     }
 
     fn allowed_control(&self, kind: Kind) -> Option<Control> {
@@ -104,8 +109,8 @@ impl Conversation {
             }
             Request::Bind { portal, statement, values } if self.is_rolled_back() => {
                 self.parameterless(statement).filter(|_| is_empty_bind(values) == Ok(true))?;
-                self.bound_housekeeping.take_if(|it| *it.portal == *portal);
-                self.bound_ending = Some(BoundEnding { portal: portal.into(), control });
+                self.block.bound_housekeeping.take_if(|it| *it.portal == *portal);
+                self.block.bound_ending = Some(BoundEnding { portal: portal.into(), control });
                 self.reply(backend::BIND_COMPLETE);
             }
             Request::Bind { .. } => return self.bind_and_execute(control, message),
@@ -156,7 +161,7 @@ impl Conversation {
         let statement =
             self.parameterless(statement).filter(|_| is_empty_bind(values) == Ok(true))?;
         let (mut length, mut described) = (0, false);
-        loop {
+        let execute_length = loop {
             let next = Request::first(&message.following[length..], 0).ok()?;
             let Some((request, its_length)) = next else { return Some(Step::Wait(Need::Nothing)) };
             length += its_length;
@@ -164,15 +169,16 @@ impl Conversation {
                 Request::Describe(Target::Portal(it)) if it == portal && !described => {
                     described = true;
                 }
-                Request::Execute { portal: it, .. } if it == portal => break,
+                Request::Execute { portal: it, .. } if it == portal => break its_length,
                 _ => return None,
             }
-        }
+        };
         self.reply(backend::BIND_COMPLETE);
         if described {
             self.reply(backend::NO_DATA);
         }
-        let done = self.execute(control, &statement.text, message);
+        let at = message.at + (message.length + length - execute_length) as u64;
+        let done = self.execute(control, &statement.text, Message { at, ..message });
         Some(if done { Step::Consumed(message.length + length) } else { Step::Again })
     }
 
@@ -180,7 +186,7 @@ impl Conversation {
         self.statements.get(name).filter(|statement| *statement.declared == *NO_TYPES).cloned()
     }
 
-    /// Returns false if it failed.
+    /// Returns false if it failed, or needs a verdict.
     fn execute(&mut self, control: Control, text: &[u8], message: Message) -> bool {
         let (tag, in_block) = match (control, &self.transaction) {
             (Control::Begin { tag, plain }, _) => {
@@ -191,7 +197,7 @@ impl Conversation {
             (
                 Control::Commit { chain },
                 Transaction::Doomed { error, .. } | Transaction::Failed(error),
-            ) if !(errors::is_cancel(error)
+            ) if !((errors::is_cancel(error) || self.block.has_failed_by_itself)
                 && matches!(self.transaction, Transaction::Failed(_))) =>
             {
                 // PostgreSQL chains from a failed block, so what follows must not run as if it stood alone.
@@ -201,15 +207,35 @@ impl Conversation {
                 self.fail(message.at, error, in_block);
                 return false;
             }
+            (Control::Commit { chain }, Transaction::Deferred)
+                if let Some(lane) = self.lane.take_if(|it| it.buffer.has_written()) =>
+            {
+                let mut cut_short = CutShort::Execute;
+                if let Request::Query { .. } = message.request {
+                    self.statements.set(message.at, b"", None);
+                    cut_short = CutShort::Query;
+                }
+                self.hand_off_buffer(&lane, message.at, cut_short, chain);
+                return false;
+            }
             (Control::Commit { chain }, Transaction::Deferred) => ("COMMIT", chain),
             (Control::Commit { chain } | Control::Rollback { chain }, _) => ("ROLLBACK", chain),
         };
         if let Some(begin) = &mut self.begin {
             begin.chained = !matches!(control, Control::Begin { .. });
         }
+        if self.is_in_lane() {
+            self.show();
+        }
         self.forget_block();
+<<<<<<< HEAD
         self.begun_at = self.now;
         self.has_begin_portal =
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        self.has_begin_portal =
+=======
+        self.block.has_begin_portal =
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             matches!((control, message.request), (Control::Begin { .. }, Request::Bind { .. }));
         self.transaction = if in_block { Transaction::Deferred } else { Transaction::None };
         put_command_complete(&mut self.output.bytes, tag);
@@ -221,14 +247,15 @@ impl Conversation {
         match std::mem::replace(&mut self.transaction, Transaction::None) {
             Transaction::Doomed { error, in_block } => self.fail(message.at, *error, in_block),
             Transaction::Failed(cause)
-                if self.is_error_due && self.housekeeping_in(message.request).is_none() =>
+                if self.block.is_error_due && self.housekeeping_in(message.request).is_none() =>
             {
                 self.fail(message.at, *cause, true);
             }
             Transaction::Failed(cause) => {
-                let is_error_due = self.is_error_due;
+                let is_error_due = self.block.is_error_due;
                 self.fail(message.at, self.error_in_failed_block(message.request), false);
-                (self.transaction, self.is_error_due) = (Transaction::Failed(cause), is_error_due);
+                (self.transaction, self.block.is_error_due) =
+                    (Transaction::Failed(cause), is_error_due);
             }
             _ => unreachable!("only a transaction that was rolled back rejects messages"),
         }

@@ -3,23 +3,36 @@
 //! - `requests` walks the client's messages, and decides when each may go ahead.
 //! - `local` answers those that need no backend. `forward` sends the others to one, and `preparing`
 //!   gives that backend the statements they name. `spare` is for a backend that may only prepare.
-//! - `replies` matches what the backend says with what was sent.
-//! - `hand_off` takes a commit to its verdict. `in_place` is for a backend that waits for it.
-//! - `ending` rolls a transaction back under its client, and runs a unit again. `postponing` and
+//! - `replies` matches what the backend says with what was sent, and passes on `reports` and `backend_errors`.
+//! - A commit goes through `hand_off`, `unwind` and `verdict`, or ends in `failed_commit`. `in_place` is
+//!   for a backend that waits for the verdict.
+//! - `abort` rolls a transaction back under its client, and runs a unit again. `postponing` and
 //!   `housekeeping` choose when its client is told, and `closing` ends the conversation.
+<<<<<<< HEAD
 //! - `preview`, `trip` and `convoy` are for transactions that want a hot row.
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+//! - `whole` chooses whether a transaction takes locks for its writes.
+//! - `preview`, `trip` and `convoy` are for transactions that want a hot row.
+=======
+//! - `whole` chooses whether a transaction takes locks for its writes.
+//! - `lane` runs a transaction without a backend of its own, for as long as that works.
+//! - `preview`, `rider`, `transcript` and `convoy` are for transactions that want a hot row.
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
+mod abort;
 mod backend;
+mod backend_errors;
 mod buffers;
 mod closing;
 mod convoy;
-mod ending;
+mod failed_commit;
 mod forward;
 #[cfg(test)]
 mod fuzz;
 mod hand_off;
 mod housekeeping;
 mod in_place;
+mod lane;
 mod libraries;
 mod local;
 mod lost_chain;
@@ -29,16 +42,21 @@ mod preparing;
 mod preview;
 mod quantum;
 mod replies;
+mod reports;
 mod requests;
 mod reset;
 mod rider;
 mod spare;
 mod statements;
+mod states;
 mod step_limit;
 #[cfg(test)]
 mod tests;
 mod time_limit;
 mod transaction;
+mod transcript;
+mod unwind;
+mod verdict;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -51,18 +69,22 @@ use interlock_replicator::Standing;
 use interlock_wire::Diagnostic;
 use interlock_wire::backend::{Status, put_ready_for_query};
 use interlock_writeset::{FenceId, HeldLocks, Key};
-pub use rider::{Arrival, Trip};
+pub use rider::{BatchOutcome, BatchedTransaction};
+pub use transcript::{Transcript, findings};
 
-use self::buffers::{Outbox, Place, Tape};
-use self::ending::Ending;
+use self::buffers::{Cursor, Outbox, ReplayBuffer};
 use self::hand_off::HandedOff;
-use self::housekeeping::{BoundHousekeeping, Closures};
+use self::housekeeping::Closures;
 use self::in_place::Wakeup;
+use self::lane::LaneTransaction;
+pub(crate) use self::lane::{LockQuestion, Locked};
 use self::quantum::Quantum;
 use self::replies::{Expected, Reply};
 use self::statements::Statements;
+use self::states::{Block, Cycle, Departure, Flow, Loan, Pinning, Progress};
 use self::step_limit::StepLimit;
 use self::transaction::{Begin, BoundEnding, Running, Transaction, Unit};
+use crate::conversation::unwind::Ending;
 use crate::errors;
 use crate::pool::Activity;
 use crate::stats::Loss;
@@ -82,11 +104,13 @@ pub enum Need {
     /// [`Conversation::lease`] or [`Conversation::refuse`]. No snapshot has been taken yet, so
     /// this is where a transaction can be made to wait at no cost.
     Backend,
+    /// The answer to [`Conversation::lane_question`].
+    Lane,
     /// [`Conversation::release`].
     Release,
     /// The verdict on [`Conversation::write_set`], and then [`Conversation::decided`].
     Verdict,
-    /// [`Conversation::alight`], after [`Conversation::board`].
+    /// [`Conversation::leave_convoy`], after [`Conversation::board`].
     Convoy,
     /// Write what is left and hang up. A backend that was not released is not fit for reuse.
     Close,
@@ -137,20 +161,21 @@ enum Skip {
 
 pub struct Conversation {
     pub quantum: Quantum,
-    /// Whether the pool would let the session keep its backend. The shell says so before each reply,
-    /// and has the pool do so straight afterwards if it finds a promise.
-    pub may_pin: bool,
-    pub has_promised_pin: bool,
-    input: Tape,
+    pub pinning: Pinning,
+    input: ReplayBuffer,
     /// The next message to serve.
-    cursor: Place,
+    cursor: Cursor,
     skip: Skip,
     message_bytes_max: usize,
     output: Outbox,
     phase: Phase,
     transaction: Transaction,
+    block: Block,
+    cycle: Cycle,
+    lane: Option<Box<LaneTransaction>>,
     /// The BEGIN to send for a deferred transaction, unless it is a plain one.
     begin: Option<Begin>,
+<<<<<<< HEAD
     /// When that transaction began.
     begun_at: Duration,
     /// As of the last [`Self::advance`].
@@ -167,8 +192,20 @@ pub struct Conversation {
     has_savepoint: bool,
     /// The client's block has taken a lock in the group.
     has_locked: bool,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    /// The client ran that BEGIN in the unnamed portal, and has not closed it.
+    has_begin_portal: bool,
+    bound_ending: Option<BoundEnding>,
+    bound_housekeeping: Option<BoundHousekeeping>,
+    /// Whether the transaction block may have a savepoint to go back to.
+    has_savepoint: bool,
+    /// The client's block has taken a lock in the group.
+    has_locked: bool,
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     /// A write set has yielded to a holder, and none has committed since. Its retry joins the lock's queue.
     has_yielded: bool,
+<<<<<<< HEAD
     /// The block that was rolled back had changed a setting by which statements are parsed.
     has_own_parsing: bool,
     /// The block has failed, but no write has been told why, so its program may not know yet.
@@ -177,18 +214,35 @@ pub struct Conversation {
     is_ready: bool,
     habits: libraries::Habits,
     chain: lost_chain::Chain,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    /// The block that was rolled back had changed a setting by which statements are parsed.
+    has_own_parsing: bool,
+    /// The block has failed, but no write has been told why, so its program may not know yet.
+    is_error_due: bool,
+    /// No message has been looked at since the last ReadyForQuery.
+    is_ready: bool,
+    /// Since the last ReadyForQuery there has been a Flush, and after it at most Closes and a Sync.
+    follows_flush: bool,
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     closures: Closures,
     unit: Option<Unit>,
-    /// Since the last ReadyForQuery, a transaction has committed or may have.
-    may_have_committed: bool,
-    /// When that was last so.
+    /// When a transaction last committed, or may have.
     committed_at: Option<Duration>,
+<<<<<<< HEAD
     /// Whether it was so at the last ReadyForQuery, leaving aside those of resets.
     follows_commit: bool,
     /// All that is left until the next ReadyForQuery only resets the session.
     is_whole_reset: bool,
     /// Since the last ReadyForQuery, the client has asked to cancel what it had sent.
     is_canceled: bool,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    /// Whether it was so at the last ReadyForQuery.
+    follows_commit: bool,
+    /// Since the last ReadyForQuery, the client has asked to cancel what it had sent.
+    is_canceled: bool,
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     /// It has no client, and its replies are dealt out to its riders.
     is_convoy: bool,
     /// The error of a doomed transaction, while another stands in for it to prepare statements.
@@ -204,29 +258,25 @@ pub struct Conversation {
     /// The source of numbers that no other client has.
     unique: u64,
     /// No transaction has read anything yet, so by default the next one is synchronized.
-    first: bool,
+    needs_first_barrier: bool,
     /// Messages that start before this had arrived when the last barrier began.
     synchronized_before: u64,
     /// The message that goes ahead although its barrier has failed, since it only resets the session.
     barrier_waived_at: Option<u64>,
 
     backend: Option<Box<Backend>>,
-    /// The backend has come for the message at the cursor, and is not to be released unused.
-    just_leased: bool,
-    /// The backend was lent only to prepare statements.
-    is_on_spare: bool,
+    loan: Loan,
     /// The replies that the backend owes, in order.
     expected: VecDeque<Expected>,
+    /// The backend is to be sent SIGINT.
     interrupt: bool,
-    /// An operator has terminated the session, which ends once any verdict has been passed on.
-    is_dismissed: bool,
-    has_input_ended: bool,
-    moving: closing::Move,
+    departure: Departure,
     termination_token: Option<u64>,
     /// What the last [`Self::advance`] returned.
     need: Need,
     losses: Vec<Loss>,
     abandoned: Option<Abandoned>,
+    batch_rows: Option<Box<[Key]>>,
     contended: Option<Key>,
     queued: Option<Key>,
     /// What came with the last hand-off, until the shell takes it.
@@ -247,16 +297,19 @@ impl Conversation {
     ) -> Self {
         let mut conversation = Self {
             quantum: Quantum::unlimited(),
-            may_pin: true,
-            has_promised_pin: false,
-            input: Tape::default(),
-            cursor: Place::default(),
+            pinning: Pinning { is_allowed: true, is_promised: false },
+            input: ReplayBuffer::default(),
+            cursor: Cursor::default(),
             skip: Skip::Nothing,
             message_bytes_max,
             output: Outbox::default(),
             phase: Phase::Serving,
             transaction: Transaction::None,
+            block: Block::default(),
+            cycle: Cycle::default(),
+            lane: None,
             begin: None,
+<<<<<<< HEAD
             begun_at: Duration::ZERO,
             now: Duration::ZERO,
             is_in_block: false,
@@ -266,19 +319,40 @@ impl Conversation {
             bound_housekeeping: None,
             has_savepoint: false,
             has_locked: false,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+            has_begin_portal: false,
+            bound_ending: None,
+            bound_housekeeping: None,
+            has_savepoint: false,
+            has_locked: false,
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             has_yielded: false,
+<<<<<<< HEAD
             has_own_parsing: false,
             is_error_due: false,
             is_ready: true,
             habits: <_>::default(),
             chain: <_>::default(),
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+            has_own_parsing: false,
+            is_error_due: false,
+            is_ready: true,
+            follows_flush: false,
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             closures: Closures::default(),
             unit: None,
-            may_have_committed: false,
             committed_at: None,
+<<<<<<< HEAD
             follows_commit: false,
             is_whole_reset: false,
             is_canceled: false,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+            follows_commit: false,
+            is_canceled: false,
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             is_convoy: false,
             postponed: None,
             session,
@@ -287,21 +361,19 @@ impl Conversation {
             statements: Statements::default(),
             client: unique,
             unique,
-            first: true,
+            needs_first_barrier: true,
             synchronized_before: 0,
             barrier_waived_at: None,
             backend: None,
-            just_leased: false,
-            is_on_spare: false,
+            loan: Loan::default(),
             expected: VecDeque::new(),
             interrupt: false,
-            is_dismissed: false,
-            has_input_ended: false,
-            moving: closing::Move::No,
+            departure: Departure::default(),
             termination_token: None,
             need: Need::Nothing,
             losses: Vec::new(),
             abandoned: None,
+            batch_rows: None,
             contended: None,
             queued: None,
             fence: None,
@@ -318,7 +390,7 @@ impl Conversation {
     pub fn advance(&mut self, conditions: &Conditions) -> Need {
         let mut steps = StepLimit::default();
         self.now = conditions.now;
-        if self.may_have_committed {
+        if self.cycle.may_have_committed {
             self.committed_at = Some(conditions.now);
         }
         self.need = loop {
@@ -359,8 +431,9 @@ impl Conversation {
     pub fn held_bytes(&self) -> usize {
         let arriving = self.backend.as_ref().map_or(0, |backend| backend.partial.len());
         let begin = self.begin.as_ref().map_or(0, |begin| begin.text.len());
-        let bound = self.bound_housekeeping.as_ref().map_or(0, |it| it.statement.bytes());
-        let kept = self.session.state.len() + begin + bound + self.closures.bytes.len();
+        let bound = self.block.bound_housekeeping.as_ref().map_or(0, |it| it.statement.bytes());
+        let lane = self.lane.as_ref().map_or(0, |it| it.bytes);
+        let kept = self.session.state.len() + lane + begin + bound + self.closures.bytes.len();
         self.input.len() + self.statements.bytes() + arriving + self.output.bytes.len() + kept
     }
 
@@ -388,7 +461,7 @@ impl Conversation {
 
     pub fn lease(&mut self, backend: Box<Backend>) {
         assert!(self.backend.replace(backend).is_none(), "a client has one backend at a time");
-        (self.just_leased, self.is_on_spare) = (true, false);
+        self.loan = Loan { is_new: true, is_spare: false };
     }
 
     /// Gives up the backend. It is returned only if it can serve another client, and must be closed
@@ -406,7 +479,7 @@ impl Conversation {
         }
         match &self.transaction {
             Transaction::Running(running) if !self.has_handed_off() => {
-                let owed = !self.expected.is_empty() && !running.unflushed;
+                let owed = !self.expected.is_empty() && running.flow != Flow::Unflushed;
                 let unsent = self.backend.as_ref().is_some_and(|it| !it.outgoing.bytes.is_empty());
                 let busy = unsent || owed && !running.copying;
                 if busy && self.wants_backend_bytes() {
@@ -421,7 +494,7 @@ impl Conversation {
 
     /// What `pg_stat_activity` says of the client, where no backend speaks for it.
     pub fn client_state(&self) -> ClientState {
-        let is_served = self.is_ready
+        let is_served = self.cycle.progress == Progress::Ready
             && self.need == Need::Nothing
             && self.expected.is_empty()
             && matches!(self.phase, Phase::Serving);
@@ -477,6 +550,11 @@ impl Conversation {
         self.abandoned.take()
     }
 
+    /// The rows of such a batch, if it took locks.
+    pub fn take_batch_rows(&mut self) -> Option<Box<[Key]>> {
+        self.batch_rows.take()
+    }
+
     /// The running statement has turned out to be long.
     pub fn linger(&mut self) {
         if matches!(self.phase, Phase::Serving) {
@@ -498,7 +576,7 @@ impl Conversation {
             Phase::Certifying(handed_off) => self.session.pinned || handed_off.pins,
             _ => self.session.pinned,
         };
-        self.backend.is_some() && !pinned && !self.just_leased && !self.is_running()
+        self.backend.is_some() && !pinned && !self.loan.is_new && !self.is_running()
     }
 
     fn is_running(&self) -> bool {
@@ -528,12 +606,19 @@ impl Conversation {
     /// Sends ReadyForQuery, after which the client has seen everything.
     fn ready(&mut self) {
         self.output.release();
+<<<<<<< HEAD
         // What has arrived already begins only now, so it needs a barrier of its own.
         self.synchronized_before = 0;
         self.follows_commit &= std::mem::take(&mut self.is_whole_reset);
         self.follows_commit |= std::mem::take(&mut self.may_have_committed);
         self.barrier_waived_at = None;
         (self.is_canceled, self.is_ready) = (false, true);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        self.follows_commit = std::mem::take(&mut self.may_have_committed);
+        (self.is_canceled, self.is_ready, self.follows_flush) = (false, true, false);
+=======
+        self.cycle = Cycle { follows_commit: self.cycle.may_have_committed, ..Cycle::default() };
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         if self.parameters != self.parameters_told {
             self.parameters.put_news(&self.parameters_told, &mut self.output.bytes);
             self.parameters_told = self.parameters.clone();
@@ -558,9 +643,8 @@ impl Conversation {
 
     /// The transaction has ended, and its portals and savepoints with it.
     fn forget_block(&mut self) {
-        (self.bound_ending, self.bound_housekeeping, self.has_savepoint) = (None, None, false);
-        (self.has_locked, self.is_error_due, self.has_begin_portal) = (false, false, false);
-        self.has_own_parsing = false;
+        self.block = Block::default();
+        self.lane = None;
     }
 
     /// Lets the client see what has been held back, which ends the unit.
@@ -570,7 +654,7 @@ impl Conversation {
     }
 
     /// Goes back to a message, as if neither it nor any after it had been served.
-    fn rewind(&mut self, place: Place) {
+    fn rewind(&mut self, place: Cursor) {
         self.statements.undo_from(place.at);
         (self.cursor, self.skip) = (place, Skip::Nothing);
     }

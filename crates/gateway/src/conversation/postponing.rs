@@ -19,7 +19,7 @@ impl Conversation {
     /// Moves into or out of the stand-in transaction. `None` lets the message go ahead.
     pub(super) fn postpone(&mut self, message: Message) -> Option<Step> {
         let is_doomed = matches!(self.transaction, Transaction::Doomed { in_block: true, .. });
-        if (!is_doomed || self.has_own_parsing) && self.postponed.is_none() {
+        if (!is_doomed || self.block.has_own_parsing) && self.postponed.is_none() {
             return None;
         }
         let needs_no_backend = is_doomed && self.housekeeping_in(message.request).is_some();

@@ -3,7 +3,7 @@
 use interlock_wire::frontend::Request;
 
 use super::{Conversation, Phase, Transaction};
-use crate::hot::Cues;
+use crate::hot::Fingerprints;
 use crate::sql::{Head, Kind};
 
 /// Messages that are looked at. A longer pipeline is judged by its start.
@@ -21,10 +21,10 @@ impl Conversation {
         std::iter::from_fn(next).take(MESSAGES_MAX)
     }
 
-    /// The cues of the waiting transaction, whose session logged in as `role`.
+    /// The fingerprints of the waiting transaction, whose session logged in as `role`.
     /// Empty if the client only prepares statements, outside any transaction block.
-    pub fn cues(&self, role: u32) -> Cues {
-        let (mut cues, mut parsed) = (Cues::default(), Vec::new());
+    pub fn fingerprints(&self, role: u32) -> Fingerprints {
+        let (mut fingerprints, mut parsed) = (Fingerprints::default(), Vec::new());
         let (mut binds, mut modifies) = (0, false);
         let mut add = |cues: &mut Cues, text, values| {
             modifies |= matches!(Head::of(text).kind, Kind::Modify);
@@ -33,7 +33,13 @@ impl Conversation {
         for (request, _) in self.ahead() {
             match request {
                 Request::Query { text } => {
+<<<<<<< HEAD
                     add(&mut cues, text.get(self.cursor.skip..).unwrap_or_default(), b"");
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+                    cues.add(role, text.get(self.cursor.skip..).unwrap_or_default(), b"");
+=======
+                    fingerprints.add(role, text.get(self.cursor.skip..).unwrap_or_default(), b"");
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
                     break;
                 }
                 Request::Parse { name, text, .. } => parsed.push((name, text)),
@@ -42,7 +48,13 @@ impl Conversation {
                     let known = known.filter(|it| !matches!(it.kind, Kind::Control(_)));
                     let text = parsed.iter().rfind(|it| it.0 == name).map(|it| it.1);
                     if let Some(text) = text.or(known.map(|it| &*it.text)) {
+<<<<<<< HEAD
                         add(&mut cues, text, values);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+                        cues.add(role, text, values);
+=======
+                        fingerprints.add(role, text, values);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
                     }
                     binds += 1;
                 }
@@ -51,16 +63,22 @@ impl Conversation {
             }
         }
         // Within a block, Parse takes the snapshot.
-        if cues.is_empty()
+        if fingerprints.is_empty()
             && matches!(self.transaction, Transaction::Deferred)
             && self.postponed.is_none()
         {
-            parsed.iter().for_each(|(_, text)| cues.add(role, text, b""));
+            parsed.iter().for_each(|(_, text)| fingerprints.add(role, text, b""));
         }
+<<<<<<< HEAD
         if !modifies {
             cues.add_outline((binds, matches!(self.transaction, Transaction::None)));
         }
         cues
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        cues
+=======
+        fingerprints
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 
     pub fn has_handed_off(&self) -> bool {

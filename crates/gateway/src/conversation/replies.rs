@@ -3,26 +3,30 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+<<<<<<< HEAD
 use interlock_link::{OPEN_MIGRATION_MESSAGE, REPORT_MESSAGE_TYPE, Report};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use interlock_link::{REPORT_MESSAGE_TYPE, Report};
+=======
+use interlock_link::REPORT_MESSAGE_TYPE;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use interlock_wire::backend::*;
-use interlock_wire::frontend::{Request, Target};
-use interlock_wire::{
-    Diagnostic, Frame, Severity, Violation, diagnostic_field, put_message, put_moved_back,
-};
+use interlock_wire::frontend::Request;
+use interlock_wire::{Diagnostic, Frame, Violation, put_message, put_moved_back};
 use interlock_writeset::codec;
 
-use super::backend::{SLOT_PREFIX, Slot};
+use super::backend::Slot;
 use super::buffers::is_of_rows;
 use super::housekeeping::BoundHousekeeping;
 use super::in_place::Committed;
 use super::statements::{Description, Form, Statement};
-use super::transaction::RolledBack;
-use super::{Begin, BoundEnding, Conversation, Phase, Skip, Transaction};
+use super::states::{Batch, Flow, Snapshots};
+use super::{BoundEnding, Conversation, Phase, Transaction};
+use crate::errors;
 use crate::sql::Control;
-use crate::{Cause, errors};
 
 /// Replies held back for a unit. Past it they flow, and the unit cannot be run again.
-const HELD_BYTES_MAX: usize = 64 << 10;
+pub const HELD_BYTES_MAX: usize = 64 << 10;
 
 /// A reply that the backend owes.
 pub struct Expected {
@@ -110,7 +114,7 @@ impl Reply {
         }
     }
 
-    fn is_for_client(&self) -> bool {
+    pub fn is_for_client(&self) -> bool {
         use Reply::*;
         matches!(
             self,
@@ -165,23 +169,16 @@ impl Conversation {
         Ok(taken)
     }
 
-    /// A statement is about to succeed. If it needs the backend kept, this either claims that or
-    /// ends the session, and returns whether it has ended it.
-    fn refuse_pin(&mut self) -> bool {
-        let Transaction::Running(running) = &mut self.transaction else { return false };
-        let is_pinning = std::mem::take(&mut running.is_pinning) && self.is_serving();
-        self.has_promised_pin |= is_pinning;
-        let is_refused = is_pinning && !self.may_pin;
-        if is_refused {
-            self.terminate(&errors::too_many_pinned());
-        }
-        is_refused
+    /// Whether the backend has yet to answer a deferred BEGIN, or to take over from a lane.
+    pub(super) fn is_beginning(&self) -> bool {
+        self.expected.iter().any(|it| matches!(it.reply, Reply::Begin { .. }))
     }
 
-    fn is_serving(&self) -> bool {
+    pub(super) fn is_serving(&self) -> bool {
         matches!(self.phase, Phase::Serving)
     }
 
+<<<<<<< HEAD
     fn on_report(&mut self, body: &[u8]) -> Result<(), Violation> {
         match codec::decode(body).map_err(|_| Violation::Format)? {
             Report::HandOff(_) if self.refuse_pin() => {}
@@ -264,6 +261,85 @@ impl Conversation {
         Ok(())
     }
 
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    fn on_report(&mut self, body: &[u8]) -> Result<(), Violation> {
+        match codec::decode(body).map_err(|_| Violation::Format)? {
+            Report::HandOff(_) if self.refuse_pin() => {}
+            Report::HandOff(hand_off) => self.on_hand_off(body, &hand_off)?,
+            Report::Session(session) => {
+                // A procedure has committed a SET, which a second run would find in force.
+                let has_committed = session.values() != self.session.values()
+                    && self.expected.front().is_some_and(|it| it.reply.is_for_client());
+                self.session = Rc::new(session);
+                self.backend().session = Some(self.session.clone());
+                if self.session.pinned || has_committed {
+                    self.show();
+                }
+            }
+            // The gateway has sent that itself, for statements that it has long forgotten.
+            Report::Deallocate(_)
+                if self.expected.front().is_some_and(|it| matches!(it.reply, Reply::Adopt)) => {}
+            Report::Deallocate(name) => {
+                let name = name.map(str::as_bytes);
+                if name.is_none_or(|name| name.starts_with(SLOT_PREFIX)) {
+                    self.backend().discard_slots();
+                }
+                let at = self.expected.front().ok_or(Violation::Format)?.at;
+                if let Some(name) = name {
+                    self.expect_bind_to_fail(at, name);
+                }
+                self.statements.deallocate(at, name);
+                self.show();
+            }
+            Report::IsPrepared { name, socket } => {
+                let at = self.expected.front().ok_or(Violation::Format)?.at;
+                self.answer_if_prepared(at, name, socket);
+            }
+            Report::Reading(reading) => self.backend().reading = reading,
+            Report::Contended(row) => self.contended = Some(row),
+            Report::Queued(row) => self.queued = Some(row),
+            Report::Abandoned(tables) => self.abandoned = Some(tables),
+            Report::IndexLogged => {
+                self.running().index_logged = true;
+                self.show();
+            }
+            Report::AwaitsTable(awaits) => {
+                if let Transaction::Running(running) = &mut self.transaction {
+                    running.awaits_table = awaits;
+                }
+            }
+            Report::Unrepeatable => self.show(),
+            Report::SkippedLocks { of_old_row } => self.unit.iter_mut().for_each(|unit| {
+                unit.has_skipped_locks = true;
+                unit.has_skipped_old_row |= of_old_row;
+            }),
+            Report::NeedsLocks => self.roll_back(Cause::NeedsLocks, errors::needs_locks()),
+            Report::Locked => self.has_locked |= self.is_serving(),
+            Report::RolledBack { begin, has_own_parsing } => {
+                // A deferred BEGIN that was cut short has not set all its modes.
+                if let Transaction::Running(running) = &mut self.transaction
+                    && !self.expected.iter().any(|it| matches!(it.reply, Reply::Begin { .. }))
+                {
+                    let begin = Begin { text: begin.as_bytes().into(), chained: false };
+                    running.rolled_back = Some(Box::new(RolledBack { begin, has_own_parsing }));
+                }
+            }
+            Report::OneSnapshot => self.running().keeps_snapshot = true,
+            Report::Synchronized => self.running().is_synchronized = true,
+            Report::Pinning(is_pinning) => self.running().is_pinning = is_pinning,
+            Report::Terminating(token) => self.termination_token = Some(token),
+            Report::Canceled => {
+                if let Phase::Certifying(handed_off) = &mut self.phase {
+                    handed_off.is_canceled = true;
+                }
+            }
+            Report::Blocked { .. } | Report::Committed => {}
+        }
+        Ok(())
+    }
+
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     pub(super) fn shift(&self) -> usize {
         match self.expected.front().map(|expected| &expected.reply) {
             Some(&Reply::Query { shift, .. }) => shift,
@@ -272,7 +348,7 @@ impl Conversation {
     }
 
     /// Passes on an error or a notice, whose position must count the characters that the client sent.
-    fn pass_on_diagnostic(&mut self, frame: Frame, shift: usize) {
+    pub(super) fn pass_on_diagnostic(&mut self, frame: Frame, shift: usize) {
         match shift {
             0 => self.output.bytes.extend_from_slice(frame.bytes()),
             _ => put_moved_back(&mut self.output.bytes, frame, shift),
@@ -366,7 +442,12 @@ impl Conversation {
                 {
                     self.statements.of_sql.remove(name);
                 }
-                Reply::Begin { plain } => self.backend().has_begin |= plain,
+                Reply::Begin { plain } => {
+                    self.backend().has_begin |= plain;
+                    if !self.is_beginning() {
+                        self.running().lane_snapshot = None;
+                    }
+                }
                 _ => {}
             }
         }
@@ -403,24 +484,26 @@ impl Conversation {
 
     fn pop_expected(&mut self) -> Reply {
         let expected = self.expected.pop_front().expect("the caller has looked at it");
-        self.running().stalled &= !self.expected.is_empty();
+        if self.running().flow == Flow::Stalled && self.expected.is_empty() {
+            self.running().flow = Flow::Flushed;
+        }
         expected.reply
     }
 
     /// Keeps track of which portal holds a COMMIT or ROLLBACK, and which holds housekeeping.
     fn on_bound(&mut self, at: u64, ending: Option<Control>, housekeeping: Option<Rc<Statement>>) {
-        let is_known = self.bound_ending.is_some() || self.bound_housekeeping.is_some();
+        let is_known = self.block.bound_ending.is_some() || self.block.bound_housekeeping.is_some();
         if (ending.is_some() || housekeeping.is_some() || is_known)
             && let Ok(Some((Request::Bind { portal, .. }, _))) =
                 Request::first(self.input.from(at), self.message_bytes_max)
         {
-            let other = self.bound_ending.take().filter(|it| *it.portal != *portal);
+            let other = self.block.bound_ending.take().filter(|it| *it.portal != *portal);
             let bound = ending.map(|control| BoundEnding { portal: portal.into(), control });
-            self.bound_ending = bound.or(other);
-            let other = self.bound_housekeeping.take().filter(|it| *it.portal != *portal);
+            self.block.bound_ending = bound.or(other);
+            let other = self.block.bound_housekeeping.take().filter(|it| *it.portal != *portal);
             let bound = housekeeping
                 .map(|statement| BoundHousekeeping { portal: portal.into(), statement });
-            self.bound_housekeeping = bound.or(other);
+            self.block.bound_housekeeping = bound.or(other);
         }
     }
 
@@ -432,26 +515,28 @@ impl Conversation {
         }
         match tag {
             b"SET" | b"RESET" => self.unsettle(),
-            b"SAVEPOINT" => self.has_savepoint |= self.is_serving(),
+            b"SAVEPOINT" => self.block.has_savepoint |= self.is_serving(),
             b"COMMIT" | b"ROLLBACK" => {
-                self.running().has_snapshot = false;
-                self.running().keeps_snapshot = false;
+                self.running().snapshots = Snapshots::None;
                 // Something has ended for good, and must not happen twice.
                 if self.is_serving() {
                     let is_last = !self.expected.iter().skip(1).any(|it| it.reply.runs_statement());
-                    self.running().has_ended = is_last && self.running().closing;
+                    self.running().end.has_run = is_last && self.running().end.is_sent;
                     self.running().rolled_back = None;
                     // ROLLBACK TO has the same tag.
                     if tag == b"COMMIT" || self.is_executing_ending() {
+                        self.running().spent_portal = None;
                         self.forget_block();
                     }
-                    self.bound_ending = None;
+                    self.block.bound_ending = None;
                     self.show();
                 }
             }
             _ if matches!(tag.get(..6), Some(b"SELECT" | b"INSERT" | b"UPDATE" | b"DELETE")) => {
-                self.running().has_snapshot = true;
-                self.first &= !self.is_serving() || self.running().only_resets;
+                self.running().snapshots.note_used();
+                if self.is_serving() && !self.running().only_resets {
+                    self.needs_first_barrier = false;
+                }
             }
             _ => {}
         }
@@ -527,9 +612,10 @@ impl Conversation {
         }
         self.parameters = self.backend().parameters.clone();
         let running = self.running();
-        running.has_snapshot &= !running.closing;
-        running.keeps_snapshot &= !running.closing;
-        (running.errored, running.closing) = (false, false);
+        if std::mem::take(&mut running.end.is_sent) {
+            running.snapshots = Snapshots::None;
+        }
+        running.errored = false;
         running.is_in_failed_block = status == Status::FailedBlock;
         (running.committed, running.only_resets) = (Committed::default(), false);
         if status == Status::Idle {
@@ -541,6 +627,7 @@ impl Conversation {
         Ok(())
     }
 
+<<<<<<< HEAD
     fn on_error(&mut self, frame: Frame) {
         let field = |code| diagnostic_field(frame.body(), code);
         let front = self.expected.front();
@@ -671,6 +758,137 @@ impl Conversation {
         }
     }
 
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    fn on_error(&mut self, frame: Frame) {
+        let field = |code| diagnostic_field(frame.body(), code);
+        let front = self.expected.front();
+        if field(b'V') != Some(b"ERROR") || front.is_some_and(|it| matches!(it.reply, Reply::Adopt))
+        {
+            // What was sent after a failed adoption runs as someone else. None of it is shown,
+            // and no hand-off of it is submitted.
+            let error = match front.map(|it| &it.reply) {
+                // `exit_on_error` has made the stand-in fatal.
+                Some(Reply::Refusal(error)) if field(b'C') == Some(b"34000") => *error.clone(),
+                _ => Diagnostic::decode(frame.body()),
+            };
+            return self.terminate(&error);
+        }
+        let Some(&Expected { at, ref reply }) = front else { return self.on_flush_error(frame) };
+        let (was_begin, was_parse) =
+            (matches!(reply, Reply::Begin { .. }), matches!(reply, Reply::Parse { .. }));
+        let was_sync = matches!(reply, Reply::Sync);
+        let was_preparing = matches!(reply, Reply::Prepare(_) | Reply::Refusal(_));
+        let refusal = match reply {
+            Reply::Refusal(error) => Some(Diagnostic::clone(error)),
+            // A type has another OID once its transaction has committed. Drivers heal from this error.
+            Reply::Prepare(_) | Reply::Reread(_)
+                if field(b'M')
+                    .is_some_and(|it| it.starts_with(b"cache lookup failed for type"))
+                    && !matches!(reply, Reply::Prepare(it) if it.statement.form.get().is_none()) =>
+            {
+                Some(errors::result_type_changed())
+            }
+            _ if self.committed().is_unanswered => Some(errors::interrupted_after_commit()),
+            // The member has refused a lease, a fence, a lock or a barrier.
+            _ if self.committed().by_procedure
+                && matches!(field(b'C'), Some(b"25006" | b"57P03"))
+                && field(b'R') == Some(b"interlock") =>
+            {
+                Some(errors::after_procedure_committed(Diagnostic::decode(frame.body())))
+            }
+            // A stand-in lacks what the doomed transaction had created, so its errors mislead.
+            _ => self.postponed.as_deref().cloned(),
+        };
+        let begins = self.expected.iter().any(|it| matches!(it.reply, Reply::Begin { .. }));
+        let shift = self.shift();
+        let skipped = self.skip_to_sync();
+        if field(b'R') == Some(errors::REVALIDATING_ROUTINE.as_bytes()) {
+            self.backend().discard_slots();
+        }
+        if !self.is_serving() || self.abort_if_doomed(Some(at), begins) {
+            return;
+        }
+        let conflict = field(b'C') == Some(b"40001") && field(b'R') != Some(b"exec_stmt_raise");
+        if self.is_error_in_doubt(field(b'C').unwrap_or_default()) {
+            let error = Diagnostic::decode(frame.body());
+            return self.abort(Some(at), Some(Cause::NeedsLocks), error, false);
+        }
+        // PostgreSQL itself gives none of these for what drivers send, so they would not hear them.
+        let is_unheard = field(b'C').is_some_and(errors::is_of_group)
+            && (self.was_keeping_house(at)
+                || field(b'R') == Some(b"interlock") && self.was_inquiring(at))
+            && self.backend().status != Status::Idle;
+        if was_begin || is_unheard || conflict && self.can_retry() {
+            let mut error = Diagnostic::decode(frame.body());
+            error.table = field(b't').map(|table| String::from_utf8_lossy(table).into_owned());
+            return self.abort(
+                Some(at),
+                conflict.then_some(Cause::LocalConflict),
+                error,
+                was_begin,
+            );
+        }
+        if conflict {
+            let table = field(b't').map(|table| String::from_utf8_lossy(table).into_owned());
+            self.count_loss(Cause::LocalConflict, table, false);
+        }
+        if was_preparing && field(b'C') != Some(b"25P02") {
+            self.describe_parameters(at);
+        }
+        // PostgreSQL itself sends the tag before the error of a deferred constraint.
+        match conflict || field(b'R') == Some(b"interlock") {
+            true => self.output.withdraw(),
+            false => self.output.release(),
+        }
+        match refusal {
+            Some(error) => error.put(&mut self.output.bytes, Severity::Error),
+            None => self.pass_on_diagnostic(frame, shift),
+        }
+        self.show();
+        (self.running().errored, self.running().executed) = (true, true);
+        if was_sync && self.is_misled_by_failed_sync() {
+            return self.close(Some(&errors::out_of_step()));
+        }
+        if skipped {
+            self.statements.undo_from(at);
+            if was_parse {
+                self.statements.forget_unnamed();
+            }
+            if self.expected.is_empty() {
+                self.skip = Skip::UntilSync;
+            }
+        }
+    }
+
+    /// Takes an error that answers no message. PostgreSQL serves a `statement_timeout` that expired
+    /// between two messages when it reads the next, and that may be a Flush.
+    fn on_flush_error(&mut self, frame: Frame) {
+        if !matches!(&self.transaction, Transaction::Running(running) if running.unsynced) {
+            return self.terminate(&Diagnostic::decode(frame.body()));
+        }
+        if self.is_serving() && !self.abort_if_doomed(None, false) {
+            self.output.release();
+            self.output.bytes.extend_from_slice(frame.bytes());
+            self.show();
+            self.running().errored = true;
+            self.running().executed = true;
+            self.skip = Skip::UntilSync;
+        }
+    }
+
+    /// PostgreSQL answers a Describe with the parameters before it finds that the statement no
+    /// longer fits the schema.
+    fn describe_parameters(&mut self, at: u64) {
+        if let Ok(Some((Request::Describe(Target::Statement(name)), _))) =
+            Request::first(self.input.from(at), self.message_bytes_max)
+            && let Some(form) = self.statements.get(name).and_then(|it| it.form.get())
+        {
+            put_message(&mut self.output.bytes, PARAMETER_DESCRIPTION, &[&form.types]);
+        }
+    }
+
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     /// After an error in an extended query, PostgreSQL ignores all messages up to the next Sync.
     /// Forgets their replies, and returns false if the error was not of that sort.
     pub(super) fn skip_to_sync(&mut self) -> bool {
@@ -686,7 +904,8 @@ impl Conversation {
             }
         }
         let (unsynced, running) = (self.expected.is_empty(), self.running());
-        (running.unsynced, running.has_unnamed) = (unsynced, false);
+        running.batch = if unsynced { running.batch.max(Batch::Open) } else { Batch::Synced };
+        running.has_unnamed = false;
         true
     }
 }

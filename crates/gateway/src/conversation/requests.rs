@@ -6,11 +6,13 @@ use interlock_replicator::Standing;
 use interlock_wire::frontend::{Request, Target};
 use interlock_wire::{Diagnostic, Violation};
 
-use super::buffers::{Place, Tape};
+use super::buffers::{Cursor, ReplayBuffer};
+use super::states::{Flow, Progress};
 use super::replies::Reply;
 use super::step_limit::StepLimit;
-use super::{Conditions, Conversation, Drain, Need, OUTPUT_BYTES_MAX, Phase, Skip};
-use super::{Transaction, Unit};
+use super::{
+    Conditions, Conversation, Drain, Need, OUTPUT_BYTES_MAX, Phase, Skip, Transaction, Unit,
+};
 use crate::sql::{self, Head, Kind};
 use crate::{Cause, errors};
 
@@ -31,7 +33,7 @@ pub struct Message<'a> {
     /// How its statement starts, if it has or names one.
     pub head: Head,
     /// The size of the prepared statement that it names.
-    statement_bytes: usize,
+    pub statement_bytes: usize,
 }
 
 impl Message<'_> {
@@ -70,14 +72,14 @@ impl Conversation {
         }
         let mut input = std::mem::take(&mut self.input);
         let need = loop {
-            let step = if self.is_copying() && !self.is_dismissed {
+            let step = if self.is_copying() && !self.departure.is_dismissed {
                 self.relay_copy(&mut input)
             } else {
                 self.step(&input, conditions)
             };
             match step {
                 Step::Consumed(length) => {
-                    self.cursor = Place::start_of(self.cursor.at + length as u64);
+                    self.cursor = Cursor::start_of(self.cursor.at + length as u64);
                 }
                 Step::Again => {}
                 Step::Wait(need) => break Some(need),
@@ -90,7 +92,7 @@ impl Conversation {
             }
         };
         self.input = input;
-        if std::mem::take(&mut self.just_leased) && self.can_release() {
+        if std::mem::take(&mut self.loan.is_new) && self.can_release() {
             return None;
         }
         if need.is_some() {
@@ -99,11 +101,12 @@ impl Conversation {
         need
     }
 
-    fn step(&mut self, input: &Tape, conditions: &Conditions) -> Step {
+    fn step(&mut self, input: &ReplayBuffer, conditions: &Conditions) -> Step {
         let ends_batch =
             !self.is_running() && input.from(self.cursor.at).starts_with(b"S\0\0\0\x04");
-        let is_answering = self.skip == Skip::Answered || self.may_have_committed && ends_batch;
-        if self.is_dismissed && (!is_answering || self.is_output_full()) {
+        let is_answering =
+            self.skip == Skip::Answered || self.cycle.may_have_committed && ends_batch;
+        if self.departure.is_dismissed && (!is_answering || self.is_output_full()) {
             self.close(Some(&errors::terminated()));
             return Step::Again;
         }
@@ -125,9 +128,23 @@ impl Conversation {
         if !self.quantum.pay(message.at, self.cost_of(message)) {
             return Step::Wait(Need::Nothing);
         }
+<<<<<<< HEAD
         self.is_ready = false;
         self.habits.observe(message.request);
         self.follow_chain(message);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        self.is_ready = false;
+        if !matches!(message.request, Request::Sync | Request::Close(_)) {
+            self.follows_flush = message.request == Request::Flush;
+        }
+=======
+        self.cycle.progress = match (message.request, self.cycle.progress) {
+            (Request::Flush, _) | (Request::Sync | Request::Close(_), Progress::Flushed) => {
+                Progress::Flushed
+            }
+            _ => Progress::Begun,
+        };
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         if !message.is_sync() && !matches!(message.request, Request::Close(_)) {
             self.output.release();
         }
@@ -154,7 +171,7 @@ impl Conversation {
             return step;
         }
         if self.backend.is_none() {
-            return Step::Wait(Need::Backend);
+            return self.wait_for_lane_or_backend(message);
         }
         self.forward(message, conditions.now)
     }
@@ -176,7 +193,7 @@ impl Conversation {
         self.move_if_free().then_some(Step::Again)
     }
 
-    fn message<'a>(&self, input: &'a Tape) -> Result<Option<Message<'a>>, Violation> {
+    fn message<'a>(&self, input: &'a ReplayBuffer) -> Result<Option<Message<'a>>, Violation> {
         let (at, unread) = (self.cursor.at, input.from(self.cursor.at));
         let Some((mut request, length)) = Request::first(unread, self.message_bytes_max)? else {
             return Ok(None);
@@ -234,7 +251,7 @@ impl Conversation {
                 self.stall();
             }
         }
-        matches!(&self.transaction, Transaction::Running(it) if it.stalled || it.doom.is_some())
+        matches!(&self.transaction, Transaction::Running(it) if it.flow == Flow::Stalled || it.doom.is_some())
             || self.is_backend_full()
     }
 
@@ -247,7 +264,7 @@ impl Conversation {
             && self.unit.is_none()
             && self.skip == Skip::Nothing
             && self.cursor.skip == 0
-            && !self.may_have_committed
+            && !self.cycle.may_have_committed
     }
 
     /// Ends the conversation once the messages before this one have had their replies.
@@ -265,7 +282,7 @@ impl Conversation {
         let finished = self.cursor.skip > 0 && message.head.kind == Kind::Empty;
         // No driver writes by itself, so this error has reached the program.
         if self.skip == Skip::Failed && matches!(message.head.kind, Kind::Modify | Kind::Copy) {
-            self.is_error_due = false;
+            self.block.is_error_due = false;
         }
         // PostgreSQL drops the unnamed statement before it looks at these.
         if self.skip == Skip::Failed
@@ -309,7 +326,7 @@ impl Conversation {
     fn begin_unit(&mut self, message: Message) {
         let deferred = match &self.transaction {
             Transaction::None => false,
-            Transaction::Deferred => true,
+            Transaction::Deferred if !self.has_run_in_lane() => true,
             Transaction::Running(running) if !running.executed => running.deferred,
             _ => return,
         };
@@ -330,25 +347,37 @@ impl Conversation {
     fn check_freshness(&mut self, message: Message, conditions: &Conditions) -> Option<Step> {
         use Request::*;
         let kind = message.head.alone();
+<<<<<<< HEAD
         // Writes and utility statements take theirs when they are executed, and functions at any time.
         let may_read = |portal| {
             let Transaction::Running(it) = &self.transaction else { return false };
             let endings = [&it.ending_portal, &it.earlier_ending_portal];
             !endings.map(Option::as_deref).contains(&Some(portal))
         };
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        let is_write_bound =
+            matches!(&self.transaction, Transaction::Running(it) if it.is_write_bound);
+=======
+        let is_write_bound =
+            matches!(&self.transaction, Transaction::Running(it) if it.bound.is_write);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         let takes_none = matches!(message.request, Close(_) | Flush | Sync)
             || matches!(message.request, Execute { portal, .. } if !may_read(portal))
             || matches!(message.request, Describe(Target::Portal(_)))
+            || self.keeps_lane_snapshot()
+                && !matches!(message.request, Query { text } if sql::may_hold_several(text))
             || kind.ends_block();
         let has_one = matches!(&self.transaction, Transaction::Running(it)
-            if it.has_snapshot && !it.closing && !it.has_other_ending);
+            if it.snapshots.is_used() && !it.end.is_sent && !it.bound.has_other_ending);
         let consistency = match &self.transaction {
-            Transaction::Running(it) if it.is_synchronized => Some(Consistency::Synchronized),
+            Transaction::Running(it) if it.reported.is_synchronized => {
+                Some(Consistency::Synchronized)
+            }
             _ => self.session.consistency,
         };
         let may_take_another = consistency == Some(Consistency::Synchronized)
             && (self.session.locking
-                || !matches!(&self.transaction, Transaction::Running(it) if it.keeps_snapshot)
+                || !matches!(&self.transaction, Transaction::Running(it) if it.snapshots.is_fixed())
                 || matches!(message.request, Query { text } if sql::may_hold_several(text)));
         let is_waived = self
             .barrier_waived_at
@@ -359,7 +388,7 @@ impl Conversation {
         let wants_barrier = match consistency {
             Some(Consistency::Local) => false,
             Some(Consistency::Synchronized) => true,
-            None => self.first || !conditions.fresh,
+            None => self.needs_first_barrier || !conditions.fresh,
         };
         let needs_barrier = wants_barrier && message.at >= self.synchronized_before;
         if !self.expected.is_empty() {
@@ -427,7 +456,8 @@ impl Conversation {
     pub fn shed(&mut self) -> bool {
         let message = self.message(&self.input).ok().flatten();
         // An earlier statement of this query string or batch may have committed.
-        let is_under_way = self.cursor.skip > 0 || self.may_have_committed;
+        let is_under_way =
+            self.cursor.skip > 0 || self.cycle.may_have_committed || self.has_run_in_lane();
         if is_under_way || message.is_some_and(|it| self.only_resets(it)) {
             return false;
         }
@@ -442,7 +472,7 @@ impl Conversation {
     }
 
     /// Passes COPY data on. It is never sent twice, so it leaves the tape at once.
-    fn relay_copy(&mut self, input: &mut Tape) -> Step {
+    fn relay_copy(&mut self, input: &mut ReplayBuffer) -> Step {
         let (unread, mut done) = (input.from(self.cursor.at), 0);
         let step = loop {
             if self.is_backend_full() {

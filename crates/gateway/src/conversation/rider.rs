@@ -13,7 +13,7 @@ use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target};
 use interlock_wire::{Frame, put_message};
 use interlock_writeset::codec;
 
-use super::buffers::Place;
+use super::buffers::Cursor;
 use super::local::is_empty_bind;
 use super::statements::{Description, Form, Statement};
 use super::{Conversation, Need, Phase, Skip, Transaction};
@@ -21,14 +21,14 @@ use crate::sql::{self, Control, Head, Kind};
 use crate::{Cause, errors};
 
 /// A longer transaction runs alone.
-const TRIP_BYTES_MAX: usize = 16 << 10;
+pub const TRIP_BYTES_MAX: usize = 16 << 10;
 
 /// A transaction that has lost this often runs alone, where only its own writes can lose.
 const RIDES_MAX: u32 = 3;
 
 /// A transaction in a form that any loop can run.
 #[derive(Clone, Default)]
-pub struct Trip {
+pub struct BatchedTransaction {
     /// Extended-query messages with no Sync. Named statements go by [`name_of`] their form.
     pub(super) messages: Vec<u8>,
     pub(super) statements: Vec<(Box<[u8]>, Form)>,
@@ -42,7 +42,7 @@ pub struct Trip {
 
 /// What became of a trip.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Arrival {
+pub enum BatchOutcome {
     /// The sequence memory is empty if it has not changed.
     Committed {
         replies: Vec<u8>,
@@ -73,8 +73,8 @@ pub(super) fn name_of(form: &Form) -> Vec<u8> {
 }
 
 /// The messages that run one statement.
-struct Leg<'a> {
-    statement: Rc<Statement>,
+pub struct Leg<'a> {
+    pub statement: Rc<Statement>,
     parse: Option<Request<'a>>,
     values: &'a [u8],
     is_described: bool,
@@ -87,8 +87,8 @@ impl Conversation {
     }
 
     /// If the transaction that needs a backend has arrived whole and may ride, takes it. The
-    /// conversation then needs [`Self::alight`].
-    pub fn board(&mut self) -> Option<Trip> {
+    /// conversation then needs [`Self::leave_convoy`].
+    pub fn board(&mut self) -> Option<BatchedTransaction> {
         let unit = self.unit.as_ref().filter(|it| it.start == self.cursor && !it.runs_alone)?;
         // So that a convoy's loss is never the one that its client is told of.
         if unit.retries >= RIDES_MAX.min(self.session.retries) || self.cursor.skip > 0 {
@@ -114,12 +114,13 @@ impl Conversation {
         Some(trip)
     }
 
-    fn simple_trip(&self, text: &[u8]) -> Option<(Trip, Ride)> {
+    pub(super) fn simple_trip(&self, text: &[u8]) -> Option<(BatchedTransaction, Ride)> {
         let is_query = matches!(Head::of(text).kind, Kind::Select | Kind::Modify);
         if !is_query || text.len() > TRIP_BYTES_MAX || !sql::is_one_statement(text) {
             return None;
         }
-        let mut trip = Trip { executes: 1, is_simple: true, ..Trip::default() };
+        let mut trip =
+            BatchedTransaction { executes: 1, is_simple: true, ..BatchedTransaction::default() };
         let requests = [
             Request::Parse { name: b"", text, types: NO_TYPES },
             Request::Bind { portal: b"", statement: b"", values: NO_VALUES },
@@ -130,9 +131,9 @@ impl Conversation {
         Some((trip, Ride { end: self.cursor.at, unnamed: Some(None), ..Ride::default() }))
     }
 
-    fn extended_trip(&self, mut in_block: bool) -> Option<(Trip, Ride)> {
+    fn extended_trip(&self, mut in_block: bool) -> Option<(BatchedTransaction, Ride)> {
         let (mut trip, mut ride) =
-            (Trip::default(), Ride { end: self.cursor.at, ..Ride::default() });
+            (BatchedTransaction::default(), Ride { end: self.cursor.at, ..Ride::default() });
         let mut requests = Vec::new();
         let ends = self.ahead().any(|(request, length)| {
             if request != Request::Sync {
@@ -165,7 +166,7 @@ impl Conversation {
     }
 
     /// Only this order of messages is sure to use no statement or portal of another rider.
-    fn leg<'a>(&self, rest: &mut &[Request<'a>]) -> Option<Leg<'a>> {
+    pub(super) fn leg<'a>(&self, rest: &mut &[Request<'a>]) -> Option<Leg<'a>> {
         let mut take = |wanted: fn(&Request) -> bool| {
             rest.first().copied().filter(wanted).inspect(|_| *rest = &rest[1..])
         };
@@ -201,13 +202,14 @@ impl Conversation {
         description
     }
 
-    pub fn alight(&mut self, arrival: Arrival) {
+    pub fn leave_convoy(&mut self, arrival: BatchOutcome) {
         let Phase::Riding(ride) = std::mem::replace(&mut self.phase, Phase::Serving) else {
             unreachable!("only a rider arrives");
         };
-        self.may_have_committed |= matches!(arrival, Arrival::Committed { .. } | Arrival::Unknown);
+        self.cycle.may_have_committed |=
+            matches!(arrival, BatchOutcome::Committed { .. } | BatchOutcome::Unknown);
         match arrival {
-            Arrival::Committed { replies, sequence_memory } => {
+            BatchOutcome::Committed { replies, sequence_memory } => {
                 let description = self.pass_on(&replies, &ride.closing);
                 self.show();
                 if !sequence_memory.is_empty() {
@@ -223,25 +225,25 @@ impl Conversation {
                     }
                     self.statements.set(self.cursor.at, b"", unnamed);
                 }
-                (self.first, self.transaction) = (false, Transaction::None);
-                (self.cursor, self.skip) = (Place::start_of(ride.end), Skip::Answered);
+                (self.needs_first_barrier, self.transaction) = (false, Transaction::None);
+                (self.cursor, self.skip) = (Cursor::start_of(ride.end), Skip::Answered);
             }
-            Arrival::Unknown => {
-                (self.first, self.synchronized_before) = (true, 0);
+            BatchOutcome::Unknown => {
+                (self.needs_first_barrier, self.synchronized_before) = (true, 0);
                 self.count_loss(Cause::Unknown, None, false);
                 self.fail(self.cursor.at, errors::no_verdict(CommitError::Unknown), false);
             }
             _ if ride.is_canceled => self.refuse(None, |_| errors::canceled()),
-            Arrival::Lost => self.unit.iter_mut().for_each(|unit| unit.retries += 1),
-            Arrival::Alone | Arrival::Unfit => {
+            BatchOutcome::Lost => self.unit.iter_mut().for_each(|unit| unit.retries += 1),
+            BatchOutcome::Alone | BatchOutcome::Unfit => {
                 self.unit.iter_mut().for_each(|unit| unit.runs_alone = true);
             }
         }
     }
 }
 
-impl Trip {
-    fn add(&mut self, leg: &Leg) -> Option<()> {
+impl BatchedTransaction {
+    pub(super) fn add(&mut self, leg: &Leg) -> Option<()> {
         let mut name = Vec::new();
         if let Some(parse) = leg.parse {
             parse.put(&mut self.messages);

@@ -7,8 +7,8 @@
 
 use interlock_wire::frontend::Request;
 
-use super::ending::Ending;
 use super::requests::Step;
+use super::unwind::Ending;
 use super::{Conversation, Phase, Transaction};
 
 impl Conversation {
@@ -20,13 +20,13 @@ impl Conversation {
 
     /// Says that the backend that it has just been lent is a spare one.
     pub fn mark_as_spare(&mut self) {
-        self.is_on_spare = true;
+        self.loan.is_spare = true;
     }
 
     /// Starts to give a spare backend back, unless the next message can be served there.
     pub(super) fn leave_spare(&mut self, next: Option<Request>) -> Option<Step> {
         // After an error the backend has the failed transaction, which its client must end.
-        let is_due = self.is_on_spare
+        let is_due = self.loan.is_spare
             && !self.session.pinned
             && matches!(&self.transaction, Transaction::Running(it) if !it.executed)
             && !next.is_some_and(|it| prepares(it) || ends_batch(it));

@@ -23,7 +23,7 @@ const STATEMENT_OVERHEAD_BYTES: usize = 256;
 /// Stands for something of any length. Equal digests mean equal things.
 pub type Digest = [u8; 16];
 
-fn digest_of(parts: &[&[u8]]) -> Digest {
+pub fn digest_of(parts: &[&[u8]]) -> Digest {
     let mut context = digest::Context::new(&digest::SHA256);
     parts.iter().for_each(|part| context.update(part));
     *context.finish().as_ref().first_chunk().expect("SHA-256 gives 32 bytes")
@@ -130,6 +130,12 @@ impl Statement {
         }
     }
 
+    /// The parameter types, resolved if PostgreSQL has described it.
+    pub fn types(&self) -> &[u8] {
+        let resolved = self.form.get().map(|it| &it.types);
+        resolved.or(self.description.get().map(|it| &it.types)).unwrap_or(&self.declared)
+    }
+
     /// PostgreSQL holds only queries and CALL to their first result type, not FETCH or EXECUTE.
     pub fn is_query(&self) -> bool {
         matches!(self.kind, Kind::Select | Kind::Modify) || sql::is_call(&self.text)
@@ -155,7 +161,7 @@ impl Statement {
 }
 
 /// Leaves out which table a column came from, as PostgreSQL does when it compares results.
-fn shape_of(columns: &[u8]) -> Result<Digest, Violation> {
+pub fn shape_of(columns: &[u8]) -> Result<Digest, Violation> {
     let (mut fields, mut parts) = (Fields(columns), Vec::new());
     for _ in 0..fields.u16()? {
         let (name, column) = (fields.string()?, fields.take(18)?);

@@ -6,9 +6,11 @@ use std::time::Duration;
 use interlock_link::Session;
 use interlock_wire::Diagnostic;
 
-use super::buffers::Place;
+use super::buffers::Cursor;
 use super::in_place::Committed;
+use super::states::{Batch, Bound, End, Extent, Flow, Reported, Snapshots};
 use crate::Cause;
+use crate::lane::Snapshot;
 use crate::sql::Control;
 
 /// The client's transaction.
@@ -56,7 +58,7 @@ pub struct BoundEnding {
 
 #[derive(Clone, Copy, Default)]
 pub struct QueryProgress {
-    pub start: Place,
+    pub start: Cursor,
     /// How many statements from there on have had their tags passed on to the client.
     pub completed: usize,
 }
@@ -69,6 +71,7 @@ pub struct Running {
     pub deferred: bool,
     /// A statement has been bound or has failed, so there is something that the client could have seen.
     pub executed: bool,
+<<<<<<< HEAD
     /// A statement that takes a snapshot has completed.
     pub has_snapshot: bool,
     /// Its later statements will take no other.
@@ -97,6 +100,38 @@ pub struct Running {
     pub earlier_ending_portal: Option<Box<[u8]>>,
     /// The portal of the last statement, if that is a [`crate::sql::Kind::Setting`].
     pub setting_portal: Option<Box<[u8]>>,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    /// A statement that takes a snapshot has completed.
+    pub has_snapshot: bool,
+    /// Its later statements will take no other.
+    pub keeps_snapshot: bool,
+    /// Its statement waits for a strong table lock.
+    pub awaits_table: bool,
+    /// It has asked for synchronized reads, whatever the session says.
+    pub is_synchronized: bool,
+    /// The running statement must not succeed unless the session may keep its backend.
+    pub is_pinning: bool,
+    /// The last statement sent was COMMIT or ROLLBACK.
+    pub closing: bool,
+    /// That statement has completed, and no other has been sent since.
+    pub has_ended: bool,
+    /// A BEGIN of the client's has been sent.
+    pub has_begun: bool,
+    /// Something has been sent, at any time, that may end the block or commit ahead of it.
+    pub may_end: bool,
+    /// The portal to which a COMMIT or ROLLBACK was bound last. Other statements may run before it.
+    pub ending_portal: Option<Box<[u8]>>,
+    /// Another portal may hold one too, so any Execute may end the transaction.
+    pub has_other_ending: bool,
+=======
+    pub extent: Extent,
+    pub snapshots: Snapshots,
+    pub batch: Batch,
+    pub flow: Flow,
+    pub end: End,
+    pub bound: Bound,
+    pub reported: Reported,
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     /// Of the Query that was sent last.
     pub query: Option<QueryProgress>,
     /// That Query, or all that has been bound, only resets the session, and may have passed no barrier.
@@ -106,10 +141,20 @@ pub struct Running {
     pub rolled_back: Option<Box<RolledBack>>,
     /// It is left alone until then, being about to end by itself.
     pub spared_until: Duration,
+<<<<<<< HEAD
     /// A COPY has been bound, so an Execute may turn out to read from the client.
     pub copy_bound: bool,
     /// A `DEALLOCATE` or a `DISCARD` has been bound, so any Execute may remove statements.
     pub may_deallocate: bool,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    /// A write or a COPY has been bound, and takes its snapshot when it is executed.
+    pub is_write_bound: bool,
+    /// A COPY has been bound, so an Execute may turn out to read from the client.
+    pub copy_bound: bool,
+    /// A `DEALLOCATE` or a `DISCARD` has been bound, so any Execute may remove statements.
+    pub may_deallocate: bool,
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     /// The backend is reading COPY data.
     pub copying: bool,
     /// Settings have changed, and the session has not been reported since. The number stands for
@@ -119,6 +164,7 @@ pub struct Running {
     pub has_unnamed: bool,
     /// The statement at the cursor was prepared again, and is no longer what its client prepared.
     pub mismatch: Option<Box<Diagnostic>>,
+<<<<<<< HEAD
     /// The backend needs a Sync before it will say ReadyForQuery.
     pub unsynced: bool,
     /// The backend may keep replies to itself until it gets a Flush.
@@ -129,19 +175,38 @@ pub struct Running {
     pub stalled: bool,
     /// It is a CONCURRENTLY statement whose first step has taken effect.
     pub index_logged: bool,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    /// The backend needs a Sync before it will say ReadyForQuery.
+    pub unsynced: bool,
+    /// The backend may keep replies to itself until it gets a Flush.
+    pub unflushed: bool,
+    /// Nothing more is sent until all that was sent has been answered.
+    pub stalled: bool,
+    /// It is a CONCURRENTLY statement whose first step has taken effect.
+    pub index_logged: bool,
+=======
+    /// A Query or a FunctionCall has followed such an Execute, with no Sync between them.
+    pub has_mixed_protocols: bool,
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     /// The client has been sent an error since the last ReadyForQuery.
     pub errored: bool,
     /// The last ReadyForQuery said that the block has failed, and no command has completed since.
     /// The backend's status would not do: a pipeline can roll back and go on without another.
     pub is_in_failed_block: bool,
     pub committed: Committed,
+    /// The snapshot that it takes over from a lane, which must keep it meanwhile.
+    pub lane_snapshot: Option<Snapshot>,
+    /// Names the locks that it takes over with that.
+    pub lane_locks: Option<u64>,
+    /// The unnamed portal, while that is still the one whose rows the lane has returned.
+    pub spent_portal: Option<Box<super::lane::SpentPortal>>,
 }
 
 /// Work of which the client has seen nothing, so that it can be run again from its start. While
 /// there is a unit, its messages stay on the tape and its replies are held back.
 #[derive(Default)]
 pub struct Unit {
-    pub start: Place,
+    pub start: Cursor,
     /// Output that was held already, and is not the unit's.
     pub output_before: usize,
     /// It starts inside a deferred BEGIN.

@@ -14,12 +14,19 @@ const ROWS_MAX: usize = 1 << 16;
 
 /// What one connection's run of losses has shown.
 #[derive(Default)]
-pub struct Siege {
+pub struct FenceEscalation {
     losses: u32,
     rows: Vec<Key>,
     tables: Option<Abandoned>,
+<<<<<<< HEAD
     /// The shape of the first statement of its tries, from the second on.
     shape: Option<Cue>,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+    /// The rows that its last try had locked, or was about to.
+    wanted: Option<Box<[Key]>>,
+    has_reserved: bool,
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// What to fence off for a batch.
@@ -31,7 +38,7 @@ pub enum Enclosure {
     Tables(Abandoned),
 }
 
-impl Siege {
+impl FenceEscalation {
     pub fn has_begun(&self) -> bool {
         self.losses > 0
     }
@@ -50,12 +57,27 @@ impl Siege {
         self.tables = Some(tables);
     }
 
+<<<<<<< HEAD
     /// The client begins a transaction with this shape. If that is other work, the siege is over.
     pub fn begin(&mut self, shape: Option<Cue>) {
         if self.shape.is_some() && self.shape != shape {
             *self = Self::default();
         }
         self.shape = shape.filter(|_| self.has_begun());
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+    pub fn wanted(&mut self, rows: Box<[Key]>) {
+        self.wanted = Some(rows);
+    }
+
+    /// The rows to keep for the next try, before any table is closed. Only a rerun by the gateway is known
+    /// to want them again. If it loses all the same, it wants others too.
+    pub fn take_rows_to_reserve(&mut self, is_rerun: bool) -> Option<Box<[Key]>> {
+        let rows =
+            self.wanted.take().filter(|_| is_rerun && self.has_begun() && !self.has_reserved);
+        self.has_reserved |= rows.is_some();
+        rows
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 
     /// What to fence off for the next try. Rows do for one try: if the batch loses behind that
@@ -86,23 +108,36 @@ mod tests {
 
     #[test]
     fn a_small_transaction_is_never_fenced() {
-        let mut siege = Siege::default();
+        let mut escalation = FenceEscalation::default();
         for _ in 0..100 {
-            siege.lost(&writes(BATCH_ROWS_MIN - 1));
-            assert_eq!(siege.take_enclosure(), None);
+            escalation.lost(&writes(BATCH_ROWS_MIN - 1));
+            assert_eq!(escalation.take_enclosure(), None);
         }
     }
 
     #[test]
+    fn rows_are_reserved_once_and_only_for_a_rerun() {
+        let mut escalation = FenceEscalation::default();
+        let reserves = [false, true, true].map(|is_rerun| {
+            escalation.wanted([Key::from_hash(2)].into());
+            escalation.lost(&[]);
+            escalation.take_rows_to_reserve(is_rerun).is_some()
+        });
+        assert_eq!(reserves, [false, true, false]);
+    }
+
+    #[test]
     fn a_batch_gets_its_rows_if_they_are_known_and_its_tables_if_it_keeps_losing() {
-        let mut siege = Siege::default();
+        let mut escalation = FenceEscalation::default();
         let tables = Abandoned { role: 1, tables: vec![(2, TABLE)] };
-        siege.abandoned(tables.clone());
-        siege.lost(&[]);
-        assert_eq!(siege.take_enclosure(), None);
-        siege.lost(&writes(1000));
-        assert!(matches!(siege.take_enclosure(), Some(Enclosure::Rows(it)) if it.len() == 1000));
-        siege.lost(&[]);
-        assert_eq!(siege.take_enclosure(), Some(Enclosure::Tables(tables)));
+        escalation.abandoned(tables.clone());
+        escalation.lost(&[]);
+        assert_eq!(escalation.take_enclosure(), None);
+        escalation.lost(&writes(1000));
+        assert!(
+            matches!(escalation.take_enclosure(), Some(Enclosure::Rows(it)) if it.len() == 1000)
+        );
+        escalation.lost(&[]);
+        assert_eq!(escalation.take_enclosure(), Some(Enclosure::Tables(tables)));
     }
 }

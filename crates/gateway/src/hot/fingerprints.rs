@@ -3,6 +3,8 @@
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use interlock_wire::{Fields, Violation};
+use interlock_writeset::Key;
+use ring::digest::{SHA256, digest};
 use rustc_hash::{FxBuildHasher, FxHasher};
 
 /// Cues of one transaction. Later statements and values go unnoticed.
@@ -13,22 +15,38 @@ const PREFIX_BYTES_MAX: usize = 1024;
 
 /// A hash of a statement's shape, or of that with one of its values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Cue {
+pub struct Fingerprint {
     /// The OID of the login role. A role gets turns only at rows that it has been seen to write,
     /// and cannot spoil what is known about another's statements by sending the same ones.
     role: u32,
     hash: u64,
 }
 
+<<<<<<< HEAD
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cues {
     all: Vec<Cue>,
     /// A hash of the shapes of all its statements.
     shapes: u64,
     outline: Option<Cue>,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Cues(Vec<Cue>);
+=======
+impl Fingerprint {
+    /// The key at which all with this fingerprint can take turns. It goes by the name of their role, which is the same
+    /// on every member.
+    pub fn key(self, role: &str) -> Key {
+        let digest = digest(&SHA256, &[&self.hash.to_le_bytes(), role.as_bytes()].concat());
+        Key::from_hash(u64::from_le_bytes(*digest.as_ref().first_chunk().expect("it has 32 bytes")))
+    }
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
-impl Cues {
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Fingerprints(Vec<Fingerprint>);
+
+impl Fingerprints {
     /// `values` are those of a Bind, if there is one. Literals count as values too, since many
     /// drivers write parameters into the text.
     pub fn add(&mut self, role: u32, text: &[u8], values: &[u8]) {
@@ -42,9 +60,9 @@ impl Cues {
             hasher.finish()
         };
         for hash in std::iter::once(shape).chain(found.into_iter().enumerate().map(of_value)) {
-            let cue = Cue { role, hash };
-            if !self.is_full() && !self.all.contains(&cue) {
-                self.all.push(cue);
+            let fingerprint = Fingerprint { role, hash };
+            if !self.is_full() && !self.all.contains(&fingerprint) {
+                self.all.push(fingerprint);
             }
         }
     }
@@ -70,7 +88,7 @@ impl Cues {
     }
 
     /// The first is the shape of the first statement.
-    pub fn iter(&self) -> impl Iterator<Item = Cue> {
+    pub fn iter(&self) -> impl Iterator<Item = Fingerprint> {
         self.all.iter().copied()
     }
 }
@@ -117,11 +135,11 @@ mod tests {
 
     fn shared(one: (&str, &[u8]), other: (&str, &[u8])) -> usize {
         let [one, other] = [one, other].map(|(text, values)| {
-            let mut cues = Cues::default();
-            cues.add(1, text.as_bytes(), values);
-            cues
+            let mut fingerprints = Fingerprints::default();
+            fingerprints.add(1, text.as_bytes(), values);
+            fingerprints
         });
-        one.iter().filter(|cue| other.all.contains(cue)).count()
+        one.iter().filter(|fingerprint| other.all.contains(fingerprint)).count()
     }
 
     #[test]

@@ -1,11 +1,12 @@
-//! Which rows are hot, and which cues lead to them. Times are read from any one monotonic clock.
+//! Which rows are hot, and which fingerprints lead to them. Times are read from any one monotonic clock.
 
 use std::time::Duration;
 
+use interlock_link::BATCH_ROWS_MIN;
 use interlock_writeset::{Claim, Key, Mode};
 use rustc_hash::FxHashMap;
 
-use super::{Cue, Cues, Pace};
+use super::{Fingerprint, Fingerprints, Pace};
 
 /// Losses are counted, and weak leads dropped, over periods this long, or longer at a slow [`Pace`].
 const PERIOD: Duration = Duration::from_millis(250);
@@ -17,7 +18,7 @@ const HOT_LOSSES_MIN: u32 = 4;
 /// A hot row that nobody has had to wait for in this long is forgotten, or later at a slow [`Pace`].
 pub const COOLS_AFTER: Duration = Duration::from_secs(1);
 
-/// Rows and cues that are remembered. Further ones are ignored until the period ends.
+/// Rows and fingerprints that are remembered. Further ones are ignored until the period ends.
 const ROWS_MAX: usize = 4096;
 const LEADS_MAX: usize = 8192;
 
@@ -25,14 +26,22 @@ const LEADS_MAX: usize = 8192;
 /// long queue a client's next transaction may be many periods away, so time cannot tell.
 const LEADS_CROWDED: usize = 1024;
 
-/// Rows that one cue leads to, and so turns that one transaction takes. Each costs a round.
+/// Rows that one fingerprint leads to, and so turns that one transaction takes. Each costs a round.
 const KEYS_MAX: usize = 3;
 
-/// A cue counts once it has led to a row this often.
+/// A fingerprint counts once it has led to a row this often.
 const HITS_MIN: u32 = 3;
 
-/// A cue's counts are halved at this many sightings, so that it follows a row that moves.
+/// A fingerprint's counts are halved at this many sightings, so that it follows a row that moves.
 const SIGHTINGS_MAX: u32 = 32;
+
+/// The share of a shape's transactions that write a row of the one before them, from which they take turns
+/// as a whole, and below which they stop. With so many clashes hardly two could win side by side.
+const CLASHES_MIN: f32 = 0.4;
+const CLASHES_TO_STOP: f32 = 0.2;
+
+/// They must also lose, by this share of retries. Those that wait for a lock and go on are quicker without turns.
+const RETRIES_MIN: f32 = 0.25;
 
 /// How a connection's last transaction lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,20 +66,43 @@ struct Lead {
     sightings: u32,
     hits: Vec<Hits>,
     alone_until: Duration,
+    clashes: Clashes,
 }
 
-/// How often a cue has led to one row.
+/// How often transactions whose rows were not predicted want the same ones.
+#[derive(Default)]
+struct Clashes {
+    last_rows: Vec<Key>,
+    share: f32,
+    /// The share of those that began because their client had been told of a loss.
+    retries: f32,
+    are_frequent: bool,
+}
+
+impl Clashes {
+    fn count(&mut self, rows: &[Key]) {
+        let clashes = rows.iter().any(|it| self.last_rows.contains(it));
+        self.share += (f32::from(clashes) - self.share) / SIGHTINGS_MAX as f32;
+        self.are_frequent = match self.are_frequent {
+            true => self.share >= CLASHES_TO_STOP,
+            false => self.share >= CLASHES_MIN && self.retries >= RETRIES_MIN,
+        };
+        rows.clone_into(&mut self.last_rows);
+    }
+}
+
+/// How often a fingerprint has led to one row.
 struct Hits {
     key: Key,
     count: u32,
-    /// The cue's sightings since the first of them. The row may not have been hot before that.
+    /// The fingerprint's sightings since the first of them. The row may not have been hot before that.
     chances: u32,
 }
 
 #[derive(Default)]
 pub struct Heat {
     rows: FxHashMap<Key, Row>,
-    leads: FxHashMap<Cue, Lead>,
+    leads: FxHashMap<Fingerprint, Lead>,
     period_ends: Duration,
     any_hot: bool,
     pub pace: Pace,
@@ -137,19 +169,26 @@ impl Heat {
 
     /// One transaction, or the riders of a convoy, ran to the end and made these claims. Each
     /// rider makes its own, but nobody knows which, so a row counts for all if most claimed it.
-    pub fn learn(&mut self, cues: &[&Cues], claims: &[Claim], now: Duration) {
+    pub fn learn(&mut self, fingerprints: &[&Fingerprints], claims: &[Claim], now: Duration) {
         let written = claims.iter().filter(|it| it.mode() == Mode::Exclusive).map(|it| it.key());
-        let mut hot = in_order(written.filter(|&key| self.is_hot(key, now)));
+        let mut hot = in_order(written.clone().filter(|&key| self.is_hot(key, now)));
         let claimed = |key| claims.iter().filter(|&&it| it == Claim::exclusive(key)).count();
-        hot.retain(|&key| 4 * claimed(key) >= 3 * cues.len());
-        if cues.len() > 1 {
+        hot.retain(|&key| 4 * claimed(key) >= 3 * fingerprints.len());
+        if fingerprints.len() > 1 {
             hot.iter().for_each(|&key| self.contended(key, now));
         }
-        for cue in cues.iter().flat_map(|cues| cues.iter()) {
+        if let [fingerprints] = fingerprints
+            && self.likely(fingerprints).next().is_none()
+            && let Some(lead) =
+                fingerprints.iter().next().and_then(|shape| self.leads.get_mut(&shape))
+        {
+            lead.clashes.count(&Vec::from_iter(written.take(BATCH_ROWS_MIN)));
+        }
+        for fingerprint in fingerprints.iter().flat_map(|fingerprints| fingerprints.iter()) {
             if !hot.is_empty() && self.leads.len() < LEADS_MAX {
-                self.leads.entry(cue).or_default();
+                self.leads.entry(fingerprint).or_default();
             }
-            if let Some(lead) = self.leads.get_mut(&cue) {
+            if let Some(lead) = self.leads.get_mut(&fingerprint) {
                 lead.count(&hot);
             }
         }
@@ -157,39 +196,59 @@ impl Heat {
 
     /// The rows at which a transaction should take turns, in the order in which to take them.
     /// One that has just lost goes by any lead at all, so that it is not starved by the queue.
-    pub fn advise(&mut self, cues: &Cues, retry: Retry, now: Duration) -> Vec<Key> {
+    pub fn advise(&mut self, fingerprints: &Fingerprints, retry: Retry, now: Duration) -> Vec<Key> {
         self.sweep(now);
-        let likely = cues.iter().filter_map(|cue| self.leads.get(&cue)).flat_map(|lead| {
-            let is_likely = |it: &&Hits| it.count >= HITS_MIN && 4 * it.count >= 3 * it.chances;
-            lead.hits.iter().filter(is_likely).map(|it| it.key)
-        });
         let lost_to = match retry {
             Retry::No => None,
             Retry::AfterConflict(key) => Some(key),
-            Retry::AfterLoss => self.best_guess(cues),
+            Retry::AfterLoss => self.best_guess(fingerprints),
         };
-        in_order(likely.chain(lost_to).filter(|&key| self.is_hot(key, now)))
+        in_order(self.likely(fingerprints).chain(lost_to).filter(|&key| self.is_hot(key, now)))
     }
 
-    /// A transaction with these cues did something that a convoy cannot keep apart. Its like would
+    fn likely(&self, fingerprints: &Fingerprints) -> impl Iterator<Item = Key> {
+        fingerprints.iter().filter_map(|fingerprint| self.leads.get(&fingerprint)).flat_map(
+            |lead| {
+                let is_likely = |it: &&Hits| it.count >= HITS_MIN && 4 * it.count >= 3 * it.chances;
+                lead.hits.iter().filter(is_likely).map(|it| it.key)
+            },
+        )
+    }
+
+    /// The shape of a transaction whose rows cannot be told, if its like so often want the same that they
+    /// should all take turns.
+    pub fn crowded_shape(
+        &mut self,
+        fingerprints: &Fingerprints,
+        is_retry: bool,
+    ) -> Option<Fingerprint> {
+        let shape = fingerprints.iter().next()?;
+        let clashes = &mut self.leads.get_mut(&shape)?.clashes;
+        clashes.retries += (f32::from(is_retry) - clashes.retries) / SIGHTINGS_MAX as f32;
+        (clashes.are_frequent && self.likely(fingerprints).next().is_none()).then_some(shape)
+    }
+
+    /// A transaction with these fingerprints did something that a convoy cannot keep apart. Its like would
     /// only break down one convoy after the other.
-    pub fn cannot_ride(&mut self, cues: &Cues, now: Duration) {
-        if let Some(lead) = cues.iter().next().and_then(|shape| self.leads.get_mut(&shape)) {
+    pub fn cannot_ride(&mut self, fingerprints: &Fingerprints, now: Duration) {
+        if let Some(lead) = fingerprints.iter().next().and_then(|shape| self.leads.get_mut(&shape))
+        {
             lead.alone_until = now + COOLS_AFTER;
         }
     }
 
     /// A mere reader must not: if the convoy's outcome stayed unknown, it would be told so of its own.
-    pub fn may_ride(&self, cues: &Cues, now: Duration) -> bool {
-        let lead = cues.iter().next().and_then(|shape| self.leads.get(&shape));
+    pub fn may_ride(&self, fingerprints: &Fingerprints, now: Duration) -> bool {
+        let lead = fingerprints.iter().next().and_then(|shape| self.leads.get(&shape));
         let has_written = |cue| self.leads.get(&cue).is_some_and(|it| !it.hits.is_empty());
         lead.is_none_or(|lead| lead.alone_until <= now) && cues.outline().is_none_or(has_written)
     }
 
-    fn best_guess(&self, cues: &Cues) -> Option<Key> {
-        let shares = cues.iter().filter_map(|cue| self.leads.get(&cue)).flat_map(|lead| {
-            lead.hits.iter().map(|it| (1000 * it.count / (lead.sightings + 1), it.key))
-        });
+    fn best_guess(&self, fingerprints: &Fingerprints) -> Option<Key> {
+        let shares =
+            fingerprints.iter().filter_map(|fingerprint| self.leads.get(&fingerprint)).flat_map(
+                |lead| lead.hits.iter().map(|it| (1000 * it.count / (lead.sightings + 1), it.key)),
+            );
         shares.max().map(|(_, key)| key)
     }
 
@@ -256,10 +315,10 @@ mod tests {
     const OTHER_MAP: Key = Key::from_hash(4);
     const START: Duration = Duration::ZERO;
 
-    fn cues(sql: &str) -> Cues {
-        let mut cues = Cues::default();
-        cues.add(1, sql.as_bytes(), b"");
-        cues
+    fn fingerprints(sql: &str) -> Fingerprints {
+        let mut fingerprints = Fingerprints::default();
+        fingerprints.add(1, sql.as_bytes(), b"");
+        fingerprints
     }
 
     fn with_hot(keys: &[Key]) -> Heat {
@@ -272,18 +331,18 @@ mod tests {
 
     fn run(heat: &mut Heat, times: u32, sql: &str, writes: &[Key]) {
         let claims: Vec<_> = writes.iter().map(|&key| Claim::exclusive(key)).collect();
-        (0..times).for_each(|_| heat.learn(&[&cues(sql)], &claims, START));
+        (0..times).for_each(|_| heat.learn(&[&fingerprints(sql)], &claims, START));
     }
 
     #[test]
     fn a_role_that_only_sends_the_same_text_gets_no_turn_and_spoils_nothing() {
         let mut heat = with_hot(&[MAP]);
         run(&mut heat, HITS_MIN, "SELECT sell(1)", &[MAP]);
-        let mut copied = Cues::default();
+        let mut copied = Fingerprints::default();
         copied.add(2, b"SELECT sell(1)", b"");
         assert_eq!(heat.advise(&copied, Retry::AfterLoss, START), []);
         (0..100).for_each(|_| heat.learn(&[&copied], &[], START));
-        assert_eq!(heat.advise(&cues("SELECT sell(1)"), Retry::No, START), [MAP]);
+        assert_eq!(heat.advise(&fingerprints("SELECT sell(1)"), Retry::No, START), [MAP]);
     }
 
     #[test]
@@ -316,8 +375,8 @@ mod tests {
             for round in 1..=HITS_MIN {
                 let now = 100 * round * pace.verdict_time();
                 heat.contended(MAP, now);
-                heat.learn(&[&cues("CALL sell()")], &[Claim::exclusive(MAP)], now);
-                let advice = heat.advise(&cues("CALL sell()"), Retry::No, now);
+                heat.learn(&[&fingerprints("CALL sell()")], &[Claim::exclusive(MAP)], now);
+                let advice = heat.advise(&fingerprints("CALL sell()"), Retry::No, now);
                 assert_eq!(advice == [MAP], round == HITS_MIN, "{pace:?}");
             }
         }
@@ -329,7 +388,7 @@ mod tests {
         run(&mut heat, 20, "CALL sell()", &[MAP, OTHER_MAP]);
         heat.lost_in_turn(Claim::exclusive(OTHER_MAP), START);
         run(&mut heat, HITS_MIN, "CALL sell()", &[MAP, OTHER_MAP]);
-        assert_eq!(heat.advise(&cues("CALL sell()"), Retry::No, START), [OTHER_MAP, MAP]);
+        assert_eq!(heat.advise(&fingerprints("CALL sell()"), Retry::No, START), [OTHER_MAP, MAP]);
     }
 
     #[test]
@@ -339,8 +398,8 @@ mod tests {
             run(&mut heat, 1, &format!("SELECT sell(1, {seat})"), &[MAP]);
             run(&mut heat, 1, &format!("SELECT sell(2, {seat})"), &[]);
         }
-        assert_eq!(heat.advise(&cues("SELECT sell(1, 99)"), Retry::No, START), [MAP]);
-        assert_eq!(heat.advise(&cues("SELECT sell(2, 7)"), Retry::No, START), []);
+        assert_eq!(heat.advise(&fingerprints("SELECT sell(1, 99)"), Retry::No, START), [MAP]);
+        assert_eq!(heat.advise(&fingerprints("SELECT sell(2, 7)"), Retry::No, START), []);
     }
 
     #[test]
@@ -348,7 +407,7 @@ mod tests {
         let mut heat = with_hot(&[MAP]);
         run(&mut heat, 1, "SELECT now()", &[MAP]);
         run(&mut heat, 9, "SELECT now()", &[]);
-        let mut advise = |sql, retry| heat.advise(&cues(sql), retry, START);
+        let mut advise = |sql, retry| heat.advise(&fingerprints(sql), retry, START);
         assert_eq!(advise("SELECT now()", Retry::No), []);
         assert_eq!(advise("SELECT now()", Retry::AfterLoss), [MAP]);
         assert_eq!(advise("TABLE seat", Retry::AfterLoss), []);
@@ -360,9 +419,9 @@ mod tests {
     fn several_rows_are_taken_in_order_and_a_lead_follows_a_row_that_moves() {
         let mut heat = with_hot(&[MAP, OTHER_MAP]);
         run(&mut heat, 100, "CALL sell()", &[MAP, OTHER_MAP]);
-        assert_eq!(heat.advise(&cues("CALL sell()"), Retry::No, START), [OTHER_MAP, MAP]);
+        assert_eq!(heat.advise(&fingerprints("CALL sell()"), Retry::No, START), [OTHER_MAP, MAP]);
         run(&mut heat, 10, "CALL sell()", &[MAP]);
-        assert_eq!(heat.advise(&cues("CALL sell()"), Retry::No, START), [MAP]);
+        assert_eq!(heat.advise(&fingerprints("CALL sell()"), Retry::No, START), [MAP]);
     }
 
     #[test]
@@ -371,10 +430,30 @@ mod tests {
         run(&mut heat, 5, "CALL sell()", &[MAP]);
         for step in 1..10 {
             heat.contended(MAP, step * COOLS_AFTER / 2);
-            assert_eq!(heat.advise(&cues("CALL sell()"), Retry::No, step * COOLS_AFTER / 2), [MAP]);
+            assert_eq!(
+                heat.advise(&fingerprints("CALL sell()"), Retry::No, step * COOLS_AFTER / 2),
+                [MAP]
+            );
         }
-        assert_eq!(heat.advise(&cues("CALL sell()"), Retry::No, 6 * COOLS_AFTER), []);
+        assert_eq!(heat.advise(&fingerprints("CALL sell()"), Retry::No, 6 * COOLS_AFTER), []);
         assert!(!heat.any_hot() && heat.rows.is_empty() && heat.leads.is_empty());
+    }
+
+    #[test]
+    fn those_whose_rows_cannot_be_told_take_turns_together_only_while_they_often_clash() {
+        let rows: Vec<_> = (1..=40).map(|it| Key::from_hash(2 * it)).collect();
+        let mut heat = with_hot(&rows);
+        let mut is_crowded_with = |count: usize, step: usize, lose: bool| {
+            for at in (0..200).map(|it| it * step) {
+                heat.crowded_shape(&fingerprints("SELECT now()"), lose);
+                run(&mut heat, 1, "SELECT now()", &[rows[at % count], rows[(at + 1) % count]]);
+            }
+            heat.crowded_shape(&fingerprints("SELECT now()"), lose).is_some()
+        };
+        assert!(!is_crowded_with(6, 1, false));
+        assert!(is_crowded_with(6, 1, true));
+        assert!(is_crowded_with(6, 1, false));
+        assert!(!is_crowded_with(40, 2, true));
     }
 
     #[test]

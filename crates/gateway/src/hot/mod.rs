@@ -6,11 +6,13 @@ mod escalation;
 mod fingerprints;
 mod heat;
 mod pace;
+mod relays;
 mod starvation;
 
 pub use convoy_queues::{Conductor, Lines};
-pub use escalation::{Enclosure, Siege};
-pub use fingerprints::{Cue, Cues};
+pub use escalation::{Enclosure, FenceEscalation};
+pub use fingerprints::{Fingerprint, Fingerprints};
 pub use heat::{COOLS_AFTER, Heat, Retry};
 pub use pace::Pace;
+pub use relays::Relays;
 pub use starvation::{PLACE_PATIENCE, Starvation};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use interlock_writeset::Key;
 
-use super::Cue;
+use super::Fingerprint;
 
 /// How long a place is waited for: this, and twice as long after each loss, up to the second. It must
 /// outlast a holder, but the transaction may not want that row at all.
@@ -24,7 +24,7 @@ pub struct Starvation {
     rows: Vec<Key>,
     losses: u32,
     /// The shape of the first statement of the last transaction that began after such a loss.
-    shape: Option<Cue>,
+    shape: Option<Fingerprint>,
 }
 
 impl Starvation {
@@ -48,7 +48,7 @@ impl Starvation {
 
     /// The rows at which a transaction with this shape is to take a place. A client may go on with
     /// other work after a loss, so it must first have tried the same again, unless the gateway does.
-    pub fn rows_for(&mut self, shape: Option<Cue>, is_rerun: bool) -> &[Key] {
+    pub fn rows_for(&mut self, shape: Option<Fingerprint>, is_rerun: bool) -> &[Key] {
         self.awaited = None;
         let is_same = std::mem::replace(&mut self.shape, shape) == shape;
         if is_same || is_rerun { &self.rows } else { &[] }
@@ -72,14 +72,14 @@ impl Starvation {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::hot::Cues;
+    use crate::hot::Fingerprints;
 
     const ROW: Key = Key::from_hash(2);
 
-    fn shape(sql: &str) -> Option<Cue> {
-        let mut cues = Cues::default();
-        cues.add(1, sql.as_bytes(), b"");
-        cues.iter().next()
+    fn shape(sql: &str) -> Option<Fingerprint> {
+        let mut fingerprints = Fingerprints::default();
+        fingerprints.add(1, sql.as_bytes(), b"");
+        fingerprints.iter().next()
     }
 
     #[test]

@@ -20,6 +20,9 @@ impl<B, C> Pool<B, C> {
         purpose: Purpose,
         now: Duration,
     ) -> bool {
+        if user.enters_lane {
+            return self.has_pass(role, purpose, now);
+        }
         user.is_superuser && self.has_reserved_room(role)
             || self.has_room(role, user, purpose, now) && !self.must_yield(role, purpose, now)
     }
@@ -39,11 +42,6 @@ impl<B, C> Pool<B, C> {
 
     fn has_room(&self, role: &Role<C>, user: User, purpose: Purpose, now: Duration) -> bool {
         let running_max = self.limits.running_max;
-        let commits = Usage {
-            own: role.committing,
-            total: self.committing,
-            limit: self.limits.committing_max,
-        };
         let may_run = self.load.running() < running_max
             || role.load.running() < running_max.div_ceil(2)
             || now < role.blocked_until;
@@ -54,17 +52,33 @@ impl<B, C> Pool<B, C> {
             backends.own /= 2;
         }
         may_run
-            && (commits.may_grow() || commits.is_small())
+            && self.may_commit(role)
             && backends.may_grow()
             && (may_connect || self.idle.iter().any(|idle| idle.user.key == user.key))
+    }
+
+    pub(super) fn may_commit(&self, role: &Role<C>) -> bool {
+        let commits = Usage {
+            own: role.committing,
+            total: self.committing,
+            limit: self.limits.committing_max,
+        };
+        commits.may_grow() || commits.is_small()
     }
 
     /// In an overload, new clients are admitted only while the mean concurrency is under half of
     /// `running_max`, so that established clients keep their latency.
     fn must_yield(&self, role: &Role<C>, purpose: Purpose, now: Duration) -> bool {
-        role.queue.shedding.is_overloaded(now)
-            && purpose == Purpose::Transaction
-            && role.queue.may_pass_over()
+        role.is_behind_regulars(purpose, now)
             && role.load.mean(now) >= self.limits.running_max as f64 / 2.0
+    }
+}
+
+impl<C> Role<C> {
+    /// Whether a transaction is of the crowd in an overload, and it is not the crowd's turn.
+    pub(super) fn is_behind_regulars(&self, purpose: Purpose, now: Duration) -> bool {
+        self.queue.shedding.is_overloaded(now)
+            && purpose == Purpose::Transaction
+            && self.queue.may_pass_over()
     }
 }

@@ -12,7 +12,7 @@ use super::{Activity, Lease, Pool, RESERVED_BACKENDS, RoleId, SLOW_AFTER, User};
 const STARVED_AFTER: Duration = Duration::from_millis(100);
 
 /// A transaction that has waited this long for its client is stalled.
-const STALLED_AFTER: Duration = Duration::from_secs(1);
+pub const STALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// If a role has had nobody admitted for this long, its youngest transaction is evicted whatever
 /// it is doing. It has the least to lose.
@@ -53,6 +53,12 @@ impl<C> Lease<C> {
 }
 
 impl<B, C: Clone> Pool<B, C> {
+    /// Whether any role has been short of backends for long enough to evict.
+    pub fn is_starved(&self, now: Duration) -> bool {
+        let mut shortages = self.waiting.iter().filter_map(|id| self.roles[id].short_since);
+        shortages.any(|since| now.saturating_sub(since) >= STARVED_AFTER)
+    }
+
     /// The lease to evict now for the sake of this role's queue, if any.
     pub(super) fn victim(&self, id: RoleId, now: Duration) -> Option<usize> {
         let role = &self.roles[&id];

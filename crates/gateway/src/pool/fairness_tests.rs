@@ -13,7 +13,7 @@ const OPERATOR: User = User { is_superuser: true, ..user(1_000) };
 const SALE: u32 = 1_000_000;
 
 const fn user(number: u64) -> User {
-    User { role: RoleId(number), key: number, is_superuser: false }
+    User { role: RoleId(number), key: number, is_superuser: false, enters_lane: false }
 }
 
 fn ms(millis: u64) -> Duration {

@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
-/// While the door is narrow, one login passes this often, so that an operator can still get in.
+/// While the throttle is on, one login passes this often, so that an operator can still get in.
 const TURN_PERIOD: Duration = Duration::from_millis(100);
 
 /// How long a login waits, for a turn or to be refused. One refused at once is back at once.
 const WAIT_MAX: Duration = Duration::from_secs(1);
 
-/// The door opens once the queue has been short for this long.
+/// The throttle ends once the queue has been short for this long.
 const CALM: Duration = Duration::from_secs(1);
 
 /// What becomes of a login, and after how long.
@@ -23,12 +23,12 @@ pub enum Entry {
 }
 
 #[derive(Debug, Default)]
-pub struct Door {
+pub struct LoginThrottle {
     narrow_until: Duration,
     next_turn: Duration,
 }
 
-impl Door {
+impl LoginThrottle {
     /// A client has hung up on being shed.
     pub fn narrow(&mut self, now: Duration) {
         self.narrow_until = now + CALM;

@@ -8,9 +8,11 @@
 //! - `share` has the rule by which roles divide a limit, and `admission` applies it.
 //! - `queue` orders and sheds one role's waiting transactions. Roles are served in turn.
 //! - `eviction` takes backends back.
+//! - `lanes` admits transactions that need no backend of their own.
 
 mod admission;
 mod eviction;
+mod lanes;
 mod load;
 mod login_throttle;
 mod queue;
@@ -24,7 +26,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 pub use self::admission::RESERVED_BACKENDS;
-pub use self::eviction::Displaced;
+pub use self::eviction::{Displaced, STALLED_AFTER};
 use self::load::Load;
 pub use self::login_throttle::Entry;
 use self::queue::{Position, Queue, Waiter};
@@ -63,6 +65,8 @@ pub struct User {
     pub role: RoleId,
     pub key: RoleKey,
     pub is_superuser: bool,
+    /// It asks only for a pass.
+    pub enters_lane: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -81,7 +85,7 @@ pub enum Activity {
     Executing,
     /// In a transaction, waiting for the client to send or to read.
     AwaitingClient,
-    /// Kept by its session between transactions.
+    /// Kept by its session between transactions, or by a lane.
     Pinned,
     /// Being rolled back, because its client has gone.
     Abandoned,
@@ -104,7 +108,7 @@ pub enum Purpose {
     /// that they all wait for, on another connection.
     Prepare,
     Login,
-    /// The whole group waits for a transaction that has the turn at a hot row.
+    /// The whole group waits for a transaction that has the turn at a hot row. One that leaves a lane has queued already.
     Turn,
     /// A transaction that goes ahead of a crowd. See [`Pool::is_regular`].
     Regular,
@@ -167,6 +171,7 @@ struct Role<C> {
     pinned: usize,
     committing: usize,
     load: Load,
+    passes: Load,
     /// Since when its queue has been waiting for a backend to be freed.
     short_since: Option<Duration>,
     /// Until then, its statements are taken to be waiting for a lock instead of using the core.
@@ -184,6 +189,7 @@ impl<C> Role<C> {
             pinned: 0,
             committing: 0,
             load: Load::default(),
+            passes: Load::default(),
             short_since: None,
             blocked_until: Duration::ZERO,
             last_progress: Duration::ZERO,
@@ -191,7 +197,7 @@ impl<C> Role<C> {
     }
 
     fn is_in_use(&self, now: Duration) -> bool {
-        self.backends + self.committing + self.queue.len() > 0
+        self.backends + self.passes.running() + self.committing + self.queue.len() > 0
             || now.saturating_sub(self.last_progress) < IDLE_MAX
     }
 }
@@ -207,6 +213,7 @@ pub struct Pool<B, C> {
     /// Exactly the roles whose queues are not empty. The one that was served last is at the back.
     waiting: VecDeque<RoleId>,
     load: Load,
+    passes: Load,
     connecting: usize,
     pinned: usize,
     committing: usize,
@@ -223,6 +230,7 @@ impl<B, C: Clone> Pool<B, C> {
             roles: FxHashMap::default(),
             waiting: VecDeque::new(),
             load: Load::default(),
+            passes: Load::default(),
             connecting: 0,
             pinned: 0,
             committing: 0,
@@ -379,12 +387,12 @@ impl<B, C: Clone> Pool<B, C> {
 
     /// Slows the role's logins. Called when one of its clients has hung up on being shed.
     pub fn throttle_logins(&mut self, role: RoleId, now: Duration) {
-        self.role(role).queue.door.narrow(now);
+        self.role(role).queue.login_throttle.narrow(now);
     }
 
     /// What becomes of a login under this name. It may be anyone's, so nothing is kept for it.
     pub fn login_entry(&mut self, role: RoleId, now: Duration) -> Entry {
-        self.roles.get_mut(&role).map_or(Entry::Now, |role| role.queue.door.knock(now))
+        self.roles.get_mut(&role).map_or(Entry::Now, |role| role.queue.login_throttle.knock(now))
     }
 
     pub fn clients(&self) -> impl Iterator<Item = &C> {
@@ -421,7 +429,7 @@ impl<B, C: Clone> Pool<B, C> {
 
     /// How many short statements have been running at once, lately.
     pub fn mean_running(&self, now: Duration) -> f64 {
-        self.load.mean(now)
+        self.load.mean(now) + self.passes.mean(now)
     }
 
     pub fn stats(&self) -> PoolStats {
@@ -432,6 +440,7 @@ impl<B, C: Clone> Pool<B, C> {
             exiting: self.exiting as u64,
             queued: self.waiting.iter().map(|id| self.roles[id].queue.len() as u64).sum(),
             committing: self.committing as u64,
+            ..PoolStats::default()
         }
     }
 
@@ -478,17 +487,20 @@ impl<B, C: Clone> Pool<B, C> {
     }
 
     fn grant(&mut self, user: User, client: C, now: Duration) -> Grant<B> {
+        let has_time_to_spare = !self.load.is_well_used(now) && !self.passes.is_well_used(now);
+        let role = self.role(user.role);
+        role.last_progress = now;
+        role.queue.shedding.count_grant(has_time_to_spare);
+        if user.enters_lane {
+            return self.grant_pass(user.role, now);
+        }
         let found = self.idle.iter().rposition(|idle| idle.user.key == user.key);
         let backend = found.map(|at| self.idle.remove(at).backend);
         if backend.is_none() && self.idle.len() + self.leases.len() >= self.limits.backends_max {
             // Another role's backend makes way.
             self.retire_oldest(self.idle.len().min(1));
         }
-        let has_time_to_spare = !self.load.is_well_used(now);
-        let role = self.role(user.role);
-        role.backends += 1;
-        role.last_progress = now;
-        role.queue.shedding.count_grant(has_time_to_spare);
+        self.role(user.role).backends += 1;
         let lease = LeaseId(self.leases.insert(Lease {
             user,
             client,

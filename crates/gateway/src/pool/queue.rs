@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::login_throttle::Door;
+use super::login_throttle::LoginThrottle;
 use super::shedding::Shedding;
 use super::{PoolLimits, Purpose, User};
 
@@ -30,7 +30,7 @@ pub struct Waiter<C> {
 }
 
 pub struct Queue<C> {
-    pub door: Door,
+    pub login_throttle: LoginThrottle,
     pub shedding: Shedding,
     pub waiters: BTreeMap<Position, Waiter<C>>,
     spared: usize,
@@ -42,7 +42,7 @@ pub struct Queue<C> {
 impl<C> Queue<C> {
     pub fn new(limits: &PoolLimits) -> Self {
         Self {
-            door: Door::default(),
+            login_throttle: LoginThrottle::default(),
             shedding: Shedding::new(limits.queue_wait_max, limits.queue_spared),
             waiters: BTreeMap::new(),
             spared: limits.queue_spared,
@@ -113,7 +113,7 @@ impl<C> Queue<C> {
             self.shedding.note_crowd(now);
         }
         if self.len() > self.spared / 2 {
-            self.door.hold(now);
+            self.login_throttle.hold(now);
         }
         shed
     }
@@ -132,8 +132,8 @@ impl<C> Queue<C> {
     /// are a crowd by themselves.
     fn shed(&mut self, now: Duration) -> Option<C> {
         // Clients that reconnect when shed are dear to refuse, so as few of them as possible are.
-        let is_crowd =
-            self.len() > self.spared || self.shedding.is_mobbed(now) && !self.door.is_narrow(now);
+        let is_crowd = self.len() > self.spared
+            || self.shedding.is_mobbed(now) && !self.login_throttle.is_narrow(now);
         let regular = self.oldest(Purpose::Regular).filter(|_| self.regulars > self.spared);
         let other = self.oldest(Purpose::Transaction).filter(|_| is_crowd);
         let (&position, oldest) = regular.into_iter().chain(other).min_by_key(|it| it.0.number)?;

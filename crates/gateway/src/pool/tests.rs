@@ -9,8 +9,8 @@ use super::*;
 
 type TestPool = Pool<&'static str, u32>;
 
-const ANN: User = User { role: RoleId(1), key: 1, is_superuser: false };
-const BOB: User = User { role: RoleId(2), key: 2, is_superuser: false };
+const ANN: User = User { role: RoleId(1), key: 1, is_superuser: false, enters_lane: false };
+const BOB: User = User { role: RoleId(2), key: 2, is_superuser: false, enters_lane: false };
 
 fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -265,20 +265,20 @@ fn the_door_narrows_when_a_shed_client_walks_out_and_opens_when_the_queue_is_sho
     let mut pool = crowded(1..=3);
     pool.tick(ms(50));
     assert_eq!(
-        pool.role(ANN.role).queue.door.knock(ms(50)),
+        pool.role(ANN.role).queue.login_throttle.knock(ms(50)),
         Entry::Now,
         "shedding alone keeps nobody out"
     );
 
-    pool.role(ANN.role).queue.door.narrow(ms(60));
+    pool.role(ANN.role).queue.login_throttle.narrow(ms(60));
     (1..=10).for_each(|step| drop(pool.tick(ms(500 * step))));
-    let entries = [(); 11].map(|()| pool.role(ANN.role).queue.door.knock(ms(5_000)));
+    let entries = [(); 11].map(|()| pool.role(ANN.role).queue.login_throttle.knock(ms(5_000)));
     assert_eq!(entries[9..], [Entry::After(ms(900)), Entry::RefusedAfter(ms(1_000))]);
 
     pool.end_commit(ANN.role);
     while admitted(&mut pool, ms(5_000)).is_some() {}
     pool.tick(ms(5_500));
-    assert_eq!(pool.role(ANN.role).queue.door.knock(ms(6_000)), Entry::Now);
+    assert_eq!(pool.role(ANN.role).queue.login_throttle.knock(ms(6_000)), Entry::Now);
 }
 
 #[test]
@@ -311,4 +311,18 @@ fn sessions_may_keep_half_of_the_pool() {
     assert_eq!(leases.map(|lease| pool.pin(lease)), [true, false]);
     pool.release(leases[0], None, ms(1));
     assert!(pool.pin(leases[1]));
+}
+
+#[test]
+fn a_pass_needs_no_backend_but_waits_for_a_long_lane_and_for_slow_commits() {
+    let (mut pool, ann) = (pool(2), User { enters_lane: true, ..ANN });
+    let granted = (0..).take_while(|&it| pool.request(ann, Transaction, it, ms(0)).is_ok()).count();
+    assert_eq!((granted, pool.stats().backends), (32, 0));
+    assert!(pool.request(User { enters_lane: true, ..BOB }, Transaction, 99, ms(0)).is_err());
+    assert_eq!(admitted(&mut pool, ms(0)), Some(99), "another role has its share");
+    (0..2).for_each(|_| pool.begin_commit(ANN.role));
+    (0..2).for_each(|_| pool.return_pass(ANN.role, ms(1)));
+    assert_eq!(admitted(&mut pool, ms(1)), None);
+    pool.end_commit(ANN.role);
+    assert_eq!(admitted(&mut pool, ms(1)), Some(32));
 }

@@ -18,7 +18,7 @@ use nix::sys::signal::Signal;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::affinity::Affinity;
+use super::affinity::{Affinity, PinningPolicy};
 use super::event_loop::{EventLoop, Mailbox};
 use super::process::Process;
 use super::{BackendHandle, Shared};
@@ -71,9 +71,11 @@ impl BackendSocket {
         home: &EventLoop,
         role: &str,
         oid: u32,
+        other_database: Option<&str>,
     ) -> Result<Box<Backend>, Diagnostic> {
         let (mut backend, mut packet) = (Box::new(Backend::new()), Vec::new());
-        let (database, oid) = (&home.shared.config.database, oid.cast_signed().to_string());
+        let database = other_database.unwrap_or(&home.shared.config.database);
+        let oid = oid.cast_signed().to_string();
         Startup::new(&[("user", role), ("database", database), (LOGIN_ROLE_SETTING, &oid)])
             .put(&mut packet);
         self.exchange(&packet, 1, &mut backend).await?;
@@ -173,6 +175,10 @@ impl BackendSocket {
     /// forgets it. PostgreSQL's own cancel request makes no such promise.
     pub fn interrupt(&self) {
         self.process.signal(Signal::SIGINT);
+    }
+
+    pub fn follow(&mut self, policy: &PinningPolicy) {
+        if policy.has_long_statements { self.roam() } else { self.come_home() }
     }
 
     pub fn roam(&mut self) {

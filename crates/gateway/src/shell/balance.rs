@@ -95,7 +95,9 @@ fn sample(shared: &Shared, is_online: bool) -> Sample {
     for handle in &shared.loops {
         let stats = handle.stats.lock();
         let pool = stats.pool;
-        let executing = pool.backends.saturating_sub(pool.idle + pool.pinned + pool.exiting);
+        let executing =
+            pool.backends.saturating_sub(pool.idle + pool.pinned + pool.exiting + pool.lanes)
+                + pool.in_lanes;
         sample.load += (pool.queued + executing + pool.committing) as f32 / loops;
         sample.queued += pool.queued as f32 / loops;
         sample.logins += stats.logins;

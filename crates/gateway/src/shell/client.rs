@@ -11,9 +11,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use interlock_replicator::{CommitError, Fence, KeptLocks, Standing, Unavailable, Undecided};
-use interlock_writeset::Verdict;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::task::coop::consume_budget;
 use tokio::time::{Sleep, sleep, timeout};
 
@@ -22,7 +20,8 @@ use super::balance::Placement;
 use super::budget::Share;
 use super::directory::{Listed, LocksOutlastLease};
 use super::event_loop::{EventLoop, Seat};
-use super::lease::{Committing, Lease, PoolRole, Refusal};
+use super::lanes::{Holdings, Visit};
+use super::lease::{Lease, PoolRole, Refusal};
 use super::lock_waits::TableLock;
 use super::login::{self, Admitted, Doubt, Stream};
 use super::meter::{Meter, Reading};
@@ -45,12 +44,11 @@ const PROBE_PERIOD: Duration = Duration::from_millis(20);
 /// Rounds of moving bytes after which a task joins the backlog.
 const ROUNDS_MAX: u32 = 32;
 
-pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
+pub async fn serve(home: &Rc<EventLoop>, arrival: login::BatchOutcome) {
     let limits = &home.shared.config.limits;
-    let Ok(socket) = TcpStream::from_std(socket) else { return };
     let seat = Seat::take(home.clone()).await;
     // Boxed, or every idle client would carry the room that a login takes.
-    let login = Box::pin(timeout(limits.login_time_max, login::log_in(&seat, socket)));
+    let login = Box::pin(timeout(limits.login_time_max, login::log_in(&seat, arrival)));
     let login = home.pending_logins.run(home.shared.pending_logins_max(), login);
     let Some(Ok(Some(admitted))) = login.await else { return };
 
@@ -64,7 +62,13 @@ pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
         places: _places,
         listed,
         doubt,
+        permit,
     } = admitted;
+    if let Some(permit) = permit {
+        let login = (role.oid, permit);
+        return Box::pin(super::replication::serve(&seat, &attachment, login, stream, greeting))
+            .await;
+    }
     let conversation = Conversation::new(
         greeting,
         opened.session,
@@ -110,6 +114,9 @@ pub(super) struct Client<'a> {
     pub conversation: Conversation,
     pub contender: Contender,
     lease: Option<Lease>,
+    /// The lane that its transaction is in.
+    pub lane: Option<Visit>,
+    pub holdings: Holdings,
     /// The fence of the write set that it has handed off. Dropping this lifts it.
     fence: Option<Fence>,
     /// Likewise its locks in the group, and its rows on this member.
@@ -162,6 +169,8 @@ impl<'a> Client<'a> {
             conversation,
             contender,
             lease,
+            lane: None,
+            holdings: Holdings::default(),
             fence: None,
             locks: None,
             rows: None,
@@ -187,7 +196,7 @@ impl<'a> Client<'a> {
     }
 
     async fn run(&mut self, role: &PoolRole, placement: &mut Placement) {
-        let (seat, replicator) = (self.seat, &self.attachment.replicator);
+        let seat = self.seat;
         loop {
             // Whatever is needed may be there at once, time after time. This yields now and then.
             consume_budget().await;
@@ -196,7 +205,8 @@ impl<'a> Client<'a> {
             match need {
                 Need::Barrier => {
                     let (received, began) = (self.conversation.received(), now());
-                    match self.during(Need::Barrier, Box::pin(replicator.synchronize())).await {
+                    let barrier = pin!(super::barriers::pass(&seat.home, self.attachment));
+                    match self.during(Need::Barrier, barrier).await {
                         Some(Ok(())) => self.conversation.synchronized(received),
                         Some(Err(Unavailable(standing))) => {
                             self.conversation.miss_barrier(standing)
@@ -211,7 +221,10 @@ impl<'a> Client<'a> {
                     }
                     self.count_losses();
                     // A convoy would commit for it.
-                    if !self.outwait_lock().await || doubt.is_none() && !self.contend(role).await {
+                    let is_new = doubt.is_none() && !self.conversation.is_in_lane();
+                    if !self.outwait_lock().await
+                        || is_new && (!self.contend(role).await || self.enter_lane(role).await)
+                    {
                         continue;
                     }
                     let purpose = self.purpose();
@@ -222,10 +235,7 @@ impl<'a> Client<'a> {
                                 self.conversation.mark_as_spare();
                             }
                         }
-                        Some(Err(Refusal::Shed)) => {
-                            self.note_shed(now());
-                            self.conversation.shed();
-                        }
+                        Some(Err(Refusal::Shed)) => self.shed(),
                         Some(Err(Refusal::Failed(error))) => self.conversation.close(Some(&error)),
                         None => {}
                     }
@@ -235,14 +245,10 @@ impl<'a> Client<'a> {
                         self.check_login(doubt).await;
                         continue;
                     }
-                    // A job may take hours, and must not count towards the commits in flight.
-                    let is_brief = !self.conversation.is_job();
-                    let _committing = is_brief.then(|| Committing::begin(&seat.home, role.id));
-                    if let Some(outcome) = self.certify(self.conversation.write_set()).await {
-                        seat.home.stats().commits += u64::from(outcome == Ok(Verdict::Commit));
-                        self.conversation.decided(outcome, now());
-                    }
+                    // Boxed, or every idle client would carry the room that a commit takes.
+                    Box::pin(self.commit(role)).await;
                 }
+                Need::Lane => self.ask_lane().await,
                 Need::Close => return,
                 Need::Nothing | Need::Release | Need::Convoy => {
                     unreachable!("these are dealt with where they arise")
@@ -314,6 +320,8 @@ impl<'a> Client<'a> {
             rounds += 1;
             let need = self.conversation.advance(&conditions);
             self.guard_hand_off();
+            self.follow_visit();
+            self.follow_lane_locks();
             self.listed.iter_mut().for_each(|it| it.follow(&self.conversation, conditions.now));
             if !self.wake_backend() {
                 continue;
@@ -348,7 +356,10 @@ impl<'a> Client<'a> {
             lease.report(self.conversation.activity(), progressed, conditions.now);
         }
         self.count_losses();
-        self.contender.poll_expiry(cx, self.conversation.is_retrying());
+        if self.contender.poll_expiry(cx, self.conversation.is_retrying()) {
+            self.conversation.preempt(conditions.now, None, conditions.now);
+            cx.waker().wake_by_ref();
+        }
         if need == current { Poll::Pending } else { Poll::Ready(need) }
     }
 
@@ -366,6 +377,10 @@ impl<'a> Client<'a> {
             }
         }
         ROUNDS_MAX
+    }
+
+    pub(super) fn has_backend(&self) -> bool {
+        self.lease.is_some()
     }
 
     /// Keeps a fence and locks from the hand-off until the write set is decided or given up.
@@ -408,10 +423,13 @@ impl<'a> Client<'a> {
             self.contender.waited(&self.attachment.hot, row);
         }
         if let Some(row) = self.conversation.take_queued() {
-            self.contender.starvation.waited(row);
+            self.contender.queued(row);
         }
         if let Some(tables) = self.conversation.take_abandoned() {
-            self.contender.siege.abandoned(tables);
+            self.contender.escalation.abandoned(tables);
+        }
+        if let Some(rows) = self.conversation.take_batch_rows() {
+            self.contender.escalation.wanted(rows);
         }
         while let Some(loss) = self.conversation.take_loss() {
             self.contender.lost(&self.attachment.hot, loss.cause);
@@ -419,9 +437,9 @@ impl<'a> Client<'a> {
         }
     }
 
-    fn purpose(&self) -> Purpose {
+    pub(super) fn purpose(&self) -> Purpose {
         let since = self.shed_at.unwrap_or(self.logged_in_at);
-        if self.contender.keeps_others_waiting() {
+        if self.contender.keeps_others_waiting() || self.conversation.has_run_in_lane() {
             Purpose::Turn
         } else if self.seat.home.pool.borrow().is_short(self.role)
             && self.conversation.can_use_spare()
@@ -434,7 +452,9 @@ impl<'a> Client<'a> {
         }
     }
 
-    fn note_shed(&mut self, now: Duration) {
+    pub(super) fn shed(&mut self) {
+        self.conversation.shed();
+        let now = now();
         self.shed_at = Some(now);
         if self.counted_at.is_none_or(|at| now - at >= HEAD_COUNT_PERIOD) {
             self.counted_at = Some(now);
@@ -458,6 +478,7 @@ impl<'a> Client<'a> {
         if let Some((seen_at, table)) = mailbox.preempt.take() {
             conversation.preempt(seen_at, table.as_deref(), now);
         }
+        conversation.heed_lane_preemption();
         if mailbox.evict.take() {
             conversation.evict();
         }
@@ -555,13 +576,13 @@ impl<'a> Client<'a> {
             return false;
         };
         let mut scratch = self.seat.home.scratch.borrow_mut();
-        self.conversation.may_pin = lease.may_pin();
+        self.conversation.pinning.is_allowed = lease.may_pin();
         match lease.socket.process.poll_read(cx, &mut scratch) {
             Poll::Ready(Ok(count)) => self.conversation.receive_from_backend(&scratch[..count]),
             Poll::Ready(Err(_)) => self.conversation.terminate(&errors::backend_lost()),
             Poll::Pending => return false,
         }
-        if std::mem::take(&mut self.conversation.has_promised_pin) {
+        if std::mem::take(&mut self.conversation.pinning.is_promised) {
             lease.pin();
         }
         if self.conversation.is_copying() {
@@ -600,6 +621,7 @@ impl<'a> Client<'a> {
         let mut buffer = ReadBuf::new(&mut scratch);
         match Pin::new(stream).poll_read(cx, &mut buffer) {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
+                self.contender.record(buffer.filled(), &[]);
                 self.conversation.receive_from_client(buffer.filled());
             }
             Poll::Ready(Ok(())) => {
@@ -617,7 +639,9 @@ impl<'a> Client<'a> {
     }
 
     fn write_client(&mut self, cx: &mut Context) -> bool {
-        let Some(stream) = &mut self.stream else { return false };
+        let Some(stream) = self.stream.as_mut().filter(|_| self.holdings.are_settled(cx)) else {
+            return false;
+        };
         let (outbox, mut stream) = (self.conversation.for_client(), Pin::new(stream));
         let mut written = 0;
         if !outbox.writable().is_empty() {
@@ -634,6 +658,7 @@ impl<'a> Client<'a> {
                 }
                 Poll::Pending => 0,
             };
+            self.contender.record(&[], &outbox.writable()[..written]);
             outbox.wrote(written);
             self.unflushed = self.writing;
         }

@@ -18,12 +18,13 @@ use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
 use super::client::Client;
+use super::commit::timed_commit;
 use super::event_loop::{EventLoop, Seat};
 use super::lease::{Committing, Lease, PoolRole};
-use super::turns::{claims_of, lend, queue_for, timed_commit};
+use super::turns::{claims_of, lend, queue_for};
 use super::{Attachment, now};
-use crate::conversation::{Arrival, Breakdown, Conversation, Need, Trip, deal};
-use crate::hot::{Conductor, Cue, Cues, PLACE_PATIENCE};
+use crate::conversation::{BatchOutcome, BatchedTransaction, Breakdown, Conversation, Need, deal};
+use crate::hot::{Conductor, Fingerprint, Fingerprints, PLACE_PATIENCE};
 use crate::pool::{Purpose, RoleKey};
 use crate::stats::Loss;
 use crate::{Cause, Stage};
@@ -38,56 +39,80 @@ const RUNS_MAX: usize = 3;
 /// What the riders of a convoy have in common.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Route {
-    keys: Vec<Key>,
+    pub keys: Vec<Key>,
     role: RoleKey,
     settings: Vec<u8>,
     /// Of the first statement, so that one which keeps losing takes only its like with it.
-    shape: Option<Cue>,
+    pub shape: Option<Fingerprint>,
 }
 
 pub struct Rider {
     seat: CancelKey,
-    trip: Trip,
-    cues: Cues,
-    arrival: oneshot::Sender<Arrival>,
+    trip: BatchedTransaction,
+    fingerprints: Fingerprints,
+    arrival: oneshot::Sender<BatchOutcome>,
 }
 
 /// What a convoy has handed off.
+<<<<<<< HEAD
 struct HandedOff {
     write_set: Bytes,
     writes: Writes,
     began: std::time::Instant,
     _locks: Option<KeptLocks>,
     rows: Option<Undecided>,
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+struct HandedOff {
+    write_set: Bytes,
+    writes: Writes,
+    _locks: Option<KeptLocks>,
+    rows: Option<Undecided>,
+=======
+pub struct HandedOff {
+    pub write_set: Bytes,
+    pub writes: Writes,
+    pub _locks: Option<KeptLocks>,
+    pub rows: Option<Undecided>,
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 #[derive(Clone)]
-struct Convoy {
-    home: Rc<EventLoop>,
-    attachment: Arc<Attachment>,
-    route: Route,
-    role: PoolRole,
+pub struct Convoy {
+    pub home: Rc<EventLoop>,
+    pub attachment: Arc<Attachment>,
+    pub route: Route,
+    pub role: PoolRole,
     session: Session,
 }
 
 impl Client<'_> {
-    pub(super) async fn ride(&mut self, trip: Trip, cues: Cues, keys: Vec<Key>, role: &PoolRole) {
-        let (began, session) = (now(), self.conversation.session());
-        let (settings, shape) = (session.settings().to_vec(), cues.iter().next());
+    /// The convoy that the transaction with these fingerprints would join, to these rows.
+    pub(super) fn convoy(
+        &self,
+        fingerprints: &Fingerprints,
+        keys: Vec<Key>,
+        role: &PoolRole,
+    ) -> Convoy {
+        let session = self.conversation.session().clone();
+        let (settings, shape) = (session.settings().to_vec(), fingerprints.iter().next());
         let route = Route { keys, role: role.key, settings, shape };
-        let (lines, seat) = (&self.attachment.hot.lines, self.seat.cancel_key());
+        let (home, attachment) = (self.seat.home.clone(), self.attachment.clone());
+        Convoy { home, attachment, route, role: role.clone(), session }
+    }
+
+    pub(super) async fn ride(
+        &mut self,
+        trip: BatchedTransaction,
+        fingerprints: Fingerprints,
+        keys: Vec<Key>,
+        role: &PoolRole,
+    ) {
+        let (began, convoy) = (now(), self.convoy(&fingerprints, keys, role));
+        let (lines, seat, route) =
+            (&self.attachment.hot.lines, self.seat.cancel_key(), &convoy.route);
         let (arrival, mut arrived) = oneshot::channel();
-        if lines.lock().join(&route, Rider { seat, trip, cues, arrival }) == Conductor::Needed {
-            let (home, attachment) = (self.seat.home.clone(), self.attachment.clone());
-            let convoy = Convoy {
-                home,
-                attachment,
-                route: route.clone(),
-                role: role.clone(),
-                session: session.clone(),
-            };
-            convoy.send_for(Conductor::Needed);
-        }
+        let conductor = lines.lock().join(route, Rider { seat, trip, fingerprints, arrival });
+        convoy.send_for(conductor);
         let arrival = poll_fn(|cx| {
             if let Poll::Ready(arrival) = Pin::new(&mut arrived).poll(cx) {
                 return Poll::Ready(Some(arrival));
@@ -95,11 +120,11 @@ impl Client<'_> {
             let polled = self.poll_until_not(Need::Convoy, cx).map(|_| None);
             // Once its convoy has left, only the verdict can say whether it was canceled in time.
             let leaves = self.conversation.is_ride_canceled()
-                && lines.lock().leave(&route, |rider| rider.seat == seat).is_some();
-            if leaves { Poll::Ready(Some(Ok(Arrival::Alone))) } else { polled }
+                && lines.lock().leave(route, |rider| rider.seat == seat).is_some();
+            if leaves { Poll::Ready(Some(Ok(BatchOutcome::Alone))) } else { polled }
         });
         if let Some(arrival) = arrival.await {
-            self.conversation.alight(arrival.unwrap_or(Arrival::Unknown));
+            self.conversation.leave_convoy(arrival.unwrap_or(BatchOutcome::Unknown));
         }
         self.seat.home.record(Stage::Convoy, now() - began);
     }
@@ -119,7 +144,7 @@ impl Convoy {
         let place = self.wait_for_place().await;
         let (mut riders, next) = self.attachment.hot.lines.lock().depart(&self.route);
         self.send_for(next);
-        let Ok(place) = place else { return dismiss(riders, || Arrival::Alone) };
+        let Ok(place) = place else { return dismiss(riders, || BatchOutcome::Alone) };
         for _ in 0..RUNS_MAX {
             riders.retain(|rider| !rider.arrival.is_closed());
             if riders.is_empty() {
@@ -128,13 +153,15 @@ impl Convoy {
             let trips: Vec<_> = riders.iter().map(|rider| &rider.trip).collect();
             match self.run(&seat, &trips, place.as_ref()).await {
                 Ok((handed_off, arrivals)) => {
-                    return self.certify(handed_off, turn, riders, arrivals).await;
+                    return self.commit(handed_off, turn, riders, arrivals).await;
                 }
-                Err(Breakdown::Whole) => return dismiss(riders, || Arrival::Alone),
+                Err(Breakdown::Whole) => return dismiss(riders, || BatchOutcome::Alone),
                 Err(Breakdown::Rider(at, arrival)) => {
                     let culprit = riders.remove(at);
-                    if arrival == Arrival::Unfit {
-                        self.attachment.hot.with(|heat| heat.cannot_ride(&culprit.cues, now()));
+                    if arrival == BatchOutcome::Unfit {
+                        self.attachment
+                            .hot
+                            .with(|heat| heat.cannot_ride(&culprit.fingerprints, now()));
                     }
                     let _ = culprit.arrival.send(arrival);
                     // Those before it are known to get through.
@@ -164,12 +191,12 @@ impl Convoy {
     }
 
     /// Returns the write set, unless nobody wrote anything, and what the riders get on a commit.
-    async fn run(
+    pub async fn run(
         &self,
         seat: &Seat,
-        trips: &[&Trip],
+        trips: &[&BatchedTransaction],
         place: Option<&Place>,
-    ) -> Result<(Option<HandedOff>, Vec<Arrival>), Breakdown> {
+    ) -> Result<(Option<HandedOff>, Vec<BatchOutcome>), Breakdown> {
         let conversation = Conversation::convoy(&self.session, trips, rand::random());
         let mut client = Client::new(seat, &self.attachment, self.role.id, None, conversation);
         let leased = Lease::take(seat, &self.role, Purpose::Turn).await;
@@ -214,17 +241,17 @@ impl Convoy {
         }
     }
 
-    async fn certify(
+    async fn commit(
         &self,
         handed_off: Option<HandedOff>,
         turn: Option<Turn>,
         riders: Vec<Rider>,
-        arrivals: Vec<Arrival>,
+        arrivals: Vec<BatchOutcome>,
     ) {
         let hot = &self.attachment.hot;
         let claims = handed_off.as_ref().map(|it| claims_of(&it.write_set)).unwrap_or_default();
-        let cues: Vec<_> = riders.iter().map(|rider| &rider.cues).collect();
-        hot.with(|heat| heat.learn(&cues, &claims, now()));
+        let fingerprints: Vec<_> = riders.iter().map(|rider| &rider.fingerprints).collect();
+        hot.with(|heat| heat.learn(&fingerprints, &claims, now()));
         if let Some(HandedOff { write_set, writes, began, _locks, rows }) = handed_off {
             let _committing = Committing::begin(&self.home, self.role.id);
             let cause =
@@ -236,15 +263,15 @@ impl Convoy {
                         Some(Cause::Yielded)
                     }
                     Ok(_) => Some(Cause::Conflict),
-                    Err(CommitError::Unknown) => return dismiss(riders, || Arrival::Unknown),
-                    Err(_) => return dismiss(riders, || Arrival::Alone),
+                    Err(CommitError::Unknown) => return dismiss(riders, || BatchOutcome::Unknown),
+                    Err(_) => return dismiss(riders, || BatchOutcome::Alone),
                 };
             let mut stats = self.home.stats();
             if let Some(cause) = cause {
                 riders
                     .iter()
                     .for_each(|_| stats.record_loss(Loss { cause, table: None, retried: true }));
-                return dismiss(riders, || Arrival::Lost);
+                return dismiss(riders, || BatchOutcome::Lost);
             }
             stats.commits += riders.len() as u64;
             stats.convoys += 1;
@@ -256,6 +283,6 @@ impl Convoy {
     }
 }
 
-fn dismiss(riders: Vec<Rider>, arrival: impl Fn() -> Arrival) {
+fn dismiss(riders: Vec<Rider>, arrival: impl Fn() -> BatchOutcome) {
     riders.into_iter().for_each(|rider| drop(rider.arrival.send(arrival())));
 }

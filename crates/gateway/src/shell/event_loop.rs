@@ -9,7 +9,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use interlock_link::{ClientPid, ClientSignal};
-use interlock_replicator::Vigil;
+use interlock_replicator::BusyPoll;
 use interlock_wire::startup::CancelKey;
 use nix::sys::signal::Signal;
 use parking_lot::MutexGuard;
@@ -19,6 +19,8 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::affinity::{Affinity, PinningPolicy};
 use super::backlog::{Backlog, Backlogged};
+use super::barriers::Barriers;
+use super::lanes::Lanes;
 use super::lease::Pooled;
 use super::lock_waits::{self, LockWaits, TableLock};
 use super::login::Openings;
@@ -39,7 +41,7 @@ const QUIET_TICK: Duration = Duration::from_secs(1);
 const READ_BYTES: usize = 16 << 10;
 
 pub enum Command {
-    Serve(std::net::TcpStream),
+    Serve(super::login::BatchOutcome),
     Freeze(Freeze),
     Preempt {
         pid: i32,
@@ -103,13 +105,15 @@ pub struct EventLoop {
     pub affinity: Option<Affinity>,
     pub pinning: RefCell<PinningPolicy>,
     pub pool: RefCell<Pool<Pooled, Rc<Mailbox>>>,
+    pub lanes: Lanes,
     pub openings: RefCell<Openings>,
     pub pending_logins: PendingLogins,
     pub lock_waits: LockWaits,
     pub backlog: Backlog,
+    pub barriers: Barriers,
     /// Every socket is read into this, so that an idle client needs no buffer.
     pub scratch: RefCell<Vec<u8>>,
-    pub vigil: Vigil,
+    pub busy_poll: BusyPoll,
     mailboxes: RefCell<Slab<Rc<Mailbox>>>,
     quiet: Cell<bool>,
     stirred: Notify,
@@ -130,7 +134,8 @@ pub fn start(
                 runtime.spawn_local(lock_waits::watch(event_loop.clone()));
                 let home = event_loop.clone();
                 runtime.spawn_local(async move { home.backlog.serve().await });
-                runtime.spawn_local(event_loop.vigil.keep());
+                runtime.spawn_local(event_loop.busy_poll.keep());
+                runtime.spawn_local(interlock_replicator::batch_lock_requests());
                 runtime.block_on(event_loop.obey(inbox));
             }
             Err(error) => drop(report.send(Err(error))),
@@ -155,12 +160,14 @@ impl EventLoop {
             affinity: core.and_then(|&core| Affinity::settle_on(core)),
             pinning: RefCell::default(),
             pool: RefCell::new(pool),
+            lanes: Lanes::default(),
             openings: RefCell::default(),
             pending_logins: PendingLogins::default(),
             lock_waits: LockWaits::default(),
             backlog: Backlog::default(),
+            barriers: Barriers::default(),
             scratch: RefCell::new(vec![0; READ_BYTES]),
-            vigil: Vigil::default(),
+            busy_poll: BusyPoll::default(),
             mailboxes: RefCell::default(),
             quiet: Cell::new(false),
             stirred: Notify::new(),
@@ -205,16 +212,20 @@ impl EventLoop {
     async fn obey(self: Rc<Self>, mut inbox: mpsc::Receiver<Command>) {
         loop {
             tokio::select! {
-                Some(command) = inbox.recv() => self.carry_out(command),
-                () = self.handle().trim.notified() => {
-                    self.pool.borrow_mut().close_idle();
-                    self.admit(now());
-                }
-                () = self.handle().rouse.notified() => {
-                    self.mailboxes.borrow().iter().for_each(|(_, it)| it.waker.wake_by_ref());
-                }
+                            Some(command) = inbox.recv() => self.carry_out(command),
+                            () = self.handle().trim.notified() => {
+                                self.pool.borrow_mut().close_idle();
+            self.lanes.retire(None);
+                                self.admit(now());
+                            }
+                            () = self.handle().rouse.notified() => self.rouse(),
             }
         }
+    }
+
+    /// Has every client look at its state again.
+    pub fn rouse(&self) {
+        self.mailboxes.borrow().iter().for_each(|(_, it)| it.wake());
     }
 
     fn carry_out(self: &Rc<Self>, command: Command) {
@@ -226,6 +237,19 @@ impl EventLoop {
                     this.handle().connections.fetch_sub(1, Relaxed);
                 });
             }
+<<<<<<< HEAD
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+            Command::Trim(role) => {
+                self.pool.borrow_mut().close_idle_of(role);
+                self.admit(now());
+            }
+=======
+            Command::Trim(role) => {
+                self.pool.borrow_mut().close_idle_of(role);
+                self.lanes.retire(Some(role));
+                self.admit(now());
+            }
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             Command::Freeze(freeze) => freeze.inflict(),
             Command::Preempt { pid, seen_at, table } => {
                 if let Some(client) =
@@ -279,7 +303,9 @@ impl EventLoop {
                 self.lock_waits.suspect();
             }
             self.pinning.borrow_mut().sample(now, self.pool.borrow().mean_running(now));
-            self.stats().pool = self.pool.borrow().stats();
+            let mut counts = self.pool.borrow().stats();
+            self.lanes.count(&mut counts);
+            self.stats().pool = counts;
             if !self.pool.borrow().is_busy() {
                 self.quiet.set(true);
                 let _ = tokio::time::timeout(QUIET_TICK, self.stirred.notified()).await;

@@ -36,6 +36,7 @@ impl Identity {
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map_err(|error| StartError::Tls(error.to_string()))?;
         config.alpn_protocols = vec![b"postgresql".to_vec()];
+        config.alpn_protocols = vec![b"postgresql".to_vec()];
         // PostgreSQL's drivers do not resume sessions.
         config.send_tls13_tickets = 0;
         Ok(Self { acceptor: Arc::new(config).into(), end_point })

@@ -31,11 +31,22 @@ pub struct PoolRole {
     pub key: RoleKey,
     pub id: RoleId,
     pub is_superuser: bool,
+    pub may_use_lanes: bool,
+    /// The client's database, unless that is the group's.
+    pub other_database: Option<&'static str>,
 }
 
 impl PoolRole {
     pub fn new(name: String, oid: u32, key: RoleKey, is_superuser: bool) -> Self {
-        Self { id: Self::id_of(&name), name, oid, key, is_superuser }
+        Self {
+            id: Self::id_of(&name),
+            name,
+            oid,
+            key,
+            is_superuser,
+            may_use_lanes: false,
+            other_database: None,
+        }
     }
 
     /// A role is known by its name, since logins are throttled before it is looked up.
@@ -44,7 +55,7 @@ impl PoolRole {
     }
 
     fn user(&self) -> User {
-        User { role: self.id, key: self.key, is_superuser: self.is_superuser }
+        User { role: self.id, key: self.key, is_superuser: self.is_superuser, enters_lane: false }
     }
 }
 
@@ -60,7 +71,8 @@ struct Place {
     mailbox: Rc<Mailbox>,
     id: LeaseId,
     role: RoleId,
-    since: Duration,
+    /// When its transaction got it. A lane has no such time.
+    since: Option<Duration>,
     given_back: Option<Pooled>,
 }
 
@@ -76,7 +88,7 @@ impl Place {
     /// Starts a backend as `role`, whatever that is called by now. PostgreSQL takes only a name,
     /// and the extension refuses the connection if that name has come to mean another role.
     async fn start_backend(&self, role: &PoolRole) -> Result<Pooled, Diagnostic> {
-        let error = match self.start_backend_as(&role.name, role.oid).await {
+        let error = match self.start_backend_as(&role.name, role).await {
             Ok(pooled) => return Ok(pooled),
             Err(error) => error,
         };
@@ -84,16 +96,16 @@ impl Place {
             return Err(error);
         };
         match attachment.roles.name_of(role.oid).await {
-            Some(name) if name != role.name => self.start_backend_as(&name, role.oid).await,
+            Some(name) if name != role.name => self.start_backend_as(&name, role).await,
             _ => Err(error),
         }
     }
 
-    async fn start_backend_as(&self, name: &str, oid: u32) -> Result<Pooled, Diagnostic> {
+    async fn start_backend_as(&self, name: &str, role: &PoolRole) -> Result<Pooled, Diagnostic> {
         let mut socket = BackendSocket::connect(&self.home).await?;
         self.end_backend();
         self.mailbox.backend.replace(Some(socket.process.clone()));
-        let backend = socket.log_in(&self.home, name, oid).await?;
+        let backend = socket.log_in(&self.home, name, role.oid, role.other_database).await?;
         Ok((socket, backend))
     }
 }
@@ -111,7 +123,7 @@ impl Drop for Place {
         self.mailbox.backend.take();
         self.home.pool.borrow_mut().release(self.id, self.given_back.take(), now);
         self.home.admit(now);
-        self.home.record(Stage::Execute, now - self.since);
+        self.since.inspect(|&since| self.home.record(Stage::Execute, now - since));
     }
 }
 
@@ -127,17 +139,11 @@ impl Lease {
         role: &PoolRole,
         purpose: Purpose,
     ) -> Result<(Self, Box<Backend>), Refusal> {
-        let (home, asked) = (&seat.home, now());
-        let requested =
-            home.pool.borrow_mut().request(role.user(), purpose, seat.mailbox.clone(), asked);
-        home.admit(asked);
-        let (Grant { lease: id, backend }, since) = match requested {
-            Ok(grant) => (grant, asked),
-            Err(ticket) => (Queued { seat, ticket }.turn().await.ok_or(Refusal::Shed)?, now()),
-        };
-        home.record(Stage::Queue, since - asked);
-        let (home, mailbox) = (home.clone(), seat.mailbox.clone());
-        let place = Place { home, mailbox, id, role: role.id, since, given_back: None };
+        let admitted = await_admission(seat, role.user(), purpose).await;
+        let (Grant { lease: id, backend }, since) = admitted.ok_or(Refusal::Shed)?;
+        let (home, mailbox) = (seat.home.clone(), seat.mailbox.clone());
+        let place =
+            Place { home, mailbox, id, role: role.id, since: Some(since), given_back: None };
         seat.mailbox.backend.replace(backend.as_ref().map(|(socket, _)| socket.process.clone()));
         let is_usable = |(socket, backend): &Pooled| {
             let is_own = socket.last_user.as_ptr() == Rc::as_ptr(&seat.mailbox);
@@ -153,10 +159,7 @@ impl Lease {
 
     pub fn give_back(self, backend: Box<Backend>) {
         let Self { mut socket, mut place, .. } = self;
-        match place.home.pinning.borrow().has_long_statements {
-            true => socket.roam(),
-            false => socket.come_home(),
-        }
+        socket.follow(&place.home.pinning.borrow());
         socket.process.tenancy.lock().holder = None;
         socket.last_user = Rc::downgrade(&place.mailbox);
         place.given_back = Some((socket, backend));
@@ -169,6 +172,12 @@ impl Lease {
             self.place.home.pool.borrow_mut().set_activity(self.place.id, activity, now);
             self.place.home.admit(now);
         }
+    }
+
+    /// From now on the backend counts as neither running nor evictable. A lane sees to both itself.
+    pub fn keep_for_lane(&mut self) {
+        self.place.since = None;
+        self.report(Activity::Pinned, false, now());
     }
 
     /// Whether [`Self::pin`] would succeed now.
@@ -196,8 +205,48 @@ async fn connect(place: &Place, role: &PoolRole) -> Result<Pooled, Refusal> {
     }
 }
 
+/// Lets a transaction run its first statement in a lane.
+pub struct LanePass<'a> {
+    home: &'a EventLoop,
+    role: RoleId,
+}
+
+impl<'a> LanePass<'a> {
+    /// There is none for a client that is shed.
+    pub async fn take(seat: &'a Seat, role: &PoolRole, purpose: Purpose) -> Option<Self> {
+        await_admission(seat, User { enters_lane: true, ..role.user() }, purpose).await?;
+        Some(Self { home: &seat.home, role: role.id })
+    }
+}
+
+impl Drop for LanePass<'_> {
+    fn drop(&mut self) {
+        let now = now();
+        self.home.pool.borrow_mut().return_pass(self.role, now);
+        self.home.admit(now);
+    }
+}
+
+/// Queues if it must. Returns the grant and its time, unless the client is shed.
+async fn await_admission(
+    seat: &Seat,
+    user: User,
+    purpose: Purpose,
+) -> Option<(Grant<Pooled>, Duration)> {
+    let (home, asked) = (&seat.home, now());
+    let requested = home.pool.borrow_mut().request(user, purpose, seat.mailbox.clone(), asked);
+    home.admit(asked);
+    let (grant, since) = match requested {
+        Ok(grant) => (grant, asked),
+        Err(ticket) => (Queued { seat, role: user.role, ticket }.turn().await?, now()),
+    };
+    home.record(Stage::Queue, since - asked);
+    Some((grant, since))
+}
+
 struct Queued<'a> {
     seat: &'a Seat,
+    role: RoleId,
     ticket: Ticket,
 }
 
@@ -211,10 +260,14 @@ impl Drop for Queued<'_> {
     fn drop(&mut self) {
         let home = &self.seat.home;
         home.pool.borrow_mut().withdraw(self.ticket);
-        if let Some(Some(Grant { lease, backend })) = self.seat.mailbox.turn.take() {
-            let now = now();
-            home.pool.borrow_mut().release(lease, backend, now);
-            home.admit(now);
+        match self.seat.mailbox.turn.take().flatten() {
+            Some(Grant { lease: LeaseId::PASS, .. }) => drop(LanePass { home, role: self.role }),
+            Some(Grant { lease, backend }) => {
+                let now = now();
+                home.pool.borrow_mut().release(lease, backend, now);
+                home.admit(now);
+            }
+            None => {}
         }
     }
 }

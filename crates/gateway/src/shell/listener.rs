@@ -12,6 +12,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 
 use super::event_loop::Command;
+use super::login::BatchOutcome;
 use super::watchdog::Heartbeat;
 use super::{Shared, now};
 
@@ -134,7 +135,10 @@ async fn accept(shared: &Shared, socket: TcpListener) -> Stop {
                 let load = |&index: &usize| shared.loops[index].connections.load(Relaxed);
                 last = in_turn.min_by_key(load).expect("there is at least one loop");
                 shared.loops[last].connections.fetch_add(1, Relaxed);
-                let _ = shared.loops[last].commands.send(Command::Serve(client)).await;
+                let _ = shared.loops[last]
+                    .commands
+                    .send(Command::Serve(BatchOutcome::Network(client)))
+                    .await;
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {

@@ -7,9 +7,11 @@ mod affinity;
 mod backend_socket;
 mod backlog;
 mod balance;
+mod barriers;
 mod budget;
 mod census;
 mod client;
+mod commit;
 mod convoy;
 mod deafness;
 mod directory;
@@ -17,6 +19,7 @@ mod drain;
 mod event_loop;
 mod identity;
 mod job;
+mod lanes;
 mod lease;
 mod listener;
 mod lock_waits;
@@ -26,6 +29,8 @@ mod patient_commit;
 mod pending_logins;
 mod process;
 mod questions;
+mod relay;
+mod replication;
 mod roles;
 mod sessions;
 mod turns;
@@ -49,7 +54,16 @@ use self::identity::Identity;
 use self::roles::Roles;
 pub use self::watchdog::{Freeze, SAMPLE_PERIOD, Watchdog};
 use crate::conversation::Drain;
+<<<<<<< HEAD
 use crate::{GatewayConfig, Stats};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use crate::pool::RoleId;
+use crate::{GatewayConfig, Stats};
+=======
+use crate::hba::HbaRules;
+use crate::pool::RoleId;
+use crate::{GatewayConfig, OtherDatabases, Stats};
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 /// How long those who are midway through connecting are given to hear that they must go elsewhere.
 const CLOSE_TIME_MAX: Duration = Duration::from_secs(3);
@@ -58,12 +72,17 @@ const CLOSE_TIME_MAX: Duration = Duration::from_secs(3);
 /// pre-emption waits to be repeated.
 const COMMANDS_MAX: usize = 1024;
 
+/// What a trusted connection holds in each direction.
+const TRUSTED_BUFFER_BYTES: usize = 16 << 10;
+
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error("could not listen for clients on {0}: {1}")]
     Listen(std::net::SocketAddr, io::Error),
     #[error("could not load the certificate and key for clients: {0}")]
     Tls(String),
+    #[error("could not load {0:?}: {1}")]
+    Rules(std::path::PathBuf, String),
     #[error("could not start the gateway's threads: {0}")]
     Threads(io::Error),
     #[error("the gateway needs an event loop")]
@@ -80,6 +99,7 @@ pub struct Gateway {
 struct Shared {
     config: GatewayConfig,
     identity: Option<RwLock<Identity>>,
+    rules: RwLock<Option<Arc<HbaRules>>>,
     loops: Vec<LoopHandle>,
     attachment: RwLock<Option<Arc<Attachment>>>,
     attachments: AtomicU64,
@@ -96,7 +116,9 @@ struct Shared {
     balance: balance::Balance,
     budget: budget::Budget,
     clients: AtomicUsize,
+    replication_connections: AtomicUsize,
     census: census::Census,
+    challenges: login::Challenges,
     directory: directory::Directory,
     questions: questions::OpenQuestions,
     wrong_passwords: Mutex<login::WrongPasswords>,
@@ -120,6 +142,7 @@ struct LoopHandle {
 
 /// One life of PostgreSQL. Clients and backends end with it.
 struct Attachment {
+    other_databases: OtherDatabases,
     replicator: Replicator,
     roles: Roles,
     hot: turns::HotRows,
@@ -137,6 +160,7 @@ impl Gateway {
             return Err(StartError::Loops);
         }
         let identity = config.tls.as_ref().map(Identity::load).transpose()?.map(RwLock::new);
+        let rules = RwLock::new(login::load_rules(&config)?);
         let socket =
             listener::bind(config.listen).map_err(|it| StartError::Listen(config.listen, it))?;
         let channel = |_| {
@@ -150,6 +174,7 @@ impl Gateway {
             budget: budget::Budget::new(config.limits.held_bytes_max),
             config,
             identity,
+            rules,
             loops,
             attachment: RwLock::default(),
             attachments: AtomicU64::new(0),
@@ -160,7 +185,9 @@ impl Gateway {
             backends: Mutex::default(),
             doubted: Mutex::default(),
             clients: AtomicUsize::new(0),
+            replication_connections: AtomicUsize::new(0),
             census: census::Census::default(),
+            challenges: login::Challenges::default(),
             directory: directory::Directory::default(),
             questions: questions::OpenQuestions::default(),
             wrong_passwords: Mutex::default(),
@@ -174,6 +201,19 @@ impl Gateway {
             listener::start(shared.clone(), socket).map_err(StartError::Threads)?;
         heartbeats.push(heartbeat);
         Ok((Self { shared, control }, Watchdog::new(heartbeats)))
+    }
+
+    /// Opens a connection that speaks PostgreSQL's protocol, and may log in as any role without a
+    /// password. In all else it is a client's. It must not be passed on to anyone outside the member.
+    pub async fn connect_trusted(&self) -> tokio::io::DuplexStream {
+        let (ours, theirs) = tokio::io::duplex(TRUSTED_BUFFER_BYTES);
+        let least_busy = self.shared.loops.iter().min_by_key(|it| it.connections.load(Relaxed));
+        let handle = least_busy.expect("there is at least one loop");
+        if let Ok(place) = handle.commands.reserve().await {
+            handle.connections.fetch_add(1, Relaxed);
+            place.send(Command::Serve(login::BatchOutcome::Trusted(ours)));
+        }
+        theirs
     }
 
     /// Freezes the first event loop for good. This is a rehearsal of a fault.
@@ -191,12 +231,20 @@ impl Gateway {
         Ok(())
     }
 
+    /// Reads the rules for addresses again, for the logins from now on. After an error the old ones stay.
+    pub fn reload_rules(&self) -> Result<(), StartError> {
+        let rules = login::load_rules(&self.shared.config)?;
+        *self.shared.rules.write() = rules;
+        Ok(())
+    }
+
     /// Serves clients from the PostgreSQL that this replicator follows.
-    pub fn attach(&self, replicator: Replicator) {
+    pub fn attach(&self, replicator: Replicator, other_databases: OtherDatabases) {
         let roles = Roles::start(&self.control, self.shared.config.clone(), replicator.clone());
         let number = self.shared.attachments.fetch_add(1, Relaxed);
         let (hot, terminations, lock_probe, ended, is_deaf) = Default::default();
         let attachment = Arc::new(Attachment {
+            other_databases,
             replicator,
             roles,
             hot,

@@ -33,7 +33,7 @@ const LOOKUP: &str = "
            has_database_privilege(oid, current_database(), 'CONNECT'),
            (SELECT coalesce(string_agg(setrole || ':' || setting.xmin, ' ' ORDER BY setdatabase, setrole), '')
               FROM pg_db_role_setting setting WHERE setrole IN (0, pg_authid.oid)) || rolsuper,
-           rolsuper,
+           rolsuper, rolreplication,
            EXISTS (SELECT FROM pg_db_role_setting WHERE setrole IN (0, pg_authid.oid)
                       AND CASE WHEN pg_column_size(setconfig) > 2000 THEN true
                                WHEN pg_column_compression(setconfig) IS NOT NULL THEN true
@@ -50,6 +50,7 @@ pub struct Role {
     pub oid: u32,
     pub is_superuser: bool,
     pub can_log_in: bool,
+    pub can_replicate: bool,
     pub can_connect: bool,
     pub connections_max: Option<usize>,
     /// Changes with what a backend reads only when it starts, such as `ALTER ROLE ... SET`. It is a
@@ -63,9 +64,24 @@ pub struct Role {
 pub struct Account {
     pub verifier: Verifier,
     pub role: Option<Role>,
+    /// The role behind a decoy, if there is one. Only the member itself may log in as it.
+    pub without_password: Option<Role>,
     /// It was read behind a barrier, and so misses no change that was acknowledged.
     pub is_current: bool,
 }
+
+/// The role `$1` and all that it is a member of. Unlike `pg_has_role`, and like `pg_hba.conf`, it does
+/// not count a superuser as a member of everything.
+const MEMBERSHIPS: &str = "
+    WITH RECURSIVE membership (role) AS (
+        SELECT oid FROM pg_authid WHERE rolname = $1::text::name
+        UNION
+        SELECT roleid FROM membership JOIN (
+            SELECT member, roleid FROM pg_auth_members
+            UNION ALL
+            SELECT datdba, 'pg_database_owner'::regrole FROM pg_database WHERE datname = current_database()
+        ) granted ON member = role)
+    SELECT rolname::text FROM membership JOIN pg_authid ON oid = role";
 
 const NAMES: &str = "SELECT oid, rolname::text FROM pg_authid WHERE oid = ANY ($1)";
 
@@ -79,6 +95,7 @@ const LOCKABLE: &str = "
 
 enum Request {
     Account(String, oneshot::Sender<Arc<Account>>),
+    Memberships(String, oneshot::Sender<Vec<String>>),
     Name(u32, oneshot::Sender<String>),
     Lockable(Abandoned, oneshot::Sender<Vec<Key>>),
 }
@@ -112,6 +129,13 @@ impl Roles {
         let (reply, account) = oneshot::channel();
         self.stale.send(Request::Account(name.to_owned(), reply)).await.ok()?;
         account.await.ok()
+    }
+
+    /// The role itself if it exists, and all that it is a member of, as far as this member has applied.
+    pub async fn memberships(&self, name: &str) -> Option<Vec<String>> {
+        let (reply, names) = oneshot::channel();
+        self.stale.send(Request::Memberships(name.to_owned(), reply)).await.ok()?;
+        names.await.ok()
     }
 
     /// What the role with this OID is called now. `None` if it is gone, or PostgreSQL is.
@@ -198,7 +222,7 @@ impl Catalog {
             match request {
                 Request::Account(name, _) => names.push(name.as_str()),
                 Request::Name(oid, _) => oids.push(*oid),
-                Request::Lockable(..) => {}
+                Request::Lockable(..) | Request::Memberships(..) => {}
             }
         }
         names.sort_unstable();
@@ -218,6 +242,10 @@ impl Catalog {
             match request {
                 Request::Account(name, reply) => _ = reply.send(accounts[&name].clone()),
                 Request::Name(oid, reply) => _ = names.get(&oid).map(|it| reply.send(it.clone())),
+                Request::Memberships(name, reply) => {
+                    let rows = self.client.query(MEMBERSHIPS, &[&name]).await?;
+                    _ = reply.send(rows.iter().map(|row| row.get(0)).collect());
+                }
                 Request::Lockable(batch, reply) => _ = reply.send(self.lockable(batch).await?),
             }
         }
@@ -237,12 +265,13 @@ impl Catalog {
         names: &[&str],
         is_current: bool,
     ) -> Result<HashMap<String, Arc<Account>>, Error> {
-        let mut accounts = HashMap::new();
+        let (mut accounts, mut passwordless) = (HashMap::new(), HashMap::new());
         for row in self.client.query(&self.lookup, &[&names]).await? {
             let name: String = row.try_get(0)?;
             let verifier = row.try_get::<_, Option<&str>>(3)?.and_then(Verifier::parse);
             let role = Role {
                 oid: row.try_get(1)?,
+                can_replicate: row.try_get("rolreplication")?,
                 can_log_in: row.try_get(2)?,
                 connections_max: row.try_get::<_, i32>(4)?.try_into().ok(),
                 can_connect: row.try_get::<_, Option<bool>>(5)?.unwrap_or(false),
@@ -251,13 +280,18 @@ impl Catalog {
                 is_superuser: row.try_get("rolsuper")?,
             };
             if let Some(verifier) = verifier.filter(|_| name != SYSTEM_ROLE) {
-                accounts.insert(name, Arc::new(Account { verifier, role: Some(role), is_current }));
+                let account =
+                    Account { verifier, role: Some(role), without_password: None, is_current };
+                accounts.insert(name, Arc::new(account));
+            } else {
+                passwordless.insert(name, role);
             }
         }
         for &name in names {
             accounts.entry(name.to_owned()).or_insert_with(|| {
                 let verifier = Verifier::decoy(self.decoy_secret.as_bytes(), name.as_bytes());
-                Arc::new(Account { verifier, role: None, is_current })
+                let without_password = passwordless.remove(name);
+                Arc::new(Account { verifier, role: None, without_password, is_current })
             });
         }
         Ok(accounts)

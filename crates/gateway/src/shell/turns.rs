@@ -8,7 +8,7 @@ use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_replicator::{ClosedTables, CommitError, Fence, Place, Turn, Undecided, Writes};
+use interlock_replicator::{ClosedTables, CommitError, Fence, Place, Turn};
 use interlock_writeset::{Claim, FenceId, Key, Mode, Verdict, WriteSet, codec};
 use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep, timeout};
@@ -16,9 +16,13 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use super::client::Client;
 use super::convoy::{Rider, Route};
 use super::lease::{Lease, PoolRole};
+use super::relay::{Baton, Entrant, Relayed, Waiters};
 use super::{Attachment, now};
 use crate::conversation::Need;
-use crate::hot::{COOLS_AFTER, Cues, Enclosure, Heat, Lines, Pace, Retry, Siege, Starvation};
+use crate::hot::{
+    COOLS_AFTER, Enclosure, FenceEscalation, Fingerprints, Heat, Lines, Pace, Relays, Retry,
+    Starvation,
+};
 use crate::{Cause, Stage};
 
 /// A transaction that has not reached its commit by then goes on without its turns. Other members
@@ -42,6 +46,8 @@ pub struct HotRows {
     /// The [`Pace`] of transactions from the start of their turns to their commits.
     holders_pace: AtomicU8,
     pub lines: Mutex<Lines<Route, Rider>>,
+    pub waiters: Waiters,
+    pub relays: Mutex<Relays>,
 }
 
 impl HotRows {
@@ -53,6 +59,11 @@ impl HotRows {
             self.any.store(heat.any_hot(), Relaxed);
         }
         result
+    }
+
+    /// Notes how long a commit has taken.
+    pub fn note_verdict_time(&self, took: Duration) {
+        note_time(&self.pace, took);
     }
 
     pub fn pace(&self) -> Pace {
@@ -79,7 +90,7 @@ fn note_time(word: &AtomicU8, took: Duration) {
 #[derive(Default)]
 pub struct Contender {
     /// Of the running transaction, unless it has lost, or began when nothing was contended.
-    cues: Cues,
+    fingerprints: Fingerprints,
     retry: Retry,
     /// The last row that the running transaction has waited for.
     awaited: Option<Key>,
@@ -87,9 +98,10 @@ pub struct Contender {
     turn_began: Option<Duration>,
     /// It only prepares statements for now, and will queue for its turns and its place when it goes on.
     pub has_put_off_turns: bool,
-    pub siege: Siege,
+    pub escalation: FenceEscalation,
     pub starvation: Starvation,
     advantage: Option<Box<Advantage>>,
+    entrant: Option<Box<Entrant>>,
     /// It outlasts the turn, which may be over before the transaction comes to its row.
     place: Option<(Place, Pin<Box<Sleep>>)>,
 }
@@ -97,9 +109,29 @@ pub struct Contender {
 /// What the running transaction keeps others waiting with. Dropping it lets them go.
 struct Advantage {
     turn: Option<Turn>,
+    baton: Option<Baton>,
     fence: Option<Fence>,
     tables: Option<ClosedTables>,
     expiry: Pin<Box<Sleep>>,
+}
+
+/// What a committing transaction holds ahead of its rivals. An ordinary one holds none of it.
+pub struct HeadStart {
+    place: Option<(Place, Pin<Box<Sleep>>)>,
+    _tables: Option<ClosedTables>,
+    _fence: Option<Fence>,
+    baton: Option<Baton>,
+    /// It passes on right behind the write set.
+    pub turn: Option<Turn>,
+    turn_began: Option<Duration>,
+}
+
+impl HeadStart {
+    /// Lets go those who queue for its rows. A job would keep them waiting for too long.
+    pub fn leave_queues(&mut self) {
+        self.turn = None;
+        self.place = None;
+    }
 }
 
 impl Contender {
@@ -107,6 +139,7 @@ impl Contender {
         self.advantage.is_some() || self.place.is_some()
     }
 
+<<<<<<< HEAD
     /// A place has more than [`FENCE_TIME_MAX`] only while the gateway runs again what has asked for its row.
     pub fn poll_expiry(&mut self, cx: &mut Context, is_rerun: bool) {
         if let Some((_, expiry)) = self.place.as_mut().filter(|_| !is_rerun) {
@@ -114,7 +147,26 @@ impl Contender {
             expiry.as_mut().reset(deadline);
         }
         self.advantage.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    pub fn poll_expiry(&mut self, cx: &mut Context) {
+        self.advantage.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
+=======
+    /// Whether it holds something that gives way only to a backend of its own.
+    pub fn needs_backend(&self) -> bool {
+        self.place.is_some() || self.advantage.as_ref().is_some_and(|it| it.tables.is_some())
+    }
+
+    /// Returns whether the transaction must be rolled back, because a relay that needs its rows goes on without it.
+    pub fn poll_expiry(&mut self, cx: &mut Context) -> bool {
+        let expired = self.advantage.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         self.place.take_if(|(_, expiry)| expiry.as_mut().poll(cx).is_ready());
+        expired.is_some_and(|it| it.baton.is_some())
+    }
+
+    /// Notes bytes that have come from the client, or gone to it.
+    pub fn record(&mut self, requests: &[u8], replies: &[u8]) {
+        self.entrant.take_if(|it| !it.transcript.add(requests, replies));
     }
 
     pub fn lend_place(&self, lease: &Lease) {
@@ -126,12 +178,13 @@ impl Contender {
 
     /// The connection's run of losses is over.
     fn forget_losses(&mut self) {
-        (self.siege, self.starvation) = Default::default();
+        (self.escalation, self.starvation) = Default::default();
     }
 
-    fn hold(&mut self, turn: Option<Turn>, fence: Option<Fence>, time_max: Duration) {
+    fn hold(&mut self, time_max: Duration) -> &mut Advantage {
         let expiry = Box::pin(sleep(time_max));
-        self.advantage = Some(Box::new(Advantage { turn, fence, tables: None, expiry }));
+        let nothing = Advantage { turn: None, baton: None, fence: None, tables: None, expiry };
+        self.advantage.insert(Box::new(nothing))
     }
 
     pub fn waited(&mut self, hot: &HotRows, row: Key) {
@@ -142,28 +195,112 @@ impl Contender {
         self.awaited = Some(row);
     }
 
+    /// The running transaction has waited for a row's lock, and so has given up its places. Whoever has
+    /// locked those rows since must not be kept from committing, since it will wait for them too.
+    pub fn queued(&mut self, row: Key) {
+        self.starvation.waited(row);
+        if let (Some(advantage), Some(_)) = (&mut self.advantage, &self.place) {
+            advantage.fence = None;
+        }
+    }
+
     pub fn lost(&mut self, hot: &HotRows, cause: Cause) {
         if matches!(cause, Cause::LocalConflict | Cause::Preempted) {
-            (self.cues, self.retry) = (
-                Cues::default(),
+            (self.fingerprints, self.retry) = (
+                Fingerprints::default(),
                 self.awaited.take().map_or(Retry::AfterLoss, Retry::AfterConflict),
             );
-            self.siege.lost(&[]);
+            self.escalation.lost(&[]);
             if let Some(row) = self.starvation.lost() {
                 hot.with(|heat| heat.lost_to_holder(row, now()));
             }
         }
     }
 
+    /// Learns from a write set which rows such transactions want, and hands over what its transaction holds.
+    /// If that includes a fence, the write set is made to name it.
+    pub fn before_commit(&mut self, hot: &HotRows, write_set: &mut Bytes) -> HeadStart {
+        let fingerprints = std::mem::take(&mut self.fingerprints);
+        if !fingerprints.is_empty() {
+            let claims = claims_of(write_set);
+            let turn = self.advantage.as_ref().and_then(|it| it.turn.as_ref());
+            hot.with(|heat| {
+                let now = now();
+                heat.learn(&[&fingerprints], &claims, now);
+                // A row that is not predicted yet would otherwise cool before it is.
+                if turn.is_some_and(Turn::contended) {
+                    let written = claims.iter().filter(|it| it.mode() == Mode::Exclusive);
+                    written.for_each(|it| heat.contended(it.key(), now));
+                }
+            });
+        }
+        let turn_began = self.turn_began.take();
+        if let Some(began) = turn_began {
+            note_time(&hot.holders_pace, now() - began);
+        }
+        let (turn, baton, mut fence, tables) = self
+            .advantage
+            .take()
+            .map(|it| (it.turn, it.baton, it.fence, it.tables))
+            .unwrap_or_default();
+        if let Some(id) = fence.as_ref().map(Fence::id)
+            && let Ok(set) = codec::decode::<WriteSet>(write_set)
+        {
+            match set.fence {
+                // A schema change has raised a fence of its own, and ours would be in its way.
+                Some(_) => drop(fence.take()),
+                None => *write_set = codec::encode(&WriteSet { fence: Some(id), ..set }).into(),
+            }
+        }
+        HeadStart {
+            place: self.place.take(),
+            _tables: tables,
+            _fence: fence,
+            baton,
+            turn,
+            turn_began,
+        }
+    }
+
+    /// Notes the row that a write set has lost at, so that its next attempt can queue there.
+    pub fn after_commit(
+        &mut self,
+        hot: &HotRows,
+        head_start: HeadStart,
+        write_set: &[u8],
+        outcome: &Result<Verdict, CommitError>,
+    ) {
+        match *outcome {
+            Ok(Verdict::Conflict { claim, key, .. } | Verdict::Yielded { claim, key }) => {
+                let set = decode(write_set);
+                if let Some((_, claim)) = set.all_claims().nth(claim as usize) {
+                    hot.with(|heat| match (outcome, head_start.turn_began) {
+                        // Once is enough, since its client may try again through another connection.
+                        (Ok(Verdict::Yielded { .. }), _) => {
+                            heat.lost_in_turn(claim, now());
+                            heat.lost_to_holder(key, now());
+                        }
+                        (_, Some(_)) => heat.lost_in_turn(claim, now()),
+                        (_, None) => heat.lost(claim, now()),
+                    });
+                }
+                self.retry = Retry::AfterConflict(key);
+                self.escalation.lost(&set.claims);
+            }
+            Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => {}
+            _ => self.forget_losses(),
+        }
+    }
+
     /// The transaction has ended without a write set.
     pub fn ended(&mut self, hot: &HotRows) {
-        (self.advantage, self.place) = (None, None);
+        (self.advantage, self.place, self.entrant) = (None, None, None);
         if self.retry == Retry::No {
             self.forget_losses();
         }
-        let cues = std::mem::take(&mut self.cues);
-        if !cues.is_empty() {
-            hot.with(|heat| heat.learn(&[&cues], &[], now()));
+        let fingerprints = std::mem::take(&mut self.fingerprints);
+        if !fingerprints.is_empty() {
+            hot.with(|heat| heat.learn(&[&fingerprints], &[], now()));
         }
     }
 }
@@ -191,6 +328,7 @@ pub fn lend(place: &Place, lease: &Lease) {
     lease.socket.process.pid.get().into_iter().for_each(|pid| place.lend(pid));
 }
 
+<<<<<<< HEAD
 /// Commits a write set, and notes how long that took.
 pub async fn timed_commit(
     Attachment { replicator, hot, .. }: &Attachment,
@@ -208,6 +346,25 @@ pub async fn timed_commit(
     outcome
 }
 
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+/// Commits a write set, and notes how long that took.
+pub async fn timed_commit(
+    Attachment { replicator, hot, .. }: &Attachment,
+    write_set: Bytes,
+    writes: Writes,
+    turn: Option<Turn>,
+    rows: Option<Undecided>,
+) -> Result<Verdict, CommitError> {
+    let began = now();
+    let outcome = replicator.commit_in_turn(write_set, writes, turn, rows).await;
+    if matches!(outcome, Ok(Verdict::Commit)) {
+        note_time(&hot.pace, now() - began);
+    }
+    outcome
+}
+
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub fn decode(write_set: &[u8]) -> WriteSet<'_> {
     // The replicator refuses one that is malformed.
     codec::decode(write_set).unwrap_or_default()
@@ -225,12 +382,12 @@ impl Client<'_> {
         let hot = &self.attachment.hot;
         (self.contender.advantage, self.contender.awaited) = (None, None);
         (self.contender.turn_began, self.contender.place) = (None, None);
-        self.contender.has_put_off_turns = false;
-        if !hot.any.load(Relaxed) && !self.contender.siege.has_begun() {
+        (self.contender.has_put_off_turns, self.contender.entrant) = (false, None);
+        if !hot.any.load(Relaxed) && !self.contender.escalation.has_begun() {
             return true;
         }
-        let cues = self.conversation.cues(role.oid);
-        if cues.is_empty() {
+        let fingerprints = self.conversation.fingerprints(role.oid);
+        if fingerprints.is_empty() {
             return true;
         }
         let (retry, now) = (std::mem::take(&mut self.contender.retry), now());
@@ -238,18 +395,29 @@ impl Client<'_> {
         if !is_rerun {
             self.contender.siege.begin(cues.iter().next());
         }
-        if let Some(enclosure) = self.contender.siege.take_enclosure() {
-            self.contender.cues = cues;
+        if let Some(rows) = self.contender.escalation.take_rows_to_reserve(is_rerun) {
+            self.contender.fingerprints = fingerprints;
+            return Box::pin(self.reserve(rows.into())).await;
+        }
+        if let Some(enclosure) = self.contender.escalation.take_enclosure() {
+            self.contender.fingerprints = fingerprints;
             return Box::pin(self.raise_fence(enclosure)).await;
         }
-        let (keys, may_ride) =
-            hot.with(|it| (it.advise(&cues, retry, now), it.may_ride(&cues, now)));
+        let was_told = retry != Retry::No && !is_rerun;
+        let (keys, crowded, may_ride) = hot.with(|it| {
+            (
+                it.advise(&fingerprints, retry, now),
+                it.crowded_shape(&fingerprints, was_told),
+                it.may_ride(&fingerprints, now),
+            )
+        });
+        let keys = crowded.map_or(keys, |shape| vec![shape.key(&role.name)]);
         if !keys.is_empty()
             && may_ride
             && let Some(trip) = self.conversation.board()
         {
-            self.contender.siege = Siege::default();
-            Box::pin(self.ride(trip, cues, keys, role)).await;
+            self.contender.escalation = FenceEscalation::default();
+            Box::pin(self.ride(trip, fingerprints, keys, role)).await;
             return false;
         }
         // With locking it queues for the row itself, and need not keep others waiting before that.
@@ -260,17 +428,44 @@ impl Client<'_> {
             (self.contender.retry, self.contender.has_put_off_turns) = (retry, true);
             return true;
         }
-        let mut rows = self.contender.starvation.rows_for(cues.iter().next(), is_rerun).to_vec();
-        self.contender.cues = cues;
+        let mut rows =
+            self.contender.starvation.rows_for(fingerprints.iter().next(), is_rerun).to_vec();
+        // A place is lent to one backend only.
+        if takes_turns
+            && rows.is_empty()
+            && hot.with(|heat| heat.locked_among(&keys, now).is_empty())
+            && let Some(transcript) = self.conversation.begin_transcript()
+        {
+            let convoy = self.convoy(&fingerprints, keys.clone(), role);
+            self.contender.entrant = Some(Box::new(Entrant { transcript, convoy }));
+        }
+        self.contender.fingerprints = fingerprints;
         if takes_turns {
             if !Box::pin(self.wait_for_turns(&keys)).await {
                 return false;
             }
-            if rows.is_empty() && !is_rerun {
+            if rows.is_empty() && !is_rerun && self.contender.entrant.is_none() {
                 rows = hot.with(|heat| heat.locked_among(&keys, super::now()));
             }
         }
         rows.is_empty() || Box::pin(self.wait_for_place(&rows)).await
+    }
+
+    /// Commits a write set as a part of a relay, if its transaction is in one. Otherwise it returns `Some(None)`.
+    pub(super) async fn commit_in_relay(
+        &mut self,
+        head_start: &mut HeadStart,
+        write_set: &Bytes,
+    ) -> Option<Option<Result<Verdict, CommitError>>> {
+        let baton = head_start.baton.take();
+        if let Some((entrant, began)) = self.contender.entrant.take().zip(head_start.turn_began) {
+            let held = (head_start.turn.take(), baton);
+            match Box::pin(self.relay(*entrant, write_set.clone(), held, began)).await? {
+                Relayed::Decided(outcome) => return Some(Some(outcome)),
+                Relayed::No(turn) => head_start.turn = turn,
+            }
+        }
+        Some(None)
     }
 
     // If one of these fails, the member is out of service, which the transaction will be
@@ -280,7 +475,8 @@ impl Client<'_> {
         // A fence would stop those who take locks only at their commits, with the batch's rows in hand.
         let has_lockers = pin!(self.attachment.replicator.has_row_lockers());
         let Some(has_lockers) = self.during(Need::Backend, has_lockers).await else { return false };
-        let enclosure = if has_lockers { self.contender.siege.tables() } else { Some(enclosure) };
+        let enclosure =
+            if has_lockers { self.contender.escalation.tables() } else { Some(enclosure) };
         let Some(enclosure) = enclosure else { return true };
         let keys = match enclosure {
             Enclosure::Rows(keys) => keys,
@@ -296,29 +492,47 @@ impl Client<'_> {
         if has_lockers {
             let closed = pin!(self.attachment.replicator.close_tables(&keys));
             let Some(tables) = self.during(Need::Backend, closed).await else { return false };
-            let expiry = Box::pin(sleep(FENCE_TIME_MAX));
-            self.contender.advantage =
-                Some(Box::new(Advantage { turn: None, fence: None, tables, expiry }));
+            self.contender.hold(FENCE_TIME_MAX).tables = tables;
             return true;
         }
+        self.fence(keys).await
+    }
+
+    /// Keeps all other writers off a batch's rows: by places those who take locks, and by a fence the rest.
+    async fn reserve(&mut self, rows: Vec<Key>) -> bool {
+        self.wait_for_place(&rows).await
+            && (self.contender.place.is_none() || self.fence(rows).await)
+    }
+
+    async fn fence(&mut self, keys: Vec<Key>) -> bool {
         let fence = self.attachment.replicator.fence(FenceId(rand::random()));
         let raised = self.during(Need::Backend, pin!(fence.enclose(keys))).await;
         if matches!(raised, Some(Ok(_))) {
-            self.contender.hold(None, Some(fence), FENCE_TIME_MAX);
+            self.contender.hold(FENCE_TIME_MAX).fence = Some(fence);
         }
         raised.is_some()
     }
 
     async fn wait_for_turns(&mut self, keys: &[Key]) -> bool {
-        let queued = queue_for(self.attachment, keys);
+        let attachment = self.attachment;
+        let route = self.contender.entrant.as_ref().map(|it| it.convoy.route.clone());
+        let baton = async { attachment.hot.waiters.await_baton(&route?).await };
+        let queued = async {
+            tokio::select! {
+                biased;
+                Some(baton) = baton => Ok((None, Some(baton))),
+                turn = queue_for(attachment, keys) => turn.map(|turn| (Some(turn), None)),
+            }
+        };
         let (began, queued) = (now(), timeout(TURN_WAIT_MAX, queued));
         let waited = self.during(Need::Backend, pin!(queued)).await;
         self.seat.home.record(Stage::Turn, now() - began);
         match waited {
-            Some(Ok(Ok(turn))) => {
-                turn.hurry(&self.seat.home.vigil);
+            Some(Ok(Ok((turn, baton)))) => {
+                turn.iter().for_each(|it| it.hurry(&self.seat.home.busy_poll));
                 self.contender.turn_began = Some(now());
-                self.contender.hold(Some(turn), None, self.attachment.hot.turn_time_max());
+                let advantage = self.contender.hold(attachment.hot.turn_time_max());
+                (advantage.turn, advantage.baton) = (turn, baton);
             }
             Some(Ok(Err(_))) => {}
             Some(Err(_)) => return !self.conversation.shed(),
@@ -343,6 +557,7 @@ impl Client<'_> {
         }
         true
     }
+<<<<<<< HEAD
 
     /// When the transaction that needs a verdict began.
     pub(super) fn began(&self) -> std::time::Instant {
@@ -425,6 +640,80 @@ impl Client<'_> {
         }
         Some(outcome)
     }
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+
+    /// Gets the verdict. The turns pass on right behind the write set.
+    pub(super) async fn certify(
+        &mut self,
+        mut write_set: Bytes,
+    ) -> Option<Result<Verdict, CommitError>> {
+        let (attachment, hot) = (self.attachment, &self.attachment.hot);
+        let cues = std::mem::take(&mut self.contender.cues);
+        if !cues.is_empty() {
+            let claims = claims_of(&write_set);
+            let turn = self.contender.advantage.as_ref().and_then(|it| it.turn.as_ref());
+            hot.with(|heat| {
+                let now = now();
+                heat.learn(&[&cues], &claims, now);
+                // A row that is not predicted yet would otherwise cool before it is.
+                if turn.is_some_and(Turn::contended) {
+                    let written = claims.iter().filter(|it| it.mode() == Mode::Exclusive);
+                    written.for_each(|it| heat.contended(it.key(), now));
+                }
+            });
+        }
+        let turn_began = self.contender.turn_began.take();
+        if let Some(began) = turn_began {
+            note_time(&hot.holders_pace, now() - began);
+        }
+        let (turn, mut fence, _tables) = self
+            .contender
+            .advantage
+            .take()
+            .map(|it| (it.turn, it.fence, it.tables))
+            .unwrap_or_default();
+        if let Some(id) = fence.as_ref().map(Fence::id)
+            && let Ok(set) = codec::decode::<WriteSet>(&write_set)
+        {
+            match set.fence {
+                // A schema change has raised a fence of its own, and ours would be in its way.
+                Some(_) => drop(fence.take()),
+                None => write_set = codec::encode(&WriteSet { fence: Some(id), ..set }).into(),
+            }
+        }
+        let place = self.contender.place.take();
+        let outcome = if self.conversation.is_job() {
+            drop((turn, place));
+            Box::pin(self.commit_job(&write_set)).await?
+        } else {
+            let (writes, rows) = (self.conversation.writes(), self.rows.take());
+            let commit = timed_commit(attachment, write_set.clone(), writes, turn, rows);
+            self.during(Need::Verdict, pin!(commit)).await?
+        };
+        match outcome {
+            Ok(Verdict::Conflict { claim, key, .. } | Verdict::Yielded { claim, key }) => {
+                let set = decode(&write_set);
+                if let Some((_, claim)) = set.all_claims().nth(claim as usize) {
+                    hot.with(|heat| match (&outcome, turn_began) {
+                        // Once is enough, since its client may try again through another connection.
+                        (Ok(Verdict::Yielded { .. }), _) => {
+                            heat.lost_in_turn(claim, now());
+                            heat.lost_to_holder(key, now());
+                        }
+                        (_, Some(_)) => heat.lost_in_turn(claim, now()),
+                        (_, None) => heat.lost(claim, now()),
+                    });
+                }
+                self.contender.retry = Retry::AfterConflict(key);
+                self.contender.siege.lost(&set.claims);
+            }
+            Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => {}
+            _ => self.contender.forget_losses(),
+        }
+        Some(outcome)
+    }
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 #[cfg(test)]

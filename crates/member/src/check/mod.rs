@@ -20,8 +20,8 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::error::{Error, Result, failed};
+use crate::group::peer_rpc::{self, Request, receive, send, within};
 use crate::member::Member;
-use crate::peer_rpc::{self, Request, receive, send, within};
 
 /// A member that is further behind than this is left out.
 const MARK_WAIT_MAX: Duration = Duration::from_secs(60);

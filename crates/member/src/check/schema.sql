@@ -60,6 +60,13 @@ WITH namespace AS (
                      pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
     FROM pg_policy JOIN relation r ON r.oid = polrelid
   UNION ALL
+    SELECT 'publication ' || quote_ident(pubname), concat_ws(' ', pubowner::regrole, puballtables, pubinsert,
+           pubupdate, pubdelete, pubtruncate, pubviaroot,
+           ARRAY(SELECT concat_ws(' ', prrelid::regclass, prattrs, pg_get_expr(prqual, prrelid))
+                 FROM pg_publication_rel WHERE prpubid = p.oid ORDER BY 1),
+           ARRAY(SELECT pnnspid::regnamespace::text FROM pg_publication_namespace WHERE pnpubid = p.oid ORDER BY 1))
+    FROM pg_publication p
+  UNION ALL
     SELECT 'function ' || p.oid::regprocedure, concat_ws(' ', proowner::regrole, proacl,
            CASE WHEN prokind <> 'a' THEN pg_get_functiondef(p.oid) END)
     FROM pg_proc p JOIN namespace n ON n.oid = pronamespace
@@ -80,8 +87,10 @@ WITH namespace AS (
            rolpassword)
     FROM pg_authid
   UNION ALL
-    SELECT 'role ' || member::regrole, concat_ws(' ', roleid::regrole, admin_option)
-    FROM pg_auth_members
+    SELECT 'role ' || member::regrole, concat_ws(' ', roleid::regrole, admin_option,
+           -- These two exist from PostgreSQL 16 on.
+           to_jsonb(m) ->> 'inherit_option', to_jsonb(m) ->> 'set_option')
+    FROM pg_auth_members m
   UNION ALL
     SELECT CASE setrole WHEN 0 THEN 'the database' ELSE 'role ' || setrole::regrole END,
            concat_ws(' ', setdatabase <> 0, setting)

@@ -9,6 +9,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use interlock_writeset::MemberId;
+use jiff::SignedDuration;
 use serde::{Deserialize, Serialize};
 pub use size::Size;
 pub(crate) use sizing::{Sizing, check_memory};
@@ -40,6 +41,8 @@ pub struct Config {
     pub http: Http,
     #[serde(default)]
     pub replication: Replication,
+    /// Set if this member archives its WAL and takes backups.
+    pub archive: Option<ArchiveConfig>,
     #[serde(default)]
     pub postgres: Postgres,
 }
@@ -69,6 +72,11 @@ pub struct Clients {
     pub key: Option<PathBuf>,
     /// Turn away clients that do not ask for TLS. Unset, it is on unless `listen` is on loopback.
     pub require_tls: Option<bool>,
+    /// A `pg_hba.conf`, which says who may log in from where. Unset, every role may from anywhere.
+    pub hba_file: Option<PathBuf>,
+    /// Connections from these ranges begin with a PROXY header, which gives the client's address.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub proxies: Vec<ipnet::IpNet>,
     /// Event loops, each with a pool of backends.
     pub loops: Option<usize>,
     /// Cores for the loops, each shared with that loop's backends. Empty leaves that to `machine.dedicated`.
@@ -82,6 +90,8 @@ pub struct Clients {
     pub queue_wait_max_ms: Option<u64>,
     /// Send clients on to other members when a fault has left too many here.
     pub load_balance: bool,
+    /// Run simple transactions in a backend that they share, which more than halves a sale's processor time.
+    pub shared_lane: bool,
 }
 
 impl Clients {
@@ -97,6 +107,8 @@ impl Default for Clients {
             certificate: None,
             key: None,
             require_tls: None,
+            hba_file: None,
+            proxies: Vec::new(),
             loops: None,
             pin_to_cores: Vec::new(),
             connections_max: None,
@@ -104,6 +116,7 @@ impl Default for Clients {
             running_max: None,
             queue_wait_max_ms: None,
             load_balance: true,
+            shared_lane: true,
         }
     }
 }
@@ -169,10 +182,14 @@ pub struct Replication {
     /// How much applied log to keep for members that are away. Unless it is set, that follows the
     /// room on the log's volume.
     pub log_retention: Option<Size>,
+    /// How much of the change feed a replication slot may hold back before it is lost. Unless it is
+    /// set, that follows the size of the volume.
+    pub slot_retention: Option<Size>,
     pub appliers: Option<usize>,
     pub write_set_max: Size,
-    /// What a state transfer may send each second.
-    pub transfer_rate: Size,
+    /// What a state transfer may send each second. Unless it is set, that is
+    /// [`copy_rate`](Self::copy_rate), and has no limit while the donor has stepped aside.
+    pub transfer_rate: Option<Size>,
     /// A member that is further behind refuses writes, and reads that did not ask to be local.
     pub staleness_max_ms: u64,
     /// How long a schema change may keep writers off its tables.
@@ -198,6 +215,14 @@ pub struct Replication {
     /// measured, nor was its second flush for each commit. See `journal/witness.md` and
     /// `journal/bugs/one-dead-server-after-a-power-cut.md`.
     pub disk_never_rolled_back: bool,
+    /// The operator promises that a power cut takes nothing from this disk that was flushed.
+    ///
+    /// On, a start after a power cut reads 1 GB of the tables, and the rest while it serves. That
+    /// saves 8 to 27 minutes at 800 GB. It is off because only the tables can show that the promise was
+    /// broken, and the member may until then count as sound, or even answer wrongly. Turn it on for a
+    /// large database on disks with power-loss protection. See `journal/crash-start.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub disk_keeps_flushed_writes: bool,
 }
 
 /// An older version can read a file that leaves it out.
@@ -205,18 +230,27 @@ fn is_usual_hang_max(ms: &u64) -> bool {
     *ms == Replication::default().hang_max_ms
 }
 
+impl Replication {
+    /// How many bytes a second may be copied from a database that serves clients.
+    pub fn copy_rate(&self) -> u64 {
+        self.transfer_rate.unwrap_or(Size::megabytes(200)).0
+    }
+}
+
 impl Default for Replication {
     fn default() -> Self {
         Self {
             log_retention: None,
+            slot_retention: None,
             appliers: None,
             write_set_max: Size::megabytes(64 << 10),
-            transfer_rate: Size::megabytes(200),
+            transfer_rate: None,
             staleness_max_ms: 1000,
             fence_max_ms: 0,
             hang_max_ms: 15_000,
             threshold_halvings: None,
             disk_never_rolled_back: false,
+            disk_keeps_flushed_writes: false,
         }
     }
 }
@@ -224,8 +258,8 @@ impl Default for Replication {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Postgres {
-    /// Where `postgres` and `initdb` are. Unset, where they were at build time, or else where
-    /// `pg_config` says.
+    /// Where `postgres` and `initdb` are. Unset, those of the database's major version are looked for
+    /// beside the executable, where packages put them, and on the `PATH`.
     pub bin_dir: Option<PathBuf>,
     /// Who PostgreSQL runs as when the member is root. Unset, `postgres`.
     pub user: Option<String>,
@@ -243,6 +277,35 @@ pub struct Postgres {
     pub settings: BTreeMap<String, toml::Value>,
 }
 
+/// The `[archive]` section: point-in-time recovery with pgBackRest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ArchiveConfig {
+    /// pgBackRest's own settings, which say where the repository is.
+    pub pgbackrest_config: PathBuf,
+    /// How often the segment that is being written is closed and archived.
+    pub flush_every: SignedDuration,
+    pub full_backup_every: SignedDuration,
+    pub incremental_backup_every: SignedDuration,
+    /// How far back a restore can reach.
+    pub retention_days: u16,
+    /// The most WAL that may wait to be archived. Beyond that it is dropped.
+    pub queue_max: Size,
+}
+
+impl Default for ArchiveConfig {
+    fn default() -> Self {
+        Self {
+            pgbackrest_config: "/etc/interlock/pgbackrest.conf".into(),
+            flush_every: SignedDuration::from_secs(60),
+            full_backup_every: SignedDuration::from_hours(168),
+            incremental_backup_every: SignedDuration::from_hours(24),
+            retention_days: 14,
+            queue_max: Size::gigabytes(64),
+        }
+    }
+}
+
 impl Config {
     /// A member with every default.
     pub fn new(id: MemberId, group: &str, database: &str, data_dir: PathBuf) -> Self {
@@ -258,6 +321,7 @@ impl Config {
             peers: Peers::default(),
             http: Http::default(),
             replication: Replication::default(),
+            archive: None,
             postgres: Postgres::default(),
         }
     }
@@ -298,6 +362,7 @@ impl Config {
         let optional = [
             &mut self.clients.certificate,
             &mut self.clients.key,
+            &mut self.clients.hba_file,
             &mut self.peers.authority,
             &mut self.log_dir,
             &mut self.peers.certificate,
@@ -306,9 +371,9 @@ impl Config {
             &mut self.postgres.bin_dir,
             &mut self.postgres.extension,
         ];
-        for path in
-            optional.into_iter().flatten().chain([&mut self.data_dir, &mut self.runtime_dir])
-        {
+        let pgbackrest = self.archive.iter_mut().map(|archive| &mut archive.pgbackrest_config);
+        let required = [&mut self.data_dir, &mut self.runtime_dir];
+        for path in optional.into_iter().flatten().chain(pgbackrest).chain(required) {
             *path = base.join(&path);
         }
     }

@@ -48,7 +48,8 @@ impl Sizing {
         let is_local = peers.address().parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
         let seems_dedicated = machine.cores.is_none() && usable >= allowed.len() && !is_local;
         let mut own = allowed;
-        if !machine.dedicated.unwrap_or(seems_dedicated) {
+        let is_dedicated = machine.dedicated.unwrap_or(seems_dedicated);
+        if !is_dedicated {
             own.clear();
         }
 
@@ -66,13 +67,15 @@ impl Sizing {
             0 => (cores / 2).clamp(1, 16),
             pinned => pinned,
         });
+        // Only a backlog uses them all. They wait for the disk, so cores that are not shared get two each.
+        let appliers = if is_dedicated { (2 * cores).min(16) } else { cores.clamp(2, 8) };
         Self {
             memory: machine.memory.unwrap_or_else(machine_memory),
             cores,
             loops,
             loop_cores,
             real_time_cores: own,
-            appliers: config.replication.appliers.unwrap_or((cores / 2).clamp(2, 8)),
+            appliers: config.replication.appliers.unwrap_or(appliers),
             backends_max: clients.backends_max.unwrap_or((loops * 48).max(96)),
         }
     }

@@ -75,8 +75,22 @@ impl Config {
             ),
             (replication.staleness_max_ms >= 100, "replication.staleness_max_ms is below 100"),
             (
-                (Size(32 << 10)..=Size::gigabytes(1)).contains(&replication.transfer_rate),
-                "replication.transfer_rate must be between 32kB and 1GB",
+                (32 << 10..=16 << 30).contains(&replication.copy_rate()),
+                "replication.transfer_rate must be between 32kB and 16GB",
+            ),
+            (
+                self.archive
+                    .iter()
+                    .flat_map(|it| {
+                        [it.flush_every, it.full_backup_every, it.incremental_backup_every]
+                    })
+                    .all(|interval| interval.as_secs() >= 1),
+                "an interval in [archive] is under a second",
+            ),
+            (self.archive.iter().all(|it| it.retention_days >= 1), "archive.retention_days is 0"),
+            (
+                self.archive.iter().all(|it| it.queue_max >= Size::megabytes(64)),
+                "archive.queue_max must be at least 64MB",
             ),
         ];
         let broken = rules.iter().filter(|(holds, _)| !holds).map(|(_, rule)| rule.to_string());

@@ -4,11 +4,18 @@ use std::sync::Arc;
 
 use serde_json::Value;
 
-use crate::admin::Call;
+use super::admin::Call;
 use crate::config::is_address;
 use crate::error::{Error, Result, failed};
+use crate::group::{certificates, upgrade};
 use crate::member::Member;
+<<<<<<< HEAD
 use crate::{certificates, check, removal, stop_hazard, transfer};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use crate::{State, certificates, check, stop_hazard, transfer};
+=======
+use crate::{State, check, stop_hazard, transfer};
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 pub async fn carry_out(member: &Arc<Member>, call: Call) -> Result<Value> {
     tracing::info!("administrative call: {}", serde_json::json!(call));
@@ -58,6 +65,7 @@ async fn answer(member: &Arc<Member>, call: Call) -> Result<Value> {
             member.replicator()?.synchronize().await.map_err(failed("catch up with the group"))?;
         }
         Call::ReloadCertificates => certificates::reload(member)?,
+        Call::FinalizeUpgrade => return Ok(serde_json::json!(upgrade::finalize(member).await?)),
         Call::Check => return Ok(serde_json::json!(check::check_group(member).await?)),
     }
     Ok(Value::Null)

@@ -4,10 +4,12 @@
 
 use std::fmt::{Display, Write};
 
+use interlock_feed::control::SlotStatus;
 use interlock_gateway::{Histogram, Stats as GatewayStats};
 use interlock_replicator::Stats as ReplicationStats;
 
 use crate::Status;
+use crate::archive::ArchiveStatus;
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -17,8 +19,35 @@ pub fn render(status: &Status) -> String {
     if let Some(stats) = &status.replication {
         replication(&mut page, stats);
     }
+    if let Some(status) = &status.archive {
+        archive(&mut page, status);
+    }
     gateway(&mut page, &status.gateway);
+    slots(&mut page, &status.slots);
     page.0
+}
+
+fn archive(page: &mut Page, status: &ArchiveStatus) {
+    page.one(
+        "archive_wal_timestamp_seconds",
+        "Unix time before which every acknowledged commit is in this member's archived WAL, or 0.",
+        status.archived_until,
+    );
+    page.one(
+        "archive_backup_timestamp_seconds",
+        "Unix time at which the newest backup that this member's archived WAL continues ended, or 0.",
+        status.last_backup,
+    );
+    page.one(
+        "archive_queued_bytes",
+        "WAL that waits on this member's disk to be archived.",
+        status.queued_bytes,
+    );
+    page.one(
+        "archive_failing",
+        "Whether this member's last attempt to archive WAL or to take a backup failed.",
+        u8::from(status.warning().is_some()),
+    );
 }
 
 fn member(page: &mut Page, status: &Status) {
@@ -35,6 +64,10 @@ fn member(page: &mut Page, status: &Status) {
         "Times that writes waited for a second and nothing committed.",
         status.stalls,
     );
+    if let Some(format) = status.format {
+        page.one("format", "The format that the group uses.", format);
+    }
+    page.one("format_newest", "The newest format that its release supports.", status.format_newest);
     page.one("leader", "Whether it leads.", flag(status.leader));
     page.one("has_leader", "Whether it knows a leader.", flag(status.leader_id.is_some()));
     page.one("suspect", "Whether it may not vote yet after a restart.", flag(status.suspect));
@@ -70,6 +103,15 @@ fn member(page: &mut Page, status: &Status) {
         page.one("transfer_done_bytes", "Received of the transfer under way.", transfer.bytes_done);
         page.one("transfer_size_bytes", "Expected of that transfer.", transfer.bytes_total);
     }
+}
+
+fn slots(page: &mut Page, slots: &crate::Slots) {
+    let each = |read: fn(&SlotStatus) -> u64| slots.list.iter().map(move |it| (&it.name, read(it)));
+    let help = "Changes that a replication slot's consumer has yet to confirm.";
+    page.each("slot_retained_bytes", help, "slot", each(|it| it.retained_bytes));
+    page.one("slot_retention_bytes", "Past that much, a slot is lost.", slots.retention_bytes);
+    page.each("slot_active", "Whether it is being read.", "slot", each(|it| it.is_active.into()));
+    page.each("slot_lost", "Whether it fell too far behind.", "slot", each(|it| it.is_lost.into()));
 }
 
 fn replication(page: &mut Page, stats: &ReplicationStats) {
@@ -119,6 +161,11 @@ fn gateway(page: &mut Page, stats: &GatewayStats) {
     page.one("retries_total", "Aborts that were run again unseen.", stats.retries);
     page.one("convoys_total", "Convoys that committed.", stats.convoys);
     page.one("convoyed_total", "Transactions that committed in them.", stats.convoyed);
+    page.one("lane_statements_total", "Statements that ran in a lane.", stats.lane_statements);
+    let help = "Transactions that left a lane for an ordinary backend.";
+    page.each("lane_fallbacks_total", help, "reason", &stats.lane_fallbacks);
+    page.one("lanes", "Backends that serve as lanes.", pool.lanes);
+    page.one("lane_transactions", "Transactions that are in a lane.", pool.in_lanes);
     page.one("pool_backends", "Backends in the pools.", pool.backends);
     page.one("pool_idle_backends", "Backends that no session is using.", pool.idle);
     page.one("pool_pinned_backends", "Backends kept between transactions.", pool.pinned);

@@ -1,8 +1,10 @@
 //! The member's HTTP address. Anyone who can reach it may look; only the machine itself, with the
 //! token, may give orders.
 
+pub mod admin;
 mod calls;
 mod connections;
+mod history;
 mod metrics;
 mod page;
 
@@ -24,6 +26,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Mutex;
 
 use self::connections::{Connection, Connections};
+use self::history::History;
 use crate::State;
 use crate::member::Member;
 
@@ -46,6 +49,7 @@ struct Site {
     member: Arc<Member>,
     token: Option<String>,
     group: Mutex<Option<(Instant, Bytes)>>,
+    history: History,
 }
 
 pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
@@ -56,7 +60,10 @@ pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
 }
 
 pub async fn serve(member: Arc<Member>, listener: TcpListener, token: Option<String>) {
-    let site = Arc::new(Site { member, token, group: Mutex::default() });
+    let site =
+        Arc::new(Site { member, token, group: Mutex::default(), history: History::default() });
+    let keeper = site.clone();
+    tokio::spawn(async move { keeper.history.keep(&keeper.member).await });
     let mut connections = Connections::new();
     loop {
         let Ok((socket, from)) = listener.accept().await else {
@@ -64,6 +71,9 @@ pub async fn serve(member: Arc<Member>, listener: TcpListener, token: Option<Str
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
+        // Only this machine can connect from one of its own addresses.
+        let is_local = from.ip().to_canonical().is_loopback()
+            || socket.local_addr().is_ok_and(|own| own.ip() == from.ip());
         let site = site.clone();
         let is_local = socket.local_addr().is_ok_and(|to| is_within_machine(from, to));
         let (connection, evicted) = connections.add();
@@ -109,6 +119,7 @@ impl Site {
             }
             ("GET", "/status") => respond(StatusCode::OK, JSON, member.status_json()),
             ("GET", "/group") => respond(StatusCode::OK, JSON, self.group().await),
+            ("GET", "/history") => respond(StatusCode::OK, JSON, self.history.to_json()),
             ("GET", "/metrics") => {
                 respond(StatusCode::OK, metrics::CONTENT_TYPE, metrics::render(&member.status()))
             }

@@ -34,7 +34,7 @@ pub async fn install(client: &Client) -> Result<()> {
             let adoptions: String = objects.iter().map(adopt).collect();
             let mut script = [WITHOUT_TRIGGERS, script, &adoptions].concat();
             if name == "interlock.locales" {
-                script += &crate::locales::adoption();
+                script += &crate::postgres::locales::adoption();
             }
             client.batch_execute(&script).await.map_err(failed(&action))?;
         }

@@ -7,7 +7,7 @@ use std::path::Path;
 use nix::unistd::{Uid, User};
 
 use crate::error::{Context, Error, Result};
-use crate::files;
+use crate::storage::files;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Account {

@@ -22,16 +22,16 @@ const RIVAL_FACTOR: u64 = 8;
 
 /// The processes that commits may depend on, whether each may sleep, and whether it is a rival: one
 /// that blocks an applier, as `$1` lists them, and is not the member's own.
-/// A lightweight lock does not show who holds it, so a wait for one makes it all.
+/// A lightweight lock does not show who holds it, nor a read which worker has it, so a wait for either makes it all.
 const SUSPECTS: &str = "
     WITH everyone AS MATERIALIZED (
-        SELECT pid, wait_event_type, is_own OR pid = ANY ($1) AS is_needed,
+        SELECT pid, wait_event_type, wait_event, is_own OR pid = ANY ($1) AS is_needed,
                NOT is_own AND pid = ANY ($1) AND backend_type = 'client backend' AS is_rival
         FROM pg_stat_activity,
              LATERAL (SELECT application_name IN ('interlock replicator', 'interlock deputy') AND usename = current_user) it (is_own))
     SELECT pid, wait_event_type IS NOT NULL OR is_needed IS NOT TRUE, is_rival IS TRUE FROM everyone
     WHERE is_needed
-       OR EXISTS (SELECT FROM everyone WHERE is_needed AND wait_event_type = 'LWLock')";
+       OR EXISTS (SELECT FROM everyone WHERE is_needed AND (wait_event_type = 'LWLock' OR wait_event = 'AioIoCompletion'))";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Sample {

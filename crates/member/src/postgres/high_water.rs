@@ -16,8 +16,9 @@ use nix::sys::statfs::{TMPFS_MAGIC, fstatfs};
 use nix::unistd::geteuid;
 
 use super::wal::{self, Control, u64_at};
+use crate::Config;
 use crate::error::Result;
-use crate::{Config, files};
+use crate::storage::files;
 
 /// Names the last life of PostgreSQL on this database. Its name keeps it out of base backups.
 const LIFE_FILE: &str = "pgsql_tmp_interlock_life";

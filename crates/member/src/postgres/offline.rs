@@ -7,8 +7,8 @@ use interlock_link::SYSTEM_ROLE;
 use nix::sys::signal::Signal;
 
 use super::Postgres;
-use crate::data_dir::INCOMING;
 use crate::error::{Context, Error, Result};
+use crate::storage::data_dir::INCOMING;
 
 impl Postgres {
     /// Makes an empty database that sorts as `locale` says. Flushing it is left to the caller.
@@ -58,7 +58,18 @@ impl Postgres {
     /// Runs a script with PostgreSQL in single-user mode, after any recovery that is due. A
     /// command ends at a semicolon and an empty line. Returns the values that it selected.
     pub fn run_script(&self, database: &str, script: &str) -> Result<Vec<String>> {
+        self.run_script_with("", database, script)
+    }
+
+    /// The same, with further options for `postgres`, separated by spaces.
+    pub fn run_script_with(
+        &self,
+        options: &str,
+        database: &str,
+        script: &str,
+    ) -> Result<Vec<String>> {
         let mut command = self.server_program(&["--single", "-j"], INCOMING);
+        command.args(options.split_whitespace());
         // An existing database's owner may have set defaults, which must not steer a superuser.
         let own = ["search_path=pg_catalog,pg_temp", "default_transaction_read_only=off"];
         // Its WAL may have segments of 1 GB, and PostgreSQL wants room for two.
@@ -67,13 +78,17 @@ impl Postgres {
         for setting in modes.iter().chain(&own).chain(&sizes) {
             command.args(["-c", setting]);
         }
-        let output = run_to_end(command.arg("--").arg(database), script)?;
-        let value = |line: &str| {
-            let (_, rest) = line.strip_prefix("\t 1: ")?.split_once(" = \"")?;
-            Some(rest.rsplit_once("\"\t(typeid")?.0.to_owned())
-        };
-        Ok(output.lines().filter_map(value).collect())
+        Ok(selected_values(&run_to_end(command.arg("--").arg(database), script)?))
     }
+}
+
+/// The first column of each row that single-user mode has printed.
+pub(super) fn selected_values(output: &str) -> Vec<String> {
+    let value = |line: &str| {
+        let (_, rest) = line.strip_prefix("\t 1: ")?.split_once(" = \"")?;
+        Some(rest.rsplit_once("\"\t(typeid")?.0.to_owned())
+    };
+    output.lines().filter_map(value).collect()
 }
 
 /// Feeds a program its input, and returns its output if it succeeds.

@@ -92,6 +92,8 @@ pub struct Transactions {
     running: Option<BTreeSet<u32>>,
     /// The earlier ones that have ended. A list may still name them, since it is made before it is logged.
     ended: BTreeSet<u32>,
+    /// For each from `next_at_checkpoint` on, whether it has ended.
+    has_ended: Vec<bool>,
 }
 
 impl Transactions {
@@ -122,14 +124,24 @@ impl Transactions {
             Some(xids(list).filter(|&it| self.is_early(it)).filter(still_runs).collect());
     }
 
-    pub fn unfinished(self) -> BTreeSet<u32> {
-        &self.writing | &(&self.running.unwrap_or_default() - &self.ended)
+    pub fn unfinished(&self) -> BTreeSet<u32> {
+        let running = self.running.iter().flat_map(|it| it.difference(&self.ended));
+        running.chain(&self.writing).copied().collect()
+    }
+
+    /// Whether this one has both begun and ended since the last checkpoint began.
+    pub fn has_ended_since_checkpoint(&self, xid: u32) -> bool {
+        self.has_ended.get(xid.wrapping_sub(self.next_at_checkpoint) as usize) == Some(&true)
     }
 
     fn end(&mut self, xid: u32) {
         self.writing.remove(&xid);
         if self.is_early(xid) {
             self.ended.insert(xid);
+        } else {
+            let at = xid.wrapping_sub(self.next_at_checkpoint) as usize;
+            self.has_ended.resize(self.has_ended.len().max(at + 1), false);
+            self.has_ended[at] = true;
         }
     }
 
@@ -142,6 +154,17 @@ impl Transactions {
     fn is_early(&self, xid: u32) -> bool {
         xid.wrapping_sub(self.next_at_checkpoint).cast_signed() < 0
     }
+}
+
+/// A record that makes recovery go on in the next segment. The one before it begins at `previous`.
+pub fn switch_after(previous: u64) -> [u8; HEADER_BYTES] {
+    let mut record = [0; HEADER_BYTES];
+    record[..4].copy_from_slice(&(HEADER_BYTES as u32).to_ne_bytes());
+    record[8..16].copy_from_slice(&previous.to_ne_bytes());
+    record[16..18].copy_from_slice(&[XLOG_SWITCH, XLOG]);
+    let checksum = crc32c::crc32c(&record[..20]);
+    record[20..].copy_from_slice(&checksum.to_ne_bytes());
+    record
 }
 
 fn xids(bytes: &[u8]) -> impl Iterator<Item = u32> {

@@ -14,11 +14,11 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::output::{Cause, Output};
-use super::{HighWater, Postgres, bequeath};
-use crate::data_dir::{DataDir, PG, RUN};
+use super::{HighWater, Postgres, bequeath, gaps};
 use crate::error::{Context, Result};
-use crate::files;
-use crate::inventory::{Keeper, open_pulse};
+use crate::integrity::inventory::{Keeper, open_pulse};
+use crate::storage::data_dir::{DataDir, PG, RUN};
+use crate::storage::files;
 
 const POLL: Duration = Duration::from_millis(10);
 
@@ -107,7 +107,14 @@ impl Server {
     pub async fn ready(&mut self) -> Result<(), Cause> {
         let pid_file = self.dir.path(PG).join(PID_FILE);
         let mut segment_removed = false;
+        let mut gap = gaps::load(&self.dir.path(PG)).unwrap_or_default().pop();
         loop {
+            if let Some(last) = gap.take() {
+                let database = self.dir.path(PG);
+                let remove =
+                    move || Ok(Some(last).filter(|it| !gaps::remove_padding(&database, it)));
+                gap = files::in_background(remove).await.unwrap_or_default();
+            }
             let text = fs::read_to_string(&pid_file).unwrap_or_default();
             let lines: Vec<&str> = text.lines().collect();
             if let Some(status) = lines.get(STATUS_LINE) {
@@ -214,4 +221,10 @@ fn remove_segment_when_unused(key_and_id: &str) {
         // SAFETY: IPC_RMID ignores the buffer.
         unsafe { libc::shmctl(id, libc::IPC_RMID, std::ptr::null_mut()) };
     }
+}
+
+/// Whether the server in this directory accepts connections.
+pub fn is_ready(database: &std::path::Path) -> bool {
+    let text = fs::read_to_string(database.join("postmaster.pid")).unwrap_or_default();
+    text.lines().nth(STATUS_LINE).is_some_and(|status| status.trim() == "ready")
 }

@@ -7,7 +7,7 @@ use toml::Value;
 
 use super::PORT;
 use crate::config::{Config, Size, Sizing};
-use crate::data_dir::{DataDir, ETC, LIB, RUN};
+use crate::storage::data_dir::{DataDir, ETC, LIB, RUN};
 
 /// What the promises rest on, and so cannot be overridden.
 const FIXED: &[(&str, &str)] = &[
@@ -62,7 +62,8 @@ const RESERVED: &[&str] = &[
 
 /// The member's own sections. A line that is added at the end of the file lands among PostgreSQL's
 /// settings, where any name with a dot would be accepted and do nothing.
-const SECTIONS: &[&str] = &["machine", "clients", "peers", "http", "replication", "postgres"];
+const SECTIONS: &[&str] =
+    &["machine", "clients", "peers", "http", "replication", "archive", "postgres"];
 
 const DEFAULTS: &[(&str, &str)] = &[
     // The log is the durable copy.
@@ -71,8 +72,6 @@ const DEFAULTS: &[(&str, &str)] = &[
     // flushed in small pieces, because the log's flushes queue behind each.
     ("wal_init_zero", "off"),
     ("wal_writer_delay", "50ms"),
-    // Just after a checkpoint begins, nearly every write logs a whole page.
-    ("wal_compression", "lz4"),
     // What initdb would write, but the same on every machine.
     ("timezone", "UTC"),
     ("datestyle", "iso, mdy"),
@@ -128,7 +127,7 @@ pub fn is_built_in(name: &str, value: &str) -> bool {
     FIXED.iter().chain(DEFAULTS).any(|&it| it == (name, value))
 }
 
-pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
+pub fn postgresql_conf(config: &Config, dir: &DataDir, has_lz4: bool) -> String {
     let Sizing { memory, appliers, backends_max, loops, .. } = Sizing::of(config);
     let pooled = backends_max + loops * interlock_gateway::RESERVED_BACKENDS;
     let share = |divisor: u64, least_mb: u64, most_mb: u64| {
@@ -156,6 +155,8 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
         ("effective_cache_size", share(2, 32, 1 << 22)),
         ("maintenance_work_mem", share(32, 16, 1024)),
         ("wal_buffers", share(128, 1, 64)),
+        // Just after a checkpoint begins, nearly every write logs a whole page.
+        ("wal_compression", if has_lz4 { "lz4" } else { "off" }.to_owned()),
         // Members write the same WAL, so with equal settings they would all checkpoint at once,
         // and vacuum at once. One at a time, the others make up for it.
         ("autovacuum_naptime", format!("{}s", 60 + 7 * stagger)),
@@ -169,7 +170,15 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
     let listed = FIXED.iter().chain(DEFAULTS).map(|&(name, value)| (name, value.to_owned()));
     let mut settings: BTreeMap<String, String> =
         listed.chain(derived).map(|(name, value)| (name.to_owned(), value)).collect();
+    if is_preloaded(config, "pg_cron") {
+        settings.insert("cron.database_name".to_owned(), config.database.clone());
+    }
     settings.extend(overrides(config));
+    if config.archive.is_some() {
+        // PostgreSQL then keeps its WAL until the member has archived it.
+        let own = [("archive_mode", "on"), ("archive_command", ""), ("archive_library", "")];
+        settings.extend(own.map(|(name, value)| (name.to_owned(), value.to_owned())));
+    }
     let libraries = settings.entry("shared_preload_libraries".to_owned()).or_default();
     *libraries = format!("interlock,{libraries}").trim_end_matches(',').to_owned();
 
@@ -189,6 +198,12 @@ pub fn overrides(config: &Config) -> BTreeMap<String, String> {
     let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
     let settings = config.postgres.settings.iter();
     settings.map(|(name, value)| (name.to_ascii_lowercase(), text(value))).collect()
+}
+
+/// Whether the operator's settings preload this library.
+pub fn is_preloaded(config: &Config, library: &str) -> bool {
+    let list = overrides(config).remove("shared_preload_libraries").unwrap_or_default();
+    list.split([',', ' ', '"', '/', '.']).any(|word| word == library)
 }
 
 /// One line of a settings file.

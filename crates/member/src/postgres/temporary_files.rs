@@ -8,9 +8,9 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use super::Server;
-use crate::data_dir::{DataDir, PG};
 use crate::error::{Context, Result};
-use crate::files;
+use crate::storage::data_dir::{DataDir, PG};
+use crate::storage::files;
 
 /// Whether this file of a database is of use to one life of PostgreSQL only: what a query has
 /// spilled, a large transaction's spool, a temporary table, or the memory of a parallel query.

@@ -7,21 +7,35 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crc32c::crc32c;
 use interlock_link::REWRITE_MARK_PREFIX;
 use tokio_postgres::types::PgLsn;
 
+<<<<<<< HEAD
 use super::records::{self, Record, Transactions};
 use super::{Postgres, index_reach};
 use crate::data_dir::PG;
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use super::Postgres;
+use super::records::{self, Record, Transactions};
+use crate::data_dir::PG;
+=======
+use super::Postgres;
+use super::gaps::{self, Gap};
+use super::records::Transactions;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::error::{Context, Result, failed};
-use crate::landmarks::is_among;
-use crate::provenance::mtime;
-use crate::{extents, files, inventory};
+use crate::integrity::newest_page_seen::is_among;
+use crate::integrity::provenance::mtime;
+use crate::integrity::{extents, inventory};
+use crate::postgres::wal_reader::{Reading, Wal};
+use crate::storage::data_dir::PG;
+use crate::storage::files;
 
 pub const CONTROL_FILE: &str = "global/pg_control";
 
@@ -32,16 +46,22 @@ const NOTE_EVERY: Duration = Duration::from_millis(200);
 /// With a relation's path, marks a file that does not fit the WAL if it is still in use after recovery.
 const DOUBT_MARK_PREFIX: &str = "pgsql_tmp_interlock_doubted_";
 
+<<<<<<< HEAD
 /// The same for a file that may have shrunk unseen, since the note of its extent is missing.
 const UNMEASURED_MARK_PREFIX: &str = "pgsql_tmp_interlock_unmeasured_";
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+/// This much of a database is searched before PostgreSQL starts, if the rest can be left for later.
+const SEARCHED_AT_START_BYTES: u64 = 1 << 30;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 // These are as in `xlog_internal.h`, `xlogrecord.h` and `pg_control.h`.
 pub const PAGE_BYTES: u64 = 8192;
 pub const SEGMENT_PAGES: u32 = 131_072;
-const PAGE_HEADER_BYTES: u64 = 24;
-const LONG_PAGE_HEADER_BYTES: u64 = 40;
-const PAGE_CONTINUES_RECORD: u16 = 1;
-const PAGE_OVERWRITES_RECORD: u16 = 8;
+pub(super) const PAGE_HEADER_BYTES: u64 = 24;
+pub(super) const LONG_PAGE_HEADER_BYTES: u64 = 40;
+pub(super) const PAGE_CONTINUES_RECORD: u16 = 1;
+pub(super) const PAGE_OVERWRITES_RECORD: u16 = 8;
 /// Shutting down, in crash recovery, and in production.
 const STATES_OF_A_CRASH: [u32; 3] = [3, 4, 6];
 
@@ -69,8 +89,8 @@ pub struct Control {
     pub has_crashed: bool,
     /// Where the record of the last checkpoint begins.
     pub checkpoint: u64,
-    timeline: u32,
-    next_xid: u32,
+    pub timeline: u32,
+    pub next_xid: u32,
 }
 
 impl Control {
@@ -122,19 +142,40 @@ pub(super) fn write_note(path: &Path, value: u64) -> io::Result<()> {
     file.sync_data()
 }
 
-/// Where recovery would end, if the database has got further than that. PostgreSQL must be down.
-/// Files that show this only if they are still in use are marked for [`doubted_relation`].
-/// No table is read if the WAL reaches `high_water`: see [`super::HighWater`].
-pub fn early_end(root: &Path, high_water: Option<u64>) -> Result<Option<PgLsn>> {
+/// What is known of a database's WAL before PostgreSQL starts.
+pub enum Finding {
+    Sound,
+    /// Recovery would end here, though the database has got further.
+    EndsEarly(PgLsn),
+    /// Nothing shows a loss, but some files were not searched. The WAL must get a [gap](gaps) here.
+    Unproven(End),
+}
+
+/// Where the WAL ends.
+pub struct End {
+    pub lsn: u64,
+    /// Where its last record begins.
+    pub last_record: u64,
+    pub timeline: u32,
+    pub segment_bytes: u64,
+}
+
+/// Looks for lost WAL. PostgreSQL must be down. Files that show a loss only if they are still in use are
+/// marked for [`doubted_relation`]. No table is read if the WAL reaches `high_water`: see
+/// [`super::HighWater`]. Otherwise all are, unless it `may_defer` the largest files.
+pub fn inspect(root: &Path, high_water: Option<u64>, may_defer: bool) -> Result<Finding> {
     let database = &root.join(PG);
     // The recovery of a base backup knows how far it must get.
     let is_backup = ["backup_label", "recovery.signal"].iter().any(|it| database.join(it).exists());
     let control = Control::read(database).filter(|it| it.has_crashed && !is_backup);
-    let Some(control) = control else { return Ok(None) };
-    let mut doubted = Vec::new();
-    let end = judge(root, &control, high_water, &mut doubted).on("read the WAL of", database)?;
-    if end.is_none() && !doubted.is_empty() {
-        doubted.iter().try_for_each(|path| mark(database, DOUBT_MARK_PREFIX, path))?;
+    let Some(control) = control else { return Ok(Finding::Sound) };
+    let gaps = gaps::load(database)?;
+    let may_defer = may_defer && gaps.len() < gaps::GAPS_MAX;
+    let bytes_left = Some(if may_defer { SEARCHED_AT_START_BYTES } else { u64::MAX });
+    let mut search = Search { gaps, bytes_left, is_complete: false, doubted: Vec::new() };
+    let finding = judge(root, &control, high_water, &mut search).on("read the WAL of", database)?;
+    if !matches!(finding, Finding::EndsEarly(_)) && !search.doubted.is_empty() {
+        search.doubted.iter().try_for_each(|path| mark(database, DOUBT_MARK_PREFIX, path))?;
         files::sync(database)?;
     }
     if end.is_none() && high_water.is_none() && !extents::are_noted(root, &control) {
@@ -145,17 +186,31 @@ pub fn early_end(root: &Path, high_water: Option<u64>) -> Result<Option<PgLsn>> 
         }
         files::sync(database)?;
     }
-    Ok(end.map(PgLsn::from))
+    if matches!(finding, Finding::Sound) && search.is_complete && !search.gaps.is_empty() {
+        gaps::close(database)?;
+    }
+    Ok(finding)
+}
+
+/// A search for pages that depend on lost WAL.
+struct Search {
+    /// Those that earlier starts have left.
+    gaps: Vec<Gap>,
+    /// `None` once a file has been left out.
+    bytes_left: Option<u64>,
+    /// All files have been read.
+    is_complete: bool,
+    doubted: Vec<PathBuf>,
 }
 
 fn judge(
     root: &Path,
     control: &Control,
     high_water: Option<u64>,
-    doubted: &mut Vec<PathBuf>,
-) -> io::Result<Option<u64>> {
+    search: &mut Search,
+) -> io::Result<Finding> {
     let database = &root.join(PG);
-    let Some(mut wal) = Wal::open(database, control)? else { return Ok(None) };
+    let Some(mut wal) = Wal::open(database, control)? else { return Ok(Finding::Sound) };
     let (mut transactions, mut truncated) =
         (transactions_at_redo(database, control)?, BTreeMap::new());
     let end = wal.read_to_end(|record| {
@@ -163,30 +218,38 @@ fn judge(
         transactions.follow_lists(record);
         truncated.extend(record.truncated_file());
     })?;
-    doubted
+    search
+        .doubted
         .extend(extents::shrunk(root, control)?.into_iter().filter(|it| !is_among(it, &truncated)));
     let noted = noted_flush(database);
+    // A gap must cover the loss. Without the note or the mark, nothing hints at its length.
+    if high_water.map_or(noted.is_none(), |lsn| lsn > end + gaps::GAP_BYTES) {
+        search.bytes_left = Some(u64::MAX);
+    }
     let flushed = noted.unwrap_or(0);
     // A flush ends with a record, or with a page. In the latter case it may end inside a record.
     let is_flush_missing = flushed > if flushed.is_multiple_of(PAGE_BYTES) { wal.at } else { end };
-    // What depends on WAL after the note was written after the note, give or take a delay.
-    let noted_at = fs::metadata(database.join(FLUSHED_FILE)).ok().filter(|_| noted.is_some());
-    // It also follows the checkpoint. Neither time says anything if the clock has been set back since.
-    let past = |time| Some(time).filter(|&it| !inventory::is_ahead(root, it));
-    let since = noted_at.and_then(|it| Some(past(mtime(&it))? - inventory::UNFLUSHED_NANOS));
-    let since = since.max(past(control.mtime)).unwrap_or(0);
     // A power cut can keep a later page of a write and lose an earlier, so that alone is no damage.
     let is_early = end <= control.checkpoint
         || is_flush_missing
         || is_any_committed(database, &transactions.unfinished())?
-        || high_water.is_none_or(|lsn| lsn > end)
-            && is_any_page_past(database, since, end, doubted)?
-        || wal.goes_on()? && has_written_status(database, control)?;
-    Ok(is_early.then_some(end))
+        || high_water.is_none_or(|lsn| lsn > end) && is_any_page_past(database, end, search)?
+        || wal.goes_on()? && has_unknown_commit(database, control, &transactions)?;
+    let Wal { timeline, segment_bytes, last_whole: last_record, .. } = wal;
+    Ok(match search.bytes_left {
+        _ if is_early => Finding::EndsEarly(end.into()),
+        Some(_) => Finding::Sound,
+        None => Finding::Unproven(End { lsn: end, last_record, timeline, segment_bytes }),
+    })
 }
 
-fn mark(database: &Path, prefix: &str, path: &Path) -> Result<()> {
-    let name = path.with_extension("").display().to_string().replace('/', "_");
+/// The path of a file's relation, as one word.
+pub(super) fn relation_name(path: &Path) -> String {
+    path.with_extension("").display().to_string().replace('/', "_")
+}
+
+pub(super) fn mark(database: &Path, prefix: &str, path: &Path) -> Result<()> {
+    let name = relation_name(path);
     let mark = database.join(format!("{prefix}{name}"));
     match File::create_new(&mark) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
@@ -197,15 +260,28 @@ fn mark(database: &Path, prefix: &str, path: &Path) -> Result<()> {
 /// A relation that recovery has kept, though its file did not fit the WAL. Only one that was dropped, or
 /// whose build did not commit, can be so if no WAL was lost. Call it once PostgreSQL has recovered.
 pub async fn doubted_relation(postgres: &Postgres) -> Result<Option<String>> {
+    relation_in_use(postgres, &marked(&postgres.dir.path(PG), DOUBT_MARK_PREFIX)?).await
+}
+
+/// A relation that the catalog has in use, and that has one of these [names](relation_name).
+pub(super) async fn relation_in_use(
+    postgres: &Postgres,
+    names: &[String],
+) -> Result<Option<String>> {
     const IN_USE: &str = "
         SELECT oid::regclass::text FROM pg_class LEFT JOIN pg_index ON indexrelid = oid
         WHERE indisready IS NOT false AND relpersistence = 'p'
           AND replace(pg_relation_filepath(oid), '/', '_') = ANY ($1)";
+<<<<<<< HEAD
     let unmeasured = marked(&postgres.dir.path(PG), UNMEASURED_MARK_PREFIX)?;
     if let Some(table) = index_reach::shortened_table(postgres, &unmeasured).await? {
         return Ok(Some(table));
     }
     let names = marked(&postgres.dir.path(PG), DOUBT_MARK_PREFIX)?;
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    let names = marked(&postgres.dir.path(PG), DOUBT_MARK_PREFIX)?;
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     if names.is_empty() {
         return Ok(None);
     }
@@ -252,25 +328,36 @@ pub(super) fn read_note(path: &Path) -> Option<u64> {
     (note.len() == 16 && u64_at(&note, 0) == !u64_at(&note, 8)).then(|| u64_at(&note, 0))
 }
 
-/// Whether a file that was written `since` has a page that depends on the WAL after `end`. Those that
-/// may be of an index that was being built go into `indexes` instead.
-fn is_any_page_past(
-    database: &Path,
-    since: i64,
-    end: u64,
-    indexes: &mut Vec<PathBuf>,
-) -> io::Result<bool> {
-    for (path, file) in inventory::watched(database)? {
-        let is_logged = holds_logged_pages(&path) || is_visibility_map(&path);
-        if file.is_file() && mtime(&file) >= since && is_logged && !is_marked(database, &path) {
-            match pages_past(&database.join(&path), end)? {
-                PagesPast::None => {}
-                PagesPast::AsInABuild => indexes.push(path),
-                PagesPast::Others => return Ok(true),
-            }
+/// Whether a file has a page that depends on the WAL after `end`. Those that may be of an index that
+/// was being built are only doubted. A file's time cannot show that it was not written lately, since the
+/// clock may have been set back. The smallest go first, as the catalogs are among them.
+fn is_any_page_past(database: &Path, end: u64, search: &mut Search) -> io::Result<bool> {
+    let mut files = logged_files(database)?;
+    files.sort_by_key(|&(_, bytes)| bytes);
+    for (path, bytes) in files {
+        search.bytes_left = search.bytes_left.and_then(|left| left.checked_sub(bytes));
+        if search.bytes_left.is_none() {
+            break;
+        }
+        let is_lost = |lsn| lsn > end || search.gaps.iter().any(|gap| gap.contains(&lsn));
+        match pages_past(&database.join(&path), 0..bytes, is_lost)? {
+            PagesPast::None => {}
+            PagesPast::AsInABuild => search.doubted.push(path),
+            PagesPast::Others => return Ok(true),
         }
     }
+    search.is_complete = search.bytes_left.is_some();
     Ok(false)
+}
+
+/// The files whose pages are written only after their WAL, and their sizes.
+pub(super) fn logged_files(database: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
+    let logged = inventory::watched(database)?.into_iter().filter(|(path, file)| {
+        file.is_file()
+            && (holds_logged_pages(path) || is_visibility_map(path))
+            && !is_marked(database, path)
+    });
+    Ok(logged.map(|(path, file)| (path, file.len())).collect())
 }
 
 /// Whether the extension has marked this file as the unfinished work of a rewrite, or as dropped.
@@ -305,22 +392,60 @@ fn marked(database: &Path, prefix: &str) -> Result<Vec<String>> {
 /// Whether `pg_xact` says of any of these that it has committed. PostgreSQL flushes the record of a
 /// commit before it writes that there.
 fn is_any_committed(database: &Path, transactions: &BTreeSet<u32>) -> io::Result<bool> {
-    const PER_FILE: u32 = 32 * 4 * PAGE_BYTES as u32;
-    const COMMITTED: u8 = 1;
-    for xid in transactions {
-        let file = match File::open(database.join(format!("pg_xact/{:04X}", xid / PER_FILE))) {
-            Err(error) if error.kind() == ErrorKind::NotFound => continue,
-            file => file?,
-        };
-        let byte = files::read_up_to(&file, u64::from(xid % PER_FILE / 4), 1)?;
-        if byte.first().is_some_and(|byte| byte >> (xid % 4 * 2) & 3 == COMMITTED) {
+    let mut statuses = Statuses::of(database);
+    for &xid in transactions {
+        if statuses.is_committed(xid)? == Some(true) {
             return Ok(true);
         }
     }
     Ok(false)
 }
 
-enum PagesPast {
+/// Whether `pg_xact` has a commit that the WAL has not, among the transactions since the checkpoint.
+fn has_unknown_commit(
+    database: &Path,
+    control: &Control,
+    transactions: &Transactions,
+) -> io::Result<bool> {
+    let (mut statuses, mut xid) = (Statuses::of(database), control.next_xid);
+    while let Some(is_committed) = statuses.is_committed(xid)? {
+        if is_committed && !transactions.has_ended_since_checkpoint(xid) {
+            return Ok(true);
+        }
+        xid = xid.wrapping_add(1);
+    }
+    Ok(false)
+}
+
+/// Reads `pg_xact`, a file at a time.
+struct Statuses {
+    dir: PathBuf,
+    number: Option<u32>,
+    bytes: Vec<u8>,
+}
+
+impl Statuses {
+    fn of(database: &Path) -> Self {
+        Self { dir: database.join("pg_xact"), number: None, bytes: Vec::new() }
+    }
+
+    /// `None` if the files do not reach that far.
+    fn is_committed(&mut self, xid: u32) -> io::Result<Option<bool>> {
+        const PER_FILE: u32 = 32 * 4 * PAGE_BYTES as u32;
+        const COMMITTED: u8 = 1;
+        let number = xid / PER_FILE;
+        if self.number.replace(number) != Some(number) {
+            self.bytes = match fs::read(self.dir.join(format!("{number:04X}"))) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+                bytes => bytes?,
+            };
+        }
+        let byte = self.bytes.get((xid % PER_FILE / 4) as usize);
+        Ok(byte.map(|byte| byte >> (xid % 4 * 2) & 3 == COMMITTED))
+    }
+}
+
+pub(super) enum PagesPast {
     None,
     AsInABuild,
     Others,
@@ -328,31 +453,28 @@ enum PagesPast {
 
 /// PostgreSQL flushes the WAL before it writes a page from its buffers. But it builds a B-tree or a
 /// GiST index past them, with the first page last, and so it extends a hash index.
-fn pages_past(path: &Path, end: u64) -> io::Result<PagesPast> {
+pub(super) fn pages_past(
+    path: &Path,
+    part: Range<u64>,
+    is_lost: impl Fn(u64) -> bool,
+) -> io::Result<PagesPast> {
     let first = File::open(path.with_extension("")).and_then(|it| files::read_up_to(&it, 0, 8));
     let built_until = match first.ok().filter(|it| it.len() == 8).map(|it| lsn_of_page(&it)) {
         Some(0) => u64::MAX,
         first => first.unwrap_or(0),
     };
     let mut found = PagesPast::None;
-    any_page(path, |page| {
+    any_page(path, part, |page| {
         let is_of_those_indexes = page[16..18] == INDEX_SPECIAL_AT.to_ne_bytes();
         let is_unused = page.ends_with(UNUSED_HASH_PAGE_END.map(u16::to_ne_bytes).as_flattened());
         let lsn = lsn_of_page(page);
-        if lsn > end && !(is_of_those_indexes && is_unused) {
+        if is_lost(lsn) && !(is_of_those_indexes && is_unused) {
             let is_built = is_of_those_indexes && lsn <= built_until;
             found = if is_built { PagesPast::AsInABuild } else { PagesPast::Others };
         }
         matches!(found, PagesPast::Others)
     })?;
     Ok(found)
-}
-
-/// Whether the status of transactions, which has no LSN to go by, is newer than the last checkpoint.
-fn has_written_status(database: &Path, control: &Control) -> io::Result<bool> {
-    let is_status = |path: &Path| path.starts_with("pg_xact");
-    let mut files = inventory::watched(database)?.into_iter();
-    Ok(files.any(|(path, file)| is_status(&path) && file.is_file() && mtime(&file) > control.mtime))
 }
 
 /// Whether this is a segment that PostgreSQL has renamed to use again, and that still holds its old WAL.
@@ -368,7 +490,7 @@ pub fn is_spare_segment(database: &Path, path: &Path) -> bool {
 }
 
 /// How the name of the segment that holds `lsn` ends, after its timeline.
-fn segment_number(lsn: u64, segment_bytes: u64) -> String {
+pub(super) fn segment_number(lsn: u64, segment_bytes: u64) -> String {
     format!("{:08X}{:08X}", lsn >> 32, (lsn & 0xffff_ffff) / segment_bytes)
 }
 
@@ -388,15 +510,21 @@ pub fn is_visibility_map(path: &Path) -> bool {
 
 /// Whether a relation's file has a page with such an LSN.
 pub fn has_page(path: &Path, is_wanted: impl Fn(u64) -> bool) -> io::Result<bool> {
-    any_page(path, |page| is_wanted(lsn_of_page(page)))
+    any_page(path, 0..u64::MAX, |page| is_wanted(lsn_of_page(page)))
 }
 
 pub fn lsn_of_page(page: &[u8]) -> u64 {
     u64::from(u32_at(page, 0)) << 32 | u64::from(u32_at(page, 4))
 }
 
-pub(super) fn any_page(path: &Path, mut is_wanted: impl FnMut(&[u8]) -> bool) -> io::Result<bool> {
-    let mut file = BufReader::with_capacity(1 << 20, File::open(path)?);
+pub(super) fn any_page(
+    path: &Path,
+    part: Range<u64>,
+    mut is_wanted: impl FnMut(&[u8]) -> bool,
+) -> io::Result<bool> {
+    let mut file = File::open(path)?;
+    file.seek(SeekFrom::Start(part.start))?;
+    let mut file = BufReader::with_capacity(1 << 20, file.take(part.end - part.start));
     let mut page = [0; PAGE_BYTES as usize];
     while read_page(&mut file, &mut page)? {
         if is_wanted(&page) {
@@ -406,213 +534,10 @@ pub(super) fn any_page(path: &Path, mut is_wanted: impl FnMut(&[u8]) -> bool) ->
     Ok(false)
 }
 
-fn read_page(file: &mut impl Read, page: &mut [u8]) -> io::Result<bool> {
+pub(super) fn read_page(file: &mut impl Read, page: &mut [u8]) -> io::Result<bool> {
     match file.read_exact(page) {
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
         read => read.map(|()| true),
-    }
-}
-
-/// Follows the WAL while PostgreSQL writes it.
-pub struct Tail {
-    next: u64,
-    /// Where the last record began.
-    last: Option<u64>,
-}
-
-impl Tail {
-    /// `lsn` must be the start of a record that is flushed.
-    pub fn at(lsn: u64) -> Self {
-        Self { next: lsn, last: None }
-    }
-
-    /// All before this has been read.
-    pub fn lsn(&self) -> u64 {
-        self.next
-    }
-
-    /// Goes forward to the oldest record that the last checkpoint has left. It must be before that.
-    pub fn skip(&mut self, database: &Path, control: &Control) -> io::Result<()> {
-        let mut wal = Wal::open(database, control)?;
-        wal.iter_mut().try_for_each(Wal::rewind_in_segment)?;
-        *self = Self::at(wal.map(|it| it.at).filter(|&at| at > self.next).unwrap_or(control.redo));
-        Ok(())
-    }
-
-    /// Visits each new record, with the LSN at which it begins. Returns whether no more can be read.
-    pub fn read(
-        &mut self,
-        database: &Path,
-        control: &Control,
-        deadline: Instant,
-        mut visit: impl FnMut(u64, &Record),
-    ) -> io::Result<bool> {
-        let Some(mut wal) = Wal::open(database, &Control { redo: self.next, ..*control })? else {
-            return Ok(true);
-        };
-        loop {
-            // A page that is read as it is written may end with whole records from its file's last use.
-            if !matches!(wal.read_record()?, Reading::Whole)
-                || self.last.is_some_and(|last| last != wal.record.previous())
-            {
-                return Ok(true);
-            }
-            visit(wal.began, &wal.record);
-            let has_turned_page = self.next / PAGE_BYTES != wal.at / PAGE_BYTES;
-            (self.next, self.last) = (wal.at, Some(wal.began));
-            if has_turned_page && Instant::now() >= deadline {
-                return Ok(false);
-            }
-        }
-    }
-}
-
-/// How the reading of a record ended.
-enum Reading {
-    Whole,
-    /// An earlier recovery has written over the rest of it.
-    Overwritten,
-    Unreadable,
-}
-
-/// Reads the WAL as recovery would.
-struct Wal {
-    dir: PathBuf,
-    timeline: u32,
-    segment_bytes: u64,
-    /// The next byte to read. It is in `page`, unless it is the first of another.
-    at: u64,
-    page: Vec<u8>,
-    /// The last that was read, and where it began.
-    record: Record,
-    began: u64,
-    /// The open segment, which stands at this LSN.
-    file: Option<(BufReader<File>, u64)>,
-}
-
-impl Wal {
-    /// `None` if no segment is left.
-    fn open(database: &Path, control: &Control) -> io::Result<Option<Self>> {
-        let dir = database.join("pg_wal");
-        let size_of_segment = |entry: fs::DirEntry| {
-            let header = files::read_up_to(&File::open(entry.path()).ok()?, 0, 36).ok()?;
-            let bytes = (header.len() == 36).then(|| u64::from(u32_at(&header, 32)))?;
-            (entry.file_name().len() == 24 && bytes.is_power_of_two() && bytes >= 1 << 20)
-                .then_some(bytes)
-        };
-        let mut entries = fs::read_dir(&dir).into_iter().flatten().flatten();
-        let Some(segment_bytes) = entries.find_map(size_of_segment) else { return Ok(None) };
-        let (timeline, at, page) = (control.timeline, control.redo, vec![0; PAGE_BYTES as usize]);
-        let record = Record::default();
-        let mut wal =
-            Self { dir, timeline, segment_bytes, at, page, record, began: at, file: None };
-        wal.load(at / PAGE_BYTES * PAGE_BYTES)?;
-        Ok(Some(wal))
-    }
-
-    /// Reads the page that begins at `lsn`, and says whether it is that page.
-    fn load(&mut self, lsn: u64) -> io::Result<bool> {
-        let offset = lsn % self.segment_bytes;
-        if offset == 0 || self.file.as_ref().is_none_or(|it| it.1 != lsn) {
-            let name = format!("{:08X}{}", self.timeline, segment_number(lsn, self.segment_bytes));
-            let mut file = match File::open(self.dir.join(name)) {
-                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
-                file => file?,
-            };
-            file.seek(SeekFrom::Start(offset))?;
-            self.file = Some((BufReader::with_capacity(1 << 20, file), lsn));
-        }
-        let (file, next) = self.file.as_mut().expect("it was just opened");
-        *next += PAGE_BYTES;
-        Ok(read_page(file, &mut self.page)? && u64_at(&self.page, 8) == lsn)
-    }
-
-    /// Moves into the page that begins here, and returns its flags.
-    fn enter_page(&mut self) -> io::Result<Option<u16>> {
-        if !self.load(self.at)? {
-            return Ok(None);
-        }
-        let is_first = self.at.is_multiple_of(self.segment_bytes);
-        self.at += if is_first { LONG_PAGE_HEADER_BYTES } else { PAGE_HEADER_BYTES };
-        Ok(Some(u16::from_ne_bytes([self.page[2], self.page[3]])))
-    }
-
-    /// Goes back to the first record that begins in this segment, or stays if it finds none.
-    fn rewind_in_segment(&mut self) -> io::Result<()> {
-        let from = self.at;
-        for page in (from - from % self.segment_bytes..from).step_by(PAGE_BYTES as usize) {
-            self.at = page;
-            let Some(flags) = self.enter_page()? else { break };
-            let rest = if flags & PAGE_CONTINUES_RECORD == 0 { 0 } else { u32_at(&self.page, 16) };
-            self.at = (self.at + u64::from(rest)).next_multiple_of(8);
-            if self.at < page + PAGE_BYTES {
-                return Ok(());
-            }
-        }
-        self.at = from;
-        Ok(())
-    }
-
-    /// Returns where the last whole record ends.
-    fn read_to_end(&mut self, mut visit: impl FnMut(&Record)) -> io::Result<u64> {
-        let mut end = self.at;
-        loop {
-            match self.read_record()? {
-                Reading::Whole => {
-                    visit(&self.record);
-                    end = self.at;
-                }
-                Reading::Overwritten => {}
-                Reading::Unreadable => return Ok(end),
-            }
-        }
-    }
-
-    fn read_record(&mut self) -> io::Result<Reading> {
-        if self.at.is_multiple_of(PAGE_BYTES) && self.enter_page()?.is_none() {
-            return Ok(Reading::Unreadable);
-        }
-        let mut left = u32_at(&self.page, (self.at % PAGE_BYTES) as usize) as usize;
-        if left < records::HEADER_BYTES {
-            return Ok(Reading::Unreadable);
-        }
-        self.record.clear();
-        self.began = self.at;
-        while left > 0 {
-            if self.at.is_multiple_of(PAGE_BYTES) {
-                match self.enter_page()? {
-                    Some(flags) if flags & PAGE_OVERWRITES_RECORD != 0 => {
-                        return Ok(Reading::Overwritten);
-                    }
-                    Some(flags)
-                        if flags & PAGE_CONTINUES_RECORD != 0
-                            && u32_at(&self.page, 16) as usize == left => {}
-                    _ => return Ok(Reading::Unreadable),
-                }
-            }
-            let rest = &self.page[(self.at % PAGE_BYTES) as usize..];
-            let part = &rest[..left.min(rest.len())];
-            self.record.extend(part);
-            (self.at, left) = (self.at + part.len() as u64, left - part.len());
-        }
-        if !self.record.is_intact() {
-            return Ok(Reading::Unreadable);
-        }
-        let is_switch = self.record.is_switch();
-        self.at = self.at.next_multiple_of(if is_switch { self.segment_bytes } else { 8 });
-        Ok(Reading::Whole)
-    }
-
-    /// Whether a page of this WAL lies after the one where reading stopped, in this segment or the next.
-    fn goes_on(&mut self) -> io::Result<bool> {
-        let first = (self.at / PAGE_BYTES + 1) * PAGE_BYTES;
-        let next_segment = first.next_multiple_of(self.segment_bytes);
-        for lsn in (first..=next_segment).step_by(PAGE_BYTES as usize) {
-            if self.load(lsn)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 }
 

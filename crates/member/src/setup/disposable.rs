@@ -4,13 +4,14 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use super::found::{Founding, lay_out};
-use crate::data_dir::{DataDir, INCOMING};
+use crate::Config;
 use crate::error::{Context, Result};
 use crate::postgres::Postgres;
-use crate::{Config, files};
+use crate::storage::data_dir::{DataDir, INCOMING};
+use crate::storage::files;
 
 /// Like [`found`](super::found()), but flushes nothing. Groups that name one `template` share one
-/// run of `initdb`, whose result is kept there.
+/// run of `initdb` for each major version, whose result is kept beside that path.
 pub fn found_disposable(
     members: &[Config],
     founding: &Founding,
@@ -26,6 +27,7 @@ pub fn found_disposable(
 }
 
 fn initdb_once(postgres: &Postgres, dir: &DataDir, template: &Path) -> Result<()> {
+    let template = &template.with_extension(postgres.major().to_string());
     let (incoming, lock_path) = (dir.path(INCOMING), template.with_extension("lock"));
     let lock = File::create(&lock_path).on("create", &lock_path)?;
     lock.lock().on("lock", &lock_path)?;

@@ -7,14 +7,16 @@ use interlock_link::SYSTEM_ROLE;
 use interlock_writeset::Position;
 
 use super::backup::UNFINISHED;
-use super::found::{EXTENSION_SQL, Login, found_with};
+use super::found::{Login, found_with};
 use super::source_settings::{AUTO_CONF, PORTABLE_TYPES, SourceSettings};
 use super::stopped_member::StoppedMember;
-use crate::data_dir::INCOMING;
 use crate::error::{Context, Error, Result};
+use crate::migrations::EXTENSION_SQL;
 use crate::postgres::wal::CONTROL_FILE;
-use crate::postgres::{quote_literal, quote_name};
-use crate::{Config, files, locales, migrations, secret};
+use crate::postgres::{Postgres, locales, major_of_database, quote_literal, quote_name};
+use crate::storage::data_dir::INCOMING;
+use crate::storage::{files, secret};
+use crate::{Config, migrations};
 
 const SURVEY: &str = include_str!("survey.sql");
 const REPLACED: &str = include_str!("replaced.sql");
@@ -83,13 +85,23 @@ pub struct Report {
 }
 
 pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
+<<<<<<< HEAD
     let (member, word) = (StoppedMember::at(source), source.join(ACCEPTED));
     let source = &member.as_ref().map_or_else(|| source.to_owned(), StoppedMember::database);
     let refuse = |why: &str| refusal(source, why);
     let state = server_state(source);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    let refuse = |why: &str| {
+        Error::Refused(format!("cannot found a group on \"{}\": {why}", source.display()))
+    };
+=======
+    let name = source.display().to_string();
+    let refuse = |why: &str| refusal(&name, why);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     let settings = SourceSettings::of_server(source);
     obstacle_in_files(source, &settings).map_or(Ok(()), |why| Err(refuse(why)))?;
     found_with(std::slice::from_ref(config), size, |postgres, dir| {
+        require_major(postgres, major_of_database(source), &name)?;
         let incoming = dir.path(INCOMING);
         // Made afresh, so that all of it is given to PostgreSQL's user below.
         files::remove(&incoming)?;
@@ -111,6 +123,7 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
         if is_untouched_backup(&incoming) {
             postgres.verify_backup().map_err(|why| refuse(&format!("it is damaged: {why}")))?;
         }
+<<<<<<< HEAD
         TIES.iter().try_for_each(|name| files::remove(&incoming.join(name)))?;
 
         let run = |script: &str| postgres.run_script(&config.database, script);
@@ -162,7 +175,34 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
         findings.extend(carry_settings(&settings, run)?);
         if is_standby {
             findings.push("it is a standby's, and holds only what that had received".into());
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        TIES.iter().try_for_each(|name| files::remove(&incoming.join(name)))?;
+
+        let run = |script: &str| postgres.run_script(&config.database, script);
+        let survey = |script: &str| {
+            let findings = run(script)?;
+            let obstacles: Vec<_> = findings.iter().filter_map(|it| it.strip_prefix('!')).collect();
+            match obstacles.is_empty() {
+                true => Ok(findings),
+                false => Err(refuse(&format!("\n  {}", obstacles.join("\n  ")))),
+            }
+        };
+        let version = run(migrations::FORMAT_SQL)?.pop();
+        let format = version.as_deref().map(migrations::known_format).transpose();
+        let format = format.map_err(|why| refuse(&why.to_string()))?;
+        let mut findings = survey(SURVEY)?;
+        let settings = if format.is_none() { settings } else { SourceSettings::of_backup(source) };
+        findings.extend(carry_settings(&settings, run)?);
+        if source.join("standby.signal").exists() {
+            findings.push("it is a standby's, and holds only what that had received".into());
+=======
+        let choose = |is_ours| if is_ours { SourceSettings::of_backup(source) } else { settings };
+        let mut report = adopt(config, postgres, &name, choose)?;
+        if source.join("standby.signal").exists() {
+            report.findings.push("it is a standby's, and holds only what that had received".into());
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         }
+<<<<<<< HEAD
         let superuser = ensure_superuser(run)?;
         if run("SHOW wal_segment_size")? != ["16MB"] {
             postgres.reset_wal()?;
@@ -196,9 +236,38 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
             setting.iter().map(|it| format!("give each further member this one's setting {it}")),
         );
         Ok(Report { findings, superuser, setting })
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        let superuser = ensure_superuser(run)?;
+        if run("SHOW wal_segment_size")? != ["16MB"] {
+            postgres.reset_wal()?;
+        }
+        if run("SHOW data_checksums")? == ["off"] {
+            postgres.enable_checksums()?;
+        }
+        if format.is_none() {
+            let role = format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION;\n\n");
+            run(&[LOWER_OIDS, &role, EXTENSION_SQL, RESTORE_OIDS].concat())?;
+            run(&locales::adoption())?;
+            survey(&REFUSALS.replace(":is_import", "true"))?;
+            survey(REPLACED)?;
+            // One transaction each, because there may be more tables than room for locks.
+            let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");
+            run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;
+        } else if run(HAS_DIGEST)?.is_empty() {
+            survey(&REFUSALS.replace(":is_import", "false"))?;
+        }
+        // The new group's log starts from nothing, and no old void may pass for one of its own.
+        run("ALTER TABLE interlock.applied ADD COLUMN IF NOT EXISTS digest int8")?;
+        run("UPDATE interlock.applied SET position = 0, digest = 0")?;
+        run("UPDATE interlock.voided SET voided_at = -voided_at WHERE voided_at > 0")?;
+        Ok(Report { findings, superuser })
+=======
+        Ok(report)
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     })
 }
 
+<<<<<<< HEAD
 fn refusal(source: &Path, why: &str) -> Error {
     Error::Refused(format!("cannot found a group on \"{}\": {why}", source.display()))
 }
@@ -218,6 +287,85 @@ pub(super) fn require_outside(source: &Path, data_dir: &Path) -> Result<()> {
 /// Differs from the moment at which a server starts on the directory, and after it has stopped again.
 fn server_state(dir: &Path) -> [Option<Vec<u8>>; 2] {
     ["postmaster.pid", CONTROL_FILE].map(|name| fs::read(dir.join(name)).ok())
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+/// Refuses a source whose major version is not that of new groups.
+pub(super) fn require_major(
+    postgres: &Postgres,
+    major: Option<u32>,
+    source_name: &str,
+) -> Result<()> {
+    if let Some(its) = major.filter(|&it| it != postgres.major()) {
+        return Err(refusal(
+            source_name,
+            &format!(
+                "it is of PostgreSQL {its}, and new groups here run {}; install Interlock for \
+                 {its}, and set INTERLOCK_POSTGRES_VERSION={its}",
+                postgres.major()
+            ),
+        ));
+    }
+    Ok(())
+}
+
+fn refusal(source_name: &str, why: &str) -> Error {
+    Error::Refused(format!("cannot found a group on \"{source_name}\": {why}"))
+}
+
+/// Makes the copy in `incoming` a new group's database. `settings` is told whether it was a group's before.
+pub(super) fn adopt(
+    config: &Config,
+    postgres: &Postgres,
+    source_name: &str,
+    settings: impl FnOnce(bool) -> SourceSettings,
+) -> Result<Report> {
+    let refuse = |why: &str| refusal(source_name, why);
+    let incoming = postgres.dir.path(INCOMING);
+    TIES.iter().try_for_each(|name| files::remove(&incoming.join(name)))?;
+
+    let run = |script: &str| postgres.run_script(&config.database, script);
+    let survey = |script: &str| {
+        let findings = run(script)?;
+        let obstacles: Vec<_> = findings.iter().filter_map(|it| it.strip_prefix('!')).collect();
+        match obstacles.is_empty() {
+            true => Ok(findings),
+            false => Err(refuse(&format!("\n  {}", obstacles.join("\n  ")))),
+        }
+    };
+    let version = run(migrations::FORMAT_SQL)?.pop();
+    let format = version.as_deref().map(migrations::known_format).transpose();
+    let format = format.map_err(|why| refuse(&why.to_string()))?;
+    let mut findings = survey(SURVEY)?;
+    findings.extend(carry_settings(&settings(format.is_some()), run)?);
+    let superuser = ensure_superuser(run)?;
+    if run("SHOW wal_segment_size")? != ["16MB"] {
+        postgres.reset_wal()?;
+    }
+    if run("SHOW data_checksums")? == ["off"] {
+        postgres.enable_checksums()?;
+    }
+    if format.is_none() {
+        let role = format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION;\n\n");
+        run(&[LOWER_OIDS, &role, EXTENSION_SQL, RESTORE_OIDS].concat())?;
+        run(&locales::adoption())?;
+        survey(&REFUSALS.replace(":is_import", "true"))?;
+        survey(REPLACED)?;
+        // One transaction each, because there may be more tables than room for locks.
+        let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");
+        run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;
+    } else if run(HAS_DIGEST)?.is_empty() {
+        survey(&REFUSALS.replace(":is_import", "false"))?;
+    }
+    // The new group's log starts from nothing, and no old void may pass for one of its own.
+    run("ALTER TABLE interlock.applied ADD COLUMN IF NOT EXISTS digest int8")?;
+    run("UPDATE interlock.applied SET position = 0, digest = 0")?;
+    run("UPDATE interlock.voided SET voided_at = -voided_at WHERE voided_at > 0")?;
+    // Nor may a slot, whose positions were the old log's.
+    if run("SELECT to_regclass('interlock.slots') IS NOT NULL")? == ["t"] {
+        run("TRUNCATE interlock.slots, interlock.feed")?;
+    }
+    Ok(Report { findings, superuser })
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// A server that has run on a backup renames its label, and leaves a manifest that no longer fits.

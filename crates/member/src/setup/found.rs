@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use interlock_link::SYSTEM_ROLE;
 
+use crate::Config;
 use crate::config::is_name;
-use crate::data_dir::{DataDir, INCOMING, LOG};
 use crate::error::{Context, Error, Result, failed};
+use crate::lifecycle::wiring;
+use crate::migrations::EXTENSION_SQL;
 use crate::postgres::{Postgres, quote_literal, quote_name};
-use crate::{Config, files, wiring};
-
-pub(super) const EXTENSION_SQL: &str = include_str!(concat!(env!("OUT_DIR"), "/extension.sql"));
+use crate::storage::data_dir::{DataDir, INCOMING, LOG};
+use crate::storage::files;
 
 /// What a new group starts with.
 pub struct Founding {
@@ -67,6 +68,7 @@ pub(super) fn lay_out<T>(
         flush(&dir.path(INCOMING))?;
         interlock_peer::found(&dir.path(LOG), wiring::group_id(first), &addresses, size)
             .map_err(failed("write the founding log"))?;
+        dir.raise_format(interlock_replicator::FORMAT_NEWEST)?;
         dir.promote_incoming()
     };
     std::thread::scope(|scope| {
@@ -108,9 +110,9 @@ impl Founding {
             script += &superuser.creation("SUPERUSER")?;
         }
         let (name, owner) = (quote_name(database), quote_name(&self.owner.role));
-        // No client can reach a second database, so the one that initdb made will do.
         if database != "postgres" {
             script += &format!("ALTER DATABASE postgres RENAME TO {name};\n\n");
+            script += "CREATE DATABASE postgres STRATEGY file_copy;\n\n";
         }
         script += &format!("COMMENT ON DATABASE {name} IS NULL;\n\n");
         Ok(script + &format!("ALTER DATABASE {name} OWNER TO {owner};\n\n"))

@@ -7,7 +7,9 @@ use interlock_writeset::MemberId;
 use serde::{Deserialize, Serialize};
 
 use super::keys::{self, AUTHORITY_CERTIFICATE, AUTHORITY_KEY, CERTIFICATE_DAYS, Keys, Signer};
+use crate::Config;
 use crate::error::{Error, Result, failed};
+<<<<<<< HEAD
 use crate::{Config, admin, files, secret};
 
 /// The files that every member has beside its settings.
@@ -19,6 +21,12 @@ pub(super) const CREDENTIALS: [&str; 6] = [
     "clients.key",
     "admin.token",
 ];
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use crate::{Config, admin, secret};
+=======
+use crate::http::admin;
+use crate::storage::secret;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 /// It lets its holder be this one member, and no other.
 #[derive(Serialize, Deserialize)]
@@ -38,7 +46,12 @@ impl Invitation {
     pub(super) fn to_found(database: &str, address: &str) -> Result<Self> {
         let group = GroupId(rand::random());
         let authority = Authority::new(group).map_err(failed("make an authority"))?;
-        let signer = Signer { authority, group: group.to_string(), days: CERTIFICATE_DAYS };
+        let signer = Signer {
+            authority,
+            group: group.to_string(),
+            days: CERTIFICATE_DAYS,
+            aliases: Vec::new(),
+        };
         Ok(Self {
             database: database.to_owned(),
             address: address.to_owned(),

@@ -13,9 +13,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::split_address;
-use crate::certificates::{self, DAY};
+use crate::Config;
 use crate::error::{Context, Error, Result, failed};
-use crate::{Config, admin, files, secret, wiring};
+use crate::group::certificates::{self, DAY};
+use crate::http::admin;
+use crate::lifecycle::wiring;
+use crate::storage::{files, secret};
 
 /// Two years, which is within what clients' TLS libraries accept from a private authority.
 pub const CERTIFICATE_DAYS: u16 = 730;
@@ -39,6 +42,8 @@ pub struct Signer {
     pub(super) authority: Authority,
     pub(super) group: String,
     pub(super) days: u16,
+    /// Further names by which clients reach the members, such as a load balancer's.
+    pub aliases: Vec<String>,
 }
 
 impl Signer {
@@ -61,7 +66,7 @@ impl Signer {
         let credentials = Credentials { certificate, key };
         let authority = Authority::from_credentials(wiring::group_id(config), credentials);
         let authority = authority.map_err(failed("use the authority's key"))?;
-        Ok(Self { authority, group: config.group.clone(), days })
+        Ok(Self { authority, group: config.group.clone(), days, aliases: Vec::new() })
     }
 
     /// A new authority for `config`'s group, which is saved in the directory `target`.
@@ -72,7 +77,7 @@ impl Signer {
         let Credentials { certificate, key } = &authority.credentials;
         secret::write(&target.join(AUTHORITY_KEY), key)?;
         files::replace(&target.join(AUTHORITY_CERTIFICATE), certificate.as_bytes())?;
-        Ok(Self { authority, group: config.group.clone(), days })
+        Ok(Self { authority, group: config.group.clone(), days, aliases: Vec::new() })
     }
 
     pub(super) fn keys(&self, id: MemberId, address: &str) -> Result<Keys> {
@@ -83,7 +88,10 @@ impl Signer {
             id,
             authority: self.authority.credentials.certificate.clone(),
             member: self.authority.member(id, expires).map_err(failed(action))?,
-            clients: self.authority.for_clients(host, expires).map_err(failed(action))?,
+            clients: self
+                .authority
+                .for_clients(host, &self.aliases, expires)
+                .map_err(failed(action))?,
         })
     }
 

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use crate::Config;
 use crate::error::Result;
 use crate::postgres::{quote_literal, settings};
-use crate::{Config, files};
+use crate::storage::files;
 
 /// What `ALTER SYSTEM` writes. A group's backup has its member's settings there.
 pub const AUTO_CONF: &str = "postgresql.auto.conf";

@@ -16,6 +16,9 @@ SELECT regexp_replace(finding, '[\n\r]', ' ', 'g') FROM (
     SELECT format('!event trigger %I would fire on every member; ALTER it ENABLE or DISABLE', evtname)
     FROM pg_event_trigger WHERE evtenabled IN ('A', 'R')
   UNION ALL
+    SELECT format('!login trigger %I would fire for pooled backends, not for clients; drop it', evtname)
+    FROM pg_event_trigger WHERE evtevent = 'login'
+  UNION ALL
     SELECT format('!trigger %I on %s has a name that is kept for internal triggers; rename it',
                   tgname, tgrelid::regclass)
     FROM pg_trigger WHERE NOT tgisinternal AND tgname ~ '^(interlock_capture|RI_ConstraintTrigger)_'
@@ -34,6 +37,10 @@ SELECT regexp_replace(finding, '[\n\r]', ' ', 'g') FROM (
                   setrole::regrole, setting)
     FROM pg_db_role_setting, unnest(setconfig) setting
     WHERE setrole <> 0 AND setting ~* '^interlock\.locking='
+  UNION ALL
+    SELECT format('index %s was not finished; REINDEX it or drop it', oid::regclass)
+    FROM pg_index JOIN pg_class ON oid = indexrelid
+    WHERE NOT indisvalid AND relkind = 'i' AND relpersistence = 'p'
   UNION ALL
     -- A group's own backup is restored in spite of these. There an invalid index has a record of how
     -- far it got, and the rest came in with an older build.
@@ -67,10 +74,10 @@ SELECT regexp_replace(finding, '[\n\r]', ' ', 'g') FROM (
                       ftrelid::regclass)
         FROM pg_foreign_table
       UNION ALL
-        SELECT '!the jobs of extension pg_cron would never run; move them to a client, and drop it'
+        SELECT '!the jobs of extension pg_cron are not imported; drop it, and schedule them again in the group'
         FROM pg_extension WHERE extname = 'pg_cron'
       UNION ALL
-        SELECT DISTINCT format('!table %s does not enforce a constraint, and a group could never make it; '
+        SELECT DISTINCT format('!table %s does not enforce a constraint; '
                                'ALTER it ENABLE TRIGGER ALL', tgrelid::regclass)
         FROM pg_trigger WHERE tgisinternal AND tgenabled IN ('D', 'R')
       UNION ALL
@@ -101,8 +108,6 @@ SELECT regexp_replace(finding, '[\n\r]', ' ', 'g') FROM (
     FROM pg_largeobject_metadata HAVING count(*) > 0
   UNION ALL
     SELECT format('foreign table %s is not replicated', ftrelid::regclass) FROM pg_foreign_table
-  UNION ALL
-    SELECT format('publication %I cannot be subscribed to', pubname) FROM pg_publication
   UNION ALL
     SELECT format('event trigger %I fires only on the member that a change goes through', evtname)
     FROM pg_event_trigger

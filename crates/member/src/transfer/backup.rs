@@ -12,8 +12,8 @@ use tokio_postgres::types::PgLsn;
 use super::pages::{self, PAGE_BYTES};
 use super::{ListedFile, Listing, Version};
 use crate::error::{Context, Error, Result, failed};
-use crate::files::{self, in_background};
 use crate::member::Member;
+use crate::storage::files::{self, in_background};
 
 /// As in PostgreSQL's manual, "Making a Base Backup Using the Low Level API".
 const EMPTIED: [&str; 8] = [

@@ -2,24 +2,25 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use bytes::Bytes;
 use interlock_peer::Stream;
-use interlock_peer::transfer::{Activity, Willingness};
+use interlock_peer::transfer::{Activity, Extent, Willingness};
+use interlock_replicator::Replicator;
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::backup::{Backup, Source};
-use super::pages::{self, Digest};
-use super::{HEARTBEAT, Offer, PIECE_BYTES_MAX, Part, Want};
+use super::pieces::Sources;
+use super::{HEARTBEAT, Offer, PIECE_BYTES_MAX, Part, Want, aside, pages};
 use crate::State;
-use crate::data_dir::PG;
-use crate::error::{Error, Result, failed};
-use crate::files::in_background;
+use crate::error::{Context, Error, Result, failed};
+use crate::group::peer_rpc::{receive, send, within};
 use crate::member::Member;
-use crate::peer_rpc::{receive, send, within};
+use crate::storage::data_dir::PG;
+use crate::storage::files::in_background;
 
 /// A recipient that neither asks nor reads for this long is given up, with the WAL that is kept for it.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
@@ -27,30 +28,47 @@ const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// A backup begins with a checkpoint, which may have to write all of PostgreSQL's buffers.
 const CHECKPOINT_WAIT_MAX: Duration = Duration::from_secs(300);
 
-/// How often to look for full segments of WAL.
-const WAL_POLL: Duration = Duration::from_millis(100);
-
-/// The one offer that stands. A second at the same time would double the load on this member.
 #[derive(Default)]
-pub struct Donations(Mutex<Option<(u64, MemberId)>>);
+pub struct Donations {
+    /// The one offer that stands. A second at the same time would double the load on this member.
+    current: Mutex<Option<Donation>>,
+    last_recipient: Mutex<Option<MemberId>>,
+}
+
+struct Donation {
+    id: u64,
+    recipient: MemberId,
+    /// Once the backup has begun.
+    sources: Option<Arc<Sources>>,
+    /// Its receivers learn of the end of this offer.
+    alive: watch::Sender<()>,
+}
 
 impl Donations {
     pub fn recipient(&self) -> Option<MemberId> {
-        self.0.lock().map(|(_, recipient)| recipient)
+        self.current.lock().as_ref().map(|it| it.recipient)
+    }
+
+    /// The files of that offer if it stands, and a channel that closes when it ends.
+    pub(super) fn sources(
+        &self,
+        id: u64,
+        recipient: MemberId,
+    ) -> Option<(Arc<Sources>, watch::Receiver<()>)> {
+        let current = self.current.lock();
+        let current = current.as_ref().filter(|it| (it.id, it.recipient) == (id, recipient))?;
+        Some((current.sources.clone()?, current.alive.subscribe()))
     }
 
     /// A recipient that asks again has lost its last stream, though this end may not know it yet.
-    fn begin(&self, recipient: MemberId) -> Option<Standing<'_>> {
-        let mut current = self.0.lock();
-        let id = rand::random();
-        current.is_none_or(|(_, last)| last == recipient).then(|| {
-            *current = Some((id, recipient));
-            Standing { donations: self, id }
+    fn begin(&self, recipient: MemberId) -> Option<(Standing<'_>, watch::Receiver<()>)> {
+        let mut current = self.current.lock();
+        let (id, (alive, replaced)) = (rand::random(), watch::channel(()));
+        current.as_ref().is_none_or(|it| it.recipient == recipient).then(|| {
+            *current = Some(Donation { id, recipient, sources: None, alive });
+            *self.last_recipient.lock() = Some(recipient);
+            (Standing { donations: self, id }, replaced)
         })
-    }
-
-    fn stands(&self, offer: u64) -> bool {
-        self.0.lock().is_some_and(|(id, _)| id == offer)
     }
 }
 
@@ -60,16 +78,33 @@ struct Standing<'a> {
     id: u64,
 }
 
+impl Standing<'_> {
+    fn share(&self, sources: Sources) {
+        if let Some(current) = self.donations.current.lock().as_mut().filter(|it| it.id == self.id)
+        {
+            current.sources = Some(Arc::new(sources));
+        }
+    }
+}
+
 impl Drop for Standing<'_> {
     fn drop(&mut self) {
-        self.donations.0.lock().take_if(|(id, _)| *id == self.id);
+        self.donations.current.lock().take_if(|it| it.id == self.id);
     }
 }
 
 pub async fn willingness(member: &Member, asker: MemberId) -> Result<Willingness> {
     let view = member.peer()?.transfer_view().await.map_err(failed("look at the log"))?;
     let is_giving = member.donations.recipient().is_some_and(|recipient| recipient != asker);
-    Ok(Willingness::of(activity(member), is_giving, &view))
+    // It fell behind for the asker's sake, whose log goes on from its last offer, and so from the next.
+    let resumes = *member.donations.last_recipient.lock() == Some(asker)
+        && member.state() == State::Lagging
+        && member.replicator().is_ok_and(|it| it.has_stepped_aside());
+    let activity = match activity(member) {
+        Activity::Applying(_) if resumes => Activity::Online,
+        activity => activity,
+    };
+    Ok(Willingness::of(activity, is_giving, &view))
 }
 
 fn activity(member: &Member) -> Activity {
@@ -99,7 +134,8 @@ pub async fn donate(
     let willingness = willingness(member, recipient).await?;
     let is_halted = willingness == Willingness::Halted;
     let gives = willingness.gives() || is_halted && takes_halted;
-    let Some(standing) = gives.then(|| member.donations.begin(recipient)).flatten() else {
+    let Some((standing, mut replaced)) = gives.then(|| member.donations.begin(recipient)).flatten()
+    else {
         return send(&mut stream, &None::<Offer>).await;
     };
 
@@ -119,73 +155,80 @@ pub async fn donate(
         left = receive::<()>(&mut stream) => return left,
     };
     let base = peer.base_at(index).await.map_err(failed("describe the log"))?;
-    let offer = Offer { base, checkpoint: checkpoint.into() };
+    let offer =
+        Offer { base, checkpoint: checkpoint.into(), postgres_major: member.postgres.major() };
     within(SILENCE_MAX * 2, send(&mut stream, &Some(offer))).await?;
     let Want::Listing = within(SILENCE_MAX, receive(&mut stream)).await? else { return Ok(()) };
     tracing::info!("sending the database to member {recipient}");
 
-    let replaced = async {
-        while member.donations.stands(standing.id) {
-            sleep(HEARTBEAT).await;
-        }
-    };
     let mut upload = Upload { root: member.dir.path(PG), stream };
+    let (pays, paying) = watch::channel(false);
     let failure = tokio::select! {
         _ = replicator.failed() => return Ok(()),
-        () = replaced => return Ok(()),
-        ended = upload.run(member) => match ended {
+        _ = replaced.changed() => return Ok(()),
+        never = aside::keep(member, &replicator, paying) => match never {},
+        ended = upload.run(member, &replicator, &standing, &pays) => match ended {
             Ok(()) => return Ok(()),
             Err(failure) => failure,
         },
     };
     tracing::warn!("stopped sending the database to member {recipient}: {failure}");
-    // Closing a stream with requests unread would reset it, and lose these last words.
-    let explain = async {
-        upload.send(Part::Failure(failure.to_string())).await?;
-        loop {
-            receive::<Want>(&mut upload.stream).await?;
-        }
-    };
     drop(standing);
-    within(SILENCE_MAX, explain).await
+    explain(&mut upload.stream, &failure).await
 }
 
+/// Tells the recipient of a failure, and waits until it has left. Closing a stream with requests
+/// unread would reset it, and lose these last words.
+pub(super) async fn explain(stream: &mut Stream, failure: &Error) -> Result<()> {
+    within(SILENCE_MAX, async {
+        send(stream, &Part::Failure(failure.to_string())).await?;
+        tokio::io::copy(stream, &mut tokio::io::sink()).await.map(drop).doing("read from it")
+    })
+    .await
+}
+
+/// The stream of the offer, which carries the listing and the WAL.
 struct Upload {
     root: PathBuf,
     stream: Stream,
 }
 
 impl Upload {
-    async fn run(&mut self, member: &Member) -> Result<()> {
+    /// Sets `pays` once stepping aside would.
+    async fn run(
+        &mut self,
+        member: &Member,
+        replicator: &Replicator,
+        standing: &Standing<'_>,
+        pays: &watch::Sender<bool>,
+    ) -> Result<()> {
         let start = Backup::start(member, self.root.clone());
         let (mut backup, listing) = self.with_heartbeats(start).await?;
-        let paths: Vec<PathBuf> = listing.files.iter().map(|file| file.path.clone()).collect();
-        self.send(Part::Listing(listing)).await?;
+        let paths = listing.files.iter().map(|file| file.path.clone()).collect();
+        let total = listing.files.iter().map(|file| file.len).sum();
+        standing.share(Sources { root: self.root.clone(), paths, checksums: backup.checksums });
+        self.send(Part::Listing(standing.id, listing)).await?;
 
-        let (mut open, mut polled_at) = (None::<(usize, Arc<Source>)>, Instant::now());
-        while let Want::Piece { file, offset, len, digests } =
+        let (mut wal_bytes, mut done_at_first) = (0, None);
+        while let Want::Wal { bytes_done: done } =
             within(SILENCE_MAX, receive(&mut self.stream)).await?
         {
-            let path = paths.get(file).filter(|_| len <= PIECE_BYTES_MAX);
-            let path = path.ok_or_else(|| Error::Failed("there is no such piece".into()))?;
-            let source = match open.take().filter(|(number, _)| *number == file) {
-                Some((_, source)) => source,
-                None => self.open(path, &backup).await?,
-            };
-            let patch = patch(&open.insert((file, source)).1, offset, len, digests).await?;
-            self.send(Part::Patch(patch)).await?;
-
-            if polled_at.elapsed() >= WAL_POLL {
-                let (segments, lsn) = self.with_heartbeats(backup.full_segments()).await?;
-                if segments.iter().map(|(_, len)| len).sum::<u64>() > member.dir.free_bytes() {
-                    return Err(Error::Failed("the WAL grows faster than it can be sent".into()));
-                }
-                if !segments.is_empty() {
-                    self.send_wal(segments, &backup).await?;
-                    backup.release(lsn).await?;
-                }
-                polled_at = Instant::now();
+            let (segments, lsn) = self.with_heartbeats(backup.full_segments()).await?;
+            let bytes = segments.iter().map(|(_, len)| len).sum::<u64>();
+            if bytes > member.dir.free_bytes() {
+                return Err(Error::Failed("the WAL grows faster than it can be sent".into()));
             }
+            // What came during the backup's checkpoint has no pieces to be compared with.
+            wal_bytes += done_at_first.map_or(0, |_| bytes);
+            let copied_bytes = done.saturating_sub(*done_at_first.get_or_insert(done));
+            if aside::pays(wal_bytes, copied_bytes, Extent { done, total }) {
+                pays.send_replace(true);
+            }
+            if !segments.is_empty() {
+                self.send_wal(segments, &backup).await?;
+                backup.release(lsn).await?;
+            }
+            self.send(Part::WalSent { is_aside: replicator.is_paused() }).await?;
         }
         let (label, segments) = self.with_heartbeats(backup.stop()).await?;
         self.send_wal(segments, &backup).await?;
@@ -197,7 +240,9 @@ impl Upload {
             let source = self.open(&Path::new("pg_wal").join(&name), backup).await?;
             for offset in (0..size).step_by(PIECE_BYTES_MAX) {
                 let len = PIECE_BYTES_MAX.min((size - offset) as usize);
-                let patch = patch(&source, offset, len, Vec::new()).await?;
+                let source = source.clone();
+                let read = move || Ok(pages::patch(&source.read(offset, len)?, &[]).into());
+                let patch = in_background(read).await?;
                 self.send(Part::Wal { name: name.clone(), offset, len, patch }).await?;
             }
         }
@@ -222,9 +267,4 @@ impl Upload {
     async fn send(&mut self, part: Part) -> Result<()> {
         within(SILENCE_MAX, send(&mut self.stream, &part)).await
     }
-}
-
-async fn patch(source: &Arc<Source>, offset: u64, len: usize, old: Vec<Digest>) -> Result<Bytes> {
-    let source = source.clone();
-    in_background(move || Ok(pages::patch(&source.read(offset, len)?, &old).into())).await
 }

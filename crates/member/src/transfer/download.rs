@@ -1,29 +1,38 @@
-//! The recipient's side of the copying: it asks for piece after piece, and stores the answers.
+//! The recipient's side of the copying: it shares the files out among its streams, paces those, and
+//! fetches the WAL.
 
-use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlock_peer::Stream;
+use futures_util::future::try_join_all;
 use interlock_peer::transfer::Extent;
+use interlock_peer::{Peer, Stream};
+use interlock_writeset::MemberId;
 use parking_lot::Mutex;
-use tokio::io::{ReadHalf, WriteHalf};
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::{RwLock, watch};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::incoming::Incoming;
 use super::pages::{self, PAGE_BYTES};
-use super::{ListedFile, Listing, PIECE_BYTES_MAX, Part, Want};
+use super::{ListedFile, Listing, PIECE_BYTES_MAX, Part, Want, pieces};
+use crate::config::Replication;
 use crate::error::{Error, Result};
-use crate::files::{self, in_background};
-use crate::peer_rpc::{receive_patiently, send};
+use crate::group::peer_rpc::{self, Request, receive_patiently, send};
+use crate::storage::files::{in_background, on_own_thread};
 
 /// A donor from which no byte comes for this long is given up.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 
-/// Pieces that have been asked for and not answered. They fill a link of 40 ms at the default rate.
-const WINDOW_PIECES: usize = 32;
+/// A transfer has one stream for each this many bytes a second that it may send, up to the most.
+const STREAM_RATE: u64 = 100 << 20;
+const STREAMS_MAX: u64 = 4;
+
+/// How often to ask for full segments of WAL.
+const WAL_POLL: Duration = Duration::from_millis(100);
+
+/// While the donor has more WAL than this to send, the pieces wait, since it must keep all of that.
+const WAL_BACKLOG_BYTES_MAX: usize = 64 << 20;
 
 /// A page that is only compared costs the donor a read, so it counts towards the rate too, but
 /// this many times less than one that is sent.
@@ -40,26 +49,118 @@ pub struct Figures {
     /// What came over the network.
     pub file_bytes: u64,
     pub wal_bytes: u64,
+    pub is_donor_aside: bool,
 }
 
-/// A piece of a file, and what this member holds there.
-struct Piece {
-    file: Arc<(File, ListedFile)>,
-    offset: u64,
-    len: usize,
-    old: Vec<u8>,
+/// What the streams of one attempt share.
+pub struct Download {
+    pub incoming: Arc<Incoming>,
+    pub listing: Listing,
+    pub piece_bytes: usize,
+    settings: Replication,
+    /// The numbers of the files that no stream has taken.
+    wanted: Mutex<std::vec::IntoIter<usize>>,
+    figures: Arc<Mutex<Figures>>,
+    paced_until: Mutex<Instant>,
+    /// Held for writing while the WAL goes first.
+    right_of_way: RwLock<()>,
 }
 
-/// Makes `incoming` a base backup of the donor, at `rate` bytes a second, and returns its label.
+impl Download {
+    pub fn take_file(&self) -> Option<usize> {
+        self.wanted.lock().next()
+    }
+
+    /// Counts a piece of `len` bytes for which `sent` were sent, and waits until the next may come.
+    pub async fn pace(&self, len: usize, sent: usize) {
+        let is_donor_aside = {
+            let mut figures = self.figures.lock();
+            figures.file_bytes += sent as u64;
+            figures.extent.done += len as u64;
+            figures.is_donor_aside
+        };
+        drop(self.right_of_way.read().await);
+        // The default rate only spares the donor's clients.
+        if is_donor_aside && self.settings.transfer_rate.is_none() {
+            return;
+        }
+        let cost = sent + len.saturating_sub(sent) / COMPARISON_DISCOUNT;
+        let until = {
+            let mut until = self.paced_until.lock();
+            *until = (*until).max(Instant::now() - BURST_MAX)
+                + Duration::from_secs_f64(cost as f64 / self.settings.copy_rate() as f64);
+            *until
+        };
+        if until > Instant::now() {
+            sleep_until(until).await;
+        }
+    }
+
+    /// Stores the WAL that comes, and returns what follows it. It is not paced.
+    async fn store_wal(&self, stream: &mut Stream) -> Result<Part> {
+        let (mut bytes, mut right_of_way) = (0, None);
+        loop {
+            let part = next_part(stream).await?;
+            let Part::Wal { name, offset, len: len @ ..=PIECE_BYTES_MAX, patch } = part else {
+                return Ok(part);
+            };
+            bytes += len;
+            if bytes > WAL_BACKLOG_BYTES_MAX && right_of_way.is_none() {
+                right_of_way = Some(self.right_of_way.write().await);
+            }
+            self.figures.lock().wal_bytes += patch.len() as u64;
+            let (incoming, path) = (self.incoming.clone(), Path::new("pg_wal").join(name));
+            in_background(move || {
+                let listed = ListedFile { path, len: u64::MAX, version: None };
+                let new = pages::apply(&[], &patch, len).ok_or_else(unexpected)?;
+                incoming.write(
+                    (&incoming.file(&listed.path, listed.len)?, &listed),
+                    offset,
+                    (&[], &new),
+                )
+            })
+            .await?;
+        }
+    }
+
+    /// Fetches WAL and saves the progress until `copying` is closed. Then ends the backup, and returns its label.
+    async fn follow_wal(
+        &self,
+        mut stream: Stream,
+        mut copying: watch::Receiver<()>,
+    ) -> Result<String> {
+        let mut saved_at = Instant::now();
+        while timeout(WAL_POLL, copying.changed()).await.is_err() {
+            let bytes_done = self.figures.lock().extent.done;
+            send(&mut stream, &Want::Wal { bytes_done }).await?;
+            let Part::WalSent { is_aside } = self.store_wal(&mut stream).await? else {
+                return Err(unexpected());
+            };
+            self.figures.lock().is_donor_aside = is_aside;
+            if saved_at.elapsed() >= SAVE_EVERY {
+                let incoming = self.incoming.clone();
+                in_background(move || incoming.save_progress(bytes_done)).await?;
+                saved_at = Instant::now();
+            }
+        }
+        send(&mut stream, &Want::End).await?;
+        let Part::End(label) = self.store_wal(&mut stream).await? else { return Err(unexpected()) };
+        Ok(label)
+    }
+}
+
+/// Makes `incoming` a base backup of the donor that made its offer on `stream`, and returns its label.
 pub async fn download(
-    stream: Stream,
+    (peer, donor): (&Peer, MemberId),
+    mut stream: Stream,
     incoming: &Arc<Incoming>,
-    rate: u64,
-    figures: &Mutex<Figures>,
+    settings: &Replication,
+    figures: &Arc<Mutex<Figures>>,
 ) -> Result<String> {
-    let (mut reader, mut writer) = tokio::io::split(stream);
-    send(&mut writer, &Want::Listing).await?;
-    let Part::Listing(listing) = next_part(&mut reader).await? else { return Err(unexpected()) };
+    send(&mut stream, &Want::Listing).await?;
+    let Part::Listing(offer, listing) = next_part(&mut stream).await? else {
+        return Err(unexpected());
+    };
     let (listing, wanted) = {
         let incoming = incoming.clone();
         in_background(move || incoming.lay_out(&listing).map(|wanted| (listing, wanted))).await?
@@ -68,98 +169,33 @@ pub async fn download(
     let left: u64 = wanted.iter().map(|&number| listing.files[number].len).sum();
     figures.lock().extent = Extent { done: total - left, total };
 
-    let (asked, awaited) = mpsc::channel(WINDOW_PIECES);
-    let piece_bytes = (rate as usize / 4).next_multiple_of(PAGE_BYTES).min(PIECE_BYTES_MAX);
-    let asking = ask(writer, incoming, (&listing, wanted), piece_bytes, asked);
-    Ok(tokio::try_join!(asking, store(reader, incoming, rate, figures, awaited))?.1)
+    let download = Arc::new(Download {
+        incoming: incoming.clone(),
+        listing,
+        piece_bytes: (settings.copy_rate() as usize / 4)
+            .next_multiple_of(PAGE_BYTES)
+            .min(PIECE_BYTES_MAX),
+        settings: settings.clone(),
+        wanted: Mutex::new(wanted.into_iter()),
+        figures: figures.clone(),
+        paced_until: Mutex::new(Instant::now()),
+        right_of_way: RwLock::default(),
+    });
+    let streams = settings.transfer_rate.map_or(u64::MAX, |it| it.0.div_ceil(STREAM_RATE));
+    let (copying, copied) = watch::channel(());
+    let copy = async {
+        try_join_all((0..streams.min(STREAMS_MAX)).map(async |_| {
+            let stream = peer_rpc::begin(peer, donor, Request::Pieces { offer }).await?;
+            on_own_thread(pieces::fetch(download.clone(), stream)).await
+        }))
+        .await?;
+        drop(copying);
+        Ok(())
+    };
+    Ok(tokio::try_join!(copy, download.follow_wal(stream, copied))?.1)
 }
 
-async fn ask(
-    mut writer: WriteHalf<Stream>,
-    incoming: &Arc<Incoming>,
-    (listing, wanted): (&Listing, Vec<usize>),
-    piece_bytes: usize,
-    asked: mpsc::Sender<Piece>,
-) -> Result<()> {
-    for number in wanted {
-        let file = open(incoming, listing.files[number].clone()).await?;
-        for offset in (0..file.1.len).step_by(piece_bytes) {
-            let (file, len) = (file.clone(), piece_bytes.min((file.1.len - offset) as usize));
-            let (digests, piece) = in_background(move || {
-                // What cannot be read is fetched.
-                let old = files::read_up_to(&file.0, offset, len).unwrap_or_default();
-                Ok((pages::digests(&old), Piece { file, offset, len, old }))
-            })
-            .await?;
-            asked.send(piece).await.map_err(|_| unexpected())?;
-            send(&mut writer, &Want::Piece { file: number, offset, len, digests }).await?;
-        }
-    }
-    drop(asked);
-    send(&mut writer, &Want::End).await
-}
-
-async fn store(
-    mut reader: ReadHalf<Stream>,
-    incoming: &Arc<Incoming>,
-    rate: u64,
-    figures: &Mutex<Figures>,
-    mut awaited: mpsc::Receiver<Piece>,
-) -> Result<String> {
-    let (mut paced_until, mut saved_at) = (Instant::now(), Instant::now());
-    loop {
-        match next_part(&mut reader).await? {
-            Part::Patch(patch) => {
-                let piece = awaited.try_recv().map_err(|_| unexpected())?;
-                let (len, sent) = (piece.len, patch.len());
-                write(incoming, piece, patch).await?;
-                let done = {
-                    let mut figures = figures.lock();
-                    figures.file_bytes += sent as u64;
-                    figures.extent.done += len as u64;
-                    figures.extent.done
-                };
-                if saved_at.elapsed() >= SAVE_EVERY {
-                    let incoming = incoming.clone();
-                    in_background(move || incoming.save_progress(done)).await?;
-                    saved_at = Instant::now();
-                }
-                let cost = sent + len.saturating_sub(sent) / COMPARISON_DISCOUNT;
-                paced_until = paced_until.max(Instant::now() - BURST_MAX)
-                    + Duration::from_secs_f64(cost as f64 / rate as f64);
-                if paced_until > Instant::now() {
-                    sleep_until(paced_until).await;
-                }
-            }
-            // It is not paced, since the donor must keep what has not been sent.
-            Part::Wal { name, offset, len, patch } if len <= PIECE_BYTES_MAX => {
-                let path = Path::new("pg_wal").join(name);
-                let file =
-                    open(incoming, ListedFile { path, len: u64::MAX, version: None }).await?;
-                figures.lock().wal_bytes += patch.len() as u64;
-                write(incoming, Piece { file, offset, len, old: Vec::new() }, patch).await?;
-            }
-            Part::End(label) if awaited.is_closed() && awaited.is_empty() => return Ok(label),
-            _ => return Err(unexpected()),
-        }
-    }
-}
-
-async fn open(incoming: &Arc<Incoming>, listed: ListedFile) -> Result<Arc<(File, ListedFile)>> {
-    let incoming = incoming.clone();
-    in_background(move || Ok(Arc::new((incoming.file(&listed.path, listed.len)?, listed)))).await
-}
-
-async fn write(incoming: &Arc<Incoming>, piece: Piece, patch: bytes::Bytes) -> Result<()> {
-    let (incoming, Piece { file, offset, len, old }) = (incoming.clone(), piece);
-    in_background(move || {
-        let new = pages::apply(&old, &patch, len).ok_or_else(unexpected)?;
-        incoming.write((&file.0, &file.1), offset, (&old, &new))
-    })
-    .await
-}
-
-async fn next_part(reader: &mut ReadHalf<Stream>) -> Result<Part> {
+pub async fn next_part(reader: &mut Stream) -> Result<Part> {
     loop {
         match receive_patiently(reader, SILENCE_MAX).await? {
             Part::Heartbeat => {}
@@ -169,6 +205,6 @@ async fn next_part(reader: &mut ReadHalf<Stream>) -> Result<Part> {
     }
 }
 
-fn unexpected() -> Error {
+pub fn unexpected() -> Error {
     Error::Failed("it sent something that was not asked for".into())
 }

@@ -20,9 +20,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
 use super::{ListedFile, Listing, Version};
-use crate::data_dir::{CERTIFIER, DataDir, INCOMING};
 use crate::error::{Context, Error, Result};
-use crate::files;
+use crate::storage::data_dir::{CERTIFIER, DataDir, INCOMING};
+use crate::storage::files;
 
 const PROGRESS_FILE: &str = "transfer.json";
 

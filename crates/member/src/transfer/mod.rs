@@ -3,12 +3,14 @@
 //! The decisions are in [`interlock_peer::transfer`]; this is their shell.
 //! `README.md` beside this file says why it is safe, and what a crash at each step leaves behind.
 
+mod aside;
 mod backup;
 mod donor;
 mod download;
 mod incoming;
 mod longer_log;
 mod pages;
+mod pieces;
 mod recipient;
 
 use std::fs::Metadata;
@@ -19,6 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use donor::{Donations, donate, willingness};
 use interlock_peer::LogBase;
+pub use pieces::serve as serve_pieces;
 pub use recipient::{OVERFLOWED, accept_copy, examine, secure_database};
 use serde::{Deserialize, Serialize};
 
@@ -33,34 +36,47 @@ const PIECE_BYTES_MAX: usize = 256 << 10;
 struct Offer {
     base: LogBase,
     checkpoint: Bytes,
+    /// The major version of the donor's PostgreSQL, which the recipient must run too.
+    postgres_major: u32,
 }
 
-/// What a recipient says after the offer.
+/// What a recipient says after the offer, on the same stream.
 #[derive(Serialize, Deserialize)]
 enum Want {
     /// It has accepted the offer.
     Listing,
-    /// A piece of a file of the listing, of which it holds the pages with these digests.
-    Piece {
-        file: usize,
-        offset: u64,
-        len: usize,
-        digests: Vec<pages::Digest>,
-    },
+    /// The segments that have filled since it last asked. It has got through this much of the listing.
+    Wal { bytes_done: u64 },
+    /// It has every piece.
     End,
 }
 
-/// What a donor says after the offer. Each [`Want`] is answered in turn, and WAL comes in between.
+/// What a recipient says on each of its further streams: it wants a piece of a file of the listing, of
+/// which it holds the pages with these digests.
+#[derive(Serialize, Deserialize)]
+struct PieceRequest {
+    file: usize,
+    offset: u64,
+    len: usize,
+    digests: Vec<pages::Digest>,
+}
+
+/// What a donor says after the offer. Each [`Want`] and each [`PieceRequest`] is answered in turn.
 #[derive(Serialize, Deserialize)]
 enum Part {
     Heartbeat,
-    Listing(Listing),
+    /// With the number by which further streams name this offer.
+    Listing(u64, Listing),
     Patch(Bytes),
     Wal {
         name: String,
         offset: u64,
         len: usize,
         patch: Bytes,
+    },
+    /// No full segment is left to send.
+    WalSent {
+        is_aside: bool,
     },
     /// The contents of `backup_label`. All WAL that the copy needs has been sent.
     End(String),
@@ -106,6 +122,7 @@ mod format_tests {
     fn the_format_is_as_recorded() {
         interlock_golden::current::<Offer>("transfer-offer");
         interlock_golden::current::<Want>("transfer-request");
+        interlock_golden::current::<PieceRequest>("transfer-piece-request");
         interlock_golden::current::<Part>("transfer-reply");
         interlock_golden::current::<interlock_peer::transfer::Willingness>("transfer-willingness");
     }

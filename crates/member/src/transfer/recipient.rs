@@ -17,12 +17,21 @@ use super::download::{Figures, download};
 use super::incoming::{Incoming, Progress};
 use super::{Offer, longer_log};
 use crate::config::Size;
-use crate::data_dir::{CERTIFIER, PG};
 use crate::error::{Error, Result, failed};
-use crate::files::in_background;
+use crate::group::peer_rpc::{self, GREETING_WAIT_MAX, Request, receive, within};
 use crate::member::Member;
+<<<<<<< HEAD
 use crate::peer_rpc::{self, GREETING_WAIT_MAX, Request, SLOW_LINK_WAIT_MAX, receive, within};
 use crate::postgres::{HighWater, wal};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use crate::peer_rpc::{self, GREETING_WAIT_MAX, Request, receive, within};
+use crate::postgres::{HighWater, wal};
+=======
+use crate::postgres::wal::{self, Finding};
+use crate::postgres::{HighWater, gaps};
+use crate::storage::data_dir::{CERTIFIER, PG};
+use crate::storage::files::in_background;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::{State, Transfer};
 
 /// A search that has lasted this long says in the status and the log what the others answer.
@@ -41,15 +50,26 @@ const SHOW_EVERY: Duration = Duration::from_millis(100);
 /// Looks at the data directory. It reads the whole checkpoint, so call it in the background.
 pub fn examine(member: &Member) -> Result<Files> {
     let dir = &member.dir;
-    let early_end = wal::early_end(&dir.path(""), HighWater::read(&member.config, &dir.path(PG)))?;
-    if let Some(end) = early_end {
+    let database = &dir.path(PG);
+    let high_water = HighWater::read(&member.config, database);
+    let finding = wal::inspect(&dir.path(""), high_water, gaps::are_allowed(&member.config))?;
+    if let Finding::EndsEarly(end) = finding {
         tracing::warn!("PostgreSQL's WAL cannot be read past {end}, but its data has got further");
     }
+    // Gaps are forgotten below, and what they have shown must not be.
+    let ends_early = matches!(finding, Finding::EndsEarly(_));
+    if gaps::has_lost_page(database) || ends_early && !gaps::load(database)?.is_empty() {
+        tracing::warn!("the database depends on WAL that is lost");
+        dir.distrust_database()?;
+    }
     // Its tables and its WAL are then of different times, as in a torn copy.
-    let is_copy = early_end.is_some() || dir.database_is_a_copy()?;
-    let is_sealed = is_copy && early_end.is_none() && dir.database_is_sealed()?;
+    let is_copy = ends_early || dir.database_is_a_copy()?;
+    let is_sealed = is_copy && !ends_early && dir.database_is_sealed()?;
     if is_copy && !is_sealed {
-        wal::remove_doubts(&dir.path(PG))?;
+        wal::remove_doubts(database)?;
+        gaps::forget(database)?;
+    } else if let Finding::Unproven(end) = &finding {
+        gaps::add(database, end)?;
     }
     Ok(Files {
         has_database: dir.has_database(),
@@ -124,7 +144,7 @@ async fn view(peer: &Peer) -> Result<View> {
 /// Asks the others for as long as the core wants, and returns its `Use` or its `Fetch`.
 async fn search(member: &Member, peer: &Peer, failure: &str) -> Result<Step> {
     if let Some(Progress { donor, bytes_done, .. }) = Progress::load(&member.dir) {
-        let seconds = bytes_done as f64 / member.config.replication.transfer_rate.0 as f64;
+        let seconds = bytes_done as f64 / member.config.replication.copy_rate() as f64;
         member.recipient.lock().resume_from(donor, Duration::from_secs_f64(seconds));
     }
     let started = Instant::now();
@@ -235,6 +255,13 @@ async fn fetch(
     let Some(offer) = within(offer_wait_max, receive::<Option<Offer>>(&mut stream)).await? else {
         return Ok(false);
     };
+    let (its, own) = (offer.postgres_major, member.postgres.major());
+    if its != own {
+        return Err(Error::Refused(format!(
+            "the group runs PostgreSQL {its}, and this member {own}; install Interlock for {its}, \
+             and start it without a database and with INTERLOCK_POSTGRES_VERSION={its}"
+        )));
+    }
     let (index, view) = (offer.base.index, view(peer).await?);
     if !member.recipient.lock().accept_offer(index, &view) {
         member.recipient.lock().donor_failed(donor);
@@ -261,9 +288,9 @@ async fn fetch(
     let incoming = Arc::new(in_background(open).await?);
     restart_log(offer.base).await?;
 
-    let (rate, figures) = (member.config.replication.transfer_rate.0, Mutex::default());
+    let figures = Arc::<Mutex<Figures>>::default();
     let label = tokio::select! {
-        label = download(stream, &incoming, rate, &figures) => label?,
+        label = download((peer, donor), stream, &incoming, &member.config.replication, &figures) => label?,
         () = show_progress(member, donor, &figures) => unreachable!("it never ends"),
         never = release_once_spared(member, peer, index) => match never {},
         left = find_faster_donor(member, peer, donor, &figures) => return left.map(|()| false),
@@ -271,7 +298,7 @@ async fn fetch(
     in_background(move || incoming.finish(&label)).await?;
     peer.release(index);
 
-    let Figures { extent, file_bytes, wal_bytes } = figures.into_inner();
+    let Figures { extent, file_bytes, wal_bytes, .. } = *figures.lock();
     let [size, sent, wal] = [extent.total, file_bytes, wal_bytes].map(|it| Size(it).rounded());
     let took = started.elapsed();
     tracing::info!(
@@ -329,7 +356,7 @@ async fn find_faster_donor(
     figures: &Mutex<Figures>,
 ) -> Result<()> {
     let started = Instant::now();
-    let mut pace = Pace::new(member.config.replication.transfer_rate.0);
+    let mut pace = Pace::new(member.config.replication.copy_rate());
     loop {
         sleep(SHOW_EVERY).await;
         let view = view(peer).await?;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use interlock_consensus::{Lane, Membership};
-use interlock_writeset::{FORMAT, MemberId, codec};
+use interlock_writeset::{FORMAT_ROLLING, MemberId, codec};
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,8 +21,8 @@ use crate::generations::Known;
 use crate::{GroupId, PeerError};
 
 const MAGIC: &[u8; 8] = b"ILOCKNET";
-/// Each format has a protocol of its own. That of format 5 is 11.
-const VERSION: u32 = FORMAT + 6;
+/// Format 5 speaks 11. All formats that are upgraded while the group runs speak the same.
+const VERSION: u32 = FORMAT_ROLLING + 6;
 const GREETING_BYTES_MAX: u32 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,8 @@ use interlock_link::{Changes, Phase, Report};
 use interlock_writeset::codec;
 use nix::sys::signal::Signal;
 
-use super::blockers::{Blockers, Precedence, Standoff};
+use super::BatchRecord;
+use super::blockers::{Blockers, LockWait, Precedence};
 use super::schedule::Batch;
 use crate::postgres::{Connection, Event, SqlError};
 use crate::{Failure, signal_backend};
@@ -88,20 +89,32 @@ impl Applier {
     async fn attempt(&mut self, batch: &Batch) -> Result<Option<SqlError>, Failure> {
         let write_sets = batch.write_sets.iter().map(|it| (Changes(&it.0), it.1)).collect();
         let Batch { after, upto, digest, .. } = *batch;
+<<<<<<< HEAD
         let message = interlock_link::Batch { after, upto, digest, write_sets };
         let size: usize = batch.write_sets.iter().map(|it| it.0.len() + 5).sum();
         let mut encoded = Vec::with_capacity(size + 32);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        let message = interlock_link::Batch { after, upto, digest, early, late };
+        let size: usize = batch.early.iter().chain(&batch.late).map(|it| it.len() + 4).sum();
+        let mut encoded = Vec::with_capacity(size + 32);
+=======
+        let record = &BatchRecord::encode(batch.record.as_ref());
+        let positions = batch.positions.clone();
+        let message = interlock_link::Batch { after, upto, digest, early, late, record, positions };
+        let size: usize = batch.early.iter().chain(&batch.late).map(|it| it.len() + 12).sum();
+        let mut encoded = Vec::with_capacity(size + record.len() + 40);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         codec::encode_into(&message, &mut encoded);
         self.connection.execute(&encoded).await?;
         drop(encoded);
 
         let mut failed = None;
-        let mut standoff = Standoff::default();
+        let mut lock_wait = LockWait::default();
         let mut pause = BLOCKER_POLL;
         loop {
             let Ok(event) = tokio::time::timeout(pause, self.connection.next()).await else {
                 let pid = self.connection.pid();
-                self.blockers.clear_way(pid, Precedence::Commit, &mut standoff).await?;
+                self.blockers.clear_way(pid, Precedence::Commit, &mut lock_wait).await?;
                 if self.blockers.is_in_vain(batch) {
                     signal_backend(pid, Signal::SIGINT);
                 }

@@ -78,7 +78,7 @@ impl Drop for Registration {
 
 /// What one applier or worker has been waiting for.
 #[derive(Default)]
-pub struct Standoff {
+pub struct LockWait {
     /// The backends that blocked it when it was last looked at.
     holders: Vec<Holder>,
 }
@@ -145,7 +145,7 @@ impl Blockers {
         &self,
         waiter: i32,
         precedence: Precedence,
-        standoff: &mut Standoff,
+        lock_wait: &mut LockWait,
     ) -> Result<bool, Failure> {
         let seen_at_nanos = monotonic_nanos();
         let query = format!("SELECT pg_catalog.unnest(interlock.rivals({waiter}))");
@@ -164,11 +164,11 @@ impl Blockers {
 
         let now = Instant::now();
         let holder = |pid| {
-            let known = standoff.holders.iter().find(|old| old.pid == pid).copied();
+            let known = lock_wait.holders.iter().find(|old| old.pid == pid).copied();
             known.unwrap_or(Holder { pid, since: now, is_terminated: false })
         };
-        standoff.holders = pids.into_iter().map(holder).collect();
-        for Holder { pid, since, is_terminated } in &mut standoff.holders {
+        lock_wait.holders = pids.into_iter().map(holder).collect();
+        for Holder { pid, since, is_terminated } in &mut lock_wait.holders {
             let (pid, waited) = (*pid, now - *since);
             if self.appliers.contains(&pid) {
                 if waited >= APPLIER_PATIENCE {

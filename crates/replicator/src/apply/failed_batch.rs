@@ -12,11 +12,11 @@ use interlock_writeset::{JobId, Position};
 
 use super::schedule::{Task, Work};
 use super::voids::{decode, summarize, unreadable};
-use super::{Ended, Follower, READ_BYTES};
+use super::{ApplyLoop, Ended, READ_BYTES};
 use crate::command::Command;
 use crate::jobs::JobCommand;
 use crate::postgres::Connection;
-use crate::state_machine::{Ledger, Step};
+use crate::state_machine::{StateMachine, Step};
 use crate::voiding::{Force, Impasse, Report, StuckCommit, Victim, VoidCommand};
 use crate::{Crashes, Failure, JobError};
 
@@ -33,9 +33,9 @@ const GOSSIP_AGE_MAX: Duration = Duration::from_secs(1);
 /// A longer error is cut, since every member logs and keeps it.
 const ERROR_BYTES_MAX: usize = 1024;
 
-/// Reads the log past what the schedule has room for, on a copy of the ledger. It keeps no changes.
+/// Reads the log past what the schedule has room for, on a copy of the state machine. It keeps no changes.
 struct Scout {
-    ledger: Ledger,
+    machine: StateMachine,
     reader: Reader,
     /// The commit that is stuck, if any is, and the later ones that saw it.
     failed: Option<Position>,
@@ -51,7 +51,7 @@ impl Scout {
     }
 }
 
-impl Follower {
+impl ApplyLoop {
     /// Keeps the promise of an earlier life's report: nothing is applied until the log shows
     /// whether a void has come of it.
     pub(super) async fn honor_reports(&mut self) -> Result<(), Failure> {
@@ -63,7 +63,7 @@ impl Follower {
         let mut scout = self.scout(None);
         self.publish(Position(u64::MAX));
         self.shared.voiding.is_halted.store(true, Relaxed);
-        while !self.voids.has_read_start() && !scout.ledger.reports.is_settled(reported) {
+        while !self.voids.has_read_start() && !scout.machine.reports.is_settled(reported) {
             let entries = scout.reader.next(READ_BYTES).await.map_err(unreadable)?;
             self.read_ahead(&mut scout, &entries)?;
         }
@@ -161,7 +161,7 @@ impl Follower {
                 }
             }
         }
-        self.abort_jobs_that_may_have_seen(position, &scout.ledger);
+        self.abort_jobs_that_may_have_seen(position, &scout.machine);
         self.shared.voiding.last_voided.send_replace(position);
         Ok(())
     }
@@ -184,8 +184,8 @@ impl Follower {
     fn scout(&self, failed: Option<Position>) -> Scout {
         let waiting = self.schedule.waiting();
         Scout {
-            reader: self.shared.peer.reader(self.ledger.index),
-            ledger: self.ledger.clone(),
+            reader: self.shared.peer.reader(self.machine.index),
+            machine: self.machine.clone(),
             failed,
             dependents: waiting
                 .filter_map(|(at, work)| Scout::consider(failed, at, work))
@@ -195,7 +195,7 @@ impl Follower {
 
     fn read_ahead(&mut self, scout: &mut Scout, entries: &[Committed]) -> Result<(), Failure> {
         for entry in entries {
-            let read = scout.ledger.read(entry, |Step { position, effect, .. }| {
+            let read = scout.machine.read(entry, |Step { position, effect, .. }| {
                 if let Some(Task::Apply(work)) = &effect.task {
                     scout.dependents.extend(Scout::consider(scout.failed, position, work));
                 }
@@ -203,7 +203,7 @@ impl Follower {
                     self.voids.learn(position, *event, &mut self.schedule);
                 }
             });
-            read.map_err(unreadable)?;
+            read?;
         }
         Ok(())
     }
@@ -223,7 +223,7 @@ impl Follower {
         else {
             return Ok(false);
         };
-        while scout.ledger.index < present && self.voids.of(position).is_none() {
+        while scout.machine.index < present && self.voids.of(position).is_none() {
             let entries = scout.reader.next(READ_BYTES).await.map_err(unreadable)?;
             self.read_ahead(scout, &entries)?;
         }
@@ -264,7 +264,7 @@ impl Follower {
     }
 
     fn impasse(&self, scout: &Scout, since: Duration, report: &Report, summary: &str) -> Impasse {
-        let (position, reports) = (report.victim.position, &scout.ledger.reports);
+        let (position, reports) = (report.victim.position, &scout.machine.reports);
         let reported = reports.reporters(position);
         // One that saw an earlier failing commit too has gone with that, and is recorded only once.
         let stands = |it: &Victim| self.voids.of(it.position).is_none();
@@ -286,16 +286,16 @@ impl Follower {
         let order = Force {
             position,
             dependents,
-            read_through: scout.ledger.certifier.position(),
+            read_through: scout.machine.certifier.position(),
             quorum: self.shared.peer.status().borrow().voters.len() / 2 + 1,
         };
         Impasse { since, commit, order }
     }
 
     /// These aborts precede this member's votes, and such a job needs the vote of one that was stuck.
-    fn abort_jobs_that_may_have_seen(&self, position: Position, ledger: &Ledger) {
+    fn abort_jobs_that_may_have_seen(&self, position: Position, machine: &StateMachine) {
         let is_forced = self.voids.of(position).is_some_and(|void| void.is_forced);
-        let later = ledger.jobs.open().iter().filter(|it| it.source.prepared_at > position);
+        let later = machine.jobs.open().iter().filter(|it| it.source.prepared_at > position);
         let doomed: Vec<JobId> = later.filter(|_| is_forced).map(|job| job.id()).collect();
         for job in doomed {
             let error =
@@ -310,7 +310,7 @@ fn holds_a_victim_of(void: Position) -> Failure {
 }
 
 /// If PostgreSQL has crashed, what was under way may be the cause.
-impl Drop for Follower {
+impl Drop for ApplyLoop {
     fn drop(&mut self) {
         if let Some(under_way) = self.schedule.under_way() {
             self.shared.hooks.crashes.lock().interrupt(under_way);

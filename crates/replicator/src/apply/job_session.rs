@@ -3,14 +3,22 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use interlock_changes::Summary;
 use interlock_link::{Fragment, Report};
 use interlock_writeset::{JobSpec, Position, codec};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+<<<<<<< HEAD
 use super::blockers::{Precedence, Registration, Standoff};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use super::blockers::{Precedence, Registration, Standoff, end_backend};
+=======
+use super::BatchRecord;
+use super::blockers::{LockWait, Precedence, Registration, end_backend};
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use super::schedule::Batch;
-use super::worker::Workshop;
+use super::worker::WorkerContext;
 use crate::command::Command;
 use crate::jobs::{JobCommand, Source, Vote};
 use crate::locks::WorkerEdge;
@@ -65,13 +73,13 @@ struct WorkerBackend {
 
 impl WorkerBackend {
     /// Begins a transaction, with the precedence of a job that was prepared at this position.
-    pub async fn begin(workshop: &Workshop, prepared_at: Position) -> Result<Self, Failure> {
+    pub async fn begin(context: &WorkerContext, prepared_at: Position) -> Result<Self, Failure> {
         // Unlike an applier, a worker may wait for readers, and so must look for deadlocks.
         let begin = "BEGIN; SET LOCAL deadlock_timeout = '1s'";
         let connection = loop {
-            let spare = workshop.spares.0.lock().pop();
+            let spare = context.spares.0.lock().pop();
             let Some(mut spare) = spare else {
-                let mut fresh = Connection::open(&workshop.shared.config).await?;
+                let mut fresh = Connection::open(&context.shared.config).await?;
                 fresh.run(begin).await?;
                 break fresh;
             };
@@ -80,7 +88,7 @@ impl WorkerBackend {
                 break spare;
             }
         };
-        let registration = workshop.blockers.register(connection.pid(), prepared_at);
+        let registration = context.blockers.register(connection.pid(), prepared_at);
         Ok(Self { connection: Some(connection), registration })
     }
 
@@ -107,22 +115,24 @@ impl Drop for WorkerBackend {
 }
 
 pub struct JobSession {
-    workshop: Arc<Workshop>,
+    context: Arc<WorkerContext>,
     source: Source,
     turn: watch::Receiver<Option<Batch>>,
     backend: WorkerBackend,
+    /// What it has changed so far, for its batch's record.
+    summary: Summary,
     /// Its place in the group's graph of waits.
     _edge: Option<WorkerEdge>,
 }
 
 impl JobSession {
     pub async fn begin(
-        workshop: Arc<Workshop>,
+        context: Arc<WorkerContext>,
         source: Source,
         turn: watch::Receiver<Option<Batch>>,
         &JobSpec { lock_timeout_ms, running, .. }: &JobSpec,
     ) -> Result<Self, Failure> {
-        let mut backend = WorkerBackend::begin(&workshop, source.prepared_at).await?;
+        let mut backend = WorkerBackend::begin(&context, source.prepared_at).await?;
         if lock_timeout_ms > 0 {
             backend
                 .connection()
@@ -130,8 +140,8 @@ impl JobSession {
                 .await?;
         }
         let pid = backend.connection().pid();
-        let _edge = running.map(|key| workshop.shared.locks.add_worker(key, pid));
-        Ok(Self { workshop, source, turn, backend, _edge })
+        let _edge = running.map(|key| context.shared.locks.add_worker(key, pid));
+        Ok(Self { context, source, turn, backend, summary: Summary::default(), _edge })
     }
 
     pub fn pid(&mut self) -> i32 {
@@ -139,6 +149,9 @@ impl JobSession {
     }
 
     pub async fn replay(&mut self, fragment: &Fragment<'_>) -> Result<(), Interruption> {
+        if self.context.shared.config.records_batches {
+            self.summary.add(fragment.changes.0);
+        }
         self.backend
             .connection()
             .call("SELECT interlock.replay($1)", &codec::encode(fragment))
@@ -150,7 +163,9 @@ impl JobSession {
     pub async fn commit(&mut self, batch: &Batch) -> Result<(), Interruption> {
         self.backend.connection().run("SET LOCAL lock_timeout = 0").await?;
         let Batch { after, upto, digest, .. } = *batch;
-        let message = interlock_link::Batch { after, upto, digest, ..Default::default() };
+        let record = batch.record.clone().map(|it| it.summarized_as(&self.summary.to_string()));
+        let record = &BatchRecord::encode(record.as_ref());
+        let message = interlock_link::Batch { after, upto, digest, record, ..Default::default() };
         self.backend
             .connection()
             .call("SELECT interlock.apply($1)", &codec::encode(&message))
@@ -165,7 +180,7 @@ impl JobSession {
                 }
                 Event::Error(error) => return Err(Interruption::Error(error)),
                 Event::Ready => {
-                    self.workshop.spares.keep(self.backend.connection.take());
+                    self.context.spares.keep(self.backend.connection.take());
                     return Ok(());
                 }
                 Event::Report(_) | Event::Value(_) => {}
@@ -173,10 +188,10 @@ impl JobSession {
         }
         // Deleting a large index or table takes seconds, and the next batch need not wait for that.
         let mut connection = self.backend.connection.take().expect("the transaction was open");
-        let workshop = self.workshop.clone();
+        let context = self.context.clone();
         tokio::spawn(async move {
             if matches!(connection.next().await, Ok(Event::Ready)) {
-                workshop.spares.keep(Some(connection));
+                context.spares.keep(Some(connection));
             }
         });
         Ok(())
@@ -189,21 +204,21 @@ impl JobSession {
 
     /// Waits for the end of the running statement, and clears its way meanwhile.
     async fn finish_statement(&mut self) -> Result<(), Interruption> {
-        let (mut standoff, mut wait, mut pause) = (Standoff::default(), ReaderWait::No, POLL_MIN);
+        let (mut lock_wait, mut wait, mut pause) = (LockWait::default(), ReaderWait::No, POLL_MIN);
         let mut failed = None;
         loop {
             let precedence = self.precedence();
             let connection = self.backend.connection.as_mut().expect("the transaction is open");
-            let (pid, blockers) = (connection.pid(), &self.workshop.blockers);
+            let (pid, blockers) = (connection.pid(), &self.context.blockers);
             let event = tokio::select! {
                 biased;
                 () = self.backend.registration.must_give_way() => return Err(Interruption::GaveWay),
                 event = connection.next() => event,
                 () = tokio::time::sleep(pause) => {
-                    let has_readers = blockers.clear_way(pid, precedence, &mut standoff).await?;
+                    let has_readers = blockers.clear_way(pid, precedence, &mut lock_wait).await?;
                     if let Some(vote) = wait.update(has_readers, Instant::now()) {
                         let vote = Command::Job(self.source.job, JobCommand::Vote(vote));
-                        self.workshop.shared.announce(vote);
+                        self.context.shared.announce(vote);
                     }
                     pause = POLL_MAX.min(2 * pause);
                     continue;
@@ -215,7 +230,7 @@ impl JobSession {
                 Event::Report(bytes) => {
                     if let Ok(Report::Blocked { pid, seen_at_nanos, table }) = codec::decode(&bytes)
                     {
-                        self.workshop.blockers.preempt(pid, precedence, seen_at_nanos, table);
+                        self.context.blockers.preempt(pid, precedence, seen_at_nanos, table);
                         pause = POLL_MIN;
                     }
                 }

@@ -4,6 +4,7 @@ mod applier;
 mod blockers;
 mod failed_batch;
 mod job_session;
+mod record;
 mod schedule;
 mod voids;
 mod worker;
@@ -15,9 +16,11 @@ use std::time::{Duration, Instant};
 
 pub use blockers::monotonic_nanos;
 use interlock_certifier::Forgotten;
+use interlock_changes::Change;
 use interlock_link::LOCK_SOCKET_NAME;
 use interlock_peer::{Committed, Index, Priority, make_real_time};
 use interlock_writeset::Position;
+pub use record::{BatchRecord, CommitContent, RecordedCommit, now_micros};
 pub use schedule::{Task, Work};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -26,15 +29,17 @@ pub use voids::confirmation_of;
 
 use self::applier::Applier;
 use self::blockers::Blockers;
+use self::record::CommitClock;
 use self::schedule::{Batch, Next, Schedule};
 use self::voids::Voids;
 use self::worker::Workers;
 use crate::command::{Reply, Ticket};
-use crate::locks::{Inbox, LockService};
+use crate::locks::Inbox;
+use crate::locks::service::LockService;
 use crate::postgres::Connection;
 use crate::sequences::SequenceService;
 use crate::state::{Applied, Shared};
-use crate::state_machine::{Ledger, Step};
+use crate::state_machine::{StateMachine, Step};
 use crate::voiding::Event;
 use crate::{Failure, JobError, Standing, Tally, backend_rpc};
 
@@ -47,13 +52,13 @@ const CAP_STEP: Duration = Duration::from_millis(5);
 /// How long apply stands still for a mark.
 const MARK_PATIENCE: Duration = Duration::from_secs(5);
 
-pub type LedgerRequests = mpsc::Receiver<crate::state_machine::LedgerRequest>;
+pub type MachineRequests = mpsc::Receiver<crate::state_machine::MachineRequest>;
 
-/// Starts the thread, and returns once it has found that PostgreSQL connects with `ledger`.
+/// Starts the thread, and returns once it has found that PostgreSQL connects with `machine`.
 pub async fn start(
     shared: Arc<Shared>,
-    ledger: Ledger,
-    requested: LedgerRequests,
+    machine: StateMachine,
+    requested: MachineRequests,
     lock_notes: Inbox,
 ) -> Result<(), Failure> {
     let (ready, started) = oneshot::channel();
@@ -63,11 +68,11 @@ pub async fn start(
         let shared = shared.clone();
         async move {
             make_real_time(&shared.config.real_time_cores, Priority::Replicator);
-            tokio::spawn(shared.vigil.keep());
+            tokio::spawn(shared.busy_poll.keep());
             // Grants are decided on this thread, and others wait while one is on its way.
             let lock_asks = backend_rpc::listen(&shared.config.socket_dir, LOCK_SOCKET_NAME)?;
             shared.spawn(backend_rpc::serve_locks(shared.clone(), lock_asks));
-            let follower = Follower::connect(shared, ledger, lock_notes).await?;
+            let follower = ApplyLoop::connect(shared, machine, lock_notes).await?;
             let _ = ready.send(());
             follower.run(requested).await
         }
@@ -102,10 +107,11 @@ struct Ended {
     result: Result<(), Failure>,
 }
 
-struct Follower {
+struct ApplyLoop {
     shared: Arc<Shared>,
-    ledger: Ledger,
+    machine: StateMachine,
     schedule: Schedule,
+    clock: CommitClock,
     locks: LockService,
     sequences: SequenceService,
     /// Free appliers. The last to come back goes first, because its caches are warm.
@@ -129,26 +135,26 @@ struct Follower {
     spent_until: Instant,
 }
 
-impl Follower {
+impl ApplyLoop {
     async fn connect(
         shared: Arc<Shared>,
-        ledger: Ledger,
+        machine: StateMachine,
         lock_notes: Inbox,
     ) -> Result<Self, Failure> {
         let mut control = Connection::open(&shared.config).await?;
         let stored = control.position("SELECT interlock.recover()").await?;
-        if stored < ledger.stored {
+        if stored < machine.stored {
             return Err(Failure::Damaged(format!(
                 "PostgreSQL is at position {stored}, but the checkpoint needs {}",
-                ledger.stored
+                machine.stored
             )));
         }
         let digest = control.position("SELECT digest FROM interlock.applied").await?.0;
         let found = (stored, digest);
-        if stored <= ledger.certifier.position() && digest != ledger.digest {
+        if stored <= machine.certifier.position() && digest != machine.digest {
             return Err(Failure::Forked(stored));
         }
-        let horizon = ledger.certifier.horizon();
+        let horizon = machine.certifier.horizon();
         shared.archive.receive(horizon, Forgotten { lost_up_to: horizon, ..Forgotten::default() });
         let mut logins = JoinSet::new();
         for shared in std::iter::repeat_n(shared.clone(), shared.config.appliers.max(1)) {
@@ -161,12 +167,12 @@ impl Follower {
         for connection in connections {
             free.push(Applier::new(connection, blockers.clone()).await?);
         }
-        let mut schedule = Schedule::new(ledger.certifier.position(), stored);
+        let mut schedule = Schedule::new(machine.certifier.position(), stored);
         if let Some(suspects) = shared.hooks.crashes.lock().suspects() {
             schedule.isolate(suspects);
         }
         Ok(Self {
-            locks: LockService::new(shared.clone(), lock_notes, ledger.certifier.roster()),
+            locks: LockService::new(shared.clone(), lock_notes, machine.certifier.roster()),
             sequences: SequenceService::new(shared.clone()),
             voids: Voids::start(&shared),
             found,
@@ -174,8 +180,9 @@ impl Follower {
             workers: Workers::new(shared.clone(), blockers),
             shared,
             schedule,
-            entries: VecDeque::from([(ledger.certifier.position(), ledger.index)]),
-            ledger,
+            clock: CommitClock::default(),
+            entries: VecDeque::from([(machine.certifier.position(), machine.index)]),
+            machine,
             free,
             busy: JoinSet::new(),
             replies: VecDeque::new(),
@@ -185,15 +192,15 @@ impl Follower {
         })
     }
 
-    async fn run(mut self, mut requested: LedgerRequests) -> Result<(), Failure> {
+    async fn run(mut self, mut requested: MachineRequests) -> Result<(), Failure> {
         self.shared.spawn(fail_if_past_the_log(
             self.shared.clone(),
-            self.ledger.index,
+            self.machine.index,
             self.found.0,
         ));
         self.honor_reports().await?;
-        let mut is_confirmed = self.ledger.index == 0;
-        let mut reader = self.shared.peer.reader(self.ledger.index);
+        let mut is_confirmed = self.machine.index == 0;
+        let mut reader = self.shared.peer.reader(self.machine.index);
         let mut pace = self.shared.pace.subscribe();
         let mut standings = self.shared.standings.subscribe();
         let mut lock_ticks = tokio::time::interval(interlock_locks::TICK);
@@ -208,6 +215,7 @@ impl Follower {
             self.publish(limit);
             let paced = self.replies.front().is_some_and(|&(position, ..)| position > limit);
             let capped = self.cap > 0 && self.schedule.has_waiting();
+            let reads = self.schedule.has_room() && !self.shared.is_paused.load(Relaxed);
             tokio::select! {
                 biased;
                 Some(ended) = self.busy.join_next() => match ended.expect("an applier panicked") {
@@ -221,8 +229,8 @@ impl Follower {
                     self.locks.tick();
                     self.sequences.tick();
                 }
-                Some(request) = requested.recv() => request(&self.ledger),
-                entries = reader.next(READ_BYTES), if self.schedule.has_room() => {
+                Some(request) = requested.recv() => request(&self.machine),
+                entries = reader.next(READ_BYTES), if reads => {
                     let entries = entries.map_err(|error| Failure::Log(error.to_string()))?;
                     if !std::mem::replace(&mut is_confirmed, true) {
                         self.confirm_checkpoint().await?;
@@ -241,18 +249,22 @@ impl Follower {
     /// Checks that the log holds the very entry at which the checkpoint was taken. It may have lost
     /// that one, and been filled again from another history.
     async fn confirm_checkpoint(&mut self) -> Result<(), Failure> {
-        let base = self.shared.peer.base_at(self.ledger.index).await;
+        let base = self.shared.peer.base_at(self.machine.index).await;
         let term = base.map_err(|error| Failure::Log(error.to_string()))?.term;
-        if term == self.ledger.lineage.term { Ok(()) } else { Err(Failure::Forked(self.found.0)) }
+        if term == self.machine.lineage.term { Ok(()) } else { Err(Failure::Forked(self.found.0)) }
     }
 
     fn certify(&mut self, entries: &[Committed]) -> Result<(), Failure> {
         let me = self.shared.peer.incarnation();
         let (mut tasks, mut passes_turn) = (0, false);
         let (mut has_news, mut is_other, mut has_new_roster) = (false, false, false);
-        let term = self.ledger.lineage.term;
+        let term = self.machine.lineage.term;
         for entry in entries {
-            let read = self.ledger.read(entry, |Step { position, caller, effect }| {
+            let read = self.machine.read(entry, |step| {
+                let Step { position, caller, member, proposed_at, mut effect } = step;
+                if self.shared.config.records_batches {
+                    self.clock.stamp(member, proposed_at, effect.task.as_mut());
+                }
                 is_other |= position == self.found.0
                     && !matches!(&effect.task, Some(Task::Apply(it)) if it.digest == self.found.1);
                 tasks += usize::from(effect.task.is_some());
@@ -264,7 +276,7 @@ impl Follower {
                 self.shared.locks.note_fence(&effect.fenced, position);
                 if let Some((registration, release)) = &effect.release {
                     passes_turn |= release.owner.pid == 0;
-                    self.locks.release(*registration, release);
+                    self.locks.release(position, *registration, release);
                 }
                 self.schedule.push(position, effect.task);
                 if let Some(event) = effect.voiding {
@@ -290,7 +302,8 @@ impl Follower {
                     }
                 }
             });
-            read.map_err(|error| Failure::Log(format!("entry {}: {error}", entry.index)))?;
+            read?;
+            self.voids.check_presence(&self.machine, self.shared.config.member)?;
             if std::mem::take(&mut has_new_roster) {
                 self.shared.locks.with(|proxy| proxy.losses.date(self.ledger.stored));
                 let registration = self.shared.locks.registration();
@@ -299,7 +312,7 @@ impl Follower {
                     *registered = (registration, self.ledger.stored);
                 }
             }
-            self.entries.push_back((self.ledger.certifier.position(), entry.index));
+            self.entries.push_back((self.machine.certifier.position(), entry.index));
             let commands = entry.proposal.iter().flat_map(|proposal| &proposal.commands);
             self.tally.log_bytes += commands.map(|bytes| bytes.len() as u64).sum::<u64>();
         }
@@ -307,22 +320,23 @@ impl Follower {
         if is_other || self.voids.started_at().is_some_and(|at| at <= self.found.0) {
             return Err(Failure::Forked(self.found.0));
         }
-        let changed_at = self.ledger.reports.changed_at();
+        let changed_at = self.machine.reports.changed_at();
         if has_news || self.shared.voiding.last_change.lock().0 != changed_at {
-            *self.shared.voiding.last_change.lock() = (changed_at, self.ledger.index);
-            self.shared.voiding.members.lock().clone_from(self.ledger.reports.members());
+            *self.shared.voiding.last_change.lock() = (changed_at, self.machine.index);
+            self.shared.voiding.members.lock().clone_from(self.machine.reports.members());
         }
-        if self.ledger.lineage.term != term {
+        if self.machine.lineage.term != term {
             self.locks.follow_new_leader();
         }
         if passes_turn {
             self.shared.turn_passed(tasks);
         }
-        self.tally.history = self.ledger.certifier.history_len() as u64;
-        self.tally.may_have_holders = self.ledger.screening.may_have_holders();
-        self.tally.certified = self.ledger.certifier.position();
-        self.tally.horizon = self.ledger.certifier.horizon();
-        self.shared.archive.receive(self.tally.horizon, self.ledger.certifier.take_forgotten());
+        self.shared.format.store(self.machine.format(), Relaxed);
+        self.tally.history = self.machine.certifier.history_len() as u64;
+        self.tally.may_have_holders = self.machine.screening.may_have_holders();
+        self.tally.certified = self.machine.certifier.position();
+        self.tally.horizon = self.machine.certifier.horizon();
+        self.shared.archive.receive(self.tally.horizon, self.machine.certifier.take_forgotten());
         Ok(())
     }
 
@@ -342,7 +356,7 @@ impl Follower {
     /// must wait for the end of recovery: until then the job may be long over, and may be what
     /// crashed PostgreSQL.
     fn start_trials(&mut self) -> bool {
-        let open = self.ledger.jobs.open();
+        let open = self.machine.jobs.open();
         if self.voids.has_read_start() {
             self.workers.withdraw_old_votes(open);
         }
@@ -373,8 +387,14 @@ impl Follower {
         }
     }
 
-    fn hand_out(&mut self, batch: Batch) {
+    fn hand_out(&mut self, mut batch: Batch) {
+        if self.shared.config.records_batches {
+            batch.record = self.schedule.record_of_last();
+        }
         self.tally.batches += 1;
+        let lone = self.schedule.last_handed_out().filter(|work| work.alone);
+        let first = lone.and_then(|work| Change::read_all(&work.changes).next());
+        self.tally.slot_changes += u64::from(matches!(first, Some(Ok(Change::Slot(..)))));
         if let cap @ 1.. = self.cap {
             self.spent_until += Duration::from_secs_f64(batch.commits as f64 / cap as f64);
         }
@@ -415,14 +435,18 @@ impl Follower {
             index = ended;
         }
         // Whoever has passed a barrier must find the fences that came before it.
-        self.shared.set_fences(self.ledger.certifier.fences());
+        self.shared.set_fences(self.machine.certifier.fences());
         let applied = Applied { position, index };
-        self.shared.applied.send_if_modified(|old| std::mem::replace(old, applied) != applied);
-        self.locks.flush(&self.ledger, position);
-        self.sequences.flush(&self.ledger, position);
-        self.shared.set_jobs(self.ledger.jobs.open());
+        if self.shared.applied.send_if_modified(|old| std::mem::replace(old, applied) != applied)
+            && position.0 > self.shared.burst_after.load(Relaxed)
+        {
+            self.shared.bursts.send_replace(());
+        }
+        self.locks.flush(&self.machine, position);
+        self.sequences.flush(&self.machine, position);
+        self.shared.set_jobs(self.machine.jobs.open());
         *self.shared.tally.lock() = self.tally;
-        *self.shared.timeline.lock() = self.ledger.lineage.timeline;
+        *self.shared.timeline.lock() = self.machine.lineage.timeline;
 
         let due = self.replies.partition_point(|&(at, ..)| at <= position.min(limit));
         let corrected = |(at, ticket, reply)| (ticket, self.voids.correct(at, reply));

@@ -6,8 +6,9 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use interlock_changes::Change;
 use interlock_link::Phase;
-use interlock_writeset::Position;
+use interlock_writeset::{MemberId, Position};
 
+use super::BatchRecord;
 use crate::jobs::Source;
 
 /// Commits in one batch. More would save little, and hold back the first of them for longer.
@@ -16,8 +17,8 @@ const BATCH_COMMITS_MAX: usize = 256;
 /// A batch is closed once it holds this much, so that large commits spread over the appliers.
 const BATCH_BYTES_MAX: usize = 256 << 10;
 
-/// A batch costs a wake-up and a PostgreSQL commit. While another is under way, fewer commits
-/// than this wait for it to end, and gather company meanwhile.
+/// A batch costs a wake-up and a PostgreSQL commit. So it joins others only with this many commits
+/// for each of them. A member that keeps up uses few appliers, and one with a backlog uses all.
 const OVERLAP_COMMITS_MIN: usize = 16;
 
 /// Certified commits held in memory. Past either limit the log is left on disk.
@@ -49,10 +50,12 @@ pub struct Work {
     pub write_set: Bytes,
     pub depends_on: Position,
     pub alone: bool,
-    /// The ledger's, once this commit is in it.
+    /// The state machine's, once this commit is in it.
     pub digest: u64,
     /// Set for a job's commit. Its worker has the changes.
     pub job: Option<Source>,
+    /// Its time and its member, if this member writes a [`BatchRecord`] of each batch.
+    pub origin: Option<(i64, MemberId)>,
 }
 
 /// The owned form of [`interlock_link::Batch`].
@@ -63,8 +66,11 @@ pub struct Batch {
     pub digest: u64,
     pub commits: usize,
     pub write_sets: Vec<(Bytes, Phase)>,
+    pub positions: Vec<Position>,
     /// Set if the batch is this job's commit, and nothing else.
     pub job: Option<Source>,
+    /// Set if this member archives its WAL.
+    pub record: Option<BatchRecord>,
 }
 
 #[derive(Debug)]
@@ -207,6 +213,11 @@ impl Schedule {
         self.under_way.back()?.commits.last().map(|(_, work)| work)
     }
 
+    /// The record of the last batch that was handed out, if it is still under way.
+    pub fn record_of_last(&self) -> Option<BatchRecord> {
+        self.under_way.back().map(|batch| BatchRecord::of(batch.after, &batch.commits))
+    }
+
     pub fn waiting(&self) -> impl Iterator<Item = (Position, &Work)> {
         self.waiting.iter().filter_map(|(position, task)| match task {
             Task::Apply(work) => Some((*position, work)),
@@ -215,8 +226,9 @@ impl Schedule {
     }
 
     fn may_overlap(&self) -> bool {
+        let commits_min = OVERLAP_COMMITS_MIN * self.under_way.len();
         self.under_way.iter().all(|batch| !batch.alone)
-            && (self.waiting.len() >= OVERLAP_COMMITS_MIN || self.waiting_bytes >= BATCH_BYTES_MAX)
+            && (self.waiting.len() >= commits_min || self.waiting_bytes >= BATCH_BYTES_MAX)
     }
 
     fn cut(&mut self, commits_max: usize) -> (Batch, Vec<(Position, Work)>) {
@@ -240,8 +252,16 @@ impl Schedule {
             bytes += work.changes.len();
             if !work.changes.is_empty() {
                 let late = visible.is_some_and(|visible| work.depends_on > visible);
+<<<<<<< HEAD
                 let phase = if late { Phase::Late } else { Phase::Early };
                 batch.write_sets.push((work.changes.clone(), phase));
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+                if late { &mut batch.late } else { &mut batch.early }.push(work.changes.clone());
+=======
+                let place = if late { batch.positions.len() } else { batch.early.len() };
+                batch.positions.insert(place, position);
+                if late { &mut batch.late } else { &mut batch.early }.push(work.changes.clone());
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             }
             commits.push((position, work));
         }
@@ -327,6 +347,17 @@ mod tests {
         assert_eq!(positions(&batch(&mut schedule), Phase::Early), (4..=40).collect::<Vec<_>>());
     }
 
+    #[test]
+    fn each_further_applier_takes_a_longer_queue() {
+        let mut schedule = Schedule::new(Position(0), Position(0));
+        let sizes = (1..=100).filter_map(|at| {
+            schedule.push(Position(at), commit(at, 0, false));
+            let Next::Batch(batch) = schedule.next(usize::MAX)? else { return None };
+            Some(batch.commits)
+        });
+        assert!(sizes.eq([1, 16, 32, 48]));
+    }
+
     proptest! {
         #[test]
         fn early_work_never_depends_on_what_is_still_under_way(
@@ -353,6 +384,8 @@ mod tests {
                     for at in positions(&batch, Phase::Early) {
                         prop_assert!(under_way.is_empty() || depends_on(at) <= visible);
                     }
+                    let named = batch.positions.iter().map(|it| it.0);
+                    prop_assert!(named.eq([positions(&batch.early), positions(&batch.late)].concat()));
                     under_way.push_back(batch);
                     let mut open = visible + 1..=under_way.back().unwrap().upto.0;
                     prop_assert!(open.clone().count() == 1 || !open.any(alone));

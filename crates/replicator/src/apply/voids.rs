@@ -6,17 +6,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use interlock_changes::{Change, Summary, Voided};
 use interlock_link::{Attempt, Changes, Fragment, Phase};
-use interlock_writeset::{Outcome, Position, Verdict, WriteSet, codec};
+use interlock_writeset::{MemberId, Outcome, Position, Verdict, WriteSet, codec};
 use tokio::sync::watch;
 
 use super::applier::Applier;
 use super::job_session::{Interruption, JobSession};
 use super::schedule::{Batch, Schedule, Task, Work};
-use super::worker::Workshop;
-use super::{Ended, Follower};
+use super::worker::WorkerContext;
+use super::{ApplyLoop, Ended};
 use crate::command::{Command, Reply};
 use crate::jobs::{Pieces, Source};
 use crate::state::Shared;
+use crate::state_machine::StateMachine;
 use crate::voiding::{Event, Lives, Void};
 use crate::{Failure, JobError};
 
@@ -45,6 +46,17 @@ impl Voids {
 
     pub fn started_at(&self) -> Option<Position> {
         self.started_at
+    }
+
+    /// Fails if the state machine has read of this member's absence since its start. Any later commit may be
+    /// voided without it, and so must not be shown.
+    pub fn check_presence(&self, machine: &StateMachine, me: MemberId) -> Result<(), Failure> {
+        let has_started = self.started_at.is_some_and(|at| at <= machine.certifier.position());
+        if has_started && !machine.reports.members().contains(&me) {
+            self.lives.forget();
+            return Err(Failure::Absent);
+        }
+        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -84,7 +96,7 @@ impl Voids {
         self.known.iter().any(|void| void.at == position)
     }
 
-    /// Mends an answer that the ledger gave at `position`, before it had come to a void.
+    /// Mends an answer that the state machine gave at `position`, before it had come to a void.
     pub fn correct(&self, position: Position, reply: Reply) -> Reply {
         match reply {
             Reply::Verdict(Verdict::Commit) if let Some(void) = self.of(position) => {
@@ -190,7 +202,7 @@ pub async fn summarize(shared: &Shared, work: &Work) -> Result<String, Failure> 
     Ok(summary.to_string())
 }
 
-impl Follower {
+impl ApplyLoop {
     /// Saves a voided commit, as the batch that would have applied it.
     pub(super) fn hand_out_record(&mut self, mut applier: Applier, void: Arc<Void>, batch: Batch) {
         let Batch { after, upto, digest, .. } = batch;
@@ -198,18 +210,19 @@ impl Follower {
         work.job.as_ref().inspect(|source| self.workers.roll_back(source.job));
         self.tally.voided += 1;
         self.last_record = upto;
-        let (shared, workshop) = (self.shared.clone(), self.workers.workshop());
+        let (shared, context) = (self.shared.clone(), self.workers.context());
         self.busy.spawn(async move {
             let save = async {
                 let mut record = Record::of(&shared, void, upto, &work).await?;
                 let Some(job) = work.job else {
                     let write_sets =
                         Vec::from_iter(record.next().await?.map(|it| (it, Phase::Early)));
+                    let record = batch.record.map(|it| it.summarized_as("voided"));
                     return applier
-                        .apply(Batch { after, upto, digest, write_sets, ..Batch::default() })
+                        .apply(Batch { after, upto, digest, write_sets, record, ..Batch::default() })
                         .await;
                 };
-                save_job(workshop, job, record, batch).await.map_err(|why| match why {
+                save_job(context, job, record, batch).await.map_err(|why| match why {
                     Interruption::NoBackend(failure) | Interruption::Failure(failure) => failure,
                     Interruption::Error(error) => Failure::Apply(error.to_string()),
                     Interruption::GaveWay => Failure::Apply("another job was in its way".into()),
@@ -223,13 +236,13 @@ impl Follower {
 
 /// A job may be too large for one message, so its rows are sent one by one, in one transaction.
 async fn save_job(
-    workshop: Arc<Workshop>,
+    context: Arc<WorkerContext>,
     job: Source,
     mut record: Record,
     batch: Batch,
 ) -> Result<(), Interruption> {
     let (_turn, is_due) = watch::channel(Some(batch.clone()));
-    let mut session = JobSession::begin(workshop, job, is_due, &<_>::default()).await?;
+    let mut session = JobSession::begin(context, job, is_due, &<_>::default()).await?;
     while let Some(row) = record.next().await? {
         session.replay(&Fragment { changes: Changes(&row), attempt: Attempt::Decided }).await?;
     }

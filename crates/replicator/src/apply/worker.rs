@@ -40,7 +40,7 @@ const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 const OVERDUE_PERIOD: Duration = Duration::from_millis(300);
 
 /// What all workers of a member share.
-pub struct Workshop {
+pub struct WorkerContext {
     pub shared: Arc<Shared>,
     pub blockers: Arc<Blockers>,
     pub spares: Spares,
@@ -48,15 +48,15 @@ pub struct Workshop {
 
 /// The workers of the jobs that this member has tried, or is trying.
 pub struct Workers {
-    workshop: Arc<Workshop>,
+    context: Arc<WorkerContext>,
     running: FxHashMap<JobId, Worker>,
     has_withdrawn_old_votes: bool,
 }
 
 impl Workers {
     pub fn new(shared: Arc<Shared>, blockers: Arc<Blockers>) -> Self {
-        let workshop = Arc::new(Workshop { shared, blockers, spares: Spares::default() });
-        Self { workshop, running: FxHashMap::default(), has_withdrawn_old_votes: false }
+        let context = Arc::new(WorkerContext { shared, blockers, spares: Spares::default() });
+        Self { context, running: FxHashMap::default(), has_withdrawn_old_votes: false }
     }
 
     /// The trials of an earlier life went with its PostgreSQL. If their votes stood, a job could
@@ -65,7 +65,7 @@ impl Workers {
         if std::mem::replace(&mut self.has_withdrawn_old_votes, true) {
             return;
         }
-        let shared = &self.workshop.shared;
+        let shared = &self.context.shared;
         for job in
             open.iter().filter(|it| it.votes.get(&shared.config.member) == Some(&Vote::Ready))
         {
@@ -76,12 +76,12 @@ impl Workers {
     /// Starts to try a job, unless that has been done. Everything before it must be applied.
     pub fn start_trial(&mut self, job: &Job) {
         self.running.entry(job.id()).or_insert_with(|| {
-            Worker::start(self.workshop.clone(), job.source.clone(), job.spec.clone())
+            Worker::start(self.context.clone(), job.source.clone(), job.spec.clone())
         });
     }
 
-    pub fn workshop(&self) -> Arc<Workshop> {
-        self.workshop.clone()
+    pub fn context(&self) -> Arc<WorkerContext> {
+        self.context.clone()
     }
 
     pub fn roll_back(&mut self, job: JobId) {
@@ -96,9 +96,9 @@ impl Workers {
     ) -> impl Future<Output = Result<(), Failure>> + use<> {
         let started = self.running.remove(&source.job);
         let mut worker = started
-            .unwrap_or_else(|| Worker::start(self.workshop.clone(), source, JobSpec::default()));
+            .unwrap_or_else(|| Worker::start(self.context.clone(), source, JobSpec::default()));
         worker.turn.send_replace(Some(batch));
-        let shared = self.workshop.shared.clone();
+        let shared = self.context.shared.clone();
         async move {
             loop {
                 match tokio::time::timeout(OVERDUE_PERIOD, worker.end()).await {
@@ -117,9 +117,9 @@ struct Worker {
 }
 
 impl Worker {
-    fn start(workshop: Arc<Workshop>, source: Source, spec: JobSpec) -> Self {
+    fn start(context: Arc<WorkerContext>, source: Source, spec: JobSpec) -> Self {
         let (turn, ordered) = watch::channel(None);
-        let run = Run { workshop, source, spec, turn: ordered };
+        let run = Run { context, source, spec, turn: ordered };
         Self { turn, task: tokio::spawn(run.work()) }
     }
 
@@ -135,7 +135,7 @@ impl Drop for Worker {
 }
 
 struct Run {
-    workshop: Arc<Workshop>,
+    context: Arc<WorkerContext>,
     source: Source,
     spec: JobSpec,
     /// Set once the job has committed in the log, and all before it is applied.
@@ -162,7 +162,7 @@ impl Run {
                 Ok(()) => return Ok(()),
                 Err(Interruption::GaveWay) => {}
                 Err(Interruption::Error(error)) => {
-                    retries.after(&batch, &error, &self.workshop.blockers).await?;
+                    retries.after(&batch, &error, &self.context.blockers).await?;
                     attempt = Attempt::Retry;
                 }
                 Err(Interruption::NoBackend(failure) | Interruption::Failure(failure)) => {
@@ -255,8 +255,8 @@ impl Run {
     async fn replay(&self, attempt: Attempt) -> Result<JobSession, Interruption> {
         // Once the job has committed, its worker waits for nobody.
         let spec = if attempt == Attempt::Trial { &self.spec } else { &JobSpec::default() };
-        let (workshop, turn) = (self.workshop.clone(), self.turn.clone());
-        let begun = JobSession::begin(workshop, self.source.clone(), turn, spec).await;
+        let (context, turn) = (self.context.clone(), self.turn.clone());
+        let begun = JobSession::begin(context, self.source.clone(), turn, spec).await;
         let mut session = begun.map_err(Interruption::NoBackend)?;
         let pid = session.pid();
         tokio::select! {
@@ -271,7 +271,7 @@ impl Run {
         session: &mut JobSession,
         attempt: Attempt,
     ) -> Result<(), Interruption> {
-        let mut pieces = Pieces::of(&self.workshop.shared.peer, &self.source);
+        let mut pieces = Pieces::of(&self.context.shared.peer, &self.source);
         let mut reported_at = Instant::now();
         loop {
             let piece = tokio::select! {
@@ -291,7 +291,7 @@ impl Run {
                 tokio::select! {
                     biased;
                     () = session.lost() => return Err(Interruption::GaveWay),
-                    () = self.until_due(self.workshop.shared.pacing.pause(began)) => {}
+                    () = self.until_due(self.context.shared.pacing.pause(began)) => {}
                 }
             }
             if let Some(percent) = pieces.percent_read()
@@ -308,8 +308,8 @@ impl Run {
     async fn look_for_waiters(&self, pid: i32) -> Failure {
         loop {
             tokio::time::sleep(WAITERS_PERIOD).await;
-            match self.workshop.blockers.is_waited_for(pid).await {
-                Ok(true) => self.workshop.shared.pacing.note_waiter(3 * WAITERS_PERIOD),
+            match self.context.blockers.is_waited_for(pid).await {
+                Ok(true) => self.context.shared.pacing.note_waiter(3 * WAITERS_PERIOD),
                 Ok(false) => {}
                 Err(failure) => return failure,
             }
@@ -318,7 +318,7 @@ impl Run {
 
     /// Lets a long statement yield to other commits.
     async fn slow_down(&self, pid: i32) -> Infallible {
-        self.until_due(async { match self.workshop.shared.pacing.slow_down(pid).await {} }).await;
+        self.until_due(async { match self.context.shared.pacing.slow_down(pid).await {} }).await;
         std::future::pending().await
     }
 
@@ -333,8 +333,16 @@ impl Run {
     }
 
     fn explain(&self, interruption: Interruption) -> JobError {
-        let member = self.workshop.shared.config.member;
+        let member = self.context.shared.config.member;
         let place = format!("It failed on member {member}, and was rolled back on all members.");
+<<<<<<< HEAD
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        let is_ours = |job: &Job| job.id() == self.source.job && job.origin == member;
+        let is_origin = self.workshop.shared.jobs.borrow().iter().any(is_ours);
+=======
+        let is_ours = |job: &Job| job.id() == self.source.job && job.origin == member;
+        let is_origin = self.context.shared.jobs.borrow().iter().any(is_ours);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         let member_failed = |failure: &dyn Display| {
             let message = "transaction was rolled back because a member failed while trying it";
             JobError::new("40001", message, Some(&format!("Member {member} reports: {failure}.")))
@@ -365,6 +373,6 @@ impl Run {
     }
 
     fn propose(&self, command: JobCommand) {
-        self.workshop.shared.announce(Command::Job(self.source.job, command));
+        self.context.shared.announce(Command::Job(self.source.job, command));
     }
 }

@@ -10,9 +10,9 @@ const SIGHTINGS_MAX: usize = 1024;
 
 /// When each position was first seen applied elsewhere, for as long as it is missing here.
 #[derive(Debug, Default)]
-pub struct Trail(VecDeque<(Position, Duration)>);
+pub struct LagTracker(VecDeque<(Position, Duration)>);
 
-impl Trail {
+impl LagTracker {
     pub fn follow(&mut self, seen_at: Duration, ahead: Position, applied: Position) {
         // Whoever was further ahead may be gone, and what it had is then no measure.
         while let Some((_, at)) = self.0.pop_back_if(|(position, _)| *position > ahead) {

@@ -1,6 +1,7 @@
 //! Flow control: members tell each other how far they are, and each decides for itself whether to
 //! serve and how fast to answer its writers. Nothing here bears on a verdict.
 
+mod aside;
 mod backlog;
 mod cuts;
 mod fences;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+pub use aside::Aside;
 pub use cuts::Cuts;
 use interlock_writeset::{MemberId, codec};
 pub use monitor::{Monitor, Standing};
@@ -26,7 +28,7 @@ use self::backlog::Backlog;
 use self::fences::FenceWatch;
 use self::monitor::Observation;
 use self::pace::Pace;
-use self::quorum_rtt::{PING_PERIOD, Probe, Reach};
+use self::quorum_rtt::{PING_PERIOD, Probe, QuorumRtt};
 use crate::command::Command;
 use crate::state::{Shared, has_leader};
 use crate::{Failure, jobs, voiding};
@@ -41,6 +43,9 @@ pub const GATEWAY_CHANNEL: u8 = 19;
 /// A member that lags or is stuck gives its waiting writers this long before it says their outcome is unknown.
 pub const LAGGING_PATIENCE: Duration = Duration::from_secs(5);
 
+/// A member that steps aside on request goes on applying for this long, so that its clients can finish.
+const PAUSE_AFTER: Duration = Duration::from_secs(1);
+
 /// How often a lagging leader tries to hand over.
 const HAND_OVER_PAUSE: Duration = Duration::from_secs(2);
 
@@ -53,7 +58,8 @@ const HOLD_UP_PATIENCE: Duration = Duration::from_secs(10);
 
 pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
     let mut status = shared.peer.status();
-    let mut applied = shared.applied.subscribe();
+    let applied = shared.applied.subscribe();
+    let mut bursts = shared.bursts.subscribe();
     let mut control = Control::new(shared.clone());
     // Nobody is served before the log knows that this member has started. See `voiding`.
     let pass_barrier = || async {
@@ -70,6 +76,7 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
         let has_overdue_job = shared.slow_appliers.lock().has_overdue_job(shared.now());
         let seen = Observation {
             has_overdue_job,
+            is_asked_aside: shared.asides.load(Relaxed) > 0,
             has_waited_for_lock: shared.locks.has_waited.swap(false, Relaxed),
             is_wanted: shared.locks.take_wanted() | control.has_fenced_others(),
             is_held_up: shared.slow_appliers.lock().is_held_up(shared.now()),
@@ -102,7 +109,9 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
             barrier_began = Some(shared.now());
             barrier.set(pass_barrier());
         }
-        let burst = applied.wait_for(|now| now.position.since(position) > pace::WINDOW_MIN / 4);
+        shared.burst_after.store(position.0 + pace::WINDOW_MIN / 4, Relaxed);
+        let burst =
+            bursts.wait_for(|()| applied.borrow().position.since(position) > pace::WINDOW_MIN / 4);
         tokio::select! {
             () = tokio::time::sleep(pause) => {}
             Ok(()) = status.changed() => {}
@@ -128,10 +137,10 @@ pub async fn outlasts_hold_up(shared: &Shared) -> bool {
 }
 
 /// Apart from `control`, because a probe must be answered at once and gossip need not be.
-pub async fn watch_reach(shared: Arc<Shared>) -> Result<(), Failure> {
+pub async fn watch_quorum_rtt(shared: Arc<Shared>) -> Result<(), Failure> {
     let mut probes = shared.peer.listen(PROBE_CHANNEL);
     let status = shared.peer.status();
-    let mut reach = Reach::default();
+    let mut reach = QuorumRtt::default();
     let send = |to, probe: Probe| shared.peer.tell(to, PROBE_CHANNEL, codec::encode(&probe).into());
     // An idle leader whose followers are near is not woken, and neither is a follower.
     let late_answer = tokio::sync::Notify::new();
@@ -278,7 +287,12 @@ impl Control {
 
     fn tick(&mut self, seen: Observation, leads: bool) {
         let shared = self.shared.clone();
+<<<<<<< HEAD
         let cannot_manage = leads && shared.locks.stays_out();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+        let in_flight = shared.in_flight();
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         let mut monitor = shared.monitor.lock();
         // Read under the lock, since other threads take in gossip too.
         let now = shared.now();
@@ -313,6 +327,13 @@ impl Control {
         shared.set_standing(standing);
 
         let lagging = standing == Standing::Lagging;
+        // A leader needs the log to grant locks.
+        let pauses = seen.is_asked_aside
+            && lagging
+            && !leads
+            && now - monitor.standing_since() >= PAUSE_AFTER
+            && in_flight == 0;
+        shared.is_paused.store(pauses, Relaxed);
         let is_behind = lagging || standing == Standing::Stuck;
         if standing == Standing::Minority
             || is_behind && now - monitor.standing_since() > LAGGING_PATIENCE

@@ -48,13 +48,13 @@ struct Answer {
 }
 
 #[derive(Debug, Default)]
-pub struct Reach {
+pub struct QuorumRtt {
     answers: BTreeMap<MemberId, Answer>,
     strikes: u32,
     far_strikes: BTreeMap<MemberId, u32>,
 }
 
-impl Reach {
+impl QuorumRtt {
     /// Returns what to send, and to whom if not to all.
     pub fn hear(
         &mut self,
@@ -148,7 +148,7 @@ mod tests {
     /// sender and the receiver. Returns when it first hands over, and to whom.
     fn hand_over(delay_ms: impl Fn(u64, u64, u64) -> u64) -> Option<(u64, u64)> {
         let voters = [1, 2, 3, 4, 5].map(MemberId);
-        let mut members: BTreeMap<MemberId, Reach> = BTreeMap::new();
+        let mut members: BTreeMap<MemberId, QuorumRtt> = BTreeMap::new();
         let mut wire: BTreeMap<u64, Vec<(MemberId, MemberId, Probe)>> = BTreeMap::new();
         for ms in 0..10_000 {
             let now = Duration::from_millis(ms);
@@ -198,7 +198,7 @@ mod tests {
     /// Whom member 1 finds far after these pings, given their round trips to members 2 to 5.
     fn far_after(round_trips_ms: &[[u64; 4]]) -> Vec<u64> {
         let (voters, mut reach, mut far) =
-            ([1, 2, 3, 4, 5].map(MemberId), Reach::default(), vec![]);
+            ([1, 2, 3, 4, 5].map(MemberId), QuorumRtt::default(), vec![]);
         for (ping, round_trips_ms) in (10..).zip(round_trips_ms) {
             let now = PING_PERIOD * ping;
             for (&from, &ms) in voters[1..].iter().zip(round_trips_ms) {

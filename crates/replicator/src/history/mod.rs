@@ -15,7 +15,7 @@ use interlock_writeset::{Claim, Key, Position, Verdict, WriteSet};
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use search::{Evidence, Listings};
 
-use crate::state_machine::Ledger;
+use crate::state_machine::StateMachine;
 use crate::{CommitError, Standing};
 
 /// Checks of one write set. Each starts where the last ended, and so takes much less time.
@@ -66,8 +66,8 @@ pub async fn find_rival(
     table: Key,
     claims: Vec<Claim>,
 ) -> Result<Option<Key>, CommitError> {
-    let in_memory = move |ledger: &Ledger| {
-        let certifier = &ledger.certifier;
+    let in_memory = move |machine: &StateMachine| {
+        let certifier = &machine.certifier;
         let is_listed = |it: &Escalation| it.tables.contains(&table);
         if since < certifier.horizon() || certifier.escalations_after(since).any(is_listed) {
             return Err(claims);
@@ -75,7 +75,7 @@ pub async fn find_rival(
         let loses = |&claim: &Claim| certifier.last_rival(claim, since).is_none_or(|it| it > since);
         Ok(claims.into_iter().find(loses).map(Claim::key))
     };
-    let claims = match shared.with_ledger(in_memory).await {
+    let claims = match shared.with_machine(in_memory).await {
         Some(Ok(rival)) => return Ok(rival),
         Some(Err(claims)) => claims,
         None => return Err(CommitError::Refused(Standing::Stopped)),

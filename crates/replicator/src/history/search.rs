@@ -40,10 +40,10 @@ pub struct Evidence {
 impl Evidence {
     /// The history as far as this member has read the log.
     pub async fn gather(shared: &Shared, listings: Listings) -> Result<Self, CommitError> {
-        let ledger = shared.ledger().await.ok_or(CommitError::Refused(Standing::Stopped))?;
+        let machine = shared.machine().await.ok_or(CommitError::Refused(Standing::Stopped))?;
         // Read second, so that it has all that the certifier had forgotten.
         let (floor, mut segments) = shared.archive.contents();
-        let certifier = ledger.certifier;
+        let certifier = machine.certifier;
         segments.extend(certifier.segments().into_iter().map(Stored::Memory));
         let escalations = certifier.escalations_after(floor).cloned().collect();
         let (position, peer) = (certifier.position(), shared.peer.clone());
@@ -126,6 +126,8 @@ fn listed(command: &[u8], job: JobId) -> Result<Vec<Claim>, Incomplete> {
         (
             _,
             Command::Job(id, JobCommand::List(claims))
+            | Command::UnlockedJob(id, _, JobCommand::List(claims))
+            | Command::PartlyLockedJob(id, _, JobCommand::List(claims))
             | Command::WholeJob(_, id, _, JobCommand::List(claims)),
         ) if id == job => Ok(claims),
         _ => Ok(Vec::new()),

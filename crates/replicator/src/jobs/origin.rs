@@ -14,9 +14,9 @@ use super::{Job, JobCommand, JobError, Prepare, Sender};
 use crate::command::{Command, Reply};
 use crate::history::{self, Listings, REVALIDATIONS_MAX};
 use crate::locks::WorkerEdge;
+use crate::locks::screening::Backoff;
+use crate::locks::slow_commits::SlowCommit;
 use crate::resubmission::{FENCE_WAIT_MAX, fall_of};
-use crate::screening::Backoff;
-use crate::slow_commits::SlowCommit;
 use crate::state::{Shared, next_ticket};
 use crate::{CommitError, Fence, Writes};
 

@@ -16,7 +16,7 @@ use super::{Boundary, JobCommand, JobError, Sender};
 use crate::ClosedTables;
 use crate::command::Reply;
 use crate::history::{Evidence, Listings};
-use crate::slow_commits::SlowCommit;
+use crate::locks::slow_commits::SlowCommit;
 use crate::state::{Shared, next_ticket};
 
 const FRAGMENT_BYTES: u64 = 256 << 10;

@@ -58,10 +58,10 @@ pub enum Between {
 }
 
 impl Extended {
-    /// Draws a driver. One in four sends simple queries.
-    pub fn draw(random: &mut impl Rng) -> Option<Self> {
+    /// Draws a driver.
+    pub fn draw(random: &mut impl Rng) -> Self {
         let separators = [Between::Nothing, Between::Nothing, Between::Flush, Between::Sync];
-        random.random_ratio(3, 4).then(|| Self {
+        Self {
             is_named: random.random(),
             describes_first: random.random(),
             describes_portal: random.random(),
@@ -70,7 +70,7 @@ impl Extended {
             binary_results: random.random(),
             rows_max: *[0, 0, 0, 0, 1, 2].choose(random).expect("it is not empty"),
             between: *separators.choose(random).expect("it is not empty"),
-        })
+        }
     }
 }
 
@@ -80,8 +80,12 @@ impl Batch {
     }
 
     /// Cuts a transaction into batches. Most often each statement is one.
-    pub fn cut(statements: Vec<String>, session: usize, random: &mut impl Rng) -> Vec<Self> {
-        let extended = Extended::draw(random);
+    pub fn cut(
+        statements: Vec<String>,
+        session: usize,
+        extended: Option<Extended>,
+        random: &mut impl Rng,
+    ) -> Vec<Self> {
         let joined_share = *[0.0, 0.0, 0.0, 0.5, 1.0].choose(random).expect("it is not empty");
         let other = (session + random.random_range(1..ROLES.len())) % ROLES.len();
         let mut batches = Vec::<Self>::new();

@@ -5,6 +5,7 @@
 //! case races, so it has one right transcript, and one that fails can be shrunk.
 
 mod case;
+mod drawing;
 mod driver;
 mod reply;
 mod transcript;
@@ -15,31 +16,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use interlock_dev::{Mode, Modes, set_locking};
-use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
 
 pub use self::case::Case;
-use self::case::{Batch, ROLES};
+use self::case::ROLES;
+pub use self::drawing::{CASE_STATEMENTS, Profile};
 pub use self::transcript::Difference;
-use self::transcript::{Recorder, Transcript};
-use crate::generator::Generator;
-use crate::grammar::Grammar;
+use self::transcript::Transcript;
+use crate::Target;
 use crate::target::OWNER;
-use crate::{Target, catalog};
-
-/// Statements in a case. More would seldom meet, as generated keys leave the grammar's range.
-pub const CASE_STATEMENTS: usize = 500;
-
-/// The rules that a case begins with, and how often each is drawn.
-const OPENING: [(&str, usize); 3] = [("create_table", 2), ("create_any_table", 1), ("filling", 30)];
-
-/// How often a transaction changes the schema.
-const MIGRATION_SHARE: f64 = 0.07;
-
-/// How often an earlier transaction is sent again, so that its named statements meet other rows,
-/// settings and schemas.
-const REPEAT_SHARE: f64 = 0.2;
 
 /// After this long, a failing case is reported as small as it has become.
 const SHRINKING_TIME_MAX: Duration = Duration::from_secs(60);
@@ -83,8 +67,8 @@ impl Comparison {
     }
 
     /// Draws the case that `seed` decides, and runs it everywhere.
-    pub fn run(&mut self, seed: u64) -> Result<Option<Mismatch>> {
-        let (case, expected) = self.draw(seed)?;
+    pub fn run(&mut self, seed: u64, profile: Profile) -> Result<Option<Mismatch>> {
+        let (case, expected) = drawing::draw(&self.plain, self.modes, profile, seed)?;
         self.check(case, &expected)
     }
 
@@ -119,51 +103,6 @@ impl Comparison {
             }
         }
         Ok(None)
-    }
-
-    fn draw(&self, seed: u64) -> Result<(Case, Transcript)> {
-        let (random, mut grammar) = (&mut StdRng::seed_from_u64(seed), Grammar::compared());
-        grammar.skew(random);
-        let modes = ROLES.map(|_| self.modes.draw(random));
-        let mut case = Case { modes, transactions: Vec::new() };
-        let mut recorder = Recorder::begin(&self.plain, modes)?;
-        let mut reader = self.plain.members[0].dial(OWNER, "")?;
-        let mut opening =
-            OPENING.iter().flat_map(|&(rule, times)| std::iter::repeat_n(rule, times));
-        let (mut catalog, mut repeatable) = (Vec::new(), Vec::<Vec<Batch>>::new());
-        while case.statement_count() < CASE_STATEMENTS {
-            let (rule, session) = match opening.next() {
-                Some(rule) => (rule, 0),
-                None if random.random_bool(MIGRATION_SHARE) => ("migration", 0),
-                None => ("transaction", random.random_range(1..ROLES.len())),
-            };
-            let mut batches = match repeatable.choose(random) {
-                Some(earlier) if random.random_bool(REPEAT_SHARE) => earlier.clone(),
-                _ => {
-                    let (role, focus) = (ROLES[session], case.transactions.len() as u64 / 16);
-                    let mut generator =
-                        Generator { grammar: &grammar, catalog: &catalog, random, role, focus };
-                    Batch::cut(generator.statements(rule), session, random)
-                }
-            };
-            if rule == "migration" {
-                // On a group, a schema change may leave gaps in sequences.
-                batches.push(Batch::simple(session, "ROLLBACK"));
-                batches.push(Batch::simple(session, "CALL shop.align_sequences()"));
-            }
-            recorder.run(&batches);
-            match rule {
-                "transaction" => repeatable.push(batches.clone()),
-                "filling" => {}
-                _ => {
-                    let rows = reader.query(catalog::QUERY)?.into_iter().flat_map(|it| it.rows);
-                    catalog =
-                        rows.map(|row| serde_json::from_str(&row[0])).collect::<Result<_, _>>()?;
-                }
-            }
-            case.transactions.push(batches);
-        }
-        Ok((case, recorder.finish()?))
     }
 }
 

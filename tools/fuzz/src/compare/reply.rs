@@ -132,6 +132,26 @@ pub fn without_row_order(mut replies: Vec<Reply>, batch: &Batch) -> Vec<Reply> {
     kept
 }
 
+/// Removes what a Bind has answered just before a bad value. A custom plan finds that at the Bind and a generic
+/// one at the Execute, and which a statement gets depends on how often its backend has run it.
+pub fn without_choice_of_plan(replies: Vec<Reply>) -> Vec<Reply> {
+    let mut kept = Vec::new();
+    for reply in replies {
+        if reply.sqlstate().is_some_and(|it| it.starts_with("22"))
+            && let [before @ .., Reply::Bare("BindComplete")]
+            | [
+                before @ ..,
+                Reply::Bare("BindComplete"),
+                Reply::Columns(_) | Reply::Bare("NoData"),
+            ] = &kept[..]
+        {
+            kept.truncate(before.len());
+        }
+        kept.push(reply);
+    }
+    kept
+}
+
 /// Whether the error is a bad value, a violated constraint or policy, or a trigger's refusal.
 fn is_about_a_row(sqlstate: &str) -> bool {
     ["22", "23", "42501", "54000", "P0001"].iter().any(|class| sqlstate.starts_with(class))

@@ -8,12 +8,15 @@ use interlock_dev::Mode;
 use super::Tally;
 use super::case::{Batch, Case, ROLES};
 use super::driver::Driver;
-use super::reply::{Reply, without_row_order};
+use super::reply::{Reply, without_choice_of_plan, without_row_order};
 use crate::Target;
 use crate::target::OWNER;
 
 /// Returns every row of a case's tables. Their owner may see all.
 const ALL_ROWS: &str = "SELECT * FROM shop.all_rows() ORDER BY 1";
+
+/// One thread sends for all sessions, so a statement that waits for a lock would never get it.
+const IMPATIENCE: &str = "-c lock_timeout=50ms";
 
 /// All that a target answered.
 #[derive(Default)]
@@ -43,24 +46,49 @@ pub struct Recorder<'a> {
     target: &'a Target,
     sessions: Vec<Driver>,
     transactions_run: usize,
+    modes: [Mode; ROLES.len()],
+    may_differ: bool,
     transcript: Transcript,
 }
 
 impl<'a> Recorder<'a> {
+    /// Runs a case from its start, so that more can follow.
+    pub fn after(case: &Case, target: &'a Target) -> Result<Self> {
+        let mut recorder = Self::begin(target, case.modes)?;
+        case.transactions.iter().for_each(|transaction| recorder.run(transaction));
+        Ok(recorder)
+    }
+
     /// Removes what the last case left, and opens new sessions.
-    pub fn begin(target: &'a Target, modes: [Mode; ROLES.len()]) -> Result<Self> {
+    fn begin(target: &'a Target, modes: [Mode; ROLES.len()]) -> Result<Self> {
         let reset = target.members[0].dial(OWNER, "")?.query(include_str!("reset.sql"));
         reset.context("could not begin a case")?;
         let open = |(session, mode)| {
             let is_one_snapshot = target.group.is_none() && mode == Mode::Optimistic;
             let mode = if is_one_snapshot { Mode::RepeatableRead } else { mode };
-            target.member_of(session).dial(ROLES[session], mode.options()).map(Driver::new)
+            let impatience = if target.group.is_none() { IMPATIENCE } else { "" };
+            let options = format!("{} {impatience}", mode.options());
+            target.member_of(session).dial(ROLES[session], &options).map(Driver::new)
         };
         let sessions = modes.into_iter().enumerate().map(open).collect::<Result<_>>()?;
-        Ok(Self { target, sessions, transactions_run: 0, transcript: Transcript::default() })
+        Ok(Self {
+            target,
+            sessions,
+            transactions_run: 0,
+            modes,
+            may_differ: false,
+            transcript: Transcript::default(),
+        })
     }
 
-    pub fn run(&mut self, transaction: &[Batch]) {
+    /// Runs a transaction, and returns whether a group must answer it in the same way.
+    pub fn run_and_judge(&mut self, transaction: &[Batch]) -> bool {
+        self.may_differ = false;
+        self.run(transaction);
+        !self.may_differ
+    }
+
+    fn run(&mut self, transaction: &[Batch]) {
         transaction.iter().for_each(|batch| self.send(batch));
         for session in 0..self.sessions.len() {
             if !self.sessions[session].is_idle() {
@@ -82,17 +110,28 @@ impl<'a> Recorder<'a> {
     }
 
     fn send(&mut self, batch: &Batch) {
-        let replies = without_row_order(self.sessions[batch.session].run(batch), batch);
+        let replies = without_choice_of_plan(self.sessions[batch.session].run(batch));
+        let replies = without_row_order(replies, batch);
+        self.may_differ |= may_differ(batch, &replies, self.modes[batch.session]);
         let (transaction, statements) = (self.transactions_run, batch.statements.clone());
         self.transcript.exchanges.push(Exchange { transaction, statements, replies });
     }
 }
 
+/// Whether one session has met another's writes, or a group would run the batch twice and so skip serial numbers.
+fn may_differ(batch: &Batch, replies: &[Reply], mode: Mode) -> bool {
+    let mentions = |words: &[&str]| {
+        batch.statements.iter().any(|sql| words.iter().any(|word| sql.contains(word)))
+    };
+    let draws_again_after_error = (mode != Mode::Optimistic || mentions(&["READ COMMITTED"]))
+        && mentions(&["UPDATE", "DELETE"])
+        && mentions(&["INSERT", "DEFAULT", "nextval"]);
+    replies.iter().filter_map(Reply::sqlstate).any(|it| it == "55P03" || draws_again_after_error)
+}
+
 impl Transcript {
     pub fn of(case: &Case, target: &Target) -> Result<Self> {
-        let mut recorder = Recorder::begin(target, case.modes)?;
-        case.transactions.iter().for_each(|transaction| recorder.run(transaction));
-        recorder.finish()
+        Recorder::after(case, target)?.finish()
     }
 
     /// Compares a group's transcript with this one, which is plain PostgreSQL's.

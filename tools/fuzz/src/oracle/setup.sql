@@ -64,7 +64,7 @@ CREATE OR REPLACE FUNCTION oracle.contents(with_definitions bool) RETURNS SETOF 
 LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET timezone = UTC SET datestyle = 'ISO, MDY' SET intervalstyle = postgres
 SET extra_float_digits = 1 SET bytea_output = hex SET quote_all_identifiers = off
-SET standard_conforming_strings = on SET force_parallel_mode = off SET max_parallel_workers_per_gather = 0
+SET standard_conforming_strings = on SET max_parallel_workers_per_gather = 0
 SET enable_seqscan = on SET enable_indexscan = on SET enable_hashjoin = on SET enable_nestloop = on
 AS $$
 DECLARE

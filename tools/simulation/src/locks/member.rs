@@ -223,7 +223,8 @@ impl Member {
             manager.release(held.registration, &release);
         }
         if let Some(held) = &set.locks {
-            self.proxy.follow_release(held.registration, &LockRelease::of_write_set(held, true));
+            let release = LockRelease::of_write_set(held, true);
+            self.proxy.follow_release(self.certifier.position(), held.registration, &release);
         }
         self.decided.push(name);
         (name, verdict)

@@ -84,7 +84,7 @@ impl World {
             }
             Event::Local(_, Local::Flushed) => self.flush(id),
             Event::Local(_, Local::Fetched(from)) => {
-                let read = process.log.shelf().read(from, 2048);
+                let read = process.log.segment_set().read(from, 2048);
                 self.tally.add("reads from disk for followers", 1);
                 let entries = self.unless_damaged(id, from, read).unwrap_or_default();
                 self.order(id, |node| node.fetched(entries));
@@ -168,7 +168,7 @@ impl World {
         if self.cuts.contains(&(from, to)) || self.dice.percent(self.weather.loss_percent) {
             return;
         }
-        if let (Some(Bug::SuspectsVote), Body::Grant { .. })
+        if let (Some(Bug::SuspectsVote), Body::VoteGranted { .. })
         | (Some(Bug::SuspectsConfirm), Body::InTerm(_))
         | (Some(Bug::SuspectsAcknowledge), Body::Appended { .. }) = (self.bug, &message.body)
         {
@@ -243,17 +243,17 @@ impl World {
             "member {id} cannot read {index}: {:?}",
             read.err()
         );
-        let shelf = machine.process.as_ref()?.log.shelf().clone();
-        if shelf.trim_damage(index, machine.checkpoint.index).is_ok_and(|is_gone| is_gone) {
+        let segment_set = machine.process.as_ref()?.log.segment_set().clone();
+        if segment_set.trim_damage(index, machine.checkpoint.index).is_ok_and(|is_gone| is_gone) {
             self.note("corrupt segments trimmed", id);
-            self.order(id, |node| node.trimmed(shelf.base()));
+            self.order(id, |node| node.trimmed(segment_set.base()));
         } else {
             // Healing turns the log into an old copy, which takes room in the budget for those.
-            let has_others = Membership::committed_in(&shelf.outline()).voters.len() > 1;
+            let has_others = Membership::committed_in(&segment_set.outline()).voters.len() > 1;
             if has_others && self.may_forget(id) {
                 self.machines.get_mut(&id)?.forgetful = true;
                 self.note("corrupt segments abandoned", id);
-                let _ = shelf.abandon_from(index);
+                let _ = segment_set.abandon_from(index);
             }
             self.kill(id);
         }
@@ -269,16 +269,16 @@ impl World {
         if process.is_applying {
             machine.checkpoint = process.ledger.clone();
         }
-        let shelf = process.log.shelf().clone();
+        let segment_set = process.log.segment_set().clone();
         let is_stranded = process.is_applying && process.node.status().needs_state;
         loop {
-            match shelf.tend(machine.checkpoint.index) {
+            match segment_set.tend(machine.checkpoint.index) {
                 Ok(true) => {}
                 Ok(false) => break,
                 Err(_) => return self.stop_for_disk(id),
             }
         }
-        self.order(id, |node| node.trimmed(shelf.base()));
+        self.order(id, |node| node.trimmed(segment_set.base()));
         if is_stranded {
             self.begin_search(id);
         }

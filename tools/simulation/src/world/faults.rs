@@ -52,9 +52,11 @@ impl World {
             assert!(machine.disk.was_tampered_with(), "a crash of {id} was taken for corruption");
         }
         let incarnation = self.dice.roll();
-        let outline = log.shelf().outline();
+        let outline = log.segment_set().outline();
         let is_fooled = machine.last_life.is_some_and(|last| match self.bug {
-            Some(Bug::WitnessIgnoresLog) => !last.was_suspect && last.ballot == outline.ballot,
+            Some(Bug::WitnessIgnoresLog) => {
+                !last.was_suspect && last.term_and_vote == outline.term_and_vote
+            }
             Some(Bug::SuspectResumes) => !last.is_disk_swapped && outline.last() > 0,
             _ => false,
         });
@@ -128,9 +130,9 @@ impl World {
             let _ = process.log.write(mem::take(&mut process.flushing));
             memory.die_with(None);
         }
-        let (ballot, was_suspect) =
-            (process.log.shelf().outline().ballot, process.node.status().suspect);
-        *last_life = Some(LastLife { ballot, was_suspect, is_disk_swapped: false });
+        let (term_and_vote, was_suspect) =
+            (process.log.segment_set().outline().term_and_vote, process.node.status().suspect);
+        *last_life = Some(LastLife { term_and_vote, was_suspect, is_disk_swapped: false });
         disk.fail_after(None);
         true
     }

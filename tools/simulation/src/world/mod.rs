@@ -11,7 +11,7 @@ use std::time::Duration;
 pub use faults::Backup;
 use interlock_consensus::{Change, Index, Membership, Node, Stamper, Status};
 use interlock_locks::EntryId;
-use interlock_logstore::{Ballot, Log};
+use interlock_logstore::{Log, TermAndVote};
 use interlock_writeset::MemberId;
 
 use self::events::{Event, Local};
@@ -48,7 +48,7 @@ struct Machine {
 /// How the last process ended. Only planted bugs look at it.
 #[derive(Clone, Copy)]
 struct LastLife {
-    ballot: Ballot,
+    term_and_vote: TermAndVote,
     was_suspect: bool,
     is_disk_swapped: bool,
 }

@@ -8,6 +8,7 @@ mod bookings;
 mod causes;
 mod commits;
 mod constraints;
+mod feed;
 mod first_writer;
 mod graph;
 mod ledger;
@@ -57,6 +58,9 @@ pub enum Anomaly {
     ForeignKeyViolation,
     RepeatedSequenceValue,
     SequenceOutOfOrder,
+    FeedSkipped,
+    FeedWrong,
+    FeedOutOfOrder,
     WrongError,
     UnexplainedError,
     MemberBroke,
@@ -94,6 +98,9 @@ impl fmt::Display for Anomaly {
             Self::ForeignKeyViolation => "foreign key violated",
             Self::RepeatedSequenceValue => "repeated sequence value",
             Self::SequenceOutOfOrder => "sequence values against the order of the calls",
+            Self::FeedSkipped => "the change feed skipped a commit",
+            Self::FeedWrong => "the change feed gave what did not commit, or not as it did",
+            Self::FeedOutOfOrder => "the change feed gave commits out of order",
             Self::WrongError => "wrong error",
             Self::UnexplainedError => "an error that no fault or rival explains",
             Self::MemberBroke => "a member diverged or crashed by itself",
@@ -173,6 +180,7 @@ pub fn check(history: &History) -> Findings {
     bookings::check(history, &reference.tables, &ledger, &mut findings);
     mutexes::check(history, &reference.tables, &ledger, &mut findings);
     schema::check(history, &reference.tables, &ledger, &mut findings);
+    feed::check(history, &reference.tables, &mut findings);
     answers::check_outcomes(history, &ledger, &mut findings);
     if let Some(restored) = &history.restore {
         restore::check(history, restored, &ledger, &mut findings);

@@ -2,6 +2,7 @@
 //! rule by which a client draws them. `check/` has a module of the same name for each.
 
 pub mod bookings;
+pub mod feed;
 pub mod locks;
 pub mod mutexes;
 pub mod restore;
@@ -23,4 +24,6 @@ pub enum Workload {
     Restore,
     /// Advisory, row and table locks, each of which guards rows that nothing else protects
     Mutexes,
+    /// Consumers of the change feed, which move from member to member
+    Feed,
 }

@@ -1,5 +1,6 @@
 //! The checker finds each anomaly when it is planted, by its right name, and nothing else.
 
+mod feed;
 mod causes;
 mod modes;
 mod planted;

@@ -122,6 +122,8 @@ impl Restart {
             (now, [copy(now.xip, now.xcnt as usize), copy(now.subxip, now.subxcnt as usize)])
         };
         (snapshot.xip, snapshot.subxip) = (running[0].as_mut_ptr(), running[1].as_mut_ptr());
+        // It owns its arrays, so it is as lasting as a registered one, which PostgreSQL 18 asserts.
+        snapshot.regd_count = 1;
         let restart = Self { command: command(), snapshot, _running: running };
         RESTART.with(|it| *it = Some(restart));
     }

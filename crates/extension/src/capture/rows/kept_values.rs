@@ -10,7 +10,7 @@ use pgrx::pg_sys::{self, ItemPointerData, Oid, Relation};
 use super::duplicates::{Command, command};
 use crate::data::table::{Index, OpenIndexes, Table, Tuple, Version, place_of};
 use crate::pg::backend::{Local, Scratch};
-use crate::schema::replay::validation::Constraint;
+use crate::pg::constraint::Constraint;
 
 /// The last update of a version that the transaction had written itself.
 struct Update {

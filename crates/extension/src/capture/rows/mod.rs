@@ -5,17 +5,14 @@
 //! and are read once, at a cut.
 
 pub mod duplicates;
-mod encode;
 pub mod kept_values;
 pub mod locks;
-mod lookalikes;
 pub mod routing;
 pub mod speculation;
 mod trigger;
 
 use crate::data::keys::Strength;
 use crate::data::values::is_founding;
-pub use encode::{Encoder, capture_all};
 use interlock_changes::net::{Place, Run, Write};
 use pgrx::pg_sys::{self, Oid, Relation};
 pub use trigger::attach;
@@ -37,7 +34,7 @@ pub struct Event {
     pub table: Oid,
     pub action: Action,
     /// The same was done to this many rows, whose places follow one another.
-    count: u32,
+    pub count: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

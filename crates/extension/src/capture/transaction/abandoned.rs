@@ -11,8 +11,7 @@ use super::snapshot;
 use crate::data::last_change;
 use crate::data::table::{LockKeys, Table};
 use crate::pg::backend::{Local, pointers};
-use crate::pg::compat;
-use crate::session;
+use crate::pg::{compat, link};
 
 /// Whether the transaction has begun to write, and has not been handed off.
 static WRITING: Local<bool> = Local::new(false);
@@ -75,6 +74,6 @@ pub fn at_abort() {
     if !tables.is_empty() {
         // SAFETY: a plain global. It is not the owner of a `SECURITY DEFINER` function.
         let role = unsafe { pg_sys::GetOuterUserId() }.to_u32();
-        session::tell_gateway(&Report::Abandoned(Abandoned { role, tables }));
+        link::tell_gateway(&Report::Abandoned(Abandoned { role, tables }));
     }
 }

@@ -9,10 +9,10 @@ use rustc_hash::FxHashSet;
 
 use crate::capture::rows::{Action, Event};
 use crate::data::table::tid_of;
-use crate::hooks::Utility;
 use crate::pg::catalog::resolve;
 use crate::pg::compat;
 use crate::pg::tree::{Tree, all};
+use crate::pg::utility::Utility;
 
 /// A vacuum reads all of a table's indexes. It is worth that if at least one in this many of the
 /// table's pages has a new row.

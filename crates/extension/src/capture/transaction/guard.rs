@@ -3,54 +3,26 @@
 //! PostgreSQL's statistics count every row that a transaction writes, whatever wrote it, and follow
 //! savepoints. Those counts must match the rows that capture was told about.
 
-use interlock_changes::net::Write;
 use pgrx::pg_sys::{self, Oid};
 use rustc_hash::FxHashMap;
 
 use super::with;
 use crate::pg::backend::{cells, text};
+use crate::pg::catalog;
+use crate::pg::compat::{self, Counts};
 use crate::pg::error::refuse;
-use crate::pg::{catalog, compat};
 
 /// `pg_largeobject` and `pg_largeobject_metadata`.
 const LARGE_OBJECT_CATALOGS: [u32; 2] = [2613, 2995];
 
-/// How many rows of one table were written in each way. Each only grows, so no write can hide another.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Counts {
-    pub inserted: i64,
-    pub updated: i64,
-    pub deleted: i64,
-}
-
-impl Counts {
-    pub fn add(&mut self, write: Write) {
-        self.inserted += i64::from(write.old.is_none());
-        self.deleted += i64::from(write.new.is_none());
-        self.updated += i64::from(write.old.is_some() && write.new.is_some());
-    }
-}
-
-impl std::ops::Sub for Counts {
-    type Output = Self;
-
-    fn sub(self, other: Self) -> Self {
-        Self {
-            inserted: self.inserted - other.inserted,
-            updated: self.updated - other.updated,
-            deleted: self.deleted - other.deleted,
-        }
-    }
-}
-
 /// For each table, the writes that are accounted for.
-pub type Ledger = FxHashMap<Oid, Counts>;
+pub type WriteCounts = FxHashMap<Oid, Counts>;
 
 /// Accounts for a row that `ON CONFLICT` inserted and took back. PostgreSQL counts an insert and a
 /// delete, and fires no trigger.
 pub fn note_withdrawn(table: Oid) {
     with(|transaction| {
-        let counts = transaction.ledger.entry(table).or_default();
+        let counts = transaction.write_counts.entry(table).or_default();
         counts.inserted += 1;
         counts.deleted += 1;
     });
@@ -59,7 +31,7 @@ pub fn note_withdrawn(table: Oid) {
 /// Accounts for a row that we add to a table of our own, and that each replay adds for itself.
 pub fn note_own_insert(table: Oid) {
     if crate::pg::settings::is_client() {
-        with(|transaction| transaction.ledger.entry(table).or_default().inserted += 1);
+        with(|transaction| transaction.write_counts.entry(table).or_default().inserted += 1);
     }
 }
 
@@ -85,7 +57,7 @@ pub fn check(occasion: Occasion) {
 }
 
 /// The writes to permanent tables that are not accounted for, or not yet.
-pub fn outstanding() -> Ledger {
+pub fn outstanding() -> WriteCounts {
     // SAFETY: only compares the number.
     let is_catalog = |table| unsafe { pg_sys::IsCatalogRelationOid(table) };
     discrepancies()
@@ -96,17 +68,17 @@ pub fn outstanding() -> Ledger {
 
 /// Accepts what DDL writes without capture: catalogs but for large objects, and the tables that it
 /// fills, except for what is `outstanding`. Only an extension's script may write any table.
-pub fn settle(outstanding: &Ledger, is_script: bool) {
+pub fn settle(outstanding: &WriteCounts, is_script: bool) {
     let mut written = Vec::new();
     compat::written_tables(|table, counts| written.push((table, counts)));
     for (table, counts) in written {
         let counts = counts - outstanding.get(&table).copied().unwrap_or_default();
-        let is_settled = with(|it| it.ledger.get(&table) == Some(&counts));
+        let is_settled = with(|it| it.write_counts.get(&table) == Some(&counts));
         if !is_settled
             && !LARGE_OBJECT_CATALOGS.contains(&table.to_u32())
             && (is_script || may_be_filled_by_ddl(table))
         {
-            with(|transaction| transaction.ledger.insert(table, counts));
+            with(|transaction| transaction.write_counts.insert(table, counts));
         }
     }
 }
@@ -137,7 +109,7 @@ pub fn check_local_commit() {
 fn discrepancies() -> Vec<(Oid, Counts)> {
     let mut found = Vec::new();
     compat::written_tables(|table, counts| {
-        let known = with(|it| it.ledger.get(&table).copied().unwrap_or_default());
+        let known = with(|it| it.write_counts.get(&table).copied().unwrap_or_default());
         found.extend((known != counts).then(|| (table, counts - known)));
     });
     found

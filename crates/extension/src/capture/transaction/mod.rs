@@ -1,27 +1,23 @@
-//! The write set of the running transaction. All but its name, its fence and the claims of its
-//! locks follows savepoints.
+//! The write set of the running transaction. All but its name and its fence follows savepoints.
 
 pub mod abandoned;
-pub mod bitmap_scans;
 pub mod bloat;
 pub mod caught_conflicts;
 pub mod guard;
-pub mod hand_off;
-pub mod in_place;
 pub mod local_values;
 pub mod overtaken;
 pub mod read_committed;
+pub mod seal;
 pub mod snapshot;
 mod spool;
 pub mod start;
 pub mod statement;
 pub mod workers;
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use self::spool::SpoolFile;
-use crate::capture::rows::{self, Action, Encoder, Event};
+use crate::capture::rows::{self, Action, Event};
 pub use crate::data::position::visible as visible_position;
 use crate::data::table::Table;
 use crate::pg::allocation::append;
@@ -29,9 +25,9 @@ use crate::pg::backend::Local;
 use crate::pg::error::{fail, raise};
 use crate::pg::link;
 use crate::pg::settings::{WRITE_SET_KB_MAX, is_client, threshold};
-use guard::{Ledger, Occasion};
+use guard::{Occasion, WriteCounts};
 use interlock_changes::{Change, Rows, keys};
-use interlock_link::{Answer, Ask, Lock, LockMode, WaitPolicy};
+use interlock_link::{Answer, Ask};
 use interlock_writeset::{
     Claim, FenceId, JobSpec, Key, Position, TransactionId, Verdict, WriteSet, codec,
 };
@@ -49,10 +45,6 @@ const PIECE_BYTES_MAX: usize = 960 << 20;
 
 /// Claims on rows that a write set holds. Further ones go to the spool.
 pub const CLAIMS_MAX: usize = 32 << 10;
-
-/// Advisory locks that a transaction claims one by one. With more it claims them all at once, and
-/// so conflicts with every writer that holds any.
-const LOCK_CLAIMS_MAX: usize = 16 << 10;
 
 /// Claims that are searched to avoid repeating one.
 const SEARCHED_CLAIMS_MAX: usize = 256;
@@ -73,7 +65,7 @@ struct Transaction {
     /// a savepoint could undo that cut.
     events: Vec<Event>,
     cut_at: usize,
-    ledger: Ledger,
+    write_counts: WriteCounts,
     ran_ddl: bool,
     /// How many events the last compaction left.
     compacted: usize,
@@ -86,12 +78,6 @@ struct Transaction {
     /// Runs of `claims`, each by its length and its table.
     tables: Vec<(u32, Rc<str>)>,
     late_claims: Vec<(Position, Claim, Rc<str>)>,
-    /// Every advisory lock that it has held.
-    lock_claims: BTreeSet<Claim>,
-    /// Locks that it has taken, and whose last holder its snapshot may miss.
-    unchecked_locks: Vec<Claim>,
-    /// Those that another session released after the snapshot.
-    late_locks: BTreeSet<Claim>,
     /// Rows were encoded while the schema change after this position had yet to be announced.
     encoded_at: Option<Position>,
     alone: bool,
@@ -100,7 +86,6 @@ struct Transaction {
     name: Option<TransactionId>,
     fence: Option<FenceId>,
     savepoints: Vec<Savepoint>,
-    encoder: Option<Box<Encoder>>,
     /// The most that it has held.
     peak_bytes: usize,
 }
@@ -109,7 +94,7 @@ struct Transaction {
 struct Savepoint {
     events: usize,
     cut_at: usize,
-    ledger: Ledger,
+    write_counts: WriteCounts,
     changes: usize,
     spool: spool::Mark,
     weight: usize,
@@ -165,8 +150,10 @@ impl Transaction {
 }
 
 static CURRENT: Local<Option<Transaction>> = Local::new(None);
-static CAPTURING: Local<bool> = Local::new(true);
-static EXCUSED: Local<bool> = Local::new(false);
+/// Off while a statement runs that every member repeats.
+pub static CAPTURING: Local<bool> = Local::new(true);
+/// On while a schema change runs.
+pub static EXCUSED: Local<bool> = Local::new(false);
 static ROWS_CAPTURED: Local<u64> = Local::new(0);
 
 fn with<R>(use_it: impl FnOnce(&mut Transaction) -> R) -> R {
@@ -193,7 +180,7 @@ pub fn note(event: Event) {
     }
     let bytes = with(|it| {
         if let Action::Wrote(write) = event.action {
-            it.ledger.entry(event.table).or_default().add(write);
+            it.write_counts.entry(event.table).or_default().add(write);
             ROWS_CAPTURED.with(|count| *count += 1);
         }
         // Many children in a row check the same parent.
@@ -213,6 +200,11 @@ pub fn note(event: Event) {
 /// How many writes this backend has ever captured.
 pub fn rows_captured() -> u64 {
     ROWS_CAPTURED.get()
+}
+
+/// The claims so far that are checked from its snapshot.
+pub fn claims_from_snapshot() -> Vec<Claim> {
+    with(|it| it.claims.clone())
 }
 
 /// Whether it claims this key, for a transaction that has few claims. A larger one may say no.
@@ -244,33 +236,6 @@ pub fn claim(claim: Claim, table: &str) {
     });
 }
 
-/// An advisory lock has been granted, and its earlier holders' commits are visible on this member.
-/// The snapshot moves past them if it can. `released_at` covers what they may have committed
-/// through other connections, with no claim on the lock.
-pub fn lock_granted(claim: Claim, is_for_session: bool, released_at: Position) {
-    start::move_to_present();
-    if crate::pg::isolation::is_read_committed()
-        || snapshot::advance()
-        || snapshot::advance_in_first_statement()
-    {
-        return;
-    }
-    let is_late = snapshot::position() < released_at;
-    if is_for_session {
-        return with(|it| {
-            it.unchecked_locks.push(claim);
-            it.late_locks.extend(is_late.then_some(claim));
-        });
-    }
-    // SAFETY: a plain global. One that cannot write cannot lose at its commit either.
-    let may_write = unsafe { !pg_sys::XactReadOnly };
-    if is_late || may_write && known_rival(start::position(), keys::ADVISORY, vec![claim]).is_some()
-    {
-        crate::locks::note_unheard(crate::locks::Unused::Last);
-        raise_missed_holder();
-    }
-}
-
 /// The key of one of these claims within `table` that would lose to a commit after `since`,
 /// as far as this member has read the log.
 pub fn known_rival(since: Position, table: Key, claims: Vec<Claim>) -> Option<Key> {
@@ -278,56 +243,6 @@ pub fn known_rival(since: Position, table: Key, claims: Vec<Claim>) -> Option<Ke
         Answer::Rival(key) => key,
         other => unreachable!("asked for a rival and got {other:?}"),
     }
-}
-
-/// Raises `40001` if the snapshot is older than the last release of any of its advisory locks. The
-/// transaction is about to be handed off.
-pub fn check_late_locks() {
-    if with(|it| !it.late_locks.is_empty()) {
-        crate::locks::note_unheard(crate::locks::Unused::OfMessage);
-        raise_missed_holder();
-    }
-}
-
-/// Raises `40001` if the snapshot misses the last holder of one of its locks. A statement is about
-/// to use a table.
-///
-/// The commit would be too late to tell: this transaction may only read, or roll back, and a later
-/// one may write on the strength of what it saw.
-pub fn before_use_of_table() {
-    check_locks(with(|it| it.unchecked_locks.clone()));
-}
-
-/// Raises `40001` if the snapshot misses the last holder of any of its locks. The transaction is
-/// about to do something that takes effect at once, whether it commits or not.
-pub fn before_immediate_effect() {
-    crate::locks::check_not_lost(false);
-    if crate::pg::isolation::is_read_committed() {
-        return;
-    }
-    // Rows have their claims only after a cut.
-    if guard::outstanding().is_empty() {
-        encode_events();
-    }
-    check_locks(with(|it| it.lock_claims.iter().chain(&it.claims).copied().collect()));
-}
-
-/// Whether it has held an advisory lock at any time, or holds one that its session took earlier.
-pub fn has_held_advisory_lock() -> bool {
-    with(|it| !it.lock_claims.is_empty()) || crate::session::has_advisory_locks()
-}
-
-fn check_locks(checks: Vec<Claim>) {
-    if checks.is_empty() {
-        return;
-    }
-    if with(|it| checks.iter().any(|claim| it.late_locks.contains(claim))) {
-        raise_missed_holder();
-    }
-    if has_rival(checks) {
-        raise_missed_holder();
-    }
-    with(|it| it.unchecked_locks.clear());
 }
 
 /// Asks the group whether any of these claims would lose to a commit that the snapshot misses.
@@ -351,18 +266,6 @@ pub fn raise_missed_holder() -> ! {
 /// Whether a schema change is running.
 pub fn is_in_ddl() -> bool {
     EXCUSED.get()
-}
-
-/// Claims an advisory lock from the snapshot, if the transaction turns out to write.
-///
-/// What it read under the lock may be older than the last holder's commit. Neither an unlock nor a
-/// rollback to a savepoint takes back what it has learned, so the claim outlasts both.
-pub fn claim_lock(claim: Claim) {
-    with(|it| {
-        let is_full = it.lock_claims.len() >= LOCK_CLAIMS_MAX;
-        it.lock_claims.insert(Claim::shared(keys::ADVISORY));
-        it.lock_claims.insert(if is_full { Claim::exclusive(keys::ADVISORY) } else { claim });
-    });
 }
 
 /// Adds a claim that is checked only against commits that are not yet visible on this member.
@@ -438,17 +341,9 @@ pub fn claim_on(table: &Table, claim: Claim) {
     });
 }
 
-/// Turns the rows written so far into changes, as their tables stand now.
-pub fn cut() {
-    if is_capturing() {
-        guard::check(Occasion::SchemaChange);
-    }
-    encode_events();
-}
-
-fn encode_events() {
-    crate::data::sandbox::before_write();
-    let pending = with(|it| {
+/// Begins a cut: returns what has been noted since the last one, if anything has.
+pub fn take_uncut_events() -> Option<Vec<Event>> {
+    with(|it| {
         if it.cut_at == it.events.len() {
             return None;
         }
@@ -462,30 +357,36 @@ fn encode_events() {
             it.events[it.cut_at..].to_vec()
         };
         it.cut_at = it.events.len();
-        Some((events, it.encoder.take().unwrap_or_default()))
-    });
-    let Some((mut events, mut encoder)) = pending else { return };
-    // Names in the write set must be no older than the position that it is certified from.
-    with(|it| it.encoded_at = it.encoded_at.or(crate::data::position::announcing_after()));
-    // SAFETY: a transaction is running.
-    unsafe { pg_sys::AcceptInvalidationMessages() };
-    events.sort_unstable_by_key(|event| event.table.to_u32());
-    // SAFETY: a transaction is running. Fetching a TOASTed value needs a snapshot to be active.
-    unsafe { pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot()) };
-    for events in events.chunk_by(|one, other| one.table == other.table) {
-        encoder.encode(events);
-        if with(|it| it.spool.is_some()) && bloat::is_worth_reclaiming(events) {
-            with(|it| it.spool.iter_mut().for_each(|it| it.add_bloated_table(events[0].table)));
-        }
+        it.encoded_at = it.encoded_at.or(crate::data::position::announcing_after());
+        Some(events)
+    })
+}
+
+/// Has the member vacuum the table of these events later, if a large transaction's rollback will bloat it.
+pub fn note_bloat(events: &[Event]) {
+    if with(|it| it.spool.is_some()) && bloat::is_worth_reclaiming(events) {
+        with(|it| it.spool.iter_mut().for_each(|it| it.add_bloated_table(events[0].table)));
     }
+<<<<<<< HEAD
     // SAFETY: it was pushed above.
     unsafe { pg_sys::PopActiveSnapshot() };
     crate::locks::twins::end_cut();
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    // SAFETY: it was pushed above.
+    unsafe { pg_sys::PopActiveSnapshot() };
+    crate::locks::twins::claim_sets();
+=======
+}
+
+/// Whether it has held so little that its buffers are worth keeping for the next transaction.
+pub fn is_small() -> bool {
+    with(|it| it.peak_bytes <= KEPT_BYTES_MAX)
+}
+
+/// Takes back the buffer that [`take_uncut_events`] returned.
+pub fn recycle(mut events: Vec<Event>) {
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     with(|it| {
-        if it.peak_bytes > KEPT_BYTES_MAX {
-            return;
-        }
-        it.encoder = Some(encoder);
         if it.events.is_empty() {
             events.clear();
             it.events = events;
@@ -493,30 +394,9 @@ fn encode_events() {
     });
 }
 
-/// Cuts, then runs DDL. Rows that it writes are captured as usual, and the guard forgives what
-/// only DDL writes: catalogs, a table that it fills, a materialized view.
-///
-/// While any write has yet to be reported there can be no cut, however deep the statements nest: a
-/// later write of the same row would get ahead of it. DDL on temporary objects needs no cut; any
-/// other is refused when its change is pushed.
-pub fn excused<R>(run: impl FnOnce() -> R) -> R {
-    excuse(!CAPTURING.get(), run)
-}
-
-fn excuse<R>(is_script: bool, run: impl FnOnce() -> R) -> R {
-    let outstanding = guard::outstanding();
-    if outstanding.is_empty() {
-        encode_events();
-    }
-    let result = EXCUSED.during(true, run);
-    guard::settle(&outstanding, is_script);
-    result
-}
-
-/// As [`excused`], for a statement that every member will run again with the same effect, so that
-/// nothing it writes or locks is captured.
-pub fn uncaptured<R>(run: impl FnOnce() -> R) -> R {
-    excuse(true, || CAPTURING.during(false, run))
+/// Whether it has begun any statement that may write to the catalogs.
+pub fn has_run_ddl() -> bool {
+    with(|it| it.ran_ddl)
 }
 
 /// Has the write set applied with no other batch under way.
@@ -565,13 +445,14 @@ pub fn job_spec(label: &str) -> JobSpec {
     JobSpec {
         label: label.into(),
         lock_timeout_ms: shortest.unwrap_or(0) as u32,
-        role: crate::session::login_role(),
+        role: crate::pg::backend::login_role(),
         is_administrator,
         running: None,
         spool: None,
     }
 }
 
+<<<<<<< HEAD
 /// Lets the group's search for deadlocks see that this transaction will wait for a job's workers,
 /// and they for the readers in their way. Returns the key for [`JobSpec::running`].
 pub fn begin_wait_for_workers() -> Option<Key> {
@@ -581,6 +462,17 @@ pub fn begin_wait_for_workers() -> Option<Key> {
     Some(key)
 }
 
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+/// Lets the group's search for deadlocks see that this transaction will wait for a job's workers,
+/// and they for the readers in their way. Returns the key for [`JobSpec::running`].
+pub fn begin_wait_for_workers() -> Option<Key> {
+    let key = Key::from_hash(crate::pg::backend::random());
+    let lock = Lock { key, mode: LockMode::Running };
+    crate::locks::acquire(&[lock], WaitPolicy::Block).is_ok().then_some(key)
+}
+
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub fn name() -> Option<TransactionId> {
     with(|transaction| transaction.name)
 }
@@ -617,7 +509,7 @@ pub fn savepoint() {
         let savepoint = Savepoint {
             events: it.events.len(),
             cut_at: it.cut_at,
-            ledger: it.ledger.clone(),
+            write_counts: it.write_counts.clone(),
             changes: it.changes.len(),
             spool: it.spool.as_ref().map(SpoolFile::mark).unwrap_or_default(),
             weight: it.weight,
@@ -642,7 +534,7 @@ pub fn roll_back_to_savepoint() {
         let Some(savepoint) = it.savepoints.pop() else { return };
         it.events.truncate(savepoint.events);
         it.cut_at = savepoint.cut_at;
-        it.ledger = savepoint.ledger;
+        it.write_counts = savepoint.write_counts;
         let buffered = it.spool.as_mut().map(|it| it.roll_back(savepoint.spool, savepoint.changes));
         it.changes.truncate(buffered.unwrap_or(savepoint.changes));
         it.weight = savepoint.weight;
@@ -665,21 +557,19 @@ pub fn end() {
     caught_conflicts::forget();
     overtaken::forget();
     crate::data::table::forget_writers();
-    crate::sequences::on_transaction_end();
     crate::pg::isolation::after_transaction();
     read_committed::end();
     start::end();
     CURRENT.with(|current| {
         let small = current.take().filter(|it| it.peak_bytes <= KEPT_BYTES_MAX);
         *current = small.map(|mut old| {
-            old.ledger.clear();
+            old.write_counts.clear();
             Transaction {
                 events: emptied(old.events),
-                ledger: old.ledger,
+                write_counts: old.write_counts,
                 changes: emptied(old.changes),
                 claims: emptied(old.claims),
                 tables: emptied(old.tables),
-                encoder: old.encoder,
                 ..Transaction::default()
             }
         });

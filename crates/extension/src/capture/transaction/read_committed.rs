@@ -22,8 +22,6 @@ const TABLE_CLAIMS_MAX: usize = 8 << 10;
 
 #[derive(Default)]
 struct Positions {
-    /// That of the first statement's snapshot.
-    first: Option<Position>,
     tables: IndexMap<Key, Use, FxBuildHasher>,
     /// Those that are among the write set's late claims, in the same order.
     claimed: IndexSet<Claim, FxBuildHasher>,
@@ -65,19 +63,11 @@ pub fn before_statement() {
     // SAFETY: they only look at the transaction's state and at the stack of snapshots.
     let has_snapshot = || unsafe { pg_sys::IsTransactionState() && pg_sys::ActiveSnapshotSet() };
     if isolation::is_read_committed() && has_snapshot() {
-        first_position();
+        position::of_first_statement();
         if isolation::first_writer_wins() {
             start::position();
         }
     }
-}
-
-/// The position of the first statement, for all claims that have no better one.
-pub fn first_position() -> Position {
-    with(|it| it.first).unwrap_or_else(|| {
-        let first = position::of_statement();
-        with(|it| *it.first.insert(first))
-    })
 }
 
 /// Whether an operation in this table is to work out its own claims.
@@ -91,7 +81,7 @@ pub fn before_operation(table: &Table, visible: Position, may_lock_old_version: 
     if !isolation::is_read_committed() {
         return;
     }
-    first_position();
+    position::of_first_statement();
     if with(|it| !it.tables.contains_key(&table.key)) {
         let used = Use {
             first: position::of_statement(),
@@ -110,6 +100,7 @@ pub fn before_operation(table: &Table, visible: Position, may_lock_old_version: 
             (used.full_at, used.full_xmin) = (Some(visible), unsafe { pg_sys::RecentXmin });
         }
     });
+<<<<<<< HEAD
     if may_lock_old_version {
         // SAFETY: a query is running, and so has a snapshot.
         unsafe { keep_horizon(pg_sys::GetOldestSnapshot()) };
@@ -130,6 +121,22 @@ pub unsafe fn keep_horizon(snapshot: pg_sys::Snapshot) {
             let mut oldest = pg_sys::SnapshotData { xmin, copied: false, ..newer };
             pg_sys::RegisterSnapshotOnOwner(&mut oldest, pg_sys::TopTransactionResourceOwner)
         };
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    if may_lock_old_version && with(|it| it.snapshot.is_none()) {
+        // SAFETY: a query is running. A snapshot that is not marked as a copy is copied to be
+        // registered, and `release_snapshot` or an abort lets go of it.
+        let kept = unsafe {
+            // A cursor that has yet to lock its rows may have an older snapshot than this query.
+            let (xmin, newer) = ((*pg_sys::MyProc).xmin, *pg_sys::GetOldestSnapshot());
+            let mut oldest = pg_sys::SnapshotData { xmin, copied: false, ..newer };
+            pg_sys::RegisterSnapshotOnOwner(&mut oldest, pg_sys::TopTransactionResourceOwner)
+        };
+=======
+    if may_lock_old_version && with(|it| it.snapshot.is_none()) {
+        // A cursor that has yet to lock its rows may have an older snapshot than this query.
+        // SAFETY: a query is running, and `release_snapshot` or an abort lets go of the result.
+        let kept = unsafe { crate::pg::compat::hold_horizon() };
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         with(|it| it.snapshot = Some(kept));
     }
 }
@@ -182,6 +189,7 @@ pub fn has_room_for_recent() -> bool {
 }
 
 /// Like [`claim`], for a row that [`is_recent`], or that a deferred trigger has locked at any level.
+/// Also for a value whose check was put off.
 pub fn claim_recent(table: &Table, since: Position, claims: &[Claim]) {
     with(|it| {
         for &claim in claims {
@@ -193,7 +201,7 @@ pub fn claim_recent(table: &Table, since: Position, claims: &[Claim]) {
 }
 
 /// Drops the claims after the first `kept` that [`claim_recent`] has made. They are those of a
-/// lock on a row.
+/// lock on a row, or of a value whose check was put off.
 pub fn drop_recent(claims: &mut Vec<Claim>, kept: usize) {
     POSITIONS.with(|positions| {
         if let Some(it) = positions.as_ref().filter(|it| !it.recent.is_empty()) {
@@ -243,6 +251,53 @@ pub fn first_used_at(table: &Table) -> Option<Position> {
     POSITIONS.with(|it| Some(it.as_ref()?.tables.get(&table.key)?.first))
 }
 
+<<<<<<< HEAD
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+/// The position of the first statement that wrote or locked a row in any table.
+pub fn first_operation_at() -> Option<Position> {
+    POSITIONS.with(|it| it.as_ref()?.tables.values().map(|used| used.first).min())
+}
+
+/// A convoy's rider has ended. The next makes its own claims, by which the gateway learns what it wrote.
+///
+/// What followers read is checked from the transaction's position. The first rider may have waited
+/// for a lock, so that position starts anew behind it, and its claims keep the old one.
+pub fn after_rider(was_first: bool) {
+    if !isolation::is_read_committed() {
+        return;
+    }
+    if was_first {
+        super::make_claims_late(position::of_transaction());
+        let first = position::of_statement();
+        with(|it| it.first = Some(first));
+    }
+    with(|it| (it.claimed.clear(), it.written.clear()));
+    start::end();
+}
+
+=======
+/// The position of the first statement that wrote or locked a row in any table.
+pub fn first_operation_at() -> Option<Position> {
+    POSITIONS.with(|it| it.as_ref()?.tables.values().map(|used| used.first).min())
+}
+
+/// A convoy's rider has ended. The next makes its own claims, by which the gateway learns what it wrote.
+///
+/// What followers read is checked from the transaction's position. The first rider may have waited
+/// for a lock, so that position starts anew behind it, and its claims keep the old one.
+pub fn after_rider(was_first: bool) {
+    if !isolation::is_read_committed() {
+        return;
+    }
+    if was_first {
+        super::make_claims_late(position::of_transaction());
+        position::OF_FIRST_STATEMENT.set(Some(position::of_statement()));
+    }
+    with(|it| (it.claimed.clear(), it.written.clear()));
+    start::end();
+}
+
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub fn savepoint() {
     with(|it| it.savepoints.push([it.claimed.len(), it.recent.len(), it.written.len()]));
 }
@@ -270,4 +325,5 @@ pub fn release_snapshot() {
 
 pub fn end() {
     POSITIONS.set(None);
+    position::OF_FIRST_STATEMENT.set(None);
 }

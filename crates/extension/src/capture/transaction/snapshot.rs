@@ -292,3 +292,15 @@ pub fn forget() {
         it.used.shrink_to(KEPT_RELATIONS_MAX);
     });
 }
+
+crate::sql_function!("interlock_position", position_of_query);
+
+fn position_of_query(_: pg_sys::FunctionCallInfo) -> pg_sys::Datum {
+    // Its answer is a read of this table, so the snapshot must not move afterwards.
+    position::with_table(pg_sys::AccessShareLock, |table| {
+        // SAFETY: the table is open.
+        note_used(std::iter::once(unsafe { (*table).rd_id }));
+    });
+    // SAFETY: a query is running.
+    unsafe { position::of_snapshot(pg_sys::GetActiveSnapshot()) }.0.into()
+}

@@ -6,12 +6,11 @@ use std::ffi::{CStr, c_char};
 use interlock_link::Report;
 use pgrx::pg_sys::{self, CmdType, CommandTag, NodeTag};
 
-use super::{cut, guard, is_capturing, start, with};
-use crate::hooks::Utility;
+use super::{guard, is_capturing, start, with};
 use crate::pg::backend::{Local, text};
-use crate::pg::isolation;
 use crate::pg::settings::{builtin, is_client};
-use crate::session;
+use crate::pg::utility::Utility;
+use crate::pg::{isolation, link, parser_settings};
 
 #[derive(Clone, Copy)]
 pub struct Statement {
@@ -81,7 +80,7 @@ impl Statement {
 
 /// Whether a procedure or a `DO` block is running, and not being ended by an error.
 pub fn is_procedure_running() -> bool {
-    IN_UTILITY.get() && super::in_place::is_in_procedure()
+    IN_UTILITY.get() && super::statement::is_in_procedure()
 }
 
 /// Whether the client's last portal has run, so that any query is a deferred trigger's.
@@ -104,7 +103,7 @@ static HAD_OWN_PARSING: Local<bool> = Local::new(false);
 
 /// The rollback of a block begins with its savepoints, whose settings are gone by [`at_abort`].
 pub fn at_savepoint_abort() {
-    HAD_OWN_PARSING.with(|it| *it |= is_client() && session::has_set_parsing());
+    HAD_OWN_PARSING.with(|it| *it |= is_client() && parser_settings::has_set_parsing());
 }
 
 /// Tells the gateway what it needs to stand in for a block that is rolled back under its client.
@@ -113,8 +112,8 @@ pub fn at_abort() {
     let is_block = unsafe { pg_sys::IsTransactionBlock() };
     if is_client() && is_block && LAST.get().tag != CommandTag::CMDTAG_COMMIT {
         let begin = &Chain::of_running().begin();
-        let has_own_parsing = HAD_OWN_PARSING.get() || session::has_set_parsing();
-        session::tell_gateway(&Report::RolledBack { begin, has_own_parsing });
+        let has_own_parsing = HAD_OWN_PARSING.get() || parser_settings::has_set_parsing();
+        link::tell_gateway(&Report::RolledBack { begin, has_own_parsing });
     }
 }
 
@@ -148,21 +147,24 @@ pub fn before_rules(source: *const c_char, command: CmdType::Type) {
     }
 }
 
+/// Notes a query if it is the client's own statement, and then calls `at_end`.
+///
 /// # Safety
 /// `query` has run and not yet ended.
-pub unsafe fn at_executor_end(query: *const pg_sys::QueryDesc) {
+pub unsafe fn at_executor_end(query: *const pg_sys::QueryDesc, at_end: fn()) {
     // SAFETY: as the caller promises.
     let (query, state) = unsafe { (&*query, &*(*query).estate) };
     // SAFETY: every query has a plan.
     if is_simple(query.sourceText) && unsafe { (*query.plannedstmt).canSetTag } {
         let tag = tag_of(query.operation);
         LAST.set(Statement { tag, rows: state.es_processed, is_simple: true, ..NONE });
-        session::after_statement();
+        at_end();
         super::snapshot::after_statement();
     }
 }
 
-pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
+/// Runs a utility statement. If it is the client's own, notes it, and then calls `at_end`.
+pub fn around_utility(utility: &Utility, at_end: fn(), run: impl FnOnce()) {
     let mut may_lock_tables = false;
     match utility.tag() {
         NodeTag::T_TransactionStmt
@@ -171,9 +173,8 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
         | NodeTag::T_CopyStmt
         | NodeTag::T_ExecuteStmt
         | NodeTag::T_DoStmt
-        | NodeTag::T_CallStmt => {}
-        // It moves every row, so the places that were noted would mean nothing afterwards.
-        NodeTag::T_ClusterStmt => cut(),
+        | NodeTag::T_CallStmt
+        | NodeTag::T_ClusterStmt => {}
         _ => {
             with(|transaction| transaction.ran_ddl = true);
             may_lock_tables = utility.tag() == NodeTag::T_LockStmt || changes_schema(utility);
@@ -201,7 +202,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
         // A rule's `NOTIFY` runs at the top level too.
         if is_outermost && utility.is_top_level() && (*utility.planned).canSetTag {
             LAST.set(describe(utility));
-            session::after_statement();
+            at_end();
             super::snapshot::after_statement();
         }
     }
@@ -310,4 +311,22 @@ fn holds_no_statement(mut sql: &[u8]) -> bool {
             _ => return false,
         }
     }
+}
+
+/// Whether the planner is running.
+/// An error may leave it set until the transaction ends, which errs on the safe side.
+pub static IS_PLANNING: Local<bool> = Local::new(false);
+
+/// Whether the transaction that is committing is ended by a procedure or a `DO` block.
+pub fn is_in_procedure() -> bool {
+    // SAFETY: it only reads SPI's stack.
+    unsafe { pg_sys::SPI_inside_nonatomic_context() }
+}
+
+pub static IS_COMMITTING_IN_PLACE: Local<bool> = Local::new(false);
+
+/// Whether the transaction that is ending is the one that a commit in place rolls back, or one that it
+/// runs before the verdict.
+pub fn is_committing_in_place() -> bool {
+    IS_COMMITTING_IN_PLACE.get()
 }

@@ -106,7 +106,7 @@ impl OpenIndexes {
         unsafe {
             let before = pg_sys::MemoryContextSwitchTo(self.memory);
             let index = &table.indexes[at];
-            let relation = crate::apply::open_relation(index.oid, self.lock);
+            let relation = crate::data::blockers::open_relation(index.oid, self.lock);
             let info = if index.runs_user_code || index.is_computed && is_applier() {
                 // The usual way would already evaluate some of the expressions, to fold constants.
                 let info = pg_sys::BuildDummyIndexInfo(relation);

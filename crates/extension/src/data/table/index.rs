@@ -9,13 +9,13 @@ use pgrx::pg_sys::{self, FormData_pg_attribute, Node, Oid, Relation};
 use pgrx::{PgSqlErrorCode, pg_guard};
 
 use super::bounds::Bounds;
+use super::stage::Stage;
 use crate::data::keys::Constraint;
 use crate::data::sandbox::is_user_code;
 use crate::data::values::{Type, exposes_oids, is_founding};
 use crate::pg::backend::{cells, pointers, text, walk};
-use crate::pg::catalog;
 use crate::pg::error::fail;
-use crate::schema::Stage;
+use crate::pg::{catalog, compat};
 
 pub struct Index {
     pub oid: Oid,
@@ -29,8 +29,11 @@ pub struct Index {
     reads: Vec<usize>,
     pub is_btree: bool,
     pub bounds: Bounds,
+    /// These two do not hold for a key `WITHOUT OVERLAPS`, whose entries clash without being equal.
     pub is_primary: bool,
     pub is_unique: bool,
+    /// It is such a key. That counts as an exclusion constraint which foreign keys can refer to.
+    is_temporal: bool,
     pub is_immediate: bool,
     /// If not, some rows may lack entries, or be unable to have any.
     pub is_valid: bool,
@@ -110,7 +113,7 @@ impl Index {
 
     /// Whether a foreign key could refer to its columns.
     pub fn is_referable(&self) -> bool {
-        self.is_unique && !self.is_computed
+        (self.is_unique || self.is_temporal) && !self.is_computed
     }
 
     /// Whether it is unique, and entries that differ get different keys.
@@ -118,6 +121,7 @@ impl Index {
         self.is_unique && self.constraint.as_ref().is_some_and(|it| it.is_exact)
     }
 
+<<<<<<< HEAD
     /// Whether it is unique, and entries that differ may get the same key.
     pub fn has_shared_keys(&self) -> bool {
         self.is_unique && !self.has_exact_keys()
@@ -126,6 +130,13 @@ impl Index {
     /// Whether it enforces an exclusion constraint.
     pub fn excludes(&self) -> bool {
         !self.is_unique && self.constraint.is_some()
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+    /// Whether entries that differ may get one key, and are checked at once. Those who remove or keep
+    /// such a value share a lock apart from that of the new values.
+    pub fn has_shared_removals(&self) -> bool {
+        self.is_unique && self.is_immediate && !self.has_exact_keys()
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 
     /// `None` if the index takes no entries yet, or no longer.
@@ -139,7 +150,7 @@ impl Index {
     ) -> Option<Self> {
         // SAFETY: the index is open while it is read, and has as many columns as its row says.
         unsafe {
-            let relation = crate::apply::open_relation(oid, pg_sys::AccessShareLock);
+            let relation = crate::data::blockers::open_relation(oid, pg_sys::AccessShareLock);
             let row = &*(*relation).rd_index;
             let index = row.indisready.then(|| Self::read(relation, table, declared));
             pg_sys::relation_close(relation, pg_sys::AccessShareLock as _);
@@ -197,8 +208,9 @@ impl Index {
                 oid: (*relation).rd_id,
                 keys,
                 reads,
-                is_primary: row.indisprimary,
-                is_unique: row.indisunique,
+                is_primary: row.indisprimary && !row.indisexclusion,
+                is_unique: row.indisunique && !row.indisexclusion,
+                is_temporal: row.indisunique && row.indisexclusion,
                 is_immediate: row.indimmediate,
                 is_valid: row.indisvalid,
                 coverage: Coverage::of(relation),
@@ -363,10 +375,8 @@ pub unsafe extern "C-unwind" fn calls_user_code(node: *mut Node, context: *mut c
     // SAFETY: `node` is part of an expression.
     unsafe {
         !node.is_null()
-            && (matches!(
-                (*node).type_,
-                pg_sys::NodeTag::T_CoerceToDomain | pg_sys::NodeTag::T_CoerceViaIO
-            ) || pg_sys::check_functions_in_node(node, Some(is_added), context)
+            && (compat::INDIRECT_CALLS.contains(&(*node).type_)
+                || pg_sys::check_functions_in_node(node, Some(is_added), context)
                 || pg_sys::expression_tree_walker(node, Some(calls_user_code), context))
     }
 }

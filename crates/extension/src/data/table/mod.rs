@@ -3,15 +3,14 @@
 mod bounds;
 mod change;
 mod entries;
-mod gist;
 mod index;
-pub mod insert_guard;
 mod key_names;
 mod lock_keys;
 pub mod lookups;
 pub mod mentions;
 mod partition_keys;
 mod rights;
+pub mod serial;
 pub mod stage;
 mod tuple;
 pub mod two_roles;
@@ -99,7 +98,7 @@ pub fn watch_catalog() {
 }
 
 fn forget(relation: Option<Oid>) {
-    crate::schema::claims::outdated_plans::note_news();
+    super::invalidations::note_news();
     CACHE.with(|cache| {
         cache.invalidations += 1;
         match relation {
@@ -190,7 +189,7 @@ impl Table {
                 plain,
                 detaching_from: compat::pending_detach_from((*relation).rd_id),
                 partitions_above: compat::partitions_above((*relation).rd_id),
-                serial: crate::sequences::identity::serial_columns(relation),
+                serial: super::table::serial::serial_columns(relation),
                 has_user_partition_key: !partition_keys::with_user_code(relation).is_empty(),
                 key_names,
             }

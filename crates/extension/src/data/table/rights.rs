@@ -15,10 +15,9 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use super::lookups::{FIXED_PATH, path_of};
 use super::{KeyNames, Table, Version, place_of};
 use crate::data::sandbox;
-use crate::pg::backend::{Local, with_search_path};
+use crate::pg::backend::{Local, as_role, with_search_path};
+use crate::pg::compiled;
 use crate::pg::settings::{is_applier, is_client};
-use crate::schema::as_role;
-use crate::session::compiled;
 
 /// Those of each table with users' functions that the running transaction has written.
 static WRITERS: Local<FxHashMap<Oid, Writers>> = Local::new(FxHashMap::with_hasher(FxBuildHasher));

@@ -60,3 +60,8 @@ impl Stage {
         indexes
     }
 }
+
+/// An index's row in `pg_index`.
+pub fn flags(index: Oid) -> Option<pg_sys::FormData_pg_index> {
+    catalog::row(SysCacheIdentifier::INDEXRELID, index)
+}

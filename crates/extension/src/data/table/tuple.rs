@@ -17,7 +17,7 @@ pub fn tid_of(place: Place) -> ItemPointerData {
 }
 
 /// A row as separate values. They point into whatever the row was read from.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Tuple {
     datums: Vec<Datum>,
     nulls: Vec<bool>,
@@ -160,7 +160,7 @@ impl Version {
     /// The transaction that wrote it.
     pub fn xmin(&self) -> pg_sys::TransactionId {
         // SAFETY: the page is pinned, and a version's writer does not change.
-        unsafe { pg_sys::HeapTupleHeaderGetXmin(self.header) }
+        unsafe { crate::pg::compat::HeapTupleHeaderGetXmin(self.header) }
     }
 
     /// Like [`Self::xmin`], even if a vacuum has frozen it, unless that id is so old that it would pass for a future one.
@@ -249,7 +249,7 @@ impl Version {
             let mut header = pg_sys::HeapTupleHeaderData::default();
             (header.t_choice.t_heap.t_xmax, header.t_infomask) = (xmax, mask as u16);
             // SAFETY: it reads only those two fields, which name a group that has an updater.
-            Some(unsafe { pg_sys::HeapTupleGetUpdateXid(&mut header) })
+            Some(unsafe { pg_sys::HeapTupleGetUpdateXid(&raw mut header) })
         } else {
             None
         };

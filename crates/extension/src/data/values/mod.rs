@@ -4,6 +4,7 @@
 //! one architecture. What holds an OID assigned after the group was founded cannot: it travels by
 //! name, and whatever contains it is taken apart.
 
+pub mod common_oids;
 mod containers;
 pub mod dropped;
 pub mod names;

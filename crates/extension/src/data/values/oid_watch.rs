@@ -16,11 +16,10 @@ use pgrx::pg_sys::{self, Node, NodeTag, Oid, PLpgSQL_plugin, SysCacheIdentifier}
 
 use super::oids::node_exposes_oids;
 use super::{Type, Variance, exposes_oids, is_founding};
-use crate::data::sandbox;
+use crate::data::{findings, sandbox};
 use crate::pg::backend::{Local, walk};
 use crate::pg::catalog;
 use crate::pg::settings::is_client;
-use crate::schema;
 
 /// A marked plan claims to depend on a function whose OID has this hash.
 const MARK: (SysCacheIdentifier::Type, u32) = (SysCacheIdentifier::PROCOID, 1);
@@ -136,7 +135,7 @@ pub unsafe fn examine(query: *mut pg_sys::Query, source: *const c_char) -> bool 
         let exposes = looks_up || exposes_oids(query.cast());
         IS_EXPOSED.with(|it| *it |= exposes && IS_WATCHING.get());
         if exposes && sandbox::is_inside() {
-            schema::note_exposed_oid();
+            findings::note_exposed_oid();
         }
         let is_marked = exposes || walk(calls_users_sql, query.cast());
         HAS_UNCHECKED_PLANS.with(|it| *it |= exposes || is_marked && !IS_WATCHING.get());
@@ -165,7 +164,7 @@ unsafe extern "C-unwind" fn uses_catalog(node: *mut Node, context: *mut c_void) 
             None => false,
             Some(NodeTag::T_RangeTblEntry) => {
                 let entry = &*node.cast::<pg_sys::RangeTblEntry>();
-                entry.rtekind == pg_sys::RTEKind::RTE_RELATION && is_founding(entry.relid)
+                entry.relid != Oid::INVALID && is_founding(entry.relid)
             }
             Some(NodeTag::T_Query) => {
                 let flags = pg_sys::QTW_EXAMINE_RTES_BEFORE as _;
@@ -202,8 +201,12 @@ unsafe extern "C-unwind" fn returns_oid(node: *mut Node, context: *mut c_void) -
             }
             Some(NodeTag::T_RangeTblEntry) => {
                 let entry = &*node.cast::<pg_sys::RangeTblEntry>();
-                let parts =
-                    [entry.subquery.cast(), entry.values_lists.cast(), entry.functions.cast()];
+                let parts = [
+                    entry.subquery.cast(),
+                    entry.values_lists.cast(),
+                    entry.functions.cast(),
+                    crate::pg::compat::grouped_expressions(entry).cast(),
+                ];
                 parts.into_iter().any(|it| walk(returns_oid, it))
             }
             Some(_) => {
@@ -221,7 +224,7 @@ unsafe extern "C-unwind" fn uses_table(node: *mut Node, context: *mut c_void) ->
         match node.as_ref().map(|it| it.type_) {
             None => false,
             Some(NodeTag::T_RangeTblEntry) => {
-                (*node.cast::<pg_sys::RangeTblEntry>()).rtekind == pg_sys::RTEKind::RTE_RELATION
+                (*node.cast::<pg_sys::RangeTblEntry>()).relid != Oid::INVALID
             }
             Some(NodeTag::T_Query) => {
                 let flags = pg_sys::QTW_EXAMINE_RTES_BEFORE as _;

@@ -129,3 +129,20 @@ pub fn has_replaced_file(relation: &PgRelation) -> bool {
     };
     first_change != 0
 }
+
+/// Lets go of the handle that a relation has for its files, if it has one.
+///
+/// # Safety
+/// `relation` points to a relation's record.
+pub unsafe fn close_files(relation: pg_sys::Relation) {
+    // SAFETY: as the caller promises. These are the steps of `RelationCloseSmgr`.
+    unsafe {
+        let handle = (*relation).rd_smgr;
+        if !handle.is_null() {
+            #[cfg(not(pg_before = "17"))]
+            pg_sys::smgrunpin(handle);
+            pg_sys::smgrclose(handle);
+            (*relation).rd_smgr = std::ptr::null_mut();
+        }
+    }
+}

@@ -3,20 +3,21 @@
 
 use pgrx::pg_sys;
 
-// No header has these structs, so the compiler would not notice.
-#[cfg(not(pg_before = "17"))]
-compile_error!("the queue of notifications has another layout from PostgreSQL 17 on");
-
 /// `NotifyQueueLock`.
 const LOCK: usize = 27;
 
-/// `QUEUE_MAX_PAGE + 1`.
-const PAGES: i32 = 32 * 0x10000;
+type Page = cfg_select! {
+    pg_before = "17" => i32,
+    _ => i64,
+};
+
+/// How many page numbers there are, after which they wrap around.
+const PAGES: Page = if cfg!(pg_before = "17") { 32 * 0x10000 } else { Page::MAX };
 
 #[repr(C)]
 #[derive(Clone, Copy)]
 struct QueuePosition {
-    page: i32,
+    page: Page,
     offset: i32,
 }
 
@@ -32,7 +33,7 @@ struct QueueBackendStatus {
 struct AsyncQueueControl {
     head: QueuePosition,
     tail: QueuePosition,
-    stop_page: i32,
+    stop_page: Page,
     first_listener: i32,
     last_warning: pg_sys::TimestampTz,
     backends: [QueueBackendStatus; 0],
@@ -43,7 +44,7 @@ pub fn listeners_behind(bytes: u64) -> Vec<i32> {
     // SAFETY: PostgreSQL raises an error unless its structure has this size. Others' entries may be
     // read under the exclusive lock.
     unsafe {
-        let count = pg_sys::MaxBackends as usize + 1;
+        let count = pg_sys::MaxBackends as usize + usize::from(cfg!(pg_before = "17"));
         let size = size_of::<AsyncQueueControl>() + count * size_of::<QueueBackendStatus>();
         let queue: *const AsyncQueueControl =
             pg_sys::ShmemInitStruct(c"Async Queue Control".as_ptr(), size, &mut false).cast();

@@ -37,8 +37,16 @@ pub fn seize_lock(relation: Oid, mode: u32, for_session: bool) -> bool {
         CONFLICTS.set(Some(conflicts));
         let _restore = Restore(conflicts, conflicts.replace(Conflicts::default()));
         let unused = std::ptr::null_mut();
-        pg_sys::LockAcquireExtended(&tag, mode as _, for_session, true, false, unused)
-            != pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
+        pg_sys::LockAcquireExtended(
+            &tag,
+            mode as _,
+            for_session,
+            true,
+            false,
+            unused,
+            #[cfg(not(pg_before = "18"))]
+            false,
+        ) != pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
     }
 }
 
@@ -58,16 +66,19 @@ fn frozen<R>(run: impl FnOnce() -> R) -> R {
     }
 }
 
+/// A link in one of the lock table's lists, which are rings. A list's head is one too.
+pub(super) type Link = cfg_select! {
+    pg_before = "16" => pg_sys::SHM_QUEUE,
+    _ => pg_sys::dlist_node,
+};
+
 /// The items of one of the lock table's lists, whose links lie at `offset`.
 ///
 /// # Safety
-/// The lock table is [`frozen`].
-unsafe fn listed(
-    head: *mut pg_sys::SHM_QUEUE,
-    offset: usize,
-) -> impl Iterator<Item = *mut PROCLOCK> {
+/// The list's partition of the lock table is locked.
+pub(super) unsafe fn listed(head: *mut Link, offset: usize) -> impl Iterator<Item = *mut PROCLOCK> {
     // SAFETY: as the caller promises.
-    let next = move |link: &*mut pg_sys::SHM_QUEUE| Some(unsafe { (**link).next });
+    let next = move |link: &*mut Link| Some(unsafe { (**link).next });
     let links = std::iter::successors(next(&head), next).take_while(move |&link| link != head);
     links.map(move |link| link.wrapping_byte_sub(offset).cast())
 }
@@ -80,6 +91,36 @@ fn waiters() -> impl Iterator<Item = *mut PGPROC> {
         let processes = (0..all.allProcCount).map(|at| all.allProcs.add(at as usize));
         processes.filter(|&it| !(&raw const (*it).waitLock).read_volatile().is_null())
     }
+}
+
+/// What another process waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Awaited {
+    Relation(Oid, LOCKMODE),
+    /// The end of this process's transaction.
+    OwnTransaction,
+}
+
+/// It takes no lock, so a wait that begins or ends just now may be wrongly listed or left out.
+pub fn awaited_locks() -> Vec<Awaited> {
+    // SAFETY: the records of processes and locks stay in shared memory.
+    let awaited = |process: *mut PGPROC| unsafe {
+        let tag = (&raw const (*process).waitLock).read_volatile().as_ref()?.tag;
+        let backend = cfg_select! {
+            pg_before = "17" => (*pg_sys::MyProc).backendId,
+            _ => (*pg_sys::MyProc).vxid.procNumber,
+        };
+        match tag.locktag_type.into() {
+            LockTagType::LOCKTAG_RELATION => {
+                Some(Awaited::Relation(tag.locktag_field2.into(), (*process).waitLockMode))
+            }
+            LockTagType::LOCKTAG_VIRTUALTRANSACTION => {
+                (tag.locktag_field1 == backend as u32).then_some(Awaited::OwnTransaction)
+            }
+            _ => None,
+        }
+    };
+    waiters().filter_map(awaited).collect()
 }
 
 pub fn has_lock_waiters() -> bool {
@@ -119,7 +160,8 @@ fn grant_past(pid: i32, holder: Option<*mut PGPROC>, is_chosen: impl Fn(Option<O
                 continue;
             }
             let conflicts = *(*pg_sys::GetLocksMethodTable(lock)).conflictTab.add(mode as usize);
-            let holds = || listed(&raw mut (*lock).procLocks, offset_of!(PROCLOCK, lockLink));
+            let holds =
+                || listed((&raw mut (*lock).procLocks).cast(), offset_of!(PROCLOCK, lockLink));
             let is_holders = |it: *mut PROCLOCK| Some((*it).tag.myProc) == holder;
             let is_in_the_way = |it: *mut PROCLOCK| {
                 (*it).holdMask & conflicts != 0 && (*it).groupLeader != leader && !is_holders(it)
@@ -164,7 +206,9 @@ pub fn release_own_waiters(is_chosen: impl Fn(i32) -> bool) {
 pub fn fail_lock_wait(pid: i32, transaction: u32) {
     // SAFETY: the lock table is frozen, and these are the steps of `CheckDeadLock`.
     frozen(|| unsafe {
-        for process in waiters().filter(|&it| ((*it).pid, (*it).lxid) == (pid, transaction)) {
+        for process in
+            waiters().filter(|&it| ((*it).pid, super::transaction_of(&*it)) == (pid, transaction))
+        {
             if relation_of((*process).waitProcLock).is_some() {
                 let hash = pg_sys::LockTagHashCode(&(*(*process).waitLock).tag);
                 pg_sys::RemoveFromWaitQueue(process, hash);
@@ -180,7 +224,7 @@ pub fn regroup_locks(holder: *mut PGPROC, choose: impl Fn(Oid, *mut PGPROC) -> *
     // SAFETY: the lock table is frozen, and `holder` is a process record.
     frozen(|| unsafe {
         for partition in 0..pg_sys::NUM_LOCK_PARTITIONS as usize {
-            let head = &raw mut (*holder).myProcLocks[partition];
+            let head = (&raw mut (*holder).myProcLocks[partition]).cast();
             for hold in listed(head, offset_of!(PROCLOCK, procLink)) {
                 if let Some(relation) = relation_of(hold) {
                     (*hold).groupLeader = choose(relation, (*hold).groupLeader);

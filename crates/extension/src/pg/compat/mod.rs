@@ -1,17 +1,24 @@
 //! Wraps what differs between PostgreSQL 15 and 18. `cfg(pg_before = "17")` holds on 15 and 16.
-//!
-//! Only 15 builds so far. `../README.md` says how to see what is left for another version.
 
+#[cfg(pg_before = "17")]
+mod bitmap_scans;
 mod btree;
 mod copy;
+mod executor;
 mod files;
+mod heap;
 mod listeners;
 mod lock_manager;
+mod no_wait;
 mod own_locks;
 mod parser;
+#[cfg(not(pg_before = "16"))]
+mod private_tables;
 mod relations;
 mod rights;
+mod settings;
 mod statistics;
+mod transaction_timeout;
 
 use std::ffi::c_int;
 
@@ -23,14 +30,19 @@ use pgrx::pg_sys::{self, Oid};
 
 pub use self::btree::*;
 pub use self::copy::*;
+pub use self::executor::*;
 pub use self::files::*;
+pub use self::heap::*;
 pub use self::listeners::listeners_behind;
 pub use self::lock_manager::*;
+pub use self::no_wait::*;
 pub use self::own_locks::weakly_locked;
 pub use self::parser::*;
 pub use self::relations::*;
 pub use self::rights::*;
+pub use self::settings::*;
 pub use self::statistics::*;
+pub use self::transaction_timeout::*;
 use crate::pg::backend::Local;
 use crate::pg::sys::{self, unguarded};
 
@@ -146,6 +158,26 @@ pub fn next_message() -> Option<u8> {
     }
 }
 
+/// Takes what PostgreSQL has read from the connection beyond the message that it is serving.
+pub fn take_unread_input() -> Vec<u8> {
+    // SAFETY: there is a byte in the buffer, and no message is being read.
+    let take = |_| unsafe {
+        unguarded::pq_startmsgread();
+        let byte = unguarded::pq_getbyte() as u8;
+        unguarded::pq_endmsgread();
+        byte
+    };
+    std::iter::from_fn(|| next_message().map(take)).collect()
+}
+
+/// Ends this backend, as when its client has gone.
+pub fn exit() -> ! {
+    // SAFETY: it may be called at any time.
+    unsafe { pg_sys::proc_exit(0) };
+    #[cfg(not(pg_before = "18"))]
+    unreachable!("the process has ended")
+}
+
 /// Sets what `now()` and `statement_timestamp()` return.
 pub fn set_start_times(transaction: pg_sys::TimestampTz, statement: pg_sys::TimestampTz) {
     // SAFETY: the setter only assigns two private globals, but asserts that it runs in a parallel
@@ -174,44 +206,6 @@ pub unsafe fn attributes<'a>(layout: pg_sys::TupleDesc) -> &'a [pg_sys::FormData
     }
 }
 
-/// Replaces a version, waiting for whoever holds it. Returns whether the new one needs index
-/// entries. From 16 on, summarizing indexes may need them even when the others do not.
-///
-/// # Safety
-/// `relation` is open, and `new` has its layout.
-pub unsafe fn update_version(
-    relation: pg_sys::Relation,
-    old: pg_sys::ItemPointer,
-    new: pg_sys::HeapTuple,
-) -> bool {
-    // SAFETY: as the caller promises.
-    unsafe {
-        pg_sys::simple_heap_update(relation, old, new);
-        !pg_sys::HeapTupleHeaderIsHeapOnly((*new).t_data)
-    }
-}
-
-/// Deletes a version, waiting for whoever holds it. `has_moved` marks it as an update does that
-/// takes a row to another partition.
-///
-/// # Safety
-/// `relation` is open, and has a version at `tid`.
-pub unsafe fn delete_version(
-    relation: pg_sys::Relation,
-    mut tid: pg_sys::ItemPointerData,
-    has_moved: bool,
-) {
-    let (no_crosscheck, mut failure) = (std::ptr::null_mut(), Default::default());
-    // SAFETY: as the caller promises. These are the arguments that `simple_heap_delete` passes.
-    let result = unsafe {
-        let id = pg_sys::GetCurrentCommandId(true);
-        pg_sys::heap_delete(relation, &mut tid, id, no_crosscheck, true, &mut failure, has_moved)
-    };
-    if result != pg_sys::TM_Result::TM_Ok {
-        pgrx::error!("could not delete a row that was changed concurrently");
-    }
-}
-
 /// Makes a range from its bounds, which are compared but not canonicalized.
 ///
 /// # Safety
@@ -235,30 +229,6 @@ pub unsafe fn make_range(
     }
 }
 
-/// Starts a scan of an index that will have this many conditions, and no order by distance.
-///
-/// # Safety
-/// The table and its index are open, and they and the snapshot outlive the scan.
-pub unsafe fn begin_index_scan(
-    table: pg_sys::Relation,
-    index: pg_sys::Relation,
-    snapshot: pg_sys::Snapshot,
-    conditions: usize,
-) -> pg_sys::IndexScanDesc {
-    // SAFETY: as the caller promises.
-    unsafe {
-        pg_sys::index_beginscan(
-            table,
-            index,
-            snapshot,
-            #[cfg(not(pg_before = "18"))]
-            std::ptr::null_mut(),
-            conditions as _,
-            0,
-        )
-    }
-}
-
 /// Sleeps until `socket` is ready for `event` or the latch is set, then serves interrupts.
 pub fn wait_for_socket(socket: i32, event: u32) {
     let events = event | pg_sys::WL_LATCH_SET | pg_sys::WL_EXIT_ON_PM_DEATH;
@@ -274,34 +244,6 @@ pub fn wait_for_socket(socket: i32, event: u32) {
         pg_sys::ResetLatch(pg_sys::MyLatch);
     }
     pgrx::check_for_interrupts!();
-}
-
-/// The record of every setting, placeholders included. Valid until a setting is next created.
-pub fn guc_variables() -> &'static [*mut pg_sys::config_generic] {
-    // SAFETY: PostgreSQL 15 hands out its own array. Later versions allocate a copy in the
-    // current memory context.
-    unsafe {
-        #[cfg(pg_before = "16")]
-        let (variables, count) = (pg_sys::get_guc_variables(), pg_sys::GetNumConfigOptions());
-        #[cfg(not(pg_before = "16"))]
-        let (variables, count) = {
-            let mut count = 0;
-            (pg_sys::get_guc_variables(&mut count), count)
-        };
-        std::slice::from_raw_parts(variables, count as usize)
-    }
-}
-
-/// The record of one setting. PostgreSQL 15 does not export its own search.
-pub fn find_guc(name: &std::ffi::CStr) -> Option<*mut pg_sys::config_generic> {
-    // SAFETY: the records are sorted by name, without regard to case.
-    let compare = |&variable: &*mut pg_sys::config_generic| unsafe {
-        let known = std::ffi::CStr::from_ptr((*variable).name).to_bytes();
-        let lower = u8::to_ascii_lowercase;
-        known.iter().map(lower).cmp(name.to_bytes().iter().map(lower))
-    };
-    let variables = guc_variables();
-    variables.binary_search_by(compare).ok().map(|found| variables[found])
 }
 
 /// Whether this backend holds the lock in exactly this mode.
@@ -374,7 +316,10 @@ pub unsafe fn move_snapshot(snapshot: pg_sys::Snapshot, newer: pg_sys::Snapshot)
 /// The number that this backend has given its running transaction.
 pub fn local_transaction_id() -> pg_sys::LocalTransactionId {
     // SAFETY: every backend has a process record.
-    let process = unsafe { &*pg_sys::MyProc };
+    transaction_of(unsafe { &*pg_sys::MyProc })
+}
+
+fn transaction_of(process: &pg_sys::PGPROC) -> pg_sys::LocalTransactionId {
     cfg_select! {
         pg_before = "17" => process.lxid,
         _ => process.vxid.lxid,
@@ -389,5 +334,91 @@ fn process_numbered(number: c_int) -> Option<&'static pg_sys::PGPROC> {
             pg_before = "17" => sys::BackendIdGetProc(number).as_ref(),
             _ => sys::ProcNumberGetProc(number).as_ref(),
         }
+    }
+}
+
+/// Where the WAL writer advertises its latch. From 17 on, commits wake it only when it is needed, so
+/// there is no reason to touch that.
+pub fn wal_writer_latch() -> Option<*mut *mut pg_sys::Latch> {
+    cfg_select! {
+        // SAFETY: it only computes an address in shared memory.
+        pg_before = "17" => Some(unsafe { &raw mut (*pg_sys::ProcGlobal).walwriterLatch }),
+        _ => None,
+    }
+}
+
+/// Keeps every version that any of this backend's snapshots sees, until the result is unregistered from
+/// the transaction's resource owner. The result is good for nothing else.
+///
+/// # Safety
+/// A snapshot is active.
+pub unsafe fn hold_horizon() -> pg_sys::Snapshot {
+    // SAFETY: as the caller promises. Registering a snapshot that is not marked as a copy makes one.
+    unsafe {
+        let xmin = (*pg_sys::MyProc).xmin;
+        let mut oldest =
+            pg_sys::SnapshotData { xmin, copied: false, ..*pg_sys::GetActiveSnapshot() };
+        pg_sys::RegisterSnapshotOnOwner(&mut oldest, pg_sys::TopTransactionResourceOwner)
+    }
+}
+
+/// Runs `run` with a snapshot active, which is the transaction's if there was none. Writing a row of
+/// a catalog that has a TOAST table needs one, and from 18 on `pg_index` has such a table.
+pub fn with_some_snapshot<R>(run: impl FnOnce() -> R) -> R {
+    // SAFETY: a transaction is running. After an error, the abort pops the snapshot.
+    unsafe {
+        if pg_sys::ActiveSnapshotSet() {
+            return run();
+        }
+        pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+        let result = run();
+        pg_sys::PopActiveSnapshot();
+        result
+    }
+}
+
+/// The status of each process, in the copy that PostgreSQL keeps until the transaction ends or clears it.
+pub fn process_statuses<'a>() -> impl Iterator<Item = &'a pg_sys::PgBackendStatus> {
+    #[cfg(pg_before = "16")]
+    use pg_sys::pgstat_fetch_stat_local_beentry as nth;
+    #[cfg(not(pg_before = "16"))]
+    use pg_sys::pgstat_get_local_beentry_by_index as nth;
+    // SAFETY: they are numbered from 1.
+    unsafe {
+        let numbers = 1..=pg_sys::pgstat_fetch_stat_numbackends();
+        numbers.filter_map(|number| Some(&nth(number).as_ref()?.backendStatus))
+    }
+}
+
+/// Has bitmap scans measure a table no earlier than their first row is wanted, as they do from 17 on.
+pub fn extend_bitmap_scans() {
+    #[cfg(pg_before = "17")]
+    bitmap_scans::install();
+}
+
+/// This backend's place among all backends, from 1 to `MaxBackends`. Other processes are outside that range.
+pub fn backend_id() -> c_int {
+    // SAFETY: a plain global.
+    unsafe {
+        cfg_select! {
+            pg_before = "17" => pg_sys::MyBackendId,
+            _ => pg_sys::MyProcNumber + 1,
+        }
+    }
+}
+
+/// The [`backend_id`] and the [`local_transaction_id`] of whoever holds or wants a lock.
+pub fn owner_of_lock(lock: &pg_sys::LockInstanceData) -> (c_int, pg_sys::LocalTransactionId) {
+    cfg_select! {
+        pg_before = "17" => (lock.backend, lock.lxid),
+        _ => (lock.vxid.procNumber + 1, lock.vxid.localTransactionId),
+    }
+}
+
+/// Whether a process serves a connection, unlike autovacuum and the workers.
+pub fn is_regular_backend(process: &pg_sys::PGPROC) -> bool {
+    cfg_select! {
+        pg_before = "18" => !process.isBackgroundWorker,
+        _ => process.isRegularBackend,
     }
 }

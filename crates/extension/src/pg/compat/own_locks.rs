@@ -4,7 +4,12 @@ use std::mem::offset_of;
 
 use pgrx::pg_sys::{self, LWLockMode::LW_SHARED, LockTagType, Oid, PROCLOCK};
 
-/// A fast-path slot has a bit for each of the modes 1 to 3. From 18 on, the slots come in groups.
+use super::lock_manager::{Link, listed};
+
+/// So many fast-path slots share one word of bits.
+const GROUP_SLOTS: usize = 16;
+
+/// A fast-path slot has a bit for each of the modes 1 to 3.
 const SLOT_BITS: usize = 3;
 const SLOT_MASK: u64 = (1 << SLOT_BITS) - 1;
 
@@ -22,30 +27,47 @@ pub fn weakly_locked() -> Vec<(Oid, u8)> {
     unsafe {
         let me = pg_sys::MyProc;
         pg_sys::LWLockAcquire(&raw mut (*me).fpInfoLock, LW_SHARED);
-        for (slot, relation) in (*me).fpRelId.into_iter().enumerate() {
-            add(relation.to_u32(), (*me).fpLockBits >> (slot * SLOT_BITS));
+        let (words, groups) = fast_path_slots(&*me);
+        for (bits, group) in words.iter().zip(groups).filter(|it| *it.0 != 0) {
+            for (slot, relation) in group.iter().enumerate() {
+                add(relation.to_u32(), bits >> (slot * SLOT_BITS));
+            }
         }
         pg_sys::LWLockRelease(&raw mut (*me).fpInfoLock);
 
         for partition in 0..pg_sys::NUM_LOCK_PARTITIONS as usize {
-            let head = &raw mut (*me).myProcLocks[partition];
+            let head = (&raw mut (*me).myProcLocks[partition]).cast::<Link>();
             if (&raw const (*head).next).read_volatile() == head {
                 continue;
             }
             let offset = pg_sys::LOCK_MANAGER_LWLOCK_OFFSET as usize + partition;
             let guard = &raw mut (*pg_sys::MainLWLockArray.add(offset)).lock;
             pg_sys::LWLockAcquire(guard, LW_SHARED);
-            let mut link = (*head).next;
-            while link != head {
-                let held = link.byte_sub(offset_of!(PROCLOCK, procLink)).cast::<PROCLOCK>();
+            for held in listed(head, offset_of!(PROCLOCK, procLink)) {
                 let tag = (*(*held).tag.myLock).tag;
                 if tag.locktag_type == LockTagType::LOCKTAG_RELATION as u8 {
                     add(tag.locktag_field2, (*held).holdMask as u64 >> 1);
                 }
-                link = (*link).next;
             }
             pg_sys::LWLockRelease(guard);
         }
     }
     found
+}
+
+/// The bits and the relations of each group of a process's fast-path slots. Before 18 there is one group.
+fn fast_path_slots(process: &pg_sys::PGPROC) -> (&[u64], &[[Oid; GROUP_SLOTS]]) {
+    use std::slice;
+    #[cfg(pg_before = "18")]
+    return (slice::from_ref(&process.fpLockBits), slice::from_ref(&process.fpRelId));
+    // SAFETY: every process has that many groups.
+    #[cfg(not(pg_before = "18"))]
+    unsafe {
+        const { assert!(pg_sys::FP_LOCK_SLOTS_PER_GROUP as usize == GROUP_SLOTS) };
+        let count = pg_sys::FastPathLockGroupsPerBackend as usize;
+        (
+            slice::from_raw_parts(process.fpLockBits, count),
+            slice::from_raw_parts(process.fpRelId.cast(), count),
+        )
+    }
 }

@@ -151,3 +151,35 @@ pub fn lex(source: *const c_char) -> Vec<Token> {
     }
     tokens
 }
+
+/// The nodes of an expression that may call a user's function without naming it: a domain's check, or a
+/// type's input and output.
+pub const INDIRECT_CALLS: &[pg_sys::NodeTag] = &[
+    pg_sys::NodeTag::T_CoerceToDomain,
+    pg_sys::NodeTag::T_CoerceViaIO,
+    #[cfg(not(pg_before = "16"))]
+    pg_sys::NodeTag::T_JsonConstructorExpr,
+    #[cfg(not(pg_before = "17"))]
+    pg_sys::NodeTag::T_JsonExpr,
+];
+
+/// The expressions of a `GROUP BY`, if this entry of a range table stands for them, as one does from 18 on.
+pub fn grouped_expressions(
+    #[cfg_attr(pg_before = "18", expect(unused_variables))] entry: &pg_sys::RangeTblEntry,
+) -> *mut pg_sys::List {
+    cfg_select! {
+        pg_before = "18" => std::ptr::null_mut(),
+        _ => entry.groupexprs,
+    }
+}
+
+/// Stops the server from starting if its lexer does not number its tokens as [`lex`] expects.
+pub fn check_lexer() {
+    // The parser's look-ahead comes into play after `NOT` and after a Unicode escape. In a string,
+    // that would be refused without `standard_conforming_strings`.
+    let found = lex(c"abort a <> 1.5 NOT IN U&\"!0041\" UESCAPE '!' zone <= 7 >= || ::".as_ptr());
+    let expected = ["abort", "a", "<>", "", "not", "in", "A", "zone", "<=", "", ">=", "||", "::"];
+    if !found.iter().map(Token::syntax).eq(expected) {
+        pgrx::error!("this PostgreSQL's lexer is not the one that Interlock was written for");
+    }
+}

@@ -197,7 +197,7 @@ pub unsafe fn define_unbuilt_index(
 ) -> Oid {
     let (none, altering, check, skip_build, quiet) = (Oid::INVALID, false, true, true, false);
     // SAFETY: as the caller promises.
-    unsafe {
+    super::with_some_snapshot(|| unsafe {
         let index = analyze_index(table, statement, source);
         pg_sys::DefineIndex(
             table,
@@ -214,7 +214,7 @@ pub unsafe fn define_unbuilt_index(
             quiet,
         )
         .objectId
-    }
+    })
 }
 
 /// Looks up the names in an index's expressions and predicate.
@@ -310,6 +310,21 @@ pub struct LockHolder {
 }
 
 impl LockHolder {
+    /// The transaction that the process with this record is running, if any.
+    pub fn of_process(number: usize) -> Self {
+        // SAFETY: process records are in shared memory.
+        let process = unsafe { &*(*pg_sys::ProcGlobal).allProcs.add(number) };
+        let (backend, transaction) = cfg_select! {
+            pg_before = "17" => (process.backendId, process.lxid),
+            _ => (process.vxid.procNumber, process.vxid.lxid),
+        };
+        Self { backend, transaction, pid: process.pid }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.transaction != 0
+    }
+
     /// Waits for the transaction's end as for a lock, so timeouts and the search for deadlocks apply.
     pub fn await_end(self) {
         let (backend, transaction) = (self.backend, self.transaction);
@@ -329,7 +344,7 @@ impl LockHolder {
 /// the deputy, and autovacuum, which gives way to whoever queues behind it.
 pub fn lock_holders(relation: Oid, mode: u32) -> Vec<LockHolder> {
     const PROC_IS_AUTOVACUUM: u8 = 1;
-    let (tag, mut count) = (crate::apply::relation_tag(relation), 0);
+    let (tag, mut count) = (crate::pg::lock_queue::relation_tag(relation), 0);
     // SAFETY: the list has `count` items, and is ours to free. Process records are in shared memory.
     unsafe {
         let ids = pg_sys::GetLockConflicts(&tag, mode as _, &mut count);
@@ -362,4 +377,48 @@ pub fn reindex(table: Oid, flags: u32, options: &mut pg_sys::ReindexParams) -> b
             options,
         )
     }
+}
+
+/// The commands of `ALTER TABLE` that compute a column anew, and rebuild its indexes and constraints.
+pub const COLUMN_REBUILDS: &[pg_sys::AlterTableType::Type] = &[
+    pg_sys::AlterTableType::AT_AlterColumnType,
+    #[cfg(not(pg_before = "17"))]
+    pg_sys::AlterTableType::AT_SetExpression,
+];
+
+/// Whether `REINDEX DATABASE` rebuilds the indexes of the catalogs too.
+pub const REINDEX_DATABASE_HAS_CATALOGS: bool = cfg!(pg_before = "16");
+
+/// Whether `VACUUM` goes on to the tables that inherit from one, as it does to partitions.
+pub const VACUUM_REACHES_HEIRS: bool = cfg!(not(pg_before = "18"));
+
+/// Fills in a `CHECK` constraint that is known to hold, from its analyzed expression in stored form.
+pub fn proven_check(constraint: &mut pg_sys::Constraint, expression: *mut c_char) {
+    constraint.contype = pg_sys::ConstrType::CONSTR_CHECK;
+    constraint.cooked_expr = expression;
+    constraint.initially_valid = true;
+    constraint.skip_validation = true;
+    constraint.location = -1;
+    #[cfg(not(pg_before = "18"))]
+    {
+        constraint.is_enforced = true;
+    }
+}
+
+/// Runs a `REINDEX` that fires no event trigger, as none does before 17. It commits on one member, so
+/// what a trigger wrote would stay there.
+pub fn without_event_triggers(run: impl FnOnce()) {
+    #[cfg(not(pg_before = "17"))]
+    let _restore = {
+        struct Restore(bool);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                // SAFETY: a plain global.
+                unsafe { pg_sys::event_triggers = self.0 };
+            }
+        }
+        // SAFETY: as above. The setting itself would not outlast the statement's commits.
+        Restore(unsafe { (&raw mut pg_sys::event_triggers).replace(false) })
+    };
+    run();
 }

@@ -1,8 +1,8 @@
 //! PostgreSQL's own counts of the rows that a transaction has written.
 
-use pgrx::pg_sys::{self};
+use interlock_changes::net::Write;
+use pgrx::pg_sys;
 
-use crate::capture::transaction::guard::Counts;
 use crate::pg::sys;
 
 /// Calls `visit` once for each relation that the transaction has written, with its counts.
@@ -45,5 +45,33 @@ pub unsafe fn count_scan(index: pg_sys::Relation) {
     cfg_select! {
         pg_before = "16" => statistics.t_counts.t_numscans += 1,
         _ => statistics.counts.numscans += 1,
+    }
+}
+
+/// How many rows of one table were written in each way. Each only grows, so no write can hide another.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Counts {
+    pub inserted: i64,
+    pub updated: i64,
+    pub deleted: i64,
+}
+
+impl Counts {
+    pub fn add(&mut self, write: Write) {
+        self.inserted += i64::from(write.old.is_none());
+        self.deleted += i64::from(write.new.is_none());
+        self.updated += i64::from(write.old.is_some() && write.new.is_some());
+    }
+}
+
+impl std::ops::Sub for Counts {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self {
+            inserted: self.inserted - other.inserted,
+            updated: self.updated - other.updated,
+            deleted: self.deleted - other.deleted,
+        }
     }
 }

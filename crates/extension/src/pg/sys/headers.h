@@ -11,6 +11,8 @@
 #include <wctype.h>
 
 #include "access/genam.h"
+#include "access/gist_private.h"
+#include "access/gistscan.h"
 #include "access/heapam.h"
 #include "access/heaptoast.h"
 #include "access/nbtree.h"
@@ -77,6 +79,7 @@
 #include "miscadmin.h"
 #include "optimizer/planner.h"
 #include "parser/parse_utilcmd.h"
+#include "postmaster/bgworker_internals.h"
 #include "rewrite/rewriteHandler.h"
 #include "storage/bufmgr.h"
 #include "storage/lmgr.h"
@@ -86,6 +89,7 @@
 #include "storage/sinvaladt.h"
 #include "tcop/tcopprot.h"
 #include "tcop/utility.h"
+#include "utils/bytea.h"
 #include "utils/datum.h"
 #include "utils/fmgrprotos.h"
 #include "utils/fmgrtab.h"

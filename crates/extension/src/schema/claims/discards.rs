@@ -14,12 +14,11 @@ use super::{snapshots, table_locks};
 use crate::capture::transaction::{self, snapshot};
 use crate::data::last_change;
 use crate::pg::catalog::{self, Class, null};
-use crate::pg::isolation;
 use crate::pg::tree::Tree;
-use crate::schema::record::alter_table;
+use crate::pg::{barriers, isolation};
 use crate::schema::record::effects::Effects;
 use crate::schema::record::targets::Targets;
-use crate::session;
+use crate::schema::subcommands;
 
 /// The rows of these tables have just been discarded, in whole or in part, or are no longer found where
 /// they were. Each comes with the name that its writers know it by.
@@ -54,7 +53,7 @@ pub fn read_at(table: Oid) -> Option<Position> {
     match isolation::is_read_committed() {
         // Each statement has passed a barrier, unless the client has asked for fewer.
         true => table_locks::first_use(table, pg_sys::NoLock)
-            .filter(|_| !session::is_each_statement_synchronized()),
+            .filter(|_| !barriers::is_each_statement_synchronized()),
         false => Some(snapshot::position()),
     }
 }
@@ -99,14 +98,14 @@ fn holders_of_row_type(relation: Oid) -> Vec<Oid> {
 
 /// The tables whose rows an `ALTER TABLE` has taken out of a parent.
 fn parted(tree: Tree, targets: &Targets) -> Vec<Oid> {
-    let detached = alter_table::of_kind(tree, AlterTableType::AT_DetachPartition).into_iter();
+    let detached = subcommands::of_kind(tree, AlterTableType::AT_DetachPartition).into_iter();
     let detached = detached.filter_map(|it| Tree(it.def).get::<pg_sys::PartitionCmd>());
     let (no_lock, may_miss) = (pg_sys::NoLock as _, pg_sys::RVROption::RVR_MISSING_OK);
     // SAFETY: it is the statement's own name for the partition, which it has locked.
     let detached = detached.map(|it| unsafe {
         pg_sys::RangeVarGetRelidExtended(it.name, no_lock, may_miss, None, null())
     });
-    let is_disinherited = !alter_table::of_kind(tree, AlterTableType::AT_DropInherit).is_empty();
+    let is_disinherited = !subcommands::of_kind(tree, AlterTableType::AT_DropInherit).is_empty();
     let child = targets.relations.first().copied().filter(|_| is_disinherited);
     detached.chain(child).flat_map(catalog::family).collect()
 }

@@ -23,7 +23,8 @@ use crate::pg::tree::Tree;
 use crate::schema::record::targets::Targets;
 
 /// Any of these lets a role run `LOCK TABLE` in a mode that stops writers.
-const LOCK_RIGHTS: AclMode = pg_sys::ACL_UPDATE | pg_sys::ACL_DELETE | pg_sys::ACL_TRUNCATE;
+const LOCK_RIGHTS: AclMode =
+    (pg_sys::ACL_UPDATE | pg_sys::ACL_DELETE | pg_sys::ACL_TRUNCATE) as AclMode | compat::MAINTAIN;
 
 /// A key behind this transaction's fence.
 struct Fenced {
@@ -97,9 +98,12 @@ fn queue(tables: &[Class], may_wait: bool) -> bool {
 /// Queues for a `LOCK TABLE` in a mode that lets writers pass. `SHARE UPDATE EXCLUSIVE` keeps out its
 /// like and all stronger locks. Migration tools hold it while they work through another connection.
 pub fn queue_without_fence(targets: &[Oid], mode: u32, may_wait: bool) {
+    let of_writers = LOCK_RIGHTS | pg_sys::ACL_INSERT as AclMode;
+    let of_stronger_modes = if compat::LOCK_RIGHTS_COVER_WEAKER_MODES { of_writers } else { 0 };
     let rights = match mode {
-        pg_sys::AccessShareLock => pg_sys::ACL_SELECT,
-        pg_sys::RowExclusiveLock => LOCK_RIGHTS | pg_sys::ACL_INSERT,
+        pg_sys::AccessShareLock => pg_sys::ACL_SELECT as AclMode | of_stronger_modes,
+        pg_sys::RowShareLock => LOCK_RIGHTS | of_stronger_modes,
+        pg_sys::RowExclusiveLock => of_writers,
         _ => LOCK_RIGHTS,
     };
     let tables = lockable(targets.iter().copied(), rights);
@@ -183,7 +187,7 @@ fn lockable(tables: impl IntoIterator<Item = Oid>, rights: AclMode) -> Vec<Class
 /// The rights by which this statement can come to lock a table that its user does not own.
 fn rights_for(tree: Tree, targets: &Targets) -> AclMode {
     if tree.tag() == pg_sys::NodeTag::T_CreateTrigStmt {
-        return LOCK_RIGHTS | pg_sys::ACL_TRIGGER;
+        return LOCK_RIGHTS | pg_sys::ACL_TRIGGER as AclMode;
     }
     // SAFETY: a `CreateStmt` always has a name. Any error is one that the statement would raise.
     let may_define = unsafe {
@@ -192,16 +196,14 @@ fn rights_for(tree: Tree, targets: &Targets) -> AclMode {
         match tree.get::<pg_sys::CreateStmt>() {
             Some(create) => {
                 let schema = pg_sys::RangeVarGetCreationNamespace(create.relation);
-                !pg_sys::isTempNamespace(schema)
-                    && pg_sys::pg_namespace_aclcheck(schema, user, pg_sys::ACL_CREATE)
-                        == pg_sys::AclResult::ACLCHECK_OK
+                !pg_sys::isTempNamespace(schema) && compat::may_create_in(schema)
             }
             None if targets.relations.is_empty() => false,
             None => targets.relations.iter().all(|&it| Class::of(it).is_some_and(is_own)),
         }
     };
     // A foreign key locks the table that it refers to.
-    if may_define { LOCK_RIGHTS | pg_sys::ACL_REFERENCES } else { LOCK_RIGHTS }
+    if may_define { LOCK_RIGHTS | pg_sys::ACL_REFERENCES as AclMode } else { LOCK_RIGHTS }
 }
 
 /// The locks that a statement is expected to take, which every member holds until this is dropped. What the
@@ -341,6 +343,68 @@ fn fence_sequences_to_drop(tree: Tree, targets: &Targets) {
     behind_lock(sequences.into_iter().filter(lock_if_own).map(|it| it.0.oid));
 }
 
+<<<<<<< HEAD
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+/// Waits for the transactions on this member that are in the way of a lock now. It joins no queue
+/// and has raised no fence, so nobody waits behind it and those transactions can commit.
+pub fn await_holders(table: Oid, mode: u32) {
+    let holders = lasting_holders(table, mode);
+    if !holders.is_empty() {
+        while_awaiting_table(|| holders.into_iter().for_each(compat::LockHolder::await_end));
+        // The last one's write set has only just been handed off, and should get ahead of the fence.
+        std::thread::sleep(BRIEF_HOLD);
+    }
+}
+
+/// Those who are in the way of a lock now, and still are a moment later. That leaves out whoever
+/// releases it before the end of their transaction, as a look at a table's size does.
+fn lasting_holders(table: Oid, mode: u32) -> Vec<compat::LockHolder> {
+    let (start, mut holders) = (Instant::now(), compat::lock_holders(table, mode));
+    while !holders.is_empty() && start.elapsed() < BRIEF_HOLD {
+        pause();
+        let still = compat::lock_holders(table, mode);
+        holders.retain(|holder| still.contains(holder));
+    }
+    holders
+}
+
+fn pause() {
+    std::thread::sleep(Duration::from_millis(1));
+    pgrx::check_for_interrupts!();
+}
+
+/// Lowers the fence where the locks have just gone with a savepoint. Ids grow, so those from
+/// `savepoint` on belong to it or to savepoints within it.
+=======
+/// Waits for the transactions on this member that are in the way of a lock now. It joins no queue
+/// and has raised no fence, so nobody waits behind it and those transactions can commit.
+pub fn await_holders(table: Oid, mode: u32) {
+    let holders = lasting_holders(table, mode);
+    if !holders.is_empty() {
+        while_awaiting_table(|| holders.into_iter().for_each(compat::LockHolder::await_end));
+        // The last one's write set has only just been handed off, and should get ahead of the fence.
+        std::thread::sleep(BRIEF_HOLD);
+    }
+}
+
+/// Those who are in the way of a lock now, and still are a moment later. That leaves out whoever
+/// releases it before the end of their transaction, as a look at a table's size does.
+fn lasting_holders(table: Oid, mode: u32) -> Vec<compat::LockHolder> {
+    let (start, mut holders) = (Instant::now(), compat::lock_holders(table, mode));
+    while !holders.is_empty() && start.elapsed() < BRIEF_HOLD {
+        pause();
+        let still = compat::lock_holders(table, mode);
+        holders.retain(|holder| still.contains(holder));
+    }
+    holders
+}
+
+fn pause() {
+    std::thread::sleep(Duration::from_millis(1));
+    pgrx::check_for_interrupts!();
+}
+
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub fn on_savepoint_rollback(savepoint: SubTransactionId) {
     ENDING.set(fenced(|fenced| !fenced.is_empty()).then_some(savepoint));
 }

@@ -17,10 +17,9 @@ use pgrx::pg_sys::{self, Datum, NodeTag, PlannedStmt, PortalData, QueryDesc, Tim
 
 use crate::capture::transaction::statement;
 use crate::data::{last_change, position};
-use crate::pg::backend::{Local, cells, pointers};
-use crate::pg::catalog;
+use crate::pg::backend::{Local, cells, message_start, pointers};
+use crate::pg::{catalog, parser_settings};
 use crate::schema::claims;
-use crate::session;
 
 /// The caches have heard of every change to a function up to here.
 static KNOWN: Local<Position> = Local::new(Position(0));
@@ -47,7 +46,7 @@ static FIRST_PART_READ: Local<u64> = Local::new(0);
 
 /// How things stood when a query began to start.
 #[derive(Clone, Copy)]
-pub struct Outset {
+pub struct PlanStart {
     /// Its plan may predate any later news.
     news_count: u64,
     /// It may lack the partitions that were attached after this.
@@ -91,15 +90,10 @@ unsafe extern "C-unwind" fn on_invalidation(_argument: Datum, _cache: c_int, has
     }
 }
 
-fn message_start() -> TimestampTz {
-    // SAFETY: it only reads a global.
-    unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
-}
-
 pub fn after_analysis() {
     // The client's next portal is planned after this, and all of a query string's have one time.
     // SAFETY: a plain global.
-    if unsafe { pg_sys::ActivePortal.is_null() } && !session::is_planning() {
+    if unsafe { pg_sys::ActivePortal.is_null() } && !statement::is_planning() {
         let earlier = message_start() - 1;
         HEARD.with(|all| all.values_mut().for_each(|it| it.concerns = it.concerns.min(earlier)));
     }
@@ -139,11 +133,11 @@ pub fn before_utility(tag: NodeTag) {
 
 /// # Safety
 /// `query` is about to be started.
-pub unsafe fn outset(query: &QueryDesc) -> Outset {
+pub unsafe fn plan_start(query: &QueryDesc) -> PlanStart {
     // SAFETY: its snapshot is null or live.
     let snapshot = unsafe { query.snapshot.as_ref() }.map(bounds);
     let since = PLANNING_SINCE.with(Option::take).filter(|_| statement::is_in_utility());
-    Outset {
+    PlanStart {
         news_count: since.unwrap_or(NEWS_COUNT.get()),
         announced: position::announced(),
         snapshot,
@@ -154,7 +148,7 @@ pub unsafe fn outset(query: &QueryDesc) -> Outset {
 ///
 /// # Safety
 /// `query` is about to be started.
-pub unsafe fn before_start(query: &mut QueryDesc, began: Outset) -> Outset {
+pub unsafe fn before_start(query: &mut QueryDesc, began: PlanStart) -> PlanStart {
     note_statement();
     // SAFETY: as the caller promises. An active portal is running.
     unsafe {
@@ -173,7 +167,7 @@ pub unsafe fn before_start(query: &mut QueryDesc, began: Outset) -> Outset {
             && let Some(nth) = place_in(portal, query.plannedstmt)
             && let Some(statement) = clients_statement(portal)
         {
-            let anew = outset(query);
+            let anew = plan_start(query);
             query.plannedstmt =
                 statement::keeping_last(|| plan_again(query, portal, statement, nth));
             return anew;
@@ -184,7 +178,13 @@ pub unsafe fn before_start(query: &mut QueryDesc, began: Outset) -> Outset {
             return anew;
         }
         check_since(query, began);
+<<<<<<< HEAD
         Outset { snapshot: outset(query).snapshot, ..began }
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        Outset { news_count: began.news_count, ..outset(query) }
+=======
+        PlanStart { news_count: began.news_count, ..plan_start(query) }
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 }
 
@@ -200,7 +200,7 @@ unsafe fn note_part(query: &QueryDesc) {
             && pointers::<PlannedStmt>(parts).find(|&it| (*it).utilityStmt.is_null())
                 == Some(query.plannedstmt)
         {
-            FIRST_PART_READ.set(session::present_reading());
+            FIRST_PART_READ.set(parser_settings::present_reading());
         }
     }
 }
@@ -209,10 +209,10 @@ unsafe fn note_part(query: &QueryDesc) {
 ///
 /// # Safety
 /// `query` is being started.
-pub unsafe fn check_since(query: &QueryDesc, began: Outset) {
+pub unsafe fn check_since(query: &QueryDesc, began: PlanStart) {
     // SAFETY: as the caller promises.
     unsafe {
-        if outset(query).snapshot != began.snapshot {
+        if plan_start(query).snapshot != began.snapshot {
             catch_up_for(query);
             if has_news(&*query.plannedstmt, |news| news.number > began.news_count)
                 || may_lack_partition(&*query.plannedstmt, began.announced)
@@ -320,7 +320,8 @@ unsafe fn clients_statement(portal: &PortalData) -> Option<*mut pg_sys::RawStmt>
         let has_escapes = HAS_READ_ESCAPES.get() || !pg_sys::standard_conforming_strings;
         if has_escapes && source.to_bytes().contains(&b'\\')
             || BEGUN_IN.get()[0] > portal.creation_time
-            || cells(portal.stmts).len() > 1 && FIRST_PART_READ.get() != session::present_reading()
+            || cells(portal.stmts).len() > 1
+                && FIRST_PART_READ.get() != parser_settings::present_reading()
         {
             claims::lose_to_schema_change();
         }
@@ -386,7 +387,7 @@ unsafe fn names_other_table(part: &pg_sys::Query, plan: &PlannedStmt) -> bool {
     unsafe {
         let is_known = |table| cells(plan.relationOids).iter().any(|it| it.oid_value == table);
         pointers::<pg_sys::RangeTblEntry>(part.rtable)
-            .any(|it| (*it).rtekind == pg_sys::RTEKind::RTE_RELATION && !is_known((*it).relid))
+            .any(|it| (*it).relid != pg_sys::Oid::INVALID && !is_known((*it).relid))
     }
 }
 

@@ -15,14 +15,13 @@ use pgrx::pg_sys::{self, List, Node, Oid, RangeTblEntry, TimestampTz};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::table_locks;
-use crate::capture::transaction::{self, snapshot};
+use crate::capture::transaction::{self, snapshot, statement};
 use crate::data::position;
 use crate::data::table::LockKeys;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::compat;
 use crate::pg::tree::{self, Tree};
-use crate::session;
 
 /// The tables that were named after the last statement that used rows, by OID, and since when.
 static RECENT: Local<BTreeMap<u32, Position>> = Local::new(BTreeMap::new());
@@ -62,7 +61,9 @@ fn note(tables: impl IntoIterator<Item = Oid>) {
 
 /// Whether a plan has this table only as the child of another, and so may prune it.
 pub fn is_child(entry: &RangeTblEntry) -> bool {
-    entry.relkind as u8 == pg_sys::RELKIND_RELATION && entry.requiredPerms == 0 && !entry.inh
+    entry.relkind as u8 == pg_sys::RELKIND_RELATION
+        && !compat::has_rights_check(entry)
+        && !entry.inh
 }
 
 /// A generic plan locks the children that it then prunes. They need no claim, since PostgreSQL might
@@ -168,6 +169,11 @@ pub fn before_locking() {
     }
 }
 
+/// The position from which the locks that are yet to be found will be claimed.
+pub fn looked_at() -> Option<Position> {
+    LOOKED_AT.get()
+}
+
 /// Notes what a statement has just locked, though no analyzed query names it.
 pub fn note_locked() {
     note(newly_locked());
@@ -214,7 +220,7 @@ fn take_recent(is_used: impl Fn(Oid) -> bool) -> BTreeMap<u32, Position> {
 /// A statement is about to use the rows of these relations.
 pub fn before_use<I: Iterator<Item = Oid>>(relations: impl Fn() -> I) {
     // What the planner calls runs before the statement has waited for its tables.
-    if session::is_planning() || !relations().any(is_users) {
+    if statement::is_planning() || !relations().any(is_users) {
         return;
     }
     let is_used = |table| relations().any(|it| it == table);

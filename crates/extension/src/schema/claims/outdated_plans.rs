@@ -14,20 +14,30 @@ use pgrx::pg_sys::{self, Datum, Oid, TimestampTz};
 
 use super::{renames, table_locks};
 use crate::capture::transaction::{self, statement};
+use crate::data::invalidations::{LAST_HEARD, NEWS, news_count, note_news};
 use crate::data::last_change;
 use crate::data::table::LockKeys;
 use crate::pg::backend::{Local, pointers};
 use crate::pg::catalog::{self, Class};
 use crate::schema::claims;
 
-/// How often the transaction has heard news of the catalog, and the start of the message in which it last did.
-static NEWS: Local<(u64, Option<TimestampTz>)> = Local::new((0, None));
-
 /// The start of the last message in which news came while a query was being planned.
 static PLANNED_AMID_NEWS: Local<Option<TimestampTz>> = Local::new(None);
 
 /// The tables that it has named to write or to lock rows, by OID and mode.
 static NAMED: Local<BTreeMap<(u32, u32), Known>> = Local::new(BTreeMap::new());
+
+/// For such a table and mode, the start of the last message that planned its use, and a position whose
+/// schema changes had been heard of before the first such plan.
+static PLANNED: Local<BTreeMap<(u32, u32), (TimestampTz, Position)>> = Local::new(BTreeMap::new());
+
+/// What had been heard when the planner began.
+#[derive(Clone, Copy)]
+pub struct PlanStart {
+    news_count: u64,
+    /// None if the schema has not changed since the transaction began.
+    heard: Option<Position>,
+}
 
 /// The positions up to which a statement knew of every schema change.
 #[derive(Clone, Copy)]
@@ -37,7 +47,7 @@ struct Known {
     when_planned: Position,
 }
 
-/// News of relations and schemas comes through [`note_news`].
+/// News of relations and schemas comes through `invalidations::note_news`.
 pub fn watch() {
     #[pg_guard]
     unsafe extern "C-unwind" fn on_news(_argument: Datum, _cache: c_int, _hash: u32) {
@@ -49,35 +59,54 @@ pub fn watch() {
     }
 }
 
-pub fn note_news() {
-    // SAFETY: these only read globals. A transaction that is still starting has no plan.
-    unsafe {
-        if pg_sys::IsTransactionState() {
-            NEWS.set((news_count() + 1, Some(pg_sys::GetCurrentStatementStartTimestamp())));
-        }
-    }
-}
-
-pub fn news_count() -> u64 {
-    NEWS.get().0
+/// Dates the plan, so that later news, perhaps of no concern to it, casts no doubt on earlier changes.
+pub fn before_planning() -> PlanStart {
+    let has_changed = transaction::is_capturing() && last_change::of_schema() > renames::known();
+    let (count, when_parsed) = (news_count(), LAST_HEARD.get());
+    let unless_late = |announced| if news_count() == count { announced } else { when_parsed };
+    let heard = has_changed.then(renames::hear).map(unless_late);
+    PlanStart { news_count: news_count(), heard }
 }
 
 /// The planner may list a table's partitions, and then wait for one that is being redefined.
-pub fn after_planning(news_before: u64) {
-    if news_count() != news_before {
+///
+/// # Safety
+/// The planner has just made `plan`.
+pub unsafe fn after_planning(plan: &pg_sys::PlannedStmt, plan_start: PlanStart) {
+    if news_count() != plan_start.news_count {
         PLANNED_AMID_NEWS.set(NEWS.get().1);
     }
+    let Some(heard) = plan_start.heard else { return };
+    // SAFETY: the first only reads a global, and the plan is whole.
+    let (now, named) = unsafe { (pg_sys::GetCurrentStatementStartTimestamp(), named_by(plan)) };
+    PLANNED.with(|all| {
+        for (table, mode) in named {
+            let planned = all.entry((table.to_u32(), mode)).or_insert((now, heard));
+            if planned.0 != now {
+                *planned = (now, heard);
+            }
+        }
+    });
+}
+
+/// The tables that a plan names to write or to lock rows, each with its mode.
+///
+/// # Safety
+/// `plan` is whole.
+unsafe fn named_by(plan: &pg_sys::PlannedStmt) -> impl Iterator<Item = (Oid, u32)> {
+    // SAFETY: the list is of such entries. Only that of a relation has a mode.
+    let entries = unsafe { pointers::<pg_sys::RangeTblEntry>(plan.rtable).map(|it| &*it) };
+    let is_named = |it: &&pg_sys::RangeTblEntry| {
+        crate::pg::compat::has_rights_check(it) && it.rellockmode >= pg_sys::RowShareLock as c_int
+    };
+    entries.filter(is_named).map(|it| (it.relid, it.rellockmode as u32))
 }
 
 /// # Safety
 /// `plan` is about to be started, and was ready when [`news_count`] was `news_before`.
 pub unsafe fn before_start(plan: &pg_sys::PlannedStmt, news_before: u64) {
-    // SAFETY: the list is of such entries. Only that of a relation has a mode.
-    let entries = unsafe { pointers::<pg_sys::RangeTblEntry>(plan.rtable).map(|it| &*it) };
-    let is_named = |it: &&pg_sys::RangeTblEntry| {
-        it.requiredPerms != 0 && it.rellockmode >= pg_sys::RowShareLock as c_int
-    };
-    entries.filter(is_named).for_each(|it| note(it.relid, it.rellockmode as u32, news_before));
+    // SAFETY: as the caller promises.
+    unsafe { named_by(plan) }.for_each(|(table, mode)| note(table, mode, news_before));
 }
 
 /// The running statement has found this table by its name.
@@ -91,8 +120,16 @@ pub fn note(table: Oid, mode: u32, news_before: u64) {
     let (count, heard_in) = NEWS.get();
     let unless = |is_late| if is_late { renames::known().min(announced) } else { announced };
     let is_late = heard_in > began || count != news_before || PLANNED_AMID_NEWS.get() >= began;
+<<<<<<< HEAD
     let mut known = Known { when_parsed: unless(heard_in >= began), when_planned: unless(is_late) };
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    let known = Known { when_parsed: unless(heard_in >= began), when_planned: unless(is_late) };
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     let key = (table.to_u32(), mode);
+    let planned = PLANNED.with(|all| all.get(&key).filter(|it| Some(it.0) == began).map(|it| it.1));
+    let when_planned = unless(is_late).max(planned.unwrap_or_default());
+    let known = Known { when_parsed: unless(heard_in >= began), when_planned };
     super::epoch::before_write(table);
     if NAMED.with(|all| !all.contains_key(&key)) {
         super::epoch::check();
@@ -107,6 +144,7 @@ pub fn note(table: Oid, mode: u32, news_before: u64) {
             known = Known { when_parsed: announced, when_planned: announced };
         }
         NAMED.with(|all| all.insert(key, known));
+        super::epoch::check();
         if would_lose(table, mode, known) {
             claims::lose_to_schema_change();
         }
@@ -181,5 +219,6 @@ pub fn forget_released() {
 pub fn on_transaction_end() {
     NEWS.set((0, None));
     PLANNED_AMID_NEWS.set(None);
+    PLANNED.with(BTreeMap::clear);
     NAMED.with(BTreeMap::clear);
 }

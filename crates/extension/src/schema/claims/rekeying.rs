@@ -10,11 +10,10 @@ use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::{self, Oid};
 
 use super::table_locks;
-use crate::data::table::{LockKeys, Table};
+use crate::data::table::{LockKeys, Table, stage};
 use crate::locks::tables::{self, Purpose, TableLock};
 use crate::pg::catalog::{self, Class};
 use crate::pg::tree::Tree;
-use crate::schema::online::index;
 
 /// The mode that keeps out whoever locks rows.
 pub const ROWS_LOCK: u32 = pg_sys::ExclusiveLock;
@@ -34,6 +33,7 @@ pub fn before_new_values(tables: &[Class], former: impl Fn(&Name) -> Option<Name
     tables::lock(&locks, Purpose::Guard, true);
 }
 
+<<<<<<< HEAD
 /// Has every member keep out those who would write or lock rows of these tables. A migration tool may be
 /// holding one in `SHARE UPDATE EXCLUSIVE` mode, through another connection.
 pub fn lock_rows<'a>(tables: impl Iterator<Item = &'a Class>, purpose: Purpose) {
@@ -47,6 +47,17 @@ fn lock_on_rows(table: &Class) -> TableLock {
 
 pub fn has_locked_rows(table: &Class) -> bool {
     tables::has(lock_on_rows(table))
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+/// Has every member keep out those who would write or lock rows of these tables.
+pub fn lock_rows<'a>(tables: impl Iterator<Item = &'a Class>) {
+    let locks: Vec<_> = tables.map(|it| TableLock::on(it, ROWS_LOCK)).collect();
+    tables::lock(&locks, Purpose::Change, true);
+}
+
+pub fn has_locked_rows(table: &Class) -> bool {
+    tables::has(TableLock::on(table, ROWS_LOCK))
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// These tables gain or lose a unique index. Without a primary key, the columns of all of those make a row's key.
@@ -72,7 +83,7 @@ fn describe(table: &Class) -> Rc<Table> {
 /// Claims [`ROWS_LOCK`] on the tables whose rows get other keys from an index among these new relations.
 /// So whoever has locked one by its old key loses, even if the group did not wait for them.
 pub fn claim_new_unique_columns(created: &[Oid]) {
-    let unique = created.iter().filter(|&&it| index::flags(it).is_some_and(|it| it.indisunique));
+    let unique = created.iter().filter(|&&it| stage::flags(it).is_some_and(|it| it.indisunique));
     let tables = catalog::replicated(unique.map(|&it| catalog::table_of(it)));
     for table in tables.iter().filter(|it| is_keyed_by_unique_columns(it)) {
         if describe(table).indexes.iter().any(|it| it.is_referable() && created.contains(&it.oid)) {
@@ -95,7 +106,7 @@ pub fn adds_unique_columns(tree: Tree) -> bool {
 /// Those of `tables` whose rows the statement will probably give other keys. It takes no lock.
 pub fn expected(tree: Tree, tables: &[Class]) -> Vec<Oid> {
     let sql = c"SELECT it FROM unnest($1) it
-                WHERE NOT EXISTS (SELECT FROM pg_index WHERE indrelid = it AND indisprimary)";
+                WHERE NOT EXISTS (SELECT FROM pg_index WHERE indrelid = it AND indisprimary AND NOT indisexclusion)";
     match adds_unique_columns(tree) {
         true => catalog::query_oids(sql, &tables.iter().map(|it| it.0.oid).collect::<Vec<_>>()),
         false => Vec::new(),

@@ -11,9 +11,8 @@ use interlock_writeset::Position;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid, SysCacheIdentifier};
 
-use super::outdated_plans;
 use crate::capture::transaction::snapshot;
-use crate::data::{last_change, position};
+use crate::data::{invalidations, last_change, position};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::isolation;
@@ -55,7 +54,7 @@ pub fn before_definition() {
 /// The backend may have been idle for long. As long as its transaction has heard no news, it knew of
 /// all that has been announced when it began.
 pub fn refresh() {
-    let is_quiet = || outdated_plans::news_count() == 0;
+    let is_quiet = || invalidations::news_count() == 0;
     // SAFETY: it only reads the transaction's state.
     if !is_quiet() || unsafe { !pg_sys::IsTransactionState() } {
         return;

@@ -108,7 +108,11 @@ pub fn check_copy(tree: Tree) {
     unsafe {
         let table = pg_sys::RangeVarGetRelidExtended(copy.relation, lock, 0, None, null());
         if copy.is_from {
-            super::outdated_plans::note(table, lock as u32, super::outdated_plans::news_count());
+            super::outdated_plans::note(
+                table,
+                lock as u32,
+                crate::data::invalidations::news_count(),
+            );
         } else {
             move_past_locks();
         }
@@ -153,7 +157,7 @@ unsafe fn check<I: Iterator<Item = Oid>>(
         }
     }
     if relations().any(|it| it != Oid::INVALID) {
-        crate::capture::transaction::before_use_of_table();
+        crate::locks::last_holders::before_use_of_table();
     }
     snapshot::note_used(relations());
     relations().for_each(table_locks::note_first_use);

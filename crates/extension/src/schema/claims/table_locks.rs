@@ -12,11 +12,10 @@ use super::{fences, snapshots, subject_locks};
 use crate::capture::convoy;
 use crate::capture::transaction::{self, snapshot};
 use crate::data::table::{LockKeys, Table};
-use crate::data::{last_change, position};
+use crate::data::{findings, last_change, position};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::isolation;
-use crate::schema::record::effects;
 
 /// A key that the transaction will claim exclusively, for a lock that keeps writers out.
 struct Strong {
@@ -157,12 +156,12 @@ pub fn has_created(relation: Oid) -> bool {
 
 /// Whether it matters to a lock that the transaction reads rows now.
 pub fn watch_reads() -> bool {
-    ANY_UNSETTLED.get() || effects::is_watching()
+    ANY_UNSETTLED.get() || findings::is_watching()
 }
 
 /// A utility statement begins.
 pub fn before_statement() {
-    if !effects::is_watching() {
+    if !findings::is_watching() {
         STATEMENT_READ_STALE.set(false);
     }
 }
@@ -196,7 +195,7 @@ pub fn note_caught_up() {
 /// of our locks committed since then too, the transaction must lose. It does so now, since it may
 /// never commit, and yet its client would believe what it read.
 pub fn note_stale_read() {
-    STATEMENT_READ_STALE.set(effects::is_watching());
+    STATEMENT_READ_STALE.set(findings::is_watching());
     let mut lost = None;
     let lagging: Vec<Key> = locks(|it| {
         it.strong.iter().filter(|it| it.1.stage == Stage::Lagging).map(|it| *it.0).collect()
@@ -260,10 +259,33 @@ pub fn note_first_use(relation: Oid) {
     }
 }
 
+<<<<<<< HEAD
 fn note_read_at(relation: Oid, at: Position) {
     FIRST_USES.with(|all| {
         all.entry((relation, pg_sys::NoLock)).and_modify(|it| *it = at.min(*it)).or_insert(at);
     });
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+/// Like [`note_first_use`], for a table in which a row is about to be written or locked. A partition is locked
+/// only when a row is routed to it, which is after the snapshot. Raises `40001` if the commit would lose for that.
+pub fn note_operation(table: &Table, relation: Oid) {
+    let is_new = FIRST_USES.with(|all| !all.contains_key(&(relation, pg_sys::RowExclusiveLock)));
+    note_first_use(relation);
+    if is_new && let Some(since) = first_use(relation, pg_sys::RowExclusiveLock) {
+        let since = super::named_tables::looked_at().map_or(since, |it| it.min(since));
+        let above = table.partitions_above.iter().filter_map(|&it| LockKeys::of(it));
+        let own = [table.key, keys::values(table.key)].into_iter().chain(table.unchecked_key());
+        subject_locks::lose_to_any_rival(
+            since,
+            above.map(|it| it.writers).chain(own).map(Claim::shared),
+        );
+    }
+}
+
+/// A statement that saw this position has used the relation, in a lane.
+pub fn note_use_at(relation: Oid, mode: u32, seen: Position) {
+    FIRST_USES.with(|all| all.insert((relation, mode), seen));
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// The position at which this relation was first used in this mode, or a stronger one.

@@ -10,15 +10,15 @@ use pgrx::pg_sys::{self, AlterTableType, Oid};
 
 use super::steps;
 use crate::capture::transaction;
-use crate::hooks::Utility;
 use crate::pg::catalog::{self, Class, resolve};
-use crate::pg::compat;
 use crate::pg::error::{fail, refuse};
-use crate::pg::sys;
 use crate::pg::tree::{self, Tree, c_text, word};
+use crate::pg::utility::Utility;
+use crate::pg::{backend, compat, sys};
 use crate::schema::claims::{self, fences};
-use crate::schema::record::{self, alter_table, targets};
+use crate::schema::record::{self, targets};
 use crate::schema::replay::redefined;
+use crate::schema::subcommands::{self, finalized_by};
 
 /// A partition and its table.
 struct Pair {
@@ -29,7 +29,7 @@ struct Pair {
 impl Pair {
     /// What a concurrent detach or a `FINALIZE` names, if that is a permanent table and its partition.
     fn named_by(tree: Tree) -> Option<Self> {
-        let detaches = alter_table::of_kind(tree, AlterTableType::AT_DetachPartition);
+        let detaches = subcommands::of_kind(tree, AlterTableType::AT_DetachPartition);
         let command = detaches.iter().find_map(|it| Tree(it.def).get::<pg_sys::PartitionCmd>());
         let name = command.filter(|it| it.concurrent).map(|it| Tree::of(it.name));
         let partition =
@@ -58,12 +58,6 @@ impl Pair {
         let sql = c"SELECT inhrelid FROM pg_inherits WHERE inhparent = $1[1] AND inhdetachpending";
         catalog::query_oids(sql, &[self.parent.0.oid]).pop().and_then(Class::of)
     }
-}
-
-/// The partition that a `DETACH PARTITION ... FINALIZE` names.
-pub fn finalized_by(tree: Tree) -> Option<Oid> {
-    let command = alter_table::of_kind(tree, AlterTableType::AT_DetachPartitionFinalize).pop()?;
-    resolve(Tree::of(Tree(command.def).get::<pg_sys::PartitionCmd>()?.name))
 }
 
 /// Whether this is a statement for [`run`]. All other forms are local, or end in an error.
@@ -197,7 +191,7 @@ fn rebounded_by(tree: Tree) -> Vec<Oid> {
     if let Some(create) = tree.get::<pg_sys::CreateStmt>().filter(|it| !it.partbound.is_null()) {
         return tree::each(create.inhRelations).filter_map(default_of).collect();
     }
-    let attaches = alter_table::of_kind(tree, AlterTableType::AT_AttachPartition);
+    let attaches = subcommands::of_kind(tree, AlterTableType::AT_AttachPartition);
     let attach = attaches.iter().find_map(|it| Tree(it.def).get::<pg_sys::PartitionCmd>());
     let Some((attach, alter)) = attach.zip(tree.get::<pg_sys::AlterTableStmt>()) else {
         return Vec::new();
@@ -282,11 +276,8 @@ fn bound_to_keep(partition: Oid) -> Option<Tree> {
         let bound = pg_sys::eval_const_expressions(catalog::null(), bound.cast()).cast();
         let is_implied = pg_sys::PartConstraintImpliedByRelConstraint(partition.as_ptr(), bound);
         (!is_implied).then(|| {
-            tree::make::<pg_sys::Constraint>(|it| {
-                it.contype = pg_sys::ConstrType::CONSTR_CHECK;
-                it.cooked_expr = pg_sys::nodeToString(pg_sys::make_ands_explicit(bound).cast());
-                (it.initially_valid, it.skip_validation, it.location) = (true, true, -1);
-            })
+            let expression = pg_sys::nodeToString(pg_sys::make_ands_explicit(bound).cast());
+            tree::make(|it| compat::proven_check(it, expression))
         })
     }
 }
@@ -307,7 +298,7 @@ fn add_check(table: Oid, constraint: Tree) {
         let (relid, source) = (table, c"".as_ptr());
         let mut context =
             pg_sys::AlterTableUtilityContext { relid, queryString: source, ..Default::default() };
-        record::as_role(class.0.relowner, pg_sys::SECURITY_RESTRICTED_OPERATION, || {
+        backend::as_role(class.0.relowner, pg_sys::SECURITY_RESTRICTED_OPERATION, || {
             pg_sys::AlterTable(alter.0.cast(), pg_sys::AccessExclusiveLock as _, &mut context);
         });
     }

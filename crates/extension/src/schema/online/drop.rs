@@ -4,12 +4,13 @@ use interlock_changes::schema::IndexStep;
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, ObjectType, Oid};
 
-use super::{Stage, steps};
-use crate::hooks::Utility;
+use super::steps;
+use crate::data::table::stage::Stage;
 use crate::pg::catalog::{self, Class};
 use crate::pg::compat;
 use crate::pg::error::{fail, refuse};
 use crate::pg::tree::{Tree, c_text};
+use crate::pg::utility::Utility;
 use crate::schema::claims;
 use crate::schema::online::index;
 use crate::schema::record::targets::Targets;

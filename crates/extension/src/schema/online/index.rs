@@ -14,26 +14,35 @@ use interlock_writeset::{Claim, Verdict, WriteSet};
 use pgrx::pg_sys::{self, AlterTableType, Oid, SysCacheIdentifier};
 use pgrx::{PgRelation, PgSqlErrorCode};
 
+<<<<<<< HEAD
 use super::{Stage, worker};
 use crate::capture::{build_reserve, rows, transaction};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use super::{Stage, worker};
+use crate::capture::{rows, transaction};
+=======
+use super::worker;
+use crate::capture::transaction;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::data::sandbox;
+use crate::data::table::stage::{Stage, flags};
 use crate::data::table::{self, KeyNames, Table};
 use crate::data::values::is_founding;
-use crate::hooks::Utility;
 use crate::pg::catalog::{self, Class, null, resolve};
-use crate::pg::compat;
 use crate::pg::error::{fail, refuse};
 use crate::pg::subtransaction::Subtransaction;
 use crate::pg::tree::{Tree, each};
+use crate::pg::utility::Utility;
+use crate::pg::{compat, link};
 use crate::schema::claims::footprint::{self, Mark, Trace};
 use crate::schema::claims::{self, fences};
-use crate::schema::online;
 use crate::schema::record::effects::watch;
 use crate::schema::record::targets::Targets;
 use crate::schema::record::text::{describe, parse_again, source_text};
-use crate::schema::record::{self, alter_table, contents, index_limits, refusals, temporary};
+use crate::schema::record::{self, contents, index_limits, refusals, temporary};
 use crate::schema::replay::{at_commit, resend, unbuilt};
-use crate::session;
+use crate::schema::{online, subcommands};
+use crate::write_set;
 
 /// One step above `CREATE INDEX`'s own lock, as changing the index's stage requires.
 const CREATION_LOCK: u32 = pg_sys::ShareRowExclusiveLock;
@@ -54,7 +63,7 @@ fn is_on_replicated_table(index: &pg_sys::IndexStmt) -> bool {
 /// Makes `CONCURRENTLY` an error wherever PostgreSQL does.
 pub fn check_concurrently(utility: &Utility) {
     let tree = Tree(utility.node());
-    let detaches = alter_table::of_kind(tree, AlterTableType::AT_DetachPartition);
+    let detaches = subcommands::of_kind(tree, AlterTableType::AT_DetachPartition);
     let mut detaches = detaches.iter().filter_map(|it| Tree(it.def).get::<pg_sys::PartitionCmd>());
     let is_on = |kind| {
         let mut targets = Targets::of(tree).relations.into_iter().filter_map(Class::of);
@@ -97,9 +106,17 @@ pub fn create_concurrently(utility: &Utility) {
         record::refuse_temporary(tree, Some(name));
     }
     // Every wait that may be long comes before the fence, and in a mode that lets writers pass.
+<<<<<<< HEAD
     footprint::wait_for_related(&text, tree, &Targets::of(tree).relations);
     let table =
         fences::while_awaiting_table(|| lock_table_of(tree, pg_sys::ShareUpdateExclusiveLock));
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    footprint::wait_for_related(&text, tree);
+    let table = lock_table_of(tree, pg_sys::ShareUpdateExclusiveLock);
+=======
+    footprint::wait_for_related(&text, tree, &record::targets::Targets::of(tree).relations);
+    let table = lock_table_of(tree, pg_sys::ShareUpdateExclusiveLock);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     if crate::schema::claims::rekeying::adds_unique_columns(tree) {
         crate::schema::claims::rekeying::before_new_unique_columns([table]);
     }
@@ -111,7 +128,7 @@ pub fn create_concurrently(utility: &Utility) {
     let rehearse = || {
         let _undone = Subtransaction::begin();
         let mark = Mark::now();
-        let index = transaction::excused(|| create_empty(tree.copy(), utility.source))?;
+        let index = write_set::excused(|| create_empty(tree.copy(), utility.source))?;
         refusals::check_operator_classes(&[index]);
         record::named_keys::check(&[index]);
         refusals::check_numbered_objects(&text);
@@ -145,7 +162,7 @@ pub fn create_concurrently(utility: &Utility) {
             "could not serialize access due to a concurrent change on another member",
         );
     }
-    session::tell_gateway(&Report::IndexLogged);
+    link::tell_gateway(&Report::IndexLogged);
     // SAFETY: raised above.
     unsafe { pg_sys::QueryCancelHoldoffCount -= 1 };
     // Nobody need wait for the build.
@@ -156,7 +173,7 @@ pub fn create_concurrently(utility: &Utility) {
     if Stage::of(index).awaits_log() {
         return online::unique::complete(index);
     }
-    if transaction::excused(|| watch(|| finish(index))).left_sandbox {
+    if write_set::excused(|| watch(|| finish(index))).left_sandbox {
         send_entries(index, || None);
     }
 }
@@ -202,10 +219,7 @@ pub fn send_entries(index: Oid, when_locked: impl FnOnce() -> Option<Schema>) {
     }
     let tables = catalog::replicated([table]);
     refuse_invalid(unfinished(&[table]).into_iter().find(|&other| other != index));
-    let between = when_locked();
-    contents::push_truncations(&tables);
-    between.into_iter().for_each(record::push);
-    tables.iter().for_each(|table| rows::capture_all(table.0.oid));
+    contents::push_reload(&tables, when_locked());
     claims::claim_locked(&[]);
     // SAFETY: pushed above.
     unsafe { pg_sys::PopActiveSnapshot() };
@@ -259,11 +273,6 @@ pub fn set_valid(index: Oid, valid: bool) {
     edit(index, |it| (it.indisvalid, it.indcheckxmin) = (valid, valid));
 }
 
-/// An index's row in `pg_index`.
-pub fn flags(index: Oid) -> Option<pg_sys::FormData_pg_index> {
-    catalog::row(SysCacheIdentifier::INDEXRELID, index)
-}
-
 /// Changes the flags of an index, whose table must be locked against other schema changes.
 pub fn edit(index: Oid, change: impl FnOnce(&mut pg_sys::FormData_pg_index)) {
     let indexes = catalog::open(pg_sys::IndexRelationId, pg_sys::RowExclusiveLock);
@@ -272,7 +281,9 @@ pub fn edit(index: Oid, change: impl FnOnce(&mut pg_sys::FormData_pg_index)) {
         let row = catalog::copy_of_row(SysCacheIdentifier::INDEXRELID, index);
         let form = &mut *pg_sys::GETSTRUCT(row).cast::<pg_sys::FormData_pg_index>();
         change(form);
-        pg_sys::CatalogTupleUpdate(indexes.as_ptr(), &mut (*row).t_self, row);
+        compat::with_some_snapshot(|| {
+            pg_sys::CatalogTupleUpdate(indexes.as_ptr(), &mut (*row).t_self, row)
+        });
         pg_sys::CacheInvalidateRelcacheByRelid(form.indrelid);
         pg_sys::CommandCounterIncrement();
     }
@@ -380,7 +391,7 @@ pub fn as_for_rows(table: &PgRelation, run: impl FnOnce()) {
 /// Keeps the build of an index that calls a user's function away from parallel workers, where
 /// the origin would not see what the function does, and no sandbox would hold it.
 pub fn keep_user_code_in_process(table: Oid, planned: &mut pg_sys::RelOptInfo) {
-    if crate::schema::is_watching() && !sandbox::is_inside() && !is_founding(table) {
+    if crate::data::findings::is_watching() && !sandbox::is_inside() && !is_founding(table) {
         let table = catalog::open(table, pg_sys::NoLock);
         // SAFETY: the planner has the table locked.
         if unsafe { table::has_index_on_user_code(table.as_ptr()) } {
@@ -402,13 +413,13 @@ pub fn unfinished(tables: &[Oid]) -> Vec<Oid> {
 /// differently. The originating member insists on valid ones, and the appliers catch up.
 /// Returns the tables whose indexes that concerns.
 fn relied_on(tree: Tree) -> Vec<Oid> {
-    let attached = alter_table::of_kind(tree, AlterTableType::AT_AttachPartition);
+    let attached = subcommands::of_kind(tree, AlterTableType::AT_AttachPartition);
     let partitioned = |index: &pg_sys::IndexStmt| {
         let table = resolve(Tree::of(index.relation)).and_then(Class::of);
         table.is_some_and(|table| table.is(pg_sys::RELKIND_PARTITIONED_TABLE))
     };
     if attached.is_empty()
-        && alter_table::of_kind(tree, AlterTableType::AT_ClusterOn).is_empty()
+        && subcommands::of_kind(tree, AlterTableType::AT_ClusterOn).is_empty()
         && tree.tag() != pg_sys::NodeTag::T_ClusterStmt
         && !tree.get().is_some_and(partitioned)
     {

@@ -10,14 +10,21 @@ use pgrx::{PgSqlErrorCode, PgTryBuilder};
 use super::worker::Chore;
 use super::{Stage, index};
 use crate::capture::transaction;
-use crate::hooks::Utility;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, resolve};
+use crate::pg::compat;
 use crate::pg::settings::MEMBER_ID;
 use crate::pg::tree::{self, Tree, all, c_text, option_is_on};
+<<<<<<< HEAD
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use crate::schema::claims::{self, fences};
+=======
+use crate::pg::utility::Utility;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::schema::claims::{self, fences, weak_locks};
 use crate::schema::record;
 use crate::schema::replay::at_commit;
+use crate::write_set;
 
 /// The tables of each `ANALYZE` that has passed for a transaction of its own, as one in a pipeline does.
 static ANALYZED: Local<Vec<Name>> = Local::new(Vec::new());
@@ -46,7 +53,7 @@ pub fn vacuum(utility: &Utility) {
     Tree(utility.node()).edit(keep_file_size);
     match option_is_on(request.options, "full") {
         true => rewrite_one_by_one(utility),
-        false => fences::across_commits(|| transaction::excused(|| utility.run())),
+        false => fences::across_commits(|| write_set::excused(|| utility.run())),
     }
     if tables.is_empty() {
         return;
@@ -103,7 +110,7 @@ fn rewrite_one_by_one(utility: &Utility) {
         let only =
             tree::make::<pg_sys::VacuumRelation>(|it| (it.oid, it.va_cols) = (table, columns));
         tree.edit(|it: &mut pg_sys::VacuumStmt| it.rels = tree::append(catalog::null(), only));
-        let run = || fences::across_commits(|| transaction::excused(|| utility.run()));
+        let run = || fences::across_commits(|| write_set::excused(|| utility.run()));
         let mut unfinished = index::unfinished(&[table]);
         unfinished.retain(|&it| Stage::of(it).awaits_log());
         UNFINISHED.set(unfinished);
@@ -126,8 +133,11 @@ fn tables_to_rewrite(request: &pg_sys::VacuumStmt) -> Vec<(Oid, *mut pg_sys::Lis
         };
         let is_partitioned =
             Class::of(table).is_some_and(|it| it.is(pg_sys::RELKIND_PARTITIONED_TABLE));
+        // SAFETY: as above.
+        let has_children =
+            unsafe { (*named.relation).inh } && (is_partitioned || compat::VACUUM_REACHES_HEIRS);
         let (tables, columns) =
-            (if is_partitioned { catalog::family(table) } else { vec![table] }, named.va_cols);
+            (if has_children { catalog::family(table) } else { vec![table] }, named.va_cols);
         tables.into_iter().map(move |it| (it, columns))
     };
     all(request.rels).flat_map(with_partitions).collect()
@@ -135,6 +145,10 @@ fn tables_to_rewrite(request: &pg_sys::VacuumStmt) -> Vec<(Oid, *mut pg_sys::Lis
 
 /// Sends advice to the other members, with the transaction if that has changes.
 pub fn advise(advice: Schema) {
+    // They would take it for advice about the group's database.
+    if crate::pg::databases::is_maintenance() {
+        return;
+    }
     if transaction::has_changes() {
         return record::push(advice);
     }
@@ -168,7 +182,7 @@ fn names_of_own(relations: &[Oid]) -> Vec<Name> {
         [pg_sys::RELKIND_RELATION, pg_sys::RELKIND_PARTITIONED_TABLE, pg_sys::RELKIND_MATVIEW];
     // SAFETY: they only look up roles.
     let may_vacuum = |table: &Class| unsafe {
-        pg_sys::has_privs_of_role(pg_sys::GetUserId(), table.0.relowner)
+        compat::check_maintenance(table.0.oid) == pg_sys::AclResult::ACLCHECK_OK
             || pg_sys::has_privs_of_role(
                 pg_sys::GetUserId(),
                 Oid::from(pg_sys::ROLE_PG_DATABASE_OWNER),

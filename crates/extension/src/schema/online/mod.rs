@@ -19,4 +19,3 @@ pub mod worker;
 
 pub use self::drop::{drop_index, is_concurrent_drop};
 pub use self::steps::apply;
-pub use crate::data::table::stage::Stage;

@@ -5,7 +5,8 @@
 
 use pgrx::pg_sys::{self, ObjectType, Oid, ReindexObjectType, SysCacheIdentifier};
 
-use super::{Stage, steps};
+use super::steps;
+use crate::data::table::stage::{self, Stage};
 use crate::pg::catalog::{self, Class, null, resolve};
 use crate::pg::compat;
 use crate::pg::tree::{Tree, c_text, word};
@@ -36,8 +37,8 @@ pub fn indexes_for(request: &pg_sys::ReindexStmt) -> Option<Vec<Oid>> {
                 }
                 let kind =
                     if is_index { ObjectType::OBJECT_INDEX } else { ObjectType::OBJECT_TABLE };
-                let is_owner = compat::owns_relation(target.0.oid);
-                require_owner(is_owner, kind, &target.name().relation);
+                let verdict = compat::check_maintenance(target.0.oid);
+                pg_sys::aclcheck_error(verdict, kind, c_text(&target.name().relation));
                 let mut family = catalog::family(target.0.oid);
                 if is_index {
                     family
@@ -57,7 +58,7 @@ pub fn indexes_for(request: &pg_sys::ReindexStmt) -> Option<Vec<Oid>> {
             }
             REINDEX_OBJECT_DATABASE => {
                 let name = word(pg_sys::get_database_name(pg_sys::MyDatabaseId));
-                if name != word(request.name) {
+                if !request.name.is_null() && name != word(request.name) {
                     return None;
                 }
                 let is_owner = compat::owns_database();
@@ -71,7 +72,7 @@ pub fn indexes_for(request: &pg_sys::ReindexStmt) -> Option<Vec<Oid>> {
 }
 
 fn require_owner(is_owner: bool, kind: ObjectType::Type, name: &str) {
-    if !is_owner {
+    if !is_owner && !compat::maintains_all() {
         // SAFETY: it only raises an error.
         unsafe {
             pg_sys::aclcheck_error(pg_sys::AclResult::ACLCHECK_NOT_OWNER, kind, c_text(name))
@@ -87,7 +88,7 @@ fn indexes_of(mut tables: Vec<Oid>) -> Vec<Oid> {
                 WHERE t.oid = ANY ($1) AND relkind <> 'p' AND relpersistence = 'p' ORDER BY 1";
     let mut indexes = catalog::query_oids(sql, &tables);
     indexes.retain(|&index| {
-        let (Some(flags), Some(class)) = (index::flags(index), Class::of(index)) else {
+        let (Some(flags), Some(class)) = (stage::flags(index), Class::of(index)) else {
             return false;
         };
         let is_possible = flags.indisvalid && !flags.indisexclusion;
@@ -112,7 +113,7 @@ pub fn rebuild(index: Oid) {
         claims::settled_position();
         let is_wanted =
             |it: pg_sys::FormData_pg_index| it.indisvalid || Stage::of(index) == Stage::Settled;
-        if index::flags(index).is_some_and(is_wanted) && Stage::of(index) != Stage::Spare {
+        if stage::flags(index).is_some_and(is_wanted) && Stage::of(index) != Stage::Spare {
             let spare = build_spare(table, index);
             (0..).find(|&tries| try_exchange(table, index, spare, tries >= PATIENT_TRIES));
             index::start_afresh();
@@ -156,7 +157,7 @@ fn build_spare(table: Oid, index: Oid) -> Oid {
             pg_sys::UnregisterSnapshot(snapshot);
         });
         // These may see rows that were deleted before the copy was made.
-        pg_sys::WaitForOlderSnapshots(oldest, false);
+        crate::data::lasting_snapshots::wait_for_older_than(oldest);
         spare
     }
 }
@@ -164,7 +165,8 @@ fn build_spare(table: Oid, index: Oid) -> Oid {
 /// Copying an index folds the calls in its expressions.
 fn as_owner(table: Oid, run: impl FnOnce()) {
     let owner = Class::of(table).expect("it is locked").0.relowner;
-    let restricted = || crate::schema::as_role(owner, pg_sys::SECURITY_RESTRICTED_OPERATION, run);
+    let restricted =
+        || crate::pg::backend::as_role(owner, pg_sys::SECURITY_RESTRICTED_OPERATION, run);
     catalog::with_settings(&[], restricted);
 }
 
@@ -190,7 +192,7 @@ fn try_exchange(table: Oid, index: Oid, spare: Oid, is_forced: bool) -> bool {
     if is_locked {
         exchange_files(index, spare);
         steps::delete(spare);
-        if index::flags(index).is_some_and(|it| !it.indisvalid) {
+        if stage::flags(index).is_some_and(|it| !it.indisvalid) {
             index::set_valid(index, true);
         }
     }

@@ -7,19 +7,20 @@
 use interlock_changes::schema::Schema;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
-use super::{Stage, rebuild, rebuilt, steps, unique};
-use crate::capture::transaction;
+use super::{rebuild, rebuilt, steps, unique};
+use crate::data::table::stage::Stage;
 use crate::data::values::is_founding;
-use crate::hooks::Utility;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, resolve};
 use crate::pg::compat;
 use crate::pg::error::refuse;
 use crate::pg::tree::{Tree, c_text, each, option_is_on, word};
+use crate::pg::utility::Utility;
 use crate::schema::claims::{fences, table_locks};
 use crate::schema::online::{index, maintenance};
 use crate::schema::record::alter_table;
 use crate::schema::record::targets::Targets;
+use crate::write_set;
 
 /// PostgreSQL is running a `REINDEX`.
 static IS_RUNNING: Local<bool> = Local::new(false);
@@ -36,7 +37,7 @@ pub fn run(utility: &Utility) {
         let command = c"REINDEX CONCURRENTLY".as_ptr();
         // SAFETY: it only raises an error or returns.
         unsafe { pg_sys::PreventInTransactionBlock(utility.is_top_level(), command) };
-        transaction::excused(|| indexes.into_iter().for_each(rebuild::rebuild));
+        write_set::excused(|| indexes.into_iter().for_each(rebuild::rebuild));
     } else {
         let utility = &utility.with_own_tree();
         if is_concurrent {
@@ -45,12 +46,12 @@ pub fn run(utility: &Utility) {
         let tables = Targets::of(tree).families();
         let _foothold = fences::clear_the_way_to(&tables, pg_sys::ShareLock);
         let run = || match tables_one_by_one(request) {
-            Some(tables) => transaction::excused(|| run_one_by_one(utility, tables)),
+            Some(tables) => write_set::excused(|| run_one_by_one(utility, tables)),
             None => {
-                fences::across_commits(|| transaction::excused(|| rebuilt::note(|| utility.run())))
+                fences::across_commits(|| write_set::excused(|| rebuilt::note(|| utility.run())))
             }
         };
-        IS_RUNNING.during(true, run);
+        IS_RUNNING.during(true, || compat::without_event_triggers(run));
         refuse_if_ahead_of_log();
         let locked = catalog::lockable(catalog::locked_against_writers());
         table_locks::note_locked_for_maintenance(&locked);
@@ -88,11 +89,13 @@ fn tables_one_by_one(request: &pg_sys::ReindexStmt) -> Option<Vec<Oid>> {
                 let is_ours =
                     !is_founding(schema) || schema.to_u32() == pg_sys::PG_PUBLIC_NAMESPACE;
                 let is_ours = schema != Oid::INVALID && is_ours;
-                (is_ours && compat::owns_schema(schema)).then(|| vec![schema])?
+                (is_ours && (compat::owns_schema(schema) || compat::maintains_all()))
+                    .then(|| vec![schema])?
             }
             REINDEX_OBJECT_DATABASE => {
-                let is_this = word(pg_sys::get_database_name(database)) == word(request.name);
-                (is_this && compat::owns_database()).then(Vec::new)?
+                let is_this = request.name.is_null()
+                    || word(pg_sys::get_database_name(database)) == word(request.name);
+                (is_this && (compat::owns_database() || compat::maintains_all())).then(Vec::new)?
             }
             _ => return None,
         }
@@ -123,7 +126,7 @@ fn run_one_by_one(utility: &Utility, tables: Vec<Oid>) {
     let command = if is_database { c"REINDEX DATABASE" } else { c"REINDEX SCHEMA" };
     // SAFETY: it only raises an error or returns.
     unsafe { pg_sys::PreventInTransactionBlock(utility.is_top_level(), command.as_ptr()) };
-    if is_database {
+    if is_database && compat::REINDEX_DATABASE_HAS_CATALOGS {
         tree.edit(|request: &mut pg_sys::ReindexStmt| request.kind = REINDEX_OBJECT_SYSTEM);
         utility.run();
     }
@@ -173,7 +176,7 @@ fn abandoned_target(utility: &Utility) -> Option<Oid> {
     let is_possible = unsafe {
         request.kind == pg_sys::ReindexObjectType::REINDEX_OBJECT_INDEX
             && Stage::of(index).awaits_log()
-            && compat::owns_relation(index)
+            && compat::check_maintenance(index) == pg_sys::AclResult::ACLCHECK_OK
             && !pg_sys::XactReadOnly
     };
     is_possible.then(|| {
@@ -243,7 +246,7 @@ pub fn drop_if_abandoned(spare: Oid) {
 /// Drops the spares that a statement would turn into lasting indexes, by copying or rebuilding them.
 pub fn before_replay(tree: Tree) {
     let mut tables = copied_tables(tree);
-    if !alter_table::of_kind(tree, pg_sys::AlterTableType::AT_AlterColumnType).is_empty() {
+    if alter_table::rebuilds_column(tree) {
         tables.extend(Targets::of(tree).families());
     }
     drop_spares_of(&tables);

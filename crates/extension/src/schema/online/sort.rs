@@ -7,13 +7,12 @@ use pgrx::pg_sys::{self, Datum, IndexUniqueCheck, Oid};
 use pgrx::{PgRelation, pg_guard};
 
 use crate::data::table::Entry;
-use crate::pg::backend::{Local, Scratch};
+use crate::pg::backend::{Local, Scratch, as_role};
 use crate::pg::catalog::{self, null};
 use crate::pg::rethrow;
 use crate::pg::sys::unguarded::{
     tuplesort_getindextuple, tuplesort_performsort, tuplesort_putindextuplevalues,
 };
-use crate::schema::as_role;
 use crate::schema::online::index;
 
 type Sort = *mut pg_sys::Tuplesortstate;

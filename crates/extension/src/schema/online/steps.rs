@@ -11,19 +11,19 @@ use interlock_writeset::{Claim, Position, Verdict, WriteSet};
 use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
-use super::Stage;
-use crate::apply::relation_tag;
 use crate::capture::transaction;
 use crate::data::table::Table;
-use crate::data::values::tombstones::{self, Dying};
+use crate::data::table::stage::{self, Stage};
+use crate::data::values::tombstones::Dying;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
+use crate::pg::lock_queue::relation_tag;
 use crate::pg::subtransaction::Subtransaction;
 use crate::pg::{compat, link};
 use crate::schema::claims::{self, fences, rekeying};
+use crate::schema::dropped;
 use crate::schema::online::{index, worker};
 use crate::schema::replay::resend;
-use crate::session;
 
 /// A step loses only to other schema changes. It is submitted this often before the client is told.
 const TRIES_MAX: usize = 100;
@@ -53,7 +53,7 @@ pub fn submit(index: Oid, step: IndexStep, check: impl Fn()) {
         let set = WriteSet { snapshot: seen, late_claims, fence, job, ..WriteSet::default() };
         if commit(Schema::Index { index: name, step, nonce: crate::pg::backend::random() }, set) {
             // From now on the gateway must not run the client's statement again.
-            return session::tell_gateway(&Report::IndexLogged);
+            return link::tell_gateway(&Report::IndexLogged);
         }
     }
     interfered()
@@ -134,7 +134,7 @@ fn claims_of(
 
 fn changes_unique_columns(index: Oid, step: IndexStep) -> bool {
     matches!(step, IndexStep::Restart | IndexStep::Disable)
-        && index::flags(index).is_some_and(|it| it.indisunique)
+        && stage::flags(index).is_some_and(|it| it.indisunique)
 }
 
 /// Without a primary key, a row's reference key is made of the columns of all unique indexes.
@@ -167,7 +167,7 @@ pub fn apply(name: &Name, step: IndexStep, nonce: u64, attempt: Attempt) {
             index::edit(index, |it| (it.indisready, it.indislive) = (false, false));
         }
         IndexStep::Drop => {
-            tombstones::record(Dying::of(pg_sys::RelationRelationId, index).as_slice(), nonce);
+            dropped::record(Dying::of(pg_sys::RelationRelationId, index).as_slice(), nonce);
             delete(index);
         }
     }

@@ -7,13 +7,14 @@ use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{Oid, SysCacheIdentifier, TransactionId};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
-use super::{Stage, sort, steps};
-use crate::capture::transaction;
+use super::{sort, steps};
+use crate::data::table::stage::{self, Stage};
 use crate::pg::catalog::{self, Class};
 use crate::pg::subtransaction::Subtransaction;
 use crate::schema::online::index;
 use crate::schema::record::effects::watch;
 use crate::schema::replay::resend;
+use crate::write_set;
 
 /// Makes an index valid that awaits the log, at whichever stage it was left.
 pub fn complete(index: Oid) {
@@ -37,13 +38,13 @@ pub fn complete(index: Oid) {
 }
 
 fn take_steps(index: Oid) {
-    let is_disabled = || index::flags(index).is_some_and(|it| !it.indisready);
+    let is_disabled = || stage::flags(index).is_some_and(|it| !it.indisready);
     if is_disabled() {
         steps::submit(index, IndexStep::Restart, || require(is_disabled()));
     }
     // This first look fails early, and shows whether the other members can compute the entries.
     resend::forget_folded(vec![index]);
-    let effects = transaction::excused(|| watch(|| check_or_disable(index)));
+    let effects = write_set::excused(|| watch(|| check_or_disable(index)));
     if effects.left_sandbox || effects.exposed_oid && index::is_unique(index) {
         return index::send_entries(index, || {
             sort::check_unique(index);
@@ -82,7 +83,7 @@ fn version(index: Oid) -> Option<TransactionId> {
 /// Raises `23505` for a duplicate. The index is then left as PostgreSQL leaves it: invalid, and no
 /// longer in the way of those who update the rows.
 fn check_or_disable(index: Oid) {
-    require(index::flags(index).is_some());
+    require(stage::flags(index).is_some());
     PgTryBuilder::new(AssertUnwindSafe(|| {
         let subtransaction = Subtransaction::begin();
         sort::check_unique(index);

@@ -21,10 +21,9 @@ use crate::pg::catalog::{self, Class, null};
 use crate::pg::settings::DATABASE;
 use crate::pg::subtransaction::true_code;
 use crate::pg::tree::{self, Tree, c_text};
-use crate::pg::{compat, deadline};
+use crate::pg::{compat, compiled, deadline};
 use crate::schema::claims;
 use crate::schema::record::temporary;
-use crate::session::compiled;
 
 /// Tables waiting their turn. Further advice is dropped, and autovacuum gets to them later.
 const CHORES_MAX: usize = 4096;

@@ -2,7 +2,7 @@
 //! out differently, so their results travel instead.
 
 use std::collections::BTreeSet;
-use std::ffi::c_void;
+use std::ffi::{CStr, c_void};
 
 use interlock_changes::schema::Statement;
 use pgrx::pg_sys::panic::CaughtError;
@@ -12,23 +12,24 @@ use pgrx::{PgSqlErrorCode, PgTryBuilder, pg_guard};
 use super::effects::Effects;
 use super::targets::{self, Targets};
 use crate::data::values::{Type, Variance, is_founding};
-use crate::hooks::Utility;
 use crate::pg::backend::walk;
 use crate::pg::catalog::{self, Class, null};
-use crate::pg::error::refuse;
-use crate::pg::tree::{self, Tree, all, each, word};
+use crate::pg::compat;
+use crate::pg::tree::{self, Tree, all, c_text, each, word};
+use crate::pg::utility::Utility;
 use crate::schema::replay::digests::EXACT_TEXT;
 use crate::schema::replay::validation::Pending;
+use crate::schema::subcommands::{commands, of_kind};
 
-fn commands(tree: Tree) -> Vec<Tree> {
-    tree.get::<pg_sys::AlterTableStmt>().into_iter().flat_map(|it| each(it.cmds)).collect()
-}
-
-/// The statement's commands of one kind.
-pub fn of_kind<'a>(tree: Tree, kind: AlterTableType::Type) -> Vec<&'a pg_sys::AlterTableCmd> {
-    let commands = commands(tree).into_iter().filter_map(Tree::get::<pg_sys::AlterTableCmd>);
-    commands.filter(|command| command.subtype == kind).collect()
-}
+/// Lists a table's triggers of foreign keys, each after a letter for its own state, and again for the state
+/// of each copy on a partition.
+const KEY_TRIGGERS: &CStr = c"
+    WITH RECURSIVE copy (name, oid, state) AS (
+        SELECT tgname, oid, tgenabled FROM pg_trigger
+        WHERE tgrelid = $1[1] AND tgisinternal AND tgconstrrelid <> 0
+        UNION ALL
+        SELECT name, part.oid, tgenabled FROM copy JOIN pg_trigger part ON tgparentid = copy.oid)
+    SELECT DISTINCT (state::text || name)::name FROM copy";
 
 fn has(tree: Tree, kind: AlterTableType::Type) -> bool {
     !of_kind(tree, kind).is_empty()
@@ -49,6 +50,7 @@ pub fn keeps_names(tree: Tree) -> bool {
     commands.all(|command| harmless.contains(&command.subtype))
 }
 
+<<<<<<< HEAD
 /// `USING INDEX` does more: it renames the index.
 pub fn only_adds_constraints(tree: Tree) -> bool {
     let added = of_kind(tree, AlterTableType::AT_AddConstraint);
@@ -66,6 +68,17 @@ fn column_definitions(tree: Tree) -> impl Iterator<Item = Tree> {
     })
 }
 
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+/// `USING INDEX` does more: it renames the index.
+pub fn only_adds_constraints(tree: Tree) -> bool {
+    let added = of_kind(tree, AlterTableType::AT_AddConstraint);
+    let constraints = added.iter().filter_map(|it| Tree(it.def).get::<pg_sys::Constraint>());
+    let plain = constraints.filter(|it| it.indexname.is_null()).count();
+    plain > 0 && plain == commands(tree).len()
+}
+
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 fn added_columns<'a>(tree: Tree) -> impl Iterator<Item = &'a pg_sys::ColumnDef> {
     column_definitions(tree).filter_map(Tree::get)
 }
@@ -79,16 +92,15 @@ pub fn adjust(tree: Tree) {
     // These forms commit on the way. Only those on temporary tables, or with errors, come here.
     tree.edit::<pg_sys::IndexStmt>(|it| it.concurrent = false);
     tree.edit::<pg_sys::DropStmt>(|it| it.concurrent = false);
-    for command in commands(tree) {
+    let written = commands(tree);
+    name_foreign_key_triggers(tree);
+    for command in written {
         command.edit::<pg_sys::AlterTableCmd>(|command| {
             use AlterTableType as Kind;
             Tree(command.def).edit::<pg_sys::PartitionCmd>(|it| it.concurrent = false);
             match command.subtype {
                 Kind::AT_EnableTrigAll => command.subtype = Kind::AT_EnableTrigUser,
-                Kind::AT_DisableTrigAll => {
-                    refuse_disabling_foreign_keys(tree);
-                    command.subtype = Kind::AT_DisableTrigUser;
-                }
+                Kind::AT_DisableTrigAll => command.subtype = Kind::AT_DisableTrigUser,
                 Kind::AT_EnableTrig
                 | Kind::AT_EnableAlwaysTrig
                 | Kind::AT_EnableReplicaTrig
@@ -101,15 +113,16 @@ pub fn adjust(tree: Tree) {
     }
 }
 
-/// To change a column's type, PostgreSQL rebuilds its constraints from their definitions. Unlike
-/// all else in the catalogs, it reads those with the transaction's snapshot.
-pub fn reads_constraints_by_snapshot(tree: Tree) -> bool {
-    has(tree, AlterTableType::AT_AlterColumnType)
+/// Whether the statement changes a column's type or its generating expression. PostgreSQL then rebuilds
+/// the column's indexes and constraints from their definitions. Unlike all else in the catalogs, it reads
+/// the constraints with the transaction's snapshot.
+pub fn rebuilds_column(tree: Tree) -> bool {
+    compat::COLUMN_REBUILDS.iter().any(|&kind| has(tree, kind))
 }
 
 /// Runs a statement. A constraint that is newer than the snapshot is a conflict, not a fault.
 pub fn run(utility: &Utility) {
-    if !reads_constraints_by_snapshot(Tree(utility.node())) {
+    if !rebuilds_column(Tree(utility.node())) {
         return crate::schema::online::detach::without_second_wait(Tree(utility.node()), || {
             utility.run()
         });
@@ -126,14 +139,32 @@ pub fn run(utility: &Utility) {
         .execute();
 }
 
-fn refuse_disabling_foreign_keys(tree: Tree) {
-    let sql = c"SELECT oid FROM pg_trigger
-                WHERE tgrelid = ANY ($1) AND tgisinternal AND tgconstraint <> 0";
-    if !catalog::query(sql, &Targets::of(tree).relations).is_empty() {
-        refuse(
-            "cannot disable the triggers that enforce constraints",
-            "Use DISABLE TRIGGER USER, and defer or drop the constraints.",
-        );
+/// Adds a command for each trigger of a foreign key that `DISABLE` or `ENABLE TRIGGER ALL` switches.
+/// `ALL` itself then becomes `USER`, so that rows are still captured and deferrable keys still checked.
+fn name_foreign_key_triggers(tree: Tree) {
+    use AlterTableType as Kind;
+    let commands = commands(tree).into_iter().filter_map(Tree::get::<pg_sys::AlterTableCmd>);
+    let (switches, others): (Vec<_>, Vec<_>) = commands
+        .map(|command| command.subtype)
+        .partition(|kind| [Kind::AT_DisableTrigAll, Kind::AT_EnableTrigAll].contains(kind));
+    let Some(disables) = switches.last().map(|&it| it == Kind::AT_DisableTrigAll) else { return };
+    let switch = if disables { Kind::AT_DisableTrig } else { Kind::AT_EnableTrig };
+    for listed in catalog::query(KEY_TRIGGERS, &Targets::of(tree).relations) {
+        let (state, name) = listed.split_at(1);
+        if (state == "D") == disables {
+            continue;
+        }
+        // They could drop the trigger, or make it anew under another name.
+        if !others.is_empty() {
+            crate::pg::error::refuse(
+                "cannot switch the triggers of foreign keys along with other changes",
+                "Give DISABLE or ENABLE TRIGGER ALL a statement of its own.",
+            );
+        }
+        let command = tree::make::<pg_sys::AlterTableCmd>(|it| {
+            (it.subtype, it.name) = (switch, c_text(name))
+        });
+        tree.edit::<pg_sys::AlterTableStmt>(|it| it.cmds = tree::append(it.cmds, command));
     }
 }
 
@@ -224,12 +255,12 @@ impl Before {
         }
 
         let validates_new = has(tree, AT_ValidateConstraint) && has(tree, AT_AddConstraint);
-        let evaluates_rows = is_computed || has(tree, AT_AlterColumnType) || validates_new;
+        let evaluates_rows = is_computed || rebuilds_column(tree) || validates_new;
         if !(is_local && evaluates_rows) {
             return Vec::new();
         }
         let mut tables = self.family;
-        if has(tree, AT_AlterColumnType) {
+        if rebuilds_column(tree) {
             // Their foreign keys are checked again, and would not hold against an empty table.
             let locked = catalog::locked_against_writers();
             tables.extend(targets::referencing(&tables).iter().filter(|it| locked.contains(it)));
@@ -298,10 +329,11 @@ fn reads_local_numbers(tree: Tree) -> bool {
         // SAFETY: the node is part of a raw expression.
         unsafe { pg_sys::raw_expression_tree_walker(node, Some(visit), context) }
     }
-    let columns = of_kind(tree, AlterTableType::AT_AlterColumnType).into_iter();
-    let mut columns = columns.filter_map(|it| Tree(it.def).get::<pg_sys::ColumnDef>());
-    // SAFETY: `raw_default` holds the `USING` expression, if any.
-    let converts = columns.any(|column| unsafe { walk(visit, column.raw_default) });
+    let rebuilds = compat::COLUMN_REBUILDS.iter().flat_map(|&kind| of_kind(tree, kind));
+    let mut expressions = rebuilds
+        .map(|it| Tree(it.def).get().map_or(it.def, |it: &pg_sys::ColumnDef| it.raw_default));
+    // SAFETY: each is null, the expression of a `USING`, or that of a `SET EXPRESSION`.
+    let converts = expressions.any(|it| unsafe { walk(visit, it) });
     let added = added_columns(tree).flat_map(|it| all::<pg_sys::Constraint>(it.constraints));
     let mut values = added.filter(|it| it.contype != ConstrType::CONSTR_CHECK);
     // SAFETY: `raw_expr` holds the default or the generating expression, if any.
@@ -315,8 +347,12 @@ pub fn spare_evaluation(
     fills: &[(String, Option<String>)],
     format: u32,
 ) -> Option<Tree> {
-    let trust =
-        |constraint: Tree| constraint.edit::<pg_sys::Constraint>(|it| it.skip_validation = true);
+    // From 18 on, a `NOT NULL` that skips its validation would count as not valid.
+    let trust = |constraint: Tree| {
+        constraint.edit::<pg_sys::Constraint>(|it| {
+            it.skip_validation |= it.contype != ConstrType::CONSTR_NOTNULL
+        })
+    };
     of_kind(tree, AlterTableType::AT_AddConstraint).iter().for_each(|it| trust(Tree(it.def)));
     added_columns(tree).flat_map(|column| each(column.constraints)).for_each(trust);
 

@@ -11,12 +11,12 @@ use super::targets::{self, Targets};
 use super::text::{describe, source_text};
 use super::{push, refusals, temporary};
 use crate::capture::{rows, transaction};
-use crate::hooks::Utility;
 use crate::locks::tables::{self, Purpose, TableLock};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::error::refuse;
 use crate::pg::tree::Tree;
+use crate::pg::utility::Utility;
 use crate::pg::{compat, isolation};
 use crate::schema::claims::footprint::{self, Mark, Trace};
 use crate::schema::claims::{self, discards, fences, table_locks, weak_locks};
@@ -24,6 +24,7 @@ use crate::schema::online::index;
 use crate::schema::record;
 use crate::schema::replay::resend;
 use crate::sequences;
+use crate::write_set::{self, encoder};
 
 /// A statement is filling a relation, and will be logged only when it has.
 static FILLING: Local<bool> = Local::new(false);
@@ -117,7 +118,7 @@ pub fn apply_lock(name: &Name) {
 
 fn run_watched(utility: &Utility) -> Effects {
     record::refuse_if_nested(Tree(utility.node()));
-    transaction::excused(|| watch(|| utility.run()))
+    write_set::excused(|| watch(|| utility.run()))
 }
 
 pub fn truncate(utility: &Utility) {
@@ -147,16 +148,26 @@ pub fn truncate(utility: &Utility) {
     }
     push_truncations(&tables);
     // Rows that a trigger put back can have been cut already, ahead of the truncation.
-    tables.iter().for_each(|table| rows::capture_all(table.0.oid));
+    tables.iter().for_each(|table| encoder::capture_all(table.0.oid));
     sequences::private::note_changed(&locked);
     claims::claim_locked(&[]);
     discards::check_in_place(&tables);
     tables.iter().for_each(|table| crate::locks::first_writer::note_truncation(table.0.oid));
 }
 
+/// Has the appliers empty these tables, make the changes `between`, and put our rows back.
+pub fn push_reload(tables: &[Class], between: impl IntoIterator<Item = Schema>) {
+    let mark = |is_on| tables.first().inspect(|_| transaction::push(&Change::Reloading(is_on)));
+    mark(true);
+    push_truncations(tables);
+    between.into_iter().for_each(push);
+    tables.iter().for_each(|table| encoder::capture_all(table.0.oid));
+    mark(false);
+}
+
 /// Appliers check no rights. So these must be tables that PostgreSQL has let the user lock, and not
 /// merely what a name led to at some moment.
-pub fn push_truncations(tables: &[Class]) {
+fn push_truncations(tables: &[Class]) {
     let is_locked = |table: &Class| {
         (pg_sys::ShareLock..=pg_sys::AccessExclusiveLock)
             .any(|it| catalog::holds_lock(table.0.oid, it))
@@ -169,6 +180,8 @@ pub fn push_truncations(tables: &[Class]) {
 
 /// `CREATE TABLE AS`, `SELECT INTO` and `CREATE MATERIALIZED VIEW`.
 pub fn create_as(utility: &Utility) {
+    let utility = &utility.with_own_tree();
+    super::unlogged::make_logged(Tree(utility.node()));
     let tree = Tree(utility.node());
     if let Some(name) = targets::filled_by(tree).filter(|_| !targets::creates_temporary(tree)) {
         footprint::wait_for_related(&name, tree, &[]);
@@ -176,7 +189,7 @@ pub fn create_as(utility: &Utility) {
     let (seen, mark) = (claims::settled_position(), Mark::now());
     record::refuse_if_nested(tree);
     // No cut may follow the statement: the rows that its triggers wrote may name its table.
-    let created = transaction::excused(|| {
+    let created = write_set::excused(|| {
         let created = FILLING.during(true, || watch(|| utility.run())).created;
         created.iter().for_each(|&table| rows::attach(table));
         created
@@ -202,7 +215,7 @@ pub fn create_as(utility: &Utility) {
     if is_view {
         push(Schema::Refresh { view: class.name(), populated: class.0.relispopulated });
     }
-    rows::capture_all(table);
+    encoder::capture_all(table);
     claims::claim_footprint(&mut trace);
     claims::claim_locked(&created);
 }
@@ -256,19 +269,19 @@ pub fn refresh(utility: &Utility) {
         claims::lose_to_schema_change();
     }
     push(Schema::Refresh { view: view.name(), populated: view.0.relispopulated });
-    rows::capture_all(view.0.oid);
+    encoder::capture_all(view.0.oid);
     claims::claim_locked(&[]);
 }
 
-/// Locks the view of a `REFRESH`, which the user must own, and has the statement name it in full.
+/// Locks the view of a `REFRESH`, if the user may refresh it, and has the statement name it in full.
 /// Its name may lead elsewhere by the time that its query has run.
 fn lock_view_of(tree: Tree, mode: u32) -> Oid {
     let refresh = tree.get::<pg_sys::RefreshMatViewStmt>().expect("chosen by its tag");
-    let owns = Some(crate::pg::sys::unguarded::RangeVarCallbackOwnsTable as _);
+    let check = compat::REQUIRE_RIGHT_TO_REFRESH;
     // SAFETY: it is the statement's own name for the view, which is then locked.
     unsafe {
         pg_sys::PreventCommandIfReadOnly(c"REFRESH MATERIALIZED VIEW".as_ptr());
-        let view = pg_sys::RangeVarGetRelidExtended(refresh.relation, mode as _, 0, owns, null());
+        let view = pg_sys::RangeVarGetRelidExtended(refresh.relation, mode as _, 0, check, null());
         let schema = pg_sys::get_namespace_name(pg_sys::get_rel_namespace(view));
         (*refresh.relation).schemaname = schema;
         view

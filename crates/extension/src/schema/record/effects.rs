@@ -7,6 +7,7 @@ use pgrx::pg_sys::{self, ObjectAccessType, Oid};
 use rustc_hash::FxHashSet;
 
 use super::temporary::Places;
+use crate::data::findings::{FINDINGS, Findings, is_watching};
 use crate::data::sandbox;
 use crate::data::values::tombstones::Dying;
 use crate::pg::backend::Local;
@@ -66,14 +67,15 @@ pub fn watch(run: impl FnOnce()) -> Effects {
     impl Drop for Unwatch {
         fn drop(&mut self) {
             WATCHES.with(|watches| watches.truncate(self.0));
+            FINDINGS.with(|all| all.truncate(self.0));
         }
     }
     // SAFETY: it only marks plans as stale. Calls in one that is ready to run would go unseen.
     unsafe { pg_sys::ResetPlanCache() };
     let _unwatch = Unwatch(WATCHES.with(|watches| watches.len()));
-    WATCHES.with(|watches| watches.push(Effects::default()));
+    begin_watch();
     sandbox::outside(run);
-    let mut effects = WATCHES.with(Vec::pop).expect("pushed above");
+    let mut effects = end_watch().expect("it was begun above");
     // SAFETY: we are in a transaction.
     unsafe { pg_sys::CommandCounterIncrement() };
     for (catalog, object) in std::mem::take(&mut effects.new_objects) {
@@ -85,17 +87,24 @@ pub fn watch(run: impl FnOnce()) -> Effects {
     effects
 }
 
-pub fn is_watching() -> bool {
-    WATCHES.with(|watches| !watches.is_empty())
+fn begin_watch() {
+    WATCHES.with(|watches| watches.push(Effects::default()));
+    FINDINGS.with(|all| all.push(Findings::default()));
+}
+
+fn end_watch() -> Option<Effects> {
+    let effects = WATCHES.with(Vec::pop)?;
+    let Findings { left_sandbox, exposed_oid } = FINDINGS.with(Vec::pop)?;
+    Some(Effects { impure: effects.impure || left_sandbox, left_sandbox, exposed_oid, ..effects })
 }
 
 /// What happens until [`look_back`] is not the statement's own doing.
 pub fn look_away() {
-    WATCHES.with(|watches| watches.push(Effects::default()));
+    begin_watch();
 }
 
 pub fn look_back() {
-    WATCHES.with(Vec::pop);
+    end_watch();
 }
 
 fn note(change: impl FnOnce(&mut Effects)) {
@@ -173,14 +182,6 @@ pub fn note_call(function: Oid) {
     if WATCHES.with(is_new) && sandbox::is_user_code(function) {
         note(|effects| effects.called.push(function));
     }
-}
-
-pub fn note_left_sandbox() {
-    note(|effects| (effects.impure, effects.left_sandbox) = (true, true));
-}
-
-pub fn note_exposed_oid() {
-    note(|effects| effects.exposed_oid = true);
 }
 
 fn note_if_immutable(catalog: Oid, object: Oid) {

@@ -5,10 +5,11 @@ use pgrx::pg_sys::{self, FmgrHookEventType, Oid};
 
 use super::effects;
 use crate::capture::transaction;
+use crate::data::findings;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::refuse;
-use crate::pg::tree::Tree;
+use crate::pg::tree::{Tree, all, each, word};
 
 /// The function of the trigger that is running, whether capture was on before it, and how many
 /// rows had been captured.
@@ -30,7 +31,7 @@ pub fn is_running() -> bool {
 /// Whether PostgreSQL should tell [`on_call`] about calls of this function.
 pub fn is_of_interest(function: Oid) -> bool {
     // SAFETY: the function is about to be called, so it exists.
-    effects::is_watching()
+    findings::is_watching()
         && unsafe { pg_sys::get_func_rettype(function) } == pg_sys::EVENT_TRIGGEROID
 }
 
@@ -84,8 +85,24 @@ pub fn refuse_entanglement(activity: Activity, created: &[Oid]) {
     }
 }
 
-/// Appliers run as replicas, where these would fire on every member.
-pub fn refuse_firing_on_replicas(tree: Tree) {
+/// Refuses a trigger that would not fire once for each of its events.
+pub fn refuse_misfiring(tree: Tree) {
+    if let Some(create) = tree.get::<pg_sys::CreateEventTrigStmt>() {
+        if word(create.eventname) == "login" {
+            refuse(
+                "cannot create an event trigger for logins",
+                "Clients share backends, and it would fire once for each backend.",
+            );
+        }
+        let tags = all::<pg_sys::DefElem>(create.whenclause).flat_map(|it| each(it.arg.cast()));
+        if tags.filter_map(Tree::string).any(|it| it.eq_ignore_ascii_case("REINDEX")) {
+            refuse(
+                "cannot create an event trigger for REINDEX",
+                "Each member rebuilds its indexes by itself, and fires no trigger for that.",
+            );
+        }
+    }
+    // Appliers run as replicas, where these would fire on every member.
     let everywhere = [pg_sys::TRIGGER_FIRES_ALWAYS, pg_sys::TRIGGER_FIRES_ON_REPLICA];
     let alter = tree.get::<pg_sys::AlterEventTrigStmt>();
     if alter.is_some_and(|alter| everywhere.contains(&(alter.tgenabled as u8))) {

@@ -3,18 +3,12 @@
 //! The origin asks the members before it logs one. A member that could not be asked may still lack
 //! it, and then says what to install and waits.
 
-use std::path::Path;
-
 use interlock_link::{Answer, Ask, MISSING_FILE_SQLSTATE, OFFERED_EXTENSIONS_SQL};
 use pgrx::pg_sys::{self, NodeTag};
 
 use crate::pg::error::{fail_with, refuse};
-use crate::pg::settings::is_client;
 use crate::pg::tree::{self, Tree, all, c_text, word};
 use crate::pg::{catalog, link};
-
-/// The name of pg_cron, and of its library.
-const SCHEDULER: &str = "pg_cron";
 
 /// What is installed before a statement that may run an extension's script.
 pub struct Before(Vec<(String, String)>);
@@ -31,9 +25,6 @@ impl Before {
         if changes.is_empty() {
             return changes;
         }
-        if changes.iter().any(|(name, _)| name == SCHEDULER) {
-            refuse_scheduler();
-        }
         let Answer::Extensions(members) = link::ask(&Ask::Extensions) else {
             panic!("the member did not answer with extensions")
         };
@@ -47,20 +38,6 @@ impl Before {
         }
         changes
     }
-}
-
-/// Refuses a client's call into pg_cron, which a group may have from a build that accepted it.
-pub fn before_call(library: &str) {
-    if is_client() && Path::new(library).file_stem().is_some_and(|it| it == SCHEDULER) {
-        refuse_scheduler();
-    }
-}
-
-fn refuse_scheduler() -> ! {
-    refuse(
-        "cannot use pg_cron in a group, because its jobs would never run",
-        "Run the jobs from a scheduler that connects as a client. If pg_cron is installed, drop it.",
-    )
 }
 
 pub fn runs_script(tree: Tree) -> bool {

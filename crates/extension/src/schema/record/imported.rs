@@ -11,7 +11,7 @@ use crate::pg::backend::Scratch;
 use crate::pg::catalog::{self, null};
 use crate::pg::compat;
 use crate::pg::error::refuse;
-use crate::schema::Subtransaction;
+use crate::pg::subtransaction::Subtransaction;
 use crate::sql_function;
 
 sql_function!("interlock_obstacle", obstacle);

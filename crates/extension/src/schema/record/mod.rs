@@ -18,6 +18,7 @@ pub mod roles;
 pub mod targets;
 pub mod temporary;
 pub mod text;
+pub mod unlogged;
 
 use interlock_changes::Change;
 use interlock_changes::schema::{Schema, Statement};
@@ -34,12 +35,13 @@ use super::replay::{digests, resend, type_oids};
 use crate::capture::rows;
 use crate::capture::transaction::{self, snapshot};
 use crate::data::position;
-use crate::hooks::Utility;
-use crate::pg::backend::Local;
+use crate::pg::backend::{self, Local, as_role};
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::refuse;
 use crate::pg::tree::{self, Tree};
-use crate::{sequences, session};
+use crate::pg::utility::Utility;
+use crate::schema::subcommands;
+use crate::{sequences, write_set};
 
 /// A statement that will be run again is running, so nothing inside it may be logged too.
 static DEFINING: Local<bool> = Local::new(false);
@@ -61,7 +63,7 @@ pub fn define(utility: &Utility) {
     let guess = Targets::of(original);
     let is_temporary = guess.places().temporary && !guess.places().permanent;
     let login_of = roles::whose_login_it_sets(original);
-    let reads_by_snapshot = alter_table::reads_constraints_by_snapshot(original);
+    let reads_by_snapshot = alter_table::rebuilds_column(original);
     let is_exempt = is_temporary || targets::creates_temporary(original) || login_of.is_some();
     let has_waited = !is_exempt && footprint::wait_for_related(&source, original, &guess.relations);
     sequences::before_change(guess.relations.iter().copied());
@@ -78,7 +80,7 @@ pub fn define(utility: &Utility) {
     let mut places = targets.places();
     refusals::check_statement(original);
     super::online::detach::check_above_pending(original, &targets);
-    event_triggers::refuse_firing_on_replicas(original);
+    event_triggers::refuse_misfiring(original);
     index::refuse_if_relying_on_unfinished(original);
     resend::expose_calls(original, &targets);
     let before = alter_table::Before::of(original, &targets);
@@ -90,6 +92,7 @@ pub fn define(utility: &Utility) {
 
     let utility = utility.with_own_tree();
     alter_table::adjust(Tree(utility.node()));
+    unlogged::make_logged(Tree(utility.node()));
     let mark = Mark::now();
     let mut effects = Effects::default();
     let opened_temporary =
@@ -107,7 +110,7 @@ pub fn define(utility: &Utility) {
     let owned = [NodeTag::T_DropOwnedStmt, NodeTag::T_ReassignOwnedStmt];
     let is_temporary = places.temporary && !places.permanent && !owned.contains(&original.tag());
     if is_temporary {
-        session::after_temporary_definition();
+        backend::note_temporary_access();
     }
     if is_temporary || original.tag() == NodeTag::T_DropStmt && !effects.dropped_any {
         return;
@@ -195,9 +198,7 @@ fn check_outcome(tree: Tree, text: &str, created: &[Oid], targets: &Targets) {
 fn push_with_rows(statement: Statement, reloaded: &[Class], effects: &Effects) {
     // An applier would have to put every row into it.
     index::refuse_if_unfinished(&reloaded.iter().map(|it| it.0.oid).collect::<Vec<_>>());
-    contents::push_truncations(reloaded);
-    push(Schema::Statement(Box::new(statement)));
-    reloaded.iter().for_each(|table| rows::capture_all(table.0.oid));
+    contents::push_reload(reloaded, [Schema::Statement(Box::new(statement))]);
     if !reloaded.is_empty() {
         sequences::private::note_changed(&effects.created);
     }
@@ -231,7 +232,7 @@ fn keeps_names(tree: Tree) -> bool {
         T_CommentStmt | T_CreatePolicyStmt | T_CreateStatsStmt | T_CreateTrigStmt | T_IndexStmt
         | T_RuleStmt => true,
         T_AlterTableStmt => {
-            alter_table::keeps_names(tree) || alter_table::only_adds_constraints(tree)
+            alter_table::keeps_names(tree) || subcommands::only_adds_constraints(tree)
         }
         _ => false,
     }
@@ -284,15 +285,15 @@ fn run_tentatively(utility: &Utility, nonce: u64) -> Effects {
             (effects.impure, effects.left_sandbox) = (true, true);
         }
         effects.created.iter().for_each(|&table| rows::attach(table));
-        crate::data::values::tombstones::record(&effects.dropped, nonce);
+        super::dropped::record(&effects.dropped, nonce);
         effects
     };
 
     let rows_before = transaction::rows_captured();
     let (effects, triggers) = event_triggers::during(|| {
         DEFINING.during(true, || match is_script {
-            true => transaction::uncaptured(run),
-            false => transaction::excused(run),
+            true => write_set::uncaptured(run),
+            false => write_set::excused(run),
         })
     });
     event_triggers::refuse_entanglement(triggers, if is_script { &[] } else { &effects.created });
@@ -321,18 +322,6 @@ pub fn lock_on_role(tree: Tree) -> u32 {
     match tree.tag() {
         NodeTag::T_AlterRoleSetStmt | NodeTag::T_AlterDatabaseSetStmt => 0,
         _ => pg_sys::SECURITY_LOCAL_USERID_CHANGE,
-    }
-}
-
-pub fn as_role<R>(role: Oid, restrictions: u32, run: impl FnOnce() -> R) -> R {
-    let (mut former, mut context) = (Oid::INVALID, 0);
-    // SAFETY: after an error, the abort restores both.
-    unsafe {
-        pg_sys::GetUserIdAndSecContext(&mut former, &mut context);
-        pg_sys::SetUserIdAndSecContext(role, context | restrictions as i32);
-        let result = run();
-        pg_sys::SetUserIdAndSecContext(former, context);
-        result
     }
 }
 

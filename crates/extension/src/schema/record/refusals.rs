@@ -60,7 +60,7 @@ pub fn check_statement(tree: Tree) {
 pub fn is_system() -> impl Fn(Oid) -> bool {
     let find =
         |table: &str| catalog::find(&Name { schema: "interlock".into(), relation: table.into() });
-    let added = ["locales", "dropped"].map(find);
+    let added = ["locales", "dropped", "feed", "slots"].map(find);
     // SAFETY: any OID and any name may be looked up.
     let is_of_extension = |relation| unsafe {
         let ours = pg_sys::get_extension_oid(c"interlock".as_ptr(), true);
@@ -167,7 +167,13 @@ pub fn check_range(tree: Tree) {
 /// `'16400'::regclass` is another object on each member, or none. The statement has run, so such a
 /// constant is now in the catalogs, where only its number tells it from one that was named.
 pub fn check_numbered_objects(text: &str) {
-    let numbers = tokens(text).into_iter().filter_map(|it| it.parse::<u32>().ok().map(Oid::from));
+    // From 16 on, digits that begin with a zero are read as octal.
+    let readings = |it: String| {
+        [10, 8].map(|radix| {
+            u32::from_str_radix(&it, radix).ok().filter(|_| radix == 10 || it.starts_with('0'))
+        })
+    };
+    let numbers = tokens(text).into_iter().flat_map(readings).flatten().map(Oid::from);
     let numbers: Vec<Oid> = numbers.filter(|&it| !is_founding(it)).collect();
     // A stored constant lists its bytes, the lowest first, as C's `char` prints them.
     let sql = c"

@@ -4,11 +4,12 @@ use std::cmp::Reverse;
 
 use pgrx::pg_sys::{self, AlterTableType, NodeTag, ObjectAddress, ObjectType, Oid};
 
-use super::alter_table;
 use super::temporary::Places;
 use crate::pg::catalog::{self, Class, family, null, resolve};
+use crate::pg::compat;
 use crate::pg::error::refuse;
 use crate::pg::tree::{Tree, all, each, word};
+use crate::schema::subcommands;
 
 /// The existing objects that a statement acts on.
 #[derive(Default)]
@@ -127,7 +128,7 @@ impl Targets {
             expected.extend(tables.map(|table| ExpectedLock { table, mode, is_named: false }));
         };
         let (mut gains_or_loses_partition, mut named) = (Vec::new(), Vec::new());
-        if let Some(partition) = crate::schema::online::detach::finalized_by(tree) {
+        if let Some(partition) = crate::schema::subcommands::finalized_by(tree) {
             expect(vec![partition], AccessExclusiveLock);
             expect(linked_to(&family(partition)), ShareRowExclusiveLock);
         } else if let Some(alter) = tree.get::<pg_sys::AlterTableStmt>() {
@@ -159,7 +160,7 @@ impl Targets {
         if let parents @ [_, ..] = &*gains_or_loses_partition {
             expect(default_partitions(parents), AccessExclusiveLock);
             expect(linked_to(parents), ShareRowExclusiveLock);
-            if alter_table::of_kind(tree, AlterTableType::AT_AttachPartition).is_empty() {
+            if subcommands::of_kind(tree, AlterTableType::AT_AttachPartition).is_empty() {
                 named.extend(parents);
             }
             let mode = AccessExclusiveLock;
@@ -247,7 +248,7 @@ impl Targets {
         // SAFETY: these commands have a name, and neither look-up minds if there is no such thing.
         let (column, constraint) = unsafe {
             match command.subtype {
-                Kind::AT_DropColumn | Kind::AT_AlterColumnType => {
+                kind if kind == Kind::AT_DropColumn || compat::COLUMN_REBUILDS.contains(&kind) => {
                     (pg_sys::get_attnum(table, command.name).max(0), Oid::INVALID)
                 }
                 Kind::AT_DropConstraint => {

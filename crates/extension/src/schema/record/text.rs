@@ -5,10 +5,10 @@ use std::ffi::CStr;
 use interlock_changes::schema::Statement;
 use pgrx::pg_sys::{self};
 
-use crate::hooks::Utility;
 use crate::pg::catalog;
 use crate::pg::error::refuse;
 use crate::pg::tree::{self, Tree, c_text, word};
+use crate::pg::utility::Utility;
 use crate::schema::kinds::command;
 use crate::schema::replay::settings;
 

@@ -15,7 +15,7 @@ use crate::pg::backend::Scratch;
 use crate::pg::catalog::{self, Class, null, resolve};
 use crate::pg::error::refuse;
 use crate::pg::tree::{self, Tree, c_text};
-use crate::schema::record::alter_table;
+use crate::schema::subcommands;
 
 /// Under these settings, the text of a value loses nothing, and reads back alike in any session.
 pub const EXACT_TEXT: [(&str, &str); 3] =
@@ -112,7 +112,7 @@ fn bound_of(table: Class) -> Option<String> {
 
 /// The `ATTACH PARTITION` command of a statement.
 pub fn attachment(tree: Tree) -> Option<Tree> {
-    alter_table::of_kind(tree, AlterTableType::AT_AttachPartition).pop().map(|it| Tree(it.def))
+    subcommands::of_kind(tree, AlterTableType::AT_AttachPartition).pop().map(|it| Tree(it.def))
 }
 
 /// The bounds of the partition that a statement has just created or attached.

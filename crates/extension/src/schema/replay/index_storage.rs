@@ -12,11 +12,11 @@ use crate::pg::backend::cells;
 use crate::pg::error::refuse;
 use crate::pg::tree::Tree;
 use crate::pg::{catalog, compat};
-use crate::schema::record::alter_table;
+use crate::schema::subcommands;
 
 /// Gives such keys their storage back, if `tree` has just changed it.
 pub fn restore_plain_keys(tree: Tree) {
-    let settings = alter_table::of_kind(tree, AlterTableType::AT_SetStorage).len();
+    let settings = subcommands::of_kind(tree, AlterTableType::AT_SetStorage).len();
     let Some(statement) = tree.get::<pg_sys::AlterTableStmt>().filter(|_| settings > 0) else {
         return;
     };

@@ -23,19 +23,24 @@ use interlock_writeset::codec;
 use pgrx::pg_sys;
 
 use super::claims::footprint;
-use super::online::index;
-use super::online::{detach, reindex};
+use super::online::{detach, index, reindex};
 use super::record::effects::watch;
 use super::record::targets::Targets;
-use super::record::{alter_table, as_role, extensions, lock_on_role, temporary};
+use super::record::{alter_table, extensions, lock_on_role, temporary};
 use crate::capture::rows;
 use crate::data::sandbox;
-use crate::pg::backend::Local;
+use crate::pg::backend::{Local, as_role};
 use crate::pg::catalog::{self, null};
+use crate::pg::compiled;
 use crate::pg::error::refuse;
 use crate::pg::subtransaction::Subtransaction;
 use crate::pg::tree::{self, Tree, all, c_text, word};
+<<<<<<< HEAD
 use crate::session::{compiled, fixed_path};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+use crate::session::compiled;
+=======
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 /// The statement succeeded once against this very schema and data. If it fails here, something
 /// that only this member has is in the way. In a trial that aborts the job. Once the job has
@@ -95,8 +100,10 @@ enum Build {
 fn end_older_snapshots() {
     // Snapshots taken during the first round are still as old as the transactions it ends.
     for _round in 0..2 {
-        // SAFETY: we are in a transaction, and the function leaves out our own snapshot.
-        unsafe { pg_sys::WaitForOlderSnapshots(pg_sys::GetTopTransactionId(), false) };
+        // SAFETY: we are in a transaction.
+        crate::data::lasting_snapshots::wait_for_older_than(unsafe {
+            pg_sys::GetTopTransactionId()
+        });
     }
 }
 
@@ -155,7 +162,16 @@ fn run(statement: &Statement, build: Build) {
             (effects, mark)
         })
     });
+<<<<<<< HEAD
     crate::data::values::tombstones::record(&effects.dropped, statement.nonce);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    if effects.changed_immutable {
+        self::at_commit::note_changed_function();
+    }
+    crate::data::values::tombstones::record(&effects.dropped, statement.nonce);
+=======
+    super::dropped::record(&effects.dropped, statement.nonce);
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     super::locales::verify(&statement.locales, &effects.created);
     effects.created.into_iter().for_each(rows::attach);
     mark.into_iter().zip(&statement.outline).for_each(|(mark, it)| footprint::verify(mark, it));

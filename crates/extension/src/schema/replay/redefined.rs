@@ -12,7 +12,7 @@ use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::compat;
 use crate::pg::tree::Tree;
-use crate::schema::record::alter_table;
+use crate::schema::subcommands;
 
 /// Relations, functions and schemas, each with the position that a snapshot must have reached to
 /// use it. [`Position::FUTURE`] stands for this commit's. `None` if nothing is redefined.
@@ -61,13 +61,13 @@ pub fn before_replay(tree: Tree) {
     let kinds = [AT_AddConstraint, AT_DropInherit, AT_ValidateConstraint];
     let altered = tree.get::<pg_sys::AlterTableStmt>();
     let altered =
-        altered.filter(|_| kinds.iter().any(|&it| !alter_table::of_kind(tree, it).is_empty()));
+        altered.filter(|_| kinds.iter().any(|&it| !subcommands::of_kind(tree, it).is_empty()));
     let is_partition = |&table: &Oid| Class::of(table).is_some_and(|it| it.0.relispartition);
     if let Some(child) = altered.and_then(|it| resolve(it.relation)).filter(|it| !is_partition(it))
     {
         note_planned_anew(compat::parents_of(child));
     }
-    if let Some(partition) = crate::schema::online::detach::finalized_by(tree) {
+    if let Some(partition) = crate::schema::subcommands::finalized_by(tree) {
         note(compat::parents_of(partition), last_change::of_lock(partition));
     }
 }

@@ -16,13 +16,14 @@ use crate::pg::settings::builtin;
 use crate::pg::tree::{self, Tree, all, c_text, word};
 
 /// The settings that are the replay's own, although others of their group travel.
-const OF_THE_REPLAY: [&str; 18] = [
+const OF_THE_REPLAY: [&str; 20] = [
     "check_function_bodies",
     "client_encoding",
     "client_min_messages",
     "default_transaction_deferrable",
     "default_transaction_isolation",
     "default_transaction_read_only",
+    "event_triggers",
     "idle_in_transaction_session_timeout",
     "idle_session_timeout",
     "lock_timeout",
@@ -34,6 +35,7 @@ const OF_THE_REPLAY: [&str; 18] = [
     "transaction_deferrable",
     "transaction_isolation",
     "transaction_read_only",
+    "transaction_timeout",
     "vacuum_cost_delay",
 ];
 
@@ -53,7 +55,7 @@ const STACK_MARGIN_KB: u32 = 256;
 /// Reads the settings that must travel with a statement.
 pub fn of_session(tree: Tree) -> Settings {
     // SAFETY: the records live as long as the process, and nothing here adds one.
-    let variables = compat::guc_variables().iter().map(|&variable| unsafe { &*variable });
+    let variables = compat::guc_variables().map(|variable| unsafe { &*variable });
     let mut current: Vec<_> = variables.filter(|it| travels(it)).filter_map(read).collect();
     let stack_kb = value_of("max_stack_depth").and_then(|it| it.parse::<u32>().ok());
     let value = (stack_kb.expect("it is a number") + STACK_MARGIN_KB).to_string();
@@ -81,13 +83,11 @@ fn travels(variable: &config_generic) -> bool {
     let is_changed = variable.source >= GucSource::PGC_S_GLOBAL;
     let is_wanted = match variable.group {
         CLIENT_CONN_STATEMENT | CLIENT_CONN_LOCALE => true,
-        COMPAT_OPTIONS_PREVIOUS | COMPAT_OPTIONS_CLIENT => true,
-        RESOURCES_MEM..=RESOURCES_ASYNCHRONOUS | QUERY_TUNING_METHOD..=QUERY_TUNING_OTHER => {
-            is_changed
-        }
+        COMPAT_OPTIONS_PREVIOUS | compat::COMPAT_OPTIONS_OTHER => true,
+        QUERY_TUNING_METHOD..=QUERY_TUNING_OTHER => is_changed,
         CLIENT_CONN_OTHER | CUSTOM_OPTIONS => is_changed,
         DEVELOPER_OPTIONS => name == "allow_system_table_mods",
-        _ => false,
+        group => compat::is_of_resources(group) && is_changed,
     };
     is_wanted
         && matches!(variable.context, GucContext::PGC_USERSET | GucContext::PGC_SUSET)
@@ -186,12 +186,11 @@ impl DefaultPath {
 
     fn replace(path: &str) -> Self {
         let path = CString::new(path).expect("PostgreSQL's strings hold no NUL");
-        // SAFETY: PostgreSQL frees a string with `free` once no field of the record refers to it.
+        // SAFETY: PostgreSQL frees a string once no field of the record refers to it.
         // So the record gets a copy that we never free, and we keep another of the old string.
         unsafe {
-            let former = libc::strdup(*Self::slot());
-            *Self::slot() = libc::strdup(path.as_ptr());
-            assert!(!former.is_null() && !(*Self::slot()).is_null(), "out of memory");
+            let former = compat::guc_string(CStr::from_ptr(*Self::slot()));
+            *Self::slot() = compat::guc_string(&path);
             Self(former)
         }
     }
@@ -230,10 +229,10 @@ fn library_settings(tree: Tree) -> impl Iterator<Item = *mut config_generic> {
         || tree.get::<pg_sys::CreateFunctionStmt>().is_some();
     let resets_all = !is_of_function
         && stored_by(tree).iter().any(|it| it.kind == VariableSetKind::VAR_RESET_ALL);
-    let variables = if resets_all { compat::guc_variables() } else { &[] };
+    let variables = resets_all.then(compat::guc_variables).into_iter().flatten();
     // SAFETY: the records live as long as the process.
     let is_defined = |&it: &*mut config_generic| unsafe { (*it).flags & PLACEHOLDER == 0 };
-    variables.iter().copied().filter(|&it| name_of(it).contains('.')).filter(is_defined)
+    variables.filter(|&it| name_of(it).contains('.')).filter(is_defined)
 }
 
 fn name_of<'a>(variable: *mut config_generic) -> &'a str {

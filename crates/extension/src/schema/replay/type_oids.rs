@@ -14,16 +14,13 @@ use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, IndexScanDesc, Oid, ScanKey, SysCacheIdentifier};
 use pgrx::{PgRelation, pg_guard};
 
+use crate::data::values::common_oids::FIRST_COMMON;
 use crate::data::values::{Type, tombstones};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, null};
 use crate::pg::compat;
 
 pub const TYPES_BY_OID: Oid = Oid::from_u32(2703);
-
-/// The first number that is given out here, and also how many there are. Some drivers keep an OID
-/// in a signed integer.
-const FIRST: u32 = 1 << 30;
 
 /// How far the choice of one type's OID has come.
 #[derive(Clone, Copy)]
@@ -37,17 +34,12 @@ enum Draw {
 
 static DRAW: Local<Draw> = Local::new(Draw::None);
 
-/// The next number to try, counted from [`FIRST`] and around.
+/// The next number to try, counted from [`FIRST_COMMON`] and around.
 static NEXT: Local<u32> = Local::new(0);
 
 /// The methods of the B-tree, while ours stand in for them.
 static ORIGINAL: Local<(pg_sys::amrescan_function, pg_sys::amendscan_function)> =
     Local::new((None, None));
-
-/// Whether a type with this OID may have got it here.
-pub fn is_common(oid: Oid) -> bool {
-    (FIRST..2 * FIRST).contains(&oid.to_u32())
-}
 
 /// Whether the client's transaction has numbered types as their replay will.
 static HAS_TENTATIVE: Local<bool> = Local::new(false);
@@ -109,7 +101,7 @@ fn next_free() -> Oid {
     loop {
         pgrx::check_for_interrupts!();
         let offset = NEXT.with(|next| std::mem::replace(next, next.wrapping_add(1)));
-        let oid = Oid::from(FIRST + offset % FIRST);
+        let oid = Oid::from(FIRST_COMMON + offset % FIRST_COMMON);
         if catalog::with_row(SysCacheIdentifier::TYPEOID, oid, |_| ()).is_none()
             && tombstones::epitaph(pg_sys::TypeRelationId, oid).is_none()
         {

@@ -7,12 +7,12 @@ use pgrx::pg_sys::panic::pgrx_extern_c_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, IndexBuildResult, Oid, Relation};
 use pgrx::{PgRelation, pg_guard};
 
+use crate::data::table::stage::Stage;
 use crate::capture::build_reserve;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::settings::is_applier;
 use crate::pg::{compat, rethrow};
-use crate::schema::online::Stage;
 
 /// The indexes that have been left empty, while that is wanted.
 static SKIPPED: Local<Option<Vec<Oid>>> = Local::new(None);
@@ -180,11 +180,7 @@ pub unsafe fn without_rows<R>(table: Relation, build: impl FnOnce(Relation) -> R
     impl Drop for Close {
         fn drop(&mut self) {
             // SAFETY: the stand-in outlives this guard.
-            unsafe {
-                if !(*self.0).rd_smgr.is_null() {
-                    pg_sys::smgrclose((*self.0).rd_smgr);
-                }
-            }
+            unsafe { compat::close_files(self.0) }
         }
     }
     // SAFETY: the stand-in lives only for the call, while the real table is open and locked. It

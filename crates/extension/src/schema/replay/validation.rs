@@ -6,44 +6,8 @@ use interlock_changes::schema::Name;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
 use crate::pg::catalog::{self, Class};
-use crate::pg::sys;
-use crate::pg::tree::word;
-
-/// `pg_constraint`.
-pub const CONSTRAINTS: Oid = Oid::from_u32(2606);
-
-/// What we use of a row of `pg_constraint`.
-pub struct Constraint {
-    pub oid: Oid,
-    name: pg_sys::NameData,
-    pub kind: u8,
-    pub is_deferred: bool,
-    is_valid: bool,
-    pub table: Oid,
-    pub index: Oid,
-    pub referenced: Oid,
-}
-
-impl Constraint {
-    pub fn of(constraint: Oid) -> Option<Self> {
-        let row: sys::FormData_pg_constraint =
-            catalog::row(SysCacheIdentifier::CONSTROID, constraint)?;
-        Some(Self {
-            oid: row.oid,
-            name: row.conname,
-            kind: row.contype as u8,
-            is_deferred: row.condeferred,
-            is_valid: row.convalidated,
-            table: row.conrelid,
-            index: row.conindid,
-            referenced: row.confrelid,
-        })
-    }
-
-    fn name(&self) -> &str {
-        word(self.name.data.as_ptr())
-    }
-}
+use crate::pg::constraint::{CONSTRAINTS, Constraint};
+use crate::pg::{compat, sys};
 
 /// Constraints that were `NOT VALID` before a statement ran.
 #[derive(Default)]
@@ -77,7 +41,9 @@ pub fn mark_valid(constraints: &[(Name, String)]) {
         unsafe {
             let row = catalog::copy_of_row(SysCacheIdentifier::CONSTROID, constraint);
             (*pg_sys::GETSTRUCT(row).cast::<sys::FormData_pg_constraint>()).convalidated = true;
-            pg_sys::CatalogTupleUpdate(catalog.as_ptr(), &mut (*row).t_self, row);
+            compat::with_some_snapshot(|| {
+                pg_sys::CatalogTupleUpdate(catalog.as_ptr(), &mut (*row).t_self, row)
+            });
             pg_sys::CacheInvalidateRelcache(table.as_ptr());
             pg_sys::CommandCounterIncrement();
         }

@@ -10,13 +10,13 @@
 use pgrx::pg_sys::{self, Oid};
 
 use super::resend;
-use crate::capture::transaction;
 use crate::data::table::Table;
 use crate::pg::backend::{Local, cells};
 use crate::pg::catalog::{self, Class};
 use crate::pg::compat;
 use crate::pg::error::refuse;
 use crate::pg::settings::is_client;
+use crate::write_set;
 
 /// The row types that this transaction has widened.
 static TYPES: Local<Vec<Oid>> = Local::new(Vec::new());
@@ -87,7 +87,7 @@ fn prepare(table: Oid, may_refuse: bool) {
             // SAFETY: as above.
             let run =
                 || unsafe { described.as_owner(relation.as_ptr(), || rebuild(leaf, index.oid)) };
-            if is_client() { transaction::excused(run) } else { run() }
+            if is_client() { write_set::excused(run) } else { run() }
         }
     }
     PREPARED.with(|all| all.push(table));

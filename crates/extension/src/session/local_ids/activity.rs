@@ -35,11 +35,7 @@ impl Processes {
             // The gateway learns a new backend's pid only after PostgreSQL lists it.
             if is_unused { Served::Nobody } else { holders.of_statement(status.st_procpid, began) }
         };
-        // SAFETY: the statuses are numbered from 1, and last until the copy is cleared.
-        let statuses = unsafe {
-            let numbers = 1..=pg_sys::pgstat_fetch_stat_numbackends();
-            numbers.filter_map(|number| pg_sys::pgstat_fetch_stat_beentry(number).as_ref())
-        };
+        let statuses = crate::pg::compat::process_statuses();
         Self(statuses.map(|status| (status.st_procpid, served(status))).collect())
     }
 
@@ -116,8 +112,7 @@ fn row_without_backend(
     role: Oid,
 ) -> Row {
     let mut row = result.empty_row();
-    // SAFETY: a plain global.
-    row.set("datid", unsafe { pg_sys::MyDatabaseId }.into_datum());
+    row.set("datid", crate::pg::databases::own().into_datum());
     row.set("usesysid", role.into_datum());
     row.set("application_name", String::from_utf8_lossy(&client.application).as_ref().into_datum());
     if may_see(role) {

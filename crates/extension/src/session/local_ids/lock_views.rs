@@ -89,6 +89,8 @@ fn blockers_of_client(client: ClientPid) -> Option<Vec<i32>> {
         Some((at == 0, backend))
     });
     match running {
+        // It may wait in a lane.
+        None if lists.iter().any(|it| is_active(&it.1)) => Some(group_blockers(client)),
         None => Some(Vec::new()),
         Some((true, backend)) if waits_for_member(backend) => Some(group_blockers(client)),
         Some((true, backend)) => Some(local_blockers(backend, Served::Client(client))),
@@ -144,6 +146,8 @@ pub fn list_group_locks() -> Vec<LockListing> {
     let translate = |member: MemberId, process: &mut i32| {
         let holders = by_member.get(&member);
         *process = match holders.map(|it| it.since(process.abs(), read_at)) {
+            // A transaction in a lane goes by its client.
+            _ if ClientPid::parse(*process).is_some() => *process,
             Some(Served::Client(pid)) => pid.get(),
             _ => 0,
         };

@@ -54,8 +54,8 @@ pub fn install() {
 }
 
 /// Whether the running statement is a client's, and is to be shielded from this member's own numbers.
-fn are_hidden() -> bool {
-    super::is_from_gateway() && !LOCAL_IDS.get() && !catalog::is_querying()
+pub fn are_hidden() -> bool {
+    crate::pg::settings::is_from_gateway() && !LOCAL_IDS.get() && !catalog::is_querying()
 }
 
 pub fn after_transaction(committed: bool) {

@@ -14,8 +14,8 @@ use super::{Builtin, holders};
 use crate::capture::convoy;
 use crate::pg::backend::{Local, now};
 use crate::pg::error::fail;
-use crate::pg::link;
-use crate::session::{self, terminate};
+use crate::pg::{link, settings};
+use crate::session::terminate;
 
 pub(super) const WRAPPERS: &[(u32, Builtin)] =
     &[(pg_sys::F_PG_BACKEND_PID, backend_pid), (pg_sys::F_PG_CANCEL_BACKEND, cancel_backend)];
@@ -29,7 +29,7 @@ static OWN: Local<Option<ClientPid>> = Local::new(None);
 /// The pid of the client that this backend serves. The gateway is asked only when it is wanted, so
 /// other transactions pay nothing.
 pub fn own() -> Option<ClientPid> {
-    if OWN.get().is_none() && session::is_from_gateway() {
+    if OWN.get().is_none() && settings::is_from_gateway() {
         convoy::refuse_at_once();
         // SAFETY: a plain global.
         let ask = SessionAsk::HolderOf(unsafe { pg_sys::MyProcPid });
@@ -89,7 +89,7 @@ enum Target {
 
 impl Target {
     fn of(pid: i32) -> Self {
-        match ClientPid::parse(pid).filter(|_| session::is_from_gateway()) {
+        match ClientPid::parse(pid).filter(|_| settings::is_from_gateway()) {
             // The caller's own statement must not go on while a signal makes its way back.
             // SAFETY: a plain global.
             Some(client) if own() == Some(client) => Self::Process(unsafe { pg_sys::MyProcPid }),

@@ -15,6 +15,7 @@ use super::addresses::{Address, addresses_in, is_address_type, probes};
 use super::transaction_ids::{ONLY_COMPARED, is_own_id};
 use crate::pg::backend::{Local, pointers};
 use crate::pg::catalog::{self, Class, SQL_LANGUAGE};
+use crate::pg::compat;
 use crate::pg::error::refuse;
 use crate::pg::tree::{Tree, all, append, each, make};
 
@@ -61,7 +62,7 @@ struct Examination {
 /// `query` is the planner's argument.
 pub unsafe fn examine(query: *mut pg_sys::Query) -> Findings {
     let mut walk = Examination::default();
-    if crate::session::is_from_gateway() {
+    if crate::pg::settings::is_from_gateway() {
         // SAFETY: as the caller promises.
         unsafe { walk.query(query) };
     }
@@ -116,7 +117,9 @@ impl Findings {
 fn has_system_column(plan: &pg_sys::PlannedStmt) -> bool {
     all::<pg_sys::RangeTblEntry>(plan.rtable).any(|entry| {
         // SAFETY: an entry has a set of columns, which may be null.
-        let lowest = unsafe { pg_sys::bms_next_member(entry.selectedCols, TABLEOID_MEMBER) };
+        let lowest = unsafe {
+            pg_sys::bms_next_member(compat::selected_columns(plan, entry), TABLEOID_MEMBER)
+        };
         (0..-pg_sys::FirstLowInvalidHeapAttributeNumber).contains(&lowest) && is_copied(entry)
     })
 }

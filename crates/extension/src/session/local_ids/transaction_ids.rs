@@ -1,4 +1,4 @@
-//! Wraps the functions that give transaction ids, snapshots and WAL positions.
+//! Wraps the functions that give transaction ids and snapshots. The feed wraps those for WAL positions.
 //!
 //! Monitoring may call them. [`local_values`] refuses them to a transaction that writes.
 
@@ -8,6 +8,7 @@ use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use super::Builtin;
 use crate::capture::convoy;
 use crate::capture::transaction::{local_values, workers};
+use crate::capture::transaction::statement::IS_PLANNING;
 use crate::pg::tree::Tree;
 use crate::session::is_planning;
 
@@ -38,9 +39,6 @@ pub(super) const WRAPPERS: &[(u32, Builtin)] = wrappers! {
     F_TXID_CURRENT_IF_ASSIGNED pg_current_xact_id_if_assigned "txid_current_if_assigned"
     F_PG_CURRENT_SNAPSHOT pg_current_snapshot "pg_current_snapshot"
     F_TXID_CURRENT_SNAPSHOT pg_current_snapshot "txid_current_snapshot"
-    F_PG_CURRENT_WAL_LSN pg_current_wal_lsn "pg_current_wal_lsn"
-    F_PG_CURRENT_WAL_INSERT_LSN pg_current_wal_insert_lsn "pg_current_wal_insert_lsn"
-    F_PG_CURRENT_WAL_FLUSH_LSN pg_current_wal_flush_lsn "pg_current_wal_flush_lsn"
 };
 
 /// A parallel worker would not tell its leader of a call.
@@ -62,9 +60,11 @@ pub(super) fn is_own_id(function: pg_sys::Oid) -> bool {
     .contains(&function.to_u32())
 }
 
+/// Notes that the transaction is about to get such a value from the function of this name.
+///
 /// # Safety
 /// PostgreSQL made the call record.
-unsafe fn before_call(call: FunctionCallInfo, name: &'static str) {
+pub unsafe fn before_call(call: FunctionCallInfo, name: &'static str) {
     // SAFETY: as the caller promises.
     let expression = unsafe { (*call).flinfo.as_ref() }.map(|it| Tree(it.fn_expr));
     let location = expression.and_then(Tree::get::<pg_sys::FuncExpr>).map(|it| it.location);

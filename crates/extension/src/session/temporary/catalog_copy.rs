@@ -8,10 +8,9 @@ use pgrx::pg_sys::{self, Oid};
 use rustc_hash::FxHashMap;
 
 use super::Schemas;
-use crate::pg::backend::cells;
+use crate::pg::backend::{as_role, cells};
 use crate::pg::catalog::{self, Class, null};
-use crate::pg::sys;
-use crate::schema::as_role;
+use crate::pg::{compat, sys};
 
 pub const PG_CLASS: u32 = 1259;
 pub const PG_DEPEND: u32 = 2608;
@@ -173,8 +172,10 @@ impl Image {
                 forget_relation(class.0.oid);
             }
         }
-        former.rows_missing_from(self).for_each(Row::delete);
-        self.rows_missing_from(&former).for_each(Row::insert);
+        compat::with_some_snapshot(|| {
+            former.rows_missing_from(self).for_each(Row::delete);
+            self.rows_missing_from(&former).for_each(Row::insert);
+        });
         // SAFETY: the catalogs are consistent again. A new trigger, rule or policy does not
         // invalidate its table by itself.
         unsafe {
@@ -250,7 +251,7 @@ fn scan(catalog: u32, wanted: &[(i16, u32)]) -> Vec<Row> {
         );
         while let Some(stored) = pg_sys::systable_getnext(scan).as_mut() {
             let flat = sys::toast_flatten_tuple(stored, table.rd_att);
-            let writer = pg_sys::HeapTupleHeaderGetRawXmin(stored.t_data);
+            let writer = compat::HeapTupleHeaderGetRawXmin(stored.t_data);
             let tuple = std::slice::from_raw_parts((*flat).t_data.cast(), (*flat).t_len as usize);
             let is_new = pg_sys::TransactionIdIsCurrentTransactionId(writer);
             rows.push(Row { catalog, is_new, place: stored.t_self, tuple: tuple.to_vec() });

@@ -16,11 +16,11 @@ use self::catalog_copy::{Image, Object};
 use self::references::References;
 use self::tuples::Writers;
 pub use self::values::note_created;
-use crate::hooks::Utility;
-use crate::pg::backend::Local;
+use crate::pg::backend::{Local, note_temporary_access};
 use crate::pg::catalog::{self, Class};
 use crate::pg::compat;
 use crate::pg::tree::Tree;
+use crate::pg::utility::Utility;
 
 /// Whether the last commit left any object, and whether the committing transaction leaves any.
 static COMMITTED: Local<bool> = Local::new(false);
@@ -40,12 +40,6 @@ pub fn allow_any_buffer_count() {
     let setting = crate::pg::settings::builtin(c"temp_buffers").cast::<pg_sys::config_int>();
     // SAFETY: the setting is of this kind, and its check leaves nothing for an assign hook.
     unsafe { (*setting).check_hook = None };
-}
-
-/// Has the objects counted again at commit.
-pub fn touch() {
-    // SAFETY: a plain global, whose only other effect is on two-phase commit.
-    unsafe { pg_sys::MyXactFlags |= pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32 };
 }
 
 fn is_touched() -> bool {
@@ -193,7 +187,7 @@ impl Changes {
 
     /// Makes them the changes of the running transaction, which must commit.
     pub fn restore(self) {
-        touch();
+        note_temporary_access();
         if let Some(Definitions { image, references, emptied_on_commit }) = self.definitions {
             let former = with_snapshot(|| {
                 references.lock_and_check();

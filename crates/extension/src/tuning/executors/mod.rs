@@ -65,6 +65,11 @@ struct Kept {
     holdings: Holdings,
 }
 
+/// A number that rises with any news of the catalog.
+pub fn catalog_version() -> u64 {
+    CATALOG_VERSION.get()
+}
+
 pub fn watch_catalog() {
     use SysCacheIdentifier::{AUTHMEMROLEMEM, AUTHOID, CONSTROID, DATABASEOID, PROCOID, TYPEOID};
     unsafe extern "C-unwind" fn on_relation(_: pg_sys::Datum, _: Oid) {
@@ -185,7 +190,8 @@ unsafe fn resume(kept: &mut Kept, query: &mut QueryDesc) -> bool {
         state.es_sourceText = query.sourceText;
         state.es_snapshot = RegisterSnapshot(query.snapshot);
         state.es_crosscheck_snapshot = RegisterSnapshot(query.crosscheck_snapshot);
-        (state.es_processed, state.es_finished) = (0, false);
+        state.es_finished = false;
+        compat::reset_row_counts(state);
         if writes {
             state.es_output_cid = GetCurrentCommandId(true);
         }

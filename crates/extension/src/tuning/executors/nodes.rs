@@ -233,6 +233,7 @@ unsafe fn rewind(node: *mut PlanState) {
                 let it = &mut *node.cast::<pg_sys::ModifyTableState>();
                 EvalPlanQualEnd(&raw mut it.mt_epqstate);
                 (it.mt_done, it.fireBSTriggers) = (false, true);
+                crate::pg::compat::rewind_target(&*it.resultRelInfo);
             }
             _ => {}
         }

@@ -11,11 +11,20 @@ use tokio_rustls::server::TlsStream;
 use super::{Failure, refuse};
 use crate::shell::Shared;
 
+/// The first byte of a TLS handshake. No startup packet is long enough to begin with it.
+const TLS_HANDSHAKE: u8 = 0x16;
+
 pub trait Duplex: AsyncRead + AsyncWrite + Unpin {
     fn is_encrypted(&self) -> bool;
 }
 
 impl Duplex for TcpStream {
+    fn is_encrypted(&self) -> bool {
+        false
+    }
+}
+
+impl Duplex for tokio::io::DuplexStream {
     fn is_encrypted(&self) -> bool {
         false
     }
@@ -30,13 +39,28 @@ impl Duplex for TlsStream<TcpStream> {
 /// A client's socket, with or without TLS.
 pub type Stream = Box<dyn Duplex>;
 
-/// Settles encryption, and returns what a login can be bound to and the packet that follows.
+/// A client's socket, what its login can be bound to, and the packet that follows any encryption.
+pub(super) type Connection = (Stream, Option<Digest>, Result<Opening, Failure>);
+
+/// Settles encryption.
 /// Nothing is read ahead, so bytes sent in the clear can never pass for part of the encrypted
 /// session.
-pub(super) async fn negotiate(
-    shared: &Shared,
-    mut socket: TcpStream,
-) -> io::Result<(Stream, Option<Digest>, Result<Opening, Failure>)> {
+pub(super) async fn negotiate(shared: &Shared, mut socket: TcpStream) -> io::Result<Connection> {
+    let mut first = [0];
+    if let Some(identity) = &shared.identity
+        && socket.peek(&mut first).await? == 1
+        && first == [TLS_HANDSHAKE]
+    {
+        // This is `sslnegotiation=direct`. As PostgreSQL does, we insist that the client names the
+        // protocol, so that one which meant another service on this host cannot be led here.
+        let identity = identity.read().clone();
+        let mut stream = identity.acceptor.accept(socket).await?;
+        let opening = match stream.get_ref().1.alpn_protocol() {
+            Some(_) => read_opening(&mut stream).await,
+            None => Err(Failure::Silent),
+        };
+        return Ok((Box::new(stream), identity.end_point, opening));
+    }
     let mut declined = Vec::new();
     let opening = loop {
         match (read_opening(&mut socket).await, &shared.identity) {
@@ -62,7 +86,9 @@ pub(super) async fn negotiate(
     Ok((Box::new(socket), None, opening))
 }
 
-async fn read_opening(stream: &mut (impl AsyncRead + Unpin)) -> Result<Opening, Failure> {
+pub(super) async fn read_opening(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> Result<Opening, Failure> {
     let mut prefix = [0; 4];
     stream.read_exact(&mut prefix).await?;
     let mut body = vec![0; Opening::body_length(prefix)?];

@@ -1,9 +1,14 @@
 //! From a new connection to a session: TLS, the startup packet, SCRAM, and the session's settings.
 
+mod address;
+mod arrival;
+mod challenges;
+mod database;
 mod asyncpg;
 mod doubt;
 mod encryption;
 mod password;
+mod refusal_log;
 mod session;
 mod wrong_passwords;
 
@@ -21,12 +26,18 @@ use interlock_wire::startup::{Opening, Startup};
 use interlock_wire::{Diagnostic, Severity, Violation};
 use ring::digest::Digest;
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
 
+<<<<<<< HEAD
 use self::asyncpg::{is_asyncpg, make_way, may_ask_for_way};
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+=======
+pub use self::address::load_rules;
+pub use self::arrival::BatchOutcome;
+use self::arrival::Source;
+pub use self::challenges::Challenges;
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub use self::doubt::Doubt;
 pub use self::encryption::Stream;
-use self::encryption::negotiate;
 use self::password::authenticate;
 pub use self::session::Openings;
 use self::session::{Opened, open_session};
@@ -36,10 +47,12 @@ use super::census::RolePlace;
 use super::directory::{self, Listed};
 use super::event_loop::{EventLoop, Seat};
 use super::lease::PoolRole;
+use super::replication::{self, Permit};
 use super::roles::{Account, Role};
 use super::{Attachment, Counted, Shared, now};
 use crate::conversation::Drain;
 use crate::errors;
+use crate::hba::HbaLogin;
 use crate::pool::Entry;
 
 /// PostgreSQL cuts longer names short.
@@ -64,6 +77,8 @@ pub struct Admitted<'a> {
     pub places: (Counted<'a>, RolePlace<'a>),
     pub listed: Listed<'a>,
     pub doubt: Option<Box<Doubt>>,
+    /// Set for a replication connection.
+    pub permit: Option<Box<Permit<'a>>>,
 }
 
 enum Failure {
@@ -104,9 +119,10 @@ fn pass_on(home: &EventLoop, error: Diagnostic) -> Failure {
     Failure::Refused(errors::redirected(&error))
 }
 
-pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
-    let address = socket.peer_addr().ok();
-    let (mut stream, end_point, opening) = negotiate(&seat.home.shared, socket).await.ok()?;
+pub async fn log_in(seat: &Seat, arrival: BatchOutcome) -> Option<Admitted<'_>> {
+    let (source, (mut stream, end_point, opening)) =
+        arrival.receive(&seat.home.shared).await.ok()?;
+    let address = source.address();
     let channel = Channel { end_point: end_point.as_ref().map(Digest::as_ref) };
     let mut greeting = Vec::new();
     let outcome = match opening {
@@ -115,7 +131,13 @@ pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
             return None;
         }
         Ok(Opening::Startup(startup)) => {
+<<<<<<< HEAD
             admit(seat, &mut stream, (channel, address), &startup, &mut greeting).await
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+            admit(seat, &mut stream, channel, &startup, &mut greeting).await
+=======
+            admit(seat, &mut stream, source, channel, &startup, &mut greeting).await
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         }
         Ok(Opening::Unsupported { major, minor }) => Err(refuse(
             "0A000",
@@ -127,7 +149,7 @@ pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
         Err(failure) => Err(failure),
     };
     match outcome {
-        Ok((attachment, role, opened, placement, places, doubt)) => {
+        Ok((attachment, role, opened, placement, places, doubt, permit)) => {
             seat.home.stats().logins += 1;
             let listed = Listed::enter(seat, role.oid, address, stream.is_encrypted());
             put_backend_key_data(&mut greeting, seat.cancel_key());
@@ -141,11 +163,13 @@ pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
                 places,
                 listed,
                 doubt,
+                permit,
             })
         }
         Err(Failure::Silent) => None,
         Err(Failure::Refused(error)) => {
             seat.home.stats().logins_refused += 1;
+            refusal_log::write(address, &error);
             if &*error.sqlstate == "57P03" {
                 // Once it has heard that its password was right, libpq tries no other host.
                 greeting.clear();
@@ -165,12 +189,14 @@ type Admission<'a> = (
     Placement,
     (Counted<'a>, RolePlace<'a>),
     Option<Box<Doubt>>,
+    Option<Box<Permit<'a>>>,
 );
 
 /// `out` is left with what is still to be written, whatever the outcome.
 async fn admit<'a>(
     seat: &'a Seat,
     stream: &mut Stream,
+    source: Source,
     channel: (Channel<'_>, Option<SocketAddr>),
     startup: &Startup,
     out: &mut Vec<u8>,
@@ -181,15 +207,9 @@ async fn admit<'a>(
     let user = name("user")
         .ok_or(refuse("28000", "no PostgreSQL user name specified in startup packet"))?;
     let database = name("database").unwrap_or_else(|| user.clone());
-    if startup
-        .get("replication")
-        .is_some_and(|it| ![&b"false"[..], b"off", b"no", b"0"].contains(&it))
-    {
-        let error = Diagnostic::new("0A000", "cannot open a replication connection");
-        return Err(Failure::Refused(error.hint("Add a member to the group instead.")));
-    }
+    let replicates = wants_replication(startup)?;
     // Only the extension reads settings, so this is a guess that keeps most refusals cheap.
-    let may_be_local = mentions(startup, "local");
+    let may_be_local = !replicates && mentions(startup, "local");
     let attachment = serving_attachment(shared, may_be_local)
         .inspect_err(|_| shared.balance.balancer.lock().note_fault(now()));
     if attachment.is_err()
@@ -210,8 +230,26 @@ async fn admit<'a>(
         account = look_up(&attachment, &user, may_be_local).await;
     }
     let account = account.ok_or_else(|| not_now("starting up"))?;
-    let role = authenticate(shared, stream, channel, &user, &account, out).await?;
-    check_rights(shared, &user, &database, role)?;
+    let role = match source {
+        Source::Member => password::waive(&user, &account, out)?,
+        Source::Network(address) => {
+            let login = HbaLogin {
+                address: address.ip().to_canonical(),
+                is_encrypted: stream.is_encrypted(),
+                database: &database,
+                role: &user,
+                memberships: &[],
+            };
+            let turns = (&shared.challenges, login.address);
+            address::check(shared, &attachment.roles, login).await?;
+            authenticate(shared, stream, turns, channel, &user, &account, out).await?
+        }
+    };
+    if !role.can_log_in {
+        return Err(refuse("28000", format!("role \"{user}\" is not permitted to log in")));
+    }
+    let other_database = database::choose(shared, &attachment, &database, role, replicates).await?;
+    let permit = replicates.then(|| permit_replication(&seat.home, role, startup)).transpose()?;
     let reserved = if role.is_superuser { RESERVED_CLIENTS } else { 0 };
     let place = Counted::under(shared.config.limits.clients_max + reserved, &shared.clients);
     let place = place.ok_or_else(|| {
@@ -230,10 +268,16 @@ async fn admit<'a>(
     let doubt = (!account.is_current).then(|| Box::new(Doubt::new(&user, role.oid, &account)));
 
     let mut hasher = DefaultHasher::new();
-    (attachment.number, role.oid, &user, &role.defaults_version).hash(&mut hasher);
-    let role = PoolRole::new(user, role.oid, hasher.finish(), role.is_superuser);
+    (attachment.number, role.oid, &user, &role.defaults_version, other_database).hash(&mut hasher);
+    // PostgreSQL counts lanes against the role's limit, which must leave room for falling back.
+    let may_use_lanes = role.connections_max.is_none_or(|it| it >= 4 * shared.config.loops);
+    let role = PoolRole {
+        may_use_lanes: may_use_lanes && other_database.is_none(),
+        other_database,
+        ..PoolRole::new(user, role.oid, hasher.finish(), role.is_superuser)
+    };
     let mut opened = open_session(seat, &role, startup, !changes_role).await?;
-    let local = opened.session.consistency == Some(Consistency::Local);
+    let local = !replicates && opened.session.consistency == Some(Consistency::Local);
     let standing =
         check_standing(shared, &attachment, local).inspect_err(|_| make_way(shared, startup))?;
     if doubt.is_some() && !local {
@@ -243,7 +287,31 @@ async fn admit<'a>(
         // This is how libpq tells where to go with `target_session_attrs=read-write`.
         opened.parameters.set(b"default_transaction_read_only", b"on");
     }
-    Ok((attachment, role, opened, placement, (place, role_place), doubt))
+    Ok((attachment, role, opened, placement, (place, role_place), doubt, permit))
+}
+
+fn wants_replication(startup: &Startup) -> Result<bool, Failure> {
+    match startup.get("replication") {
+        None | Some(b"false" | b"off" | b"no" | b"0") => Ok(false),
+        Some(b"database") => Ok(true),
+        Some(_) => {
+            let error = Diagnostic::new("0A000", "cannot open a physical replication connection");
+            Err(Failure::Refused(error.hint("Add a member to the group instead.")))
+        }
+    }
+}
+
+fn permit_replication<'a>(
+    home: &'a EventLoop,
+    role: &Role,
+    startup: &Startup,
+) -> Result<Box<Permit<'a>>, Failure> {
+    if !role.is_superuser && !role.can_replicate {
+        return Err(refuse("42501", "must be superuser or replication role to start walsender"));
+    }
+    let place = Counted::under(replication::CONNECTIONS_MAX, &home.shared.replication_connections);
+    let full = || pass_on(home, Diagnostic::new("53300", "too many replication connections"));
+    Ok(Box::new(Permit { startup: startup.clone(), _place: place.ok_or_else(full)? }))
 }
 
 async fn look_up(attachment: &Attachment, user: &str, may_be_local: bool) -> Option<Arc<Account>> {
@@ -295,21 +363,5 @@ fn check_standing(
             Ok(standing)
         }
         standing => Err(not_now(standing)),
-    }
-}
-
-fn check_rights(shared: &Shared, user: &str, database: &str, role: &Role) -> Result<(), Failure> {
-    if !role.can_log_in {
-        Err(refuse("28000", format!("role \"{user}\" is not permitted to log in")))
-    } else if database != shared.config.database {
-        let error = Diagnostic::new("3D000", format!("database \"{database}\" does not exist"));
-        let detail = format!("This group's one database is \"{}\".", shared.config.database);
-        Err(Failure::Refused(error.detail(detail)))
-    } else if !role.can_connect {
-        let error =
-            Diagnostic::new("42501", format!("permission denied for database \"{database}\""));
-        Err(Failure::Refused(error.detail("User does not have CONNECT privilege.")))
-    } else {
-        Ok(())
     }
 }

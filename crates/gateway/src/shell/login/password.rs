@@ -1,5 +1,6 @@
 //! The SCRAM exchange.
 
+use std::net::IpAddr;
 use std::net::SocketAddr;
 
 use interlock_wire::backend::Authentication;
@@ -7,7 +8,7 @@ use interlock_wire::scram::{self, Channel, Exchange};
 use interlock_wire::{Fields, Frame, HEADER_BYTES, Violation};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::{Failure, Stream, refuse};
+use super::{Challenges, Failure, Stream, refuse};
 use crate::shell::roles::{Account, Role};
 use crate::shell::{Shared, now};
 
@@ -33,6 +34,7 @@ pub(super) async fn authenticate<'a>(
 
 async fn exchange<'a>(
     stream: &mut Stream,
+    (challenges, host): (&Challenges, IpAddr),
     channel: Channel<'_>,
     user: &str,
     account: &'a Account,
@@ -58,12 +60,24 @@ async fn exchange<'a>(
     let (exchange, challenge) =
         Exchange::begin(account.verifier.clone(), channel, mechanism, fields.0, rand::random())
             .map_err(failed)?;
-    let proof = ask(stream, Authentication::SaslContinue(&challenge), out).await?;
+    let proof = ask(stream, Authentication::SaslContinue(&challenge), out);
+    let proof = challenges.in_turn(host, proof).await?;
     let signature = exchange.finish(&proof).map_err(failed)?;
     let role = account.role.as_ref().ok_or_else(|| failed(scram::Failure::WrongPassword))?;
     Authentication::SaslFinal(&signature).put(out);
     Authentication::Ok.put(out);
     Ok(role)
+}
+
+/// Lets the member's own connection in as any role that exists.
+pub(super) fn waive<'a>(
+    user: &str,
+    account: &'a Account,
+    out: &mut Vec<u8>,
+) -> Result<&'a Role, Failure> {
+    Authentication::Ok.put(out);
+    let role = account.role.as_ref().or(account.without_password.as_ref());
+    role.ok_or_else(|| refuse("28000", format!("role \"{user}\" does not exist")))
 }
 
 /// Sends a step of the exchange after what is in `out`, and returns the body of the answer.

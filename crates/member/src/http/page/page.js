@@ -17,13 +17,25 @@ let previous = { at: 0, members: [] };
 const sum = (numbers) => numbers.reduce((total, number) => total + (number ?? 0), 0);
 const fromTemplate = (id) => document.getElementById(id).content.firstElementChild.cloneNode(true);
 
+/** Starts the charts with what the member remembers of the last minutes. */
+async function recall() {
+  const now = performance.now() / 1000;
+  const answer = await fetch("history", { signal: AbortSignal.timeout(ANSWER_MS_MAX) });
+  // A rate over less than a second would be noise.
+  for (const { age, members } of await answer.json()) if (age > 1) record(now - age, members);
+}
+
+function record(at, members) {
+  samples = [...samples.filter((old) => old.at >= at - KEPT_SECONDS), measure(at, members)];
+  previous = { at, members };
+}
+
 async function poll() {
   const at = performance.now() / 1000;
   try {
     const answer = await fetch("group", { signal: AbortSignal.timeout(ANSWER_MS_MAX) });
     const members = await answer.json();
-    samples = [...samples.filter((old) => old.at >= at - KEPT_SECONDS), measure(at, members)];
-    previous = { at, members };
+    record(at, members);
     show(members, samples.at(-1));
     document.body.classList.remove("stale");
   } catch (error) {
@@ -178,4 +190,4 @@ function showConflicts(answers) {
   document.querySelector("#conflicts .empty").hidden = rows.length > 0;
 }
 
-poll();
+recall().catch(console.error).then(poll);

@@ -33,8 +33,7 @@ use crate::data::values::names::Kind;
 use crate::data::values::tombstones::arguments_of;
 use crate::pg::catalog;
 use crate::pg::tree::{Tree, all};
-use crate::schema::claims;
-use crate::schema::record::alter_table;
+use crate::schema::{claims, subcommands};
 use crate::schema::record::targets::Targets;
 
 const INHERITANCE: Oid = Oid::from_u32(2611);
@@ -45,6 +44,7 @@ pub fn wait_for_related(text: &str, tree: Tree, targets: &[Oid]) -> bool {
     let subjects = Spelling::of(text, tree).candidates().unwrap_or_default();
     let read: Vec<_> = subjects.iter().chain([&Subject::Everything]).map(Subject::key).collect();
     let targets = catalog::lockable(targets.iter().copied());
+<<<<<<< HEAD
     let written = targets.iter().map(|it| Subject::from(it.name()));
     let freed = written.clone().filter(|_| frees_its_targets(tree));
     let freed = freed.map(|it| claims::object_names::key_of_early_use(&it));
@@ -71,6 +71,12 @@ fn redefined_by(tree: Tree) -> Vec<Subject> {
     }
     let subjects = |it| Subjects::after(&Difference::default()).of_object(it);
     objects.into_iter().flat_map(subjects).collect()
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+    waiting::wait_for(subjects.iter().chain([&Subject::Everything]).map(Subject::key))
+=======
+    let written = targets.iter().map(|it| Subject::from(it.name()).key());
+    waiting::wait_for(read.iter().copied()) | claims::subject_locks::await_related(&read, written)
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// The subjects whose names are part of an object's whole name. None if it has been dropped.
@@ -360,7 +366,7 @@ impl Edit {
 fn ignores_dependents(tree: Tree) -> bool {
     use pg_sys::NodeTag::*;
     matches!(tree.tag(), T_ClusterStmt | T_CommentStmt | T_GrantStmt | T_IndexStmt)
-        || alter_table::only_adds_constraints(tree)
+        || subcommands::only_adds_constraints(tree)
         || revokes_role(tree)
 }
 

@@ -14,8 +14,8 @@ use super::subjects::{
     TYPE, referenced,
 };
 use crate::data::values::is_founding;
-use crate::pg::catalog;
 use crate::pg::tree::{self, Tree, all, c_text, each, word};
+use crate::pg::{catalog, sys};
 
 /// A statement that could mean more objects than this counts as reading all there are.
 const CANDIDATES_MAX: usize = 1 << 14;
@@ -154,8 +154,12 @@ fn ingredients((catalog, object): Address) -> Vec<Address> {
     const BY_MEMBER: u32 = 2695;
     const BY_DOMAIN: u32 = 2666;
     if catalog == ROLE {
-        let memberships = find(MEMBERSHIP, BY_MEMBER, &[Match::Oid(2, object)]);
-        return memberships.iter().map(|row| (ROLE, row.oid(1))).collect();
+        let memberships =
+            find(MEMBERSHIP, BY_MEMBER, &[Match::Oid(sys::Anum_pg_auth_members_member, object)]);
+        return memberships
+            .iter()
+            .map(|row| (ROLE, row.oid(sys::Anum_pg_auth_members_roleid as _)))
+            .collect();
     }
     let address_from = |first: i16| [Match::Oid(first, catalog), Match::Oid(first + 1, object)];
     let needs = find(DEPEND, BY_DEPENDENT, &address_from(1));
@@ -172,7 +176,8 @@ fn ingredients((catalog, object): Address) -> Vec<Address> {
         found.extend(parts.map(|row| (row.oid(1), row.oid(2))));
     }
     if catalog == TYPE {
-        let checks = find(CONSTRAINT, BY_DOMAIN, &[Match::Oid(9, object)]);
+        let checks =
+            find(CONSTRAINT, BY_DOMAIN, &[Match::Oid(sys::Anum_pg_constraint_contypid, object)]);
         found.extend(checks.iter().map(|row| (CONSTRAINT, row.oid(1))));
     }
     found

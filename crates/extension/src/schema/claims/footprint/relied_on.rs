@@ -12,8 +12,8 @@ use super::namesakes::CONSTRAINT;
 use super::rows::{Difference, Row};
 use super::subjects::CLASS;
 use crate::pg::catalog::{self, Class};
+use crate::pg::constraint::Constraint;
 use crate::schema::claims;
-use crate::schema::replay::validation::Constraint;
 
 /// The foreign keys that a statement has made, each under a hash of its table's name and its own.
 fn created(difference: &Difference) -> Vec<(Key, Constraint)> {

@@ -14,7 +14,7 @@ use crate::pg::tree::{c_text, word};
 #[derive(Clone, Debug)]
 pub struct Row {
     pub catalog: Oid,
-    /// Each column that holds an OID or a `"char"`. The others are zero.
+    /// Each column that holds an OID, a `"char"` or a boolean. The others are zero.
     numbers: Vec<u32>,
     /// Its first column of type `name`.
     pub name: String,
@@ -30,7 +30,7 @@ impl Row {
         let numbers =
             layout.iter().enumerate().map(|(at, column)| match (column.atttypid, values.get(at)) {
                 (pg_sys::OIDOID | pg_sys::REGPROCOID, Some(value)) => value.value() as u32,
-                (pg_sys::CHAROID, Some(value)) => u32::from(value.value() as u8),
+                (pg_sys::CHAROID | pg_sys::BOOLOID, Some(value)) => u32::from(value.value() as u8),
                 (pg_sys::NAMEOID, Some(value)) => {
                     name.get_or_insert_with(|| word(value.cast_mut_ptr()).to_owned());
                     0
@@ -45,7 +45,7 @@ impl Row {
         self.numbers[column - 1].into()
     }
 
-    /// The `"char"` in a column.
+    /// The `"char"` or the boolean in a column.
     pub fn letter(&self, column: usize) -> u8 {
         self.numbers[column - 1] as u8
     }

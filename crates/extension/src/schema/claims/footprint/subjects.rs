@@ -3,15 +3,15 @@
 
 use std::collections::BTreeSet;
 
-use interlock_changes::footprint::{Subject, looks_made_up};
+use interlock_changes::footprint::{Subject, looks_made_up, looks_made_up_for_not_null};
 use interlock_changes::schema::Name;
 use pgrx::pg_sys::{self, Oid};
 use rustc_hash::FxHashMap;
 
 use super::rows::{self, Difference, Match, Row};
+use crate::data::table::stage::Stage;
 use crate::data::values::is_founding;
-use crate::pg::catalog;
-use crate::schema::online::Stage;
+use crate::pg::{catalog, compat, sys};
 
 pub const CLASS: Oid = Oid::from_u32(1259);
 pub const CONSTRAINT: Oid = Oid::from_u32(2606);
@@ -64,16 +64,22 @@ fn homes(catalog: Oid) -> Option<&'static [Home]> {
         2604 | 2620 => &[PartOf(CLASS, 2)],        // pg_attrdef, pg_trigger
         2618 | 3256 => &[PartOf(CLASS, 3)],        // pg_rewrite, pg_policy
         2610 | 2611 => &[PartOf(CLASS, 1), PartOf(CLASS, 2)], // pg_index, pg_inherits
-        2606 => &[PartOf(CLASS, 8), PartOf(TYPE, 9), MadeUpNameIn(3)], // pg_constraint
-        3501 => &[PartOf(TYPE, 2)],                // pg_enum
-        3541 => &[PartOf(TYPE, 1)],                // pg_range
-        2605 => &[CastTypes],                      // pg_cast
-        2600 => &[PartOf(PROC, 1)],                // pg_aggregate
-        3603 => &[PartOf(TS_CONFIG, 1)],           // pg_ts_config_map
+        // pg_constraint
+        2606 => &[
+            PartOf(CLASS, sys::Anum_pg_constraint_conrelid as _),
+            PartOf(TYPE, sys::Anum_pg_constraint_contypid as _),
+            MadeUpNameIn(3),
+        ],
+        3501 => &[PartOf(TYPE, 2)],      // pg_enum
+        3541 => &[PartOf(TYPE, 1)],      // pg_range
+        2605 => &[CastTypes],            // pg_cast
+        2600 => &[PartOf(PROC, 1)],      // pg_aggregate
+        3603 => &[PartOf(TS_CONFIG, 1)], // pg_ts_config_map
         // A statement can use an operator without spelling it, as `IN` does.
-        2617 => &[PartOf(NAMESPACE, 3)],   // pg_operator
-        1261 | 2964 => &[PartOf(ROLE, 2)], // pg_auth_members, pg_db_role_setting
-        826 => &[DefaultPrivilegesOf(2)],  // pg_default_acl
+        2617 => &[PartOf(NAMESPACE, 3)], // pg_operator
+        1261 => &[PartOf(ROLE, sys::Anum_pg_auth_members_member as _)],
+        2964 => &[PartOf(ROLE, 2)],       // pg_db_role_setting
+        826 => &[DefaultPrivilegesOf(2)], // pg_default_acl
         2608 => &[PartOfAny { catalog: 1, object: 2 }], // pg_depend
         1214 => &[PartOfAny { catalog: 2, object: 3 }], // pg_shdepend
         // pg_description, pg_shdescription, pg_init_privs
@@ -108,6 +114,8 @@ pub fn referenced(row: &Row) -> Option<Address> {
 pub struct Subjects {
     /// The rows of the objects that have been asked for or written.
     known: FxHashMap<Address, Vec<Row>>,
+    /// The roles that the statement has created.
+    new_roles: Vec<Oid>,
     /// Another transaction has dropped an object that was asked for.
     pub lost_any: bool,
 }
@@ -119,7 +127,12 @@ impl Subjects {
         for row in difference.added.iter().chain(&difference.removed) {
             known.entry((row.catalog, row.oid(1))).or_default().push(row.clone());
         }
-        Self { known, lost_any: false }
+        let roles = |rows: &[Row]| -> Vec<Oid> {
+            rows.iter().filter(|it| it.catalog == ROLE).map(|it| it.oid(1)).collect()
+        };
+        let (mut new_roles, former) = (roles(&difference.added), roles(&difference.removed));
+        new_roles.retain(|it| !former.contains(it));
+        Self { known, new_roles, lost_any: false }
     }
 
     /// None for a temporary object, or for a TOAST table, whose name is one member's own.
@@ -132,6 +145,9 @@ impl Subjects {
 
     pub fn of_row(&mut self, row: &Row) -> BTreeSet<Subject> {
         const ROLE_SETTINGS: Oid = Oid::from_u32(2964);
+        if let Some(role) = self.administered_new_role(row) {
+            return self.of_object((ROLE, role));
+        }
         let is_for_all_roles = row.catalog == ROLE_SETTINGS && row.oid(2) == Oid::INVALID;
         let Some(homes) = homes(row.catalog).filter(|_| !is_for_all_roles) else {
             return [Subject::Everything].into();
@@ -150,11 +166,21 @@ impl Subjects {
         subjects
     }
 
+    /// The new role that this row only lets its member administer, as PostgreSQL lets a role's creator
+    /// from 16 on. Such a row belongs to that role, since only a statement that names it can tell. As a
+    /// change to the creator, it would conflict with all else that the creator runs.
+    fn administered_new_role(&self, row: &Row) -> Option<Oid> {
+        let powers = compat::MEMBERSHIP_POWERS.filter(|_| row.catalog == MEMBERSHIP)?;
+        let role = row.oid(sys::Anum_pg_auth_members_roleid as _);
+        (self.new_roles.contains(&role) && powers.iter().all(|&it| row.letter(it as _) == 0))
+            .then_some(role)
+    }
+
     /// The name that the row takes up in its schema. There are two if the schema was renamed.
     pub fn names(&mut self, row: &Row) -> Vec<Name> {
         let column = homes(row.catalog).into_iter().flatten().find_map(|home| match *home {
             Home::NameIn(column) => Some(column),
-            Home::MadeUpNameIn(column) => looks_made_up(&row.name).then_some(column),
+            Home::MadeUpNameIn(column) => may_have_made_up_name(row).then_some(column),
             _ => None,
         });
         let column = column.filter(|_| !is_spare_index(row));
@@ -203,6 +229,12 @@ impl Subjects {
         self.lost_any |= rows.is_empty();
         rows.clone()
     }
+}
+
+fn may_have_made_up_name(constraint: &Row) -> bool {
+    looks_made_up(&constraint.name)
+        || constraint.letter(sys::Anum_pg_constraint_contype as _) == b'n'
+            && looks_made_up_for_not_null(&constraint.name)
 }
 
 /// Whether the row is that of a schema whose contents have other names on each member.

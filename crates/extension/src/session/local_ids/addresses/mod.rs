@@ -18,7 +18,7 @@ pub(super) use self::given::Address;
 use self::given::{Given, StatementId};
 use self::probes::{CARRIER, Probe};
 use super::{Builtin, system_columns};
-use crate::capture::transaction::in_place;
+use crate::capture::transaction::statement;
 use crate::data::table::{Version, place_of};
 use crate::locks::running;
 use crate::pg::backend::Local;
@@ -55,7 +55,7 @@ pub fn before_commit() {
 pub(super) fn after_transaction(committed: bool) {
     SHARES_SNAPSHOT.set(false);
     // A procedure stays on its member, and may loop over addresses with a commit in each round.
-    if !((committed || in_place::is_under_way()) && in_place::is_in_procedure()) {
+    if !((committed || statement::is_committing_in_place()) && statement::is_in_procedure()) {
         GIVEN.with(Given::clear);
     }
 }
@@ -174,7 +174,13 @@ fn has_version(table: Oid, address: Address, test: fn(&Version) -> bool) -> bool
         }
         let version = Version::pin(relation, place_of(row.t_self));
         pg_sys::ReleaseBuffer(buffer);
+<<<<<<< HEAD
         let passes = test(&version);
+||||||| 0ccf38f7 (Keep the unreleased features in the history)
+        let is_held = version.is_own() || crate::locks::local::own_lock(&version).is_some();
+=======
+        let is_held = version.is_own() || crate::row_locks::local::own_lock(&version).is_some();
+>>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         version.release();
         passes
     }

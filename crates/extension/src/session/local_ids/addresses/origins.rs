@@ -86,15 +86,18 @@ impl Search {
                     .find(|it| word(it.ctename) == word(entry.ctename))?;
                 self.result(&scope, Tree(named.ctequery).get()?, number);
             }
-            RTEKind::RTE_JOIN => (1..)
-                .zip(each(entry.joinaliasvars))
-                .filter(|(at, _)| [0, *at].contains(&number))
-                .for_each(|(_, it)| self.expression(scope, it)),
+            RTEKind::RTE_JOIN => self.listed(scope, entry.joinaliasvars, number),
             RTEKind::RTE_FUNCTION => self.expression(scope, Tree::of(entry.functions)),
             RTEKind::RTE_VALUES => self.expression(scope, Tree::of(entry.values_lists)),
-            _ => {}
+            _ => self.listed(scope, crate::pg::compat::grouped_expressions(entry), number),
         }
         None
+    }
+
+    /// Follows one of a list of expressions, or all of them for number 0.
+    fn listed(&mut self, scope: &Scope, expressions: *mut pg_sys::List, number: i16) {
+        let chosen = (1..).zip(each(expressions)).filter(|(at, _)| [0, *at].contains(&number));
+        chosen.for_each(|(_, it)| self.expression(scope, it));
     }
 
     /// Follows a column of a subquery's result, or all of them for number 0.

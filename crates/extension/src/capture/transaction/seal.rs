@@ -1,0 +1,84 @@
+//! Closes the running transaction's write set, and encodes it for the log.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use interlock_changes::keys;
+use interlock_writeset::{Claim, HeldLocks, JobSpec, Position, WriteSet, codec};
+
+use super::{KEPT_BYTES_MAX, Transaction, abandoned, with};
+use crate::capture::convoy;
+use crate::data::position;
+use crate::pg::isolation;
+
+/// An encoded write set, with what the gateway needs to explain a conflict.
+pub struct Sealed {
+    pub write_set: Vec<u8>,
+    /// Runs of its claims, each by its length and its table.
+    pub tables: Vec<(u32, Rc<str>)>,
+    /// Which of its claims are on sequences.
+    pub draws: Range<u32>,
+}
+
+/// How many claims so far are checked from a position of their own.
+pub fn late_claim_count() -> usize {
+    with(|it| it.late_claims.len())
+}
+
+/// Moves `snapshot` back before a schema change that was not yet announced when rows were encoded.
+pub fn no_later_than_cuts(snapshot: Position) -> Position {
+    with(|it| it.encoded_at).map_or(snapshot, |it| it.min(snapshot))
+}
+
+/// Says how the transaction commits in two phases, if it must.
+pub fn take_job_spec() -> Option<JobSpec> {
+    with(Transaction::take_job_spec)
+}
+
+/// Encodes the write set. `draws` says which of the late claims are on sequences.
+pub fn seal(
+    snapshot: Position,
+    job: Option<JobSpec>,
+    locks: Option<HeldLocks>,
+    draws: Range<usize>,
+) -> Sealed {
+    let sealed = with(|it| {
+        // Without rows it may have locked no table, for which a move of the epoch would wait.
+        let claims_epoch = it.weight > 0 || job.is_some() || !isolation::is_locking();
+        it.claims.extend(claims_epoch.then_some(Claim::shared(keys::SCHEMA_EPOCH)));
+        let set = WriteSet {
+            snapshot,
+            newest: position::newest(),
+            claims: std::mem::take(&mut it.claims),
+            late_claims: it.late_claims.iter().map(|&(from, claim, _)| (from, claim)).collect(),
+            checks: convoy::take_checks(),
+            name: it.name,
+            fence: it.fence,
+            locks,
+            alone: it.alone,
+            job,
+            changes: &it.changes,
+        };
+        let mut bytes =
+            Vec::with_capacity(it.changes.len() + size_of_val(set.claims.as_slice()) + 64);
+        codec::encode_into(&set, &mut bytes);
+        it.claims = set.claims;
+        // The report is one more copy, and a large transaction should not hold three.
+        it.changes.clear();
+        it.changes.shrink_to(KEPT_BYTES_MAX);
+
+        // The epoch belongs to no table, so it is blamed on the last.
+        let mut tables = std::mem::take(&mut it.tables);
+        match tables.last_mut() {
+            _ if !claims_epoch => {}
+            Some((length, _)) => *length += 1,
+            None => tables.push((1, "".into())),
+        }
+        let late_from: u32 = tables.iter().map(|&(length, _)| length).sum();
+        tables.extend(it.late_claims.iter().map(|(_, _, table)| (1, table.clone())));
+        let draws = late_from + draws.start as u32..late_from + draws.end as u32;
+        Sealed { write_set: bytes, tables, draws }
+    });
+    abandoned::before_hand_off(with(|it| it.claims.len() + it.late_claims.len()));
+    sealed
+}

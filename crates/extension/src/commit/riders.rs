@@ -1,0 +1,88 @@
+//! `interlock.board`, which stands in for the commit between two riders of a [convoy](crate::capture::convoy).
+
+use std::ffi::CStr;
+
+use interlock_link::{BOARD_SQL, CLIENTS_BOARD_SQL};
+use interlock_writeset::codec;
+use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
+use pgrx::{IntoDatum, PgSqlErrorCode, pg_getarg};
+
+use crate::capture::convoy::{
+    BOARD_FUNCTION, UNFIT, begin_rider, is_following, is_running, refuse_at_once, refuse_job,
+};
+use crate::capture::transaction;
+use crate::pg::backend::Local;
+use crate::pg::error::fail;
+use crate::pg::sys;
+use crate::sequences::currval;
+use crate::write_set;
+
+crate::sql_function!("interlock_board", board);
+
+static BOARDING: Local<bool> = Local::new(false);
+
+/// Takes the next rider's sequence memory, and returns the last one's if that has changed.
+unsafe fn board(call: FunctionCallInfo) -> Datum {
+    // SAFETY: plain globals, and the function is strict and takes a `bytea`.
+    let next = unsafe {
+        let sql = pg_sys::debug_query_string;
+        // Deferred triggers may be fired only at the top level. There, a client that makes this
+        // call itself affects nothing but its own transaction.
+        if sql.is_null()
+            || !(is_gateways_call()
+                || CStr::from_ptr(sql).to_bytes() == CLIENTS_BOARD_SQL.as_bytes())
+            || BOARDING.get()
+            || pg_sys::IsSubTransaction()
+        {
+            let code = PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE;
+            fail(code, "only the gateway may run a convoy");
+        }
+        BOARD_FUNCTION.set((*(*call).flinfo).fn_oid);
+        codec::decode(pg_getarg(call, 0).unwrap_or_default()).unwrap_or_else(|error| {
+            fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
+        })
+    };
+    if is_running() {
+        BOARDING.during(true, finish_rider);
+        transaction::read_committed::after_rider(!is_following());
+    }
+    begin_rider();
+    let mut left = Vec::new();
+    if is_gateways_call() {
+        if currval::take_changed() {
+            left = codec::encode(&currval::saved());
+        }
+        currval::restore(next);
+    }
+    // SAFETY: it only reads the clock.
+    let now = unsafe { pg_sys::GetCurrentTimestamp() };
+    crate::pg::compat::set_start_times(now, now);
+    left.into_datum().expect("bytes are never null")
+}
+
+/// Whether the running statement was prepared by a Parse message with a text that the gateway passes
+/// on for no client. A cursor can have that text too, but has no prepared statement.
+fn is_gateways_call() -> bool {
+    // SAFETY: plain globals, and an active portal has its text.
+    unsafe {
+        pg_sys::ActivePortal.as_ref().is_some_and(|portal| {
+            !portal.prepStmtName.is_null()
+                && CStr::from_ptr(portal.sourceText).to_bytes() == BOARD_SQL.as_bytes()
+        })
+    }
+}
+
+fn finish_rider() {
+    // SAFETY: a plain SELECT is no query to the trigger manager, so to it this is between queries.
+    let leaves_something = unsafe {
+        pg_sys::AfterTriggerFireDeferred();
+        pg_sys::MyXactFlags & pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32 != 0
+            || !sys::ThereAreNoReadyPortals()
+    };
+    if leaves_something || UNFIT.get() || crate::session::has_new_custom_settings() {
+        refuse_at_once();
+    }
+    // Without a cut, a row that one rider inserts and the next deletes would claim nothing.
+    write_set::cut();
+    refuse_job();
+}

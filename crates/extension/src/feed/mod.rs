@@ -1,0 +1,28 @@
+//! The change feed's part in PostgreSQL. `crates/feed/README.md` has the argument.
+
+mod collisions;
+mod describe;
+mod functions;
+mod holders;
+mod read;
+pub mod record;
+mod requests;
+pub mod rows;
+pub mod slot_table;
+mod slots;
+mod store;
+
+pub use functions::install;
+use interlock_changes::schema::Name;
+use pgrx::PgRelation;
+
+use crate::pg::catalog;
+use crate::pg::error::fail_with;
+
+fn open_own(relation: &str, lock: u32) -> PgRelation {
+    catalog::open_named(&Name { schema: "interlock".into(), relation: relation.into() }, lock)
+}
+
+fn or_fail<T>(result: interlock_feed::Result<T>) -> T {
+    result.unwrap_or_else(|error| fail_with(error.sqlstate, &error.message))
+}

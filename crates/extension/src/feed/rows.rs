@@ -1,0 +1,197 @@
+//! Turns the rows that an applier writes into records, with their values as text.
+
+use interlock_changes::Rows;
+use interlock_feed::record::{Action, Record, Row, Value};
+use pgrx::pg_sys::{self, Datum, Relation};
+
+use super::collisions::Collisions;
+use super::record;
+use crate::data::table::Tuple;
+use crate::pg::subtransaction::Subtransaction;
+use crate::pg::sys;
+
+/// A row with more text would not fit in a value of PostgreSQL's on its way out. Consumers stop at it.
+const ROW_BYTES_MAX: usize = 512 << 20;
+
+/// Records the rows of one table, for one applier.
+pub struct RowRecorder {
+    number: u32,
+    columns: Vec<Column>,
+    has_full_identity: bool,
+    /// Whether to expect that a value has no text, which costs a subtransaction for each row.
+    is_wary: bool,
+    /// The row that is being updated, as it was.
+    old: Tuple,
+    pub collisions: Collisions,
+}
+
+struct Column {
+    /// Its place in a row, dropped columns included.
+    at: usize,
+    output: pg_sys::FmgrInfo,
+    varies_in_length: bool,
+    is_identity: bool,
+}
+
+impl Column {
+    fn is_toasted(&self, row: &Tuple) -> bool {
+        // SAFETY: such a value points to its header.
+        let is_external = |it: Datum| unsafe { pgrx::varatt_is_1b_e(it.cast_mut_ptr()) };
+        self.varies_in_length && row.get(self.at).is_some_and(is_external)
+    }
+
+    /// The text lasts as long as the current memory context.
+    fn value<'a>(&mut self, row: &Tuple) -> Value<'a> {
+        let Some(datum) = row.get(self.at) else { return Value::Null };
+        // SAFETY: it is the output function of the value's type, which returns a C string.
+        let text = unsafe {
+            std::ffi::CStr::from_ptr(pg_sys::OutputFunctionCall(&mut self.output, datum))
+        };
+        let mended = || crate::pg::tree::word(crate::pg::tree::c_text(&text.to_string_lossy()));
+        Value::Text(text.to_str().unwrap_or_else(|_| mended()))
+    }
+}
+
+impl RowRecorder {
+    /// There is none unless the table's rows are to be recorded.
+    ///
+    /// # Safety
+    /// The table is open, and the current memory context outlives the result.
+    pub unsafe fn open(relation: Relation, is_wary: bool) -> Option<Self> {
+        // SAFETY: as the caller promises.
+        let class = unsafe { &*(*relation).rd_rel };
+        if !record::is_on() || class.relkind as u8 != pg_sys::RELKIND_RELATION {
+            return None;
+        }
+        let (described, number) = record::table(class.oid);
+        let described = &described.0.relation;
+        let columns = described.columns.iter().map(|column| {
+            let (mut function, mut varies_in_length, mut output) = Default::default();
+            // SAFETY: these fill in their last arguments.
+            unsafe {
+                pg_sys::getTypeOutputInfo(
+                    column.type_oid.into(),
+                    &mut function,
+                    &mut varies_in_length,
+                );
+                pg_sys::fmgr_info(function, &mut output);
+            }
+            let (at, is_identity) = (usize::from(column.number) - 1, column.is_identity);
+            Column { at, output, varies_in_length, is_identity }
+        });
+        let (columns, has_full_identity) = (columns.collect(), described.has_full_identity());
+        let (old, collisions) = Default::default();
+        Some(Self { number, columns, has_full_identity, is_wary, old, collisions })
+    }
+
+    pub fn before_rows(&mut self, rows: Rows, is_job: bool) {
+        if self.has_identity() {
+            self.collisions.before_rows(rows, is_job);
+        }
+    }
+
+    fn has_identity(&self) -> bool {
+        self.has_full_identity || self.columns.iter().any(|it| it.is_identity)
+    }
+
+    /// `tuple` is the row that is left or, after a delete, the one that was there.
+    pub fn written(&mut self, row: interlock_changes::Row, tuple: &Tuple, changed: &[usize]) {
+        match row {
+            interlock_changes::Row::Update { .. } => self.updated(tuple, changed),
+            interlock_changes::Row::Delete { .. } => self.deleted(tuple),
+            _ => self.inserted(tuple),
+        }
+    }
+
+    pub fn inserted(&mut self, new: &Tuple) {
+        self.record(Action::Insert, None, Some(new), None);
+    }
+
+    fn deleted(&mut self, old: &Tuple) {
+        self.record(Action::Delete, Some(old).filter(|_| self.has_identity()), None, None);
+    }
+
+    /// The values of `old` must last until [`Self::written`].
+    pub fn before_update(&mut self, old: &Tuple) {
+        self.old.clone_from(old);
+        self.collisions.begin_update();
+    }
+
+    fn updated(&mut self, new: &Tuple, changed: &[usize]) {
+        let old = std::mem::take(&mut self.old);
+        if self.collisions.end_update() {
+            self.deleted(&old);
+            return self.inserted(new);
+        }
+        let mut key = self.columns.iter().filter(|it| it.is_identity);
+        let needs_old =
+            self.has_full_identity || key.any(|it| changed.contains(&it.at) || it.is_toasted(&old));
+        self.record(Action::Update, needs_old.then_some(&old), Some(new), Some(changed));
+    }
+
+    fn record(
+        &mut self,
+        action: Action,
+        old: Option<&Tuple>,
+        new: Option<&Tuple>,
+        changed: Option<&[usize]>,
+    ) {
+        let mut row = Row { table: self.number, action, old: None, new: None };
+        let columns = &mut self.columns;
+        let render = || {
+            row.old = old.map(|old| {
+                let value =
+                    |it: &mut Column| if it.is_identity { it.value(old) } else { Value::Null };
+                columns.iter_mut().map(value).collect()
+            });
+            row.new = new.map(|new| {
+                let value = |it: &mut Column| match changed {
+                    Some(changed) if it.is_toasted(new) && !changed.contains(&it.at) => {
+                        Value::Unchanged
+                    }
+                    _ => it.value(new),
+                };
+                columns.iter_mut().map(value).collect()
+            });
+        };
+        let mut failure = None;
+        match self.is_wary {
+            true => failure = Subtransaction::attempt(|_undone| with_portable_output(render)).err(),
+            false => with_portable_output(render),
+        }
+        let values = row.old.iter().chain(&row.new).flatten();
+        let bytes: usize =
+            values.map(|it| if let Value::Text(text) = it { text.len() } else { 0 }).sum();
+        let failure =
+            failure.as_deref().or((bytes > ROW_BYTES_MAX).then_some("a row is too large"));
+        record::push(&failure.map_or(Record::Row(row), Record::Unreadable));
+    }
+}
+
+/// Runs `run` while values are written in the forms that any PostgreSQL reads back exactly. This is done
+/// for each row, so it goes past the machinery of settings.
+pub(super) fn with_portable_output<R>(run: impl FnOnce() -> R) -> R {
+    struct Styles([i32; 4]);
+    impl Styles {
+        fn swap(&mut self) {
+            let variables = [
+                &raw mut pg_sys::DateStyle,
+                &raw mut pg_sys::IntervalStyle,
+                &raw mut pg_sys::extra_float_digits,
+                &raw mut sys::bytea_output,
+            ];
+            // SAFETY: plain globals.
+            variables.into_iter().zip(&mut self.0).for_each(|(it, ours)| unsafe { it.swap(ours) });
+        }
+    }
+    impl Drop for Styles {
+        fn drop(&mut self) {
+            self.swap();
+        }
+    }
+    let hex = sys::ByteaOutputType::BYTEA_OUTPUT_HEX;
+    let mut styles =
+        Styles([pg_sys::USE_ISO_DATES, pg_sys::INTSTYLE_POSTGRES, 1, hex].map(|it| it as _));
+    styles.swap();
+    run()
+}

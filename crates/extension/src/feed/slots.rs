@@ -1,0 +1,226 @@
+//! Makes, takes, advances and drops slots. Each step reads a slot, and commits its next state through the log.
+
+use std::time::{Duration, Instant};
+
+use interlock_changes::slot::{Holder, Slot, Stage};
+use interlock_changes::{Change, keys};
+use interlock_feed::control::{SlotStatus, Survey};
+use interlock_link::{Answer, Ask};
+use interlock_writeset::{Claim, Position, Verdict, WriteSet, codec};
+use pgrx::PgSqlErrorCode::*;
+use pgrx::pg_sys::panic::ErrorReport;
+
+use super::store::View;
+use super::{holders, or_fail, slot_table};
+use crate::data::position;
+use crate::pg::error::{fail, raise};
+use crate::pg::{catalog, link};
+
+/// Every change to a slot reads them all. One more gets `53400`.
+const SLOTS_MAX: usize = 100;
+
+/// How long to wait for a slot's holder to go. It may have just hung up, or its member may have just died.
+const HOLDER_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A holder loses a slot that another wants once its member has been silent for the shorter time, and any
+/// slot after the longer. That is enough for members to route around a broken link.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+const UNWANTED_SILENCE_MAX: Duration = Duration::from_secs(15);
+
+const POLL_PERIOD: Duration = Duration::from_millis(20);
+
+fn pause() {
+    std::thread::sleep(POLL_PERIOD);
+    pgrx::check_for_interrupts!();
+}
+
+/// Gives a slot the state that `decide` makes of its present one. If another change comes between,
+/// the write set loses, and `decide` is asked again.
+fn change(name: &str, mut decide: impl FnMut(Option<Slot>) -> Option<Slot>) -> Option<Slot> {
+    loop {
+        let snapshot = position::visible();
+        let old = find(name);
+        let new = decide(old.clone());
+        if new == old {
+            return new;
+        }
+        // Appliers must all learn at one position that they are to record.
+        let alone = slot_table::affects_recording(old.as_ref(), new.as_ref())
+            || new.as_ref().is_some_and(|it| it.stage == Stage::Creating);
+        let changes = &codec::encode(&Change::Slot(name, new.clone()));
+        let (claims, newest) = (vec![Claim::exclusive(keys::slot(name))], position::newest());
+        let set = WriteSet { snapshot, newest, claims, alone, changes, ..WriteSet::default() };
+        let answer = link::ask_for_commit(&Ask::Commit(&codec::encode(&set)));
+        if answer == Answer::Verdict(Verdict::Commit) {
+            return new;
+        }
+        pause();
+    }
+}
+
+pub fn find(name: &str) -> Option<Slot> {
+    slot_table::read(&View::newest()).remove(name)
+}
+
+/// What is left of a slot if its holder has gone.
+fn without_dead_holder(slot: Option<Slot>, silence_max: Duration) -> Option<Slot> {
+    slot.and_then(|it| {
+        if it.holder.is_none_or(|it| holders::is_alive(it, silence_max)) {
+            Some(it)
+        } else {
+            it.abandoned()
+        }
+    })
+}
+
+/// Like [`change`], for a slot that no other session may be holding.
+fn change_unheld(
+    name: &str,
+    waits: bool,
+    mut decide: impl FnMut(Option<Slot>) -> Option<Slot>,
+) -> Option<Slot> {
+    let began = Instant::now();
+    loop {
+        let mut rival = None;
+        let new = change(name, |old| {
+            let old = without_dead_holder(old, SILENCE_MAX);
+            rival = old.as_ref().and_then(|it| it.holder).filter(|&it| !holders::is_own(it));
+            if rival.is_some() { old } else { decide(old) }
+        });
+        match rival {
+            None => return new,
+            Some(_) if waits || began.elapsed() < HOLDER_PATIENCE => pause(),
+            Some(Holder { pid, .. }) => fail(
+                ERRCODE_OBJECT_IN_USE,
+                format!("replication slot \"{name}\" is active for PID {pid}"),
+            ),
+        }
+    }
+}
+
+pub fn existing(name: &str, slot: Option<Slot>) -> Slot {
+    slot.unwrap_or_else(|| {
+        fail(ERRCODE_UNDEFINED_OBJECT, format!("replication slot \"{name}\" does not exist"))
+    })
+}
+
+fn usable(name: &str, slot: Option<Slot>) -> Slot {
+    let slot = existing(name, slot);
+    if slot.stage == Stage::Lost {
+        let message = format!("can no longer get changes from replication slot \"{name}\"");
+        raise(
+            ErrorReport::new(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE, message, "interlock")
+                .set_detail("It fell further behind than replication.slot_retention allows."),
+        );
+    }
+    slot
+}
+
+/// Fails unless this backend still holds the slot.
+pub fn held(name: &str, slot: Option<Slot>) -> Slot {
+    let slot = usable(name, slot);
+    if !slot.holder.is_some_and(holders::is_own) {
+        let message = format!("replication slot \"{name}\" was taken from this session");
+        fail(ERRCODE_OBJECT_IN_USE, message + " while its member was out of touch");
+    }
+    slot
+}
+
+/// Makes a slot without a starting point. Every commit that a later snapshot misses will be recorded.
+pub fn create(name: &str, plugin: &str, is_temporary: bool, holder: Holder) {
+    let is_plain = |it: u8| it.is_ascii_lowercase() || it.is_ascii_digit() || it == b'_';
+    if name.is_empty() || !name.bytes().all(is_plain) {
+        let rule = "must consist of lower case letters, numbers and underscores";
+        fail(ERRCODE_INVALID_NAME, format!("replication slot name \"{name}\" {rule}"));
+    }
+    or_fail(interlock_feed::check_plugin(plugin));
+    change(name, |old| {
+        if without_dead_holder(old, SILENCE_MAX).is_some() {
+            fail(ERRCODE_DUPLICATE_OBJECT, format!("replication slot \"{name}\" already exists"));
+        }
+        if slot_table::read(&View::newest()).len() >= SLOTS_MAX {
+            fail(ERRCODE_CONFIGURATION_LIMIT_EXCEEDED, "all replication slots are in use");
+        }
+        let (plugin, stage, confirmed) = (plugin.into(), Stage::Creating, position::visible());
+        Some(Slot { plugin, stage, confirmed, is_temporary, holder: Some(holder) })
+    });
+    await_open_jobs();
+}
+
+/// Waits for the jobs that are open now, whose workers may have begun without recording.
+fn await_open_jobs() {
+    let sql = c"SELECT json_array_elements(interlock.status()->'replication'->'jobs')->>'id'";
+    let mut awaited = catalog::query(sql, &[]);
+    while !awaited.is_empty() {
+        pause();
+        let open = catalog::query(sql, &[]);
+        awaited.retain(|job| open.contains(job));
+    }
+}
+
+/// Has a new slot begin after a snapshot's position. Returns a position with the same commits after it.
+pub fn establish(name: &str, snapshot: Position) -> Position {
+    let confirmed = View::newest().end().map_or(snapshot, |end| end.min(snapshot));
+    change(name, |old| {
+        let old = held(name, old);
+        let holder = old.holder.filter(|_| old.is_temporary);
+        Some(Slot { stage: Stage::Ready, confirmed, holder, ..old })
+    });
+    confirmed
+}
+
+/// A temporary slot keeps the holder that made it.
+pub fn take(name: &str, holder: Holder) -> Slot {
+    let taken = change_unheld(name, false, |old| {
+        let old = usable(name, old);
+        Some(if old.is_temporary { old } else { Slot { holder: Some(holder), ..old } })
+    });
+    taken.expect("a missing slot is an error")
+}
+
+/// Notes that the consumer needs no commit up to `position`, unless the slot is no longer this backend's.
+pub fn confirm(name: &str, position: Position, releases: bool) {
+    change(name, |mut slot| {
+        if let Some(slot) = slot.as_mut().filter(|it| it.holder.is_some_and(holders::is_own)) {
+            slot.confirmed = slot.confirmed.max(position);
+            slot.holder.take_if(|_| releases && !slot.is_temporary);
+        }
+        slot
+    });
+}
+
+pub fn drop(name: &str, waits: bool) {
+    change_unheld(name, waits, |old| {
+        existing(name, old);
+        None
+    });
+}
+
+/// Frees the slots whose holders have gone, and fails those that hold back too much.
+pub fn tend(retention_bytes: u64) {
+    for name in slot_table::read(&View::newest()).keys() {
+        change(name, |old| {
+            let slot = without_dead_holder(old, UNWANTED_SILENCE_MAX)?;
+            let is_over = View::newest().bytes_after(slot.confirmed) > retention_bytes;
+            Some(if is_over { Slot { stage: Stage::Lost, ..slot } } else { slot })
+        });
+    }
+}
+
+pub fn survey() -> Survey {
+    // A slot that the view misses begins after this.
+    let visible = position::visible();
+    let view = View::newest();
+    let slots = slot_table::read(&view);
+    let needed = slots.values().filter(|it| it.needs_commits()).map(|it| it.confirmed);
+    let status = |(name, slot): (&String, &Slot)| SlotStatus {
+        name: name.clone(),
+        is_active: slot.holder.is_some(),
+        is_lost: !slot.needs_commits(),
+        retained_bytes: if slot.needs_commits() { view.bytes_after(slot.confirmed) } else { 0 },
+    };
+    Survey {
+        unneeded: needed.fold(visible, Position::min),
+        slots: slots.iter().map(status).collect(),
+    }
+}

@@ -1,0 +1,245 @@
+//! Runs the simple statements of many clients in one backend, and writes nothing. README.md says why
+//! that is safe.
+
+pub mod admission;
+mod attempt;
+mod connection;
+mod disk;
+mod draws;
+pub mod executor;
+mod heap;
+mod locks;
+mod log;
+mod scans;
+mod snapshots;
+mod statement;
+pub mod take_over;
+mod transactions;
+mod wire;
+mod write_set;
+
+use std::time::Duration;
+
+use interlock_link::lane::{Done, Duty, Locking, Needs, Reason, Reply, Request, Run, Ticket};
+use interlock_writeset::codec;
+use pgrx::pg_sys;
+use rustc_hash::FxHashMap;
+
+use self::attempt::{Attempts, Stop, require};
+use self::connection::Connection;
+use self::draws::{Draws, Supply};
+use self::locks::LockFinder;
+use self::snapshots::Snapshot;
+use self::statement::Statement;
+use self::transactions::Transactions;
+use self::write_set::Parts;
+use crate::capture::transaction;
+use crate::data::{last_change, position};
+use crate::pg::backend::{Local, now};
+use crate::pg::compat;
+
+/// A statement that has been put aside this often falls back, since each time it starts again.
+const RESTARTS_MAX: u32 = 32;
+
+static IS_SERVING: Local<bool> = Local::new(false);
+
+/// Whether this backend is a lane.
+pub fn is_serving() -> bool {
+    IS_SERVING.get()
+}
+
+crate::sql_function!("interlock_adopt", adopt);
+
+unsafe fn adopt(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum {
+    // SAFETY: PostgreSQL made the call record.
+    match unsafe { crate::session::adopt_by_call(call) } {
+        Some(Duty::Serve) => serve(),
+        Some(Duty::Continue(transaction)) => take_over::expect(Some(transaction)),
+        None => take_over::expect(None),
+    }
+    pg_sys::Datum::null()
+}
+
+/// Answers requests until the gateway closes the connection.
+fn serve() -> ! {
+    // SAFETY: a FunctionCall runs in a transaction, with one snapshot pushed.
+    unsafe {
+        pg_sys::PopActiveSnapshot();
+        pg_sys::CommitTransactionCommand();
+    }
+    IS_SERVING.set(true);
+    transaction::set_capturing(false);
+    heap::install();
+    disk::install();
+    let mut lane = Lane::new();
+    loop {
+        lane.serve_batch();
+        lane.wait();
+    }
+}
+
+/// A `Run` that has no reply yet.
+struct Pending {
+    /// The encoded request.
+    request: Vec<u8>,
+    supply: Supply,
+    arrived_at: Duration,
+    restarts: u32,
+}
+
+struct Lane {
+    connection: Connection,
+    statements: FxHashMap<u32, Statement>,
+    transactions: Transactions,
+    attempts: Attempts,
+    reads: disk::Reads<Pending>,
+    draws: Draws,
+    messages: Vec<u8>,
+    parts: Parts,
+    locks: LockFinder,
+}
+
+impl Lane {
+    fn new() -> Self {
+        Self {
+            connection: Connection::take_over(),
+            statements: FxHashMap::default(),
+            transactions: Transactions::new(),
+            attempts: Attempts::new(),
+            reads: disk::Reads::new(),
+            draws: Draws::default(),
+            messages: Vec::new(),
+            parts: Parts::default(),
+            locks: LockFinder::default(),
+        }
+    }
+
+    /// Runs the statements whose wait is over, and those that have arrived.
+    fn serve_batch(&mut self) {
+        for pending in self.reads.take_ready().into_iter().chain(self.draws.take_ready()) {
+            let Pending { request, supply, arrived_at, restarts } = pending;
+            self.answer(&request, supply, arrived_at, restarts + 1);
+        }
+        let (input, arrived_at) = (self.connection.take_input(), now());
+        let mut rest = &input[..];
+        while let Some(request) = wire::take_message(&mut rest) {
+            self.answer(request, Supply::default(), arrived_at, 0);
+        }
+        let taken = input.len() - rest.len();
+        self.connection.return_input(input, taken);
+        self.draws.ask(&mut self.attempts);
+        self.attempts.release_locks();
+        // A client's next statement may be a vacuum, which its last one's snapshot must not hold back.
+        self.transactions.tend();
+        self.connection.flush();
+    }
+
+    fn wait(&mut self) {
+        let limits = [self.reads.patience(), self.draws.patience(), self.transactions.patience()];
+        self.connection.wait(self.draws.socket(), limits.into_iter().flatten().min());
+    }
+
+    fn answer(&mut self, request: &[u8], mut supply: Supply, arrived_at: Duration, restarts: u32) {
+        let (ticket, decoded) = codec::decode(request).expect("the gateway sends only requests");
+        match decoded {
+            Request::Define { statement, text, parameter_types } => {
+                self.statements.insert(statement, Statement::new(text, parameter_types));
+            }
+            Request::Forget { statement } => drop(self.statements.remove(&statement)),
+            Request::Release(ids) => ids.into_iter().for_each(|id| self.transactions.end(id)),
+            Request::FindBlockers => {
+                self.connection.send(ticket, &Reply::Blockers(self.transactions.blockers()));
+            }
+            Request::Run(run) => {
+                let may_start =
+                    restarts == 0 || restarts < RESTARTS_MAX && !admission::is_overdue(arrived_at);
+                let outcome = require(may_start, Reason::Slow)
+                    .and_then(|()| self.run(ticket, run, &mut supply));
+                let pending =
+                    |supply| Pending { request: request.to_vec(), supply, arrived_at, restarts };
+                match outcome {
+                    Ok(()) => {}
+                    Err(Stop::NeedsPage(page)) => self.reads.push(page, pending(supply)),
+                    Err(Stop::NeedsValues(wish)) => self.draws.push(wish, pending(supply)),
+                    Err(Stop::FallBack(reason)) => {
+                        self.connection.send(ticket, &Reply::FallBack(reason, &supply.export()));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Runs a statement, and answers it if that succeeds.
+    fn run(&mut self, ticket: Ticket, run: Run, supply: &mut Supply) -> Result<(), Stop> {
+        let Self { statements, transactions, attempts, messages, parts, locks, .. } = self;
+        let statement = statements.get_mut(&run.statement).ok_or(Reason::Error)?;
+        statement.check_not_refused(run.locking)?;
+        // SAFETY: it only reads the clock.
+        let started = unsafe { pg_sys::GetCurrentTimestamp() };
+        let began = run.began.unwrap_or(started);
+        compat::set_start_times(began, started);
+        let reopenings = last_change::reopenings();
+        let (id, mut start) = transactions.find_or_begin(run.snapshot).ok_or(Reason::Error)?;
+        let is_first = run.snapshot.is_none();
+        let has_own_snapshot = run.locking == Locking::StepByStep && !is_first;
+        let snapshot =
+            if has_own_snapshot { transactions.current_snapshot() } else { start.clone() };
+        let mut needs = Needs { seen: snapshot.position, ..Needs::default() };
+        log::load(run.written, snapshot.position);
+        locks::SELECTS.set(false);
+        let outcome = supply.lend(|| {
+            attempts.run(statement.is_warm(), || {
+                // Its claims count from the start, and a rename since then would hide their rivals.
+                check_catalog(&start)?;
+                draws::restore_memory(run.sequences);
+                statement.run(run, &snapshot, messages, || {
+                    transactions.check_queues()?;
+                    // Its snapshot must be newer than the commit of whoever had its tables.
+                    require(last_change::reopenings() == reopenings, Reason::SchemaChange)?;
+                    parts.encode(run);
+                    locks.find(run.locking, &mut needs);
+                    check_catalog(&start)
+                })?;
+                let may_begin_now =
+                    has_own_snapshot || is_first && run.locking != Locking::Optimistic;
+                needs.may_move_start = may_begin_now && locks::moves_start_from(start.position);
+                if needs.may_move_start {
+                    start = snapshot.clone();
+                }
+                if !run.is_last {
+                    transactions.keep(id, &start);
+                }
+                Ok(())
+            })
+        });
+        statement.learn_from(outcome, supply)?;
+        let has_new_start = (is_first || needs.may_move_start) && !run.is_last;
+        if !needs.locks.is_empty() {
+            needs.drawn = supply.export();
+            needs.may_move_start &= needs.drawn.is_empty();
+        }
+        let sequences = supply.memory();
+        log::with(|log| {
+            let done = Done {
+                snapshot: id,
+                exported: if has_new_start { &start.exported } else { &[] },
+                position: start.position,
+                needs,
+                began,
+                messages,
+                parts: parts.bytes(),
+                has_written: log.has_rows(),
+                written: log.new_bytes(),
+                sequences: sequences.as_deref(),
+            };
+            self.connection.send(ticket, &Reply::Done(done));
+        });
+        Ok(())
+    }
+}
+
+/// Refuses a snapshot that is older than a schema change, which an applier records before it commits.
+fn check_catalog(snapshot: &Snapshot) -> Result<(), Stop> {
+    let is_current = last_change::of_schema() <= snapshot.position;
+    require(is_current && position::announcing_after().is_none(), Reason::SchemaChange)
+}

@@ -1,0 +1,296 @@
+//! Has an ordinary backend go on with a transaction that began in a lane. It takes the transaction's
+//! table locks and its snapshot, and then writes and locks the rows in its log. No statement runs again.
+
+use std::ptr::null_mut;
+
+use interlock_changes::net::Place;
+use interlock_link::lane::{Continuation, Timestamp};
+use interlock_writeset::{HeldLocks, codec};
+use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
+use pgrx::pg_sys::{self, ItemPointerData, LockTupleMode, Relation, TM_Result, TupleTableSlot};
+use rustc_hash::FxHashMap;
+
+use super::log::{self, Action, Entry, Log};
+use crate::capture::rows::{self, Event};
+use crate::capture::transaction::{self, overtaken, snapshot};
+use crate::data::last_change;
+use crate::data::table::{OpenIndexes, Table, Tuple, place_of, tid_of};
+use crate::pg::backend::{self, Local, triggers};
+use crate::pg::catalog::{self, Class};
+use crate::pg::error::fail;
+use crate::pg::sys::unguarded::index_insert;
+use crate::pg::{compat, isolation, rethrow};
+use crate::schema::claims::table_locks;
+use crate::{locks, sequences};
+
+struct Expected {
+    /// The lane's process id, and the snapshot as PostgreSQL serializes it.
+    snapshot: (i32, Vec<u8>),
+    began: Timestamp,
+    log: Log,
+    locks: Option<HeldLocks>,
+}
+
+static EXPECTED: Local<Option<Expected>> = Local::new(None);
+
+/// Says what the next transaction goes on from, if anything.
+pub(super) fn expect(transaction: Option<Continuation>) {
+    let drawn = transaction.and_then(|it| codec::decode(it.drawn).ok());
+    sequences::supplied::inherit(drawn.unwrap_or_default());
+    EXPECTED.set(transaction.filter(|it| !it.snapshot.is_empty()).map(|it| {
+        let mut log = Log::EMPTY;
+        log.load(it.written);
+        let snapshot = codec::decode(it.snapshot).expect("a lane has exported it");
+        Expected { snapshot, began: it.began, log, locks: it.locks }
+    }));
+}
+
+/// A utility statement has run. If it has begun the transaction that was expected, that is taken over.
+pub fn after_utility() {
+    let Some(Expected { snapshot, began, log, locks }) = EXPECTED.with(Option::take) else {
+        return;
+    };
+    for (relation, mode) in log::uses_among(&log.entries) {
+        // The lane still holds the lock, so whoever waits for that must not go first.
+        // SAFETY: any OID may be locked.
+        if !unsafe { pg_sys::ConditionalLockRelationOid(relation, mode as _) }
+            && !compat::seize_lock(relation, mode, false)
+        {
+            fail(pgrx::PgSqlErrorCode::ERRCODE_OUT_OF_MEMORY, "out of shared memory");
+        }
+    }
+    import(snapshot, began);
+    locks.into_iter().for_each(locks::inherit);
+    let tables = || log::uses_among(&log.entries).map(|(relation, _)| relation);
+    snapshot::note_used(tables());
+    tables().for_each(table_locks::note_first_use);
+    let mut places = FxHashMap::default();
+    // SAFETY: the tables are locked, and the snapshot keeps the versions that the log names.
+    unsafe {
+        for entry in &log.entries {
+            pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+            redo(&log, entry, &mut places);
+            pg_sys::PopActiveSnapshot();
+            pg_sys::CommandCounterIncrement();
+        }
+        pg_sys::PopActiveSnapshot();
+    }
+}
+
+/// Has the transaction begin with this snapshot, which it leaves active.
+fn import((pid, mut bytes): (i32, Vec<u8>), began: Timestamp) {
+    // SAFETY: the bytes are a snapshot, which the lane keeps until this has been done.
+    unsafe {
+        let lane = pg_sys::BackendPidGetProc(pid);
+        if lane.is_null() || pg_sys::FirstSnapshotSet {
+            let message = "could not serialize access, because the transaction's snapshot is lost";
+            fail(ERRCODE_T_R_SERIALIZATION_FAILURE, message);
+        }
+        let snapshot = pg_sys::RestoreSnapshot(bytes.as_mut_ptr().cast());
+        pg_sys::RestoreTransactionSnapshot(snapshot, lane.cast());
+        compat::set_start_times(began, pg_sys::GetCurrentStatementStartTimestamp());
+        pg_sys::PushActiveSnapshot(snapshot);
+        transaction::read_committed::before_statement();
+        snapshot::note_imported();
+        // A cached plan may use an index that is too new for this snapshot.
+        if last_change::of_schema() > snapshot::position() {
+            pg_sys::ResetPlanCache();
+        }
+    }
+}
+
+/// `places` says where each of the log's versions has come to lie in the heap.
+unsafe fn redo(log: &Log, entry: &Entry, places: &mut FxHashMap<Place, Place>) {
+    let in_heap = |place| tid_of(places.get(&Place(place)).copied().unwrap_or(Place(place)));
+    // SAFETY: the relation is locked, and a slot is used only with its table.
+    unsafe {
+        let with_slot = |run: &dyn Fn(Relation, *mut TupleTableSlot) -> Option<Place>| {
+            let table = catalog::open(entry.relation, pg_sys::NoLock);
+            let slot = pg_sys::table_slot_create(table.as_ptr(), null_mut());
+            let place = run(table.as_ptr(), slot);
+            pg_sys::ExecDropSingleTupleTableSlot(slot);
+            place
+        };
+        let written = match entry.action {
+            Action::Used(mode, seen) if isolation::is_read_committed() => {
+                table_locks::note_use_at(entry.relation, mode, seen);
+                None
+            }
+            Action::Used(..) => None,
+            Action::Drew(since) => {
+                let name = Class::of(entry.relation).expect("it is locked").name();
+                sequences::note_draw(entry.relation, since, &name);
+                None
+            }
+            Action::Locked { place, mode, is_check } => with_slot(&|table, slot| {
+                let flags = if is_check { pg_sys::SECURITY_NOFORCE_RLS } else { 0 };
+                backend::as_role(pg_sys::GetUserId(), flags, || {
+                    lock(table, in_heap(place), slot, mode)
+                });
+                None
+            }),
+            Action::Wrote { old, .. } => with_slot(&|table, slot| {
+                entry
+                    .new
+                    .inspect(|&it| pg_sys::ExecForceStoreHeapTuple(log.version(it), slot, true));
+                write(table, old.map(in_heap), entry.new.map(|_| slot))
+            }),
+        };
+        places.extend(entry.new.zip(written));
+    }
+}
+
+macro_rules! method {
+    ($table:ident.$method:ident) => {
+        (*(*$table).rd_tableam).$method.expect("the heap has every method")
+    };
+}
+
+unsafe fn lock(
+    table: Relation,
+    mut tid: ItemPointerData,
+    slot: *mut TupleTableSlot,
+    mode: LockTupleMode::Type,
+) {
+    let (wait, flags) =
+        (pg_sys::LockWaitPolicy::LockWaitBlock, pg_sys::TUPLE_LOCK_FLAG_LOCK_UPDATE_IN_PROGRESS);
+    let failure = &mut pg_sys::TM_FailureData::default();
+    // SAFETY: these are the arguments that `SELECT ... FOR` passes.
+    unsafe {
+        let (snapshot, command) = (pg_sys::GetActiveSnapshot(), pg_sys::GetCurrentCommandId(true));
+        require_success(rethrow::call(|| {
+            method!(table.tuple_lock)(
+                table,
+                &mut tid,
+                snapshot,
+                slot,
+                command,
+                mode,
+                wait,
+                flags as u8,
+                failure,
+            )
+        }));
+    }
+}
+
+/// Writes a row as the executor would, but fires no trigger that the lane has fired for good. Returns the place of the new version.
+unsafe fn write(
+    table: Relation,
+    old: Option<ItemPointerData>,
+    new: Option<*mut TupleTableSlot>,
+) -> Option<Place> {
+    let (mut failure, mut mode, mut reindex) = Default::default();
+    // SAFETY: the caller passes a locked table, a version of it and a full slot.
+    unsafe {
+        let (snapshot, command) = (pg_sys::GetActiveSnapshot(), pg_sys::GetCurrentCommandId(true));
+        let (none, slot, failure) = (null_mut(), new.unwrap_or_default(), &raw mut failure);
+        require_success(rethrow::call(|| match old {
+            None => {
+                method!(table.tuple_insert)(table, slot, command, 0, null_mut());
+                TM_Result::TM_Ok
+            }
+            Some(mut tid) if new.is_none() => method!(table.tuple_delete)(
+                table, &mut tid, command, snapshot, none, true, failure, false,
+            ),
+            Some(mut tid) => {
+                let (update, mode, reindex) =
+                    (method!(table.tuple_update), &raw mut mode, &raw mut reindex);
+                update(table, &mut tid, slot, command, snapshot, none, true, failure, mode, reindex)
+            }
+        }));
+        if old.is_none() {
+            overtaken::note_insert(table);
+        }
+        if old.is_none() || compat::reaches_all_indexes(reindex) {
+            add_entries(table, slot);
+        }
+        queue_deferred_checks(table, old, new);
+        let (old, new) = (old.map(place_of), new.map(|it| place_of((*it).tts_tid)));
+        let write = interlock_changes::net::Write { old, new };
+        transaction::note(Event::new((*table).rd_id, rows::Action::Wrote(write)));
+        new
+    }
+}
+
+/// The lane has made these checks early. But `ALTER TABLE` and `TRUNCATE` must find them pending.
+unsafe fn queue_deferred_checks(
+    table: Relation,
+    old: Option<ItemPointerData>,
+    new: Option<*mut TupleTableSlot>,
+) {
+    // SAFETY: these are the executor's steps after such a write. The target has its own copy of the triggers.
+    unsafe {
+        if !triggers((*table).trigdesc).iter().any(|it| it.tginitdeferred) {
+            return;
+        }
+        let (state, target) =
+            (pg_sys::CreateExecutorState(), &mut pg_sys::ResultRelInfo::default());
+        pg_sys::InitResultRelInfo(target, table, 0, null_mut(), 0);
+        let described = &*target.ri_TrigDesc;
+        for trigger in
+            std::slice::from_raw_parts_mut(described.triggers, described.numtriggers as _)
+        {
+            // A user's has not been due, or the lane would have stopped.
+            if !(trigger.tginitdeferred && trigger.tgisinternal) {
+                trigger.tgenabled = pg_sys::TRIGGER_DISABLED as _;
+            }
+        }
+        pg_sys::AfterTriggerBeginQuery();
+        let (slot, whole) = (new.unwrap_or_default(), null_mut());
+        match old {
+            None => pg_sys::ExecARInsertTriggers(state, target, slot, null_mut(), null_mut()),
+            Some(mut tid) if new.is_none() => {
+                pg_sys::ExecARDeleteTriggers(state, target, &mut tid, whole, null_mut(), false);
+            }
+            Some(mut tid) => {
+                let (from, to, recheck, capture) = Default::default();
+                pg_sys::ExecARUpdateTriggers(
+                    state, target, from, to, &mut tid, whole, slot, recheck, capture, false,
+                );
+            }
+        }
+        pg_sys::AfterTriggerEndQuery(state);
+        pg_sys::ExecResetTupleTable((*state).es_tupleTable, false);
+        pg_sys::FreeExecutorState(state);
+    }
+}
+
+unsafe fn add_entries(relation: Relation, slot: *mut TupleTableSlot) {
+    use pg_sys::IndexUniqueCheck::{UNIQUE_CHECK_EXISTING, UNIQUE_CHECK_NO, UNIQUE_CHECK_PARTIAL};
+    let holds_values = isolation::is_locking() && !locks::unlocked::is_skipping();
+    // SAFETY: the slot holds the version that was just written, and a lane writes only tables with B-trees.
+    unsafe {
+        let (table, mut row) = (Table::of(relation), Tuple::default());
+        let mut indexes = OpenIndexes::new(relation, pg_sys::RowExclusiveLock);
+        row.load(slot);
+        for at in 0..table.indexes.len() {
+            let Some(mut entry) = indexes.entry(&table, at, &row) else { continue };
+            let ((index, info), tid) = (indexes.open(&table, at), &raw mut (*slot).tts_tid);
+            let insert = |entry: &mut crate::data::table::Entry, check| {
+                let (values, nulls) = (entry.datums.as_mut_ptr(), entry.nulls.as_mut_ptr());
+                // The error for a duplicate must keep the name of its table.
+                rethrow::call(|| {
+                    index_insert(index, values, nulls, tid, relation, check, false, info)
+                })
+            };
+            if !table.indexes[at].is_unique {
+                insert(&mut entry, UNIQUE_CHECK_NO);
+            } else if !(insert(&mut entry, UNIQUE_CHECK_PARTIAL)
+                || holds_values && locks::values::has_only_debtors(relation, index, &entry, *tid))
+            {
+                insert(&mut entry, UNIQUE_CHECK_EXISTING);
+            }
+        }
+        indexes.close();
+    }
+}
+
+fn require_success(result: TM_Result::Type) {
+    if result != TM_Result::TM_Ok {
+        fail(
+            ERRCODE_T_R_SERIALIZATION_FAILURE,
+            "could not serialize access due to concurrent update",
+        );
+    }
+}

@@ -1,0 +1,147 @@
+//! What a lane keeps for each open transaction: its snapshot, and its locks on tables.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use interlock_link::lane::{Reason, SnapshotId};
+use pgrx::pg_sys::{self, LockRelId, Oid};
+use rustc_hash::FxHashMap;
+
+use super::attempt::{Stop, require};
+use super::log;
+use super::snapshots::{Snapshot, Snapshots};
+use crate::data::last_change;
+use crate::locks::lasting;
+use crate::pg::backend::now;
+use crate::pg::compat::{self, Awaited};
+use crate::pg::{deputy, lock_queue};
+
+/// For this long, newcomers may pass somebody who has begun to wait for a table.
+const QUEUE_CHECK_PERIOD: Duration = Duration::from_millis(1);
+
+/// A relation and a mode.
+type Lock = (Oid, u32);
+
+struct Transaction {
+    snapshot: Rc<Snapshot>,
+    locks: Vec<Lock>,
+    began: Duration,
+}
+
+pub struct Transactions {
+    open: FxHashMap<SnapshotId, Transaction>,
+    count: u64,
+    snapshots: Snapshots,
+    /// How many transactions share each of the locks that the lane holds for its session.
+    holders: FxHashMap<Lock, usize>,
+    awaited: Vec<Awaited>,
+    awaited_as_of: Duration,
+}
+
+impl Transactions {
+    pub fn new() -> Self {
+        let (open, holders, awaited, awaited_as_of) = Default::default();
+        Self { open, count: 0, snapshots: Snapshots::new(), holders, awaited, awaited_as_of }
+    }
+
+    /// A new transaction is forgotten again, unless it is [kept](Self::keep).
+    pub fn find_or_begin(&mut self, id: Option<SnapshotId>) -> Option<(SnapshotId, Rc<Snapshot>)> {
+        self.snapshots.note_use();
+        if let Some(id) = id {
+            return Some((id, self.open.get(&id)?.snapshot.clone()));
+        }
+        self.count += 1;
+        Some((SnapshotId(self.count), self.snapshots.current()))
+    }
+
+    /// One for a later statement at READ COMMITTED.
+    pub fn current_snapshot(&mut self) -> Rc<Snapshot> {
+        self.snapshots.current()
+    }
+
+    /// Stops the running statement if it has used a table for which it should have queued. PostgreSQL
+    /// does not notice that while the lane holds the lock for another transaction.
+    pub fn check_queues(&mut self) -> Result<(), Stop> {
+        let now = now();
+        if now - self.awaited_as_of > QUEUE_CHECK_PERIOD {
+            (self.awaited, self.awaited_as_of) = (compat::awaited_locks(), now);
+        }
+        let passes = log::with(|log| {
+            log.new_uses().any(|it| is_awaited(&self.awaited, it) || is_closed(it))
+        });
+        require(!passes, Reason::SchemaChange)
+    }
+
+    /// Keeps the snapshot of the transaction's start, and the table locks of the statement that has just run.
+    pub fn keep(&mut self, id: SnapshotId, snapshot: &Rc<Snapshot>) {
+        let new = || Transaction {
+            snapshot: snapshot.clone(),
+            locks: Vec::with_capacity(8),
+            began: snapshot.taken_at,
+        };
+        let Transaction { snapshot: start, locks, .. } = self.open.entry(id).or_insert_with(new);
+        start.clone_from(snapshot);
+        log::with(|log| {
+            for lock @ (relation, mode) in log.new_uses() {
+                if !self.holders.contains_key(&lock) {
+                    // SAFETY: the statement holds this lock already.
+                    unsafe { pg_sys::LockRelationIdForSession(&mut id_of(relation), mode as _) };
+                }
+                *self.holders.entry(lock).or_default() += 1;
+                locks.push(lock);
+            }
+        });
+    }
+
+    pub fn end(&mut self, id: SnapshotId) {
+        self.snapshots.note_use();
+        for lock @ (relation, mode) in self.open.remove(&id).into_iter().flat_map(|it| it.locks) {
+            let holders = self.holders.get_mut(&lock).expect("the transaction was counted");
+            *holders -= 1;
+            if *holders == 0 {
+                self.holders.remove(&lock);
+                // SAFETY: `keep` took it.
+                unsafe { pg_sys::UnlockRelationIdForSession(&mut id_of(relation), mode as _) };
+            }
+        }
+    }
+
+    /// The transactions whose locks or snapshots another process waits for.
+    pub fn blockers(&self) -> Vec<SnapshotId> {
+        let awaited = compat::awaited_locks();
+        let blocks = |it: &Transaction| {
+            awaited.contains(&Awaited::OwnTransaction)
+                || it.locks.iter().any(|&lock| is_awaited(&awaited, lock))
+        };
+        self.open.iter().filter(|(_, it)| blocks(it)).map(|(&id, _)| id).collect()
+    }
+
+    pub fn patience(&self) -> Option<Duration> {
+        self.snapshots.patience()
+    }
+
+    pub fn tend(&mut self) {
+        let holds = self.open.values().flat_map(|it| it.locks.iter().map(|&lock| (lock, it.began)));
+        self.snapshots.tend(|| lasting::publish(holds));
+    }
+}
+
+/// Whether the deputy holds a lock against this one. It takes that over the lane's head, and waits for none.
+fn is_closed((relation, mode): Lock) -> bool {
+    last_change::is_any_closed()
+        && lock_queue::holders(&lock_queue::relation_tag(relation), mode as _)
+            .contains(&deputy::pid())
+}
+
+fn is_awaited(awaited: &[Awaited], (relation, mode): Lock) -> bool {
+    // SAFETY: it looks two modes up in a table.
+    let conflicts = |wanted| unsafe { pg_sys::DoLockModesConflict(wanted, mode as _) };
+    awaited.iter().any(
+        |it| matches!(*it, Awaited::Relation(oid, wanted) if oid == relation && conflicts(wanted)),
+    )
+}
+
+fn id_of(relation: Oid) -> LockRelId {
+    // SAFETY: a plain global.
+    LockRelId { relId: relation, dbId: unsafe { pg_sys::MyDatabaseId } }
+}

@@ -1,0 +1,131 @@
+//! Turns a transaction's log into the parts of its write set, one for each relation.
+
+use interlock_changes::net::{Place, Write};
+use interlock_link::lane::{Locking, Part, Reason, Run};
+use interlock_writeset::Claim;
+use pgrx::pg_sys::{self, Oid};
+
+use super::attempt::stop;
+use super::heap;
+use super::log::{self, Action, Entry};
+use crate::data::keys::Strength;
+use crate::data::table::{LockKeys, Tuple, Version, tid_of};
+use crate::pg::catalog::{self, Class};
+use crate::write_set::encoder::{Buffered, Encoder};
+
+#[derive(Default)]
+pub struct Parts {
+    bytes: Vec<u8>,
+    encoder: Encoder,
+    relations: Vec<Oid>,
+    /// Those about one relation.
+    entries: Vec<Entry>,
+    changes: Vec<u8>,
+}
+
+impl Parts {
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Encodes anew the part of each relation about which the running statement has logged anything.
+    pub fn encode(&mut self, Run { is_last, locking, .. }: Run) {
+        self.bytes.clear();
+        self.relations.clear();
+        log::with(|log| {
+            if !is_last || log.has_rows() {
+                self.relations.extend(log.new_entries().iter().map(|it| it.relation));
+            }
+        });
+        self.relations.sort_unstable_by_key(|it| it.to_u32());
+        self.relations.dedup();
+        while let Some(relation) = self.relations.pop() {
+            self.entries.clear();
+            log::with(|log| {
+                self.entries.extend(log.entries.iter().filter(|it| it.relation == relation))
+            });
+            self.encode_part(relation, locking);
+        }
+    }
+
+    fn encode_part(&mut self, relation: Oid, locking: Locking) {
+        let Self { bytes, encoder, entries, changes, .. } = self;
+        changes.clear();
+        let drawn_at = entries.iter().find_map(|it| match it.action {
+            Action::Drew(position) => Some(position),
+            _ => None,
+        });
+        let keys = match drawn_at {
+            Some(_) => Class::of(relation).map(|it| LockKeys::named(&it.name())),
+            None => LockKeys::of(relation),
+        };
+        let keys = keys.unwrap_or_else(|| stop(Reason::NotAdmitted));
+        let (mut claims, mut late_claims) = (Vec::with_capacity(8), Vec::new());
+        if drawn_at.is_some() {
+            claims.push(Claim::shared(keys.drawers()));
+            claims.extend(
+                (locking != Locking::StepByStep).then(|| Claim::shared(keys.unlocked_drawers())),
+            );
+        } else {
+            let claim_for = |mode| Claim::shared(keys.shared_by(mode));
+            if locking == Locking::StepByStep {
+                late_claims.extend(entries.iter().filter_map(|it| match it.action {
+                    Action::Used(mode, seen) => Some((seen, claim_for(mode))),
+                    _ => None,
+                }));
+            } else {
+                claims.extend(log::uses_among(entries).map(|(_, mode)| mode).max().map(claim_for));
+            }
+            if entries.iter().any(|it| !matches!(it.action, Action::Used(..))) {
+                let table = catalog::open(relation, pg_sys::NoLock);
+                // SAFETY: the statement has locked the table, and the transaction's snapshot keeps its versions.
+                unsafe {
+                    encoder.encode_buffered(table.as_ptr(), &entries[..], &mut claims, changes)
+                };
+            }
+        }
+        Part {
+            relation: relation.to_u32(),
+            name: &keys.name,
+            claims,
+            late_claims,
+            drawn_at,
+            changes,
+        }
+        .put(bytes);
+    }
+}
+
+impl Buffered for [Entry] {
+    fn writes(&self) -> impl Iterator<Item = Write> {
+        self.iter().filter_map(Entry::write)
+    }
+
+    fn locks(&self) -> impl Iterator<Item = (Place, Strength)> {
+        self.iter().filter_map(|it| match it.action {
+            Action::Locked { place, mode, .. } => Some((Place(place), Strength::of(mode))),
+            _ => None,
+        })
+    }
+
+    fn was_held_for_update(&self, mut version: Place) -> bool {
+        // The log has the updates of a row in their order.
+        self.iter().any(|entry| match (entry.action, entry.new) {
+            (Action::Wrote { old, changes_key }, Some(new)) if old == Some(version.0) => {
+                let old = std::mem::replace(&mut version, new);
+                changes_key || self.locks().any(|it| it == (old, Strength::Update))
+            }
+            _ => false,
+        })
+    }
+
+    unsafe fn read(
+        &self,
+        relation: pg_sys::Relation,
+        place: Place,
+        row: &mut Tuple,
+    ) -> Option<Version> {
+        // SAFETY: as the caller promises.
+        unsafe { heap::read(relation, tid_of(place), row) }
+    }
+}

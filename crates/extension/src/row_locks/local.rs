@@ -1,0 +1,182 @@
+//! Waits for the transactions on this member that have a row without having locked it in the group,
+//! as every writer has while `interlock.locking` is off.
+
+use interlock_writeset::Key;
+use pgrx::pg_sys::{self, ItemPointerData, MultiXactStatus, Relation, TransactionId, XLTW_Oper};
+
+use super::versions::newest_version;
+use crate::data::blockers;
+use crate::data::keys::{Precision, Strength};
+use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
+use crate::locks::{spare, undecided, unlocked};
+use crate::pg::isolation;
+use crate::write_set::claimant::Claimant;
+
+/// Waits for the running transactions that keep a row from being locked so strongly.
+///
+/// # Safety
+/// `relation` is open, and has a version at `tid`.
+pub unsafe fn wait_for_holders(relation: Relation, tid: ItemPointerData, strength: Strength) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        let mut tid = newest_version(relation, tid);
+        let version = Version::pin(relation, place_of(tid));
+        let holders = blockers::holders(&version, strength == Strength::Update);
+        version.release();
+        for xid in holders {
+            spare::give_back();
+            pg_sys::XactLockTableWait(xid, relation, &mut tid, XLTW_Oper::XLTW_Lock);
+        }
+    }
+}
+
+/// Calls `write` once the last writer of this version has ended, and has its verdict if it was
+/// handed off. PostgreSQL's own wait would end at the hand-off, which is a rollback to it.
+///
+/// # Safety
+/// `relation` is an open, replicated table, and has a version at `tid`. The caller owns nothing.
+pub unsafe fn after_writer<R>(
+    relation: Relation,
+    mut tid: ItemPointerData,
+    what: XLTW_Oper::Type,
+    write: impl FnOnce() -> R,
+) -> R {
+    const QUEUE: pg_sys::LOCKMODE = pg_sys::ExclusiveLock as _;
+    let (mut awaited, mut is_queued) = (None, false);
+    // SAFETY: as the caller promises. After an error, the abort releases the tuple's lock.
+    unsafe {
+        pg_sys::panic::pgrx_extern_c_guard(|| {
+            while let Some((xid, is_alone)) =
+                last_writer(relation, tid).filter(|&(xid, _)| Some(xid) != awaited)
+            {
+                spare::give_back();
+                if pg_sys::TransactionIdIsInProgress(xid) {
+                    // Waiters queue as in PostgreSQL, where an applier finds them. One that may
+                    // share the row already must not wait behind those that wait for it.
+                    if is_alone && !std::mem::replace(&mut is_queued, true) {
+                        crate::locks::report_contention(|| row_key(relation, tid));
+                        pg_sys::LockTuple(relation, &mut tid, QUEUE);
+                        continue;
+                    }
+                    pg_sys::XactLockTableWait(xid, relation, &mut tid, what);
+                }
+                undecided::wait(xid, || row_key(relation, tid));
+                awaited = Some(xid);
+            }
+        });
+        let result = write();
+        if is_queued {
+            pg_sys::panic::pgrx_extern_c_guard(|| pg_sys::UnlockTuple(relation, &mut tid, QUEUE));
+        }
+        result
+    }
+}
+
+/// The newest version of the row at `tid`, if another transaction that is still running has written it.
+///
+/// # Safety
+/// As for [`after_writer`].
+pub unsafe fn being_written(relation: Relation, tid: ItemPointerData) -> Option<ItemPointerData> {
+    // SAFETY: as the caller promises, and the statement's snapshot keeps newer versions.
+    unsafe {
+        let newest = newest_version(relation, tid);
+        let (writer, _) = last_writer(relation, newest)?;
+        pg_sys::TransactionIdIsInProgress(writer).then_some(newest)
+    }
+}
+
+/// Waits for the verdict on a writer of this version that has been handed off. Returns false
+/// instead, if it must not wait.
+///
+/// # Safety
+/// As for [`after_writer`].
+pub unsafe fn wait_for_verdict(relation: Relation, tid: ItemPointerData, may_wait: bool) -> bool {
+    // SAFETY: as the caller promises.
+    unsafe {
+        match ended_writer(relation, tid) {
+            Some(xid) if spare::has_any() && !undecided::is_undecided(xid) => {}
+            Some(xid) if may_wait => {
+                spare::give_back();
+                undecided::wait(xid, || row_key(relation, tid));
+            }
+            Some(xid) => return !undecided::is_undecided(xid),
+            None => {}
+        }
+    }
+    true
+}
+
+/// Another transaction that wrote this version and has ended here, perhaps by a hand-off.
+///
+/// # Safety
+/// As for [`after_writer`].
+pub unsafe fn ended_writer(relation: Relation, tid: ItemPointerData) -> Option<TransactionId> {
+    // SAFETY: as the caller promises.
+    unsafe {
+        last_writer(relation, tid)
+            .map(|it| it.0)
+            .filter(|&xid| !pg_sys::TransactionIdIsInProgress(xid))
+    }
+}
+
+/// Whether a lock of this strength looks out for writers that await their verdicts. Most are not in the way of `FOR KEY SHARE`.
+pub fn meets_writers(strength: Strength) -> bool {
+    (!isolation::is_locking() || unlocked::is_skipping()) && strength != Strength::KeyShare
+}
+
+/// The strongest lock that this transaction has on a version which it has not written.
+pub fn own_lock(version: &Version) -> Option<Strength> {
+    let (holder, mask) = version.last_holder()?;
+    // SAFETY: the mask says what kind of id the holder is, and the members are as many as counted.
+    unsafe {
+        let is_own = |xid| pg_sys::TransactionIdIsCurrentTransactionId(xid);
+        if mask & pg_sys::HEAP_XMAX_IS_MULTI == 0 {
+            return is_own(holder).then_some(match mask & pg_sys::HEAP_LOCK_MASK {
+                pg_sys::HEAP_XMAX_KEYSHR_LOCK => Strength::KeyShare,
+                pg_sys::HEAP_XMAX_EXCL_LOCK => Strength::NoKeyUpdate,
+                _ => Strength::Share,
+            });
+        }
+        let mut members = std::ptr::null_mut();
+        let only_locked = mask & pg_sys::HEAP_XMAX_LOCK_ONLY != 0;
+        let count = pg_sys::GetMultiXactIdMembers(holder, &mut members, false, only_locked);
+        let own = (0..count).map(|at| *members.add(at as usize)).filter(|it| is_own(it.xid));
+        let strength = |member: pg_sys::MultiXactMember| match member.status {
+            MultiXactStatus::MultiXactStatusForKeyShare => Strength::KeyShare,
+            MultiXactStatus::MultiXactStatusForShare => Strength::Share,
+            _ => Strength::NoKeyUpdate,
+        };
+        own.map(strength).max()
+    }
+}
+
+/// Another transaction that wrote this version, and whether it has the version to itself.
+///
+/// # Safety
+/// As for [`after_writer`].
+unsafe fn last_writer(relation: Relation, tid: ItemPointerData) -> Option<(TransactionId, bool)> {
+    // SAFETY: as the caller promises.
+    unsafe {
+        let version = Version::pin(relation, place_of(tid));
+        let is_alone = |xid| version.last_holder().is_some_and(|(holder, _)| holder == xid);
+        let writer = version.last_writer().map(|xid| (xid, is_alone(xid)));
+        version.release();
+        writer.filter(|&(xid, _)| !pg_sys::TransactionIdIsCurrentTransactionId(xid))
+    }
+}
+
+/// # Safety
+/// As for [`after_writer`].
+pub unsafe fn row_key(relation: Relation, tid: ItemPointerData) -> Key {
+    // SAFETY: as the caller promises. A row key needs no index to be opened.
+    unsafe {
+        let (table, mut row) = (&*Table::of(relation), Tuple::default());
+        let version = Version::read(relation, place_of(tid), &mut row);
+        let indexes = &mut OpenIndexes::new(relation, pg_sys::AccessShareLock);
+        let (claims, scratch, precision) = (&mut Vec::new(), &mut Vec::new(), Precision::ByOverlap);
+        let key =
+            Claimant { table, precision, is_at_cut: false, indexes, claims, scratch }.row_key(&row);
+        version.release();
+        key
+    }
+}

@@ -1,0 +1,174 @@
+//! Reads the stored feed from a position on, a bounded step at a time, and has a plugin write it out.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use interlock_changes::stream;
+use interlock_writeset::{Position, codec};
+use rustc_hash::FxHashMap;
+
+use crate::plugins::{self, Options, Output, Plugin, Transaction};
+use crate::record::{Batch, Record, Value};
+use crate::table::{Table, TypeNames};
+use crate::{Error, Result};
+
+/// Decoded tables that are kept. Past this many, all are decoded anew.
+const KNOWN_TABLES_MAX: usize = 4096;
+
+/// What a reader needs of PostgreSQL.
+pub trait Database {
+    /// The first batch that ends after this position, and the id of its pieces.
+    fn batch_after(&mut self, position: Position) -> Option<(Position, i64, Vec<u8>)>;
+    fn piece(&mut self, id: i64, number: u32) -> Vec<u8>;
+    fn type_names(&mut self, oid: u32, modifier: i32) -> TypeNames;
+    /// A name as SQL would have to spell it.
+    fn quote(&mut self, name: &str) -> String;
+    fn timestamp(&mut self, time: i64) -> String;
+    fn has_publication(&mut self, name: &str) -> bool;
+    /// Runs a publication's [filter](crate::table::Publication::filter).
+    fn passes(&mut self, filter: &str, row: &[Value]) -> bool;
+}
+
+pub struct Reader {
+    plugin: Box<dyn Plugin>,
+    /// Every commit up to here has been written out.
+    position: Position,
+    /// No commit after this is read.
+    end: Position,
+    /// What is left of the batch that is being read.
+    steps: VecDeque<Step>,
+    tables: Vec<Rc<Table>>,
+    known_tables: FxHashMap<Vec<u8>, Rc<Table>>,
+    transaction: Transaction,
+}
+
+enum Step {
+    Begin(Transaction),
+    Piece(i64, u32),
+    Records(Vec<u8>),
+    Commit,
+    Reach(Position),
+}
+
+impl Reader {
+    /// Starts with the first commit after `position`.
+    pub fn new(plugin: &str, options: Options, position: Position) -> Result<Self> {
+        let plugin = plugins::start(plugin, options)?;
+        let (steps, tables, known_tables, transaction) = Default::default();
+        Ok(Self {
+            plugin,
+            position,
+            end: Position(u64::MAX),
+            steps,
+            tables,
+            known_tables,
+            transaction,
+        })
+    }
+
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    pub fn end_at(&mut self, end: Position) {
+        self.end = end;
+    }
+
+    /// Whether only a part of some commit has been written out.
+    pub fn is_in_commit(&self) -> bool {
+        self.transaction.position > self.position
+    }
+
+    pub fn is_binary(&self) -> bool {
+        self.plugin.is_binary()
+    }
+
+    /// Fails if what the consumer has asked for does not exist.
+    pub fn check(&self, database: &mut dyn Database) -> Result<()> {
+        self.plugin.check(database)
+    }
+
+    /// Appends the next few [`Message`](crate::Message)s to a stream, if there are any. Returns false at
+    /// the end of the feed. After an error the reader must be dropped.
+    pub fn step(&mut self, database: &mut dyn Database, messages: &mut Vec<u8>) -> Result<bool> {
+        let Some(step) = self.steps.pop_front() else { return self.load(database) };
+        let mut out = Output { database, transaction: &mut self.transaction, messages };
+        match step {
+            Step::Begin(transaction) => {
+                *out.transaction = transaction;
+                self.plugin.begin(&mut out);
+            }
+            Step::Piece(id, number) => {
+                let records = out.database.piece(id, number);
+                write_records(&records, &self.tables, &mut *self.plugin, &mut out)?;
+            }
+            Step::Records(records) => {
+                write_records(&records, &self.tables, &mut *self.plugin, &mut out)?;
+            }
+            Step::Commit => {
+                out.transaction.has_ended = true;
+                self.plugin.commit(&mut out);
+                self.position = self.transaction.position;
+            }
+            Step::Reach(position) => self.position = position,
+        }
+        Ok(true)
+    }
+
+    fn load(&mut self, database: &mut dyn Database) -> Result<bool> {
+        let next = database.batch_after(self.position).filter(|_| self.position < self.end);
+        let Some((end, id, bytes)) = next else { return Ok(false) };
+        let Batch { time, tables, commits } = codec::decode(&bytes)?;
+        self.tables = tables.iter().map(|it| self.table(it.0, database)).collect::<Result<_>>()?;
+        for commit in
+            commits.iter().filter(|it| self.position < it.position && it.position <= self.end)
+        {
+            let position = commit.position;
+            self.steps.push_back(Step::Begin(Transaction { position, time, ..<_>::default() }));
+            self.steps.extend(commit.pieces.iter().map(|&number| Step::Piece(id, number)));
+            self.steps.extend([Step::Records(commit.rest.0.to_vec()), Step::Commit]);
+        }
+        self.steps.push_back(Step::Reach(end.min(self.end)));
+        Ok(true)
+    }
+
+    fn table(&mut self, encoded: &[u8], database: &mut dyn Database) -> Result<Rc<Table>> {
+        if let Some(known) = self.known_tables.get(encoded) {
+            return Ok(known.clone());
+        }
+        let mut table: Table = codec::decode(encoded)?;
+        let relations = table.ancestors.iter_mut().chain([&mut table.relation]);
+        for column in relations.flat_map(|it| &mut it.columns) {
+            let (oid, modifier) = (column.type_oid, column.type_modifier);
+            column.type_names.get_or_insert_with(|| database.type_names(oid, modifier));
+        }
+        if self.known_tables.len() == KNOWN_TABLES_MAX {
+            self.known_tables.clear();
+        }
+        Ok(self.known_tables.entry(encoded.to_vec()).or_insert(table.into()).clone())
+    }
+}
+
+fn write_records(
+    records: &[u8],
+    tables: &[Rc<Table>],
+    plugin: &mut dyn Plugin,
+    out: &mut Output,
+) -> Result<()> {
+    for record in stream::read(records) {
+        match record? {
+            Record::Row(row) => plugin.row(&tables[row.table as usize], row, out)?,
+            Record::Truncate(numbers) => {
+                let emptied: Vec<_> = numbers.iter().map(|&it| &tables[it as usize]).collect();
+                plugin.truncate(&emptied, out)?;
+            }
+            Record::Unreadable(why) => {
+                let end = out.transaction.end();
+                let message = format!("cannot send the transaction that ends at {end}: {why}");
+                return Err(Error::new("54000", message));
+            }
+        }
+        out.transaction.changes += 1;
+    }
+    Ok(())
+}

@@ -1,0 +1,251 @@
+//! Holds back the result of a statement in a lane until it has its row locks, and decides what a rival
+//! means for it. `../../lane/README.md` has the argument.
+
+use std::time::Duration;
+
+use interlock_link::lane::{Done, Locking, Needs, Reason};
+use interlock_link::{Consistency, Lock, LockMode, LockRefusal, WriteLocks, Writes};
+use interlock_wire::Diagnostic;
+use interlock_writeset::{HeldLocks, Key, Position};
+
+use super::{Asked, State};
+use crate::conversation::{Conversation, Need, Transaction};
+use crate::lane::Answer;
+use crate::stats::Fallback;
+use crate::{Cause, errors};
+
+/// Runs of one `SELECT ... FOR`. Each keeps the rows that it has locked, so the second is mostly the last.
+const RUNS_MAX: u8 = 3;
+
+/// What a transaction in a lane has locked, and what it has done without.
+#[derive(Default)]
+pub struct Locks {
+    pub mode: Locking,
+    /// Tells it from the client's other transactions, once it has asked for any.
+    pub id: Option<u64>,
+    pub held: Option<HeldLocks>,
+    /// The [`Done::exported`] of its start, if that has moved.
+    pub moved_start: Option<Box<[u8]>>,
+    granted: Vec<Lock>,
+    has_old_rows: bool,
+    /// How often the running statement has been run again.
+    reruns: u8,
+}
+
+impl Locks {
+    pub fn new(mode: Locking) -> Self {
+        Self { mode, ..Self::default() }
+    }
+
+    pub fn writes(&self) -> Writes {
+        match self.mode {
+            Locking::Optimistic => Writes::Unlocked,
+            Locking::Whole => Writes::Skipped { of_old_rows: self.has_old_rows },
+            Locking::StepByStep => Writes::Locked,
+        }
+    }
+}
+
+/// A statement that has run, and whose client has yet to hear of that.
+pub struct HeldBack {
+    asked: Asked,
+    answer: Answer,
+    /// Until the shell has taken it.
+    question: Option<LockQuestion>,
+}
+
+/// What the shell is to get for such a statement.
+pub struct LockQuestion {
+    /// The [`Locks::id`] of its transaction.
+    pub transaction: u64,
+    /// Those that the transaction lacks, and all that the statement needs.
+    pub missing: Vec<(Key, Lock)>,
+    pub needed: Vec<(Key, Lock)>,
+    pub timeout: Option<Duration>,
+    /// The transaction's start, after which a commit is a rival.
+    pub start: Position,
+    pub has_passed_barrier: bool,
+}
+
+pub struct Locked {
+    pub held: HeldLocks,
+    pub has_waited: bool,
+    /// See [`interlock_link::Grant::released`].
+    pub released: Position,
+    pub rival: Option<Key>,
+}
+
+/// The shorter of the two timeouts, and whether that is `lock_timeout`.
+fn timeout_of(needs: &Needs) -> Option<(Duration, bool)> {
+    let timeouts = [(needs.statement_timeout_ms, false), (needs.lock_timeout_ms, true)];
+    let (millis, is_for_locks) = timeouts.into_iter().filter(|it| it.0 > 0).min()?;
+    Some((Duration::from_millis(millis.into()), is_for_locks))
+}
+
+impl Conversation {
+    /// How the transaction that begins at the cursor would lock in a lane.
+    pub(super) fn lane_locking(&self) -> Locking {
+        match self.session.optimistic {
+            true => Locking::Optimistic,
+            false if self.will_skip_locks() => Locking::Whole,
+            false => Locking::StepByStep,
+        }
+    }
+
+    /// What to tell the backend that takes a transaction over from its lane.
+    pub(in crate::conversation) fn write_locks_from_lane(&self) -> Option<WriteLocks> {
+        let lane = self.lane.as_ref()?;
+        (lane.locks.mode == Locking::Whole && self.unit.is_some()).then_some(WriteLocks::Skipped)
+    }
+
+    /// Whether a transaction that has run in a lane takes no further snapshot.
+    pub(in crate::conversation) fn keeps_lane_snapshot(&self) -> bool {
+        self.has_run_in_lane() && self.session.optimistic
+    }
+
+    /// The transaction whose locks the shell must keep: it is in a lane, or a backend has yet to take them over.
+    pub fn lane_lock_holder(&self) -> Option<u64> {
+        match (&self.transaction, self.lane.as_deref()) {
+            (Transaction::Running(it), _) => it.lane_locks.filter(|_| it.lane_snapshot.is_some()),
+            // It begins anew.
+            (_, Some(it)) if matches!(it.state, State::FallingBack(_)) && it.snapshot.is_none() => {
+                None
+            }
+            (_, lane) => lane?.locks.id,
+        }
+    }
+
+    /// What a statement that has run must get, if anything. Any of a holder's must find its locks standing.
+    pub(super) fn lock_question_for(&mut self, asked: &Asked, done: &Done) -> Option<LockQuestion> {
+        let has_passed_barrier = self.session.consistency == Some(Consistency::Synchronized);
+        if self.has_run_in_lane() && !done.exported.is_empty() {
+            self.lane().locks.moved_start = Some(done.exported.into());
+        }
+        let (locks, needed) = (&mut self.lane().locks, &done.needs.locks);
+        (!needed.is_empty() || locks.held.is_some()).then(|| LockQuestion {
+            transaction: *locks.id.get_or_insert(asked.number),
+            missing: needed.iter().copied().filter(|it| !locks.granted.contains(&it.1)).collect(),
+            needed: needed.clone(),
+            timeout: timeout_of(&done.needs).map(|it| it.0),
+            start: done.position,
+            has_passed_barrier,
+        })
+    }
+
+    pub(super) fn hold_back(&mut self, asked: Asked, answer: Answer, question: LockQuestion) {
+        let lane = self.lane();
+        // A transaction that does not get them leaves its lane.
+        lane.locks.granted.extend(question.missing.iter().map(|it| it.1));
+        lane.state = State::Locking(Box::new(HeldBack { asked, answer, question: Some(question) }));
+        self.need = Need::Lane;
+    }
+
+    /// The locks that the lane's last answer waits for. [`Self::lane_locked`] must follow.
+    pub(crate) fn take_lock_question(&mut self) -> Option<LockQuestion> {
+        match &mut self.lane.as_mut()?.state {
+            State::Locking(held_back) => held_back.question.take(),
+            _ => None,
+        }
+    }
+
+    /// Takes what came of a [`LockQuestion`]. Returns whether its statement has been answered.
+    pub(crate) fn lane_locked(&mut self, outcome: Result<Locked, LockRefusal>) -> bool {
+        let state = self.lane.as_mut().map(|it| &mut it.state);
+        let state = state.filter(|it| matches!(it, State::Locking(_))).map(std::mem::take);
+        let Some(State::Locking(held_back)) = state else { return false };
+        let HeldBack { asked, answer, .. } = *held_back;
+        let done = answer.done().expect("only a result is held back");
+        let needs = &done.needs;
+        self.need = Need::Nothing;
+        let locked = match outcome {
+            Ok(locked) => locked,
+            Err(refusal) => {
+                self.heed_refusal(refusal, &answer, &done);
+                return false;
+            }
+        };
+        self.note_grant(&locked, needs);
+        let is_replaced = |key| {
+            let writes = [LockMode::WriteNoKey, LockMode::WriteKey].map(|mode| Lock { key, mode });
+            needs.locks.iter().any(|it| writes.contains(&it.1))
+        };
+        let reruns = std::mem::take(&mut self.lane().locks.reruns) + 1;
+        if locked.rival.is_none() && !(needs.selects && locked.released > needs.seen) {
+            let outcome = self.complete(asked, &done, answer.snapshot.clone());
+            return outcome.inspect_err(|&reason| self.fall_back(reason)).is_ok();
+        } else if needs.may_move_start && reruns < RUNS_MAX {
+            (self.lane().locks.reruns, self.lane().state) = (reruns, State::Running(asked));
+        } else if locked.rival.is_some_and(is_replaced) {
+            self.fail_in_lane(Some(Cause::LocalConflict), errors::second_writer(&needs.table));
+        } else {
+            self.fall_back_after_wait(&answer, &done);
+        }
+        false
+    }
+
+    fn note_grant(&mut self, locked: &Locked, needs: &Needs) {
+        self.lane().locks.held = Some(locked.held);
+        self.block.has_locked |= self.is_in_lane_block();
+        if locked.has_waited {
+            let first_from = |weakest| {
+                let modes = weakest..=LockMode::Update;
+                let mut locks = needs.locks.iter().map(|it| it.1);
+                locks.find(|it| modes.contains(&it.mode.without_write())).map(|it| it.key)
+            };
+            self.contended = first_from(LockMode::NoKeyUpdate);
+            self.queued = first_from(LockMode::KeyShare);
+        }
+    }
+
+    fn heed_refusal(&mut self, refusal: LockRefusal, answer: &Answer, done: &Done) {
+        let error = match refusal {
+            LockRefusal::TableFull => return self.fall_back_after_wait(answer, done),
+            LockRefusal::Lost => {
+                return self.fail_in_lane(Some(Cause::LocalConflict), errors::locks_found_lost());
+            }
+            LockRefusal::TimedOut => {
+                errors::timed_out(timeout_of(&done.needs).is_some_and(|it| it.1))
+            }
+            LockRefusal::Deadlock(cycle) => errors::deadlock(cycle),
+            LockRefusal::Failed { sqlstate, message } => Diagnostic::new(&sqlstate, message),
+        };
+        self.fail_in_lane(None, error);
+    }
+
+    /// Leaves the statement to a backend. If it was the first, its transaction has still begun with it.
+    fn fall_back_after_wait(&mut self, answer: &Answer, done: &Done) {
+        let lane = self.lane();
+        (lane.snapshot, lane.buffer.began) = (answer.snapshot.clone(), Some(done.began));
+        lane.drawn = done.needs.drawn.as_slice().into();
+        self.fall_back(Fallback::Refused(Reason::Rival));
+    }
+
+    /// Fails the statement at the cursor as a backend would have.
+    fn fail_in_lane(&mut self, cause: Option<Cause>, error: Diagnostic) {
+        let in_block = self.is_in_lane_block();
+        self.lane = None;
+        if !self.retry(cause, &error) {
+            self.fail(self.cursor.at, error, in_block);
+            (self.block.has_failed_by_itself, self.block.is_error_due) = (in_block, false);
+        }
+    }
+
+    /// A whole transaction has written without locks, and so must be run again if it loses.
+    pub(super) fn note_skipped_locks(&mut self, locks: &mut Locks, needs: &Needs) {
+        locks.has_old_rows |= needs.has_old_rows;
+        if let Some(unit) = self.unit.as_mut().filter(|_| locks.mode == Locking::Whole) {
+            (unit.has_skipped_locks, unit.has_skipped_old_row) = (true, locks.has_old_rows);
+        }
+    }
+
+    /// Too many replies are held back. A whole transaction takes locks from now on, or from its start.
+    pub(super) fn end_unit_in_lane(&mut self) {
+        if self.unit.as_ref().is_some_and(|it| it.has_skipped_locks) {
+            return self.fail_in_lane(Some(Cause::NeedsLocks), errors::needs_locks());
+        }
+        self.show();
+        if self.lane().locks.mode == Locking::Whole {
+            self.lane().locks.mode = Locking::StepByStep;
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Shares one lane among a loop's clients: numbers their statements, matches replies with requests,
+//! and releases the snapshots that nobody holds.
+
+use std::rc::Rc;
+use std::task::Waker;
+
+use interlock_link::lane::{Done, MESSAGE_TYPE, Reply, Request, Run, Ticket};
+use interlock_wire::backend::{ERROR_RESPONSE, READY_FOR_QUERY};
+use interlock_wire::{Frame, Violation, put_message};
+use interlock_writeset::codec;
+use rustc_hash::FxHashMap;
+
+use super::snapshot::{Ledger, Snapshot};
+
+/// Statements that one lane knows. Past it, it forgets the one that has gone unused for longest.
+const STATEMENTS_MAX: usize = 512;
+
+/// A statement for a lane. The multiplexer fills in the numbers of `run`'s statement and snapshot.
+pub struct Question<'a> {
+    /// Equal digests mean equal statements.
+    pub digest: [u8; 16],
+    pub text: &'a [u8],
+    /// As in a Parse.
+    pub types: &'a [u8],
+    pub snapshot: Option<Snapshot>,
+    pub run: Run<'a>,
+}
+
+pub struct Answer {
+    body: Box<[u8]>,
+    /// The one that a statement ran on.
+    pub snapshot: Option<Snapshot>,
+}
+
+impl Answer {
+    pub fn reply(&self) -> Reply<'_> {
+        codec::decode::<(Ticket, Reply)>(&self.body).expect("it was decoded when it arrived").1
+    }
+
+    pub fn done(&self) -> Option<Done<'_>> {
+        if let Reply::Done(done) = self.reply() { Some(done) } else { None }
+    }
+}
+
+struct Defined {
+    number: u32,
+    last_used: Ticket,
+}
+
+struct Pending<W> {
+    waiter: W,
+    /// A statement keeps its snapshot even if its client has stopped waiting.
+    snapshot: Option<Snapshot>,
+    is_last: bool,
+}
+
+/// `W` stands for whoever waits for an answer.
+pub struct Multiplexer<W> {
+    pub outgoing: Vec<u8>,
+    /// The start of a message that has not arrived in full.
+    incoming: Vec<u8>,
+    encoded: Vec<u8>,
+    last_ticket: Ticket,
+    waiting: FxHashMap<Ticket, Pending<W>>,
+    statements: FxHashMap<[u8; 16], Defined>,
+    ledger: Rc<Ledger>,
+    is_finding_blockers: bool,
+}
+
+impl<W> Multiplexer<W> {
+    pub fn new() -> Self {
+        let (outgoing, incoming, encoded, waiting, statements, ledger) = Default::default();
+        Self {
+            outgoing,
+            incoming,
+            encoded,
+            last_ticket: 0,
+            waiting,
+            statements,
+            ledger,
+            is_finding_blockers: false,
+        }
+    }
+
+    pub fn ask(&mut self, question: Question, waiter: W) {
+        let Question { digest, text, types, snapshot, run } = question;
+        let statement = self.define(digest, text, types);
+        let id = snapshot.as_ref().map(|it| it.id);
+        let ticket = self.send(&Request::Run(Run { statement, snapshot: id, ..run }));
+        self.waiting.insert(ticket, Pending { waiter, snapshot, is_last: run.is_last });
+        self.ledger.wake();
+    }
+
+    /// Has the transactions that are in an applier's way marked as pre-empted.
+    pub fn find_blockers(&mut self) {
+        if !std::mem::replace(&mut self.is_finding_blockers, true) {
+            self.send(&Request::FindBlockers);
+        }
+    }
+
+    pub fn waiters(&mut self) -> impl Iterator<Item = &mut W> {
+        self.waiting.values_mut().map(|it| &mut it.waiter)
+    }
+
+    pub fn owes_replies(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Whether closing the lane could fail a transaction.
+    pub fn is_in_use(&self) -> bool {
+        self.owes_replies() || Rc::strong_count(&self.ledger) > 1
+    }
+
+    fn define(&mut self, digest: [u8; 16], text: &[u8], types: &[u8]) -> u32 {
+        if let Some(defined) = self.statements.get_mut(&digest) {
+            defined.last_used = self.last_ticket;
+            return defined.number;
+        }
+        let mut statement = self.statements.len() as u32;
+        if self.statements.len() >= STATEMENTS_MAX
+            && let Some((&oldest, it)) = self.statements.iter().min_by_key(|it| it.1.last_used)
+        {
+            statement = it.number;
+            self.statements.remove(&oldest);
+            self.send(&Request::Forget { statement });
+        }
+        let oids = types.get(2..).unwrap_or_default().as_chunks().0;
+        let parameter_types = oids.iter().copied().map(u32::from_be_bytes).collect();
+        let last_used = self.send(&Request::Define { statement, text, parameter_types });
+        self.statements.insert(digest, Defined { number: statement, last_used });
+        statement
+    }
+
+    fn send(&mut self, request: &Request) -> Ticket {
+        self.last_ticket += 1;
+        self.encoded.clear();
+        codec::encode_into(&(self.last_ticket, request), &mut self.encoded);
+        put_message(&mut self.outgoing, MESSAGE_TYPE, &[&self.encoded]);
+        self.last_ticket
+    }
+
+    /// Takes bytes from the lane. Returns whether it has marked a transaction as pre-empted. After an error it is of no more use.
+    pub fn receive(
+        &mut self,
+        bytes: &[u8],
+        mut deliver: impl FnMut(W, Answer),
+    ) -> Result<bool, Violation> {
+        let mut has_preempted = false;
+        let (mut incoming, mut taken) = (std::mem::take(&mut self.incoming), 0);
+        incoming.extend_from_slice(bytes);
+        while let Some(frame) = Frame::first(&incoming[taken..], usize::MAX)? {
+            taken += frame.bytes().len();
+            match frame.tag() {
+                MESSAGE_TYPE => {}
+                tag @ (ERROR_RESPONSE | READY_FOR_QUERY) => return Err(Violation::Type(tag)),
+                _ => continue,
+            }
+            let (ticket, reply): (Ticket, Reply) =
+                codec::decode(frame.body()).map_err(|_| Violation::Format)?;
+            if let Reply::Blockers(ids) = reply {
+                (self.is_finding_blockers, has_preempted) = (false, !ids.is_empty());
+                self.ledger.preempted.replace(ids);
+                continue;
+            }
+            let Pending { waiter, snapshot, is_last } =
+                self.waiting.remove(&ticket).ok_or(Violation::Format)?;
+            let snapshot = match reply {
+                Reply::Done(done) if snapshot.is_none() && !is_last => {
+                    Some(self.ledger.hold(&done))
+                }
+                _ => snapshot,
+            };
+            deliver(waiter, Answer { body: frame.body().into(), snapshot });
+        }
+        incoming.drain(..taken);
+        self.incoming = incoming;
+        Ok(has_preempted)
+    }
+
+    /// Completes [`Self::outgoing`], and has `waker` woken when there is more.
+    /// Releases are not worth a write of their own while the lane is about to reply.
+    pub fn prepare_write(&mut self, waker: &Waker) {
+        self.ledger.waker.set(Some(waker.clone()));
+        let is_due = !self.outgoing.is_empty() || !self.owes_replies();
+        if is_due {
+            self.release_snapshots();
+        }
+    }
+
+    pub fn release_snapshots(&mut self) {
+        let unused = self.ledger.unused.take();
+        if !unused.is_empty() {
+            self.send(&Request::Release(unused));
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Takes a client's write set to the replicator, and its verdict back to the conversation.
+
+use std::pin::pin;
+
+use bytes::Bytes;
+use interlock_replicator::{CommitError, Turn, Undecided, Writes};
+use interlock_writeset::Verdict;
+
+use super::client::Client;
+use super::lease::{Committing, PoolRole};
+use super::{Attachment, now};
+use crate::conversation::Need;
+
+impl Client<'_> {
+    /// Commits the write set that the conversation holds, and has the client answered.
+    pub(super) async fn commit(&mut self, role: &PoolRole) {
+        let home = &self.seat.home;
+        // A job may take hours, and must not count towards the commits in flight.
+        let is_brief = !self.conversation.is_job();
+        let _committing = is_brief.then(|| Committing::begin(home, role.id));
+        if let Some(outcome) = self.await_verdict().await {
+            home.stats().commits += u64::from(outcome == Ok(Verdict::Commit));
+            self.conversation.decided(outcome, now());
+        }
+    }
+
+    /// `None` if the conversation has stopped waiting for it.
+    async fn await_verdict(&mut self) -> Option<Result<Verdict, CommitError>> {
+        let attachment = self.attachment;
+        let mut write_set = self.conversation.write_set();
+        // Unless a row is hot, there is no head start and no relay.
+        let mut head_start = self.contender.before_commit(&attachment.hot, &mut write_set);
+        let outcome = if let Some(outcome) =
+            self.commit_in_relay(&mut head_start, &write_set).await?
+        {
+            outcome
+        } else if self.conversation.is_job() {
+            head_start.leave_queues();
+            Box::pin(self.commit_job(&write_set)).await?
+        } else {
+            let (writes, rows) = (self.conversation.writes(), self.rows.take());
+            let commit =
+                timed_commit(attachment, write_set.clone(), writes, head_start.turn.take(), rows);
+            self.during(Need::Verdict, pin!(commit)).await?
+        };
+        self.contender.after_commit(&attachment.hot, head_start, &write_set, &outcome);
+        Some(outcome)
+    }
+}
+
+/// Commits a write set, and notes how long that took.
+pub async fn timed_commit(
+    Attachment { replicator, hot, .. }: &Attachment,
+    write_set: Bytes,
+    writes: Writes,
+    turn: Option<Turn>,
+    rows: Option<Undecided>,
+) -> Result<Verdict, CommitError> {
+    let began = now();
+    let outcome = replicator.commit(write_set, writes, turn, rows).await;
+    if matches!(outcome, Ok(Verdict::Commit)) {
+        hot.note_verdict_time(now() - began);
+    }
+    outcome
+}

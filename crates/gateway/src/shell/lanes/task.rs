@@ -1,0 +1,144 @@
+//! One lane's task: leases a backend like any client, moves its bytes, and ends it when it is not wanted.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::{Lane, Waiter};
+use crate::lane::Multiplexer;
+use crate::pool::{Purpose, STALLED_AFTER};
+use crate::shell::backend_socket::BackendSocket;
+use crate::shell::event_loop::{EventLoop, Seat};
+use crate::shell::lease::Lease;
+use crate::shell::now;
+
+/// How often a lane is looked over while it is in use, and otherwise.
+const BUSY_TICK: Duration = Duration::from_millis(20);
+const QUIET_TICK: Duration = Duration::from_millis(250);
+
+/// A statement that has waited this long for the lane falls back.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// The same while the lane's backend starts.
+const START_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A lane that has gone unused for this long is closed.
+const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// How long a lane that has ended keeps another from taking its place.
+const REOPEN_PAUSE: Duration = Duration::from_secs(1);
+
+pub async fn run(lane: Rc<Lane>, home: Rc<EventLoop>) {
+    let seat = Seat::take(home.clone()).await;
+    // It goes ahead of those who queue for passes, since the holders of those wait for it.
+    let leased = tokio::select! {
+        biased;
+        leased = Lease::take(&seat, &lane.role, Purpose::Turn) => leased,
+        never = lane.watch_start(&home) => match never {},
+    };
+    if let Ok((mut lease, _)) = leased {
+        lease.keep_for_lane();
+        if let Err(error) = lane.serve(&seat, &mut lease.socket).await {
+            tracing::debug!("a lane has ended: {error}");
+        }
+    }
+    lane.multiplexer.take();
+    sleep(REOPEN_PAUSE).await;
+    home.lanes.all.borrow_mut().retain(|it| !Rc::ptr_eq(it, &lane));
+}
+
+impl Lane {
+    /// Clients wait for the lane's backend to start, but not for room in the pool. They would stand in no
+    /// queue, where they could be counted and shed.
+    async fn watch_start(&self, home: &EventLoop) -> Infallible {
+        let deadline = now() + START_PATIENCE;
+        loop {
+            sleep(PATIENCE).await;
+            if now() >= deadline || home.pool.borrow().is_short(self.role.id) {
+                self.multiplexer
+                    .borrow_mut()
+                    .iter_mut()
+                    .for_each(|it| self.dismiss_overdue(it, now()));
+            }
+        }
+    }
+
+    fn dismiss_overdue(&self, multiplexer: &mut Multiplexer<Waiter>, now: Duration) {
+        for Waiter { client, since } in multiplexer.waiters() {
+            if client.take_if(|_| now.saturating_sub(*since) >= PATIENCE).is_some() {
+                self.is_stalled.set(true);
+            }
+        }
+    }
+
+    /// Returns when the backend has failed, or is no longer wanted.
+    async fn serve(&self, seat: &Seat, socket: &mut BackendSocket) -> io::Result<()> {
+        let (mut tick, mut looked_at, mut is_quiet) = (pin!(sleep(BUSY_TICK)), now(), false);
+        poll_fn(|cx| {
+            loop {
+                self.move_bytes(seat, socket, cx)?;
+                let was_used = self.used_at.get() >= looked_at;
+                if was_used && std::mem::take(&mut is_quiet) {
+                    tick.set(sleep(BUSY_TICK));
+                }
+                std::task::ready!(tick.as_mut().poll(cx));
+                (looked_at, is_quiet) = (now(), !was_used);
+                if !self.look_over(&seat.home, looked_at) {
+                    return Poll::Ready(Ok(()));
+                }
+                socket.follow(&seat.home.pinning.borrow());
+                tick.set(sleep(if is_quiet { QUIET_TICK } else { BUSY_TICK }));
+            }
+        })
+        .await
+    }
+
+    fn move_bytes(
+        &self,
+        seat: &Seat,
+        socket: &mut BackendSocket,
+        cx: &mut Context,
+    ) -> io::Result<()> {
+        let mut multiplexer = self.multiplexer.borrow_mut();
+        let multiplexer = multiplexer.as_mut().expect("the backend serves");
+        let mut scratch = seat.home.scratch.borrow_mut();
+        while let Poll::Ready(count) = socket.process.poll_read(cx, &mut scratch)? {
+            self.is_stalled.set(false);
+            let deliver = |it: Waiter, answer| drop(it.client.map(|it| it.send(answer)));
+            if multiplexer.receive(&scratch[..count], deliver).map_err(io::Error::other)? {
+                seat.home.rouse();
+            }
+        }
+        if seat.mailbox.preempt.take().is_some() {
+            multiplexer.find_blockers();
+        }
+        multiplexer.prepare_write(cx.waker());
+        while !multiplexer.outgoing.is_empty()
+            && let Poll::Ready(count) = socket.poll_write(cx, &multiplexer.outgoing)?
+        {
+            multiplexer.outgoing.drain(..count);
+        }
+        Ok(())
+    }
+
+    /// Lets go of clients that have waited too long, and of unused snapshots. Returns whether the lane is still wanted.
+    fn look_over(&self, home: &EventLoop, now: Duration) -> bool {
+        let mut multiplexer = self.multiplexer.borrow_mut();
+        let multiplexer = multiplexer.as_mut().expect("the backend serves");
+        self.dismiss_overdue(multiplexer, now);
+        multiplexer.release_snapshots();
+        let (unused_for, is_needed) = (self.unused_for(now), home.pool.borrow().is_starved(now));
+        if multiplexer.is_in_use() {
+            // Its transactions are evicted when they would be if each had a backend.
+            !is_needed || unused_for < STALLED_AFTER || self.leaving.get() > 0
+        } else {
+            !self.is_retired.get() && unused_for < if is_needed { PATIENCE } else { IDLE_TIME_MAX }
+        }
+    }
+}

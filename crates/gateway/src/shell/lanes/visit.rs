@@ -1,0 +1,104 @@
+//! A client's side of a lane: entering it, asking it, and leaving it.
+
+use std::pin::pin;
+use std::rc::Rc;
+
+use interlock_link::lane::Reason;
+use interlock_replicator::Standing;
+
+use super::{Lane, Lanes};
+use crate::conversation::Need;
+use crate::lane::Opening;
+use crate::shell::client::Client;
+use crate::shell::lease::{LanePass, PoolRole};
+use crate::shell::now;
+use crate::stats::Fallback;
+
+/// A transaction's stay in a lane.
+pub struct Visit {
+    lane: Rc<Lane>,
+    /// How the transaction began, until it falls back.
+    opening: Option<Opening>,
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        self.lane.visits.update(|it| it - 1);
+        if self.opening.is_none() {
+            // Its backend has yet to take the snapshot over.
+            self.lane.used_at.set(now());
+            self.lane.leaving.update(|it| it - 1);
+        }
+    }
+}
+
+impl Client<'_> {
+    /// Begins the transaction that needs a backend in a lane instead. Returns false if it needs the backend after all.
+    pub(in crate::shell) async fn enter_lane(&mut self, role: &PoolRole) -> bool {
+        let Some((lane, opening)) = self.choose_lane(role) else { return false };
+        let pass = LanePass::take(self.seat, role, self.purpose());
+        let Some(pass) = self.during(Need::Backend, pin!(pass)).await else { return true };
+        if pass.is_none() {
+            self.shed();
+        } else if self.conversation.fits_lane() {
+            // That is asked again, since a cancel may have put the client's next transaction in this one's place.
+            lane.visits.update(|it| it + 1);
+            self.lane = Some(Visit { lane, opening: Some(opening) });
+            self.conversation.enter_lane();
+            self.ask_lane().await;
+        }
+        true
+    }
+
+    fn choose_lane(&self, role: &PoolRole) -> Option<(Rc<Lane>, Opening)> {
+        let (home, session) = (&self.seat.home, self.conversation.session());
+        let may_enter = home.shared.config.shared_lane
+            && role.may_use_lanes
+            && !self.contender.needs_backend()
+            && self.attachment.replicator.standing() == Standing::Online;
+        let (text, is_reusable) = may_enter.then(|| self.conversation.lane_opening())??;
+        let opening = Opening::of((role.key, session.settings(), text));
+        let mut predictor = home.lanes.predictor.borrow_mut();
+        let is_promising = (is_reusable || predictor.is_repeated(opening))
+            && predictor.admits(opening)
+            && self.conversation.fits_lane();
+        is_promising.then(|| Lanes::find(home, role, session, now()))?.map(|it| (it, opening))
+    }
+
+    pub(in crate::shell) async fn ask_lane(&mut self) {
+        let lane = self.lane.as_ref().expect("a transaction keeps its lane").lane.clone();
+        let (number, answer) = {
+            let (number, question) = self.conversation.lane_question();
+            (number, lane.ask(question, now()))
+        };
+        if let Some(answer) = self.during(Need::Lane, answer).await
+            && (self
+                .conversation
+                .lane_answered(number, answer.map_err(|_| lane.reason_for_silence()))
+                || self.lock_for_lane().await)
+        {
+            self.seat.home.stats().lane_statements += 1;
+        }
+    }
+
+    /// Counts a fallback. Lets go of the lane once the transaction has left it, and of its turns if it has ended there.
+    pub(in crate::shell) fn follow_visit(&mut self) {
+        let Some(visit) = &mut self.lane else { return };
+        if let Some(reason) = self.conversation.take_fallback()
+            && let Some(opening) = visit.opening.take()
+        {
+            let home = &self.seat.home;
+            visit.lane.leaving.update(|it| it + 1);
+            home.stats().record_fallback(reason);
+            if !matches!(reason, Fallback::LaneStalled | Fallback::LaneEnded) {
+                let was_slow = reason == Fallback::Refused(Reason::Slow);
+                home.lanes.predictor.borrow_mut().fell_back(opening, was_slow);
+            }
+        }
+        let has_left = self.lane.take_if(|_| !self.conversation.is_in_lane()).is_some();
+        if has_left && !self.has_backend() && !self.conversation.has_handed_off() {
+            self.count_losses();
+            self.contender.ended(&self.attachment.hot);
+        }
+    }
+}

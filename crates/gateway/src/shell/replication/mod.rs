@@ -1,0 +1,176 @@
+//! Serves a connection with `replication=database`: PostgreSQL's logical replication protocol.
+//!
+//! It has two backends of its own, outside the pools. One runs the client's SQL, and can only read. The
+//! other manages slots and reads the feed. `crates/feed/README.md` has the argument.
+
+mod commands;
+mod consumer;
+mod control;
+mod sql;
+mod streaming;
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use interlock_feed::command::Command;
+use interlock_replicator::{Standing, Unavailable};
+use interlock_wire::backend::{Status, put_ready_for_query};
+use interlock_wire::frontend::Request;
+use interlock_wire::startup::Startup;
+use interlock_wire::{Diagnostic, Severity};
+use interlock_writeset::Position;
+use nix::sys::signal::Signal;
+use tokio::time::{sleep, timeout};
+
+use self::consumer::Consumer;
+use self::control::Control;
+use self::sql::SqlBackend;
+use super::event_loop::Seat;
+use super::login::Stream;
+use super::process::Process;
+use super::{Attachment, Counted, now};
+use crate::conversation::Drain;
+use crate::errors;
+
+/// Replication connections of one member, whose backends come out of its spare ones. More get `53300`.
+pub const CONNECTIONS_MAX: usize = 10;
+
+/// How often a connection looks whether it must end.
+const WATCH_PERIOD: Duration = Duration::from_millis(50);
+
+/// A member that has not been online for this long sends its consumers to the others.
+const OFFLINE_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// How long each step of closing may take.
+const CLOSE_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// A replication connection that has logged in.
+pub struct Permit<'a> {
+    pub startup: Startup,
+    pub _place: Counted<'a>,
+}
+
+enum Failure {
+    /// It ends only the command.
+    Error(Diagnostic),
+    Fatal(Diagnostic),
+    ClientGone,
+}
+
+type Result<T> = std::result::Result<T, Failure>;
+
+impl From<interlock_feed::Error> for Failure {
+    fn from(error: interlock_feed::Error) -> Self {
+        Self::Error(Diagnostic::new(error.sqlstate, error.message))
+    }
+}
+
+struct Session<'a> {
+    attachment: &'a Attachment,
+    control: &'a Control,
+    client: &'a mut Consumer,
+    sql: SqlBackend,
+    pid: i32,
+    /// The transaction that is open in `sql` is ours, and keeps an exported snapshot alive.
+    is_exporting: bool,
+    /// The furthest that the client has confirmed of the slot that it is reading.
+    confirmed: Position,
+}
+
+pub async fn serve(
+    seat: &Seat,
+    attachment: &Attachment,
+    (role, permit): (u32, Box<Permit<'_>>),
+    stream: Stream,
+    greeting: Vec<u8>,
+) {
+    let mut client = Consumer::new(stream, greeting);
+    let served = async {
+        let control = &Control::connect(&seat.home.shared.config).await?;
+        let sql = SqlBackend::open(&seat.home, &permit.startup, role, &mut client).await?;
+        let (process, pid) = (sql.process(), seat.cancel_key().pid.cast_signed());
+        let (client, is_exporting, confirmed) = (&mut client, false, Position(0));
+        let mut session =
+            Session { attachment, control, client, sql, pid, is_exporting, confirmed };
+        let ended = tokio::select! {
+            ended = session.run() => ended,
+            error = watch(seat, attachment, control, &process) => Err(Failure::Fatal(error)),
+        };
+        let _ = timeout(CLOSE_TIME_MAX, session.stop_reading()).await;
+        tokio::task::spawn_local(async move { process.end().await });
+        ended
+    };
+    if let Err(Failure::Error(error) | Failure::Fatal(error)) = served.await {
+        error.put(&mut client.out, Severity::Fatal);
+    }
+    let _ = timeout(CLOSE_TIME_MAX, client.close()).await;
+}
+
+/// Passes cancels on, until the connection must end. Then says why.
+async fn watch(
+    seat: &Seat,
+    attachment: &Attachment,
+    control: &Control,
+    sql: &Process,
+) -> Diagnostic {
+    let mut online_at = now();
+    let reason = loop {
+        sleep(WATCH_PERIOD).await;
+        if attachment.ended.load(SeqCst) || seat.home.shared.drain() != Drain::No {
+            break errors::shutting_down();
+        }
+        if seat.mailbox.presence.is_terminated(&attachment.terminations, None) {
+            break errors::terminated();
+        }
+        match attachment.replicator.standing() {
+            Standing::Online => online_at = now(),
+            standing if now() - online_at > OFFLINE_TIME_MAX => break offline(standing),
+            _ => {}
+        }
+        if seat.mailbox.cancel.take() {
+            sql.signal(Signal::SIGINT);
+            control.cancel().await;
+        }
+    };
+    control.cancel().await;
+    reason
+}
+
+fn offline(standing: Standing) -> Diagnostic {
+    Diagnostic::new("57P03", format!("this member is {standing}"))
+        .hint("Connect to another member.")
+}
+
+impl Session<'_> {
+    async fn run(&mut self) -> Result<()> {
+        loop {
+            let status = if self.is_exporting { Status::Idle } else { self.sql.status };
+            put_ready_for_query(&mut self.client.out, status);
+            let message = self.client.next_message().await?;
+            let text = match consumer::decode(&message)? {
+                Request::Query { text } => text,
+                Request::Terminate => return Ok(()),
+                _ => {
+                    let message = "only simple queries are supported in a replication connection";
+                    return Err(Failure::Fatal(Diagnostic::new("08P01", message)));
+                }
+            };
+            match self.serve_query(text).await {
+                Err(Failure::Error(error)) => error.put(&mut self.client.out, Severity::Error),
+                served => served?,
+            }
+        }
+    }
+
+    async fn serve_query(&mut self, text: &[u8]) -> Result<()> {
+        if std::mem::take(&mut self.is_exporting) {
+            self.sql.row::<0>("ROLLBACK").await?;
+        }
+        let synchronized = self.attachment.replicator.synchronize().await;
+        synchronized.map_err(|Unavailable(standing)| Failure::Fatal(offline(standing)))?;
+        match Command::parse(&String::from_utf8_lossy(text))? {
+            Some(command) => self.obey(command).await,
+            None => self.sql.relay(text, self.client).await,
+        }
+    }
+}

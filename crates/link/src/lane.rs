@@ -1,0 +1,273 @@
+//! What the gateway and a lane say to each other.
+//!
+//! A lane is a backend that runs the simple statements of many clients, and writes nothing. Each
+//! protocol message of type [`MESSAGE_TYPE`] holds a [`Ticket`], and one [`Request`] or one [`Reply`].
+
+use std::collections::BTreeMap;
+
+use interlock_changes::keys;
+use interlock_writeset::{Claim, HeldLocks, Position, WriteSet, codec};
+use serde::{Deserialize, Serialize};
+
+pub use crate::lane_locks::{Locking, Needs};
+use crate::{HandOff, Resume, Writes};
+
+/// PostgreSQL uses this message type in neither direction.
+pub const MESSAGE_TYPE: u8 = b'l';
+
+/// What an [`Adoption`](crate::Adoption) may ask of a backend besides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Duty<'a> {
+    /// Become a lane for this role and these settings. The call never returns.
+    Serve,
+    /// Have the next transaction go on from a lane, after its first utility statement. The next adoption calls that off.
+    #[serde(borrow)]
+    Continue(Continuation<'a>),
+}
+
+/// A transaction that leaves its lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Continuation<'a> {
+    /// The [`Done::exported`] of its snapshot, or nothing if its first statement has fallen back.
+    pub snapshot: &'a [u8],
+    pub began: Timestamp,
+    /// What came with the [`Reply::FallBack`], if there was one.
+    pub drawn: &'a [u8],
+    /// Its [`Buffer::written`].
+    #[serde(serialize_with = "codec::as_bytes")]
+    pub written: &'a [u8],
+    pub locks: Option<HeldLocks>,
+}
+
+/// Numbers a request. Its reply has the same number.
+pub type Ticket = u64;
+
+/// Names what a lane keeps for one transaction. Later ones have larger numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SnapshotId(pub u64);
+
+/// What `now()` returns in a transaction, as PostgreSQL stores it.
+pub type Timestamp = i64;
+
+/// `Run` and `FindBlockers` get one reply each, in any order. The others get none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request<'a> {
+    /// Gives a statement a number. A parameter type of 0, or a missing one, is inferred.
+    Define {
+        statement: u32,
+        text: &'a [u8],
+        parameter_types: Vec<u32>,
+    },
+    Forget {
+        statement: u32,
+    },
+    #[serde(borrow)]
+    Run(Run<'a>),
+    /// These transactions have ended, or have left.
+    Release(Vec<SnapshotId>),
+    /// Asks which transactions are in the way of an applier.
+    FindBlockers,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run<'a> {
+    pub statement: u32,
+    /// Without one, the statement sees all that is visible now.
+    pub snapshot: Option<SnapshotId>,
+    /// Without one, the transaction begins now.
+    pub began: Option<Timestamp>,
+    /// The body of the client's Bind, after its two names.
+    #[serde(serialize_with = "codec::as_bytes")]
+    pub bind: &'a [u8],
+    /// Whether the reply is to describe the parameters, ahead of its BindComplete, and the portal.
+    pub describes: bool,
+    /// The statement is all of its transaction, so the lane keeps nothing that would need a `Release`.
+    pub is_last: bool,
+    pub locking: Locking,
+    /// The part of the session's state that follows its settings: what `currval` answers.
+    #[serde(serialize_with = "codec::as_bytes")]
+    pub sequences: &'a [u8],
+    /// The transaction's [`Buffer::written`].
+    #[serde(serialize_with = "codec::as_bytes")]
+    pub written: &'a [u8],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply<'a> {
+    #[serde(borrow)]
+    Done(Done<'a>),
+    /// An ordinary backend must run the statement. It has had no effect, but for drawing these values of
+    /// sequences, which that backend uses.
+    FallBack(Reason, &'a [u8]),
+    Blockers(Vec<SnapshotId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Done<'a> {
+    pub snapshot: SnapshotId,
+    /// The snapshot in the form that a [`Continuation`] takes. It is empty if an earlier reply had the same.
+    #[serde(serialize_with = "codec::as_bytes")]
+    pub exported: &'a [u8],
+    /// The position that the snapshot sees, at which the transaction counts as having begun.
+    pub position: Position,
+    pub began: Timestamp,
+    /// For the client: up to CommandComplete.
+    #[serde(serialize_with = "codec::as_bytes")]
+    pub messages: &'a [u8],
+    /// Some [`Part`]s. Each takes the place of the transaction's earlier one for its relation.
+    #[serde(serialize_with = "codec::as_bytes")]
+    pub parts: &'a [u8],
+    /// Whether the transaction has written or locked any row by now.
+    pub has_written: bool,
+    /// What the statement adds to the log of its transaction, in the lane's own format.
+    #[serde(serialize_with = "codec::as_bytes")]
+    pub written: &'a [u8],
+    pub needs: Needs,
+    /// The session's next [`Run::sequences`], if the statement has drawn any value.
+    pub sequences: Option<&'a [u8]>,
+}
+
+/// All that a write set holds about one table or sequence.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part<'a> {
+    pub relation: u32,
+    pub name: &'a str,
+    pub claims: Vec<Claim>,
+    /// Those on a table that each count from a statement's own snapshot.
+    pub late_claims: Vec<(Position, Claim)>,
+    /// For a sequence, the position from which its claims are checked.
+    pub drawn_at: Option<Position>,
+    #[serde(serialize_with = "codec::as_bytes")]
+    pub changes: &'a [u8],
+}
+
+impl<'a> Part<'a> {
+    /// Appends it, after its length.
+    pub fn put(&self, out: &mut Vec<u8>) {
+        let at = out.len() + size_of::<u32>();
+        out.resize(at, 0);
+        codec::encode_into(self, out);
+        let length = (out.len() - at) as u32;
+        out[at - size_of::<u32>()..at].copy_from_slice(&length.to_le_bytes());
+    }
+
+    fn take(bytes: &mut &'a [u8]) -> Option<Self> {
+        let (length, rest) = bytes.split_first_chunk()?;
+        let encoded;
+        (encoded, *bytes) = rest.split_at(u32::from_le_bytes(*length) as usize);
+        Some(codec::decode(encoded).expect("a lane has encoded it"))
+    }
+}
+
+/// Why a statement falls back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reason {
+    /// Its plan, its tables or the session's settings do not fit. That lasts until the catalog changes.
+    NotAdmitted,
+    /// It raised an error, or would have.
+    Error,
+    /// It meets its transaction's own writes in a way that a lane cannot follow.
+    OwnWrites,
+    /// Another transaction has written one of its rows or unique values since the snapshot, or is doing so.
+    Rival,
+    /// A schema change came after its snapshot, or wants one of its tables.
+    SchemaChange,
+    /// It took too long, or had too many rows or too large ones.
+    Slow,
+}
+
+impl Reason {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::NotAdmitted => "not_admitted",
+            Self::Error => "error",
+            Self::OwnWrites => "own_writes",
+            Self::Rival => "rival",
+            Self::SchemaChange => "schema_change",
+            Self::Slow => "slow",
+        }
+    }
+}
+
+/// What a transaction has done in a lane.
+#[derive(Clone, Debug, Default)]
+pub struct Buffer {
+    /// For [`Run::began`].
+    pub began: Option<Timestamp>,
+    position: Position,
+    newest: Position,
+    parts: Vec<u8>,
+    has_written: bool,
+    written: Vec<u8>,
+}
+
+impl Buffer {
+    pub fn add(&mut self, done: &Done) {
+        (self.position, self.began) = (done.position, Some(done.began));
+        (self.has_written, self.newest) = (done.has_written, done.needs.seen);
+        self.parts.extend_from_slice(done.parts);
+        self.written.extend_from_slice(done.written);
+    }
+
+    /// For [`Run::written`].
+    pub fn written(&self) -> &[u8] {
+        &self.written
+    }
+
+    /// Whether its commit must be certified.
+    pub fn has_written(&self) -> bool {
+        self.has_written
+    }
+
+    /// What a backend would report at this transaction's commit. The write set goes into `bytes`.
+    pub fn hand_off<'a>(
+        &'a self,
+        tag: &'a str,
+        locks: Option<HeldLocks>,
+        bytes: &'a mut Vec<u8>,
+    ) -> HandOff<'a> {
+        let (mut rest, mut latest) = (&self.parts[..], BTreeMap::new());
+        latest.extend(std::iter::from_fn(|| Part::take(&mut rest)).map(|it| (it.relation, it)));
+        let (sequences, of_tables): (Vec<_>, Vec<_>) =
+            latest.values().partition(|it| it.drawn_at.is_some());
+        let claims = of_tables.iter().flat_map(|it| &it.claims).copied();
+        let of_uses = of_tables.iter().flat_map(|it| &it.late_claims).copied();
+        let of_draws = sequences
+            .iter()
+            .flat_map(|part| part.claims.iter().filter_map(|&it| Some((part.drawn_at?, it))));
+        let set = WriteSet {
+            snapshot: self.position,
+            newest: self.newest,
+            claims: claims.chain([Claim::shared(keys::SCHEMA_EPOCH)]).collect(),
+            late_claims: of_uses.clone().chain(of_draws).collect(),
+            changes: &Vec::from_iter(of_tables.iter().map(|it| it.changes)).concat(),
+            locks,
+            ..WriteSet::default()
+        };
+        bytes.clear();
+        codec::encode_into(&set, bytes);
+        let run_of = |it: &&Part<'a>| (it.claims.len() as u32, it.name);
+        let mut tables: Vec<_> = of_tables.iter().map(run_of).collect();
+        // The epoch belongs to no table, so it is blamed on the last.
+        tables.last_mut().into_iter().for_each(|it| it.0 += 1);
+        tables.extend(
+            of_tables.iter().map(|it| (it.late_claims.len() as u32, it.name)).filter(|it| it.0 > 0),
+        );
+        tables.extend(sequences.iter().map(run_of));
+        let late_from = set.claims.len() as u32;
+        HandOff {
+            write_set: bytes,
+            is_job: false,
+            trial_timeout_ms: None,
+            fence: None,
+            locks,
+            writes: Writes::Unlocked,
+            xid: None,
+            tables,
+            draws: late_from + of_uses.count() as u32..late_from + set.late_claims.len() as u32,
+            resume: Resume { tag, ..Resume::default() },
+            session: None,
+            waiter: None,
+        }
+    }
+}

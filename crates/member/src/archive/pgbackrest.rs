@@ -1,0 +1,213 @@
+//! The `pgbackrest` program: its command lines, and what its `info` prints.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+
+use nix::sys::signal::Signal;
+use serde::Deserialize;
+
+use crate::error::{Context, Error, Result, failed};
+use crate::postgres::Postgres;
+
+/// The status of a stanza whose repository could not be read.
+const STATUS_UNREADABLE: u32 = 99;
+
+/// `archive-get` takes the version and the system identifier from a `pg_control`. So that WAL can be read
+/// before anything is restored, each backup has the start of that file in an annotation of this name.
+const CONTROL_ANNOTATION: &str = "pg_control";
+
+/// The size of `pg_control`, and of the part of it that can be other than zeros.
+const CONTROL_BYTES: usize = 8192;
+const CONTROL_BYTES_USED: usize = 512;
+
+/// pgBackRest, with the operator's settings for it.
+pub struct PgBackRest {
+    program: PathBuf,
+    config: PathBuf,
+}
+
+/// One stanza, as `info` describes it.
+#[derive(Clone, Deserialize)]
+pub struct StanzaInfo {
+    pub name: String,
+    /// Oldest first.
+    #[serde(rename = "backup")]
+    pub backups: Vec<BackupInfo>,
+    archive: Vec<WalInfo>,
+    db: Vec<DatabaseInfo>,
+    status: StatusInfo,
+    #[serde(default)]
+    repo: Vec<RepositoryInfo>,
+}
+
+/// One backup of a stanza.
+#[derive(Clone, Deserialize)]
+pub struct BackupInfo {
+    pub label: String,
+    #[serde(rename = "type")]
+    pub kind: String,
+    /// The segment of WAL in which it ended.
+    pub archive: Ending<String>,
+    pub lsn: Ending<String>,
+    pub timestamp: Ending<i64>,
+    #[serde(default)]
+    annotation: BTreeMap<String, String>,
+    /// Only `info --set` lists these.
+    #[serde(default, rename = "database-ref")]
+    pub databases: Vec<Named>,
+}
+
+/// Where or when a backup ended.
+#[derive(Clone, Deserialize)]
+pub struct Ending<T> {
+    pub stop: T,
+}
+
+/// A database in a backup.
+#[derive(Clone, Deserialize)]
+pub struct Named {
+    pub name: String,
+}
+
+#[derive(Clone, Deserialize)]
+struct WalInfo {
+    max: Option<String>,
+}
+
+#[derive(Clone, Deserialize)]
+struct DatabaseInfo {
+    version: String,
+}
+
+#[derive(Clone, Deserialize)]
+struct RepositoryInfo {
+    status: StatusInfo,
+}
+
+#[derive(Clone, Deserialize)]
+struct StatusInfo {
+    code: u32,
+    message: String,
+}
+
+impl PgBackRest {
+    /// Finds the program on the `PATH`.
+    pub fn find(config: &Path) -> Result<Self> {
+        let path = std::env::var_os("PATH").unwrap_or_default();
+        let mut programs = std::env::split_paths(&path).map(|dir| dir.join("pgbackrest"));
+        let program = programs.find(|it| it.is_absolute() && it.is_file());
+        let missing = || Error::Refused("cannot find pgbackrest on the PATH: install it".into());
+        let config = std::path::absolute(config).on("resolve", config)?;
+        Ok(Self { program: program.ok_or_else(missing)?, config })
+    }
+
+    /// A command that only reads the repository.
+    pub fn reading(&self, verb: &str, stanza: Option<&str>) -> Command {
+        self.with_options(Command::new(&self.program), verb, stanza)
+    }
+
+    /// A command that runs as PostgreSQL's user, and ends with the thread that starts it.
+    pub fn beside(&self, postgres: &Postgres, verb: &str, stanza: Option<&str>) -> Command {
+        let program = postgres.program(&self.program.to_string_lossy(), Signal::SIGKILL);
+        let mut command = self.with_options(program, verb, stanza);
+        if verb != "info" {
+            command.arg(option("lock-path", &postgres.socket_dir().join("pgbackrest")));
+        }
+        command
+    }
+
+    fn with_options(&self, mut command: Command, verb: &str, stanza: Option<&str>) -> Command {
+        command.arg(verb).arg(option("config", &self.config));
+        command.args(stanza.map(|name| format!("--stanza={name}")));
+        command.args([
+            "--log-level-console=off",
+            "--log-level-file=off",
+            "--log-level-stderr=error",
+        ]);
+        match verb {
+            "info" => command.arg("--output=json"),
+            "archive-get" => command.arg("--no-archive-async"),
+            // With a limit of its own, it would drop WAL and report success.
+            "archive-push" => {
+                command.args(["--no-archive-async", "--reset-archive-push-queue-max"])
+            }
+            _ => &mut command,
+        };
+        command
+    }
+}
+
+/// `--name=path`.
+pub fn option(name: &str, path: &Path) -> String {
+    format!("--{name}={}", path.display())
+}
+
+/// The option that annotates a backup of this data directory with its `pg_control`.
+pub fn control_annotation(database: &Path) -> Result<String> {
+    let file = database.join("global/pg_control");
+    loop {
+        // A read can be torn by a write.
+        let [first, second] = [(); 2].map(|()| std::fs::read(&file).on("read", &file));
+        let mut control = first?;
+        if control == second? {
+            control.truncate(CONTROL_BYTES_USED);
+            return Ok(format!("--annotation={CONTROL_ANNOTATION}={}", hex::encode(control)));
+        }
+    }
+}
+
+/// What a command printed if it succeeded, and otherwise its complaint, on one line.
+pub fn outcome(output: &Output) -> Result<String> {
+    if output.status.success() {
+        return Ok(String::from_utf8_lossy(&output.stdout).into_owned());
+    }
+    let complaint = on_one_line(&String::from_utf8_lossy(&output.stderr));
+    Err(Error::Failed(format!("pgbackrest ended with {}: {complaint}", output.status)))
+}
+
+fn on_one_line(text: &str) -> String {
+    text.split_whitespace().collect::<Vec<_>>().join(" ")
+}
+
+impl StanzaInfo {
+    /// Reads the output of `info`, and leaves out stanzas that do not exist. One that cannot be read is
+    /// an error only if no other can, since each is complete by itself.
+    pub fn parse(json: &str) -> Result<Vec<Self>> {
+        let mut all: Vec<Self> =
+            serde_json::from_str(json).map_err(failed("understand pgbackrest"))?;
+        all.retain(|stanza| !stanza.db.is_empty() || stanza.require_readable().is_err());
+        if all.iter().all(|stanza| stanza.require_readable().is_err()) {
+            all.iter().try_for_each(Self::require_readable)?;
+        }
+        Ok(all)
+    }
+
+    /// Fails if pgBackRest could not read it. It then seems to have no backups, whatever it holds.
+    pub fn require_readable(&self) -> Result<()> {
+        if self.status.code != STATUS_UNREADABLE {
+            return Ok(());
+        }
+        let why = &self.repo.first().map_or(&self.status, |it| &it.status).message;
+        let (name, why) = (&self.name, on_one_line(why));
+        Err(Error::Failed(format!("pgbackrest cannot read the stanza {name}: {why}")))
+    }
+
+    /// The name of the newest segment of WAL in it.
+    pub fn last_segment(&self) -> Option<&str> {
+        self.archive.last()?.max.as_deref()
+    }
+
+    /// A `pg_control` of its database.
+    pub fn control_file(&self) -> Option<Vec<u8>> {
+        let text = self.backups.iter().find_map(|it| it.annotation.get(CONTROL_ANNOTATION))?;
+        let mut control = hex::decode(text).ok()?;
+        control.resize(CONTROL_BYTES, 0);
+        Some(control)
+    }
+
+    /// The major version of its PostgreSQL.
+    pub fn major(&self) -> Option<u32> {
+        self.db.last()?.version.parse().ok()
+    }
+}

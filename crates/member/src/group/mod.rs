@@ -1,0 +1,7 @@
+//! What a member does together with the others, apart from commits and state transfer.
+
+pub mod certificates;
+pub mod extensions;
+pub mod peer_rpc;
+pub mod slots;
+pub mod upgrade;

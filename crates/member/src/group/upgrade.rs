@@ -1,0 +1,92 @@
+//! Rolling upgrades of Interlock: raises the group's format, once every member's release supports it.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use interlock_replicator::FORMAT_NEWEST;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Error, Result, failed};
+use crate::member::Member;
+use crate::{Listing, State, migrations};
+
+/// The name of this release.
+pub const RELEASE: &str = match cfg!(feature = "next-release") {
+    true => concat!(env!("CARGO_PKG_VERSION"), "+next"),
+    false => env!("CARGO_PKG_VERSION"),
+};
+
+/// How often to look for a raise, while one is possible.
+const POLL: Duration = Duration::from_millis(200);
+
+/// The group's format before and after `interlock upgrade finalize`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormatRaise {
+    pub from: u32,
+    pub to: u32,
+}
+
+impl FormatRaise {
+    /// The raise that these members' releases allow, which is none if `from` equals `to`. The error
+    /// says who is in the way. One that does not answer is, since it may be going back.
+    pub fn allowed_by(group: &[Listing]) -> Result<Self, String> {
+        let statuses = || group.iter().filter_map(|listing| listing.status.as_ref());
+        let newest = || statuses().map(|status| status.format_newest);
+        let wanted = newest().max().unwrap_or_default();
+        let from = statuses().filter_map(|status| status.format).max().unwrap_or(wanted);
+        let obstacle = |Listing { id, status }: &Listing| match status {
+            None => Some(format!("member {id} does not answer")),
+            Some(it) if it.format_newest <= from => {
+                Some(format!("member {id} runs {}", it.version))
+            }
+            Some(_) => None,
+        };
+        let obstacles: Vec<_> = group.iter().filter_map(obstacle).collect();
+        match wanted <= from || obstacles.is_empty() {
+            true => Ok(Self { from, to: newest().min().unwrap_or(from).max(from) }),
+            false => Err(format!(
+                "format {wanted} needs every member to run a release that supports it, but {}",
+                obstacles.join(", and ")
+            )),
+        }
+    }
+}
+
+/// Raises the group to the newest format that all its members support, and returns once this member
+/// has applied that.
+pub async fn finalize(member: &Member) -> Result<FormatRaise> {
+    let replicator = member.replicator()?;
+    replicator.synchronize().await.map_err(failed("catch up with the group"))?;
+    let raise = FormatRaise::allowed_by(&member.group().await).map_err(|obstacle| {
+        Error::Refused(format!("cannot finalize: {obstacle}. Start, upgrade or remove those first"))
+    })?;
+    if raise.to > raise.from {
+        // Once the script is in the log, its failure would stop every member.
+        let script = migrations::rehearse(&member.postgres.connect().await?, raise.to).await;
+        let script =
+            script.map_err(|error| Error::Failed(format!("{error}; nothing was finalized")))?;
+        replicator.raise_format(raise.to, &script).await.map_err(|error| {
+            Error::Failed(format!("{error}. It may yet take effect; run this command again"))
+        })?;
+        member.dir.raise_format(raise.to)?;
+    }
+    Ok(raise)
+}
+
+/// Labels the data directory with each format that the group goes on to, so that an older release
+/// refuses it untouched. A group that this release has founded is finalized without being told.
+pub async fn follow(member: &Member) -> Infallible {
+    let step = async || {
+        let (format, label) = (member.replicator()?.format(), member.dir.format()?);
+        if format > label {
+            member.dir.raise_format(format)?;
+        } else if format < label && member.state() == State::Online {
+            finalize(member).await?;
+        }
+        Ok::<_, Error>(format)
+    };
+    while !step().await.is_ok_and(|format| format == FORMAT_NEWEST) {
+        tokio::time::sleep(POLL).await;
+    }
+    std::future::pending().await
+}

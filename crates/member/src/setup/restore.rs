@@ -1,0 +1,127 @@
+//! Founds a group on the database that an archive holds for some moment of the past.
+
+use std::fs::{self, File};
+use std::process::Stdio;
+use std::time::Duration;
+
+use interlock_link::{Batch, Changes};
+use interlock_replicator::CommitContent;
+use interlock_writeset::codec;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio_postgres::types::PgLsn;
+
+use super::existing::{Report, adopt, require_major};
+use super::found::found_with;
+use super::source_settings::SourceSettings;
+use crate::Config;
+use crate::archive::{Archive, PgBackRest, RecordedCommit, RecoveryTarget, RestorePlan, time_of};
+use crate::error::{Context, Error, Result, failed};
+use crate::postgres::{Postgres, SYSTEM_OPTIONS, is_ready, run_to_end};
+use crate::storage::data_dir::{DataDir, INCOMING, RUN};
+
+/// Nothing but recovery may run on the copy, and it is flushed as a whole afterwards.
+const RECOVERY_SETTINGS: [&str; 4] =
+    ["hot_standby=off", "max_worker_processes=0", "autovacuum=off", "fsync=off"];
+
+const POLL: Duration = Duration::from_millis(50);
+
+/// Founds a group of one member on all commits before the target. Returns what it has reached, and
+/// what will not work as it did.
+pub fn found_on_archive(
+    config: &Config,
+    size: usize,
+    archive: &Archive,
+    target: RecoveryTarget,
+) -> Result<Report> {
+    let plan = archive.plan(target, &config.database)?;
+    let RestorePlan { stanza, backup, stop } = &plan;
+    let position = stop.last_kept.position;
+    tracing::info!(stanza = %stanza.name, backup = %backup.label, %position, "restoring");
+    let mut report = found_with(std::slice::from_ref(config), size, |postgres, dir| {
+        require_major(postgres, stanza.major(), &stanza.name)?;
+        let pgbackrest = PgBackRest::find(&archive.pgbackrest_config)?;
+        let mut restore = pgbackrest.beside(postgres, "restore", Some(&stanza.name));
+        restore.arg(format!("--pg1-path={}", dir.shared_path(INCOMING).display()));
+        restore.args([
+            format!("--set={}", backup.label),
+            format!("--target={}", PgLsn::from(stop.lsn)),
+        ]);
+        restore.args([
+            "--type=lsn",
+            "--target-exclusive",
+            "--target-action=promote",
+            "--target-timeline=current",
+        ]);
+        run_to_end(&mut restore, "")?;
+        tracing::info!("replaying the WAL");
+        recover(postgres, dir)?;
+        apply_rest(postgres, &config.database, &plan)?;
+        adopt(config, postgres, &stanza.name, |_| SourceSettings::of_backup(&dir.path(INCOMING)))
+    })?;
+    let describe = |it: &RecordedCommit| format!("position {}, at {}", it.position, time_of(it));
+    let kept = format!(
+        "restored every commit up to {}, from backup {} of stanza {}",
+        describe(&stop.last_kept),
+        backup.label,
+        stanza.name
+    );
+    let omitted = stop.first_omitted.as_ref();
+    let omitted = omitted
+        .map(|it| format!("the first commit left out is {}: {}", describe(it), it.summary()));
+    report.findings.splice(..0, [kept].into_iter().chain(omitted));
+    Ok(report)
+}
+
+/// Runs PostgreSQL on `incoming` until it has reached its target, and shuts it down.
+fn recover(postgres: &Postgres, dir: &DataDir) -> Result<()> {
+    let log = dir.path(RUN).join("recovery.log");
+    let mut command = postgres.server_program(&[], INCOMING);
+    command.args(RECOVERY_SETTINGS.iter().flat_map(|setting| ["-c", setting]));
+    command.stdout(Stdio::null()).stderr(File::create(&log).on("create", &log)?);
+    let mut server = command.spawn().doing("start PostgreSQL")?;
+    let mut has_recovered = false;
+    while server.try_wait().doing("wait for PostgreSQL")?.is_none() {
+        if !has_recovered && is_ready(&dir.path(INCOMING)) {
+            has_recovered = true;
+            let pid = Pid::from_raw(server.id().cast_signed());
+            kill(pid, Signal::SIGINT).map_err(failed("stop PostgreSQL"))?;
+        }
+        std::thread::sleep(POLL);
+    }
+    let said = fs::read_to_string(&log).unwrap_or_default();
+    crate::storage::files::remove(&log)?;
+    if has_recovered && server.wait().is_ok_and(|status| status.success()) {
+        return Ok(());
+    }
+    let last: Vec<_> = said.lines().collect();
+    let last = last[last.len().saturating_sub(12)..].join("\n");
+    Err(Error::Failed(format!("could not replay the WAL; try another --stanza\n{last}")))
+}
+
+/// Applies the commits that shared a batch with the target, and checks the position before and after.
+fn apply_rest(
+    postgres: &Postgres,
+    database: &str,
+    RestorePlan { stop, .. }: &RestorePlan,
+) -> Result<()> {
+    let changes = stop.rest.iter().filter_map(|commit| match &commit.content {
+        CommitContent::Changes(changes) => Some(Changes(changes)),
+        CommitContent::Summary(_) => None,
+    });
+    let (after, upto) = (stop.after, stop.last_kept.position);
+    let batch = codec::encode(&Batch { after, upto, early: changes.collect(), ..Batch::default() });
+    let batch = hex::encode(batch);
+    let script = format!(
+        "SELECT interlock.recover();\n\n\
+         SELECT interlock.apply('\\x{batch}') FROM interlock.recover() AS at WHERE at = {after};\n\n\
+         SELECT position FROM interlock.applied;\n\n"
+    );
+    let values = postgres.run_script_with(SYSTEM_OPTIONS, database, &script)?;
+    match values.first() == Some(&after.to_string()) && values.last() == Some(&upto.to_string()) {
+        true => Ok(()),
+        false => Err(Error::Failed(format!(
+            "recovery gave positions {values:?}, not {after} and {upto}"
+        ))),
+    }
+}

@@ -1,0 +1,123 @@
+//! The first copy: all published tables, as of the snapshot at which the move's slot begins.
+
+use std::pin::pin;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::TryStreamExt;
+use tokio_postgres::Client;
+use tokio_postgres::types::PgLsn;
+
+use crate::connect::Server;
+use crate::destination::{Destination, Stage, Statement, Work, check_inert};
+use crate::replication::{Replication, drop_slot};
+
+/// Rows are committed in chunks of about this size. One is kept in memory until it has committed.
+const CHUNK_BYTES: usize = 8 << 20;
+
+/// A published table. All its parts are SQL.
+pub struct Table {
+    pub name: String,
+    /// With `ONLY`, unless it is partitioned.
+    pub alone: String,
+    columns: String,
+    filter: String,
+}
+
+pub async fn published_tables(old: &Client, publication: &str) -> Result<Vec<Table>> {
+    // Before version 15, the view has no lists of columns and no filters.
+    let sql = "
+        SELECT name, CASE relkind WHEN 'p' THEN name ELSE 'ONLY ' || name END,
+            (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
+             WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+               AND (to_jsonb(t)->'attnames' ? attname::text) IS NOT FALSE),
+            coalesce(to_jsonb(t)->>'rowfilter', 'true')
+        FROM pg_publication_tables t, format('%I.%I', schemaname, tablename) name, pg_class c, pg_namespace n
+        WHERE (pubname, schemaname, tablename, n.oid) = ($1, nspname, relname, relnamespace) ORDER BY name";
+    let rows = old.query(sql, &[&publication]).await?;
+    ensure!(
+        !rows.is_empty(),
+        "the old server has no publication \"{publication}\" with a table in it"
+    );
+    let tables = rows.iter().map(|row| {
+        let (name, columns): (String, Option<_>) = (row.get(0), row.get(2));
+        let columns =
+            columns.with_context(|| format!("cannot move {name}, which has no column"))?;
+        Ok(Table { name, alone: row.get(1), columns, filter: row.get(3) })
+    });
+    tables.collect()
+}
+
+pub async fn check_ready(group: &Client, tables: &[Table]) -> Result<()> {
+    for Table { name, alone, columns, .. } in tables {
+        let rows = group
+            .execute(&format!("SELECT FROM (SELECT {columns} FROM {alone} LIMIT 1) _"), &[])
+            .await;
+        let rows = rows.with_context(|| format!("the group must have the table {name} first"))?;
+        ensure!(rows == 0, "cannot move into {name}, which has rows already");
+        check_inert(group, name).await?;
+    }
+    Ok(())
+}
+
+/// Copies all tables from the start. The snapshot of any earlier try has gone with its process.
+pub async fn all(old: &Server, tables: &[Table], destination: &mut Destination) -> Result<()> {
+    let reader = old.connect().await?;
+    drop_slot(&reader, &destination.slot).await?;
+    // Only what an earlier try has found empty may be emptied again.
+    let begun = async |group: &Client| {
+        Ok(group
+            .query_one("SELECT string_agg(name, ', ') FROM interlock_move.tables", &[])
+            .await?
+            .get(0))
+    };
+    let begun: Option<String> = destination.repeatably(begun).await?;
+    if let Some(names) = begun {
+        let statement = Statement::new(format!("TRUNCATE interlock_move.tables, {names}"));
+        destination.commit(Work::Statements(&[statement]), Stage::Copying).await?;
+    }
+    destination.repeatably(async |group| check_ready(group, tables).await).await?;
+    let note = |it: &Table| {
+        let name = postgres_protocol::escape::escape_literal(&it.alone);
+        Statement::new(format!("INSERT INTO interlock_move.tables VALUES ({name})"))
+    };
+    destination
+        .commit(Work::Statements(&Vec::from_iter(tables.iter().map(note))), Stage::Copying)
+        .await?;
+
+    let mut replication = Replication::connect(old).await?;
+    let create = format!("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput", destination.slot);
+    let [_, start, snapshot] = replication.row(&create).await?;
+    let begin = format!(
+        "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot}'"
+    );
+    reader.batch_execute(&begin).await?;
+    for table in tables {
+        let rows = copy(&reader, table, destination).await.with_context(|| table.name.clone())?;
+        println!("Copied {rows} rows of {}.", table.name);
+    }
+    let start: PgLsn =
+        start.parse().map_err(|_| anyhow!("the old server gave no starting point"))?;
+    destination
+        .commit(Work::Statements(&[]), Stage::Following { lsn: start.into(), changes: 0 })
+        .await
+}
+
+async fn copy(reader: &Client, table: &Table, destination: &mut Destination) -> Result<u64> {
+    let Table { name, alone, columns, filter } = table;
+    let read = format!("COPY (SELECT {columns} FROM {alone} WHERE {filter}) TO STDOUT");
+    let write = format!("COPY {name} ({columns}) FROM STDIN");
+    // PostgreSQL sends each row as one message.
+    let (mut rows, mut chunk, mut count) = (pin!(reader.copy_out(&read).await?), Vec::new(), 0);
+    loop {
+        let row = rows.try_next().await?;
+        chunk.extend_from_slice(row.as_deref().unwrap_or_default());
+        if chunk.len() >= CHUNK_BYTES || row.is_none() && !chunk.is_empty() {
+            destination.commit(Work::Copy(&write, &chunk), Stage::Copying).await?;
+            chunk.clear();
+        }
+        if row.is_none() {
+            return Ok(count);
+        }
+        count += 1;
+    }
+}

@@ -1,0 +1,254 @@
+//! Commits steps in the group, each exactly once.
+//!
+//! Every step also updates the one row of `interlock_move.progress`. After a failure, a write to that
+//! row makes any commit that is still in doubt lose. The row then says whether the step was taken.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Error, Result, bail, ensure};
+use futures_util::SinkExt;
+use tokio::time::error::Elapsed;
+use tokio::time::{sleep, timeout};
+use tokio_postgres::config::LoadBalanceHosts;
+use tokio_postgres::{Client, SimpleQueryMessage};
+
+use crate::connect::{CONNECT_TIME_MAX, Server};
+
+/// A member that takes longer over a step is left for another, which gets twice as long.
+const STEP_TIME_MAX: Duration = Duration::from_secs(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// The old server has fired its triggers and checked its foreign keys. Nobody else writes, so no locks are needed.
+const SETTINGS: &str = "SET session_replication_role = replica; SET interlock.optimistic = on;
+    SET interlock.consistency = synchronized";
+
+const CREATE: &str = "
+    CREATE SCHEMA interlock_move;
+    CREATE TABLE interlock_move.progress (
+        slot text PRIMARY KEY, run int8, connections int8, steps int8, lsn int8, changes int8, has_ended bool);
+    CREATE TABLE interlock_move.tables (name text);
+    INSERT INTO interlock_move.progress
+    VALUES ('interlock_move_' || left(md5(random()::text), 16), 0, 0, 0, NULL, NULL, false)";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Copying,
+    /// All commits up to this address in the old server's WAL are applied, and so many changes of the next.
+    Following {
+        lsn: u64,
+        changes: u64,
+    },
+    /// Only the cleaning up is left.
+    Ended,
+}
+
+pub enum Work<'a> {
+    /// A `COPY ... FROM STDIN`, and its rows.
+    Copy(&'a str, &'a [u8]),
+    Statements(&'a [Statement]),
+}
+
+pub struct Statement {
+    pub sql: String,
+    /// The table in which it must find a row, if it must.
+    pub finds_in: Option<String>,
+}
+
+impl Statement {
+    pub fn new(sql: String) -> Self {
+        Self { sql, finds_in: None }
+    }
+}
+
+pub struct Destination {
+    server: Server,
+    client: Option<Client>,
+    /// Tells this process from any other that works on the move. The last to start wins.
+    run: i64,
+    has_taken_over: bool,
+    steps: i64,
+    pub stage: Stage,
+    /// The name of the move's slot on the old server.
+    pub slot: String,
+}
+
+pub async fn has_begun(group: &Client) -> Result<bool> {
+    Ok(group
+        .query_one("SELECT to_regclass('interlock_move.progress') IS NOT NULL", &[])
+        .await?
+        .get(0))
+}
+
+/// Fails if a write to this table would fire a trigger or a rule, whose effects the old server sends too.
+pub async fn check_inert(group: &Client, table: &str) -> Result<()> {
+    let sql = "
+        SELECT name::text FROM (
+            SELECT tgname, tgrelid, tgenabled FROM pg_trigger WHERE NOT tgisinternal
+            UNION ALL SELECT rulename, ev_class, ev_enabled FROM pg_rewrite) _(name, relation, enabled)
+        WHERE enabled IN ('A', 'R')
+          AND $1::text::regclass IN (SELECT relation::regclass UNION SELECT pg_partition_ancestors(relation))";
+    let Some(row) = group.query(sql, &[&table]).await?.pop() else { return Ok(()) };
+    let name: &str = row.get(0);
+    bail!(
+        "\"{name}\" on {table} would fire again; disable it in the group until the move is complete"
+    )
+}
+
+/// Pauses after an error that another try may not meet, and returns any other.
+async fn survive(error: Error) -> Result<()> {
+    let classes = ["08", "25006", "40", "53", "57"];
+    let is_passing = |it: &tokio_postgres::Error| {
+        it.code().is_none_or(|code| classes.iter().any(|class| code.code().starts_with(class)))
+    };
+    if !error.is::<Elapsed>() && !error.downcast_ref().is_some_and(is_passing) {
+        return Err(error);
+    }
+    tracing::warn!("trying again: {error:#}");
+    sleep(RETRY_PAUSE).await;
+    Ok(())
+}
+
+impl Destination {
+    /// Begins a move, or goes on with the one that is under way. No earlier run can commit afterwards.
+    pub async fn take_over(mut server: Server) -> Result<Self> {
+        // A frozen member accepts connections, and must not be tried first every time.
+        server.config.load_balance_hosts(LoadBalanceHosts::Random);
+        let (client, has_taken_over, steps, slot) = Default::default();
+        let mut this = Self {
+            server,
+            client,
+            run: rand::random(),
+            has_taken_over,
+            steps,
+            stage: Stage::Copying,
+            slot,
+        };
+        this.client = Some(this.client().await?);
+        Ok(this)
+    }
+
+    /// Takes the connection, which is put back only after a success.
+    async fn client(&mut self) -> Result<Client> {
+        loop {
+            if let Some(client) = self.client.take() {
+                return Ok(client);
+            }
+            match timeout(2 * CONNECT_TIME_MAX, self.connect()).await.map_err(Error::from).flatten()
+            {
+                Ok(client) => return Ok(client),
+                Err(error) => survive(error).await?,
+            }
+        }
+    }
+
+    async fn connect(&mut self) -> Result<Client> {
+        let client = self.server.connect().await?;
+        client.batch_execute(SETTINGS).await?;
+        if !self.has_taken_over && !has_begun(&client).await? {
+            client.batch_execute(CREATE).await?;
+        }
+        let sql = "UPDATE interlock_move.progress SET run = $1, connections = connections + 1
+                   WHERE run = $1 OR NOT $2 RETURNING *";
+        let row = client.query(sql, &[&self.run, &self.has_taken_over]).await?.pop();
+        let row = row.context("another run has taken over")?;
+        let number = |name| row.get::<_, Option<i64>>(name).map(i64::cast_unsigned);
+        self.stage = match number("lsn").zip(number("changes")) {
+            _ if row.get("has_ended") => Stage::Ended,
+            Some((lsn, changes)) => Stage::Following { lsn, changes },
+            None => Stage::Copying,
+        };
+        (self.has_taken_over, self.steps, self.slot) = (true, row.get("steps"), row.get("slot"));
+        Ok(client)
+    }
+
+    /// Commits some work together with the stage that it leads to, through whichever member can.
+    pub async fn commit(&mut self, work: Work<'_>, stage: Stage) -> Result<()> {
+        let (step, mut patience) = (self.steps + 1, STEP_TIME_MAX);
+        loop {
+            let client = self.client().await?;
+            if self.steps < step {
+                let tried = timeout(patience, self.try_step(&client, &work, stage)).await;
+                if let Err(error) =
+                    tried.inspect_err(|_| patience *= 2).map_err(Error::from).flatten()
+                {
+                    survive(error).await?;
+                    continue;
+                }
+            }
+            (self.client, self.steps, self.stage) = (Some(client), step, stage);
+            return Ok(());
+        }
+    }
+
+    async fn try_step(&self, client: &Client, work: &Work<'_>, stage: Stage) -> Result<()> {
+        let Self { run, steps, .. } = self;
+        let change = match stage {
+            Stage::Copying => "lsn = NULL".into(),
+            Stage::Following { lsn, changes } => {
+                format!("lsn = {}, changes = {changes}", lsn.cast_signed())
+            }
+            Stage::Ended => "has_ended = true".into(),
+        };
+        let begin = format!(
+            "BEGIN; UPDATE interlock_move.progress SET steps = steps + 1, {change} WHERE (run, steps) = ({run}, {steps})"
+        );
+        ensure!(row_counts(client, &begin).await? == [0, 1], "another run has taken over");
+        match *work {
+            Work::Copy(sql, rows) => {
+                let mut sink = pin!(client.copy_in(sql).await?);
+                sink.send(std::io::Cursor::new(rows.to_vec())).await?;
+                sink.finish().await?;
+            }
+            Work::Statements(statements) => {
+                let sql: String = statements.iter().flat_map(|it| [&it.sql, ";"]).collect();
+                let counts = row_counts(client, &sql).await?;
+                let mut missed = statements.iter().zip(counts).filter(|(_, rows)| *rows == 0);
+                if let Some(table) = missed.find_map(|(it, _)| it.finds_in.as_ref()) {
+                    bail!("the old server has changed a row of {table} that the group lacks");
+                }
+            }
+        }
+        Ok(client.batch_execute("COMMIT").await?)
+    }
+
+    pub async fn is_taken_over(&self) -> bool {
+        let asked = async {
+            let (client, sql) = (
+                self.server.connect().await?,
+                "SELECT FROM interlock_move.progress WHERE run = $1",
+            );
+            let is_other = client.execute(sql, &[&self.run]).await.is_ok_and(|rows| rows == 0);
+            anyhow::Ok(is_other || !has_begun(&client).await?)
+        };
+        asked.await.unwrap_or(false)
+    }
+
+    /// Runs something that does no harm if it is run twice.
+    pub async fn repeatably<T>(&mut self, run: impl AsyncFn(&Client) -> Result<T>) -> Result<T> {
+        loop {
+            let tried = async {
+                match &self.client {
+                    Some(client) => run(client).await,
+                    None => run(&self.server.connect().await?).await,
+                }
+            };
+            match timeout(STEP_TIME_MAX, tried).await.map_err(Error::from).flatten() {
+                Ok(result) => return Ok(result),
+                Err(error) => survive(error).await?,
+            }
+            self.client = None;
+        }
+    }
+
+    pub async fn forget(&mut self) -> Result<()> {
+        let sql = "DROP SCHEMA IF EXISTS interlock_move CASCADE";
+        self.repeatably(async |client| Ok(client.batch_execute(sql).await?)).await
+    }
+}
+
+async fn row_counts(client: &Client, sql: &str) -> Result<Vec<u64>> {
+    let count =
+        |it| if let SimpleQueryMessage::CommandComplete(rows) = it { Some(rows) } else { None };
+    Ok(client.simple_query(sql).await?.into_iter().filter_map(count).collect())
+}

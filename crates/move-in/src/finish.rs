@@ -1,0 +1,75 @@
+//! The end of a move: sees that the old server is no longer written, sets the sequences, and cleans up.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use postgres_protocol::escape::escape_literal;
+use tokio_postgres::Client;
+
+use crate::connect::Server;
+use crate::copy::Table;
+use crate::destination::{Destination, Stage, Statement, Work};
+use crate::replication::drop_slot;
+
+/// How long writers are given to show themselves.
+const WATCH_TIME: Duration = Duration::from_millis(500);
+
+const STILL_WRITTEN: &str =
+    "cannot finish while the old server is being written; stop its writers first";
+
+/// Keeps writers off the old server's tables, so that none can commit behind the last change that is read.
+pub struct Standstill(Client);
+
+impl Standstill {
+    pub async fn begin(old: &Server, tables: &[Table]) -> Result<Self> {
+        let (this, names) =
+            (Self(old.connect().await?), Vec::from_iter(tables.iter().map(|it| &*it.alone)));
+        let lock = format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED; SET lock_timeout = '3s'; LOCK {} IN SHARE MODE",
+            names.join(", ")
+        );
+        let locked = this.0.batch_execute(&lock).await;
+        locked.context("could not keep writers off the old server's tables")?;
+        tokio::time::sleep(WATCH_TIME).await;
+        this.check().await.map(|()| this)
+    }
+
+    /// Fails if a writer is waiting.
+    async fn check(&self) -> Result<()> {
+        let sql = "SELECT FROM pg_locks WHERE NOT granted AND mode <> 'ShareUpdateExclusiveLock'
+                   AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
+        ensure!(self.0.execute(sql, &[]).await? == 0, STILL_WRITTEN);
+        Ok(())
+    }
+
+    /// Every change must have been applied.
+    pub async fn end(self, destination: &mut Destination) -> Result<()> {
+        if destination.stage != Stage::Ended {
+            let sequences =
+                self.sequences().await.context("could not read the old server's sequences")?;
+            self.check().await?;
+            destination.commit(Work::Statements(&sequences), Stage::Ended).await?;
+        }
+        self.0.batch_execute("COMMIT").await?;
+        drop_slot(&self.0, &destination.slot).await?;
+        destination.forget().await
+    }
+
+    /// For each sequence, a statement that sets its namesake in the group, if there is one.
+    async fn sequences(&self) -> Result<Vec<Statement>> {
+        let sql = "SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
+                   WHERE relkind = 'S' AND relpersistence <> 't'";
+        let mut statements = Vec::new();
+        for row in self.0.query(sql, &[]).await? {
+            let name: &str = row.get(0);
+            let state =
+                self.0.query_one(&format!("SELECT last_value, is_called FROM {name}"), &[]).await?;
+            let (name, last, is_called): (_, i64, bool) =
+                (escape_literal(name), state.get(0), state.get(1));
+            statements.push(Statement::new(format!(
+                "SELECT setval(to_regclass({name}), {last}, {is_called})"
+            )));
+        }
+        Ok(statements)
+    }
+}

@@ -1,0 +1,119 @@
+//! Reads the old server's changes, and commits them in the group, many at a time.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use interlock_wire::Fields;
+use interlock_wire::backend::COPY_DATA;
+use interlock_wire::frontend::Request;
+use postgres_protocol::escape::escape_identifier;
+use tokio::time::{Instant, timeout_at};
+
+use crate::connect::Server;
+use crate::destination::{Destination, Stage, Statement, Work};
+use crate::replication::{Replication, free_slot};
+use crate::statements::Tables;
+
+/// A step ends with the first commit after this long, or once it is half full. Only a commit that
+/// does not fit in it is split. A larger step would be a job, which takes longer for each row.
+const GATHER_TIME: Duration = Duration::from_millis(50);
+const STATEMENTS_MAX: usize = 2000;
+const BYTES_MAX: usize = 8 << 20;
+
+/// Follows for ever or, with `ends`, until all that the old server has committed by now is applied.
+pub async fn changes(
+    old: &Server,
+    publication: &str,
+    destination: &mut Destination,
+    ends: bool,
+) -> Result<()> {
+    let Stage::Following { lsn, changes: skipped } = destination.stage else { return Ok(()) };
+    free_slot(&old.connect().await?, &destination.slot).await?;
+    let mut replication = Replication::connect(old).await?;
+    let goal = if ends { flush(&mut replication).await? } else { u64::MAX };
+    // The replication commands know no escapes but doubled quotes.
+    let publication = escape_identifier(publication).replace('\'', "''");
+    let (slot, start) = (&destination.slot, tokio_postgres::types::PgLsn::from(lsn));
+    let command = format!(
+        "START_REPLICATION SLOT {slot} LOGICAL {start} (proto_version '1', publication_names '{publication}')"
+    );
+    replication.send(Request::Query { text: command.as_bytes() }).await?;
+    println!("Following the old server's changes.");
+
+    let mut stream = Stream { lsn, skipped, ..Stream::default() };
+    while stream.lsn < goal {
+        let deadline = Instant::now() + GATHER_TIME;
+        while stream.has_room() {
+            let message = match stream.is_in_commit {
+                true => Ok(replication.until(COPY_DATA).await),
+                false => timeout_at(deadline, replication.until(COPY_DATA)).await,
+            };
+            let Ok(message) = message else { break };
+            stream.take(&message?, destination).await?;
+        }
+        if !stream.statements.is_empty() {
+            let stage = Stage::Following { lsn: stream.lsn, changes: stream.changes };
+            destination.commit(Work::Statements(&stream.statements), stage).await?;
+            (stream.statements, stream.bytes) = Default::default();
+        }
+        replication.confirm(stream.lsn).await?;
+    }
+    Ok(())
+}
+
+/// Has the old server flush its WAL, and returns an address after all its commits so far.
+async fn flush(replication: &mut Replication) -> Result<u64> {
+    let sql = "SET synchronous_commit = local; SELECT pg_logical_emit_message(true, 'interlock', '') - '0/0'";
+    let [end] = replication.row(sql).await?;
+    Ok(end.parse()?)
+}
+
+#[derive(Default)]
+struct Stream {
+    tables: Tables,
+    /// All commits up to here have been read, and so many changes of the next.
+    lsn: u64,
+    changes: u64,
+    is_in_commit: bool,
+    /// An earlier run has applied so many changes of the first commit.
+    skipped: u64,
+    statements: Vec<Statement>,
+    bytes: usize,
+}
+
+impl Stream {
+    fn has_room(&self) -> bool {
+        let share = if self.is_in_commit { 1 } else { 2 };
+        self.statements.len() < STATEMENTS_MAX / share && self.bytes < BYTES_MAX / share
+    }
+
+    async fn take(&mut self, message: &[u8], destination: &mut Destination) -> Result<()> {
+        let mut fields = Fields(message);
+        if fields.byte()? == b'k' {
+            let sent = fields.u64()?;
+            self.lsn = if self.is_in_commit { self.lsn } else { self.lsn.max(sent) };
+            return Ok(());
+        }
+        // Two addresses and a time.
+        fields.take(24)?;
+        match fields.byte()? {
+            b'B' => self.is_in_commit = true,
+            b'C' => {
+                let (_flags, _commit, end) = (fields.byte()?, fields.u64()?, fields.u64()?);
+                self.skipped = self.skipped.saturating_sub(self.changes);
+                (self.lsn, self.changes, self.is_in_commit) = (end, 0, false);
+            }
+            b'R' => self.tables.describe(fields, destination).await?,
+            b'O' | b'Y' => {}
+            kind => {
+                self.changes += 1;
+                if self.changes > self.skipped {
+                    let statement = self.tables.statement(kind, fields)?;
+                    self.bytes += statement.sql.len();
+                    self.statements.push(statement);
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,82 @@
+//! `interlock move-in`: copies a running PostgreSQL's published tables into a group, and follows their changes.
+//!
+//! It is an ordinary client of both, and keeps nothing itself. Each of its commits in the group also
+//! notes how far it has got. So each change is applied once, whichever process or member dies.
+
+mod connect;
+mod copy;
+mod destination;
+mod finish;
+mod follow;
+mod replication;
+mod statements;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+
+use self::connect::Server;
+use self::destination::{Destination, Stage};
+use self::finish::Standstill;
+
+#[derive(Args)]
+pub struct MoveIn {
+    /// The URL of the old server, for a role with REPLICATION that owns the tables
+    #[arg(long, env = "INTERLOCK_MOVE_FROM", hide_env_values = true, value_name = "URL")]
+    from: String,
+    /// The URL of the group, with all its members, for a superuser
+    #[arg(long, env = "INTERLOCK_MOVE_TO", hide_env_values = true, value_name = "URL")]
+    to: String,
+    /// The publication on the old server that names the tables
+    #[arg(long, default_value = "moving")]
+    publication: String,
+    /// End the move, once writes to the old server have stopped: apply the rest, and set the sequences
+    #[arg(long)]
+    finish: bool,
+    /// Use TLS unless a URL says sslmode=disable, and trust the certificates in this file
+    #[arg(long, value_name = "FILE")]
+    tls_root: Option<PathBuf>,
+}
+
+impl MoveIn {
+    pub fn run(self) -> Result<()> {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(self.move_in())
+    }
+
+    async fn move_in(self) -> Result<()> {
+        let old = Server::new("the old server", &self.from, self.tls_root.as_deref())?;
+        let group = Server::new("the group", &self.to, self.tls_root.as_deref())?;
+        let tables = copy::published_tables(&old.connect().await?, &self.publication).await?;
+        let has_begun = destination::has_begun(&group.connect().await?).await?;
+        ensure!(has_begun || !self.finish, "no move is under way");
+        if !has_begun {
+            copy::check_ready(&group.connect().await?, &tables).await?;
+        }
+        let standstill = match self.finish {
+            true => Some(Standstill::begin(&old, &tables).await?),
+            false => None,
+        };
+        let mut destination = Destination::take_over(group).await?;
+        let moved = async {
+            if destination.stage == Stage::Copying {
+                copy::all(&old, &tables, &mut destination)
+                    .await
+                    .context("could not copy the tables")?;
+            }
+            follow::changes(&old, &self.publication, &mut destination, self.finish).await?;
+            standstill
+                .context("this move is ending; run the command with --finish")?
+                .end(&mut destination)
+                .await
+        };
+        match moved.await {
+            Ok(()) => println!("The move is complete. Send the application to the group."),
+            Err(_) if !self.finish && destination.is_taken_over().await => {
+                println!("Another run has taken over.");
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+}

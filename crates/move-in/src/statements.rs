@@ -1,0 +1,170 @@
+//! Turns the messages of `pgoutput` into SQL for the group. Values become literals, and take their columns' types.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, bail};
+use interlock_wire::Fields;
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+use tokio_postgres::Client;
+
+use crate::destination::{Destination, Statement, check_inert};
+
+/// Whether the group's table is partitioned, its primary key, and the columns that no update may set.
+const LAYOUT: &str = "
+    SELECT relkind = 'p',
+        ARRAY(SELECT attname::text FROM pg_attribute JOIN pg_constraint ON conrelid = attrelid
+              WHERE attrelid = c.oid AND contype = 'p' AND NOT condeferrable AND attnum = ANY (conkey)),
+        ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attidentity = 'a')
+    FROM pg_class c WHERE oid = $1::text::regclass";
+
+/// The tables that the old server has described, by their OIDs there.
+#[derive(Default)]
+pub struct Tables(HashMap<u32, Table>);
+
+struct Table {
+    name: String,
+    /// With `ONLY`, unless it is partitioned.
+    alone: String,
+    columns: Vec<Column>,
+    /// It has no key, so a row is found by all its values, and may have twins.
+    is_keyless: bool,
+}
+
+struct Column {
+    name: String,
+    identifies: bool,
+    is_fixed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Value<'a> {
+    Null,
+    Unchanged,
+    Text(&'a str),
+}
+
+impl Value<'_> {
+    fn literal(self) -> String {
+        if let Self::Text(text) = self { escape_literal(text) } else { "NULL".into() }
+    }
+}
+
+fn text<'a>(fields: &mut Fields<'a>) -> Result<&'a str> {
+    Ok(str::from_utf8(fields.string()?)?)
+}
+
+/// Reads a row, and the letter before it.
+fn row<'a>(fields: &mut Fields<'a>) -> Result<Vec<Value<'a>>> {
+    let (_letter, count) = (fields.byte()?, fields.u16()?);
+    let value = |_| match fields.byte()? {
+        b'n' => Ok(Value::Null),
+        b'u' => Ok(Value::Unchanged),
+        _ => {
+            let length = fields.u32()? as usize;
+            Ok(Value::Text(str::from_utf8(fields.take(length)?)?))
+        }
+    };
+    (0..count).map(value).collect()
+}
+
+fn list(items: impl Iterator<Item = String>, separator: &str) -> String {
+    items.collect::<Vec<_>>().join(separator)
+}
+
+impl Tables {
+    /// Takes in a Relation message.
+    pub async fn describe(
+        &mut self,
+        mut fields: Fields<'_>,
+        destination: &mut Destination,
+    ) -> Result<()> {
+        let oid = fields.u32()?;
+        let name = [text(&mut fields)?, text(&mut fields)?].map(escape_identifier).join(".");
+        let has_whole_rows = fields.byte()? == b'f';
+        let layout = destination
+            .repeatably(async |group: &Client| Ok(group.query_one(LAYOUT, &[&name]).await?));
+        let layout =
+            layout.await.with_context(|| format!("the group must have the table {name}"))?;
+        destination.repeatably(async |group| check_inert(group, &name).await).await?;
+        let (key, fixed): (Vec<&str>, Vec<&str>) = (layout.get(1), layout.get(2));
+        let (is_keyless, count) = (has_whole_rows && key.is_empty(), fields.u16()?);
+        let column = |_| {
+            let (is_sent, name, _type) = (fields.byte()? == 1, text(&mut fields)?, fields.take(8)?);
+            let identifies =
+                if has_whole_rows { is_keyless || key.contains(&name) } else { is_sent };
+            Ok(Column {
+                name: escape_identifier(name),
+                identifies,
+                is_fixed: fixed.contains(&name),
+            })
+        };
+        let columns = (0..count).map(column).collect::<Result<_>>()?;
+        let alone = if layout.get(0) { name.clone() } else { format!("ONLY {name}") };
+        self.0.insert(oid, Table { name, alone, columns, is_keyless });
+        Ok(())
+    }
+
+    fn get(&self, fields: &mut Fields) -> Result<&Table> {
+        self.0.get(&fields.u32()?).context("the old server has not described a table")
+    }
+
+    /// The statement for a message of this kind.
+    pub fn statement(&self, kind: u8, mut fields: Fields) -> Result<Statement> {
+        if kind == b'T' {
+            let (count, _options) = (fields.u32()?, fields.byte()?);
+            let names: Result<Vec<_>> =
+                (0..count).map(|_| Ok(&*self.get(&mut fields)?.alone)).collect();
+            return Ok(Statement::new(format!("TRUNCATE {}", names?.join(", "))));
+        }
+        let (table, first) = (self.get(&mut fields)?, row(&mut fields)?);
+        let sql = match kind {
+            b'I' => table.insert(&first),
+            b'U' if fields.0.is_empty() => table.update(&first, &first),
+            b'U' => table.update(&first, &row(&mut fields)?),
+            b'D' => format!("DELETE FROM {} WHERE {}", table.alone, table.condition(&first)),
+            _ => bail!("the old server has sent a message of the unknown kind {kind}"),
+        };
+        Ok(Statement { sql, finds_in: Some(table.name.clone()) })
+    }
+}
+
+impl Table {
+    fn insert(&self, new: &[Value]) -> String {
+        let names = list(self.columns.iter().map(|it| it.name.clone()), ", ");
+        let values = list(new.iter().map(|it| it.literal()), ", ");
+        format!("INSERT INTO {} ({names}) OVERRIDING SYSTEM VALUE VALUES ({values})", self.name)
+    }
+
+    fn update(&self, old: &[Value], new: &[Value]) -> String {
+        let sent = self.columns.iter().zip(new).filter(|it| *it.1 != Value::Unchanged);
+        let (fixed, settable): (Vec<_>, Vec<_>) = sent.partition(|it| it.0.is_fixed);
+        let equal =
+            |(column, value): (&Column, &Value)| format!("{} = {}", column.name, value.literal());
+        let assignments = list(settable.into_iter().map(equal), ", ");
+        // If the old server has drawn a new value for a fixed column, no row is found, and the move stops.
+        let condition = list(fixed.into_iter().map(equal).chain([self.condition(old)]), " AND ");
+        match assignments.is_empty() {
+            true => format!("SELECT FROM {} WHERE {condition}", self.alone),
+            false => format!("UPDATE {} SET {assignments} WHERE {condition}", self.alone),
+        }
+    }
+
+    /// Finds the one row that had these values.
+    fn condition(&self, old: &[Value]) -> String {
+        let tests = self.columns.iter().zip(old).filter(|it| it.0.identifies);
+        let tests = tests.map(|(Column { name, .. }, value)| match value {
+            Value::Null => format!("num_nulls({name}) = 1"),
+            // Some types have no equality, and others hold different values equal.
+            _ if self.is_keyless => format!(
+                "(num_nulls({name}), concat({name}) COLLATE \"C\") = (0, {})",
+                value.literal()
+            ),
+            _ => format!("{name} = {}", value.literal()),
+        });
+        let (tests, alone) = (list(tests, " AND "), &self.alone);
+        match self.is_keyless {
+            true => format!("ctid = (SELECT ctid FROM {alone} WHERE {tests} LIMIT 1) AND {tests}"),
+            false => tests,
+        }
+    }
+}

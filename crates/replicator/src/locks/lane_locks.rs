@@ -1,0 +1,147 @@
+//! The row locks of a transaction in a lane, which has no backend to hold them.
+//! `gateway/src/lane/README.md` has the argument.
+
+use std::cell::Cell;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlock_link::{
+    ClientPid, Grant, Lock, LockAnswer, LockAsk, LockRefusal, LockRelease, LockRequest, LockScope,
+};
+use interlock_locks::claims_of;
+use interlock_writeset::{HeldLocks, Key, LockOwner, Position, Registration};
+
+use super::requests::answer;
+use crate::state::{Shared, next_ticket};
+use crate::{CommitError, Replicator, history};
+
+/// They are held until this is dropped, unless a write set or a backend has taken them over.
+pub struct LaneLocks {
+    shared: Arc<Shared>,
+    /// Its process id is its client's.
+    owner: LockOwner,
+    /// There is one while it holds any.
+    registration: Cell<Option<Registration>>,
+    last_request: Cell<u64>,
+    /// The last request whose statement has been answered. Its client can have done nothing under later ones.
+    last_heard_of: Cell<u64>,
+    /// No commit after this conflicts with one of them.
+    last_conflict: Cell<Position>,
+}
+
+impl Replicator {
+    pub fn lane_locks(&self, client: ClientPid) -> LaneLocks {
+        LaneLocks {
+            shared: self.shared.clone(),
+            owner: LockOwner { pid: client.get(), serial: next_ticket().0 },
+            registration: Cell::default(),
+            last_request: Cell::default(),
+            last_heard_of: Cell::default(),
+            last_conflict: Cell::default(),
+        }
+    }
+}
+
+impl LaneLocks {
+    /// Waits for locks, each with its table's key. Dropping the future leaves the queue.
+    pub async fn acquire(
+        &self,
+        locks: &[(Key, Lock)],
+        timeout: Option<Duration>,
+    ) -> Result<Grant, LockRefusal> {
+        struct Open<'a>(&'a LaneLocks, u64);
+        impl Drop for Open<'_> {
+            fn drop(&mut self) {
+                self.0.release_requests(self.1..=self.1, false);
+            }
+        }
+
+        self.last_request.update(|it| it + 1);
+        let open = Open(self, self.last_request.get());
+        let (mut tables, locks): (Vec<_>, _) = locks.iter().copied().unzip();
+        tables.dedup();
+        let request = LockRequest { tables, ..LockRequest::new(self.owner, open.1, locks) };
+        let grant = match answer(&self.shared, LockAsk::Acquire { request, timeout }).await {
+            LockAnswer::Granted(grant) => grant,
+            LockAnswer::Refused(refusal) => return Err(refusal),
+            answer => unreachable!("a request for locks was answered with {answer:?}"),
+        };
+        if self.registration.get().is_some_and(|it| it != grant.registration) {
+            return Err(LockRefusal::Lost);
+        }
+        std::mem::forget(open);
+        self.registration.set(Some(grant.registration));
+        self.last_conflict.update(|it| it.max(grant.last_conflict));
+        Ok(grant)
+    }
+
+    /// What a write set must name, unless they are lost. If the check `is_exact`, it needs no barrier before it.
+    pub async fn check(&self, is_exact: bool) -> Result<HeldLocks, LockRefusal> {
+        let (owner, last_request) = (self.owner, self.last_request.get());
+        let found = match is_exact && self.shared.locks.lease.has_ended() {
+            true => super::requests::registration(&self.shared, owner, true).await,
+            false => self.shared.locks.lease_of(owner),
+        };
+        let registration = found.map(|it| it.0).filter(|&it| Some(it) == self.registration.get());
+        Ok(HeldLocks {
+            registration: registration.ok_or(LockRefusal::Lost)?,
+            owner,
+            last_request,
+            has_advisory_locks: false,
+            guards_work: true,
+        })
+    }
+
+    /// The key on which a commit after `since` conflicts with one of these locks, which it holds.
+    /// Their grants mostly show that there is none.
+    pub async fn find_rival(
+        &self,
+        since: Position,
+        locks: &[(Key, Lock)],
+    ) -> Result<Option<Key>, CommitError> {
+        if self.last_conflict.get() <= since {
+            return Ok(None);
+        }
+        for run in locks.chunk_by(|one, other| one.0 == other.0) {
+            let claims = run.iter().flat_map(|it| claims_of(it.1)).collect();
+            let search = Box::pin(history::find_rival(&self.shared, since, run[0].0, claims));
+            if let Some(key) = search.await? {
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The client is being told that it has all of them.
+    pub fn note_heard_of(&self) {
+        self.last_heard_of.set(self.last_request.get());
+    }
+
+    /// Leaves them to the write set for which they are being kept.
+    pub fn hand_off(&self) {
+        self.registration.set(None);
+    }
+
+    /// Releases those that no backend has taken over. If there were any, the result waits until the lock
+    /// manager knows, since the client may next tell another that they are free.
+    pub fn release(&self) -> Option<impl Future<Output = ()> + use<>> {
+        let locks = self.registration.take().map(|_| self.shared.locks.clone())?;
+        let had_any = locks.with(|proxy| proxy.knows(self.owner));
+        self.release_requests(self.last_heard_of.get() + 1..=u64::MAX, false);
+        self.release_requests(0..=u64::MAX, true);
+        had_any.then_some(async move { locks.await_confirmation().await })
+    }
+
+    fn release_requests(&self, requests: RangeInclusive<u64>, is_barrier: bool) {
+        let (owner, scope) = (self.owner, LockScope::Transaction);
+        let release = LockRelease { owner, scope, requests, is_barrier };
+        self.shared.locks.with(|proxy| proxy.release(release));
+    }
+}
+
+impl Drop for LaneLocks {
+    fn drop(&mut self) {
+        drop(self.release());
+    }
+}

@@ -1,0 +1,323 @@
+//! Connects the lock manager's cores to the log, the other members and this member's callers.
+//! See `crates/locks/README.md`.
+
+pub mod closed_tables;
+pub mod courier;
+pub mod deputy;
+pub mod hand_offs;
+pub mod lane_locks;
+pub mod local_waits;
+pub mod lock_lease;
+pub mod own_locks;
+pub mod places;
+pub mod requests;
+pub mod screening;
+pub mod service;
+pub mod slow_commits;
+pub mod turn;
+
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use interlock_link::{LockAnswer, LockRefusal, LockRelease};
+use interlock_locks::{LocalWait, Note, Proxy};
+use interlock_peer::{Index, Peer};
+use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Registration, codec};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+
+use crate::locks::closed_tables::Guests;
+use crate::locks::hand_offs::HandOffs;
+use crate::locks::lock_lease::LockLease;
+use crate::locks::slow_commits::SlowCommits;
+use crate::{CommitError, JobError};
+
+/// The peer channel that the lock manager's notes travel on.
+const LOCK_CHANNEL: u8 = 3;
+
+/// Notes to this member's own manager that may wait for it. Further ones are sent again later.
+const OWN_NOTES_MAX: usize = 1024;
+
+/// How long a commit's answer waits for the manager to confirm that its locks are free.
+const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A member does not register while its PostgreSQL has owed the deputy's task an answer for this long.
+/// Each request for a table would only have to wait for its next eviction.
+const DEPUTY_PATIENCE: Duration = Duration::from_secs(1);
+
+type Waiter = oneshot::Sender<LockAnswer>;
+
+/// This member's proxy. Any thread may call it.
+pub struct Locks {
+    this: Weak<Self>,
+    proxy: Mutex<Proxy<Waiter>>,
+    member: MemberId,
+    peer: Peer,
+    own_notes: mpsc::Sender<Note>,
+    probes: watch::Sender<u64>,
+    /// The deputy has something new to do.
+    pub wake_deputy: Notify,
+    /// Whether it holds the table locks that were granted before this member registered.
+    has_tables: watch::Sender<bool>,
+    /// Since when its task has had no answer from PostgreSQL.
+    unanswered_since: Mutex<Option<Instant>>,
+    /// The `Running` key of the last job that was the victim of a deadlock.
+    victims: watch::Sender<Option<Key>>,
+    /// How far into the log the proxy has followed the roster.
+    followed: watch::Sender<Index>,
+    /// What the holder of each key that is held as `Running` waits for.
+    workers: Mutex<Vec<(Key, Awaited)>>,
+    pub hand_offs: Arc<HandOffs>,
+    pub slow_commits: SlowCommits,
+    pub guests: Guests,
+    pub lease: LockLease,
+    /// A backend has been granted a lock after a wait, since flow control last looked.
+    pub has_waited: AtomicBool,
+}
+
+impl Locks {
+    pub fn new(member: MemberId, peer: Peer) -> (Arc<Self>, Inbox) {
+        let (own_notes, own) = mpsc::channel(OWN_NOTES_MAX);
+        let inbox = Inbox { own, others: peer.listen(LOCK_CHANNEL) };
+        let locks = Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            proxy: Mutex::new(Proxy::new(member, rand::random())),
+            member,
+            peer,
+            own_notes,
+            probes: watch::Sender::default(),
+            wake_deputy: Notify::new(),
+            has_tables: watch::Sender::default(),
+            unanswered_since: Mutex::default(),
+            victims: watch::Sender::default(),
+            followed: watch::Sender::default(),
+            workers: Mutex::default(),
+            hand_offs: Arc::default(),
+            guests: Guests::default(),
+            lease: LockLease::default(),
+            slow_commits: SlowCommits::default(),
+            has_waited: AtomicBool::new(false),
+        });
+        (locks, inbox)
+    }
+
+    /// Calls the proxy, and then sends its notes and its answers.
+    pub fn with<R>(&self, call: impl FnOnce(&mut Proxy<Waiter>) -> R) -> R {
+        let mut proxy = self.proxy.lock();
+        let (serial, had_tables) = (proxy.duties.serial(), proxy.duties.is_current());
+        let result = call(&mut proxy);
+        if proxy.duties.serial() != serial {
+            self.wake_deputy.notify_one();
+        }
+        if proxy.duties.is_current() != had_tables {
+            self.has_tables.send_replace(!had_tables);
+        }
+        if proxy.has_note() && !courier::take_notes_of(&self.this) {
+            self.send_notes_of(&mut proxy);
+        }
+        let (answers, probe) = (proxy.take_answers(), proxy.take_probe());
+        let victim = proxy.take_victim();
+        drop(proxy);
+        victim.map(|victim| self.victims.send_replace(Some(victim)));
+        answers.into_iter().for_each(|(waiter, answer)| drop(waiter.send(answer)));
+        probe.map(|probe| self.probes.send_replace(probe));
+        result
+    }
+
+    pub fn send_notes(&self) {
+        self.send_notes_of(&mut self.proxy.lock());
+    }
+
+    /// They are sent under the lock, so that they leave in order.
+    fn send_notes_of(&self, proxy: &mut Proxy<Waiter>) {
+        while let Some((manager, note)) = proxy.next_note() {
+            if manager == self.member {
+                let _ = self.own_notes.try_send(note);
+            } else {
+                self.tell(manager, &note);
+            }
+        }
+    }
+
+    fn tell(&self, to: MemberId, note: &Note) {
+        self.peer.tell(Some(to), LOCK_CHANNEL, codec::encode(note).into());
+    }
+
+    /// Makes the call at once, even if its answer is never awaited.
+    fn ask<Call: FnOnce(&mut Proxy<Waiter>, Waiter)>(
+        &self,
+        call: Call,
+    ) -> impl Future<Output = LockAnswer> + use<Call> {
+        let (waiter, answer) = oneshot::channel();
+        self.with(|proxy| call(proxy, waiter));
+        async { answer.await.unwrap_or(LockAnswer::Refused(LockRefusal::Lost)) }
+    }
+
+    fn release_and_confirm(&self, release: LockRelease) -> impl Future<Output = LockAnswer> {
+        self.ask(|proxy, waiter| {
+            proxy.release(release);
+            proxy.confirm(waiter);
+        })
+    }
+
+    /// Whether another member has wanted this one's locks since the last call.
+    pub fn take_wanted(&self) -> bool {
+        self.proxy.lock().take_wanted()
+    }
+
+    /// This member's registration, as far as the log has been read.
+    pub fn registration(&self) -> Option<Registration> {
+        self.proxy.lock().registration()
+    }
+
+    /// That registration and the end of its lease, unless some of this owner's locks were given up.
+    pub fn lease_of(&self, owner: LockOwner) -> Option<(Registration, Duration)> {
+        let (end, proxy) = (self.lease.end(), self.proxy.lock());
+        Some((proxy.registration().filter(|_| !proxy.has_given_up(owner))?, end))
+    }
+
+    /// Whether this member holds all of the group's table locks. One that has just registered may not.
+    pub fn has_tables(&self) -> bool {
+        *self.has_tables.borrow()
+    }
+
+    pub async fn await_tables(&self) {
+        if !self.has_tables() {
+            let _ = self.has_tables.subscribe().wait_for(|&it| it).await;
+        }
+    }
+
+    pub fn backend_exited(&self, pid: i32) {
+        self.with(|proxy| proxy.exited(pid));
+    }
+
+    /// Keeps a write set's locks for as long as the result lives. Fails if they are lost.
+    pub fn keep(self: &Arc<Self>, held: HeldLocks) -> Result<KeptLocks, CommitError> {
+        if self.with(|proxy| proxy.keep(&held)) {
+            return Ok(KeptLocks { locks: self.clone(), held });
+        }
+        let message = "could not serialize access because its locks were lost";
+        Err(JobError::new("40001", message, None).into())
+    }
+
+    /// Whether a write set's owner has locked any row or table.
+    pub fn has_rows(&self, held: HeldLocks) -> bool {
+        self.with(|proxy| proxy.has_rows(&held))
+    }
+
+    /// Releases the locks of a write set that has its verdict.
+    ///
+    /// The verdict may be known here before the manager has it, as when the leader's disk is slow.
+    /// So this waits for the manager's word, since the client may next tell another that they are free.
+    pub async fn release_decided(&self, held: Option<HeldLocks>, has_committed: bool) {
+        let Some(held) = held else { return };
+        let is_confirmed = self.with(|proxy| {
+            let is_confirmed = proxy.has_manager_read_release_of(&held);
+            proxy.release(LockRelease::of_write_set(&held, has_committed));
+            is_confirmed
+        });
+        if !is_confirmed {
+            self.await_confirmation().await;
+        }
+    }
+
+    /// Waits a while until the manager has done all that it has been told.
+    pub async fn await_confirmation(&self) {
+        let _ = tokio::time::timeout(CONFIRMATION_PATIENCE, self.ask(Proxy::confirm)).await;
+    }
+
+    /// Tells the search for deadlocks, for as long as the result lives, that whoever holds `key`
+    /// as `Running` cannot end before backend `pid` has.
+    pub fn add_worker(self: &Arc<Self>, key: Key, pid: i32) -> WorkerEdge {
+        self.add_edge((key, Awaited::Worker(pid)))
+    }
+
+    /// Likewise, for the worker on this member of the job that holds `other`.
+    pub fn add_job_wait(self: &Arc<Self>, key: Key, other: Key) -> WorkerEdge {
+        self.add_edge((key, Awaited::Job(other)))
+    }
+
+    /// Returns once the job of the transaction that holds `running` is the victim of a deadlock.
+    pub async fn deadlock_of(&self, running: Option<Key>) {
+        let mut victims = self.victims.subscribe();
+        while victims.changed().await.is_ok() {
+            if *victims.borrow_and_update() == running {
+                return;
+            }
+        }
+    }
+
+    fn add_edge(self: &Arc<Self>, edge: (Key, Awaited)) -> WorkerEdge {
+        self.workers.lock().push(edge);
+        WorkerEdge { locks: self.clone(), edge }
+    }
+
+    /// The backends that work for jobs on this member.
+    pub fn worker_pids(&self) -> Vec<i32> {
+        let pid_of =
+            |wait| if let LocalWait::Worker { worker, .. } = wait { Some(worker) } else { None };
+        self.worker_waits().into_iter().filter_map(pid_of).collect()
+    }
+
+    fn worker_waits(&self) -> Vec<LocalWait<i32>> {
+        let edges = self.workers.lock();
+        let pid_of = |awaited| match awaited {
+            Awaited::Worker(pid) => Some(pid),
+            Awaited::Job(_) => None,
+        };
+        let resolve = |&(key, awaited)| {
+            let of_job = || {
+                edges.iter().filter(|it| Awaited::Job(it.0) == awaited).find_map(|it| pid_of(it.1))
+            };
+            match awaited {
+                Awaited::Worker(worker) => Some(LocalWait::Worker { key, worker }),
+                Awaited::Job(_) => Some(LocalWait::Behind { key, worker: of_job()? }),
+            }
+        };
+        edges.iter().filter_map(resolve).collect()
+    }
+}
+
+/// The locks of a transaction that has been handed off. They end when the last of these is dropped.
+pub struct KeptLocks {
+    locks: Arc<Locks>,
+    held: HeldLocks,
+}
+
+impl KeptLocks {
+    /// Fails if the locks have been lost since.
+    pub(crate) fn try_clone(&self) -> Result<Self, CommitError> {
+        self.locks.keep(self.held)
+    }
+}
+
+impl Drop for KeptLocks {
+    fn drop(&mut self) {
+        self.locks.with(|proxy| proxy.let_go(&self.held));
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Awaited {
+    Worker(i32),
+    Job(Key),
+}
+
+pub struct WorkerEdge {
+    locks: Arc<Locks>,
+    edge: (Key, Awaited),
+}
+
+impl Drop for WorkerEdge {
+    fn drop(&mut self) {
+        self.locks.workers.lock().retain(|&it| it != self.edge);
+    }
+}
+
+/// The notes that arrive for this member.
+pub struct Inbox {
+    own: mpsc::Receiver<Note>,
+    others: mpsc::Receiver<(MemberId, Bytes)>,
+}

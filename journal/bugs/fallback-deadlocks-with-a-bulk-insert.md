@@ -1,0 +1,22 @@
+# A transaction that leaves its lane deadlocks with a bulk insert
+
+**State:** mended
+
+**Found by:** [the independent check](../independent-check.md#lanes-the-feed-and-recovery-at-182905ce), which ran the same steps with and without lanes.
+
+**How it shows.** A transaction of the default mode inserts a unique value in a lane. An `INSERT` of many rows on the same member brings the same value, and waits.
+If the first then sends anything that no lane serves, even a `SAVEPOINT`, there is a `40P01`. We saw only the bulk insert get it. On PostgreSQL, and without lanes, that just waits.
+Nothing wrong is stored, and one of the two would get `23505` if both went on.
+
+**Cause,** by reading. A bulk statement writes its later rows before it locks their values. So does an `INSERT` whose only keys are serial. The holder's row in the heap used to stop that write.
+In a lane it has none. The backend that takes it over writes the row, and waits in the index for the statement that waits for its lock.
+
+**Mend.** A transaction that holds its values' locks now passes the uncommitted rows of those who owe locks, when it is taken over. Our first draft passed all uncommitted rows. But one may be an applier's, and the holder would then have seen two rows with one key. The bulk insert then fares as it does
+while the holder stays in its lane or on another member: it goes on after a rollback, and gets `40001` after a commit.
+
+We also thought of a filter in shared memory, of the keys that lanes hold, by which a bulk statement would lock such a row first. That costs every sale, and leaves a race between the look and the write.
+It would have covered what remains: past 8,192 rows a statement also changes and refers to existing rows before it locks them, and the heap lets nobody pass there.
+
+**Also left,** as an independent check found: only the takeover passes such a row. If the holder then updates an indexed column of its own row, the ordinary check waits, and there is still a `40P01`.
+
+**Test.** `transactions::lane_locks::a_holder_leaves_its_lane_past_a_bulk_insert_that_has_written_its_key`.

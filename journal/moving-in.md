@@ -1,0 +1,53 @@
+# Moving in
+
+## The problem
+
+`interlock init --from` takes a stopped server or a backup. All that is written after the backup is left behind, so writes had to stop for a whole copy. Wanted: a first copy, then each change
+exactly once, also when a member dies, and a last step that stops writes for under five seconds.
+
+## The options
+
+Only the last was built.
+
+**1. `CREATE SUBSCRIPTION` on a member.** PostgreSQL's apply worker is a background process, and those cannot hand a write set off. It notes its progress in a replication origin, which is one member's own
+and goes with a local commit that we never make. Its catalog would start a worker on every member. Each of these needs a hook where PostgreSQL has none.
+
+**2. A task of the leader's, with the old server's URL in the log.** It would survive any machine without an operator. But members would then store a password, and open connections to wherever a
+client says. That is a lasting part of the server for something that is done once.
+
+**3. A client of both.** Chosen. It adds nothing to a member, and so costs other groups nothing. Its progress is a row in the group, which every one of its commits updates. If the command itself dies,
+somebody must run it again.
+
+## Why each change is applied once
+
+A step is a chunk of the copy, or some changes. It commits together with the step's number and the old server's address. After any failure the command first *writes* that row through another member.
+A commit that is still on its way then conflicts with that write, so what the row says is final. The same write names the process, which is how a second run, or `--finish`, fences the first.
+The old server is told an address only after it has committed here.
+
+A large transaction is applied in several steps, and the row counts the changes that are done. Keeping it whole would need a spool, and nobody relies on the group yet.
+
+## Smaller decisions
+
+- **A replication connection of our own,** of about 150 lines, since tokio-postgres has none. `pg_logical_slot_peek_binary_changes` would have spared it, but decodes again from the slot's restart point at each call,
+  and exports no snapshot. `pg_recvlogical` confirms what it has written, and not what we have committed.
+- **Changes as SQL with literals.** A literal takes its column's type, so no type needs code. Prepared statements and several connections would be faster, and were not tried.
+- **The last step locks the old tables,** and fails if a writer waits. Making the old database read-only would be safer still, but would change a server that the user may want to go back to.
+- An update or a delete that finds no row stops the move. A subscription would skip it.
+
+## What we got wrong
+
+An independent check found two ways in which a move ended as complete with wrong data. `session_replication_role` does not stop a trigger that is enabled `ALWAYS`, so its rows were doubled. Such triggers and rules
+are now refused. And an update of nothing but a column `GENERATED ALWAYS AS IDENTITY` had nothing to set, and was dropped. It now stops the move, as it did with other columns beside it.
+
+## Figures
+
+Three members, the old server, pgbench and a debug build of the command shared four busy cores. One run, at pgbench's scale 10:
+
+| | |
+|---|---|
+| The first copy, of a million rows, under 1,000 transactions a second | 11.4 s |
+| Behind at that rate, afterwards | 15 kB of WAL |
+| pgbench at its full 2,753 a second, which is 11,000 changes | Caught up 0.5 s after it ended. The limit was not found. |
+| `--finish` | 0.74 s, of which 0.5 s is the watch for writers |
+
+`interlock verify` has no workload for it. Its test kills each member and the command under pgbench, and compares every table. One of those has no key, so a change that was applied twice would show.

@@ -1,0 +1,1 @@
+SELECT count(*) + (SELECT count(*) FROM draft) = 5 * :commits FROM shift;

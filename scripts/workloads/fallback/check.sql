@@ -1,0 +1,1 @@
+SELECT sum(sales) = :commits AND (SELECT count(*) FROM receipt) = :commits FROM place;

@@ -1,0 +1,1 @@
+SELECT sum(clicks) = :commits FROM link;

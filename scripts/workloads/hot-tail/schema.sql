@@ -1,0 +1,1 @@
+\ir ../hot-step/schema.sql

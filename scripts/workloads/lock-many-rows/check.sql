@@ -1,0 +1,1 @@
+SELECT sum(litres) = 12 * :commits FROM valve;

@@ -1,0 +1,1 @@
+SELECT count(*) = :commits FROM weighing;

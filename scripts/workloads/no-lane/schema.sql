@@ -1,0 +1,1 @@
+\ir ../enquiry/schema.sql

@@ -1,0 +1,1 @@
+SELECT sum(points) BETWEEN :commits AND 6 * :commits FROM scoreboard;

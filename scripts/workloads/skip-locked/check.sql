@@ -1,0 +1,1 @@
+SELECT sum(pass) = 20 * :commits FROM frame;

@@ -1,0 +1,1 @@
+SELECT sum(reviews) = :commits FROM patient;

@@ -1,0 +1,1 @@
+SELECT sum(drops) = 2 * :commits AND (SELECT count(*) FROM page) = :commits FROM ink;

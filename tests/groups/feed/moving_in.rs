@@ -1,0 +1,255 @@
+//! `interlock move-in`, by the commands in docs/moving-in.md.
+
+use std::process::{Child, Command, Stdio};
+
+use interlock_tests::{Group, Output, Plain, Session, executable, run, wait_until};
+
+/// A program in the background, which ends with this.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+struct Move {
+    group: Group,
+    old: Session,
+    server: Plain,
+}
+
+impl Move {
+    fn new(members: u64) -> Self {
+        let (group, server) = (Group::start(members), Plain::publisher());
+        Self { group, old: Session::connect(&server.url).unwrap(), server }
+    }
+
+    /// One of the manual's three steps.
+    fn step(&self, number: usize) -> Command {
+        let page = include_str!("../../../docs/moving-in.md");
+        let script =
+            page.split("```").filter_map(|it| it.strip_prefix("sh\n")).nth(number - 1).unwrap();
+        let mut shell = Command::new("bash");
+        shell
+            .args(["-eo", "pipefail", "-c", &script.replace("interlock ", "exec \"$0\" ")])
+            .arg(executable());
+        shell.env("OLD", &self.server.url).env("GROUP", self.group.superuser_url_of_all());
+        shell
+    }
+
+    fn prepare(&self) {
+        run(&mut self.step(1)).succeeds();
+    }
+
+    fn follow(&self) -> Running {
+        Running(self.step(2).spawn().unwrap())
+    }
+
+    fn finish(&self) -> Output {
+        run(&mut self.step(3))
+    }
+
+    fn pgbench(&self, arguments: &[&str]) -> Command {
+        let mut pgbench = Command::new("pgbench");
+        pgbench.args(arguments).arg(&self.server.url).stdout(Stdio::null());
+        pgbench
+    }
+
+    /// Waits until a member has as many rows of a table as the old server has now.
+    fn wait_for_rows(&self, member: u64, table: &str) {
+        let count = format!("SELECT count(*) FROM {table}");
+        self.wait_for(member, &format!("SELECT ({count}) >= {}", self.old.number(&count)));
+    }
+
+    fn wait_until_following(&self) {
+        let sql = "SELECT FROM pg_stat_replication WHERE state IN ('catchup', 'streaming')";
+        wait_until("it follows", || !self.old.run(sql).is_empty());
+    }
+
+    fn wait_for(&self, member: u64, condition: &str) {
+        let url = self.group.superuser_url(member);
+        wait_until(condition, || {
+            Session::connect(&url).and_then(|it| it.try_run(condition)).is_ok_and(|it| it == ["t"])
+        });
+    }
+
+    #[track_caller]
+    fn assert_complete(&self) {
+        let new = self.group.superuser(1);
+        for table in
+            self.old.run("SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND oid >= 16384")
+        {
+            let sql = format!("SELECT count(*), sum(hashtext(t::text)) FROM {table} t");
+            assert_eq!(new.value(&sql), self.old.value(&sql), "{table} differs");
+        }
+        assert_eq!(self.old.number("SELECT count(*) FROM pg_replication_slots"), 0);
+        assert_eq!(new.value("SELECT to_regnamespace('interlock_move')"), "NULL");
+        self.group.assert_identical();
+    }
+}
+
+#[test]
+fn pgbench_keeps_writing_while_members_and_the_command_itself_die() {
+    let moving = Move::new(3);
+    run(&mut moving.pgbench(&["--initialize", "--foreign-keys", "--quiet"])).succeeds();
+    moving.old.run("ALTER TABLE pgbench_history ADD id bigserial");
+    let pgbench =
+        Running(moving.pgbench(&["-n", "-c2", "--rate=200", "--time=3600"]).spawn().unwrap());
+    moving.prepare();
+
+    let first = moving.follow();
+    moving.wait_for(1, "SELECT EXISTS (TABLE pgbench_accounts)");
+    drop(first);
+    let mut second = moving.follow();
+    for member in moving.group.members() {
+        moving.group.kill(member);
+        moving.wait_for_rows(member % 3 + 1, "pgbench_history");
+        moving.group.restart(member);
+        moving.group.wait_online(&moving.group.members());
+    }
+    let mut third = moving.follow();
+    assert!(second.0.wait().unwrap().success());
+    moving.wait_until_following();
+
+    drop(pgbench);
+    wait_until("pgbench has gone", || {
+        moving.old.run("SELECT FROM pg_stat_activity WHERE application_name = 'pgbench'").is_empty()
+    });
+    moving.finish().succeeds();
+    assert!(third.0.wait().unwrap().success());
+    moving.assert_complete();
+    let next = "SELECT nextval('pgbench_history_id_seq')";
+    assert_eq!(moving.group.superuser(2).value(next), moving.old.value(next));
+}
+
+#[test]
+fn every_kind_of_table_and_change_arrives() {
+    let moving = Move::new(2);
+    moving.old.run(
+        r#"CREATE TABLE "it's odd" ("a""b" text PRIMARY KEY, big text, n int GENERATED ALWAYS AS IDENTITY,
+             size int GENERATED ALWAYS AS (length("a""b")) STORED, at timestamptz DEFAULT now(), f float8 DEFAULT random());
+         ALTER TABLE "it's odd" ALTER big SET STORAGE EXTERNAL;
+         CREATE TABLE twins (j json, n numeric, t text); ALTER TABLE twins REPLICA IDENTITY FULL;
+         CREATE TABLE trip (day int PRIMARY KEY) PARTITION BY HASH (day);
+         CREATE TABLE even PARTITION OF trip FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+         CREATE TABLE odd PARTITION OF trip FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+         ALTER TABLE odd REPLICA IDENTITY FULL;
+         CREATE TABLE audit (day int REFERENCES trip ON DELETE CASCADE ON UPDATE CASCADE);
+         ALTER TABLE audit REPLICA IDENTITY FULL;
+         CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (NEW.day); RETURN NEW; END';
+         CREATE TRIGGER noted AFTER INSERT ON trip FOR EACH ROW EXECUTE FUNCTION note();
+         INSERT INTO trip VALUES (1), (2); INSERT INTO "it's odd" VALUES (E'\\.\n\t', repeat('x', 9000))"#,
+    );
+    moving.prepare();
+    let _running = moving.follow();
+    moving.wait_until_following();
+    moving.old.run(
+        r#"INSERT INTO "it's odd" VALUES (E'\\''; DROP TABLE twins; --é'); UPDATE "it's odd" SET "a""b" = "a""b" || '!';
+         UPDATE "it's odd" SET f = f / 3;
+         INSERT INTO twins VALUES ('{}', 1.0, NULL), ('{}', 1.00, ''), ('{}', 1.00, NULL), ('{}', 1.00, NULL);
+         UPDATE twins SET t = 'one' WHERE ctid = '(0,4)'; DELETE FROM twins WHERE t = '';
+         TRUNCATE trip CASCADE; INSERT INTO trip SELECT generate_series(3, 12);
+         UPDATE trip SET day = day + 101; DELETE FROM trip WHERE day > 109"#,
+    );
+    moving.finish().succeeds();
+    moving.assert_complete();
+}
+
+#[test]
+fn a_large_commit_is_taken_up_in_its_middle() {
+    let moving = Move::new(1);
+    moving.old.run("CREATE TABLE stamp (n int); INSERT INTO stamp VALUES (0)");
+    moving.prepare();
+    let root = moving.group.superuser(1);
+    root.run("ALTER TABLE stamp ADD CONSTRAINT obstacle CHECK (n <> 5000)");
+    let mut running = moving.follow();
+    moving.wait_until_following();
+    moving.old.run("INSERT INTO stamp SELECT generate_series(1, 7000)");
+    assert!(!running.0.wait().unwrap().success());
+    assert!(root.number("SELECT count(*) FROM stamp") > 1);
+    root.run("ALTER TABLE stamp DROP CONSTRAINT obstacle");
+    moving.old.run("INSERT INTO stamp VALUES (-1)");
+    moving.finish().succeeds();
+    moving.assert_complete();
+}
+
+#[test]
+fn it_refuses_what_would_lose_rows() {
+    let moving = Move::new(1);
+    moving.old.run("CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1)");
+    moving.prepare();
+    let root = moving.group.superuser(1);
+    moving.finish().fails_with("no move is under way");
+    root.run("INSERT INTO seat VALUES (7)");
+    run(&mut moving.step(2)).fails_with("has rows already");
+    assert_eq!(root.run("DELETE FROM seat RETURNING id"), ["7"]);
+
+    let running = moving.follow();
+    moving.wait_until_following();
+    drop(running);
+    moving.old.run("BEGIN; DELETE FROM seat");
+    moving.finish().fails_with("could not keep writers off");
+    moving.old.run("COMMIT");
+    root.run("DELETE FROM seat");
+    moving.finish().fails_with("that the group lacks");
+}
+
+#[test]
+fn it_logs_in_to_the_old_server_by_password_and_tls() {
+    let moving = Move::new(1);
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let (certificate, root) = (identity.cert.pem(), moving.group.dir().join("root.pem"));
+    std::fs::write(&root, &certificate).unwrap();
+    let rules = "host all plain all trust\nhostssl all owner all scram-sha-256";
+    for (file, text) in [
+        ("server.crt", &*certificate),
+        ("server.key", &identity.signing_key.serialize_pem()),
+        ("pg_hba.conf", rules),
+    ] {
+        moving.old.run(&format!(
+            "COPY (SELECT string_to_table('{text}', E'\\n')) TO PROGRAM 'umask 077; cat >{file}'"
+        ));
+    }
+    moving.old.run("ALTER SYSTEM SET ssl = on");
+    moving.old.run(
+        "SELECT pg_reload_conf(); CREATE ROLE owner LOGIN REPLICATION PASSWORD 'secret';
+         CREATE TABLE seat (id serial PRIMARY KEY); ALTER TABLE seat OWNER TO owner; INSERT INTO seat DEFAULT VALUES",
+    );
+    wait_until("it offers TLS", || moving.old.value("SHOW ssl") == "on");
+    moving.prepare();
+    let move_in = |password: &str| {
+        let old = moving.server.url.replace("plain@", &format!("owner:{password}@"));
+        let group = moving.group.superuser_url(1) + "?sslmode=disable";
+        let mut command = Command::new(executable());
+        command.args(["move-in", "--from", &old, "--to", &group, "--tls-root"]).arg(&root);
+        command
+    };
+    run(&mut move_in("wrong")).fails_with("password authentication failed");
+    let _running = Running(move_in("secret").spawn().unwrap());
+    moving.wait_until_following();
+    run(move_in("secret").arg("--finish")).succeeds();
+    moving.assert_complete();
+}
+
+#[test]
+fn it_stops_at_a_trigger_that_would_fire_and_at_a_column_that_it_cannot_set() {
+    let moving = Move::new(1);
+    moving.old.run(
+        "CREATE TABLE ticket (id int PRIMARY KEY GENERATED ALWAYS AS IDENTITY); CREATE TABLE audit (id int);
+         CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (NEW.id); RETURN NEW; END';
+         CREATE TRIGGER noted AFTER INSERT ON ticket FOR EACH ROW EXECUTE FUNCTION note();
+         ALTER TABLE ticket ENABLE ALWAYS TRIGGER noted; INSERT INTO ticket DEFAULT VALUES",
+    );
+    moving.prepare();
+    let root = moving.group.superuser(1);
+    run(&mut moving.step(2)).fails_with("would fire again");
+    root.run("ALTER TABLE ticket DISABLE TRIGGER noted");
+    let mut running = moving.follow();
+    moving.wait_until_following();
+    moving.old.run("UPDATE ticket SET id = DEFAULT");
+    assert!(!running.0.wait().unwrap().success());
+    root.run("ALTER TABLE ticket ALTER id SET GENERATED BY DEFAULT");
+    moving.finish().succeeds();
+    moving.assert_complete();
+}

@@ -1,0 +1,100 @@
+//! What an operator is told, and can still do, when something is amiss.
+
+use std::os::unix::net::UnixDatagram;
+use std::process::Command;
+
+use interlock_tests::{
+    Group, Machine, MemberId, PATIENCE, Session, State, executable, run, wait_until,
+};
+
+#[test]
+fn a_lone_survivor_fails_its_status_and_can_be_backed_up_if_that_is_asked_for() {
+    let group = Group::start(3);
+    group.session(3).run("CREATE TABLE booking AS SELECT 7 AS id");
+    group.operate(3, &["status"]).succeeds();
+    [1, 2].into_iter().for_each(|id| group.kill(id));
+    let status = group.operate(3, &["status"]);
+    assert!(status.stdout.contains("unreachable"));
+    status.fails_with("no majority");
+
+    group.wait_for_state(3, State::Minority);
+    let backup = group.dir().join("backup").display().to_string();
+    group.operate(3, &["backup", &backup]).fails_with("--accept-stale");
+    assert!(
+        group.operate(3, &["backup", &backup, "--accept-stale"]).succeeds().contains("may lack")
+    );
+    let mut restored = Machine::bare();
+    restored.init(&["--from", &backup]).succeeds();
+    restored.start();
+    let url = group.url(3);
+    let password = url.split_once('@').unwrap().0.rsplit_once(':').unwrap().1;
+    assert_eq!(restored.session(password).number("TABLE booking"), 7);
+}
+
+#[test]
+fn a_misspelt_database_stops_the_member_and_costs_it_nothing() {
+    let group = Group::start(3);
+    group.stop(3);
+    let file = group.dev().config_path(MemberId(3));
+    let settings = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(&file, settings.replace("database = \"i", "database = \"I")).unwrap();
+    group.operate(3, &["run"]).fails_with("the group's is \"interlock\"");
+    std::fs::write(&file, settings).unwrap();
+    group.restart(3);
+    group.wait_online(&[3]);
+    assert!(!group.log(3).contains("receiving the database"));
+}
+
+#[test]
+fn the_log_has_refused_logins_and_the_servers_warnings_but_not_a_clients() {
+    let settings =
+        ["postgres.settings.archive_mode=on", "postgres.settings.archive_command=/bin/false"];
+    let group = Group::start_with(1, &settings);
+    group.run("DO $$BEGIN RAISE WARNING 'card 4111'; END$$");
+    assert!(Session::connect(&group.url_as(1, "two%0Alines", "wrong")).is_err());
+    group.superuser(1).run("SELECT pg_switch_wal()");
+    wait_until("the archiver warns", || group.log(1).contains("failed too many times"));
+    let log = group.log(1);
+    let line = log.lines().find(|line| line.contains("refused a login")).unwrap();
+    assert!(line.contains("address=127.0.0.1:") && line.contains("two\\nlines"), "{line}");
+    assert!(!log.contains("card 4111"));
+}
+
+#[test]
+fn a_cap_on_apply_is_in_the_status_while_it_lasts() {
+    let group = Group::start(1);
+    let warning = || group.status(1).warning.unwrap_or_default();
+    group.slow(1, 98765);
+    assert!(warning().contains("98765 commits a second"));
+    group.slow(1, 0);
+    assert!(!warning().contains("commits a second"));
+}
+
+#[test]
+fn a_certificate_can_name_a_load_balancer() {
+    let mut machine = Machine::bare();
+    machine.init(&[]).succeeds();
+    machine.start();
+    machine.wait_for_state(State::Online);
+    machine.interlock(&["certificate", "issue", "new", "--alias", "rail.example"]).succeeds();
+    machine.interlock(&["certificate", "renew", "new/member1.renewal"]).succeeds();
+    let mut check = Command::new("openssl");
+    check.args(["x509", "-noout", "-checkhost", "rail.example", "-in"]);
+    assert!(run(check.arg(machine.path("clients.crt"))).succeeds().contains("does match"));
+}
+
+#[test]
+fn systemd_hears_when_the_member_has_started() {
+    let machine = Machine::bare();
+    machine.init(&[]).succeeds();
+    let socket = UnixDatagram::bind(machine.path("notify")).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    let mut command = Command::new(executable());
+    command.args(["run", "--config"]).arg(machine.path("interlock.toml"));
+    let mut member = command.env("NOTIFY_SOCKET", machine.path("notify")).spawn().unwrap();
+    let mut message = [0; 64];
+    let heard = socket.recv(&mut message);
+    run(Command::new("kill").arg(member.id().to_string())).succeeds();
+    member.wait().unwrap();
+    assert_eq!(&message[..heard.unwrap()], b"READY=1\n");
+}

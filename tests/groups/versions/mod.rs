@@ -1,0 +1,4 @@
+//! The major versions of PostgreSQL: which one a member runs, and what the later ones have added.
+
+mod choice;
+mod newer_features;
