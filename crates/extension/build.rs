@@ -56,12 +56,8 @@ const GUARDED: &str = "
     toast_flatten_tuple
     transformIndexStmt
 
-<<<<<<< HEAD
     ClientAuthentication_hook(_type)?
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
     bytea_output
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     fmgr_builtins
     fmgr_nbuiltins
     PqCommMethods

@@ -37,16 +37,10 @@ use crate::pg::settings::{is_background, is_client};
 use crate::pg::sys::unguarded::{
     standard_ExecutorFinish, standard_ExecutorStart, standard_planner,
 };
-<<<<<<< HEAD
-use crate::pg::{link, rethrow};
-use crate::schema::claims::kept_queries;
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use crate::pg::{link, rethrow};
-=======
 use crate::pg::utility::{self, Utility};
-use crate::pg::{barriers, compat, rethrow};
-use crate::row_locks::{self, ahead, rerun};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+use crate::pg::{compat, rethrow};
+use crate::row_locks::{self, rerun};
+use crate::schema::claims::kept_queries;
 use crate::session::local_ids::{addresses, system_columns};
 use crate::tuning::{executors, memory, small_tables, wal_writer};
 use crate::{lane, schema, sequences, session, write_set};
@@ -220,12 +214,8 @@ unsafe extern "C-unwind" fn process_utility(
             locks::owed::end_streak();
             // The session goes outside, so that its barrier comes before the statement takes any lock.
             session::around_utility(&utility, || schema::run(&utility));
-<<<<<<< HEAD
             locks::owed::settle();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
             lane::take_over::after_utility();
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             locks::first_writer::check();
             session::libraries::redirect_if_loaded();
         });
@@ -308,12 +298,8 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
     before_call(function);
     schema::record::event_triggers::is_of_interest(function)
         || sandbox::needs_hook(function)
-<<<<<<< HEAD
         || session::dblink::needs_hook(function)
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
         || crate::capture::pg_cron::is_unschedule(function)
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         || session::fixed_path::of(function).is_some()
         || oid_watch::forbids_inlining(function)
         || system_columns::forbids_inlining(function)
@@ -418,30 +404,12 @@ unsafe extern "C-unwind" fn planner(
         let kept = pg_sys::panic::pgrx_extern_c_guard(|| kept_queries::copy(query, source, named));
         let system_columns = pg_sys::panic::pgrx_extern_c_guard(|| system_columns::examine(query));
         let writes = schema::record::inlined_writes::declared(&*query);
-<<<<<<< HEAD
-        let news = schema::claims::outdated_plans::news_count();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let was_planning = session::IS_PLANNING.with(|it| std::mem::replace(it, true));
-        let news = schema::claims::outdated_plans::news_count();
-=======
-        let was_planning = statement::IS_PLANNING.with(|it| std::mem::replace(it, true));
         let plan_start =
             pg_sys::panic::pgrx_extern_c_guard(schema::claims::outdated_plans::before_planning);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         let guarded_calls = session::guarded_calls();
-<<<<<<< HEAD
-        let next = PREVIOUS.get().planner.unwrap_or(standard_planner);
-        let plan = session::around_planner(|| {
+        let plan = statement::around_planner(|| {
             system_columns.plan(query, |query| next(query, source, options, params))
         });
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let next = PREVIOUS.get().planner.unwrap_or(standard_planner);
-        let plan = system_columns.plan(query, |query| next(query, source, options, params));
-        session::IS_PLANNING.set(was_planning);
-=======
-        let plan = system_columns.plan(query, |query| next(query, source, options, params));
-        statement::IS_PLANNING.set(was_planning);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         (*plan).dependsOnRole |= session::guarded_calls() != guarded_calls;
         schema::claims::outdated_plans::after_planning(&*plan, plan_start);
         pg_sys::panic::pgrx_extern_c_guard(|| {
@@ -475,14 +443,10 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             let mut plan_start = schema::claims::fresh_plans::plan_start(&*query);
             let news = invalidations::news_count();
             sandbox::before_plan(&*(*query).plannedstmt);
-<<<<<<< HEAD
             locks::owed::at_edge_of(&*query, flags);
             session::copies::before_start(&*query);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
 
             // Settle the snapshot. A barrier, or a query that locks rows, may move it forward.
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             session::before_settings_are_used();
             session::before_query(
                 (*query).plannedstmt.as_ref(),
@@ -566,17 +530,8 @@ unsafe fn executor_run(query: *mut pg_sys::QueryDesc, fetch: compat::Fetch) {
         if (*query).already_executed && is_client() {
             rethrow::hook(|| locks::before_statement(false));
         }
-<<<<<<< HEAD
         session::barriers::note_work();
-        let is_exhaustive = count == 0 && direction == pg_sys::ScanDirection::ForwardScanDirection;
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let is_exhaustive = count == 0 && direction == pg_sys::ScanDirection::ForwardScanDirection;
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
-        let execute = move |query| {
-            let run = || running::around(query, || fetch.run(next, query));
-            ahead::around(query, fetch, barriers::has_message_passed_barrier, run)
-        };
+        let execute = move |query| running::around(query, || fetch.run(next, query));
         let last_release = locks::held::last_release();
         addresses::record_result(query, || {
             if rerun::before_run(query, direction, is_last) {
@@ -673,51 +628,8 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
     }
     match event {
         XactEvent::XACT_EVENT_PRE_COMMIT if is_client() => {
-<<<<<<< HEAD
-            session::on_commit_begun();
-            transaction::caught_conflicts::check();
-            schema::before_client_commit();
-            sequences::before_commit();
-            schema::claims::before_commit();
-            schema::claim_weak_locks();
-            session::before_commit();
-            if !hand_off::is_needed() {
-                transaction::read_committed::release_snapshot();
-                session::before_local_commit();
-            } else if in_place::is_in_procedure()
-                || session::Kept::is_needed()
-                || transaction::statement::has_rest_to_keep()
-            {
-                in_place::commit();
-            } else {
-                link::send_report(&hand_off::encode(session::before_hand_off(), None));
-                schema::claims::fences::on_hand_off();
-                locks::handed_off();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            session::on_commit_begun();
-            transaction::caught_conflicts::check();
-            locks::unlocked::before_commit();
-            schema::before_client_commit();
-            sequences::before_commit();
-            schema::claims::before_commit();
-            schema::claim_weak_locks();
-            session::before_commit();
-            if !hand_off::is_needed() {
-                transaction::read_committed::release_snapshot();
-                session::before_local_commit();
-            } else if in_place::is_in_procedure()
-                || session::Kept::is_needed()
-                || transaction::statement::has_rest_to_keep()
-            {
-                in_place::commit();
-            } else {
-                link::send_report(&hand_off::encode(session::before_hand_off(), None));
-                schema::claims::fences::on_hand_off();
-                locks::handed_off();
-=======
             let is_handed_off = commit::run();
             if is_handed_off {
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
                 return true;
             }
         }

@@ -13,37 +13,15 @@ mod voided;
 
 use std::collections::VecDeque;
 
-<<<<<<< HEAD
-pub use crate::data::blockers::{holders, open_relation};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-pub use crate::data::blockers::{holders, open_relation};
-use crate::data::position;
-=======
-use crate::data::position;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::data::values::{mismatch, well_formed};
 use crate::data::{last_change, position};
 pub use crate::pg::backend::argument;
 use crate::pg::backend::{Local, Scratch};
-<<<<<<< HEAD
 use crate::pg::catalog;
-pub use crate::pg::lock_queue::{awaits_against, holds_against, relation_tag};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-pub use crate::pg::lock_queue::{awaits_against, holds_against, relation_tag};
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::pg::settings::require_applier;
 use crate::tuning::wal_writer;
-<<<<<<< HEAD
-use crate::{schema, sequences, session, sql_function};
-pub use finder::scan_keys;
-use interlock_changes::schema::Name;
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use crate::{schema, sequences, session, sql_function};
-pub use finder::scan_keys;
-=======
 use crate::{feed, schema, sequences, session, sql_function};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+use interlock_changes::schema::Name;
 use interlock_changes::{Change, Row, Rows, stream};
 use interlock_link::{Attempt, Batch, Changes, Fragment, Phase};
 use interlock_writeset::{Position, codec};
@@ -78,19 +56,13 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
         if !is_retry && prefetch::is_worthwhile() {
             Walk::ALL.into_iter().for_each(|walk| applier.prefetch(&batch, walk));
         }
-<<<<<<< HEAD
-        let rest = applier.apply_early(&batch.write_sets);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        applier.apply_all(&batch.early);
-=======
         // A batch that goes alone may set a sequence, which no rollback undoes. So its record goes first.
         let is_next = position::visible() == batch.after;
         if is_next {
             record::write(batch.record);
         }
-        let mut positions = batch.positions.iter().copied().chain(std::iter::repeat(batch.upto));
-        applier.apply_commits(&batch.early, &mut positions);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+        let positions = batch.positions.iter().copied().chain(std::iter::repeat(batch.upto));
+        let rest = applier.apply_early(batch.write_sets.iter().copied().zip(positions));
         position::wait_for(batch.after);
         if position::visible() != batch.after {
             mismatch(format_args!(
@@ -103,13 +75,7 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
             record::write(batch.record);
         }
         applier.drop_snapshot();
-<<<<<<< HEAD
-        applier.apply_all(&rest);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        applier.apply_all(&batch.late);
-=======
-        applier.apply_commits(&batch.late, positions);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+        rest.into_iter().for_each(|(changes, position)| applier.apply_commit(changes, position));
         applier.close();
         feed::record::finish(batch.upto);
         schema::before_commit(batch.upto);
@@ -126,32 +92,18 @@ unsafe fn replay(call: pg_sys::FunctionCallInfo) -> Datum {
     // SAFETY: the function is strict, and takes one `bytea`.
     let fragment: Fragment = well_formed(codec::decode(unsafe { argument(call) }));
     crate::pg::deputy::borrow_the_rest();
-<<<<<<< HEAD
+    feed::record::begin(true);
     let run = || {
         let mut applier = Applier::new(fragment.attempt);
         applier.is_job = true;
         applier.windows_after = Some(0);
-        applier.apply_all(std::slice::from_ref(&fragment.changes));
+        applier.apply_all(fragment.changes);
         applier.close();
     };
     match fragment.attempt {
         Attempt::Trial => crate::capture::disk_reserve::try_piece(run),
         _ => run(),
     }
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    let mut applier = Applier::new(fragment.attempt);
-    applier.is_job = true;
-    applier.windows_after = Some(0);
-    applier.apply_all(&[fragment.changes]);
-    applier.close();
-=======
-    feed::record::begin(true);
-    let mut applier = Applier::new(fragment.attempt);
-    applier.is_job = true;
-    applier.windows_after = Some(0);
-    applier.apply_all(fragment.changes);
-    applier.close();
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     Datum::null()
 }
 
@@ -197,17 +149,20 @@ impl<'a> Applier<'a> {
     }
 
     /// Applies the early write sets, up to the first that must not overtake a late one. Returns the others, in order.
-    fn apply_early(&mut self, write_sets: &[(Changes<'a>, Phase)]) -> Vec<Changes<'a>> {
-        let (mut rest, mut write_sets) = (Vec::new(), write_sets.iter());
-        while let Some(&(changes, phase)) = write_sets.next() {
+    fn apply_early(
+        &mut self,
+        mut write_sets: impl Iterator<Item = ((Changes<'a>, Phase), Position)>,
+    ) -> Vec<(Changes<'a>, Position)> {
+        let mut rest = Vec::new();
+        while let Some(((changes, phase), position)) = write_sets.next() {
             match phase {
-                Phase::Late => rest.push(changes),
+                Phase::Late => rest.push((changes, position)),
                 Phase::Early if rest.is_empty() || self.may_overtake(changes) => {
-                    self.apply_all(&[changes]);
+                    self.apply_commit(changes, position);
                 }
                 Phase::Early => {
-                    rest.push(changes);
-                    rest.extend(write_sets.by_ref().map(|it| it.0));
+                    rest.push((changes, position));
+                    rest.extend(write_sets.by_ref().map(|((changes, _), at)| (changes, at)));
                 }
             }
         }
@@ -226,15 +181,9 @@ impl<'a> Applier<'a> {
         })
     }
 
-    fn apply_commits(
-        &mut self,
-        write_sets: &[Changes<'a>],
-        positions: impl Iterator<Item = Position>,
-    ) {
-        for (&changes, position) in write_sets.iter().zip(positions) {
-            self.apply_all(changes);
-            feed::record::end_commit(position);
-        }
+    fn apply_commit(&mut self, changes: Changes<'a>, position: Position) {
+        self.apply_all(changes);
+        feed::record::end_commit(position);
     }
 
     fn apply_all(&mut self, changes: Changes<'a>) {

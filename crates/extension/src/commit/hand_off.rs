@@ -10,7 +10,7 @@ use crate::capture::transaction::guard::{self, Occasion};
 use crate::capture::transaction::seal::{self, Sealed};
 use crate::capture::transaction::statement::{self, IN_UTILITY, LAST};
 use crate::data::position;
-use crate::locks::{self, last_holders, owed, undecided, unlocked};
+use crate::locks::{self, last_holders, owed, patience, undecided, unlocked};
 use crate::pg::compat;
 use crate::pg::error::{self, refuse};
 use crate::schema::claims::{named_tables, outdated_plans, renames, table_locks};
@@ -93,31 +93,8 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     table_locks::claim_used();
     let draws_from = seal::late_claim_count();
     crate::sequences::claim_draws();
-<<<<<<< HEAD:crates/extension/src/capture/transaction/hand_off.rs
-    let draws_to = with(|it| it.late_claims.len());
-    for lock in with(|it| std::mem::take(&mut it.lock_claims)) {
-        if isolation::is_read_committed() {
-            // Its statements saw the earlier holders' commits, and a lost lock fails it anyway.
-            // A job must not reserve it, since the lock may have been released.
-            super::claim_from(Position::FUTURE, lock, "pg_locks");
-        } else {
-            super::claim(lock, "pg_locks");
-        }
-    }
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/capture/transaction/hand_off.rs
-    let draws_to = with(|it| it.late_claims.len());
-    for lock in with(|it| std::mem::take(&mut it.lock_claims)) {
-        if isolation::is_read_committed() {
-            // Its statements saw the earlier holders' commits, and a lost lock fails it anyway.
-            super::claim_from(Position::FUTURE_RESERVED, lock, "pg_locks");
-        } else {
-            super::claim(lock, "pg_locks");
-        }
-    }
-=======
     let draws = draws_from..seal::late_claim_count();
     last_holders::add_claims();
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/commit/hand_off.rs
     convoy::refuse_job();
     // Even a job that is merely large may wait, with its locks, for another that waits for readers.
     let job = seal::take_job_spec();
@@ -125,83 +102,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     let trial_timeout_ms = trial_timeout_ms();
     let (is_job, locks) = (job.is_some(), locks::held());
 
-<<<<<<< HEAD:crates/extension/src/capture/transaction/hand_off.rs
-    let (write_set, tables, draws) = with(|it| {
-        // Without rows it may have locked no table, for which a move of the epoch would wait.
-        let claims_epoch = it.weight > 0 || job.is_some() || !isolation::is_locking();
-        it.claims.extend(claims_epoch.then_some(Claim::shared(keys::SCHEMA_EPOCH)));
-        let mut set = WriteSet {
-            snapshot,
-            newest: position::newest(),
-            claims: std::mem::take(&mut it.claims),
-            late_claims: it.late_claims.iter().map(|&(from, claim, _)| (from, claim)).collect(),
-            checks: convoy::take_checks(),
-            name: it.name,
-            fence: it.fence,
-            locks,
-            alone: it.alone,
-            job,
-            changes: &it.changes,
-        };
-        crate::locks::patience::date_claims(&mut set);
-        let mut bytes =
-            Vec::with_capacity(it.changes.len() + size_of_val(set.claims.as_slice()) + 64);
-        codec::encode_into(&set, &mut bytes);
-        it.claims = set.claims;
-        // The report is one more copy, and a large transaction should not hold three.
-        it.changes.clear();
-        it.changes.shrink_to(KEPT_BYTES_MAX);
-
-        // The epoch belongs to no table, so it is blamed on the last.
-        let mut tables = std::mem::take(&mut it.tables);
-        match tables.last_mut() {
-            _ if !claims_epoch => {}
-            Some((length, _)) => *length += 1,
-            None => tables.push((1, "".into())),
-        }
-        let late_from: u32 = tables.iter().map(|&(length, _)| length).sum();
-        tables.extend(it.late_claims.iter().map(|(_, _, table)| (1, table.clone())));
-        (bytes, tables, late_from + draws_from as u32..late_from + draws_to as u32)
-    });
-    super::abandoned::before_hand_off(with(|it| it.claims.len() + it.late_claims.len()));
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/capture/transaction/hand_off.rs
-    let (write_set, tables, draws) = with(|it| {
-        it.claims.push(Claim::shared(keys::SCHEMA_EPOCH));
-        let set = WriteSet {
-            snapshot,
-            newest: position::newest(),
-            claims: std::mem::take(&mut it.claims),
-            late_claims: it.late_claims.iter().map(|&(from, claim, _)| (from, claim)).collect(),
-            checks: convoy::take_checks(),
-            name: it.name,
-            fence: it.fence,
-            locks,
-            alone: it.alone,
-            job,
-            changes: &it.changes,
-        };
-        let mut bytes =
-            Vec::with_capacity(it.changes.len() + size_of_val(set.claims.as_slice()) + 64);
-        codec::encode_into(&set, &mut bytes);
-        it.claims = set.claims;
-        // The report is one more copy, and a large transaction should not hold three.
-        it.changes.clear();
-        it.changes.shrink_to(KEPT_BYTES_MAX);
-
-        // The epoch belongs to no table, so it is blamed on the last.
-        let mut tables = std::mem::take(&mut it.tables);
-        match tables.last_mut() {
-            Some((length, _)) => *length += 1,
-            None => tables.push((1, "".into())),
-        }
-        let late_from: u32 = tables.iter().map(|&(length, _)| length).sum();
-        tables.extend(it.late_claims.iter().map(|(_, _, table)| (1, table.clone())));
-        (bytes, tables, late_from + draws_from as u32..late_from + draws_to as u32)
-    });
-    super::abandoned::before_hand_off(with(|it| it.claims.len() + it.late_claims.len()));
-=======
-    let Sealed { write_set, tables, draws } = seal::seal(snapshot, job, locks, draws);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/commit/hand_off.rs
+    let Sealed { write_set, tables, draws } = seal::seal(snapshot, job, locks, draws, patience::date_claims);
     let last = LAST.get();
     let (tag, chain) = (last.tag(), last.chain.map(|chain| chain.begin()));
     codec::encode(&Report::HandOff(HandOff {

@@ -23,7 +23,6 @@ pub fn run() -> bool {
     advisory::on_commit_begun();
     // First what rules a commit out, before any more locks are taken for it.
     transaction::caught_conflicts::check();
-    locks::unlocked::before_commit();
     schema::before_client_commit();
     // Then the last changes and claims, which may be all that makes a hand-off necessary.
     sequences::before_commit();

@@ -2,16 +2,15 @@
 
 use std::ffi::CStr;
 
-use interlock_link::{BOARD_SQL, CLIENTS_BOARD_SQL};
+use interlock_link::{BOARD_SQL, CLIENTS_BOARD_SQL, Rider};
 use interlock_writeset::codec;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use pgrx::{IntoDatum, PgSqlErrorCode, pg_getarg};
 
 use crate::capture::convoy::{
-    BOARD_FUNCTION, UNFIT, begin_rider, is_following, is_running, refuse_at_once, refuse_job,
+    BOARD_FUNCTION, UNFIT, begin_rider, is_running, refuse_at_once, refuse_job,
 };
-use crate::capture::transaction;
-use crate::pg::backend::Local;
+use crate::pg::backend::{Local, now};
 use crate::pg::error::fail;
 use crate::pg::sys;
 use crate::sequences::currval;
@@ -21,7 +20,7 @@ crate::sql_function!("interlock_board", board);
 
 static BOARDING: Local<bool> = Local::new(false);
 
-/// Takes the next rider's sequence memory, and returns the last one's if that has changed.
+/// Takes the next rider, and returns the last one's sequence memory if that has changed.
 unsafe fn board(call: FunctionCallInfo) -> Datum {
     // SAFETY: plain globals, and the function is strict and takes a `bytea`.
     let next = unsafe {
@@ -38,25 +37,22 @@ unsafe fn board(call: FunctionCallInfo) -> Datum {
             fail(code, "only the gateway may run a convoy");
         }
         BOARD_FUNCTION.set((*(*call).flinfo).fn_oid);
-        codec::decode(pg_getarg(call, 0).unwrap_or_default()).unwrap_or_else(|error| {
-            fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
-        })
+        pg_getarg(call, 0).unwrap_or_default()
     };
     if is_running() {
         BOARDING.during(true, finish_rider);
-        transaction::read_committed::after_rider(!is_following());
     }
     begin_rider();
-    let mut left = Vec::new();
+    let (mut left, mut begun_at) = (Vec::new(), None);
     if is_gateways_call() {
+        let next: Rider = codec::decode(next).expect("the gateway has encoded it");
         if currval::take_changed() {
             left = codec::encode(&currval::saved());
         }
-        currval::restore(next);
+        currval::restore(codec::decode(next.sequence_memory).expect("a backend has encoded it"));
+        begun_at = next.begun_at;
     }
-    // SAFETY: it only reads the clock.
-    let now = unsafe { pg_sys::GetCurrentTimestamp() };
-    crate::pg::compat::set_start_times(now, now);
+    crate::session::date_transaction(begun_at.unwrap_or_else(now));
     left.into_datum().expect("bytes are never null")
 }
 

@@ -14,13 +14,6 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, PLpgSQL_execstate, PLpgSQL_function, PLpgSQL_plugin, TransactionId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-<<<<<<< HEAD:crates/extension/src/session/compiled.rs
-use super::settings::{OF_PARSING, Settings};
-use crate::capture::transaction::caught_conflicts::plugin;
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/session/compiled.rs
-use super::settings::{OF_PARSING, Settings};
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/pg/compiled.rs
 use crate::pg::backend::Local;
 use crate::pg::compat;
 use crate::pg::settings::builtin;
@@ -185,6 +178,12 @@ impl State {
             *xmin = if is_valid { compiled.xmin } else { pg_sys::InvalidTransactionId };
         }
     }
+}
+
+/// Where PL/pgSQL looks for its plugin.
+pub fn plugin() -> *mut *mut c_void {
+    // SAFETY: the name is copied, and the variable lives as long as the process.
+    unsafe { pg_sys::find_rendezvous_variable(c"PLpgSQL_plugin".as_ptr()) }
 }
 
 /// PL/pgSQL has room for one plugin, and an operator's debugger or profiler keeps it.

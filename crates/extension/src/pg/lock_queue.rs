@@ -21,21 +21,9 @@ pub fn is_latch(tag: &LOCKTAG) -> bool {
 fn is_brief(tag: &LOCKTAG) -> bool {
     is_latch(tag) || tag.locktag_type == LockTagType::LOCKTAG_SPECULATIVE_TOKEN as u8
 }
-<<<<<<< HEAD
 
 /// A rebuild of a catalog that has itself waited this long for a lock is a rival like any other.
 const REBUILDER_WAIT_MICROS_MAX: i64 = 1_000_000;
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// Locks that are held for one step, such as adding a page to a file, and not until a transaction
-/// ends. Their holder is no rival, and rolling it back would free them no sooner.
-const BRIEF_LOCKS: [LockTagType::Type; 4] = [
-    LockTagType::LOCKTAG_RELATION_EXTEND,
-    LockTagType::LOCKTAG_DATABASE_FROZEN_IDS,
-    LockTagType::LOCKTAG_PAGE,
-    LockTagType::LOCKTAG_SPECULATIVE_TOKEN,
-];
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 /// The tag of the lock on a table or an index.
 pub fn relation_tag(relation: Oid) -> LOCKTAG {
@@ -147,16 +135,7 @@ unsafe fn rivals(call: pg_sys::FunctionCallInfo) -> Datum {
 /// Those in `queue` whom the process `blocked` waits for. `earlier` began to wait before it.
 fn rivals_in(queue: &[LockInstanceData], blocked: i32, earlier: &[i32]) -> Vec<i32> {
     let request = queue.iter().find(|it| it.pid == blocked);
-<<<<<<< HEAD
-    let is_lasting = |it: &&LockInstanceData| !is_brief(&it.locktag);
-    let Some(request) = request.filter(is_lasting) else { return Vec::new() };
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    let is_lasting =
-        |it: &&LockInstanceData| !BRIEF_LOCKS.contains(&it.locktag.locktag_type.into());
-    let Some(request) = request.filter(is_lasting) else { return Vec::new() };
-=======
     let Some(request) = request.filter(|it| !is_brief(&it.locktag)) else { return Vec::new() };
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     ahead_in(queue, request.leaderPid, request.waitLockMode, |it| earlier.contains(&it))
 }
 

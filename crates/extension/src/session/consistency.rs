@@ -179,7 +179,6 @@ fn pass_barrier() {
 /// A pool raises the error of its reset for the sale before it, so that fails only what it reads afterwards.
 pub fn after_set(is_reset: bool) {
     if is_barrier_due() && (isolation::is_read_committed() || !snapshot::has_run()) {
-<<<<<<< HEAD
         tell_of_level();
         if !is_reset {
             pass_barrier();
@@ -193,13 +192,6 @@ pub fn after_set(is_reset: bool) {
             BARRIER_DUE.set(false);
             return STALE.set(Some(Stale::Snapshot));
         }
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        super::tell_gateway(&Report::Synchronized);
-        pass_barrier();
-=======
-        crate::pg::link::tell_gateway(&Report::Synchronized);
-        pass_barrier();
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         SET_IN.set(Some(message_start()));
     }
 }
@@ -239,37 +231,6 @@ fn tell_of_one_snapshot() {
     }
 }
 
-<<<<<<< HEAD
-/// Whether the gateway passes a barrier for each message of this transaction.
-pub fn is_each_statement_synchronized() -> bool {
-    // SAFETY: a plain global.
-    let level = unsafe { LEVEL };
-    level == SYNCHRONIZED && isolation::is_read_committed()
-        || level != LOCAL && isolation::is_locking_on()
-}
-
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// Whether all is visible that was acknowledged before the client sent its running message.
-pub fn has_message_passed_barrier() -> bool {
-    // SAFETY: these only read globals.
-    unsafe {
-        let is_first = !pg_sys::IsTransactionBlock()
-            || pg_sys::GetCurrentTransactionStartTimestamp() == message_start();
-        LEVEL == SYNCHRONIZED && is_first
-            || isolation::is_read_committed() && is_each_statement_synchronized()
-    }
-}
-
-/// Whether the gateway passes a barrier for each message of this transaction.
-pub fn is_each_statement_synchronized() -> bool {
-    // SAFETY: a plain global.
-    let level = unsafe { LEVEL };
-    level == SYNCHRONIZED && isolation::is_read_committed()
-        || level != LOCAL && isolation::is_locking_on()
-}
-
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 /// Under READ COMMITTED, passes a barrier for the checks that run at a commit, or during a
 /// `COPY` from the client. The gateway has passed none for those, since most have nothing to check.
 fn before_late_query() {

@@ -1,15 +1,15 @@
 //! Deals with code whose effects we cannot see. A transaction that may have acted outside the database
 //! is not run again, and a backend that may have kept something in its memory serves no other client.
 
+use interlock_link::Report;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
-use super::compiled;
 use super::libraries::file_of;
-use crate::locks::unlocked::before_outside_effect;
+use crate::capture::convoy;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, C_LANGUAGE};
 use crate::pg::settings::is_client;
-use crate::pg::sys;
+use crate::pg::{compiled, link, sys};
 
 /// Nothing says what a volatile function in C does, so it counts as acting outside unless its library
 /// is one of these, whose functions do no harm if they are run again.
@@ -21,7 +21,6 @@ const HARMLESS_LIBRARIES: &str = "_int amcheck autoinc bloom btree_gin btree_gis
 
 /// This function may be about to be called: by an expression, as a trigger, or to run a `DO` block.
 pub fn before_call(function: Oid) {
-<<<<<<< HEAD
     if function.to_u32() < pg_sys::FirstNormalObjectId || !is_client() {
         return;
     }
@@ -33,7 +32,7 @@ pub fn before_call(function: Oid) {
         before_opaque_code();
     }
     if acts_outside {
-        before_acting();
+        crate::locks::unlocked::before_outside_effect();
     }
 }
 
@@ -43,34 +42,8 @@ pub fn before_opaque_code() {
     crate::locks::owed::forbid();
     convoy::refuse_at_once();
     if !IS_PRIVATE.get() {
-        super::tell_gateway(&Report::Private);
+        link::tell_gateway(&Report::Private);
         IS_PRIVATE.set(true);
-    }
-}
-
-/// Something is about to be done that no rollback undoes.
-pub fn before_acting() {
-    if is_client() {
-        convoy::refuse_at_once();
-        super::tell_gateway(&Report::Unrepeatable);
-        link::flush();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    if function.to_u32() >= pg_sys::FirstNormalObjectId && is_client() && acts_outside(function) {
-        before_acting();
-    }
-}
-
-/// Something is about to be done that no rollback undoes.
-pub fn before_acting() {
-    if is_client() {
-        convoy::refuse_at_once();
-        crate::locks::unlocked::before_lasting_effect();
-        super::tell_gateway(&Report::Unrepeatable);
-        link::flush();
-=======
-    if function.to_u32() >= pg_sys::FirstNormalObjectId && is_client() && acts_outside(function) {
-        before_outside_effect();
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 }
 

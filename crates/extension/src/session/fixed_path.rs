@@ -13,14 +13,8 @@ use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::pg_sys::{self, Datum, Oid, SysCacheIdentifier};
 use pgrx::{PgSqlErrorCode, pg_guard};
 
-<<<<<<< HEAD
-use super::compiled::Scope;
 use super::{missed_names, overloads};
 use crate::capture::transaction::caught_conflicts::ON_CATCHABLE_ERROR;
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use super::compiled::Scope;
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::data::sandbox::is_user_code;
 use crate::data::table::lookups::{self, FIXED_PATH, Lookups};
 use crate::data::table::{Fault, KeyNames};

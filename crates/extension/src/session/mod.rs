@@ -41,35 +41,13 @@ use interlock_writeset::codec;
 use pgrx::{PgSqlErrorCode, pg_sys};
 use serde::{Deserialize, Serialize};
 
-<<<<<<< HEAD
-pub use self::advisory::any_for_session as has_advisory_locks;
-pub use self::advisory::{after_statement, on_commit_begun};
-pub use self::consistency::{
-    before_next_transaction, before_query, is_each_statement_synchronized,
-};
-pub use self::deferred_begin::date_transaction;
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-pub use self::advisory::any_for_session as has_advisory_locks;
-pub use self::advisory::{after_statement, on_commit_begun};
-pub use self::consistency::{
-    before_next_transaction, before_query, has_message_passed_barrier,
-    is_each_statement_synchronized,
-};
-=======
 pub use self::consistency::{before_next_transaction, before_query};
+pub use self::deferred_begin::date_transaction;
 pub use self::functions::adopt as adopt_by_call;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub use self::placeholders::are_new as has_new_custom_settings;
 pub use self::placeholders::before_use as before_settings_are_used;
 pub use self::plans::{
-<<<<<<< HEAD
-    after_analysis, around_planner, before_inlining, guarded_calls, is_planning,
-    note_settings as before_planning,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    IS_PLANNING, after_analysis, before_inlining, guarded_calls, note_settings as before_planning,
-=======
     after_analysis, before_inlining, guarded_calls, note_settings as before_planning,
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 };
 pub use self::saved::Kept;
 use self::settings::Settings;
@@ -105,18 +83,7 @@ struct Backend {
 }
 
 static BACKEND: Local<Backend> =
-<<<<<<< HEAD
-    Local::new(Backend { pooled: false, settings: None, pending: None, known: (Vec::new(), None) });
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-static BACKEND: Local<Backend> = Local::new(Backend {
-    pooled: false,
-    settings: None,
-    pending: None,
-    known: (Vec::new(), false),
-});
-=======
-    Local::new(Backend { settings: None, pending: None, known: (Vec::new(), false) });
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+    Local::new(Backend { settings: None, pending: None, known: (Vec::new(), None) });
 
 /// Whether the running transaction may have changed a setting for good. This and its like in the
 /// other modules keep everything here off the path of an ordinary transaction.
@@ -160,13 +127,7 @@ fn adopt(argument: &[u8]) -> Option<Duty<'_>> {
     let malformed = |error: codec::Malformed| -> ! {
         fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
     };
-<<<<<<< HEAD
-    let Adoption { write_locks, is_another_client, state, begun } =
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    let Adoption { write_locks, state } =
-=======
-    let Adoption { write_locks, state, lane } =
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+    let Adoption { write_locks, is_another_client, state, begun, lane } =
         codec::decode(argument).unwrap_or_else(|it| malformed(it));
     isolation::WRITE_LOCKS.set(write_locks);
     deferred_begin::NEXT.set(begun);
@@ -390,17 +351,9 @@ pub fn on_uncaught_error(code: i32) {
 /// The transaction has reached its commit, and it is not yet decided whether to hand it off.
 pub fn before_commit() {
     advisory::claim_held();
-<<<<<<< HEAD
     local_ids::addresses::before_commit();
     // The member checks the locks of a write set, and may get them back. A session's cannot be.
-    if transaction::has_held_advisory_lock() {
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    // The certifier has the last word on the locks of a write set.
-    if transaction::has_changes() || transaction::has_held_advisory_lock() {
-=======
-    // The certifier has the last word on the locks of a write set.
-    if transaction::has_changes() || last_holders::has_held_advisory_lock() {
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+    if last_holders::has_held_advisory_lock() {
         locks::check_not_lost(!transaction::has_changes());
     }
     notify::add_to_write_set();

@@ -6,14 +6,8 @@ use std::ffi::{CStr, CString, c_char};
 use interlock_link::{KeptInBackend, Report};
 use pgrx::pg_sys;
 
-<<<<<<< HEAD
-use super::{advisory, dblink, temporary};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use super::{advisory, temporary};
-=======
-use super::temporary;
+use super::{dblink, temporary};
 use crate::locks::advisory;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::pg::backend::Local;
 use crate::pg::sys;
 use crate::pg::tree::c_text;

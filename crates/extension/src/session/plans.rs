@@ -16,7 +16,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, SubTransactionId};
 
 use super::settings::Settings;
-use crate::capture::transaction::statement::IS_PLANNING;
+use crate::capture::transaction::statement::{PLANNING_IN, is_planning};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, C_LANGUAGE, SQL_LANGUAGE};
 use crate::pg::compat;
@@ -32,37 +32,11 @@ static IS_MIXED: Local<bool> = Local::new(false);
 /// Likewise for the constraints of a domain, which PostgreSQL plans once and keeps with the type.
 static HAS_MIXED_DOMAIN: Local<bool> = Local::new(false);
 
-<<<<<<< HEAD
-/// The subtransaction in which the planner was entered, while it runs. An error jumps over its exit.
-static PLANNING_IN: Local<Option<SubTransactionId>> = Local::new(None);
-
 /// How often the planner has met a function that not everyone may execute, or has read its body.
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// An error may leave it set until the transaction ends, which errs on the safe side.
-pub static IS_PLANNING: Local<bool> = Local::new(false);
-
-/// How often the planner has met a function that not everyone may execute.
-=======
-/// How often the planner has met a function that not everyone may execute.
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 static GUARDED_CALLS: Local<u64> = Local::new(0);
 
 /// What the gateway was last told.
 static READING: Local<Option<Reading>> = Local::new(None);
-
-pub fn is_planning() -> bool {
-    PLANNING_IN.get().is_some()
-}
-
-/// An error may jump over this frame.
-pub fn around_planner<R>(plan: impl FnOnce() -> R) -> R {
-    let outer = PLANNING_IN.get();
-    // SAFETY: it only reads the transaction's state.
-    PLANNING_IN.set(outer.or(Some(unsafe { pg_sys::GetCurrentSubTransactionId() })));
-    let planned = plan();
-    PLANNING_IN.set(outer);
-    planned
-}
 
 pub fn roll_back_to(savepoint: SubTransactionId) {
     PLANNING_IN.with(|it| it.take_if(|&mut entered| entered >= savepoint));

@@ -17,6 +17,7 @@ use pgrx::pg_sys::{self, ErrorContextCallback, PLpgSQL_plugin};
 use pgrx::{PgSqlErrorCode, pg_guard};
 
 use crate::data::sandbox;
+use crate::pg::compiled::plugin;
 use crate::pg::backend::{Local, text};
 use crate::pg::error::raise;
 use crate::pg::isolation;
@@ -112,12 +113,6 @@ unsafe fn is_unexpected() -> bool {
         }
         _ => false,
     }
-}
-
-/// Where PL/pgSQL looks for its plugin.
-pub fn plugin() -> *mut *mut c_void {
-    // SAFETY: the name is copied, and the variable lives as long as the process.
-    unsafe { pg_sys::find_rendezvous_variable(c"PLpgSQL_plugin".as_ptr()) }
 }
 
 /// Fails every statement, those of handlers and loops too, so that the error reaches the client.

@@ -367,15 +367,6 @@ pub fn note_bloat(events: &[Event]) {
     if with(|it| it.spool.is_some()) && bloat::is_worth_reclaiming(events) {
         with(|it| it.spool.iter_mut().for_each(|it| it.add_bloated_table(events[0].table)));
     }
-<<<<<<< HEAD
-    // SAFETY: it was pushed above.
-    unsafe { pg_sys::PopActiveSnapshot() };
-    crate::locks::twins::end_cut();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    // SAFETY: it was pushed above.
-    unsafe { pg_sys::PopActiveSnapshot() };
-    crate::locks::twins::claim_sets();
-=======
 }
 
 /// Whether it has held so little that its buffers are worth keeping for the next transaction.
@@ -385,7 +376,6 @@ pub fn is_small() -> bool {
 
 /// Takes back the buffer that [`take_uncut_events`] returned.
 pub fn recycle(mut events: Vec<Event>) {
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     with(|it| {
         if it.events.is_empty() {
             events.clear();
@@ -452,27 +442,6 @@ pub fn job_spec(label: &str) -> JobSpec {
     }
 }
 
-<<<<<<< HEAD
-/// Lets the group's search for deadlocks see that this transaction will wait for a job's workers,
-/// and they for the readers in their way. Returns the key for [`JobSpec::running`].
-pub fn begin_wait_for_workers() -> Option<Key> {
-    let key = Key::from_hash(crate::pg::backend::random());
-    let lock = Lock { key, mode: LockMode::Running };
-    crate::locks::acquire(&[lock], WaitPolicy::Block);
-    Some(key)
-}
-
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// Lets the group's search for deadlocks see that this transaction will wait for a job's workers,
-/// and they for the readers in their way. Returns the key for [`JobSpec::running`].
-pub fn begin_wait_for_workers() -> Option<Key> {
-    let key = Key::from_hash(crate::pg::backend::random());
-    let lock = Lock { key, mode: LockMode::Running };
-    crate::locks::acquire(&[lock], WaitPolicy::Block).is_ok().then_some(key)
-}
-
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub fn name() -> Option<TransactionId> {
     with(|transaction| transaction.name)
 }

@@ -100,10 +100,9 @@ pub fn before_operation(table: &Table, visible: Position, may_lock_old_version: 
             (used.full_at, used.full_xmin) = (Some(visible), unsafe { pg_sys::RecentXmin });
         }
     });
-<<<<<<< HEAD
     if may_lock_old_version {
         // SAFETY: a query is running, and so has a snapshot.
-        unsafe { keep_horizon(pg_sys::GetOldestSnapshot()) };
+        unsafe { keep_horizon(pg_sys::GetActiveSnapshot()) };
     }
 }
 
@@ -113,30 +112,9 @@ pub fn before_operation(table: &Table, visible: Position, may_lock_old_version: 
 /// `snapshot` is a live MVCC snapshot.
 pub unsafe fn keep_horizon(snapshot: pg_sys::Snapshot) {
     if with(|it| it.snapshot.is_none()) {
-        // SAFETY: as the caller promises. A snapshot that is not marked as a copy is copied to be
-        // registered, and `release_snapshot` or an abort lets go of it.
-        let kept = unsafe {
-            // A cursor that has yet to lock its rows may have an older snapshot than this query.
-            let (xmin, newer) = ((*pg_sys::MyProc).xmin, *snapshot);
-            let mut oldest = pg_sys::SnapshotData { xmin, copied: false, ..newer };
-            pg_sys::RegisterSnapshotOnOwner(&mut oldest, pg_sys::TopTransactionResourceOwner)
-        };
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    if may_lock_old_version && with(|it| it.snapshot.is_none()) {
-        // SAFETY: a query is running. A snapshot that is not marked as a copy is copied to be
-        // registered, and `release_snapshot` or an abort lets go of it.
-        let kept = unsafe {
-            // A cursor that has yet to lock its rows may have an older snapshot than this query.
-            let (xmin, newer) = ((*pg_sys::MyProc).xmin, *pg_sys::GetOldestSnapshot());
-            let mut oldest = pg_sys::SnapshotData { xmin, copied: false, ..newer };
-            pg_sys::RegisterSnapshotOnOwner(&mut oldest, pg_sys::TopTransactionResourceOwner)
-        };
-=======
-    if may_lock_old_version && with(|it| it.snapshot.is_none()) {
         // A cursor that has yet to lock its rows may have an older snapshot than this query.
-        // SAFETY: a query is running, and `release_snapshot` or an abort lets go of the result.
-        let kept = unsafe { crate::pg::compat::hold_horizon() };
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+        // SAFETY: as the caller promises, and `release_snapshot` or an abort lets go of the result.
+        let kept = unsafe { crate::pg::compat::hold_horizon(snapshot) };
         with(|it| it.snapshot = Some(kept));
     }
 }
@@ -251,53 +229,6 @@ pub fn first_used_at(table: &Table) -> Option<Position> {
     POSITIONS.with(|it| Some(it.as_ref()?.tables.get(&table.key)?.first))
 }
 
-<<<<<<< HEAD
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// The position of the first statement that wrote or locked a row in any table.
-pub fn first_operation_at() -> Option<Position> {
-    POSITIONS.with(|it| it.as_ref()?.tables.values().map(|used| used.first).min())
-}
-
-/// A convoy's rider has ended. The next makes its own claims, by which the gateway learns what it wrote.
-///
-/// What followers read is checked from the transaction's position. The first rider may have waited
-/// for a lock, so that position starts anew behind it, and its claims keep the old one.
-pub fn after_rider(was_first: bool) {
-    if !isolation::is_read_committed() {
-        return;
-    }
-    if was_first {
-        super::make_claims_late(position::of_transaction());
-        let first = position::of_statement();
-        with(|it| it.first = Some(first));
-    }
-    with(|it| (it.claimed.clear(), it.written.clear()));
-    start::end();
-}
-
-=======
-/// The position of the first statement that wrote or locked a row in any table.
-pub fn first_operation_at() -> Option<Position> {
-    POSITIONS.with(|it| it.as_ref()?.tables.values().map(|used| used.first).min())
-}
-
-/// A convoy's rider has ended. The next makes its own claims, by which the gateway learns what it wrote.
-///
-/// What followers read is checked from the transaction's position. The first rider may have waited
-/// for a lock, so that position starts anew behind it, and its claims keep the old one.
-pub fn after_rider(was_first: bool) {
-    if !isolation::is_read_committed() {
-        return;
-    }
-    if was_first {
-        super::make_claims_late(position::of_transaction());
-        position::OF_FIRST_STATEMENT.set(Some(position::of_statement()));
-    }
-    with(|it| (it.claimed.clear(), it.written.clear()));
-    start::end();
-}
-
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub fn savepoint() {
     with(|it| it.savepoints.push([it.claimed.len(), it.recent.len(), it.written.len()]));
 }

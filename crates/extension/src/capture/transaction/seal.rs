@@ -35,18 +35,20 @@ pub fn take_job_spec() -> Option<JobSpec> {
     with(Transaction::take_job_spec)
 }
 
-/// Encodes the write set. `draws` says which of the late claims are on sequences.
+/// Encodes the write set. `draws` says which of the late claims are on sequences, and `date_claims` has the
+/// last word on the positions that they are checked from.
 pub fn seal(
     snapshot: Position,
     job: Option<JobSpec>,
     locks: Option<HeldLocks>,
     draws: Range<usize>,
+    date_claims: fn(&mut WriteSet),
 ) -> Sealed {
     let sealed = with(|it| {
         // Without rows it may have locked no table, for which a move of the epoch would wait.
         let claims_epoch = it.weight > 0 || job.is_some() || !isolation::is_locking();
         it.claims.extend(claims_epoch.then_some(Claim::shared(keys::SCHEMA_EPOCH)));
-        let set = WriteSet {
+        let mut set = WriteSet {
             snapshot,
             newest: position::newest(),
             claims: std::mem::take(&mut it.claims),
@@ -59,6 +61,7 @@ pub fn seal(
             job,
             changes: &it.changes,
         };
+        date_claims(&mut set);
         let mut bytes =
             Vec::with_capacity(it.changes.len() + size_of_val(set.claims.as_slice()) + 64);
         codec::encode_into(&set, &mut bytes);

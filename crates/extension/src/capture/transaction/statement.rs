@@ -313,9 +313,22 @@ fn holds_no_statement(mut sql: &[u8]) -> bool {
     }
 }
 
-/// Whether the planner is running.
-/// An error may leave it set until the transaction ends, which errs on the safe side.
-pub static IS_PLANNING: Local<bool> = Local::new(false);
+/// The subtransaction in which the planner was entered, while it runs. An error jumps over its exit.
+pub static PLANNING_IN: Local<Option<pg_sys::SubTransactionId>> = Local::new(None);
+
+pub fn is_planning() -> bool {
+    PLANNING_IN.get().is_some()
+}
+
+/// An error may jump over this frame.
+pub fn around_planner<R>(plan: impl FnOnce() -> R) -> R {
+    let outer = PLANNING_IN.get();
+    // SAFETY: it only reads the transaction's state.
+    PLANNING_IN.set(outer.or(Some(unsafe { pg_sys::GetCurrentSubTransactionId() })));
+    let planned = plan();
+    PLANNING_IN.set(outer);
+    planned
+}
 
 /// Whether the transaction that is committing is ended by a procedure or a `DO` block.
 pub fn is_in_procedure() -> bool {

@@ -351,13 +351,13 @@ pub fn wal_writer_latch() -> Option<*mut *mut pg_sys::Latch> {
 /// the transaction's resource owner. The result is good for nothing else.
 ///
 /// # Safety
-/// A snapshot is active.
-pub unsafe fn hold_horizon() -> pg_sys::Snapshot {
+/// `snapshot` is a live MVCC snapshot.
+pub unsafe fn hold_horizon(snapshot: pg_sys::Snapshot) -> pg_sys::Snapshot {
     // SAFETY: as the caller promises. Registering a snapshot that is not marked as a copy makes one.
     unsafe {
         let xmin = (*pg_sys::MyProc).xmin;
         let mut oldest =
-            pg_sys::SnapshotData { xmin, copied: false, ..*pg_sys::GetActiveSnapshot() };
+            pg_sys::SnapshotData { xmin, copied: false, ..*snapshot };
         pg_sys::RegisterSnapshotOnOwner(&mut oldest, pg_sys::TopTransactionResourceOwner)
     }
 }

@@ -8,9 +8,8 @@ use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use super::Builtin;
 use crate::capture::convoy;
 use crate::capture::transaction::{local_values, workers};
-use crate::capture::transaction::statement::IS_PLANNING;
+use crate::capture::transaction::statement::is_planning;
 use crate::pg::tree::Tree;
-use crate::session::is_planning;
 
 /// Stands in a call's `location` if its result is only compared with `xmin`. To PostgreSQL any
 /// negative location is unknown.

@@ -174,13 +174,7 @@ fn has_version(table: Oid, address: Address, test: fn(&Version) -> bool) -> bool
         }
         let version = Version::pin(relation, place_of(row.t_self));
         pg_sys::ReleaseBuffer(buffer);
-<<<<<<< HEAD
         let passes = test(&version);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let is_held = version.is_own() || crate::locks::local::own_lock(&version).is_some();
-=======
-        let is_held = version.is_own() || crate::row_locks::local::own_lock(&version).is_some();
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         version.release();
         passes
     }
