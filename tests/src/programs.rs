@@ -24,18 +24,11 @@ pub fn executable() -> &'static Path {
     &BUILT
 }
 
-/// The same program in the format of a later release. It is built if need be.
+/// The same program in the format of a later release, which `scripts/build-next-release` has built.
 pub fn next_executable() -> &'static Path {
-    static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
-        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../scripts/build-next-release");
-        // What Cargo has set for this test would make it compile everything again.
-        let is_cargos =
-            |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
-        let outer = std::env::vars().filter(|(name, _)| !is_cargos(name));
-        assert!(Command::new(script).env_clear().envs(outer).status().is_ok_and(|it| it.success()));
-        executable().with_file_name("interlock-next")
-    });
-    &BUILT
+    static PATH: LazyLock<PathBuf> =
+        LazyLock::new(|| executable().with_file_name("interlock-next"));
+    &PATH
 }
 
 #[derive(Debug)]

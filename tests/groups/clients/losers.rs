@@ -110,8 +110,7 @@ fn a_sync_that_fails_after_a_flush_closes_no_session_but_that_of_psycopg() {
     // psycopg keeps in step where the Sync succeeds, or the error answers a statement.
     let (mut client, _) = flushed("_pg3_0", TAKE_SEAT);
     assert_eq!(client.exchange(&[Sync]), "Z:I");
-    // That block has a backend. In a lane it would lose only at its COMMIT.
-    for (opening, status) in [("", "I"), ("BEGIN; SELECT 1", "E")] {
+    for (opening, status) in [("", "I"), ("BEGIN", "E")] {
         client.query(opening);
         client.send(&[bind("_pg3_0"), EXECUTE, Flush]);
         client.replies_through("C");

@@ -5,13 +5,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
-<<<<<<< HEAD
-use interlock_tests::{Group, Load, Raw, Session, eventually, optimistic_groups, wait_until};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use interlock_tests::{Group, Load, Session, optimistic_groups, wait_until};
-=======
-use interlock_tests::{Group, Load, Session, force_parallel_mode, optimistic_groups, wait_until};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+use interlock_tests::{
+    Group, Load, Raw, Session, eventually, force_parallel_mode, optimistic_groups, wait_until,
+};
 
 /// All that `listener` hears up to a last notification sent now.
 fn heard(listener: &Session) -> Vec<String> {

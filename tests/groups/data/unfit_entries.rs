@@ -213,19 +213,8 @@ fn a_concurrent_index_whose_rows_cannot_be_sent_says_what_is_left() {
     wait_until("the rows are being sent", || {
         watcher.number("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") > 0
     });
-<<<<<<< HEAD
     // The first row has spelled this name, and its lock on that is lost.
     all[1].run("ALTER TABLE rival RENAME TO renamed");
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    // Rows for an index on a user's function lose to a change that could take a name from them.
-    all[1].run("CREATE TABLE rival ()");
-    all[1].run("ALTER TABLE rival RENAME TO renamed");
-=======
-    // The first row has been encoded, and loses to a change that takes its name without waiting.
-    let renamer = group.superuser(2);
-    renamer.run("SET interlock.rehearse_lost_table_locks = on");
-    renamer.run("ALTER TABLE rival RENAME TO renamed");
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     all[1].run("SELECT setval('gate', 1)");
     let error = build.wait().unwrap_err();
     assert_eq!(error.code, "57014");

@@ -4,7 +4,6 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
-<<<<<<< HEAD
 use interlock_tests::{Group, Mode, Session, eventually};
 
 use crate::transactions::row_locks::blocked;
@@ -435,158 +434,7 @@ fn unrelated_drops_both_commit_in_a_database_that_can_name_their_tables() {
     group.session(2).run("DROP TABLE scratch");
     first.run("COMMIT");
     first.run("DELETE FROM audit WHERE source = (TABLE audit LIMIT 1)");
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-use interlock_tests::{Group, Session, eventually};
-
-use crate::transactions::row_locks::blocked;
-
-fn start() -> (Group, Session, Session) {
-    let group = Group::start(2);
-    group.run(
-        "CREATE FUNCTION per_coach() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 80';
-         CREATE FUNCTION coach(seat int) RETURNS int IMMUTABLE LANGUAGE plpgsql
-             AS 'BEGIN RETURN seat / public.per_coach(); END';
-         CREATE FUNCTION tax() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 7';
-         CREATE TABLE seat (id serial PRIMARY KEY); CREATE INDEX ON seat (coach(id));
-         CREATE TABLE fare (id int); CREATE SCHEMA archive; CREATE TABLE archive.old ();
-         CREATE TYPE class AS ENUM ('first');
-         CREATE FUNCTION price(class[]) RETURNS int RETURN 1;
-         CREATE TABLE audit (id serial PRIMARY KEY, of regclass, by regprocedure)",
-    );
-    let [seller, owner] = [1, 2].map(|id| group.session(id));
-    (group, seller, owner)
-}
-
-const SALE: &str =
-    "BEGIN; INSERT INTO seat DEFAULT VALUES; INSERT INTO audit (of) VALUES ('archive.old')";
-
-#[test]
-fn a_writer_commits_beside_a_change_of_another_object_whatever_its_table_refers_to() {
-    let (group, seller, owner) = start();
-    for change in [
-        "ALTER TABLE fare RENAME TO tariff",
-        "DROP TABLE tariff",
-        "CREATE OR REPLACE FUNCTION tax() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 19'",
-        "DROP FUNCTION tax",
-    ] {
-        seller.run(SALE);
-        owner.run(change);
-        seller.try_run("COMMIT").expect(change);
-    }
-    assert_eq!(owner.number("SELECT count(*) FROM seat JOIN audit USING (id)"), 4);
     group.assert_identical();
-}
-
-#[test]
-fn a_value_follows_an_object_that_is_renamed_or_dropped_before_the_commit() {
-    let (group, seller, owner) = start();
-    seller.run(SALE);
-    owner.run("ALTER SCHEMA archive RENAME TO attic");
-    seller.run("COMMIT");
-    seller.run("BEGIN; INSERT INTO audit (of) VALUES ('fare')");
-    owner.run("DROP TABLE fare");
-    seller.run("COMMIT");
-    assert_eq!(owner.value("SELECT array_agg(of ORDER BY id) FROM audit"), "{attic.old,9999}");
-    group.assert_identical();
-}
-
-#[test]
-fn no_commit_fails_while_the_objects_that_it_names_are_renamed() {
-    let (group, _, owner) = start();
-    owner.run("INSERT INTO audit VALUES (0, 'archive.old', 'price(class[])')");
-    let is_done = &AtomicBool::new(false);
-    thread::scope(|scope| {
-        for seller in [1, 2].map(|id| group.session(id)) {
-            scope.spawn(move || {
-                while !is_done.load(Relaxed) {
-                    seller.run("BEGIN");
-                    seller.run("INSERT INTO audit (of, by) SELECT of, by FROM audit WHERE id = 0");
-                    seller.run("COMMIT");
-                }
-            });
-        }
-        let renames = scope.spawn(move || {
-            for (kind, name) in [("SCHEMA", "archive"), ("TYPE", "class"), ("FUNCTION", "price")] {
-                for (from, to) in [(name, "other"), ("other", name)].repeat(4) {
-                    eventually(|| owner.try_run(&format!("ALTER {kind} {from} RENAME TO {to}")));
-                }
-            }
-        });
-        let outcome = renames.join();
-        is_done.store(true, Relaxed);
-        outcome.unwrap();
-    });
-    assert_eq!(group.session(1).number("SELECT count(DISTINCT (of, by)) FROM audit"), 1);
-    group.assert_identical();
-}
-
-#[test]
-fn a_change_of_a_function_that_an_index_calls_by_name_waits_for_the_writers() {
-    let (group, seller, owner) = start();
-    seller.run(SALE);
-    let change =
-        "CREATE OR REPLACE FUNCTION per_coach() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0'";
-    let change = blocked(&group, &owner, change);
-    seller.run("COMMIT");
-    change.wait().unwrap();
-    assert_eq!(owner.number("SELECT count(*) FROM seat"), 1);
-}
-
-#[test]
-fn an_update_of_an_extension_waits_for_the_writers_only_as_it_commits() {
-    let (group, seller, reader) = start();
-    let admin = group.superuser(2);
-    admin.run("CREATE EXTENSION citext VERSION '1.4'");
-    admin.run("BEGIN; ALTER EXTENSION citext UPDATE");
-    reader.run("BEGIN; TABLE fare");
-    seller.run("BEGIN; INSERT INTO fare VALUES (1)");
-    let announcer = group.session(1);
-    announcer.run("BEGIN; TABLE fare; NOTIFY sold");
-    let commit = blocked(&group, &admin, "COMMIT");
-    group.session(2).run("INSERT INTO fare VALUES (2)");
-    seller.run("COMMIT");
-    commit.wait().unwrap();
-    announcer.run("COMMIT");
-    assert_eq!(reader.try_run("INSERT INTO fare VALUES (3)").unwrap_err().code, "40001");
-    assert_eq!(seller.number("SELECT count(*) FROM fare"), 2);
-}
-
-#[test]
-fn the_second_of_two_related_migrations_waits_and_learns_its_fate_at_its_statement() {
-    let (group, ann, bob) = start();
-    for (first, second) in [
-        ("CREATE TABLE hall ()", "CREATE TABLE hall ()"),
-        ("CREATE TABLE ticket (class class)", "ALTER TYPE class RENAME TO grade"),
-        ("CREATE VIEW taxed AS SELECT tax()", "DROP FUNCTION tax"),
-        ("CREATE TABLE archive.new ()", "DROP SCHEMA archive CASCADE"),
-    ] {
-        ann.run(&format!("BEGIN; {first}"));
-        bob.run("BEGIN; SELECT");
-        let second = bob.send(second);
-        interlock_tests::wait_until(first, || {
-            let waiters = "SELECT count(*) FROM interlock.locks WHERE NOT granted";
-            second.is_answered() || group.session(1).number(waiters) > 0
-        });
-        ann.try_run("COMMIT").expect(first);
-        let code = second.wait().expect_err(first).code;
-        assert!(["40001", "42P07"].contains(&&*code), "{first}: {code}");
-        bob.run("ROLLBACK");
-    }
-    group.assert_identical();
-}
-
-#[test]
-fn a_migration_that_waits_for_an_idle_one_keeps_no_writer_out() {
-    let (group, idler, owner) = start();
-    idler.run("BEGIN; CREATE TABLE note (fare int)");
-    owner.run("BEGIN; ALTER TABLE seat ADD price int");
-    assert_eq!(owner.try_run("ALTER TABLE fare ADD cost int").unwrap_err().code, "40001");
-    owner.run("ROLLBACK");
-    let change = blocked(&group, &owner, "ALTER TABLE fare ADD cost int");
-    group.session(1).run("INSERT INTO fare VALUES (1)");
-    idler.run("COMMIT");
-    change.wait().unwrap();
 }
 
 #[test]
@@ -612,6 +460,5 @@ fn a_row_that_waited_for_its_partition_learns_its_fate_at_its_statement() {
             seller.try_run(if sold.is_ok() { "COMMIT" } else { "ROLLBACK" }).expect(change);
         }
     }
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     group.assert_identical();
 }

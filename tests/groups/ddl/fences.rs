@@ -121,15 +121,14 @@ fn setting_a_password_or_a_setting_makes_no_migration_fail() {
     }
     migration.run("COMMIT");
 
-    // It could not be applied after these, so it loses to them even if they do not wait for it.
-    group.lose_table_locks();
+    // It could not be applied after these, so it loses to them.
     let admin = group.superuser(1);
     for rival in ["ALTER ROLE bob SUPERUSER", "ALTER ROLE bob RENAME TO cat", "DROP ROLE bob"] {
         let late = group.session(2);
         late.run("BEGIN; ALTER ROLE bob SET work_mem = 999");
         admin.run(rival);
         late.fails("COMMIT", "40001");
-        admin.run("DROP ROLE IF EXISTS bob; SET LOCAL ROLE app; CREATE ROLE bob");
+        admin.run("DROP ROLE IF EXISTS bob; CREATE ROLE bob");
     }
     group.assert_identical();
 }

@@ -185,13 +185,7 @@ fn a_concurrent_index_waits_for_a_lone_writer_on_either_member() {
 
 #[test]
 fn a_concurrent_index_waits_for_a_writer_that_came_during_its_wait() {
-    reindex_beside_readers_that_overlap(&start());
-}
-
-#[test]
-fn a_concurrent_reindex_does_not_deadlock_with_those_who_read_and_then_write() {
     let group = start();
-<<<<<<< HEAD
     let builder = client(&group, 1);
     for member in [1, 2] {
         let open = begin(&group, 1, "INSERT INTO train VALUES (11)");
@@ -251,47 +245,6 @@ fn a_rollback_lets_no_other_members_writer_in_before_its_own_lock_has_gone() {
 
 /// Returns the last reader.
 pub fn reindex_beside_readers_that_overlap(group: &Group) -> Session {
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    let (operator, watcher) = (client(&group, 1), group.superuser(1));
-=======
-    let sales = std::sync::Arc::new(());
-    std::thread::scope(|scope| {
-        for _ in 0..4 {
-            let (seller, sales) = (client(&group, 1), std::sync::Arc::downgrade(&sales));
-            scope.spawn(move || {
-                while sales.strong_count() > 0 {
-                    let sale =
-                        "TABLE train; SELECT pg_sleep(0.002); DELETE FROM train WHERE id = 0";
-                    let _ = seller.try_run(sale).inspect_err(|it| assert_eq!(it.code, "40001"));
-                }
-            });
-        }
-        let _sales = sales;
-        reindex_beside_readers_that_overlap(&group);
-    });
-}
-
-/// Many cached plans and much news of the catalog make PostgreSQL slow to come to its own locks.
-#[test]
-fn a_rollback_lets_no_other_members_writer_in_before_its_own_lock_has_gone() {
-    let group = start();
-    let (owner, writer) = (client(&group, 1), client(&group, 2));
-    owner.run(
-        "DO $$ BEGIN FOR n IN 1..5000 LOOP EXECUTE format('PREPARE p%s AS TABLE ticket', n); END LOOP; END $$",
-    );
-    owner.run(
-        "BEGIN; SAVEPOINT before; LOCK train IN SHARE MODE;
-         DO $$ BEGIN FOR n IN 1..100 LOOP EXECUTE format('CREATE TEMPORARY VIEW v%s AS SELECT', n); END LOOP; END $$",
-    );
-    let write = blocked(&group, &writer, "INSERT INTO train VALUES (2)");
-    owner.run("ROLLBACK TO before");
-    write.wait().unwrap();
-    assert_eq!(owner.number("SELECT count(*) FROM train"), 2);
-    owner.run("COMMIT");
-}
-
-fn reindex_beside_readers_that_overlap(group: &Group) {
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     let (operator, watcher) = (client(group, 1), group.superuser(1));
     let read = || {
         let reader = begin(group, 1, "TABLE train");

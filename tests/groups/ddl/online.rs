@@ -3,13 +3,7 @@
 use interlock_replicator::{JobStatus, Vote};
 use interlock_tests::{
     Group, Load, MemberId, Pending, Session, SqlError, block_on, eventually, optimistic_groups,
-<<<<<<< HEAD
-    wait_until,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    Group, Load, MemberId, Pending, Session, block_on, eventually, optimistic_groups, wait_until,
-=======
     postgres_major, wait_until,
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 };
 
 const VALIDITY: &str = "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('one_each')";

@@ -7,14 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use interlock_dev::Rig;
 use interlock_tests::{
-<<<<<<< HEAD
-    Death, Group, MemberId, Stopped, untimed_checkpoints, wait_until, with_and_without_a_reboot,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use interlock_tests::{Death, Group, MemberId, Stopped, wait_until, with_and_without_a_reboot};
-=======
-    Death, Group, MemberId, Stopped, WAL_LANDMARK, find_in_files, wait_until,
+    Death, Group, MemberId, Stopped, WAL_LANDMARK, find_in_files, untimed_checkpoints, wait_until,
     with_and_without_a_reboot,
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 };
 
 use super::damaged_databases::{TORN, move_first_page_past_the_wal};

@@ -4,13 +4,9 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-<<<<<<< HEAD
-use interlock_tests::{Death, Group, WAL_LANDMARK, find_in_files, untimed_checkpoints};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use interlock_tests::{Death, Group, WAL_LANDMARK, find_in_files};
-=======
-use interlock_tests::{Death, Group, MemberId, WAL_LANDMARK, find_in_files, wait_until};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+use interlock_tests::{
+    Death, Group, MemberId, WAL_LANDMARK, find_in_files, untimed_checkpoints, wait_until,
+};
 
 use super::damaged_databases::TORN;
 use super::state_transfer::{CRAWL, FULL_SPEED, set};
@@ -76,7 +72,6 @@ fn pages_past_the_wal_are_noticed_on_a_machine_that_stayed_up() {
     assert!(group.log(1).contains("WAL cannot be read past"));
 }
 
-<<<<<<< HEAD
 #[test]
 fn the_files_of_a_table_whose_transaction_a_crash_has_ended_are_deleted() {
     let group = Group::start(1);
@@ -95,8 +90,8 @@ fn the_files_of_a_table_whose_transaction_a_crash_has_ended_are_deleted() {
         assert!(files.iter().all(|file| !file.exists()));
         group.kill(1);
     }
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
+}
+
 /// Too large to be searched before PostgreSQL starts.
 const LARGE_BYTES: u64 = (1 << 30) - 8192;
 
@@ -311,5 +306,4 @@ fn a_copy_of_a_database_that_has_not_been_searched_is_searched_by_its_recipient(
     group.restart(3);
     wait_until("it has searched all", || group.log(3).contains(IS_CLEARED));
     group.assert_identical();
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }

@@ -99,13 +99,6 @@ fn a_member_that_cannot_hold_a_row_that_it_has_missed_fetches_the_database() {
     group.stop(3);
     eventually(|| group.session(1).try_run("INSERT INTO scan VALUES (repeat('x', 90000000))"));
     group.dev().start_capped(MemberId(3), Some(256 << 20)).unwrap();
-<<<<<<< HEAD
     let sizes = "SELECT DISTINCT octet_length(page) FROM scan";
     assert_eq!(eventually(|| group.try_session(3)?.try_run(sizes)), ["90000000"]);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-    let width = group.synchronized(3).number("SELECT max(octet_length(page)) FROM scan");
-    assert_eq!(width, 90_000_000);
-    assert!(group.log(3).contains("too little memory"));
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }

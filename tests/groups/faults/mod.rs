@@ -3,12 +3,10 @@
 mod clocks;
 pub mod crash_starts;
 pub mod damaged_databases;
-mod donors;
 mod failing_disks;
 mod failover;
 mod forks;
 pub mod forming;
-mod limits;
 mod membership;
 mod memory;
 mod old_disks;

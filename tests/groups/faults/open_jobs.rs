@@ -16,8 +16,8 @@ const REWRITE: &str = "ALTER TABLE fare ALTER id TYPE bigint USING slow(id)";
 /// Creates what [`REWRITE`] needs.
 pub fn create_gated_fares(group: &Group) {
     group.superuser(1).run(
-        "CREATE FUNCTION read(text, int8, int8, bool) RETURNS text IMMUTABLE LANGUAGE internal AS 'pg_read_file_v2';
-         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'",
+        &format!("CREATE FUNCTION read(text, int8, int8, bool) RETURNS text IMMUTABLE LANGUAGE internal AS '{}';
+         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'", interlock_tests::read_file_symbol()),
     );
     group.run(
         "CREATE TABLE fare AS SELECT 1 id;

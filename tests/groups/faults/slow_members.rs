@@ -303,35 +303,7 @@ fn sales_go_on_while_stubborn_backends_hold_up_a_majority() {
 fn sales_go_on_while_a_majority_does_a_job_again_whose_trials_it_has_lost() {
     let (group, _) = start(&[]);
     group.lose_table_locks();
-<<<<<<< HEAD
     super::open_jobs::create_gated_fares(&group);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    group.superuser(1).run(
-        "CREATE FUNCTION read(text, int8, int8, bool) RETURNS text IMMUTABLE LANGUAGE internal AS 'pg_read_file_v2';
-         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'",
-    );
-    group.run(
-        "CREATE TABLE fare AS SELECT 1 id;
-         CREATE FUNCTION slow(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
-             WHILE public.read('gate', 0, id, true) IS NOT NULL LOOP PERFORM public.nap(id * 0.1); END LOOP;
-             RETURN id;
-         END $$",
-    );
-    group.wait_until_acquainted();
-=======
-    group.superuser(1).run(
-        &format!("CREATE FUNCTION read(text, int8, int8, bool) RETURNS text IMMUTABLE LANGUAGE internal AS '{}';
-         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'", read_file_symbol()),
-    );
-    group.run(
-        "CREATE TABLE fare AS SELECT 1 id;
-         CREATE FUNCTION slow(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
-             WHILE public.read('gate', 0, id, true) IS NOT NULL LOOP PERFORM public.nap(id * 0.1); END LOOP;
-             RETURN id;
-         END $$",
-    );
-    group.wait_until_acquainted();
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     let [seller, reader] = [1, 1].map(|id| group.session(id));
     reader.run("BEGIN; TABLE fare");
     let changer = group.session(2);

@@ -546,36 +546,3 @@ fn a_member_that_was_removed_is_not_waited_for() {
     wait_until("its departure is logged", || group.status(1).applied > before);
     group.session(1).fails(POISONED, "58000");
 }
-
-/// Loses member 3, which alone could apply the commit, long before that commit.
-fn a_commit_is_voided_without_a_member_that_has_long_been_silent(
-    lose: fn(&Group, u64),
-    bring_back: fn(&Group, u64),
-) -> Group {
-    let group = start(3, &[FAILS, "replication.hang_max_ms=2000"]);
-    restart_with(&group, 3, IS_CURED);
-    lose(&group, 3);
-    let is_given_up = |id| group.log(id).contains("member 3 has long been silent");
-    wait_until("it is given up", || is_given_up(1) || is_given_up(2));
-    let run = |sql| group.try_session(1)?.try_run(sql);
-    wait_until("it is voided", || run(POISONED).is_err_and(|it| it.code == "58000"));
-    eventually(|| run("INSERT INTO seat VALUES (2, 'bob') ON CONFLICT DO NOTHING"));
-
-    bring_back(&group, 3);
-    let seats = eventually(|| group.try_session(3)?.try_run("SELECT id FROM seat ORDER BY id"));
-    assert_eq!(seats, ["1", "2"]);
-    group.assert_identical();
-    group
-}
-
-#[test]
-fn a_member_that_has_long_been_dead_does_not_keep_a_commit_from_being_voided() {
-    a_commit_is_voided_without_a_member_that_has_long_been_silent(Group::kill, Group::restart);
-}
-
-#[test]
-fn a_member_that_was_frozen_and_given_up_starts_anew_before_it_shows_a_later_commit() {
-    let group =
-        a_commit_is_voided_without_a_member_that_has_long_been_silent(Group::pause, Group::resume);
-    assert!(group.status(3).failures > 0);
-}

@@ -1,9 +1,7 @@
 //! Open bugs: hangs.
 
 use interlock_replicator::Vote;
-use interlock_tests::{
-    Group, PATIENCE, Stopped, eventually, expect_open, wait_until,
-};
+use interlock_tests::{Group, PATIENCE, Stopped, eventually, expect_open, wait_until};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -16,10 +14,11 @@ fn a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales() {
     let group = Group::start(3);
     group.lose_table_locks();
     group.wait_until_acquainted();
-    group.superuser(1).run(
+    group.superuser(1).run(&format!(
         "CREATE FUNCTION read_file(text, int8, int8, bool) RETURNS text IMMUTABLE LANGUAGE internal
-             AS 'pg_read_file_v2'",
-    );
+             AS '{}'",
+        interlock_tests::read_file_symbol()
+    ));
     group.run(
         "CREATE TABLE booking (id int); CREATE TABLE fare AS SELECT 1 id;
          CREATE FUNCTION slow(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
@@ -54,7 +53,6 @@ fn a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales() {
     expect_open("lost-trial-holds-up-sales", group.status(2).applied <= before);
 }
 
-<<<<<<< HEAD
 /// A backend that is stopped stands for one that computes, and does not look for interrupts.
 #[test]
 fn a_member_serves_although_a_statement_that_ignores_interrupts_holds_a_row() {
@@ -101,28 +99,6 @@ fn a_sale_passes_a_commit_to_another_table_that_is_slow_to_apply() {
     expect_open("slow-commit-delays-later-ones", direct.run("TABLE public.booking").is_empty());
 }
 
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// A backend that is stopped stands for one that computes, and does not look for interrupts.
-#[test]
-fn a_member_serves_although_a_statement_that_ignores_interrupts_holds_a_row() {
-    optimistic_groups();
-    let group = Group::start(3);
-    group.run("CREATE TABLE seat AS SELECT 0 buyer");
-    let sick = group.follower();
-    let holder = group.synchronized(sick);
-    let _busy = Stopped::new([
-        holder.process_id("BEGIN; UPDATE seat SET buyer = 1 RETURNING pg_backend_pid()")
-    ]);
-    let other = group.others(&[sick])[0];
-    eventually(|| group.try_session(other)?.try_run("UPDATE seat SET buyer = 2"));
-    let applied = group.status(other).applied;
-    let is_out = || group.log(sick).contains("now lagging");
-    wait_until("it steps aside, or goes on", || is_out() || group.status(sick).applied >= applied);
-    expect_open("stubborn-statement-takes-its-member-out", is_out());
-}
-
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 /// The origin ran the statement in a moment.
 #[test]
 fn a_job_that_no_member_finishes_gives_up_its_tables() {

@@ -1,12 +1,14 @@
 //! The bugs that are still open, a module for each family. Every test here is expected to fail: it
 //! ends in `expect_open`, which fails it once its bug no longer shows. The README lists them.
 
+mod disks;
 mod gateway;
 mod hangs;
 mod local_numbers;
 mod migrations;
 mod modes;
 mod read_committed;
+mod recovery;
 mod row_waits;
 mod rows;
 mod schema;

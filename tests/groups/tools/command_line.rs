@@ -185,7 +185,6 @@ fn a_wrong_password_is_refused() {
     assert_eq!(group.session(1).number("SELECT 1"), 1);
 }
 
-<<<<<<< HEAD
 /// Runs these verbs side by side. Each must succeed.
 fn at_once(group: &Group, verbs: &[&str]) {
     interlock_dev::map_in_parallel(verbs, verbs.len(), |verb| dev(group.dir(), verb).succeeds());
@@ -204,8 +203,8 @@ fn commands_that_come_at_once_all_take_effect() {
     group.kill(3);
     at_once(&group, &["start 3"; 4]);
     group.assert_identical();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
+}
+
 #[test]
 fn completions_and_manual_pages_are_generated_for_nested_commands() {
     let dir = scratch_dir();
@@ -220,5 +219,4 @@ fn completions_and_manual_pages_are_generated_for_nested_commands() {
     let page = |name| fs::read_to_string(dir.path().join(name)).unwrap();
     assert!(page("interlock.1").contains(r"interlock\-member(1)"));
     assert!(page("interlock-member-replace.1").contains(r"\-\-invitation"));
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }

@@ -191,28 +191,13 @@ fn no_rival_fails_a_commit_in_a_mixture_of_modes() {
 /// Clients that ask for nothing get neither locks nor synchronized snapshots from this group.
 #[test]
 fn it_catches_a_group_whose_defaults_were_changed() {
-<<<<<<< HEAD
     let dir = evidence_dir();
     let (output, history) = verify(
         &dir,
         "--mode=default --seconds=5 --faults=slow --workloads=cells \
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    let (output, history) = verify(
-        "--mode=default --seconds=5 --faults=slow --workloads=cells \
-=======
-    let record = |seconds: u32| {
-        verify(&format!(
-            "--mode=default --seconds={seconds} --faults=slow --workloads=cells \
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
          --set=postgres.settings.interlock.optimistic=on \
-         --set=postgres.settings.interlock.consistency=auto"
-        ))
-    };
-    let (mut output, mut history) = record(5);
-    // The check excuses whatever fails during a stall, and a busy host can stall for most of a short run.
-    if !check(&history).anomalies().contains(&RivalFailedCommit) {
-        (output, history) = record(45);
-    }
+         --set=postgres.settings.interlock.consistency=auto",
+    );
     output.fails_with("the run with seed 1 failed");
     assert_finds(&history, &[StaleByDefault, RivalFailedCommit]);
 }

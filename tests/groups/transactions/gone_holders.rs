@@ -162,53 +162,6 @@ fn a_load_that_has_stopped_locking_misses_no_holder_that_came_after_its_write() 
     });
 }
 
-<<<<<<< HEAD
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// With over 4 million claims, none is reserved by itself, so that writer could be granted one of its rows.
-#[test]
-fn a_very_large_load_that_reads_commits_only_once_no_other_writer_is_in_its_table() {
-    let group = Group::in_mode(Mode::Default, 1);
-    let columns: Vec<_> = (0..16).map(|at| format!("code{at} int UNIQUE")).collect();
-    group.run(&format!("CREATE TABLE voucher ({})", columns.join(", ")));
-    let [loader, writer] = [1, 1].map(|id| group.session(id));
-    let load = &format!(
-        "BEGIN; INSERT INTO voucher SELECT {} FROM generate_series(1, 270000) n; TABLE voucher LIMIT 1",
-        ["n"; 16].join(", ")
-    );
-    writer.run("BEGIN; INSERT INTO voucher VALUES (0)");
-    loader.run(load);
-    loader.fails("COMMIT", "40001");
-    writer.run("COMMIT");
-    loader.run(load);
-    loader.run("COMMIT");
-    assert_eq!(writer.number("SELECT count(*) FROM voucher"), 270_001);
-}
-
-=======
-/// With over 4 million claims, none is reserved by itself.
-#[test]
-fn a_very_large_load_that_reads_commits_only_once_no_other_writer_is_in_its_rows() {
-    let group = Group::in_mode(Mode::Default, 2);
-    let columns: Vec<_> = (0..16).map(|at| format!("code{at} int UNIQUE")).collect();
-    group.run(&format!("CREATE TABLE voucher ({})", columns.join(", ")));
-    let [loader, writer] = [1, 2].map(|id| group.session(id));
-    let load = &format!(
-        "BEGIN; INSERT INTO voucher SELECT {} FROM generate_series(1, 270000) n; TABLE voucher LIMIT 1",
-        ["n"; 16].join(", ")
-    );
-    writer.run(
-        "BEGIN; INSERT INTO voucher VALUES (0); SAVEPOINT s; INSERT INTO voucher VALUES (270000)",
-    );
-    loader.run(load);
-    loader.fails("COMMIT", "40001");
-    writer.run("ROLLBACK TO s");
-    loader.run(load);
-    loader.run("COMMIT");
-    writer.run("COMMIT");
-    assert_eq!(writer.number("SELECT count(*) FROM voucher"), 270_001);
-}
-
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 #[test]
 fn a_load_that_reads_nothing_commits_after_a_holder_of_its_row() {
     assert_two_sales_on_both(|[loader, holder, aide], locks| {

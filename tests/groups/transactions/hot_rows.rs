@@ -914,7 +914,6 @@ fn a_rider_skips_a_row_that_is_locked_on_any_member() {
     worker.run("COMMIT");
 }
 
-<<<<<<< HEAD
 /// The second kind of session is optimistic only in name, since it has chosen its level.
 #[test]
 fn no_transaction_that_takes_locks_rides_in_a_convoy() {
@@ -1029,8 +1028,8 @@ fn a_block_that_rides_dates_from_its_begin() {
         vec![()]
     };
     crowd(client, || wait_for_followers(&group, 20));
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
+}
+
 #[test]
 fn steps_that_share_a_turn_commit_once_each_and_keep_their_own_sequences() {
     const SELL: &str = "UPDATE train SET sold = sold + 1 WHERE id = 1";
@@ -1159,5 +1158,4 @@ fn a_crowd_that_keeps_clashing_stops_losing_although_its_first_statement_names_n
     let sales = crowd(client, || wait_until("nobody loses", || streak.load(Relaxed) >= 50));
     let sold = group.synchronized(1).number("SELECT sum(sold) FROM coach");
     assert_eq!(sold, 2 * sales.len() as i64);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }

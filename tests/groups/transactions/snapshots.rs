@@ -1,15 +1,9 @@
 //! A snapshot is never older than its barrier or its locks, and never moves under what has used it.
 
 use interlock_tests::requests::*;
-<<<<<<< HEAD
-use interlock_tests::{Group, Mode, Plain, Raw, Session, wait_until};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use interlock_tests::{Group, Mode, Plain, Raw, Session, block_on, wait_until};
-=======
 use interlock_tests::{
     Group, Mode, Plain, Raw, Session, block_on, force_parallel_mode, postgres_major, wait_until,
 };
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use interlock_wire::frontend::NO_VALUES;
 
 use super::plain_locks::UNSEEN;

@@ -91,7 +91,6 @@ fn a_duplicate_under_an_unknown_comparison_waits_for_an_update_and_does_not_fail
     });
 }
 
-<<<<<<< HEAD
 #[test]
 fn an_update_commits_beside_the_open_insert_of_another_value_under_an_unknown_comparison() {
     play("id int PRIMARY KEY, code tsvector UNIQUE", |_, ann, bob| {
@@ -99,9 +98,9 @@ fn an_update_commits_beside_the_open_insert_of_another_value_under_an_unknown_co
         bob.run("INSERT INTO seat VALUES (3, '3')");
         ann.run("COMMIT");
         bob.run("COMMIT");
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-/// PostgreSQL has no deadlock here, since it can tell the two values apart.
+    });
+}
+
 #[test]
 fn the_victim_of_a_deadlock_is_a_statement_and_not_the_commit_that_closes_it() {
     play("id int PRIMARY KEY, code tsvector UNIQUE", |group, ann, bob| {
@@ -111,6 +110,5 @@ fn the_victim_of_a_deadlock_is_a_statement_and_not_the_commit_that_closes_it() {
         ann.run("COMMIT");
         assert_eq!(query.wait().is_err_and(|it| it.code == "40P01"), group.is_some());
         bob.run("ROLLBACK");
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     });
 }
