@@ -913,7 +913,6 @@ That was so only in the default mode; `de37ec2` gave `40001`. PostgreSQL allows 
 The same six runs, in the default mode and with modes mixed, were repeated on the release build that has all of these mends, by one of their authors: 124 faults, 141,921 acknowledged commits, and no violation.
 They include no power cut on all members. A data directory of `de37ec2` opened whole.
 
-<<<<<<< HEAD
 ## The independent check at `91e54cb6`
 
 The shared checker's standard set ran once, unchanged, on the release build of `91c32fd5`, from which `91e54cb6` differs only in documents.
@@ -1048,8 +1047,6 @@ The unchanged checker ran once on a release build: 28 runs, 561 faults, 876,860 
 | 110 | `stalled`, once (B17, D52) | K37 |
 
 That build opens the data of `de37ec2` and `b3742c03`. The reproductions, drivers and interleavings were not run again.
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
 ## Lanes, the feed and recovery, at 182905ce
 
 By someone who wrote none of this code, on debug builds and a very busy machine, with lanes on. The builds were `b15335a9`, `182905ce` and drafts of the default mode's lane between them.
@@ -1189,4 +1186,3 @@ Real disks are file systems on loop devices, which lose what was not flushed. Th
 | In seed 42 a `COMMIT` got `40001` from a rival, though it held that table in `ACCESS EXCLUSIVE` mode. | Two of three members were failing, so the recorder only counts it. We did not trace it. Nine more failed under faults for lost locks. |
 
 **Not checked here:** any later commit, separate machines, the customer's rate, PostgreSQL 16 to 18, and the recorder's 17 standard runs.
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)

@@ -38,15 +38,6 @@ Its mover locks every table as it commits, which first waits for the present wri
 
 Only the chosen options were built, and no rate was measured. A sale pays two loads for each table that it writes. A schema change pays up to three round trips.
 
-<<<<<<< HEAD
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-## Partitions
-
-`interlock fuzz` found one more among 3,571 commits. An `INSERT` locks a partition when it routes a row there, and so may wait for a change after it has its snapshot. It now asks at that moment whether it would lose.
-To claim the partition from after the wait would not do, since the row has passed a domain's old checks by then.
-
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 ## What it costs, and what is left
 
 - Every word of a statement counts as read. So an idle migration now holds up changes to the objects and roles that it has spelled, where it used to lose to them. It holds up no writer.

@@ -246,16 +246,16 @@ Each is the price of a fix, or a limit that had not been written down.
 
 ## The promises of later features
 
-D66 to D84 state what the pages on these features say. [The final check](independent-check.md#the-final-check) has the records, and what they leave out.
+D187 to D205 state what the pages on these features say. [The final check](independent-check.md#the-final-check) has the records, and what they leave out.
 
 | Promises | Tests in `tests/groups` | Checked independently |
 |---|---|---|
-| D66, D67 | `transactions::lane`, `lane_backend`, `lane_locks` and `lane_rules` | By the recorder, with clients whose transactions fit a lane, and by stories. A lane can give needless errors that a backend does not. |
-| D68, D69 | `feed::failover` and `slots` | By the recorder, with `wal2json`. |
-| D70, D71 | `feed::subscriptions` and `slots` | Not in a record. A plain subscriber followed one rolling upgrade at `182905ce`. No slot was lost. |
-| D72, D73 | `feed::moving_in` | Only by stories, at `182905ce`. |
-| D74 | `operations::eject` | Only by stories, at `182905ce`. |
-| D75, D76 | `operations::rolling_upgrades` | By the recorder, between two builds of format 8. So it finalized nothing. |
-| D77 | `operations::upgrades` | By the recorder, for format 8 only. |
-| D78 to D81 | `operations::archive` | Only D78, by two restores at `182905ce`. |
-| D82, D83, D84 | `clients::maintenance_databases`, `clients::addresses` and `ddl::pg_cron` | Only by stories. |
+| D187, D188 | `transactions::lane`, `lane_backend`, `lane_locks` and `lane_rules` | By the recorder, with clients whose transactions fit a lane, and by stories. A lane can give needless errors that a backend does not. |
+| D189, D190 | `feed::failover` and `slots` | By the recorder, with `wal2json`. |
+| D191, D192 | `feed::subscriptions` and `slots` | Not in a record. A plain subscriber followed one rolling upgrade at `182905ce`. No slot was lost. |
+| D193, D194 | `feed::moving_in` | Only by stories, at `182905ce`. |
+| D195 | `operations::eject` | Only by stories, at `182905ce`. |
+| D196, D197 | `operations::rolling_upgrades` | By the recorder, between two builds of format 8. So it finalized nothing. |
+| D198 | `operations::upgrades` | By the recorder, for format 8 only. |
+| D199 to D202 | `operations::archive` | Only D199, by two restores at `182905ce`. |
+| D203, D204, D205 | `clients::maintenance_databases`, `clients::addresses` and `ddl::pg_cron` | Only by stories. |

@@ -17,13 +17,26 @@ What it only listed has been tried here, and what showed is among [the known def
 
 ## The features after `b3742c03`
 
-A second body of work is kept by the merge `0ccf38f7`, whose tree is that of `b3742c03`. Its second parent, `13201e79`, holds all of that work in one commit, since its own commits were lost. `git revert -m 2 0ccf38f7` brings it back.
+A second body of work was kept as `13201e79`, in one commit, since its own commits were lost. CI had refused it too: eight of its last ten whole runs failed one test each by chance.
+It held the shared lane, the change feed, moving in, `eject`, point-in-time recovery, rolling upgrades, pg_cron, rules for addresses, PostgreSQL 16 to 18, a new manual, and many moved files.
 
-**It holds** the shared lane, the change feed, moving in from a running PostgreSQL, `eject`, point-in-time recovery, rolling upgrades, pg_cron, rules for addresses, PostgreSQL 16 to 18, a container, a new manual, and many moved files.
-Its format 8 was never released, and is not the format 8 of this tree. It needs the next free number.
+It came back as one merge onto `a630f14d`, by `git revert -m 2 0ccf38f7`, and is format 10. Its own format 8 was never released, and is not the format 8 of this tree.
+Porting feature by feature would have repeated the moves and renames for each. A plain merge of everything would have brought mended bugs back.
 
-**It lacks** a steady suite: eight of its last ten whole runs failed one test each by chance, and the whole suite never passed on PostgreSQL 18. The hour on separate machines held 4,000 sales a second of 30,000, bound by the disks.
-Its own bugs are false `40P01`s after leaving a lane, bursts of 960 logins that time out, a rival that fails the commit of `cron.unschedule()`, a rolling upgrade that cuts open transactions, and a quick start after a power cut that can miss over 16 GB of lost WAL.
-It also builds on shortcuts that have since been deleted, such as whole transactions without locks.
+**Where both sides had mended a bug, the mend of `a630f14d` stayed.** The exception is the search for lost WAL, where that of `13201e79` uses no times.
+A script listed each line that `a630f14d` had added since the fork and the merge lacked, and each test whose body differed. Every line was accounted for.
+Of 37 tests that the merge had changed silently, most only learned PostgreSQL 18's dialect. Six got their text back, since they would have excused a mended bug, stepped around the lane, or recorded a second time.
 
-Its mends of bugs and of unsteady tests were carried over by hand, each with its file in `bugs/` or its lines in [unsteady-tests.md](unsteady-tests.md).
+Left out:
+
+| Part | Why |
+|---|---|
+| Lock batches | They rest on refused locks and on `has_message_passed_barrier`, which were deleted because they lost sales. Their requests span tables, and a fold needs one. |
+| The void without a silent member | `b82d9ed4` built the same, and it was taken out for three regressions. |
+| The donor that steps aside | It failed an open `COMMIT` on that member with `40001`. It must drain first. |
+| The lease on locks | It let a statement succeed by the clock, and the default mode gained nothing. |
+| Whole transactions without locks | They refunded a repeated request. |
+
+The lane is in, and off. A trial showed that it bypassed five fixes, which are now mended in it too, and it has [bugs of its own](../docs/known-defects.md#shared-lanes).
+
+Entries of this journal that came with `13201e79` describe its builds, with those parts. The commits that they name are not in the history.

@@ -19,7 +19,6 @@ The starved change above showed in a run of its module alone.
 and a dead process counted as running unless `/proc` gave it exactly one thread. While it is being reaped it has none: a loop that watched 20,000 processes end read that 3,608 times.
 So a process could be gone, and then seem alive for a moment. That is mended. It is the likely cause, but the test's failure was not reproduced.
 
-<<<<<<< HEAD
 ## Making appliers late on purpose
 
 Load alone is a poor way to find a test's races: it slows the test as much as the member that it races. Most of them assume that a member has applied a commit which another has acknowledged.
@@ -110,8 +109,6 @@ Whole runs of a clean clone, with 41 threads at load averages of about 85 to 185
 
 **That is a hang of the system, and we did not find its cause.** With no fault, five and seven of nine clients got no answer for two minutes. A fence stood until they left.
 At `037ad76c` the test passed 40 of 40 runs, one at a time. With twenty at once beside a whole run, 16 of 243 failed. No older build was tried in that way, and no hung group's waits were seen.
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
 ## A test that paused the relays it waited for
 
 `steps_that_share_a_turn_still_lose_to_a_concurrent_writer_of_another_row` made every fourth transaction lose, and waited for 50 to commit behind another in a [relay](relays.md). Relays that keep failing
@@ -132,7 +129,7 @@ Most of them assume that a member has applied a commit which another has acknowl
 | `a_concurrent_build_that_crashes_postgresql_is_given_up_and_the_group_comes_back` | The test. A crash that comes before the member has connected is logged as a failed start, and was not counted. | It counts the signal. |
 | `a_lone_survivor_fails_its_status_and_can_be_backed_up_if_that_is_asked_for` | The system. `status` answered from a listing up to 200 ms old, so it could show dead members as online and exit with success. It failed 2 of 5. | A caller waits for the next visit to the members. Visits are as rare as before, and the test is unchanged. |
 | `an_index_that_looks_names_up_is_finished_by_the_statement_that_relies_on_it` | The test. It waited until no snapshot kept a deleted row on one member, and then built the index on another. | It waits there too, and takes no other error than that row's. |
-| `a_weak_lock_by_name_does_not_date_back_the_locks_that_follow_it` | The test, by reading. At REPEATABLE READ its insert can begin before its member has applied the index build, and a row that has waited for its partition [loses by design](locks-for-schema-claims.md#partitions). | It waits for that member. |
+| `a_weak_lock_by_name_does_not_date_back_the_locks_that_follow_it` | The test, by reading. At REPEATABLE READ its insert can begin before its member has applied the index build, and a row that has waited for its partition [loses by design](locks-for-schema-claims.md). | It waits for that member. |
 
 That first setting found little more, so we went on with 50 ms before every second schema change, and 20 ms before other commits at most every 100 ms.
 
@@ -141,4 +138,3 @@ That first setting found little more, so we went on with 50 ms before every seco
 | `all_members_count_as_one_and_no_reading_is_behind` | The test. Its optimistic group has `interlock.consistency = auto`, under which a read does not wait for its member. It failed 10 of 24. | That half reads synchronized. The default half asks for nothing, as before. |
 | `maintenance_beside_steady_sales_fails_no_commit` | By reading: a `VACUUM FULL` of the whole database held a catalog that an applier needed, and the applier wins by design. Seen once. | That one statement is sent again after that one error, so the test asks less of it than before. Still no sale's `COMMIT` may fail. |
 | `a_replayed_statement_cannot_become_the_superuser` | The system, by reading. A `TRUNCATE` got `40P01` just after a concurrent index build. The maintenance worker had the table and waited for the deputy, whose lock the job then borrowed. Seen once, and not forced. | The deputy lets such a waiter pass, and the job can then cancel it. |
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)

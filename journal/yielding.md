@@ -3,7 +3,7 @@
 **The problem.** Once writes took locks by default, one optimistic sale could fail a holder's `COMMIT`, which knex and Lucid take for a success. Four tests said so in
 so many words: they expected the holder to lose. And a transaction that arrives whole paid a round trip for each row, though the gateway can run it again unseen.
 
-The arguments are in [the lock manager's README](../crates/locks/README.md#writers-without-locks), [the gateway's](../crates/gateway/README.md#whole-transactions) and
+The arguments are in [the lock manager's README](../crates/locks/README.md#writers-without-locks), [the gateway's](../crates/gateway/README.md) and
 [that on hot rows](../crates/gateway/src/hot/README.md#places).
 
 ## Who tells a write set that it must yield

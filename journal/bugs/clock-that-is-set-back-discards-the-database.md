@@ -19,21 +19,16 @@
 **Rejected.** *A heartbeat that never goes back* is simpler, but would excuse whatever a tool writes until the clock has caught up.
 
 **What stays.** These still cost a transfer, and lose nothing: a `chown -R` after a crash, if some file was born before a step back and last written after it; and a crash within half a second of a step *forward*.
-<<<<<<< HEAD
 [Both are open](clock-step-passes-for-a-tools-write.md).
 
 **Mended later (K79).** Once the clock had passed the last checkpoint's time again, that time counted, and files written in between were not searched for lost WAL. `times-ahead` now also holds the times of the checkpoint and of the note of a flush, and a time
 that is there never counts. `wal_that_is_lost_is_noticed_after_a_clock_that_was_set_back_has_caught_up` failed before.
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-By reading, one check is still weaker after a step back. Once the clock has passed the last checkpoint's time again, that time counts, and files last written in between are not searched for pages ahead of the WAL. That matters only if the disk also loses WAL that it had flushed.
-=======
 
 **Lost WAL, mended twice.** The first fix let the time of a checkpoint, or of the note of a flush, count only if it was not ahead of PostgreSQL's end. We forgot the note at first, which the test showed in 3 runs of 30.
 But once the clock had passed the checkpoint's time again, that time counted, and files last written in between were not searched. A second comparison had the same hole: WAL that goes on past a bad record counted as damage
 only if a file of `pg_xact` was newer than the checkpoint. Now every file is searched, and `pg_xact` is judged by what it says: it must have no commit that the WAL lacks.
 `wal_that_is_lost_after_a_clock_that_was_set_back_has_caught_up_…` and `a_commit_past_a_bad_record_…` failed before. The price is that the search after a power cut also reads tables that nobody writes.
 Noting each step of the clock was rejected: one that goes back and forth between two heartbeats would be missed, and the disk that drops the WAL can drop the note.
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 **Cost.** One `stat` for each heartbeat. `times-ahead` has the inventory's encoding, and a directory without it opens as before.
 

@@ -15,13 +15,8 @@
 | Under an unknown comparison, an update's commit deadlocked with a duplicate that waited for it. | The duplicate waited in the heap, with the lock of all new values in hand. | Updates share the lock of deletes, for which a duplicate waits first. |
 | The same, with the writer of any new value that waited for the update's row. | The request that closed a cycle was always its victim. | A statement is chosen before a commit. |
 
-<<<<<<< HEAD
 The fixes were first made in the [work that was set aside](../set-aside-work.md), where none of 11,634 schedules then had such a commit. Those were not played again here.
 A commit [no longer waits](commit-loses-over-a-row-without-a-key.md) for a new value at all.
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-After the fixes, none of 11,634 schedules had such a commit.
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 **Wrong guess.** By reading we expected the last two only in tables without a key. They need none of that.
 

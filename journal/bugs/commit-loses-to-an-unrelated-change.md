@@ -14,13 +14,6 @@ An update of an extension, an operator family or a base type does that to all wr
 **Fix.** A writer claims only the names that it spells, a change locks the tables whose functions spell what it changes, and every other claim on the schema [has a lock](../locks-for-schema-claims.md).
 
 **Test.** `ddl::commits`.
-<<<<<<< HEAD
 
 **The same claims** were behind K6, the loser of two related migrations, and K114. `a_composite_value_in_flight_…` rehearses lost locks, and its `COMMIT` raced the applier of a rename. It now waits for its member,
 and expects a loss only where the rows were encoded under the old name. The one failure's output was cut off, so that this was its cause rests on runs with late appliers.
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-## What to avoid
-
-Retry after a `40001` from `COMMIT`. With knex or Lucid, pause the writers of such tables during a migration.
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)

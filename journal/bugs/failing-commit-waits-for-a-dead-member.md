@@ -1,6 +1,6 @@
 # With one member dead, a commit that no member can apply stops all sales
 
-**State:** a limit
+**State:** open
 
 **Scripts:** none. Seeds 141 and 204 of [the independent check](../independent-check.md) showed it, with a commit that was made to fail on purpose.
 
@@ -18,7 +18,6 @@ Nor can they go past it and decide later, since what follows may depend on it. T
 - **A majority suffices if it includes the commit's origin.** Then its own client was never answered. But the third member has shown it to a reader, and a state transfer afterwards does not undo that. The model keeps this as `MajorityWithOriginSuffices`.
 - **A member that has been silent for a while is logged as `Absent`.** If it was only cut off, it comes back, applies the commit and serves it before it reads the void.
 
-<<<<<<< HEAD
 **What is left to try.** The second is safe in the model if a running member that reads its own `Absent` applies nothing further until it has logged and read a new `Start`. That would cover a member that died well before the commit, as in seed 204,
 but not one that died just before, as in seed 141.
 
@@ -30,25 +29,9 @@ but not one that died just before, as in seed 141.
 - After a long cut a member applied nothing until it held its whole backlog. With little room for its log it discarded a sound database, or stayed down.
 
 A wrong answer is worse than this outage. Those mends, with the model, are left to try.
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-**What is left to try.** The second is safe in the model if a running member that reads its own `Absent` applies nothing further until it has logged and read a new `Start`. That would cover a member that died well before the commit, as in seed 204,
-but not one that died just before, as in seed 141. **It was not built.** Today only a restart of PostgreSQL logs a `Start`, so every member that was cut off for a while would drop its clients on its return, unless a running replicator learns to start anew.
-=======
-**Mended for a member that died well before the commit,** as in seed 204. The second idea is safe if a running member that reads its own `Absent` applies nothing further until it has logged and read a new `Start`.
-So a member that nobody has heard for two minutes is logged as absent. If it was alive, its replicator stops at that entry, and it restarts its PostgreSQL. The model has this as `Miss`, and finds a client that saw a
-voided commit without the stop (`AppliesPastItsAbsence`). We had held back because of that restart. But a member that has been cut off for two minutes has no writer left, and only local readers are dropped.
-The tests are `faults::voiding::a_member_that_has_long_been_dead_…` and `a_member_that_was_frozen_and_given_up_…`.
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
-A member that was absent, and can apply the voided commit, does so before it reads the void. It serves nobody meanwhile, and then fetches the database.
-
-**What is left is a limit:** a member that falls silent less than two minutes before the commit, or after it, as in seed 141. A shorter wait narrows that, and by the argument above none closes it.
-
-**Test.** `faults::limits::sales_wait_after_a_commit_that_nobody_can_apply_while_a_member_is_dead`.
-
-**A reviewer's verdict: the rest is a limit,** unless every sale pays a second round. The mend's safety rests on the log's order and on no clock: `Absent` makes every earlier commit unprovable, and the member stops before it reads a later one.
-Only a member that was not yet logged as absent at the commit is beyond help. The two minutes are a choice. A donor that has stepped aside is not silent, so it is waited for until it has caught up.
+**Test.** `open::recovery::sales_go_on_after_a_commit_that_nobody_can_apply_while_a_member_is_dead`.
 
 ## What to avoid
 
-Have the alert `InterlockTakesNoWrites` call somebody who can run [`interlock void`](../../docs/troubleshooting.md#no-member-can-apply-a-commit).
+Do not run for long with a member down: bring it back, or remove it. Have the alert `InterlockTakesNoWrites` call somebody who can run [`interlock void`](../../docs/troubleshooting.md#no-member-can-apply-a-commit).

@@ -13,9 +13,3 @@ another member's waiting writer committed, and the applier here found the table 
 
 **Test.** `ddl::lock_scope::a_rollback_lets_no_other_members_writer_in_before_its_own_lock_has_gone` widens the gap with 5,000 cached plans. It failed 4 runs of 4 before.
 The first test passed 200 runs on the old build, so that this was its cause rests on reading.
-<<<<<<< HEAD
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-
-**Wrong guess.** We suspected the batches of locks, the lease and the lanes, since the test had been steady before them. None of them sets this order.
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)

@@ -1,6 +1,6 @@
 # Sales stop until a transfer is whole, if another member dies during it
 
-**State:** a limit
+**State:** open
 
 **Scripts:** `majority-waits-for-a-whole-transfer.py`
 
@@ -17,7 +17,7 @@ acknowledges nothing until its snapshot is whole.
 
 The audit's run with seed 3 met this wait after every disk had been replaced by a copy that may be torn. The operator accepts one, and the others must fetch it, so those transfers were no bug.
 
-**Test.** `faults::limits::a_majority_sells_nothing_while_one_of_it_fetches_the_database`.
+**Test.** `open::recovery::a_majority_sells_while_one_of_it_fetches_the_database`, which is expected to fail.
 
 **A second reader** agrees that no fix keeps promise 1, whose first sentence forbids such a commit. The loss in the example needs B's disk to have gone *before* the commit and A's after it, so it shows that an acknowledged commit would no longer
 survive one further loss. It does not show that waiting saves any data: in the simulation the earlier commits go with those two disks either way.
@@ -30,12 +30,6 @@ survive one further loss. It does not show that waiting saves any data: in the s
 | Lost before the sale | No member had a database. The sale had been acknowledged, and went with the one disk that was lost after it. |
 
 A sees the same in both runs, so it cannot sell in the first alone. The change was undone. It would also need C's log pinned for as long as B is away, and does nothing for a recipient that has rebooted, which is a suspect until it has a database.
-
-**Nor does any other way of copying help.** Until the recipient has all of the data, some row exists on A's disk alone, as far as anybody who is up can know. That is so whatever is sent, and in whatever order. Keeping the recipient's old
-database does not change it, since the log between that and the present is gone. Only the length of the wait can be cut, or the wait avoided by a log that reaches back.
-
-**A reviewer's verdict: a limit,** for as long as promise 1 asks for a majority of databases and not only of logs. The wait's length is no such limit: the donor of a group of three never steps aside,
-so it keeps to the default 200 MB/s even while no sale can commit. Lifting that rate then would shorten the outage.
 
 ## What to avoid
 

@@ -1,6 +1,6 @@
 # A statement that ignores interrupts takes its member out of service
 
-**State:** a limit
+**State:** open
 
 **Scripts:** none. It is what remains of [stubborn-backends-stop-all-sales](stubborn-backends-stop-all-sales.md).
 
@@ -25,13 +25,10 @@ a signal handler leaves shared memory in any state, and restarting PostgreSQL at
 
 A standby of PostgreSQL's waits for such a backend too, and without end. Sales go on through every other member, even if those are a minority.
 
-**Test.** `faults::limits::a_member_steps_aside_while_a_statement_that_ignores_interrupts_holds_a_row`.
+**Test.** `open::hangs::a_member_serves_although_a_statement_that_ignores_interrupts_holds_a_row`, which is expected to fail.
 
 **Independent attack.** By reading, only a backend in the way of a commit is counted, and not a reader that a job's trial waits for. The count starts again if the applier has not looked for half a second, so a starved member may take longer.
 The new test passed 22 times, ten of them with 25 tests on two busy cores.
-
-**A reviewer's verdict: a limit of an unchanged PostgreSQL,** for a transaction that writes its rows in its own backend. I found no fifth way: a table lock or a buffer pin alone defeats all but the first two.
-The two minutes are a choice, and `hang_max_ms` shortens them.
 
 ## What to avoid
 

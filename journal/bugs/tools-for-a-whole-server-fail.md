@@ -1,6 +1,6 @@
 # Tools for a whole server fail
 
-**State:** open
+**State:** mended
 
 **Scripts:** none (K76)
 
@@ -10,6 +10,6 @@
 
 **Cause.** A group serves one database, and the extension replaces those functions in the catalog.
 
-**Considered.** Nothing was built. A login to `postgres` that got the group's database would let a tool change the wrong one. `interlock status` still exits 0 without a majority, since scripts run it to learn just that; `/ready` is for monitors. A member that was installed without its extension says which file it lacks.
+**Fix.** `postgres` and `template1` take logins, and hold no tables: a login to `postgres` that got the group's database would let a tool change the wrong one. `interlock eject` turns a backup into a plain PostgreSQL. `interlock status` still exits 0 without a majority, since scripts run it to learn just that; `/ready` is for monitors. A member that was installed without its extension says which file it lacks.
 
-**Test.** `open::gateway::a_tool_that_lists_the_databases_can_log_in`.
+**Test.** `clients::maintenance_databases` and `operations::eject`.

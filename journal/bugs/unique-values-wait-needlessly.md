@@ -6,7 +6,7 @@
 
 **How it showed.** With locking on, in three cases. Each wait can close a cycle, and then one transaction gets `40P01`. No data is lost.
 
-- A value of a `DEFERRABLE` constraint is waited for when it is written, and not at the commit, if that is a primary key or an exclusion constraint, or if the table has no primary key. So is such a value that is given up while another has written a duplicate of it.
+- A value of a `DEFERRABLE` constraint is waited for when it is written, and not at the commit, if that is a primary key or an exclusion constraint, or if the table has no primary key. So is a deferrable value that is given up while another has written a duplicate of it.
 - A row's values in all indexes are waited for before the first is checked, so `23505` may come late. That is left for `UPDATE`, `COPY` and `ON CONFLICT`, for a duplicate in a partial or computed index or in a column that was just drawn from a sequence, and for one that commits during the wait.
 - Under a comparison that we do not know, as that of `tsvector`, a new value waits for every transaction that has written another.
 
@@ -25,13 +25,6 @@ Two uncommitted values of an unknown comparison lie on different members, where 
 
 **What to avoid.** Retry after `40P01`. Defer a constraint only if you need to, and choose keys of common types.
 
-<<<<<<< HEAD
 **Independent attack.** Two more cases came from random schedules, and [are mended](commit-loses-over-a-unique-value.md). Under an unknown comparison, the commit of any update waits for those who have written a new value, and can get `40P01` there.
 And a transaction that wrote a duplicate of a deferrable value and took it back gets `40001`, if another has updated that value's row meanwhile.
 A row also keeps its other values while it waits for one, which can give an upsert `40P01` (`waiting-upsert-holds-its-other-key.py`).
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-**Independent attack.** Two more cases came from random schedules, and are open. Under an unknown comparison, the commit of any update waits for those who have written a new value, and can get `40P01` there.
-And a transaction that wrote a duplicate of a deferrable value and took it back gets `40001`, if another has updated that value's row meanwhile.
-=======
-**Independent attack.** Two more cases came from random schedules. Both failed a `COMMIT`, and [no longer do](commit-loses-over-a-unique-value.md). Under an unknown comparison, the commit of any update still waits for those who have written a new value meanwhile.
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)

@@ -26,6 +26,6 @@ A convoy also passed one barrier for all its statements.
 **Test.** `transactions::whole`, and `transactions::hot_rows::no_transaction_that_takes_locks_rides_in_a_convoy`. The stories of K126 are in `transactions::gone_holders`, where the seller now waits.
 
 **Cost.** A round trip to the leader for each row that such a transaction writes. In the default and locking modes a hot row takes one commit at a time, as it always did for sales that come step by step:
-600 to 800 a second [where convoys sold 4,500](../../docs/performance.md#a-hot-row). Optimistic transactions lose nothing.
+600 to 800 a second [where convoys sold 4,500](../../docs/performance.md#contended-workloads). Optimistic transactions lose nothing.
 
 **Tried and failed.** On paper, a plain case in which skipping is right: one statement that writes one row. A trigger, a default, a foreign key or a second unique index makes it several steps, and its errors still tell.

@@ -1,15 +1,8 @@
 # A writer loses to a schema change that had ended before its write
 
 **State:** mended
-<<<<<<< HEAD
 
 Only the third case below is left.
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-**State:** open
-
-Only the third case below is left.
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 **Scripts:** none. We found it by trying the neighbours of [a mended bug](holder-loses-to-a-lock-that-passed-it.md).
 
@@ -28,14 +21,8 @@ Its test is `ddl::bystanders::a_lock_that_came_and_went_before_a_write_does_not_
 
 **A third case fails the write itself,** with "concurrent schema change". It takes any news of the catalog while that write is being planned, even of another session's temporary table. `outdated_plans.rs` then
 checks the table from the transaction's start, where the statement's start would do. It came once in 1,800 tries under load. At `0e0450ca` we forced it with an immutable function that sleeps in the planner.
-<<<<<<< HEAD
 An independent test of migrations then found it at `COMMIT`, in the check of a deferred foreign key: 536 of 600 failed (K66, K151; `deferred-foreign-key-fails-a-commit-after-a-migration.py`).
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-The test of the mended bug repeats a case that meets this one. Take that loop out with the mend.
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
-<<<<<<< HEAD
 **Fix of the third.** That check is there for a member that has lost the group's table locks. It is now made only if [that may have happened](commit-loses-to-a-lock-it-waited-for.md).
 A write is still told at its statement if a type or a function that its values depend on may have changed since they were made.
 
@@ -45,14 +32,3 @@ A write is still told at its statement if a type or a function that its values d
 
 **Tests.** `ddl::bystanders::news_of_the_catalog_while_it_is_planned_fails_no_write_after_an_index_build` and `ddl::late_locks::news_of_the_catalog_fails_no_deferred_check_of_a_table_that_has_been_altered`.
 Two tests that excused this error no longer do (K98).
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-**Test.** `open::read_committed::news_of_the_catalog_while_it_is_planned_fails_a_write_after_an_index_build`.
-=======
-**Fix of the third.** A plan is dated by what its backend had heard when the planner began. Later news then casts doubt only on later changes. That costs nothing unless the schema has changed during the transaction.
-
-**Wrong guess.** The statement's start would not do. A write that waits for a migration starts before it, and that is the common case.
-
-**Left, by reading.** A cached plan is not dated. It can still lose in this way, if a migration locked its table and left the plan valid, and other news comes between its `Bind` and its `Execute`. We have not seen that.
-
-**Test.** `ddl::bystanders::news_of_the_catalog_while_it_is_planned_fails_no_write_after_an_index_build`. Two tests that excused this error no longer do.
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)

@@ -46,14 +46,6 @@ fn a_member_that_is_cut_off_takes_local_readers_beside_asyncpg() {
     expect_open("old-drivers-stop-at-a-refusal", (0..20).any(is_shut));
 }
 
-#[test]
-fn a_tool_that_lists_the_databases_can_log_in() {
-    let group = Group::start(1);
-    let url = format!("{}/postgres", group.url(1).rsplit_once('/').unwrap().0);
-    let refusal = Raw::try_connect(&url, &[]).err();
-    expect_open("tools-for-a-whole-server-fail", refusal.is_some_and(|it| it == "E:3D000"));
-}
-
 /// The others' disks are slow, so they take long to log its eviction.
 #[test]
 fn a_row_is_free_once_a_member_that_is_cut_off_has_rolled_back() {
