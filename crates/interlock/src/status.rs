@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, Write};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use clap::Args;
 use interlock_member::admin::Client;
 use interlock_member::archive::Timestamp;
@@ -38,10 +38,7 @@ impl StatusArgs {
         };
         let mut out = std::io::stdout();
         if !self.watch {
-            let group = client.group()?;
-            writeln!(out, "{}", self.render(&group)?)?;
-            ensure!(has_majority(&group), "no majority of the group answers");
-            return Ok(());
+            return Ok(writeln!(out, "{}", self.render(&client.group()?)?)?);
         }
         let clear = if out.is_terminal() && !self.json { CLEAR_SCREEN } else { "" };
         loop {
@@ -74,14 +71,6 @@ pub fn can_stop(file: &ConfigFile) -> Result<()> {
     }
     println!("The group can go on without this member.");
     Ok(())
-}
-
-/// Whether most of the voters that some member knows have answered.
-fn has_majority(group: &[Listing]) -> bool {
-    let statuses = || group.iter().filter_map(|listing| listing.status.as_ref());
-    statuses().any(|Status { voters, .. }| {
-        2 * statuses().filter(|it| voters.contains(&it.id)).count() > voters.len()
-    })
 }
 
 /// A last line for the table, if the group works but cannot do without some of its members.

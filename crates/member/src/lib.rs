@@ -18,12 +18,9 @@
 
 pub mod archive;
 mod capacity;
-mod census;
 mod check;
 pub mod config;
 mod cron;
-mod drain;
-mod enrolment;
 mod error;
 mod group;
 mod http;
@@ -32,7 +29,6 @@ mod lifecycle;
 mod member;
 mod migrations;
 mod postgres;
-mod removal;
 pub mod setup;
 mod stall;
 mod status;

@@ -252,9 +252,6 @@ impl Member {
             .chain(cuts)
             .chain(group.shortage())
             .chain(parts.capacity.warning())
-            .chain((parts.apply_rate > 0).then(|| {
-                format!("it was told to apply at most {} commits a second", parts.apply_rate)
-            }))
             .chain(archive.as_ref().and_then(ArchiveStatus::warning))
             .chain(parts.slots.warnings())
             .collect();
@@ -350,9 +347,6 @@ impl Parts {
             }
             (None, State::Lagging) if group.is_obstructed => {
                 "its link to the leader carries small messages but no commits; check its MTU"
-            }
-            (None, State::Lagging) if self.replicator.iter().any(Replicator::has_stepped_aside) => {
-                "it has stepped aside to give its database, and catches up afterwards"
             }
             (None, State::Lagging) => {
                 "slower than the majority, in applying or by its disk or link"

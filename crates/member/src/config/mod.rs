@@ -90,7 +90,10 @@ pub struct Clients {
     pub queue_wait_max_ms: Option<u64>,
     /// Send clients on to other members when a fault has left too many here.
     pub load_balance: bool,
-    /// Run simple transactions in a backend that they share, which more than halves a sale's processor time.
+    /// Run simple transactions in a backend that they share.
+    ///
+    /// It more than halves a sale's processor time. It is off because lanes have the faults that
+    /// `docs/known-defects.md` lists, so turn it on only to measure. See `journal/lane.md`.
     pub shared_lane: bool,
 }
 
@@ -116,7 +119,7 @@ impl Default for Clients {
             running_max: None,
             queue_wait_max_ms: None,
             load_balance: true,
-            shared_lane: true,
+            shared_lane: false,
         }
     }
 }
@@ -187,9 +190,8 @@ pub struct Replication {
     pub slot_retention: Option<Size>,
     pub appliers: Option<usize>,
     pub write_set_max: Size,
-    /// What a state transfer may send each second. Unless it is set, that is
-    /// [`copy_rate`](Self::copy_rate), and has no limit while the donor has stepped aside.
-    pub transfer_rate: Option<Size>,
+    /// What a state transfer may send each second.
+    pub transfer_rate: Size,
     /// A member that is further behind refuses writes, and reads that did not ask to be local.
     pub staleness_max_ms: u64,
     /// How long a schema change may keep writers off its tables.
@@ -230,13 +232,6 @@ fn is_usual_hang_max(ms: &u64) -> bool {
     *ms == Replication::default().hang_max_ms
 }
 
-impl Replication {
-    /// How many bytes a second may be copied from a database that serves clients.
-    pub fn copy_rate(&self) -> u64 {
-        self.transfer_rate.unwrap_or(Size::megabytes(200)).0
-    }
-}
-
 impl Default for Replication {
     fn default() -> Self {
         Self {
@@ -244,7 +239,7 @@ impl Default for Replication {
             slot_retention: None,
             appliers: None,
             write_set_max: Size::megabytes(64 << 10),
-            transfer_rate: None,
+            transfer_rate: Size::megabytes(200),
             staleness_max_ms: 1000,
             fence_max_ms: 0,
             hang_max_ms: 15_000,

@@ -75,7 +75,7 @@ impl Config {
             ),
             (replication.staleness_max_ms >= 100, "replication.staleness_max_ms is below 100"),
             (
-                (32 << 10..=16 << 30).contains(&replication.copy_rate()),
+                (Size(32 << 10)..=Size::gigabytes(16)).contains(&replication.transfer_rate),
                 "replication.transfer_rate must be between 32kB and 16GB",
             ),
             (

@@ -14,16 +14,10 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::extensions;
+use super::{extensions, removal};
 use crate::error::{Context, Error, Result, failed};
 use crate::member::Member;
-<<<<<<< HEAD:crates/member/src/peer_rpc.rs
-use crate::{Status, check, extensions, removal, transfer};
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/member/src/peer_rpc.rs
-use crate::{check, extensions, transfer};
-=======
-use crate::{check, transfer};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/member/src/group/peer_rpc.rs
+use crate::{Status, check, transfer};
 
 /// The largest message is a certifier's checkpoint.
 const MESSAGE_BYTES_MAX: u32 = 1 << 30;
@@ -52,16 +46,12 @@ pub enum Request {
     /// See `extensions`.
     Extensions,
     OfferEvenIfHalted,
-<<<<<<< HEAD:crates/member/src/peer_rpc.rs
     /// See `removal`.
     Drain,
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/member/src/peer_rpc.rs
-=======
     /// A further stream for an offer that stands.
     Pieces {
         offer: u64,
     },
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/member/src/group/peer_rpc.rs
 }
 
 /// Answers other members for as long as this peer runs.
@@ -109,12 +99,8 @@ async fn answer(member: Arc<Member>, from: MemberId, mut stream: Stream) -> Resu
         }
         Request::Offer => transfer::donate(&member, from, false, stream).await,
         Request::OfferEvenIfHalted => transfer::donate(&member, from, true, stream).await,
-<<<<<<< HEAD:crates/member/src/peer_rpc.rs
         Request::Drain => removal::step_aside(member, stream).await,
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/member/src/peer_rpc.rs
-=======
         Request::Pieces { offer } => transfer::serve_pieces(&member, from, offer, stream).await,
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/member/src/group/peer_rpc.rs
         Request::Digests { token } => check::take_part(&member, token, stream).await,
     }
 }

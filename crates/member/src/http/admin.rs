@@ -66,7 +66,7 @@ impl Call {
         match self {
             Self::Slow { .. } | Self::Block { .. } => Duration::from_secs(1),
             Self::StopHazard => STATUS_WAIT_MAX,
-            Self::RemoveMember { .. } => crate::removal::WAIT_MAX,
+            Self::RemoveMember { .. } => crate::group::removal::WAIT_MAX,
             // It reads every row, and notices by itself when a member falls silent.
             Self::Check => Duration::from_secs(7 * 24 * 3600),
             _ => CALL_WAIT_MAX,

@@ -7,15 +7,9 @@ use serde_json::Value;
 use super::admin::Call;
 use crate::config::is_address;
 use crate::error::{Error, Result, failed};
-use crate::group::{certificates, upgrade};
+use crate::group::{certificates, removal, upgrade};
 use crate::member::Member;
-<<<<<<< HEAD
-use crate::{certificates, check, removal, stop_hazard, transfer};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use crate::{State, certificates, check, stop_hazard, transfer};
-=======
-use crate::{State, check, stop_hazard, transfer};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+use crate::{check, stop_hazard, transfer};
 
 pub async fn carry_out(member: &Arc<Member>, call: Call) -> Result<Value> {
     tracing::info!("administrative call: {}", serde_json::json!(call));

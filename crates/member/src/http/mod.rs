@@ -71,9 +71,6 @@ pub async fn serve(member: Arc<Member>, listener: TcpListener, token: Option<Str
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
-        // Only this machine can connect from one of its own addresses.
-        let is_local = from.ip().to_canonical().is_loopback()
-            || socket.local_addr().is_ok_and(|own| own.ip() == from.ip());
         let site = site.clone();
         let is_local = socket.local_addr().is_ok_and(|to| is_within_machine(from, to));
         let (connection, evicted) = connections.add();

@@ -14,7 +14,6 @@ use interlock_writeset::codec;
 use serde::{Deserialize, Serialize};
 
 use super::newest_page_seen::{UNLOGGED_LSN_MAX, lsn_at};
-use super::provenance::mtime;
 use crate::error::{Context, Result};
 use crate::postgres::wal::{self, Control, PAGE_BYTES};
 use crate::storage::data_dir::PG;
@@ -112,7 +111,7 @@ mod tests {
         }
         let mut control = Control::default();
         control.redo = u64::MAX;
-        let files = crate::inventory::watched(&database).unwrap();
+        let files = crate::integrity::inventory::watched(&database).unwrap();
         note(root.path(), &control, &files).unwrap();
         fs::write(&page, []).unwrap();
         assert_eq!(shrunk(root.path(), &control).unwrap().len(), 17_000);

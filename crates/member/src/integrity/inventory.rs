@@ -22,24 +22,16 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-<<<<<<< HEAD:crates/member/src/inventory.rs
-use crate::census::Census;
-use crate::data_dir::PG;
-use crate::emptied::Emptied;
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/member/src/inventory.rs
-use crate::data_dir::PG;
-use crate::emptied::Emptied;
-=======
+use super::census::Census;
 use super::emptied::Emptied;
 use super::extents;
 use super::min_page_lsn::Auditor;
 use super::newest_page_seen::{NewestPages, number_of};
 use super::provenance::{birth, is_touched, mtime};
 use super::tripwires::Tripwires;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/member/src/integrity/inventory.rs
 use crate::error::{Context, Result};
 use crate::postgres::temporary_files::is_temporary;
-use crate::postgres::wal::{self, CONTROL_FILE, Control, FLUSHED_FILE};
+use crate::postgres::wal::{self, CONTROL_FILE, Control};
 use crate::storage::data_dir::PG;
 use crate::storage::files::{self, PathMap};
 
@@ -328,19 +320,13 @@ fn beat(root: &Path) -> io::Result<i64> {
     Ok(now)
 }
 
-/// Notes the files whose times lie after `now`, if there are any, and flushes that. One stays noted
-/// until it is written again.
+/// Notes the files whose times lie after `now`, if there are any, and flushes that.
 fn note_times_ahead(root: &Path, now: i64) -> io::Result<()> {
-    let database = root.join(PG);
-    let times = watched(&database)?.into_iter().map(|(path, file)| (path, mtime(&file)));
-    let marks = [CONTROL_FILE, FLUSHED_FILE].map(|it| Some((it.into(), time_of(&database, it)?)));
-    let mut ahead =
-        Inventory { mtimes: times.chain(marks.into_iter().flatten()).collect(), ..<_>::default() };
-    if ahead.mtimes.values().all(|&time| time <= now) {
+    let times = watched(&root.join(PG))?.into_iter().map(|(path, file)| (path, mtime(&file)));
+    let ahead = Inventory { mtimes: times.filter(|it| it.1 > now).collect(), ..<_>::default() };
+    if ahead.mtimes.is_empty() {
         return Ok(());
     }
-    let noted = Inventory::load(root, TIMES_AHEAD).unwrap_or_default().mtimes;
-    ahead.mtimes.retain(|path, time| *time > now || noted.get(path) == Some(time));
     files::replace(&root.join(TIMES_AHEAD), &codec::encode(&ahead)).map_err(io::Error::other)
 }
 
@@ -404,22 +390,6 @@ pub fn written_since(root: &Path, was_shut_down: bool) -> Result<Option<PathBuf>
     Ok(None)
 }
 
-<<<<<<< HEAD:crates/member/src/inventory.rs
-/// Whether the clock has been set back past this `time` of a file, even if it has caught up since.
-pub fn is_ahead(root: &Path, time: i64) -> bool {
-    last_seen(root).is_some_and(|seen| time > seen + SLACK_NANOS)
-        || Inventory::load(root, TIMES_AHEAD)
-            .is_some_and(|it| it.mtimes.values().any(|&it| it == time))
-}
-
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/member/src/inventory.rs
-/// Whether `time` lies after PostgreSQL's end, as one may from before the clock was set back.
-pub fn is_ahead(root: &Path, time: i64) -> bool {
-    last_seen(root).is_some_and(|seen| time > seen + SLACK_NANOS)
-}
-
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/member/src/integrity/inventory.rs
 /// When PostgreSQL was last known to run.
 fn last_seen(root: &Path) -> Option<i64> {
     time_of(root, HEARTBEAT).max(time_of(root, PULSE))

@@ -9,10 +9,12 @@
 //! | After a crash | [`extents`] | A file is shorter than at the last checkpoint |
 //! | While PostgreSQL runs | [`min_page_lsn`] | A page is older than the WAL says |
 //! | | [`newest_page_seen`] | A page is older than when it was last read |
+//! | | [`census`] | Any page is older than it was, though the WAL has not named it |
 //! | | [`tripwires`], [`emptied`] | A file was emptied or replaced |
 //!
-//! [`inventory`] owns the threads that run the last four.
+//! [`inventory`] owns the threads that run the last five.
 
+pub mod census;
 pub mod emptied;
 pub mod extents;
 pub mod inventory;

@@ -1,6 +1,6 @@
 //! Tells a database that will not work again from one that has met passing trouble.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use interlock_writeset::Position;
 
@@ -16,8 +16,6 @@ pub struct CrashLoop {
     count: u32,
     /// The furthest that the member had applied at any of them.
     applied: Position,
-    /// The furthest position at which memory was short, since when, and in how many lives.
-    shortage: Option<(Position, Instant, u32)>,
 }
 
 impl CrashLoop {
@@ -35,20 +33,6 @@ impl CrashLoop {
         self.applied = self.applied.max(applied);
         self.count >= FAILURES_MAX
     }
-
-    /// Counts a lack of memory, and says whether to give up on the database. Another program may only
-    /// have borrowed that memory, so it is waited for as long as a transfer would take.
-    pub fn lacked_memory(
-        &mut self,
-        applied: Position,
-        now: Instant,
-        transfer_time: Duration,
-    ) -> bool {
-        self.shortage.take_if(|(position, ..)| applied > *position);
-        let (_, since, lives) = self.shortage.get_or_insert((applied, now, 0));
-        *lives += 1;
-        *lives >= FAILURES_MAX && now - *since >= transfer_time
-    }
 }
 
 #[cfg(test)]
@@ -61,19 +45,6 @@ mod tests {
             crash_loop.ended(Duration::from_secs(seconds), Position(applied));
             crash_loop.failed(Position(applied))
         })
-    }
-
-    #[test]
-    fn memory_is_awaited_at_one_commit_for_as_long_as_a_transfer_would_take() {
-        let gives_up = |tries: [(u64, u64); 4]| {
-            let (mut crash_loop, start) = (CrashLoop::default(), Instant::now());
-            tries.map(|(applied, second)| {
-                let now = start + Duration::from_secs(second);
-                crash_loop.lacked_memory(Position(applied), now, Duration::from_secs(60))
-            })
-        };
-        assert_eq!(gives_up([(7, 0), (7, 1), (7, 2), (7, 60)]), [false, false, false, true]);
-        assert_eq!(gives_up([(7, 0), (7, 70), (8, 80), (8, 150)]), [false; 4]);
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! log, PostgreSQL and the replicator as [`wiring`] configures them, and starts again what fails.
 
 pub mod crash_loop;
+pub mod drain;
 pub mod process;
 pub mod restart;
 pub mod supervisor;

@@ -10,14 +10,14 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use super::restart::Restart;
 use super::supervisor::Supervisor;
-use super::wiring;
+use super::{drain, wiring};
 use crate::error::{Context, Result, failed};
 use crate::group::certificates;
 use crate::member::Member;
 use crate::postgres::Postgres;
 use crate::storage::data_dir::DataDir;
 use crate::storage::secret;
-use crate::{Config, Expiries, State, drain, http};
+use crate::{Config, Expiries, State, http};
 
 /// The gateway, the peer and the applier have threads of their own. These do everything else, and
 /// are two so that a state transfer does not hold up flow control.
@@ -93,7 +93,7 @@ async fn run_until_signalled(config: Config, restart: &Restart) -> Result<Ended>
     tokio::spawn(http::serve(member.clone(), listener, token));
     tokio::spawn(crate::stall::watch(member.clone()));
     tokio::spawn(crate::capacity::watch(member.clone()));
-    tokio::spawn(crate::enrolment::watch(member.clone()));
+    tokio::spawn(crate::group::enrolment::watch(member.clone()));
     tokio::spawn(certificates::keep_warning(member.clone()));
     tokio::spawn(notify_systemd(member.clone()));
     tokio::spawn(reload_on(hang_up, member.clone()));

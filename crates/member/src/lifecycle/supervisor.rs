@@ -18,7 +18,6 @@ use super::crash_loop::{CrashLoop, STEADY_AFTER};
 use super::wiring;
 use crate::error::{Error, Result, failed, is_out_of_space, may_pass};
 use crate::group::peer_rpc;
-use crate::integrity::inventory;
 use crate::member::Member;
 use crate::postgres::orphans::OldFiles;
 use crate::postgres::{Cause, Hangs, Server, gaps, temporary_files, wal, watch_for_hang};
@@ -50,8 +49,6 @@ enum Trouble {
     Hang(String),
     /// The same, unless it keeps coming back. Then the database is to blame.
     Doubtful(String),
-    /// Memory is short for a commit. If that lasts, another member's database is the quicker way past it.
-    Memory(String),
     /// Only another member's database helps.
     Database(String),
     /// The log must be closed and opened again.
@@ -107,10 +104,9 @@ impl Supervisor {
             let is_hang = matches!(trouble, Trouble::Hang(_));
             let (mut reason, reopen_log) = match self.judge(trouble, began.elapsed()) {
                 Trouble::Fatal(error) => return error,
-                Trouble::Passing(reason)
-                | Trouble::Hang(reason)
-                | Trouble::Doubtful(reason)
-                | Trouble::Memory(reason) => (reason, false),
+                Trouble::Passing(reason) | Trouble::Hang(reason) | Trouble::Doubtful(reason) => {
+                    (reason, false)
+                }
                 Trouble::Log(reason) => (reason, true),
                 Trouble::Database(reason) => {
                     self.member.recipient.lock().database_failed();
@@ -177,20 +173,8 @@ impl Supervisor {
             {
                 Trouble::Database(reason)
             }
-            Trouble::Memory(reason)
-                if self.crash_loop.lacked_memory(applied, Instant::now(), self.transfer_time()) =>
-            {
-                Trouble::Database(reason)
-            }
             trouble => trouble,
         }
-    }
-
-    /// About how long it would take to fetch the database.
-    fn transfer_time(&self) -> Duration {
-        let files = inventory::watched(&self.member.dir.path(PG));
-        let bytes = files.map_or(u64::MAX, |it| it.values().map(|file| file.len()).sum());
-        Duration::from_secs(bytes / self.member.config.replication.copy_rate())
     }
 
     async fn attempt(&mut self) -> Result<Infallible, Trouble> {
@@ -309,7 +293,7 @@ impl Supervisor {
         let server = self.server.as_mut().expect("PostgreSQL has started");
         let (put_back, emptied) = (server.keeper.file_put_back(), server.keeper.emptied.clone());
         let unsound = async {
-            let rate = member.config.replication.copy_rate();
+            let rate = member.config.replication.transfer_rate.0;
             tokio::select! {
                 path = put_back => format!("{path:?} was put back while PostgreSQL ran"),
                 path = emptied.by_a_tool(&member.postgres) => format!("{path:?} was put back while PostgreSQL ran"),
@@ -364,7 +348,6 @@ impl Supervisor {
                     Trouble::Database(failure.to_string())
                 }
                 Ok(failure) => replicator_trouble(&failure),
-                Err(error @ Error::Settings(_)) => Trouble::Fatal(error),
                 Err(Error::Unsound(reason)) => Trouble::Doubtful(reason),
                 Err(error) => Trouble::Passing(error.to_string()),
             },
@@ -504,13 +487,8 @@ fn replicator_trouble(failure: &Failure) -> Trouble {
         Failure::Log(_) | Failure::Damaged(_) | Failure::Outrun => Trouble::Database(reason),
         Failure::Format(_) => Trouble::Fatal(Error::Refused(reason)),
         Failure::Apply(_) | Failure::Refused(_) => Trouble::Doubtful(reason),
-<<<<<<< HEAD:crates/member/src/supervisor.rs
         // Another member's database has the row already, and to copy it takes little memory.
         Failure::OutOfMemory(_) => Trouble::Doubtful(reason),
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/member/src/supervisor.rs
-=======
-        Failure::OutOfMemory(_) => Trouble::Memory(reason),
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/member/src/lifecycle/supervisor.rs
         _ => Trouble::Passing(reason),
     }
 }

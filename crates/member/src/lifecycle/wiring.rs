@@ -11,25 +11,15 @@ use interlock_writeset::Spool;
 use nix::sys::resource::{Resource, getrlimit};
 
 use crate::config::{Config, Size, Sizing};
-<<<<<<< HEAD:crates/member/src/wiring.rs
-use crate::data_dir::{CERTIFIER, DataDir, GENERATIONS, LOG, PG, RECEIPT};
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/member/src/wiring.rs
-use crate::data_dir::{CERTIFIER, GENERATIONS, LOG, PG, RECEIPT};
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/member/src/lifecycle/wiring.rs
 use crate::error::Result;
 use crate::group::extensions;
 use crate::member::Member;
 use crate::postgres::{PORT, Postgres};
-use crate::storage::data_dir::{CERTIFIER, GENERATIONS, LOG, PG, RECEIPT};
+use crate::storage::data_dir::{CERTIFIER, DataDir, GENERATIONS, LOG, PG, RECEIPT};
 use crate::storage::secret;
 
 /// What a log keeps by default on a volume that is nine tenths full.
 const NOMINAL_RETENTION: Size = Size::gigabytes(4);
-
-/// A member may be silent for this many times as long as an applier may hang. After either, it
-/// restarts its PostgreSQL.
-const SILENCE_FACTOR: u32 = 8;
 
 /// File descriptors for the log, the other members, HTTP, and connections on their way to a loop.
 const OWN_DESCRIPTORS: usize = 2048;
@@ -100,7 +90,6 @@ pub fn replicator(member: &Member) -> ReplicatorConfig {
         },
         log_retention_bytes: log_retention_bytes(&member.dir, &member.config),
         staleness_max: Duration::from_millis(replication.staleness_max_ms),
-        silence_max: Duration::from_millis(replication.hang_max_ms).saturating_mul(SILENCE_FACTOR),
         fence_age_max: match replication.fence_max_ms {
             0 => Duration::MAX,
             limit_ms => Duration::from_millis(limit_ms),

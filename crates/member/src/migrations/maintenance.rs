@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use interlock_gateway::{OtherDatabase, OtherDatabases};
+use interlock_writeset::FORMAT_ROLLING;
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 
@@ -29,8 +30,7 @@ const STATE: &str = "
            EXISTS (SELECT FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm', 'f', 'S'))
                OR getdatabaseencoding() <> 'UTF8'";
 
-const BEGIN: &str = "BEGIN; SET LOCAL session_replication_role = replica;
-    SELECT set_config('role', rolname, true) FROM pg_authid WHERE oid = 10;\n";
+const BEGIN: &str = "BEGIN; SET LOCAL session_replication_role = replica;\n";
 
 /// Returns what the gateway asks about logins to other databases than the group's.
 pub fn for_gateway(postgres: &Postgres) -> OtherDatabases {
@@ -66,7 +66,8 @@ async fn open(postgres: &Postgres, names: &[&'static str], role: u32) -> Result<
         (false, false) => {
             let first = [BEGIN, super::EXTENSION_SQL].concat();
             client.batch_execute(&first).await.map_err(failed(&action))?;
-            super::run(&client).await?;
+            let format = super::format_of(&client).await?;
+            super::migrate(&client, format, FORMAT_ROLLING).await.map_err(failed(&action))?;
             let end = format!(
                 "UPDATE pg_extension SET extversion = '{VERSION}' WHERE extname = 'interlock'; COMMIT"
             );

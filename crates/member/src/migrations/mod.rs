@@ -11,7 +11,7 @@ use interlock_writeset::FORMAT_ROLLING;
 use tokio_postgres::Client;
 
 use crate::error::{Error, Result, failed};
-use crate::postgres::Postgres;
+use crate::postgres::{Postgres, quote_literal};
 
 /// Makes our objects of format 5.
 pub const EXTENSION_SQL: &str = include_str!(concat!(env!("OUT_DIR"), "/extension.sql"));
@@ -22,11 +22,11 @@ const SCRIPTS: &[(u32, &str)] = include!(concat!(env!("OUT_DIR"), "/migrations.r
 /// Selects the format of a database. The answer is 1 for formats 4 and 5.
 pub const FORMAT_SQL: &str = "SELECT extversion FROM pg_extension WHERE extname = 'interlock'";
 
-/// Renames any function that a user has put into our schema under a name that the scripts `$1` take.
+/// Renames any function that a user has put into our schema under a name that the `:scripts` take.
 const FREE_NAMES: &str = "
     UPDATE pg_proc SET proname = proname || '_renamed_by_upgrade'
     WHERE pronamespace = 'interlock'::regnamespace AND probin IS DISTINCT FROM 'interlock'
-      AND strpos($1, format('FUNCTION interlock.%s(', proname)) > 0";
+      AND strpos(:scripts, format('FUNCTION interlock.%s(', proname)) > 0;";
 
 /// What the release of `replicator/src/next_release.rs` adds.
 const NEXT_SCRIPT: Option<(u32, &str)> = match cfg!(feature = "next-release") {
@@ -40,72 +40,53 @@ const NEXT_SCRIPT: Option<(u32, &str)> = match cfg!(feature = "next-release") {
 /// Runs the scripts that the database lacks, but for those that the log brings. Nothing may have been
 /// applied or served yet.
 pub async fn run(client: &Client) -> Result<()> {
-    let script = script(client, FORMAT_ROLLING).await?;
+    let from = format_of(client).await?;
     additions::install(client).await?;
-<<<<<<< HEAD
-    if format == FORMAT {
-        return Ok(());
-    }
-    let migrated = migrate(client, format).await;
-    let migrated = migrated.map_err(failed(&format!("bring the database to format {FORMAT}")));
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    if format == FORMAT {
-        return Ok(());
-    }
-    let due = SCRIPTS.iter().filter(|(to, _)| *to > format).map(|(_, script)| *script);
-    let note =
-        format!("UPDATE pg_extension SET extversion = '{FORMAT}' WHERE extname = 'interlock'");
-    let script: Vec<_> = [PROLOGUE].into_iter().chain(due).chain([EPILOGUE, &note]).collect();
-    let migrated = client.batch_execute(&script.join("\n")).await;
-    let migrated = migrated.map_err(failed(&format!("bring the database to format {FORMAT}")));
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+    let migrated = async {
+        client.batch_execute("BEGIN").await?;
+        migrate(client, from, FORMAT_ROLLING).await?;
+        client.batch_execute("COMMIT").await
+    };
+    let action = format!("bring the database to format {FORMAT_ROLLING}");
     // It would fail on every member, so it is no reason to give up this database for another's.
-    execute(client, &script, FORMAT_ROLLING)
-        .await
-        .map_err(|error| Error::Refused(error.to_string()))
+    migrated.await.map_err(failed(&action)).map_err(|error| Error::Refused(error.to_string()))
 }
 
 /// Returns the script that brings the database to format `to`, having run it and rolled it back.
 pub async fn rehearse(client: &Client, to: u32) -> Result<String> {
-    let script = script(client, to).await?;
-    let trial = format!("BEGIN; SET LOCAL lock_timeout = '5s'; {script}; ROLLBACK");
-    execute(client, &trial, to).await.map(|()| script)
+    let from = format_of(client).await?;
+    let rehearsed = async {
+        client.batch_execute("BEGIN; SET LOCAL lock_timeout = '5s'").await?;
+        let script = migrate(client, from, to).await?;
+        client.batch_execute("ROLLBACK").await.map(|()| script)
+    };
+    rehearsed.await.map_err(failed(&format!("bring the database to format {to}")))
 }
 
-/// It is empty if the database has got that far.
-async fn script(client: &Client, to: u32) -> Result<String> {
+async fn format_of(client: &Client) -> Result<u32> {
     let version = client.query_one(FORMAT_SQL, &[]).await.map_err(failed("read the format"))?;
-    let lacking = known_format(version.get(0))? + 1..=to;
-    if lacking.is_empty() {
+    known_format(version.get(0))
+}
+
+/// Runs in the caller's transaction, and returns all the statements that have changed anything.
+///
+/// It needs nothing that a user could have taken away, such as PL/pgSQL or a right of another role.
+async fn migrate(client: &Client, from: u32, to: u32) -> Result<String, tokio_postgres::Error> {
+    if from >= to {
         return Ok(String::new());
     }
-    let all = SCRIPTS.iter().chain(&NEXT_SCRIPT);
-    let due = all.filter(|(format, _)| lacking.contains(format)).map(|(_, script)| *script);
-    let note = format!("UPDATE pg_extension SET extversion = '{to}' WHERE extname = 'interlock'");
-    Ok(Vec::from_iter([PROLOGUE].into_iter().chain(due).chain([EPILOGUE, &note])).join("\n"))
-}
+    let due = SCRIPTS.iter().chain(&NEXT_SCRIPT).filter(|(it, _)| (from + 1..=to).contains(it));
+    let due = Vec::from_iter(due.map(|(_, script)| *script)).join("\n");
+    let free_names = FREE_NAMES.replace(":scripts", &quote_literal(&due));
+    let making = [include_str!("prologue.sql"), &free_names, &due].join("\n");
+    client.batch_execute(&making).await?;
 
-async fn execute(client: &Client, script: &str, to: u32) -> Result<()> {
-    client
-        .batch_execute(script)
-        .await
-        .map_err(failed(&format!("bring the database to format {to}")))
-}
-
-/// It needs nothing that a user could have taken away, such as PL/pgSQL or a right of another role.
-async fn migrate(client: &Client, from: u32) -> std::result::Result<(), tokio_postgres::Error> {
-    let due = SCRIPTS.iter().filter(|(to, _)| *to > from).map(|(_, script)| *script);
-    let due = Vec::from_iter(due).join("\n");
-    client.batch_execute(include_str!("prologue.sql")).await?;
-    client.execute(FREE_NAMES, &[&due]).await?;
-    client.batch_execute(&due).await?;
-    for statement in client.query(include_str!("adoption.sql"), &[]).await? {
-        client.batch_execute(statement.get(0)).await?;
-    }
-    client
-        .batch_execute(&include_str!("epilogue.sql").replace(":format", &FORMAT.to_string()))
-        .await
+    let adoptions = client.query(include_str!("adoption.sql"), &[]).await?;
+    let adoptions = adoptions.iter().map(|row| format!("{};\n", row.get::<_, &str>(0)));
+    let epilogue = include_str!("epilogue.sql").replace(":format", &to.to_string());
+    let finishing = String::from_iter(adoptions.chain([epilogue]));
+    client.batch_execute(&finishing).await?;
+    Ok([making, finishing].join("\n"))
 }
 
 /// Warns of the keys that format 5 allowed, and that no migration can mend for the user.

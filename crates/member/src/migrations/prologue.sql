@@ -1,5 +1,3 @@
-BEGIN;
-
 -- Users' event triggers must not run as the member.
 SET LOCAL session_replication_role = replica;
 

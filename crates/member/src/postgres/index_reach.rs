@@ -9,9 +9,9 @@ use std::path::{Path, PathBuf};
 
 use super::Postgres;
 use super::wal::{PAGE_BYTES, any_page, u32_at};
-use crate::data_dir::PG;
 use crate::error::{Context, Result, failed};
-use crate::files::in_background;
+use crate::storage::data_dir::PG;
+use crate::storage::files::in_background;
 
 // These are as in `bufpage.h`, `itup.h` and `nbtree.h`.
 const LOWER_AT: usize = 12;
@@ -61,7 +61,7 @@ fn points_past(index: &Path, table: &Path) -> io::Result<bool> {
     let pages = || segments(table).map(|(_, bytes)| bytes / PAGE_BYTES).sum::<u64>();
     let (pages_before, mut last) = (pages(), None);
     for (segment, _) in segments(index) {
-        let read = any_page(&segment, |page| {
+        let read = any_page(&segment, 0..u64::MAX, |page| {
             last = last.max(last_table_page(page));
             false
         });

@@ -47,16 +47,8 @@ const STORED_SETTINGS: &str = "
 /// operator has allowed it, rebuilds the indexes under this machine's instead. It migrates the
 /// database first, since that may lack our notes.
 pub async fn check(member: &Member) -> Result<()> {
-    let migrated = async {
-        let client = member.postgres.connect().await?;
-        migrations::run(&client).await.map(|()| client)
-    };
-    let client = match migrated.await {
-        Ok(client) => client,
-        Err(error) => {
-            return Err(member.postgres.misnamed().await.unwrap_or(explain_missing(error)));
-        }
-    };
+    let client = member.postgres.connect().await.map_err(explain_missing)?;
+    migrations::run(&client).await.map_err(explain_missing)?;
     match check_stored_settings(&client).await {
         // So that a setting which no machine can have may be taken out.
         Err(error) if member.config.postgres.reindex_for_locales => tracing::warn!("{error}"),

@@ -4,9 +4,9 @@ mod account;
 pub mod gaps;
 mod hangs;
 mod high_water;
+mod index_reach;
 mod installation;
 pub mod locales;
-mod index_reach;
 mod offline;
 pub mod orphans;
 mod output;
@@ -144,26 +144,6 @@ impl Postgres {
 
     pub fn socket(&self) -> PathBuf {
         self.socket_dir().join(format!(".s.PGSQL.{PORT}"))
-    }
-
-    /// Says so if the group's database is here under another name than the settings give.
-    pub async fn misnamed(&self) -> Option<crate::Error> {
-        let connect = async |name: &str| self.connect_to(name).await.ok();
-        let others =
-            "SELECT datname::text FROM pg_database WHERE datname::text <> $1 AND NOT datistemplate";
-        let of_group =
-            "SELECT FROM pg_extension WHERE extname = 'interlock' AND extversion ~ '^[0-9]'";
-        for row in connect("template1").await?.query(others, &[&self.database]).await.ok()? {
-            let name: &str = row.get(0);
-            if let Some(client) = connect(name).await
-                && client.query_one(of_group, &[]).await.is_ok()
-            {
-                let problem =
-                    format!("database is {:?}, but the group's is {name:?}", self.database);
-                return Some(crate::Error::Settings(problem));
-            }
-        }
-        None
     }
 
     /// A connection of the member's own: a superuser's, and not captured.

@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use super::Postgres;
-use crate::data_dir::PG;
 use crate::error::{Context, Result, failed};
-use crate::{files, inventory};
+use crate::integrity::inventory;
+use crate::storage::data_dir::PG;
+use crate::storage::files;
 
 const IN_USE: &str = "
     SELECT 'base/' || oid, ARRAY(SELECT coalesce(pg_relation_filenode(oid), relfilenode) FROM pg_class)

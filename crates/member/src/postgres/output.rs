@@ -185,12 +185,9 @@ impl<'a> Line<'a> {
 
     fn is_routine(&self) -> bool {
         // Conflicts and hand-offs are errors too. Only a lack of resources (53), a failing
-        // system (58) and corruption (XX) are the operator's business. So is a coming wraparound,
-        // of which PostgreSQL warns in whichever backend takes an id.
-        let is_warning =
-            self.text.starts_with("WARNING") && !self.text.contains("must be vacuumed");
-        let clients_error = (self.text.starts_with("ERROR") && self.process == "client backend"
-            || is_warning && ["client backend", "parallel worker"].contains(&self.process))
+        // system (58) and corruption (XX) are the operator's business.
+        let clients_error = self.text.starts_with("ERROR")
+            && self.process == "client backend"
             && !["53", "58", "XX"].iter().any(|class| self.sqlstate.starts_with(class));
         // A user's function may warn of a row's value, also in a vacuum or a background worker. The warning
         // of a wraparound comes from any process.

@@ -225,6 +225,6 @@ fn remove_segment_when_unused(key_and_id: &str) {
 
 /// Whether the server in this directory accepts connections.
 pub fn is_ready(database: &std::path::Path) -> bool {
-    let text = fs::read_to_string(database.join("postmaster.pid")).unwrap_or_default();
+    let text = fs::read_to_string(database.join(PID_FILE)).unwrap_or_default();
     text.lines().nth(STATUS_LINE).is_some_and(|status| status.trim() == "ready")
 }

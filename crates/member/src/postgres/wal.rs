@@ -16,19 +16,9 @@ use crc32c::crc32c;
 use interlock_link::REWRITE_MARK_PREFIX;
 use tokio_postgres::types::PgLsn;
 
-<<<<<<< HEAD
-use super::records::{self, Record, Transactions};
-use super::{Postgres, index_reach};
-use crate::data_dir::PG;
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use super::Postgres;
-use super::records::{self, Record, Transactions};
-use crate::data_dir::PG;
-=======
-use super::Postgres;
 use super::gaps::{self, Gap};
 use super::records::Transactions;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+use super::{Postgres, index_reach};
 use crate::error::{Context, Result, failed};
 use crate::integrity::newest_page_seen::is_among;
 use crate::integrity::provenance::mtime;
@@ -40,20 +30,17 @@ use crate::storage::files;
 pub const CONTROL_FILE: &str = "global/pg_control";
 
 /// Holds an LSN that PostgreSQL has flushed. Its name keeps it out of base backups.
-pub const FLUSHED_FILE: &str = "pgsql_tmp_interlock_flushed";
+const FLUSHED_FILE: &str = "pgsql_tmp_interlock_flushed";
 const NOTE_EVERY: Duration = Duration::from_millis(200);
 
 /// With a relation's path, marks a file that does not fit the WAL if it is still in use after recovery.
 const DOUBT_MARK_PREFIX: &str = "pgsql_tmp_interlock_doubted_";
 
-<<<<<<< HEAD
 /// The same for a file that may have shrunk unseen, since the note of its extent is missing.
 const UNMEASURED_MARK_PREFIX: &str = "pgsql_tmp_interlock_unmeasured_";
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
+
 /// This much of a database is searched before PostgreSQL starts, if the rest can be left for later.
 const SEARCHED_AT_START_BYTES: u64 = 1 << 30;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 // These are as in `xlog_internal.h`, `xlogrecord.h` and `pg_control.h`.
 pub const PAGE_BYTES: u64 = 8192;
@@ -174,11 +161,12 @@ pub fn inspect(root: &Path, high_water: Option<u64>, may_defer: bool) -> Result<
     let bytes_left = Some(if may_defer { SEARCHED_AT_START_BYTES } else { u64::MAX });
     let mut search = Search { gaps, bytes_left, is_complete: false, doubted: Vec::new() };
     let finding = judge(root, &control, high_water, &mut search).on("read the WAL of", database)?;
-    if !matches!(finding, Finding::EndsEarly(_)) && !search.doubted.is_empty() {
-        search.doubted.iter().try_for_each(|path| mark(database, DOUBT_MARK_PREFIX, path))?;
+    let may_start = !matches!(finding, Finding::EndsEarly(_));
+    if may_start && !search.doubted.is_empty() {
+        search.doubted.iter().try_for_each(|path| mark_as_doubted(database, path))?;
         files::sync(database)?;
     }
-    if end.is_none() && high_water.is_none() && !extents::are_noted(root, &control) {
+    if may_start && high_water.is_none() && !extents::are_noted(root, &control) {
         for (path, file) in inventory::watched(database).on("read", database)? {
             if holds_logged_pages(&path) && mtime(&file) >= control.mtime {
                 mark(database, UNMEASURED_MARK_PREFIX, &path)?;
@@ -248,7 +236,11 @@ pub(super) fn relation_name(path: &Path) -> String {
     path.with_extension("").display().to_string().replace('/', "_")
 }
 
-pub(super) fn mark(database: &Path, prefix: &str, path: &Path) -> Result<()> {
+pub(super) fn mark_as_doubted(database: &Path, path: &Path) -> Result<()> {
+    mark(database, DOUBT_MARK_PREFIX, path)
+}
+
+fn mark(database: &Path, prefix: &str, path: &Path) -> Result<()> {
     let name = relation_name(path);
     let mark = database.join(format!("{prefix}{name}"));
     match File::create_new(&mark) {
@@ -260,6 +252,10 @@ pub(super) fn mark(database: &Path, prefix: &str, path: &Path) -> Result<()> {
 /// A relation that recovery has kept, though its file did not fit the WAL. Only one that was dropped, or
 /// whose build did not commit, can be so if no WAL was lost. Call it once PostgreSQL has recovered.
 pub async fn doubted_relation(postgres: &Postgres) -> Result<Option<String>> {
+    let unmeasured = marked(&postgres.dir.path(PG), UNMEASURED_MARK_PREFIX)?;
+    if let Some(table) = index_reach::shortened_table(postgres, &unmeasured).await? {
+        return Ok(Some(table));
+    }
     relation_in_use(postgres, &marked(&postgres.dir.path(PG), DOUBT_MARK_PREFIX)?).await
 }
 
@@ -272,16 +268,6 @@ pub(super) async fn relation_in_use(
         SELECT oid::regclass::text FROM pg_class LEFT JOIN pg_index ON indexrelid = oid
         WHERE indisready IS NOT false AND relpersistence = 'p'
           AND replace(pg_relation_filepath(oid), '/', '_') = ANY ($1)";
-<<<<<<< HEAD
-    let unmeasured = marked(&postgres.dir.path(PG), UNMEASURED_MARK_PREFIX)?;
-    if let Some(table) = index_reach::shortened_table(postgres, &unmeasured).await? {
-        return Ok(Some(table));
-    }
-    let names = marked(&postgres.dir.path(PG), DOUBT_MARK_PREFIX)?;
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    let names = marked(&postgres.dir.path(PG), DOUBT_MARK_PREFIX)?;
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     if names.is_empty() {
         return Ok(None);
     }

@@ -8,25 +8,34 @@ use interlock_link::SYSTEM_ROLE;
 use interlock_writeset::Position;
 
 use super::source_settings;
-use crate::data_dir::{DataDir, PG};
+use crate::config::Size;
 use crate::error::{Context, Error, Result};
 use crate::postgres::{PORT, Postgres, run_named};
-use crate::{Config, State, admin, files};
+use crate::storage::data_dir::{DataDir, PG};
+use crate::storage::files;
+use crate::{Config, State, admin};
 
 /// Where in its directory a backup is made. One that has this is not restored.
 pub(super) const UNFINISHED: &str = "unfinished_backup";
 
+/// `pg_basebackup` takes no higher limit.
+const RATE_MAX: Size = Size::gigabytes(1);
+
 /// Copies the database of the member that runs on this machine into the new directory `target`.
 /// The copy holds every commit that was acknowledged anywhere before this call, unless the member
-/// is stuck. It then ends before the commit that the member is stuck at, which is returned.
-pub fn back_up(config: &Config, target: &Path) -> Result<Option<Position>> {
+/// is stuck or `accept_stale` is set. The first position that it may lack is then returned.
+pub fn back_up(config: &Config, target: &Path, accept_stale: bool) -> Result<Option<Position>> {
     let life = life_of_postgres(config);
     let member = admin::Client::for_member(config)?;
     let status = member.status()?;
     let stuck = status.replication.and_then(|it| it.stuck).filter(|_| status.state == State::Stuck);
-    if stuck.is_none() {
-        member.synchronize()?;
-    }
+    let first_missing = match stuck {
+        Some(commit) => Some(commit.position),
+        None if accept_stale => Some(status.applied.next()),
+        None => member.synchronize().map(|()| None).map_err(|error| {
+            Error::Failed(format!("{error}; to copy what this member has, give --accept-stale"))
+        })?,
+    };
     let target = std::path::absolute(target).on("resolve", target)?;
     if fs::read_dir(&target).is_ok_and(|it| it.count() > 0) {
         let target = target.display();
@@ -49,7 +58,7 @@ pub fn back_up(config: &Config, target: &Path) -> Result<Option<Position>> {
     files::sync(&target)?;
     // Best effort: the directory above may be closed to this user.
     let _ = target.parent().map(files::sync);
-    Ok(stuck.map(|commit| commit.position))
+    Ok(first_missing)
 }
 
 /// Fails unless PostgreSQL has stayed in this `life`. A later one may lack the last commits.
@@ -57,7 +66,8 @@ fn copy(config: &Config, target: &Path, life: Option<String>) -> Result<()> {
     let postgres = Postgres::find(config, Arc::new(DataDir::visit(config)?))?;
     let mut command = postgres.forking_program_as_caller("pg_basebackup");
     command.arg("--host").arg(postgres.socket_dir()).arg(format!("--port={PORT}"));
-    command.arg(format!("--max-rate={}k", config.replication.transfer_rate.0 >> 10));
+    let rate = config.replication.transfer_rate.min(RATE_MAX);
+    command.arg(format!("--max-rate={}k", rate.0 >> 10));
     command.args(["--username", SYSTEM_ROLE, "--wal-method=stream", "--checkpoint=fast"]);
     run_named("pg_basebackup", command.arg("--pgdata").arg(target), "")?;
     if life.is_none() || life != life_of_postgres(config) {

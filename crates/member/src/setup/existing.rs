@@ -13,7 +13,9 @@ use super::stopped_member::StoppedMember;
 use crate::error::{Context, Error, Result};
 use crate::migrations::EXTENSION_SQL;
 use crate::postgres::wal::CONTROL_FILE;
-use crate::postgres::{Postgres, locales, major_of_database, quote_literal, quote_name};
+use crate::postgres::{
+    Installation, Postgres, locales, major_of_database, quote_literal, quote_name,
+};
 use crate::storage::data_dir::INCOMING;
 use crate::storage::{files, secret};
 use crate::{Config, migrations};
@@ -85,23 +87,14 @@ pub struct Report {
 }
 
 pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
-<<<<<<< HEAD
     let (member, word) = (StoppedMember::at(source), source.join(ACCEPTED));
     let source = &member.as_ref().map_or_else(|| source.to_owned(), StoppedMember::database);
     let refuse = |why: &str| refusal(source, why);
     let state = server_state(source);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    let refuse = |why: &str| {
-        Error::Refused(format!("cannot found a group on \"{}\": {why}", source.display()))
-    };
-=======
-    let name = source.display().to_string();
-    let refuse = |why: &str| refusal(&name, why);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+    require_major(config, major_of_database(source), source)?;
     let settings = SourceSettings::of_server(source);
     obstacle_in_files(source, &settings).map_or(Ok(()), |why| Err(refuse(why)))?;
     found_with(std::slice::from_ref(config), size, |postgres, dir| {
-        require_major(postgres, major_of_database(source), &name)?;
         let incoming = dir.path(INCOMING);
         // Made afresh, so that all of it is given to PostgreSQL's user below.
         files::remove(&incoming)?;
@@ -123,151 +116,128 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
         if is_untouched_backup(&incoming) {
             postgres.verify_backup().map_err(|why| refuse(&format!("it is damaged: {why}")))?;
         }
-<<<<<<< HEAD
-        TIES.iter().try_for_each(|name| files::remove(&incoming.join(name)))?;
-
-        let run = |script: &str| postgres.run_script(&config.database, script);
-        let survey = |script: &str| {
-            let findings = run(script)?;
-            let obstacles: Vec<_> = findings.iter().filter_map(|it| it.strip_prefix('!')).collect();
-            match obstacles.is_empty() {
-                true => Ok(findings),
-                false => Err(refuse(&format!("\n  {}", obstacles.join("\n  ")))),
-            }
-        };
-        let version = run(migrations::FORMAT_SQL)?.pop();
-        let format = version.as_deref().map(migrations::known_format).transpose();
-        let format = format.map_err(|why| refuse(&why.to_string()))?;
-        let is_backup = source.join("backup_label").exists();
-        let doubt = match &member {
+        adopt(config, postgres, source, |is_ours| {
+            let is_backup = source.join("backup_label").exists();
+            let doubt = match &member {
             Some(member) => (!member.is_sealed()?).then_some("its files' sizes or times are not as its member left them, or that distrusted them"),
-            None => (format.is_some() && is_backup && !is_untouched_backup(source)).then_some("it has no backup_manifest"),
+            None => (is_ours && is_backup && !is_untouched_backup(source)).then_some("it has no backup_manifest"),
         };
-        if let Some(doubt) = doubt.filter(|_| !word.exists()) {
-            return Err(refuse(&format!(
-                "it may not be whole, since {doubt}; if you have nothing better, or know that it is, \
+            if let Some(doubt) = doubt.filter(|_| !word.exists()) {
+                return Err(refuse(&format!(
+                    "it may not be whole, since {doubt}; if you have nothing better, or know that it is, \
                  create the file \"{}\"",
-                word.display()
-            )));
-        }
-        let mut findings = survey(SURVEY)?;
-        let settings = match &member {
-            _ if format.is_none() => settings,
-            None => {
-                let lack = "it is neither a backup nor in its data directory, so it lacks its member's \
+                    word.display()
+                )));
+            }
+            let mut findings = Vec::new();
+            let settings = match &member {
+                _ if !is_ours => settings,
+                None => {
+                    let lack = "it is neither a backup nor in its data directory, so it lacks its member's \
                             settings, such as the time zone, and any commits that were only in the log";
-                findings.extend((!is_backup).then(|| lack.to_owned()));
-                SourceSettings::of_backup(source)
+                    findings.extend((!is_backup).then(|| lack.to_owned()));
+                    SourceSettings::of_backup(source)
+                }
+                Some(member) => {
+                    let applied = postgres
+                        .run_script(&config.database, "SELECT position FROM interlock.applied")?
+                        .pop();
+                    let applied = Position(applied.and_then(|it| it.parse().ok()).unwrap_or(0));
+                    findings.extend(member.compare_log(applied).map_err(refuse)?);
+                    member.settings()
+                }
+            };
+            if is_standby {
+                findings.push("it is a standby's, and holds only what that had received".into());
             }
-            Some(member) => {
-                let applied = run("SELECT position FROM interlock.applied")?.pop();
-                let applied = Position(applied.and_then(|it| it.parse().ok()).unwrap_or(0));
-                findings.extend(member.compare_log(applied).map_err(refuse)?);
-                member.settings()
-            }
-        };
-        settings.obstacle().map_or(Ok(()), |why| Err(refuse(&why)))?;
-        // Our scripts need it, and its owner may have dropped it.
-        let lacks_plpgsql = run("SELECT 1 FROM pg_language WHERE lanname = 'plpgsql'")?.is_empty();
-        if lacks_plpgsql {
-            run("CREATE EXTENSION plpgsql")?;
-        }
-        findings.extend(carry_settings(&settings, run)?);
-        if is_standby {
-            findings.push("it is a standby's, and holds only what that had received".into());
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        TIES.iter().try_for_each(|name| files::remove(&incoming.join(name)))?;
-
-        let run = |script: &str| postgres.run_script(&config.database, script);
-        let survey = |script: &str| {
-            let findings = run(script)?;
-            let obstacles: Vec<_> = findings.iter().filter_map(|it| it.strip_prefix('!')).collect();
-            match obstacles.is_empty() {
-                true => Ok(findings),
-                false => Err(refuse(&format!("\n  {}", obstacles.join("\n  ")))),
-            }
-        };
-        let version = run(migrations::FORMAT_SQL)?.pop();
-        let format = version.as_deref().map(migrations::known_format).transpose();
-        let format = format.map_err(|why| refuse(&why.to_string()))?;
-        let mut findings = survey(SURVEY)?;
-        let settings = if format.is_none() { settings } else { SourceSettings::of_backup(source) };
-        findings.extend(carry_settings(&settings, run)?);
-        if source.join("standby.signal").exists() {
-            findings.push("it is a standby's, and holds only what that had received".into());
-=======
-        let choose = |is_ours| if is_ours { SourceSettings::of_backup(source) } else { settings };
-        let mut report = adopt(config, postgres, &name, choose)?;
-        if source.join("standby.signal").exists() {
-            report.findings.push("it is a standby's, and holds only what that had received".into());
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
-        }
-<<<<<<< HEAD
-        let superuser = ensure_superuser(run)?;
-        if run("SHOW wal_segment_size")? != ["16MB"] {
-            postgres.reset_wal()?;
-        }
-        if run("SHOW data_checksums")? == ["off"] {
-            postgres.enable_checksums()?;
-        }
-        if format.is_none() {
-            let role = format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION;\n\n");
-            run(&[LOWER_OIDS, &role, EXTENSION_SQL, RESTORE_OIDS].concat())?;
-            run(&locales::adoption())?;
-            survey(&REFUSALS.replace(":is_import", "true"))?;
-            survey(REPLACED)?;
-            // One transaction each, because there may be more tables than room for locks.
-            let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");
-            run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;
-        } else if run(HAS_DIGEST)?.is_empty() {
-            survey(&REFUSALS.replace(":is_import", "false"))?;
-            run(&run(REBUILDS)?.join("\n\n")).map_err(|why| refuse(&why.to_string()))?;
-        }
-        if lacks_plpgsql {
-            run("DROP EXTENSION plpgsql")?;
-        }
-        // The new group's log starts from nothing, and no old void may pass for one of its own.
-        run("ALTER TABLE interlock.applied ADD COLUMN IF NOT EXISTS digest int8")?;
-        run("UPDATE interlock.applied SET position = 0, digest = 0")?;
-        run("UPDATE interlock.voided SET voided_at = -voided_at WHERE voided_at > 0")?;
-        let types = settings.get(PORTABLE_TYPES).map(toml::Value::from);
-        let setting = types.map(|types| format!("\"{PORTABLE_TYPES}\" = {types}"));
-        findings.extend(
-            setting.iter().map(|it| format!("give each further member this one's setting {it}")),
-        );
-        Ok(Report { findings, superuser, setting })
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let superuser = ensure_superuser(run)?;
-        if run("SHOW wal_segment_size")? != ["16MB"] {
-            postgres.reset_wal()?;
-        }
-        if run("SHOW data_checksums")? == ["off"] {
-            postgres.enable_checksums()?;
-        }
-        if format.is_none() {
-            let role = format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION;\n\n");
-            run(&[LOWER_OIDS, &role, EXTENSION_SQL, RESTORE_OIDS].concat())?;
-            run(&locales::adoption())?;
-            survey(&REFUSALS.replace(":is_import", "true"))?;
-            survey(REPLACED)?;
-            // One transaction each, because there may be more tables than room for locks.
-            let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");
-            run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;
-        } else if run(HAS_DIGEST)?.is_empty() {
-            survey(&REFUSALS.replace(":is_import", "false"))?;
-        }
-        // The new group's log starts from nothing, and no old void may pass for one of its own.
-        run("ALTER TABLE interlock.applied ADD COLUMN IF NOT EXISTS digest int8")?;
-        run("UPDATE interlock.applied SET position = 0, digest = 0")?;
-        run("UPDATE interlock.voided SET voided_at = -voided_at WHERE voided_at > 0")?;
-        Ok(Report { findings, superuser })
-=======
-        Ok(report)
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+            Ok((settings, findings))
+        })
     })
 }
 
-<<<<<<< HEAD
+/// Makes the copy of `source` in `incoming` a new group's database. `examine` is told whether that was
+/// a group's before. It may refuse it, and otherwise gives its settings, and findings about it.
+pub(super) fn adopt(
+    config: &Config,
+    postgres: &Postgres,
+    source: &Path,
+    examine: impl FnOnce(bool) -> Result<(SourceSettings, Vec<Finding>)>,
+) -> Result<Report> {
+    let refuse = |why: &str| refusal(source, why);
+    let incoming = postgres.dir.path(INCOMING);
+    TIES.iter().try_for_each(|name| files::remove(&incoming.join(name)))?;
+
+    let run = |script: &str| postgres.run_script(&config.database, script);
+    let survey = |script: &str| {
+        let findings = run(script)?;
+        let obstacles: Vec<_> = findings.iter().filter_map(|it| it.strip_prefix('!')).collect();
+        match obstacles.is_empty() {
+            true => Ok(findings),
+            false => Err(refuse(&format!("\n  {}", obstacles.join("\n  ")))),
+        }
+    };
+    let version = run(migrations::FORMAT_SQL)?.pop();
+    let format = version.as_deref().map(migrations::known_format).transpose();
+    let format = format.map_err(|why| refuse(&why.to_string()))?;
+    let (settings, of_source) = examine(format.is_some())?;
+    let mut findings = [survey(SURVEY)?, of_source].concat();
+    settings.obstacle().map_or(Ok(()), |why| Err(refuse(&why)))?;
+    // Our scripts need it, and its owner may have dropped it.
+    let lacks_plpgsql = run("SELECT 1 FROM pg_language WHERE lanname = 'plpgsql'")?.is_empty();
+    if lacks_plpgsql {
+        run("CREATE EXTENSION plpgsql")?;
+    }
+    findings.extend(carry_settings(&settings, run)?);
+    let superuser = ensure_superuser(run)?;
+    if run("SHOW wal_segment_size")? != ["16MB"] {
+        postgres.reset_wal()?;
+    }
+    if run("SHOW data_checksums")? == ["off"] {
+        postgres.enable_checksums()?;
+    }
+    if format.is_none() {
+        let role = format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION;\n\n");
+        run(&[LOWER_OIDS, &role, EXTENSION_SQL, RESTORE_OIDS].concat())?;
+        run(&locales::adoption())?;
+        survey(&REFUSALS.replace(":is_import", "true"))?;
+        survey(REPLACED)?;
+        // One transaction each, because there may be more tables than room for locks.
+        let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");
+        run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;
+    } else if run(HAS_DIGEST)?.is_empty() {
+        survey(&REFUSALS.replace(":is_import", "false"))?;
+        run(&run(REBUILDS)?.join("\n\n")).map_err(|why| refuse(&why.to_string()))?;
+    }
+    if lacks_plpgsql {
+        run("DROP EXTENSION plpgsql")?;
+    }
+    // The new group's log starts from nothing, and no old void may pass for one of its own.
+    run("ALTER TABLE interlock.applied ADD COLUMN IF NOT EXISTS digest int8")?;
+    run("UPDATE interlock.applied SET position = 0, digest = 0")?;
+    run("UPDATE interlock.voided SET voided_at = -voided_at WHERE voided_at > 0")?;
+    // Nor may a slot, whose positions were the old log's.
+    if run("SELECT to_regclass('interlock.slots') IS NOT NULL")? == ["t"] {
+        run("TRUNCATE interlock.slots, interlock.feed")?;
+    }
+    let types = settings.get(PORTABLE_TYPES).map(toml::Value::from);
+    let setting = types.map(|types| format!("\"{PORTABLE_TYPES}\" = {types}"));
+    findings.extend(
+        setting.iter().map(|it| format!("give each further member this one's setting {it}")),
+    );
+    Ok(Report { findings, superuser, setting })
+}
+
+/// Refuses a source whose major version is not that of new groups.
+pub(super) fn require_major(config: &Config, major: Option<u32>, source: &Path) -> Result<()> {
+    let own = Installation::for_new_database(&config.postgres)?.major;
+    let Some(its) = major.filter(|&it| it != own) else { return Ok(()) };
+    let why = format!(
+        "it is of PostgreSQL {its}, and new groups here run {own}; install Interlock for {its}, and \
+         set INTERLOCK_POSTGRES_VERSION={its}"
+    );
+    Err(refusal(source, &why))
+}
+
 fn refusal(source: &Path, why: &str) -> Error {
     Error::Refused(format!("cannot found a group on \"{}\": {why}", source.display()))
 }
@@ -287,85 +257,6 @@ pub(super) fn require_outside(source: &Path, data_dir: &Path) -> Result<()> {
 /// Differs from the moment at which a server starts on the directory, and after it has stopped again.
 fn server_state(dir: &Path) -> [Option<Vec<u8>>; 2] {
     ["postmaster.pid", CONTROL_FILE].map(|name| fs::read(dir.join(name)).ok())
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-/// Refuses a source whose major version is not that of new groups.
-pub(super) fn require_major(
-    postgres: &Postgres,
-    major: Option<u32>,
-    source_name: &str,
-) -> Result<()> {
-    if let Some(its) = major.filter(|&it| it != postgres.major()) {
-        return Err(refusal(
-            source_name,
-            &format!(
-                "it is of PostgreSQL {its}, and new groups here run {}; install Interlock for \
-                 {its}, and set INTERLOCK_POSTGRES_VERSION={its}",
-                postgres.major()
-            ),
-        ));
-    }
-    Ok(())
-}
-
-fn refusal(source_name: &str, why: &str) -> Error {
-    Error::Refused(format!("cannot found a group on \"{source_name}\": {why}"))
-}
-
-/// Makes the copy in `incoming` a new group's database. `settings` is told whether it was a group's before.
-pub(super) fn adopt(
-    config: &Config,
-    postgres: &Postgres,
-    source_name: &str,
-    settings: impl FnOnce(bool) -> SourceSettings,
-) -> Result<Report> {
-    let refuse = |why: &str| refusal(source_name, why);
-    let incoming = postgres.dir.path(INCOMING);
-    TIES.iter().try_for_each(|name| files::remove(&incoming.join(name)))?;
-
-    let run = |script: &str| postgres.run_script(&config.database, script);
-    let survey = |script: &str| {
-        let findings = run(script)?;
-        let obstacles: Vec<_> = findings.iter().filter_map(|it| it.strip_prefix('!')).collect();
-        match obstacles.is_empty() {
-            true => Ok(findings),
-            false => Err(refuse(&format!("\n  {}", obstacles.join("\n  ")))),
-        }
-    };
-    let version = run(migrations::FORMAT_SQL)?.pop();
-    let format = version.as_deref().map(migrations::known_format).transpose();
-    let format = format.map_err(|why| refuse(&why.to_string()))?;
-    let mut findings = survey(SURVEY)?;
-    findings.extend(carry_settings(&settings(format.is_some()), run)?);
-    let superuser = ensure_superuser(run)?;
-    if run("SHOW wal_segment_size")? != ["16MB"] {
-        postgres.reset_wal()?;
-    }
-    if run("SHOW data_checksums")? == ["off"] {
-        postgres.enable_checksums()?;
-    }
-    if format.is_none() {
-        let role = format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION;\n\n");
-        run(&[LOWER_OIDS, &role, EXTENSION_SQL, RESTORE_OIDS].concat())?;
-        run(&locales::adoption())?;
-        survey(&REFUSALS.replace(":is_import", "true"))?;
-        survey(REPLACED)?;
-        // One transaction each, because there may be more tables than room for locks.
-        let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");
-        run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;
-    } else if run(HAS_DIGEST)?.is_empty() {
-        survey(&REFUSALS.replace(":is_import", "false"))?;
-    }
-    // The new group's log starts from nothing, and no old void may pass for one of its own.
-    run("ALTER TABLE interlock.applied ADD COLUMN IF NOT EXISTS digest int8")?;
-    run("UPDATE interlock.applied SET position = 0, digest = 0")?;
-    run("UPDATE interlock.voided SET voided_at = -voided_at WHERE voided_at > 0")?;
-    // Nor may a slot, whose positions were the old log's.
-    if run("SELECT to_regclass('interlock.slots') IS NOT NULL")? == ["t"] {
-        run("TRUNCATE interlock.slots, interlock.feed")?;
-    }
-    Ok(Report { findings, superuser })
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// A server that has run on a backup renames its label, and leaves a manifest that no longer fits.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::keys::{self, AUTHORITY_CERTIFICATE, AUTHORITY_KEY, CERTIFICATE_DAYS, Keys, Signer};
 use crate::Config;
 use crate::error::{Error, Result, failed};
-<<<<<<< HEAD
-use crate::{Config, admin, files, secret};
+use crate::http::admin;
+use crate::storage::{files, secret};
 
 /// The files that every member has beside its settings.
 pub(super) const CREDENTIALS: [&str; 6] = [
@@ -21,12 +21,6 @@ pub(super) const CREDENTIALS: [&str; 6] = [
     "clients.key",
     "admin.token",
 ];
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use crate::{Config, admin, secret};
-=======
-use crate::http::admin;
-use crate::storage::secret;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 /// It lets its holder be this one member, and no other.
 #[derive(Serialize, Deserialize)]

@@ -7,8 +7,8 @@ mod existing;
 mod found;
 mod invitation;
 mod keys;
-mod restore;
 mod recovery;
+mod restore;
 mod source_settings;
 mod stopped_member;
 mod unfinished;
@@ -19,20 +19,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-<<<<<<< HEAD
 pub use backup::back_up;
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use crate::State;
-=======
-use crate::archive::{Archive, RecoveryTarget};
-use crate::config::is_address;
-use crate::error::{Context, Error, Result, failed};
-use crate::http::admin;
-use crate::postgres::{PORT, Postgres, run_named};
-use crate::storage::data_dir::{DataDir, LOG};
-use crate::storage::{files, secret};
-use crate::{Config, Owner, State};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub use disposable::found_disposable;
 pub use eject::{EjectOptions, Ejected, eject_backup, eject_member};
 pub use existing::{Finding, Report, found_on};
@@ -43,23 +30,15 @@ pub use invitation::Invitation;
 pub use keys::{CERTIFICATE_DAYS, Renewal, Signer};
 pub use recovery::recover;
 
-<<<<<<< HEAD
 use self::unfinished::Unfinished;
+use crate::archive::{Archive, RecoveryTarget};
 use crate::config::is_address;
-use crate::data_dir::DataDir;
 use crate::error::{Context, Error, Result, failed};
 use crate::postgres::{PORT, Postgres};
-use crate::{Config, Owner, files, secret};
+use crate::storage::data_dir::DataDir;
+use crate::storage::{files, secret};
+use crate::{Config, Owner};
 
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use crate::config::is_address;
-use crate::data_dir::{DataDir, LOG};
-use crate::error::{Context, Error, Result, failed};
-use crate::postgres::{PORT, Postgres, run_named};
-use crate::{Config, Owner, admin, files, secret};
-
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 const TEMPLATE: &str = include_str!("../config/template.toml");
 
 /// Where on this machine a new member goes.
@@ -93,40 +72,22 @@ pub fn init(
     if let Origin::Existing(source) = origin {
         existing::require_outside(source, &place.data_dir)?;
     }
-    settle(place, &Invitation::to_found(database, address)?, |config, draft| match origin {
-        Origin::Empty(founding) => {
-            found(std::slice::from_ref(config), size, founding).map(|()| Report::default())
-        }
-        Origin::Existing(source) => {
-            let report = found_on(config, size, source)?;
-            if let Some(line) = &report.setting {
-                // The template ends with `[postgres.settings]`.
-                let text = std::fs::read_to_string(draft).on("read", draft)?;
-                files::replace(draft, format!("{text}{line}\n").as_bytes())?;
+    settle(place, &Invitation::to_found(database, address)?, |config, draft| {
+        let report = match origin {
+            Origin::Empty(founding) => {
+                found(std::slice::from_ref(config), size, founding).map(|()| Report::default())
             }
-<<<<<<< HEAD
-            Ok(report)
-        }
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            Origin::Existing(source) => found_on(config, size, source),
-        };
-        // What is left would belong to a group that never was, and block the next try.
-        founded.inspect_err(|_| {
-            let left = std::fs::read_dir(&config.data_dir).into_iter().flatten().flatten();
-            left.filter(|_| was_empty).for_each(|entry| drop(files::remove(&entry.path())));
-        })
-=======
             Origin::Existing(source) => found_on(config, size, source),
             Origin::Archive(archive, target) => {
                 restore::found_on_archive(config, size, archive, *target)
             }
-        };
-        // What is left would belong to a group that never was, and block the next try.
-        founded.inspect_err(|_| {
-            let left = std::fs::read_dir(&config.data_dir).into_iter().flatten().flatten();
-            left.filter(|_| was_empty).for_each(|entry| drop(files::remove(&entry.path())));
-        })
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+        }?;
+        if let Some(line) = &report.setting {
+            // The template ends with `[postgres.settings]`.
+            let text = std::fs::read_to_string(draft).on("read", draft)?;
+            files::replace(draft, format!("{text}{line}\n").as_bytes())?;
+        }
+        Ok(report)
     })
 }
 
@@ -151,21 +112,12 @@ fn settle<T>(
     let credentials: Vec<_> =
         invitation.credentials().map(|(name, text)| (dir.join(name), text)).collect();
     let paths = || credentials.iter().map(|(path, _)| path);
-    // A restore takes hours, and may be killed. This file shows that the others were never in use.
-    let unfinished = file.with_extension("unfinished");
-    if unfinished.exists() {
-        if clear_unfinished(&file)? {
-            contents.iter().try_for_each(|(path, _)| files::remove(path))?;
-        }
-        files::remove(&unfinished)?;
-    }
     if let Some(path) = paths().chain([&file]).find(|path| path.exists()) {
         let path = path.display();
         return Err(Error::Refused(format!("cannot set up a member here: \"{path}\" exists")));
     }
 
     let draft = unfinished.draft(invitation.is_to_found());
-    files::replace(&unfinished, b"")?;
     let write = |(path, text): &(PathBuf, String)| match path.extension() {
         Some(kind) if kind == "key" || kind == "token" => secret::write(path, text),
         _ => files::replace(path, text.as_bytes()),
@@ -180,35 +132,7 @@ fn settle<T>(
         }
         files::rename(&draft, &file).map(|()| prepared)
     });
-<<<<<<< HEAD
     settled.inspect_err(|_| drop(unfinished.take_back()))
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    settled.inspect_err(|_| contents.iter().for_each(|(path, _)| drop(files::remove(path))))
-=======
-    if settled.is_err() {
-        contents.iter().for_each(|(path, _)| drop(files::remove(path)));
-    }
-    files::remove(&unfinished).and_then(|()| files::sync(dir)).and(settled)
-}
-
-/// Empties the data directory of a member whose setup was killed, and says whether it did. One that
-/// has got as far as a database is left alone, and one that is in use is an error.
-fn clear_unfinished(config_file: &Path) -> Result<bool> {
-    if !config_file.exists() {
-        return Ok(true);
-    }
-    let config = Config::load(config_file)?;
-    let dir = DataDir::claim(&config)?;
-    if dir.has_database() {
-        return Ok(false);
-    }
-    let entries = std::fs::read_dir(&config.data_dir).on("read", &config.data_dir)?.flatten();
-    let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
-    // The label, which is the only file, goes last. So this too can be repeated.
-    paths.sort_by_key(|path| path.is_file());
-    let mut own = paths.iter().filter(|path| !path.ends_with("lost+found"));
-    own.try_for_each(|path| files::remove(path)).map(|()| true)
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 fn settings(place: &Place, invitation: &Invitation) -> Result<String> {
@@ -245,58 +169,6 @@ fn split_address(address: &str) -> Result<(&str, u16)> {
     parts.map(|(host, port)| (host.trim_matches(['[', ']']), port)).ok_or_else(invalid)
 }
 
-<<<<<<< HEAD
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// Copies the database of the member that runs on this machine into the new directory `target`.
-/// The copy holds every commit that was acknowledged anywhere before this call, unless the member
-/// is stuck. It then ends before the commit that the member is stuck at, which is returned.
-pub fn back_up(config: &Config, target: &Path) -> Result<Option<Position>> {
-    let member = admin::Client::for_member(config)?;
-    let status = member.status()?;
-    let stuck = status.replication.and_then(|it| it.stuck).filter(|_| status.state == State::Stuck);
-    if stuck.is_none() {
-        member.synchronize()?;
-    }
-    let target = std::path::absolute(target).on("resolve", target)?;
-    let postgres = Postgres::find(config, Arc::new(DataDir::visit(config)?))?;
-    let mut command = postgres.forking_program_as_caller("pg_basebackup");
-    command.arg("--host").arg(postgres.socket_dir()).arg(format!("--port={PORT}"));
-    command.arg(format!("--max-rate={}k", config.replication.transfer_rate.0 >> 10));
-    command.args(["--username", SYSTEM_ROLE, "--wal-method=stream", "--checkpoint=fast"]);
-    run_named("pg_basebackup", command.arg("--pgdata").arg(&target), "")?;
-    files::make_dir(&target, 0o700)?;
-    source_settings::note_in_backup(config, &target)?;
-    Ok(stuck.map(|commit| commit.position))
-}
-
-=======
-/// Copies the database of the member that runs on this machine into the new directory `target`.
-/// The copy holds every commit that was acknowledged anywhere before this call, unless the member
-/// is stuck or `accept_stale` is set. The first position that it may lack is then returned.
-pub fn back_up(config: &Config, target: &Path, accept_stale: bool) -> Result<Option<Position>> {
-    let member = admin::Client::for_member(config)?;
-    let status = member.status()?;
-    let stuck = status.replication.and_then(|it| it.stuck).filter(|_| status.state == State::Stuck);
-    let first_missing = match stuck {
-        Some(commit) => Some(commit.position),
-        None if accept_stale => Some(status.applied.next()),
-        None => member.synchronize().map(|()| None).map_err(|error| {
-            Error::Failed(format!("{error}; to copy what this member has, give --accept-stale"))
-        })?,
-    };
-    let target = std::path::absolute(target).on("resolve", target)?;
-    let postgres = Postgres::find(config, Arc::new(DataDir::visit(config)?))?;
-    let mut command = postgres.forking_program_as_caller("pg_basebackup");
-    command.arg("--host").arg(postgres.socket_dir()).arg(format!("--port={PORT}"));
-    command.arg(format!("--max-rate={}k", config.replication.copy_rate().min(1 << 30) >> 10));
-    command.args(["--username", SYSTEM_ROLE, "--wal-method=stream", "--checkpoint=fast"]);
-    run_named("pg_basebackup", command.arg("--pgdata").arg(&target), "")?;
-    files::make_dir(&target, 0o700)?;
-    source_settings::note_in_backup(config, &target)?;
-    Ok(first_missing)
-}
-
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 /// Becomes a `psql` on the private socket of the member that runs on this machine, so it returns only
 /// with an error. That needs neither the group nor the gateway. It needs no password either, since
 /// only those who can read the data directory reach the socket. Nothing that it writes can commit,
@@ -327,7 +199,7 @@ pub fn name_first_seed(config_file: &Path, address: &str) -> Result<()> {
         return Err(Error::Refused("the settings have no line \"seeds = []\"".into()));
     }
     let draft = config_file.with_extension("new");
-    crate::storage::files::remove(&draft)?;
+    files::remove(&draft)?;
     let write = || {
         let (old, mut file) = (config_file.metadata()?, std::fs::File::create_new(&draft)?);
         file.set_permissions(old.permissions())?;
@@ -336,10 +208,7 @@ pub fn name_first_seed(config_file: &Path, address: &str) -> Result<()> {
         file.sync_all()
     };
     write().on("write", config_file)?;
-    crate::storage::files::rename(
-        &draft,
-        &std::path::absolute(config_file).on("find", config_file)?,
-    )
+    files::rename(&draft, &std::path::absolute(config_file).on("find", config_file)?)
 }
 
 #[cfg(test)]

@@ -9,10 +9,11 @@ use interlock_peer::{Recovery, Visitor};
 use interlock_writeset::MemberId;
 use tokio::time::timeout;
 
-use crate::data_dir::{DataDir, LOG};
 use crate::error::{Context, Error, Result, failed};
-use crate::peer_rpc::{self, Request};
-use crate::{Config, Status, wiring};
+use crate::group::peer_rpc::{self, Request};
+use crate::lifecycle::wiring;
+use crate::storage::data_dir::{DataDir, LOG};
+use crate::{Config, Status};
 
 /// A member that has not answered by then is taken to be gone, as the operator says.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);

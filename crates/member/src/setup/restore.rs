@@ -1,6 +1,7 @@
 //! Founds a group on the database that an archive holds for some moment of the past.
 
 use std::fs::{self, File};
+use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -36,10 +37,11 @@ pub fn found_on_archive(
 ) -> Result<Report> {
     let plan = archive.plan(target, &config.database)?;
     let RestorePlan { stanza, backup, stop } = &plan;
+    let source = Path::new(&stanza.name);
+    require_major(config, stanza.major(), source)?;
     let position = stop.last_kept.position;
     tracing::info!(stanza = %stanza.name, backup = %backup.label, %position, "restoring");
     let mut report = found_with(std::slice::from_ref(config), size, |postgres, dir| {
-        require_major(postgres, stanza.major(), &stanza.name)?;
         let pgbackrest = PgBackRest::find(&archive.pgbackrest_config)?;
         let mut restore = pgbackrest.beside(postgres, "restore", Some(&stanza.name));
         restore.arg(format!("--pg1-path={}", dir.shared_path(INCOMING).display()));
@@ -57,7 +59,8 @@ pub fn found_on_archive(
         tracing::info!("replaying the WAL");
         recover(postgres, dir)?;
         apply_rest(postgres, &config.database, &plan)?;
-        adopt(config, postgres, &stanza.name, |_| SourceSettings::of_backup(&dir.path(INCOMING)))
+        let settings = SourceSettings::of_backup(&dir.path(INCOMING));
+        adopt(config, postgres, source, |_| Ok((settings, Vec::new())))
     })?;
     let describe = |it: &RecordedCommit| format!("position {}, at {}", it.position, time_of(it));
     let kept = format!(

@@ -8,8 +8,8 @@ use interlock_writeset::Position;
 
 use super::Finding;
 use super::source_settings::SourceSettings;
-use crate::data_dir::{CERTIFIER, ETC, LOG, PG, group_of, is_sealed};
 use crate::error::Result;
+use crate::storage::data_dir::{CERTIFIER, ETC, LOG, PG, group_of, is_sealed};
 
 pub struct StoppedMember {
     root: PathBuf,

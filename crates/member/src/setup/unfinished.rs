@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 
 use super::invitation::CREDENTIALS;
 use super::keys::AUTHORITY_KEY;
-use crate::data_dir::DataDir;
+use crate::Config;
 use crate::error::{Context, Error, Result};
-use crate::{Config, files};
+use crate::storage::data_dir::DataDir;
+use crate::storage::files;
 
 pub(super) struct Unfinished<'a> {
     settings: &'a Path,

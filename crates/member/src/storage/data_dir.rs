@@ -365,7 +365,6 @@ impl DataDir {
         files::replace(&self.path(LABEL), text.as_bytes())
     }
 
-    /// A mistyped path must not cost someone their files.
     /// Whether it is labeled as this member's, which has never run in it.
     pub fn is_own_and_unused(&self) -> bool {
         let has_run = [RECEIPT, GENERATIONS].iter().any(|name| self.path(name).exists());
@@ -383,6 +382,7 @@ impl DataDir {
         files::remove(&self.path(LABEL))
     }
 
+    /// A mistyped path must not cost someone their files.
     fn require_empty(&self) -> Result<()> {
         let mut entries = fs::read_dir(&self.root).on("read", &self.root)?.flatten();
         match entries.find(|it| it.file_name() != LOST_AND_FOUND && it.file_name() != "member.new")

@@ -16,16 +16,15 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::incoming::Incoming;
 use super::pages::{self, PAGE_BYTES};
 use super::{ListedFile, Listing, PIECE_BYTES_MAX, Part, Want, pieces};
-use crate::config::Replication;
 use crate::error::{Error, Result};
-use crate::group::peer_rpc::{self, Request, receive_patiently, send};
+use crate::group::peer_rpc::{self, Request, SLOW_LINK_WAIT_MAX, receive_patiently, send, within};
 use crate::storage::files::{in_background, on_own_thread};
 
 /// A donor from which no byte comes for this long is given up.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 /// A transfer has one stream for each this many bytes a second that it may send, up to the most.
-const STREAM_RATE: u64 = 100 << 20;
+const STREAM_RATE: u64 = 50 << 20;
 const STREAMS_MAX: u64 = 4;
 
 /// How often to ask for full segments of WAL.
@@ -49,7 +48,6 @@ pub struct Figures {
     /// What came over the network.
     pub file_bytes: u64,
     pub wal_bytes: u64,
-    pub is_donor_aside: bool,
 }
 
 /// What the streams of one attempt share.
@@ -57,7 +55,8 @@ pub struct Download {
     pub incoming: Arc<Incoming>,
     pub listing: Listing,
     pub piece_bytes: usize,
-    settings: Replication,
+    /// Bytes a second, for all streams together.
+    rate: u64,
     /// The numbers of the files that no stream has taken.
     wanted: Mutex<std::vec::IntoIter<usize>>,
     figures: Arc<Mutex<Figures>>,
@@ -73,22 +72,17 @@ impl Download {
 
     /// Counts a piece of `len` bytes for which `sent` were sent, and waits until the next may come.
     pub async fn pace(&self, len: usize, sent: usize) {
-        let is_donor_aside = {
+        {
             let mut figures = self.figures.lock();
             figures.file_bytes += sent as u64;
             figures.extent.done += len as u64;
-            figures.is_donor_aside
-        };
-        drop(self.right_of_way.read().await);
-        // The default rate only spares the donor's clients.
-        if is_donor_aside && self.settings.transfer_rate.is_none() {
-            return;
         }
+        drop(self.right_of_way.read().await);
         let cost = sent + len.saturating_sub(sent) / COMPARISON_DISCOUNT;
         let until = {
             let mut until = self.paced_until.lock();
             *until = (*until).max(Instant::now() - BURST_MAX)
-                + Duration::from_secs_f64(cost as f64 / self.settings.copy_rate() as f64);
+                + Duration::from_secs_f64(cost as f64 / self.rate as f64);
             *until
         };
         if until > Instant::now() {
@@ -132,11 +126,10 @@ impl Download {
         let mut saved_at = Instant::now();
         while timeout(WAL_POLL, copying.changed()).await.is_err() {
             let bytes_done = self.figures.lock().extent.done;
-            send(&mut stream, &Want::Wal { bytes_done }).await?;
-            let Part::WalSent { is_aside } = self.store_wal(&mut stream).await? else {
+            send(&mut stream, &Want::Wal).await?;
+            let Part::WalSent = self.store_wal(&mut stream).await? else {
                 return Err(unexpected());
             };
-            self.figures.lock().is_donor_aside = is_aside;
             if saved_at.elapsed() >= SAVE_EVERY {
                 let incoming = self.incoming.clone();
                 in_background(move || incoming.save_progress(bytes_done)).await?;
@@ -149,12 +142,13 @@ impl Download {
     }
 }
 
-/// Makes `incoming` a base backup of the donor that made its offer on `stream`, and returns its label.
+/// Makes `incoming` a base backup of the donor that made its offer on `stream`, at `rate` bytes a
+/// second, and returns its label.
 pub async fn download(
     (peer, donor): (&Peer, MemberId),
     mut stream: Stream,
     incoming: &Arc<Incoming>,
-    settings: &Replication,
+    rate: u64,
     figures: &Arc<Mutex<Figures>>,
 ) -> Result<String> {
     send(&mut stream, &Want::Listing).await?;
@@ -172,20 +166,19 @@ pub async fn download(
     let download = Arc::new(Download {
         incoming: incoming.clone(),
         listing,
-        piece_bytes: (settings.copy_rate() as usize / 4)
-            .next_multiple_of(PAGE_BYTES)
-            .min(PIECE_BYTES_MAX),
-        settings: settings.clone(),
+        piece_bytes: (rate as usize / 4).next_multiple_of(PAGE_BYTES).min(PIECE_BYTES_MAX),
+        rate,
         wanted: Mutex::new(wanted.into_iter()),
         figures: figures.clone(),
         paced_until: Mutex::new(Instant::now()),
         right_of_way: RwLock::default(),
     });
-    let streams = settings.transfer_rate.map_or(u64::MAX, |it| it.0.div_ceil(STREAM_RATE));
+    let streams = rate.div_ceil(STREAM_RATE).min(STREAMS_MAX);
     let (copying, copied) = watch::channel(());
     let copy = async {
-        try_join_all((0..streams.min(STREAMS_MAX)).map(async |_| {
-            let stream = peer_rpc::begin(peer, donor, Request::Pieces { offer }).await?;
+        try_join_all((0..streams).map(async |_| {
+            let begin = peer_rpc::begin_patiently(peer, donor, Request::Pieces { offer });
+            let stream = within(SLOW_LINK_WAIT_MAX, begin).await?;
             on_own_thread(pieces::fetch(download.clone(), stream)).await
         }))
         .await?;

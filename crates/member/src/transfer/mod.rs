@@ -3,7 +3,6 @@
 //! The decisions are in [`interlock_peer::transfer`]; this is their shell.
 //! `README.md` beside this file says why it is safe, and what a crash at each step leaves behind.
 
-mod aside;
 mod backup;
 mod donor;
 mod download;
@@ -45,8 +44,8 @@ struct Offer {
 enum Want {
     /// It has accepted the offer.
     Listing,
-    /// The segments that have filled since it last asked. It has got through this much of the listing.
-    Wal { bytes_done: u64 },
+    /// The segments that have filled since it last asked.
+    Wal,
     /// It has every piece.
     End,
 }
@@ -75,9 +74,7 @@ enum Part {
         patch: Bytes,
     },
     /// No full segment is left to send.
-    WalSent {
-        is_aside: bool,
-    },
+    WalSent,
     /// The contents of `backup_label`. All WAL that the copy needs has been sent.
     End(String),
     Failure(String),

@@ -18,20 +18,14 @@ use super::incoming::{Incoming, Progress};
 use super::{Offer, longer_log};
 use crate::config::Size;
 use crate::error::{Error, Result, failed};
-use crate::group::peer_rpc::{self, GREETING_WAIT_MAX, Request, receive, within};
+use crate::group::peer_rpc::{
+    self, GREETING_WAIT_MAX, Request, SLOW_LINK_WAIT_MAX, receive, within,
+};
 use crate::member::Member;
-<<<<<<< HEAD
-use crate::peer_rpc::{self, GREETING_WAIT_MAX, Request, SLOW_LINK_WAIT_MAX, receive, within};
-use crate::postgres::{HighWater, wal};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use crate::peer_rpc::{self, GREETING_WAIT_MAX, Request, receive, within};
-use crate::postgres::{HighWater, wal};
-=======
 use crate::postgres::wal::{self, Finding};
 use crate::postgres::{HighWater, gaps};
 use crate::storage::data_dir::{CERTIFIER, PG};
 use crate::storage::files::in_background;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::{State, Transfer};
 
 /// A search that has lasted this long says in the status and the log what the others answer.
@@ -144,7 +138,7 @@ async fn view(peer: &Peer) -> Result<View> {
 /// Asks the others for as long as the core wants, and returns its `Use` or its `Fetch`.
 async fn search(member: &Member, peer: &Peer, failure: &str) -> Result<Step> {
     if let Some(Progress { donor, bytes_done, .. }) = Progress::load(&member.dir) {
-        let seconds = bytes_done as f64 / member.config.replication.copy_rate() as f64;
+        let seconds = bytes_done as f64 / member.config.replication.transfer_rate.0 as f64;
         member.recipient.lock().resume_from(donor, Duration::from_secs_f64(seconds));
     }
     let started = Instant::now();
@@ -288,9 +282,9 @@ async fn fetch(
     let incoming = Arc::new(in_background(open).await?);
     restart_log(offer.base).await?;
 
-    let figures = Arc::<Mutex<Figures>>::default();
+    let (rate, figures) = (member.config.replication.transfer_rate.0, Arc::default());
     let label = tokio::select! {
-        label = download((peer, donor), stream, &incoming, &member.config.replication, &figures) => label?,
+        label = download((peer, donor), stream, &incoming, rate, &figures) => label?,
         () = show_progress(member, donor, &figures) => unreachable!("it never ends"),
         never = release_once_spared(member, peer, index) => match never {},
         left = find_faster_donor(member, peer, donor, &figures) => return left.map(|()| false),
@@ -298,7 +292,7 @@ async fn fetch(
     in_background(move || incoming.finish(&label)).await?;
     peer.release(index);
 
-    let Figures { extent, file_bytes, wal_bytes, .. } = *figures.lock();
+    let Figures { extent, file_bytes, wal_bytes } = *figures.lock();
     let [size, sent, wal] = [extent.total, file_bytes, wal_bytes].map(|it| Size(it).rounded());
     let took = started.elapsed();
     tracing::info!(
@@ -356,7 +350,7 @@ async fn find_faster_donor(
     figures: &Mutex<Figures>,
 ) -> Result<()> {
     let started = Instant::now();
-    let mut pace = Pace::new(member.config.replication.copy_rate());
+    let mut pace = Pace::new(member.config.replication.transfer_rate.0);
     loop {
         sleep(SHOW_EVERY).await;
         let view = view(peer).await?;

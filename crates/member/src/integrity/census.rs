@@ -1,15 +1,15 @@
-//! Notices a page that has gone back though PostgreSQL has not changed it since its start, so that it has no floor.
+//! Notices a page that has gone back though PostgreSQL has not changed it since its start, so that the WAL says nothing of it.
 //!
 //! The *census* reads the LSN of every page, a few thousand at each inventory, and again when their file
 //! has changed. Once a checkpoint has passed a page's LSN, no page in that place has an earlier one.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::landmarks::{UNLOGGED_LSN_MAX, lsn_at, open};
+use super::newest_page_seen::{UNLOGGED_LSN_MAX, lsn_at, open};
 use crate::postgres::wal;
+use crate::storage::files::PathMap;
 
 /// These cover 16 GB, in 16 MB. Further pages are left out.
 const PAGES_MAX: usize = 1 << 21;
@@ -32,7 +32,7 @@ struct Counted {
 
 #[derive(Default)]
 pub struct Census {
-    files: BTreeMap<PathBuf, Counted>,
+    files: PathMap<Counted>,
     looks: u64,
 }
 
@@ -42,7 +42,7 @@ impl Census {
     pub fn look(
         &mut self,
         database: &Path,
-        mtimes: &BTreeMap<PathBuf, i64>,
+        mtimes: &PathMap<i64>,
         redo: u64,
     ) -> io::Result<Option<PathBuf>> {
         self.looks += 1;

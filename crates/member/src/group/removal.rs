@@ -12,11 +12,11 @@ use interlock_writeset::MemberId;
 use tokio::io::AsyncReadExt;
 use tokio::time::{sleep, timeout};
 
-use crate::can_stop::removal_hazard;
-use crate::drain;
+use super::peer_rpc::{self, Request};
 use crate::error::{Error, Result, failed};
+use crate::lifecycle::drain;
 use crate::member::Member;
-use crate::peer_rpc::{self, Request};
+use crate::status::can_stop::removal_hazard;
 
 /// For the drain, two looks at the group, and the change itself.
 pub const WAIT_MAX: Duration = Duration::from_secs(180);
