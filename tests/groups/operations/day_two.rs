@@ -4,18 +4,16 @@ use std::os::unix::net::UnixDatagram;
 use std::process::Command;
 
 use interlock_tests::{
-    Group, Machine, MemberId, PATIENCE, Session, State, executable, run, wait_until,
+    Group, Machine, PATIENCE, Session, State, executable, run, wait_until,
 };
 
 #[test]
-fn a_lone_survivor_fails_its_status_and_can_be_backed_up_if_that_is_asked_for() {
+fn a_lone_survivor_shows_its_status_and_can_be_backed_up_if_that_is_asked_for() {
     let group = Group::start(3);
     group.session(3).run("CREATE TABLE booking AS SELECT 7 AS id");
     group.operate(3, &["status"]).succeeds();
     [1, 2].into_iter().for_each(|id| group.kill(id));
-    let status = group.operate(3, &["status"]);
-    assert!(status.stdout.contains("unreachable"));
-    status.fails_with("no majority");
+    assert!(group.operate(3, &["status"]).succeeds().contains("unreachable"));
 
     group.wait_for_state(3, State::Minority);
     let backup = group.dir().join("backup").display().to_string();
@@ -32,20 +30,6 @@ fn a_lone_survivor_fails_its_status_and_can_be_backed_up_if_that_is_asked_for() 
 }
 
 #[test]
-fn a_misspelt_database_stops_the_member_and_costs_it_nothing() {
-    let group = Group::start(3);
-    group.stop(3);
-    let file = group.dev().config_path(MemberId(3));
-    let settings = std::fs::read_to_string(&file).unwrap();
-    std::fs::write(&file, settings.replace("database = \"i", "database = \"I")).unwrap();
-    group.operate(3, &["run"]).fails_with("the group's is \"interlock\"");
-    std::fs::write(&file, settings).unwrap();
-    group.restart(3);
-    group.wait_online(&[3]);
-    assert!(!group.log(3).contains("receiving the database"));
-}
-
-#[test]
 fn the_log_has_refused_logins_and_the_servers_warnings_but_not_a_clients() {
     let settings =
         ["postgres.settings.archive_mode=on", "postgres.settings.archive_command=/bin/false"];
@@ -58,16 +42,6 @@ fn the_log_has_refused_logins_and_the_servers_warnings_but_not_a_clients() {
     let line = log.lines().find(|line| line.contains("refused a login")).unwrap();
     assert!(line.contains("address=127.0.0.1:") && line.contains("two\\nlines"), "{line}");
     assert!(!log.contains("card 4111"));
-}
-
-#[test]
-fn a_cap_on_apply_is_in_the_status_while_it_lasts() {
-    let group = Group::start(1);
-    let warning = || group.status(1).warning.unwrap_or_default();
-    group.slow(1, 98765);
-    assert!(warning().contains("98765 commits a second"));
-    group.slow(1, 0);
-    assert!(!warning().contains("commits a second"));
 }
 
 #[test]

@@ -119,13 +119,16 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
         adopt(config, postgres, source, |is_ours| {
             let is_backup = source.join("backup_label").exists();
             let doubt = match &member {
-            Some(member) => (!member.is_sealed()?).then_some("its files' sizes or times are not as its member left them, or that distrusted them"),
-            None => (is_ours && is_backup && !is_untouched_backup(source)).then_some("it has no backup_manifest"),
-        };
+                Some(member) => (!member.is_sealed()?).then_some(
+                    "its files' sizes or times are not as its member left them, or that distrusted them",
+                ),
+                None => (is_ours && is_backup && !is_untouched_backup(source))
+                    .then_some("it has no backup_manifest"),
+            };
             if let Some(doubt) = doubt.filter(|_| !word.exists()) {
                 return Err(refuse(&format!(
                     "it may not be whole, since {doubt}; if you have nothing better, or know that it is, \
-                 create the file \"{}\"",
+                     create the file \"{}\"",
                     word.display()
                 )));
             }
@@ -134,7 +137,7 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
                 _ if !is_ours => settings,
                 None => {
                     let lack = "it is neither a backup nor in its data directory, so it lacks its member's \
-                            settings, such as the time zone, and any commits that were only in the log";
+                                settings, such as the time zone, and any commits that were only in the log";
                     findings.extend((!is_backup).then(|| lack.to_owned()));
                     SourceSettings::of_backup(source)
                 }
