@@ -3,7 +3,7 @@
 use interlock_changes::keys;
 use pgrx::pg_sys::{self, Datum};
 
-use crate::data::values::tombstones::{Dying, named};
+use crate::data::values::tombstones::{self, Dying};
 use crate::data::values::{Type, common_oids};
 use crate::pg::catalog;
 use crate::pg::settings::is_applier;
@@ -19,7 +19,7 @@ pub fn record(dropped: &[Dying], nonce: u64) {
     if dropped.is_empty() {
         return;
     }
-    let table = catalog::open_named(&named("dropped"), pg_sys::RowExclusiveLock);
+    let table = catalog::open_named(&tombstones::table(), pg_sys::RowExclusiveLock);
     for Dying { catalog, object, name } in dropped {
         let epitaph = keys::within(*name, &nonce.to_le_bytes()).bits().cast_signed();
         let mut values: [Datum; 3] = [(*catalog).into(), (*object).into(), epitaph.into()];
@@ -35,7 +35,7 @@ pub fn record(dropped: &[Dying], nonce: u64) {
 
 /// True on every member if any row refers to an object. Most databases can hold none, and so keep
 /// notes only of types. A user's type that can is made of a built-in one that can.
-pub fn may_hold_references() -> bool {
+fn may_hold_references() -> bool {
     let sql = c"
         SELECT part FROM (
             SELECT atttypid FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0

@@ -21,25 +21,8 @@ use self::claims::{
 };
 use self::kinds::Kind;
 pub use self::online::index::{keep_user_code_in_process, set_aside};
-<<<<<<< HEAD
 use self::online::{index, maintenance, rebuilt, worker};
-pub use self::record::as_role;
-pub use self::record::effects::{
-    is_watching, note_call, note_exposed_oid, note_left_sandbox, on_object_access,
-};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-pub use self::online::reindex::before_commit as before_client_commit;
-use self::online::{index, maintenance, worker};
-pub use self::record::as_role;
-pub use self::record::contents::before_commit as claim_weak_locks;
-pub use self::record::effects::{
-    is_watching, note_call, note_exposed_oid, note_left_sandbox, on_object_access,
-};
-=======
-pub use self::online::reindex::before_commit as before_client_commit;
-use self::online::{index, maintenance, worker};
 pub use self::record::effects::{note_call, on_object_access};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use self::record::{alter_table, catalog_rebuilds, contents, effects, event_triggers, races};
 pub use self::replay::at_commit::before_commit;
 pub use self::replay::before_function;
@@ -191,13 +174,7 @@ pub fn on_transaction_end() {
     redefined::on_transaction_end();
     renames::on_transaction_end();
     contents::forget_locks();
-<<<<<<< HEAD
-    claims::weak_locks::on_transaction_end();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    contents::on_transaction_end();
-=======
     weak_locks::on_transaction_end();
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     snapshots::on_transaction_end();
     widened_types::on_transaction_end();
     table_locks::on_transaction_end();

@@ -27,21 +27,9 @@ pub fn draw(
     link::require_gateway();
     let (start, mut needs_page) = (now(), false);
     loop {
-<<<<<<< HEAD
-        let (seen, name) = names::committed(sequence);
-        let page = needs_page.then(|| (page::read(sequence), page::limits(sequence)));
-        let unused = unused.take();
-        match ask(Draw { sequence: name.clone(), wish, seen, page, unused }) {
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let (seen, name) = names::committed(sequence);
-        let page = needs_page.then(|| (page::read(sequence), page::limits(sequence)));
-        let (is_behind_barrier, unused) = (is_behind_barrier(), unused.take());
-        match ask(Draw { sequence: name.clone(), wish, seen, is_behind_barrier, page, unused }) {
-=======
         let draw = request(sequence, count, needs_page);
         let (seen, name) = (draw.seen, draw.sequence.clone());
         match ask(Draw { unused: unused.take(), ..draw }) {
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             Drawn::Batch(batch) => {
                 draws::note(sequence.oid(), || (seen, name.clone()));
                 return Ok(Named { sequence: name, batch });
@@ -60,7 +48,7 @@ pub fn request(sequence: &PgRelation, count: u64, with_page: bool) -> Draw {
     let (seen, name) = names::committed(sequence);
     let page = with_page.then(|| (page::read(sequence), page::limits(sequence)));
     let wish = Wish::Values(count);
-    Draw { sequence: name, wish, seen, is_behind_barrier: false, page, unused: None }
+    Draw { sequence: name, wish, seen, page, unused: None }
 }
 
 /// Has the counter hand these out again, if nobody has drawn since. A refusal only leaves a gap, and as an

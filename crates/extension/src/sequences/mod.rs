@@ -253,15 +253,7 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
         going_back::sets_literal(call),
     );
     if is_shared {
-<<<<<<< HEAD
-        transaction::before_immediate_effect();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        locks::unlocked::before_lasting_effect();
-        transaction::before_immediate_effect();
-=======
-        locks::unlocked::before_lasting_effect();
         write_set::before_immediate_effect();
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         // The value may rest on a table lock, or on row locks that were never taken. Only the
         // transaction's verdict shows that nobody came between.
         let lacks_locks =

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use pgrx::pg_sys::{self, Relation};
 
-use crate::data::values::{Container, Type};
+use crate::data::values::Type;
 use crate::pg::backend::text;
 use crate::pg::compat;
 
@@ -20,24 +20,8 @@ const TREE_KEY_BYTES_MAX: usize = 1900;
 /// Types of GiST keys whose union has a fixed size, however long the values are.
 const SIGNATURES: [&str; 5] = ["gtsvector", "gtrgm", "ghstore", "intbig_gkey", "gidx"];
 
-<<<<<<< HEAD
 /// Types of which SP-GiST keeps only the bounding box, though its operator classes declare no other key.
 const SHAPES: [&str; 2] = ["geometry", "geography"];
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-/// Operator families that keep a signature or a bounding box, although their keys' types do not say so.
-const SUMMARIZING_FAMILIES: [&str; 9] = [
-    "gist__ltree_ops",
-    "spgist_geometry_ops_2d",
-    "spgist_geometry_ops_3d",
-    "spgist_geometry_ops_nd",
-    "spgist_geography_ops_nd",
-    "brin_geometry_inclusion_ops_2d",
-    "brin_geometry_inclusion_ops_3d",
-    "brin_geometry_inclusion_ops_4d",
-    "brin_geography_inclusion_ops",
-];
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 #[derive(Default)]
 pub struct Bounds {
@@ -58,12 +42,7 @@ impl Bounds {
             let is_box = method == pg_sys::SPGIST_AM_OID && it < keys && is_one_of(key, &SHAPES);
             stored[it].attlen == -1 && !has_fixed_union(key, &types[it]) && !is_box
         };
-        // SAFETY: as the caller promises. Each key has a family.
-        let families = unsafe { std::slice::from_raw_parts((*index).rd_opfamily, keys) };
-        let varying = (0..types.len()).filter(|&it| {
-            types[it].varies_in_length()
-                && !families.get(it).is_some_and(|&family| keeps_summary(family, &types[it]))
-        });
+        let varying = (0..types.len()).filter(|&it| types[it].varies_in_length());
         let (columns, bytes): (Vec<_>, _) = match method {
             pg_sys::BRIN_AM_OID => (varying.filter(grows).collect(), SUMMARY_BYTES_MAX),
             pg_sys::GIST_AM_OID => {
@@ -76,24 +55,6 @@ impl Bounds {
             _ => return Self::default(),
         };
         Self { bytes_max: bytes / columns.len().max(1), columns }
-    }
-}
-
-/// Whether the family's key for a value of this type is small, however long the value is. Only a
-/// superuser can make a family.
-fn keeps_summary(family: pg_sys::Oid, of_type: &Type) -> bool {
-    let cache = pg_sys::SysCacheIdentifier::OPFAMILYOID;
-    let family = crate::pg::catalog::row::<pg_sys::FormData_pg_opfamily>(cache, family);
-    let Some(family) = family else { return false };
-    let name = pg_sys::name_data_to_str(&family.opfname);
-    match &of_type.container {
-        // GiST keeps the one range that covers all of them.
-        Some(Container::Multirange { range, .. }) => {
-            let Some(Container::Range { bound, .. }) = &range.container else { return false };
-            (family.opfmethod, name) == (pg_sys::GIST_AM_OID, "multirange_ops")
-                && !bound.varies_in_length()
-        }
-        _ => SUMMARIZING_FAMILIES.contains(&name),
     }
 }
 

@@ -121,7 +121,6 @@ impl Index {
         self.is_unique && self.constraint.as_ref().is_some_and(|it| it.is_exact)
     }
 
-<<<<<<< HEAD
     /// Whether it is unique, and entries that differ may get the same key.
     pub fn has_shared_keys(&self) -> bool {
         self.is_unique && !self.has_exact_keys()
@@ -130,13 +129,6 @@ impl Index {
     /// Whether it enforces an exclusion constraint.
     pub fn excludes(&self) -> bool {
         !self.is_unique && self.constraint.is_some()
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-    /// Whether entries that differ may get one key, and are checked at once. Those who remove or keep
-    /// such a value share a lock apart from that of the new values.
-    pub fn has_shared_removals(&self) -> bool {
-        self.is_unique && self.is_immediate && !self.has_exact_keys()
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 
     /// `None` if the index takes no entries yet, or no longer.

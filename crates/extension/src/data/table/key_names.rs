@@ -21,7 +21,7 @@ use crate::pg::tree::{c_text, word};
 pub struct KeyNames {
     pub relation: Oid,
     /// The users' functions that compute them.
-    pub functions: Vec<Call>,
+    functions: Vec<Call>,
     /// If they enforce a constraint, the types in them that may hold names, now or with another field.
     types: Vec<Rc<Type>>,
 }

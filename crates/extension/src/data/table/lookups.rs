@@ -197,32 +197,6 @@ fn text_of(function: &pg_sys::FormData_pg_proc) -> Option<String> {
         .filter(|_| ["sql", "plpgsql"].contains(&language))
 }
 
-/// The names that these functions spell with their schemas, and so on for the functions that they call so.
-pub fn qualified_names(functions: &[Oid]) -> BTreeSet<Name> {
-    let (mut names, mut unread) = (BTreeSet::new(), functions.to_vec());
-    while let Some(function) = unread.pop() {
-        let text = catalog::function(function).and_then(|row| text_of(&row)).unwrap_or_default();
-        for Mention { kind, schema, name } in mentions(&text) {
-            let Some(schema) = schema else { continue };
-            // SAFETY: the name is a C string.
-            let home = unsafe { pg_sys::get_namespace_oid(c_text(&schema), true) };
-            let objects = Object::all(kind, &name).into_iter().filter(|it| it.schema == home);
-            if names.insert(Name { schema, relation: name }) {
-                unread.extend(objects.flat_map(|it| it.code()));
-            }
-        }
-    }
-    names
-}
-
-/// A function's body, if that is in a language whose tokens are SQL's.
-fn text_of(function: &pg_sys::FormData_pg_proc) -> Option<String> {
-    // SAFETY: any OID may be looked up.
-    let language = word(unsafe { pg_sys::get_language_name(function.prolang, true) });
-    catalog::text_column(SysCacheIdentifier::PROCOID, function.oid, sys::Anum_pg_proc_prosrc)
-        .filter(|_| ["sql", "plpgsql"].contains(&language))
-}
-
 /// A function's `SET` clauses, each as `name=value`.
 pub fn settings_of(function: Oid) -> Vec<String> {
     let (cache, mut is_null) = (SysCacheIdentifier::PROCOID, false);

@@ -9,18 +9,11 @@ use pgrx::pg_sys::{self, Datum, Oid};
 
 use super::dropped::DROPPED;
 use super::{Purpose, is_founding, mismatch, tombstones, well_formed};
-<<<<<<< HEAD
-use crate::data::{last_change, position};
-use crate::pg::backend::Local;
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
 use crate::data::table::stage::Stage;
 use crate::data::{last_change, position};
 use crate::pg::backend::{Local, as_role};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::pg::catalog::with_settings;
 use crate::pg::error::{fail, refuse};
-use crate::pg::isolation;
 use crate::pg::isolation;
 
 /// A name must be spelled alike in every session, since it may identify a row.

@@ -63,84 +63,6 @@ pub fn arguments_of(catalog: Oid, object: Oid) -> Vec<Oid> {
     }
 }
 
-<<<<<<< HEAD
-/// Notes the objects that a change has dropped, at its origin and in each replay.
-pub fn record(dropped: &[Dying], nonce: u64) {
-    let are_all_noted = !dropped.is_empty() && may_hold_references();
-    // A replay must not give such a number out again.
-    let is_retired = |it: &Dying| {
-        is_applier() && it.catalog == pg_sys::TypeRelationId && type_oids::is_common(it.object)
-    };
-    let dropped: Vec<_> = dropped.iter().filter(|it| are_all_noted || is_retired(it)).collect();
-    if dropped.is_empty() {
-        return;
-    }
-    let table = catalog::open_named(&table(), pg_sys::RowExclusiveLock);
-    for Dying { catalog, object, name } in dropped {
-        let epitaph = keys::within(*name, &nonce.to_le_bytes()).bits().cast_signed();
-        let mut values: [Datum; 3] = [(*catalog).into(), (*object).into(), epitaph.into()];
-        // SAFETY: these are the table's columns, and its index is a plain one.
-        unsafe {
-            let row =
-                pg_sys::heap_form_tuple(table.rd_att, values.as_mut_ptr(), [false; 3].as_mut_ptr());
-            pg_sys::CatalogTupleInsert(table.as_ptr(), row);
-        }
-        crate::capture::transaction::guard::note_own_insert(table.oid());
-    }
-}
-
-/// True on every member if any row refers to an object. Most databases can hold none, and so keep
-/// notes only of types. A user's type that can is made of a built-in one that can.
-fn may_hold_references() -> bool {
-    let sql = c"
-        SELECT part FROM (
-            SELECT atttypid FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
-            UNION SELECT typbasetype FROM pg_type WHERE oid >= 16384
-            UNION SELECT rngsubtype FROM pg_range) _(part)
-        JOIN pg_type ON oid = part WHERE part < 16384 AND typtype <> 'p'";
-    catalog::query_oids(sql, &[]).into_iter().any(|it| Type::of(it).names_objects())
-}
-
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// Notes the objects that a change has dropped, at its origin and in each replay.
-pub fn record(dropped: &[Dying], nonce: u64) {
-    let are_all_noted = !dropped.is_empty() && may_hold_references();
-    // A replay must not give such a number out again.
-    let is_retired = |it: &Dying| {
-        is_applier() && it.catalog == pg_sys::TypeRelationId && type_oids::is_common(it.object)
-    };
-    let dropped: Vec<_> = dropped.iter().filter(|it| are_all_noted || is_retired(it)).collect();
-    if dropped.is_empty() {
-        return;
-    }
-    let table = catalog::open_named(&named("dropped"), pg_sys::RowExclusiveLock);
-    for Dying { catalog, object, name } in dropped {
-        let epitaph = keys::within(*name, &nonce.to_le_bytes()).bits().cast_signed();
-        let mut values: [Datum; 3] = [(*catalog).into(), (*object).into(), epitaph.into()];
-        // SAFETY: these are the table's columns, and its index is a plain one.
-        unsafe {
-            let row =
-                pg_sys::heap_form_tuple(table.rd_att, values.as_mut_ptr(), [false; 3].as_mut_ptr());
-            pg_sys::CatalogTupleInsert(table.as_ptr(), row);
-        }
-        crate::capture::transaction::guard::note_own_insert(table.oid());
-    }
-}
-
-/// True on every member if any row refers to an object. Most databases can hold none, and so keep
-/// notes only of types. A user's type that can is made of a built-in one that can.
-fn may_hold_references() -> bool {
-    let sql = c"
-        SELECT part FROM (
-            SELECT atttypid FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
-            UNION SELECT typbasetype FROM pg_type WHERE oid >= 16384
-            UNION SELECT rngsubtype FROM pg_range) _(part)
-        JOIN pg_type ON oid = part WHERE part < 16384 AND typtype <> 'p'";
-    catalog::query_oids(sql, &[]).into_iter().any(|it| Type::of(it).names_objects())
-}
-
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 /// The epitaph of a dropped object. The table is only added to, so the last of a number is its newest.
 pub fn epitaph(catalog: Oid, object: Oid) -> Option<u64> {
     let index = catalog::find(&named("dropped_by_object"))?;
@@ -164,18 +86,12 @@ pub fn epitaph(catalog: Oid, object: Oid) -> Option<u64> {
     newest
 }
 
-<<<<<<< HEAD
 /// The table that holds the notes.
 pub fn table() -> Name {
     named("dropped")
 }
 
-fn named(relation: &str) -> Name {
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-fn named(relation: &str) -> Name {
-=======
 /// The name of a relation in our schema.
-pub fn named(relation: &str) -> Name {
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+fn named(relation: &str) -> Name {
     Name { schema: "interlock".into(), relation: relation.into() }
 }

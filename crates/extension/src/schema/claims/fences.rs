@@ -343,68 +343,6 @@ fn fence_sequences_to_drop(tree: Tree, targets: &Targets) {
     behind_lock(sequences.into_iter().filter(lock_if_own).map(|it| it.0.oid));
 }
 
-<<<<<<< HEAD
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// Waits for the transactions on this member that are in the way of a lock now. It joins no queue
-/// and has raised no fence, so nobody waits behind it and those transactions can commit.
-pub fn await_holders(table: Oid, mode: u32) {
-    let holders = lasting_holders(table, mode);
-    if !holders.is_empty() {
-        while_awaiting_table(|| holders.into_iter().for_each(compat::LockHolder::await_end));
-        // The last one's write set has only just been handed off, and should get ahead of the fence.
-        std::thread::sleep(BRIEF_HOLD);
-    }
-}
-
-/// Those who are in the way of a lock now, and still are a moment later. That leaves out whoever
-/// releases it before the end of their transaction, as a look at a table's size does.
-fn lasting_holders(table: Oid, mode: u32) -> Vec<compat::LockHolder> {
-    let (start, mut holders) = (Instant::now(), compat::lock_holders(table, mode));
-    while !holders.is_empty() && start.elapsed() < BRIEF_HOLD {
-        pause();
-        let still = compat::lock_holders(table, mode);
-        holders.retain(|holder| still.contains(holder));
-    }
-    holders
-}
-
-fn pause() {
-    std::thread::sleep(Duration::from_millis(1));
-    pgrx::check_for_interrupts!();
-}
-
-/// Lowers the fence where the locks have just gone with a savepoint. Ids grow, so those from
-/// `savepoint` on belong to it or to savepoints within it.
-=======
-/// Waits for the transactions on this member that are in the way of a lock now. It joins no queue
-/// and has raised no fence, so nobody waits behind it and those transactions can commit.
-pub fn await_holders(table: Oid, mode: u32) {
-    let holders = lasting_holders(table, mode);
-    if !holders.is_empty() {
-        while_awaiting_table(|| holders.into_iter().for_each(compat::LockHolder::await_end));
-        // The last one's write set has only just been handed off, and should get ahead of the fence.
-        std::thread::sleep(BRIEF_HOLD);
-    }
-}
-
-/// Those who are in the way of a lock now, and still are a moment later. That leaves out whoever
-/// releases it before the end of their transaction, as a look at a table's size does.
-fn lasting_holders(table: Oid, mode: u32) -> Vec<compat::LockHolder> {
-    let (start, mut holders) = (Instant::now(), compat::lock_holders(table, mode));
-    while !holders.is_empty() && start.elapsed() < BRIEF_HOLD {
-        pause();
-        let still = compat::lock_holders(table, mode);
-        holders.retain(|holder| still.contains(holder));
-    }
-    holders
-}
-
-fn pause() {
-    std::thread::sleep(Duration::from_millis(1));
-    pgrx::check_for_interrupts!();
-}
-
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub fn on_savepoint_rollback(savepoint: SubTransactionId) {
     ENDING.set(fenced(|fenced| !fenced.is_empty()).then_some(savepoint));
 }

@@ -178,13 +178,7 @@ pub unsafe fn before_start(query: &mut QueryDesc, began: PlanStart) -> PlanStart
             return anew;
         }
         check_since(query, began);
-<<<<<<< HEAD
-        Outset { snapshot: outset(query).snapshot, ..began }
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        Outset { news_count: began.news_count, ..outset(query) }
-=======
-        PlanStart { news_count: began.news_count, ..plan_start(query) }
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+        PlanStart { snapshot: plan_start(query).snapshot, ..began }
     }
 }
 

@@ -22,13 +22,7 @@ use std::time::Duration;
 
 use interlock_changes::schema::Name;
 use interlock_changes::{Change, keys};
-<<<<<<< HEAD
 use interlock_link::{Answer, Ask, Lock, OPEN_MIGRATION_MESSAGE, SessionAsk};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use interlock_link::{Answer, Ask, SessionAsk};
-=======
-use interlock_link::{Answer, Ask, Lock, SessionAsk};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use interlock_writeset::{Claim, Key, Position, Verdict, WriteSet, codec};
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Oid};
@@ -39,15 +33,9 @@ use super::record::effects::Effects;
 use super::record::targets;
 use crate::capture::{convoy, transaction};
 use crate::data::table::LockKeys;
-<<<<<<< HEAD
-use crate::locks;
+use crate::locks::{self, last_holders};
 use crate::locks::subjects::GaveUp;
 use crate::locks::tables::{self, Purpose, TableLock, have_stood_since};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-use crate::locks::tables::{self, Purpose, TableLock};
-use crate::locks::{self, last_holders};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
@@ -164,7 +152,6 @@ pub fn claim_footprint(trace: &mut Trace) {
             is_new
         })
     });
-<<<<<<< HEAD
     subject_locks::claim_footprint(&claims, trace);
     object_names::claim_freed(&trace.freed);
     held(|held| held.covered = std::mem::take(&mut trace.covered));
@@ -196,42 +183,6 @@ fn lock_names(locks: Vec<Lock>) {
 /// Whether the transaction has taken locks for all its writes.
 fn takes_locks() -> bool {
     isolation::is_locking() && !convoy::is_running()
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        });
-        if is_new {
-            transaction::claim_from(since, claim, SCHEMA);
-        }
-    }
-    held(|held| held.covered = std::mem::take(&mut trace.covered));
-=======
-    subject_locks::claim(&claims);
-    object_names::claim_freed(&trace.freed);
-    held(|held| held.covered = std::mem::take(&mut trace.covered));
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
-}
-
-/// Takes locks on the schema whose holders may be idle. Raises `40001` rather than keep a table's writers
-/// waiting for those.
-fn lock_subjects(locks: Vec<Lock>) {
-    const PATIENCE: Duration = Duration::from_millis(500);
-    if !locks::subjects::acquire(locks, locks::tables::holds_any().then_some(PATIENCE)) {
-        lose_to_schema_change();
-    }
-}
-
-/// Waits until such locks are free, unless that would keep a table's writers waiting. Returns whether it has waited.
-fn await_subjects(locks: Vec<Lock>) -> bool {
-    !locks::tables::holds_any() && locks::subjects::await_free(locks)
-}
-
-/// Takes locks on names, whose holders are committing.
-fn lock_names(locks: Vec<Lock>) {
-    locks::subjects::acquire_at_commit(locks);
-}
-
-/// Whether the transaction has taken locks for all its writes.
-fn takes_locks() -> bool {
-    isolation::is_locking() && !locks::unlocked::has_skipped() && !convoy::is_running()
 }
 
 /// Fails a transaction that has met the result of a concurrent schema change.
@@ -256,24 +207,12 @@ pub fn claim_login(seen: Position, role: &str) {
     let is_administrator = unsafe { pg_sys::has_createrole_privilege(pg_sys::GetUserId()) };
     let since = if is_administrator { Position::FUTURE_RESERVED } else { seen };
     let login = Claim::exclusive(keys::login(role));
-<<<<<<< HEAD
     subject_locks::claim_by_rank(&[(seen, Claim::shared(keys::ROLES)), (since, login)]);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    transaction::claim_from(since, Claim::exclusive(keys::login(role)), SCHEMA);
-=======
-    subject_locks::claim(&[(seen, Claim::shared(keys::ROLES)), (since, login)]);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// For a statement that may change which roles there are, or who may alter them.
 pub fn claim_roles() {
-<<<<<<< HEAD
     subject_locks::claim_by_rank(&[(Position::FUTURE, Claim::exclusive(keys::ROLES))]);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::ROLES), SCHEMA);
-=======
-    subject_locks::claim(&[(Position::FUTURE, Claim::exclusive(keys::ROLES))]);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// For a statement that takes its name from the role called `name`.
@@ -350,7 +289,6 @@ fn claim_all_locked() {
 
 /// Has every member hold the sequences among `stopped`, whose drawers would otherwise lose at their
 /// commits. Until now they could draw, as on PostgreSQL.
-<<<<<<< HEAD
 fn await_drawers(stopped: &[Stopped]) {
     let lock = |Stopped { table, name, .. }: &Stopped| {
         let sequence = Class::of(*table).filter(|it| it.is(pg_sys::RELKIND_SEQUENCE))?;
@@ -360,17 +298,6 @@ fn await_drawers(stopped: &[Stopped]) {
     let mut seen = FxHashSet::default();
     let shared =
         stopped.iter().filter(|it| seen.insert(it.table) && !table_locks::has_created(it.table));
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-fn await_drawers(stopped: &[(Oid, Name)]) {
-    let lock = |(relation, name): &(Oid, Name)| {
-        let sequence = Class::of(*relation).filter(|it| it.is(pg_sys::RELKIND_SEQUENCE))?;
-        Some(TableLock { key: name.key(), ..TableLock::on(&sequence, pg_sys::ShareLock) })
-    };
-    // The other members know each by its first name.
-    let mut seen = FxHashSet::default();
-    let shared = stopped.iter().filter(|it| seen.insert(it.0) && !table_locks::has_created(it.0));
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     tables::lock(&shared.filter_map(lock).collect::<Vec<_>>(), Purpose::Change, true);
 }
 

@@ -169,11 +169,6 @@ pub fn before_locking() {
     }
 }
 
-/// The position from which the locks that are yet to be found will be claimed.
-pub fn looked_at() -> Option<Position> {
-    LOOKED_AT.get()
-}
-
 /// Notes what a statement has just locked, though no analyzed query names it.
 pub fn note_locked() {
     note(newly_locked());

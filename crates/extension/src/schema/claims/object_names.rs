@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use interlock_changes::footprint::Subject;
-<<<<<<< HEAD
 use interlock_changes::keys;
 use interlock_link::Lock;
 use interlock_writeset::{Claim, Key, Position};
@@ -77,69 +76,4 @@ pub fn on_transaction_end() {
     IS_COMMITTING.set(false);
     FREED.set(Vec::new());
     names::on_transaction_end();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-use interlock_link::Lock;
-use interlock_writeset::{Claim, Position};
-use pgrx::pg_sys::Oid;
-
-use super::subject_locks::{reader, writer};
-use super::{SCHEMA, footprint, lock_names, lock_subjects, renames};
-use crate::capture::transaction;
-use crate::data::values::names;
-use crate::pg::backend::Local;
-
-/// The objects that the rows being encoded have named so far, each by its catalog and its OID.
-static SPELLED: Local<BTreeSet<(u32, u32)>> = Local::new(BTreeSet::new());
-
-/// The locks on the names that the transaction has freed.
-static FREED: Local<Vec<Lock>> = Local::new(Vec::new());
-
-static IS_COMMITTING: Local<bool> = Local::new(false);
-
-/// Claims the names that `encode` spells.
-pub fn claim_spelled_by(encode: impl FnOnce()) {
-    SPELLED.with(BTreeSet::clear);
-    names::BEFORE_SPELLING.during(Some(claim), encode);
-}
-
-fn claim(catalog: Oid, object: Oid) {
-    if !SPELLED.with(|all| all.insert((catalog.to_u32(), object.to_u32()))) {
-        return;
-    }
-    let takes_locks = super::takes_locks();
-    let mut locked = BTreeSet::new();
-    loop {
-        let since = renames::hear();
-        let parts = footprint::parts_of_name((catalog, object));
-        if !takes_locks || parts.is_subset(&locked) {
-            let claims = parts.iter().map(|it| Claim::shared(it.key_of_name()));
-            return claims.for_each(|claim| transaction::claim_from(since, claim, SCHEMA));
-        }
-        // It may yet be idle, so a change must meet it at a statement.
-        if !IS_COMMITTING.get() {
-            lock_subjects(parts.iter().map(|it| reader(it.key())).collect());
-        }
-        lock_names(parts.iter().map(|it| reader(it.key_of_name())).collect());
-        locked = parts;
-    }
-}
-
-/// For a statement after which the names of these subjects may lead elsewhere, or nowhere.
-pub fn claim_freed(freed: &BTreeSet<Subject>) {
-    for key in freed.iter().map(Subject::key_of_name) {
-        transaction::claim_from(Position::FUTURE, Claim::exclusive(key), SCHEMA);
-        FREED.with(|all| all.push(writer(key)));
-    }
-}
-
-pub fn before_commit() {
-    IS_COMMITTING.set(true);
-    lock_names(FREED.with(std::mem::take));
-}
-
-pub fn on_transaction_end() {
-    IS_COMMITTING.set(false);
-    FREED.set(Vec::new());
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }

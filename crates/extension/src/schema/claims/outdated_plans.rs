@@ -120,16 +120,10 @@ pub fn note(table: Oid, mode: u32, news_before: u64) {
     let (count, heard_in) = NEWS.get();
     let unless = |is_late| if is_late { renames::known().min(announced) } else { announced };
     let is_late = heard_in > began || count != news_before || PLANNED_AMID_NEWS.get() >= began;
-<<<<<<< HEAD
-    let mut known = Known { when_parsed: unless(heard_in >= began), when_planned: unless(is_late) };
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    let known = Known { when_parsed: unless(heard_in >= began), when_planned: unless(is_late) };
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     let key = (table.to_u32(), mode);
     let planned = PLANNED.with(|all| all.get(&key).filter(|it| Some(it.0) == began).map(|it| it.1));
     let when_planned = unless(is_late).max(planned.unwrap_or_default());
-    let known = Known { when_parsed: unless(heard_in >= began), when_planned };
+    let mut known = Known { when_parsed: unless(heard_in >= began), when_planned };
     super::epoch::before_write(table);
     if NAMED.with(|all| !all.contains_key(&key)) {
         super::epoch::check();
@@ -144,7 +138,6 @@ pub fn note(table: Oid, mode: u32, news_before: u64) {
             known = Known { when_parsed: announced, when_planned: announced };
         }
         NAMED.with(|all| all.insert(key, known));
-        super::epoch::check();
         if would_lose(table, mode, known) {
             claims::lose_to_schema_change();
         }

@@ -33,7 +33,6 @@ pub fn before_new_values(tables: &[Class], former: impl Fn(&Name) -> Option<Name
     tables::lock(&locks, Purpose::Guard, true);
 }
 
-<<<<<<< HEAD
 /// Has every member keep out those who would write or lock rows of these tables. A migration tool may be
 /// holding one in `SHARE UPDATE EXCLUSIVE` mode, through another connection.
 pub fn lock_rows<'a>(tables: impl Iterator<Item = &'a Class>, purpose: Purpose) {
@@ -47,17 +46,6 @@ fn lock_on_rows(table: &Class) -> TableLock {
 
 pub fn has_locked_rows(table: &Class) -> bool {
     tables::has(lock_on_rows(table))
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-/// Has every member keep out those who would write or lock rows of these tables.
-pub fn lock_rows<'a>(tables: impl Iterator<Item = &'a Class>) {
-    let locks: Vec<_> = tables.map(|it| TableLock::on(it, ROWS_LOCK)).collect();
-    tables::lock(&locks, Purpose::Change, true);
-}
-
-pub fn has_locked_rows(table: &Class) -> bool {
-    tables::has(TableLock::on(table, ROWS_LOCK))
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// These tables gain or lose a unique index. Without a primary key, the columns of all of those make a row's key.

@@ -5,7 +5,6 @@
 //! takes locks gets both at its statement. Any other transaction's client is told of a loss with that
 //! statement, or retries. So it takes only the writer's, as it commits.
 
-<<<<<<< HEAD
 use interlock_changes::footprint::Subject;
 use interlock_changes::keys;
 use interlock_link::{Lock, LockMode};
@@ -122,66 +121,6 @@ pub fn lock_as_writer(locks: impl Iterator<Item = Lock>) {
     match is_protected() {
         true => lock_subjects(locks.collect()),
         false => DEFERRED.with(|all| all.extend(locks)),
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-use interlock_changes::keys;
-use interlock_link::{Lock, LockMode};
-use interlock_writeset::{Claim, Key, Mode, Position};
-use pgrx::pg_sys;
-
-use super::{SCHEMA, await_subjects, epoch, lock_subjects, lose_to_schema_change};
-use crate::capture::transaction;
-use crate::data::last_change;
-use crate::pg::backend::Local;
-use crate::pg::isolation;
-
-/// The writers' locks that the transaction will take as it commits.
-static DEFERRED: Local<Vec<Lock>> = Local::new(Vec::new());
-
-/// Whether the transaction will end with a `COMMIT` that must not fail.
-fn is_protected() -> bool {
-    // SAFETY: it only reads the transaction's state.
-    isolation::is_locking() && unsafe { pg_sys::IsTransactionBlock() }
-}
-
-pub fn reader(key: Key) -> Lock {
-    Lock { key, mode: LockMode::SchemaRead }
-}
-
-pub fn writer(key: Key) -> Lock {
-    Lock { key, mode: LockMode::SchemaWrite }
-}
-
-fn key_of(claim: Claim) -> Key {
-    if claim.mode() == Mode::Shared { keys::within(claim.key(), b"shared") } else { claim.key() }
-}
-
-fn can_lose(&&(since, _): &&(Position, Claim)) -> bool {
-    ![Position::FUTURE, Position::FUTURE_RESERVED].contains(&since)
-}
-
-/// A shared claim that can lose is a mere reader's, and beats nobody.
-fn writers_for(claims: &[(Position, Claim)]) -> impl Iterator<Item = Lock> {
-    let can_win = |it: &&(Position, Claim)| it.1.mode() != Mode::Shared || !can_lose(it);
-    claims.iter().filter(can_win).map(|it| writer(key_of(it.1)))
-}
-
-/// Adds a statement's claims on the schema, each with the position to check it from. Raises `40001` if the
-/// transaction would otherwise learn of its loss from its `COMMIT`.
-pub fn claim(claims: &[(Position, Claim)]) {
-    claims.iter().for_each(|&(since, claim)| transaction::claim_from(since, claim, SCHEMA));
-    if !is_protected() {
-        return DEFERRED.with(|all| all.extend(writers_for(claims)));
-    }
-    let exposed: Vec<_> = claims.iter().filter(can_lose).collect();
-    let readers = exposed.iter().flat_map(|it| it.1.rivals()).map(key_of);
-    lock_subjects(
-        readers.chain([keys::SCHEMA_EPOCH]).map(reader).chain(writers_for(claims)).collect(),
-    );
-    epoch::check();
-    for run in exposed.chunk_by(|one, other| one.0 == other.0) {
-        lose_to_any_rival(run[0].0, run.iter().map(|it| it.1));
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 }
 

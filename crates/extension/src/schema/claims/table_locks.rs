@@ -259,33 +259,15 @@ pub fn note_first_use(relation: Oid) {
     }
 }
 
-<<<<<<< HEAD
 fn note_read_at(relation: Oid, at: Position) {
     FIRST_USES.with(|all| {
         all.entry((relation, pg_sys::NoLock)).and_modify(|it| *it = at.min(*it)).or_insert(at);
     });
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-/// Like [`note_first_use`], for a table in which a row is about to be written or locked. A partition is locked
-/// only when a row is routed to it, which is after the snapshot. Raises `40001` if the commit would lose for that.
-pub fn note_operation(table: &Table, relation: Oid) {
-    let is_new = FIRST_USES.with(|all| !all.contains_key(&(relation, pg_sys::RowExclusiveLock)));
-    note_first_use(relation);
-    if is_new && let Some(since) = first_use(relation, pg_sys::RowExclusiveLock) {
-        let since = super::named_tables::looked_at().map_or(since, |it| it.min(since));
-        let above = table.partitions_above.iter().filter_map(|&it| LockKeys::of(it));
-        let own = [table.key, keys::values(table.key)].into_iter().chain(table.unchecked_key());
-        subject_locks::lose_to_any_rival(
-            since,
-            above.map(|it| it.writers).chain(own).map(Claim::shared),
-        );
-    }
 }
 
 /// A statement that saw this position has used the relation, in a lane.
 pub fn note_use_at(relation: Oid, mode: u32, seen: Position) {
     FIRST_USES.with(|all| all.insert((relation, mode), seen));
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// The position at which this relation was first used in this mode, or a stronger one.

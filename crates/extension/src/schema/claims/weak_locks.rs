@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use interlock_changes::keys;
-<<<<<<< HEAD
 use interlock_changes::schema::Name;
 use interlock_writeset::Claim;
 use pgrx::pg_sys::{self, Oid};
@@ -60,44 +59,6 @@ pub fn claim() {
         };
         let name = class.name();
         table_locks::claim_weak(table, mode, claim_for(&name, mode), &name.relation);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-use interlock_writeset::Claim;
-use pgrx::pg_sys::{self, Oid};
-
-use super::table_locks;
-use crate::capture::transaction;
-use crate::data::table::LockKeys;
-use crate::pg::backend::Local;
-use crate::pg::catalog::{self, Class};
-
-/// Each lock's table and mode. The rollback to a savepoint may have released it.
-static TAKEN: Local<BTreeSet<(u32, u32)>> = Local::new(BTreeSet::new());
-
-/// A statement has just locked these tables.
-pub fn note(tables: &[Class], mode: u32) {
-    TAKEN.with(|all| all.extend(tables.iter().map(|it| (it.0.oid.to_u32(), mode))));
-    table_locks::note_weakly_locked(tables, mode);
-}
-
-/// Claims the locks that are still held, unless the transaction only reads, as `pg_dump` does.
-pub fn claim() {
-    if TAKEN.with(|all| all.is_empty()) || !transaction::has_changes() {
-        return;
-    }
-    for (table, mode) in TAKEN.with(std::mem::take) {
-        let table = Oid::from(table);
-        let Some(class) = Class::of(table).filter(|_| catalog::holds_lock(table, mode)) else {
-            continue;
-        };
-        let name = class.name();
-        let claim = |it| table_locks::claim_weak(table, mode, it, &name.relation);
-        claim(Claim::shared(LockKeys::named(&name).shared_by(mode)));
-        // The only weak mode that conflicts with itself.
-        if mode == pg_sys::ShareUpdateExclusiveLock {
-            claim(Claim::exclusive(keys::maintenance(name.key())));
-        }
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 }
 

@@ -14,16 +14,8 @@ use interlock_writeset::{Claim, Verdict, WriteSet};
 use pgrx::pg_sys::{self, AlterTableType, Oid, SysCacheIdentifier};
 use pgrx::{PgRelation, PgSqlErrorCode};
 
-<<<<<<< HEAD
-use super::{Stage, worker};
-use crate::capture::{build_reserve, rows, transaction};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use super::{Stage, worker};
-use crate::capture::{rows, transaction};
-=======
 use super::worker;
-use crate::capture::transaction;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+use crate::capture::{build_reserve, transaction};
 use crate::data::sandbox;
 use crate::data::table::stage::{Stage, flags};
 use crate::data::table::{self, KeyNames, Table};
@@ -106,17 +98,9 @@ pub fn create_concurrently(utility: &Utility) {
         record::refuse_temporary(tree, Some(name));
     }
     // Every wait that may be long comes before the fence, and in a mode that lets writers pass.
-<<<<<<< HEAD
     footprint::wait_for_related(&text, tree, &Targets::of(tree).relations);
     let table =
         fences::while_awaiting_table(|| lock_table_of(tree, pg_sys::ShareUpdateExclusiveLock));
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    footprint::wait_for_related(&text, tree);
-    let table = lock_table_of(tree, pg_sys::ShareUpdateExclusiveLock);
-=======
-    footprint::wait_for_related(&text, tree, &record::targets::Targets::of(tree).relations);
-    let table = lock_table_of(tree, pg_sys::ShareUpdateExclusiveLock);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     if crate::schema::claims::rekeying::adds_unique_columns(tree) {
         crate::schema::claims::rekeying::before_new_unique_columns([table]);
     }

@@ -15,12 +15,7 @@ use crate::pg::catalog::{self, Class, resolve};
 use crate::pg::compat;
 use crate::pg::settings::MEMBER_ID;
 use crate::pg::tree::{self, Tree, all, c_text, option_is_on};
-<<<<<<< HEAD
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use crate::schema::claims::{self, fences};
-=======
 use crate::pg::utility::Utility;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::schema::claims::{self, fences, weak_locks};
 use crate::schema::record;
 use crate::schema::replay::at_commit;

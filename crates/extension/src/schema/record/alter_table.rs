@@ -50,15 +50,6 @@ pub fn keeps_names(tree: Tree) -> bool {
     commands.all(|command| harmless.contains(&command.subtype))
 }
 
-<<<<<<< HEAD
-/// `USING INDEX` does more: it renames the index.
-pub fn only_adds_constraints(tree: Tree) -> bool {
-    let added = of_kind(tree, AlterTableType::AT_AddConstraint);
-    let constraints = added.iter().filter_map(|it| Tree(it.def).get::<pg_sys::Constraint>());
-    let plain = constraints.filter(|it| it.indexname.is_null()).count();
-    plain > 0 && plain == commands(tree).len()
-}
-
 /// The definitions of the columns that it adds. A second of one name is skipped, or an error.
 fn column_definitions(tree: Tree) -> impl Iterator<Item = Tree> {
     let mut names = BTreeSet::new();
@@ -68,17 +59,6 @@ fn column_definitions(tree: Tree) -> impl Iterator<Item = Tree> {
     })
 }
 
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// `USING INDEX` does more: it renames the index.
-pub fn only_adds_constraints(tree: Tree) -> bool {
-    let added = of_kind(tree, AlterTableType::AT_AddConstraint);
-    let constraints = added.iter().filter_map(|it| Tree(it.def).get::<pg_sys::Constraint>());
-    let plain = constraints.filter(|it| it.indexname.is_null()).count();
-    plain > 0 && plain == commands(tree).len()
-}
-
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 fn added_columns<'a>(tree: Tree) -> impl Iterator<Item = &'a pg_sys::ColumnDef> {
     column_definitions(tree).filter_map(Tree::get)
 }

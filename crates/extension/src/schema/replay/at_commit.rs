@@ -11,7 +11,7 @@ use crate::schema::claims;
 use crate::schema::online::worker::{self, Chore};
 
 /// How much the running transaction has replayed. Each includes the ones before it.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Changed {
     Nothing,
     /// Advice, or an index that was set aside here. No transaction loses to that.
@@ -40,19 +40,6 @@ pub fn note_change() {
 /// Keeps other backends from trusting their catalog caches until this transaction is wholly over.
 /// It must be this transaction's turn to commit, at `position`.
 pub fn before_commit(position: Position) {
-<<<<<<< HEAD
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    if CHANGED.get() == Changed::IndexValidity {
-        claims::lock_replay(pg_sys::ExclusiveLock);
-        worker::wake();
-    }
-    if CHANGED.get() >= Changed::Schema {
-=======
-    if CHANGED.get() == Changed::IndexValidity {
-        claims::lock_replay(pg_sys::ExclusiveLock);
-        worker::wake();
-    }
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     if CHANGED.get() == Changed::Schema {
         last_change::record_schema_change(position, &redefined::all());
         if redefined::has_changed_function() {

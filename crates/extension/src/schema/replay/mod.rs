@@ -35,12 +35,7 @@ use crate::pg::compiled;
 use crate::pg::error::refuse;
 use crate::pg::subtransaction::Subtransaction;
 use crate::pg::tree::{self, Tree, all, c_text, word};
-<<<<<<< HEAD
-use crate::session::{compiled, fixed_path};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use crate::session::compiled;
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+use crate::session::fixed_path;
 
 /// The statement succeeded once against this very schema and data. If it fails here, something
 /// that only this member has is in the way. In a trial that aborts the job. Once the job has
@@ -162,16 +157,7 @@ fn run(statement: &Statement, build: Build) {
             (effects, mark)
         })
     });
-<<<<<<< HEAD
-    crate::data::values::tombstones::record(&effects.dropped, statement.nonce);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    if effects.changed_immutable {
-        self::at_commit::note_changed_function();
-    }
-    crate::data::values::tombstones::record(&effects.dropped, statement.nonce);
-=======
     super::dropped::record(&effects.dropped, statement.nonce);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     super::locales::verify(&statement.locales, &effects.created);
     effects.created.into_iter().for_each(rows::attach);
     mark.into_iter().zip(&statement.outline).for_each(|(mark, it)| footprint::verify(mark, it));

@@ -22,12 +22,7 @@ pub fn tables_computed_with(changed: &BTreeSet<Subject>) -> Vec<Oid> {
     let sql = c"SELECT indexrelid FROM pg_index WHERE indexprs IS NOT NULL OR indpred IS NOT NULL";
     let indexes = catalog::query_oids(sql, &[]).into_iter().filter_map(KeyNames::of);
     let table_if_reached = |keys: KeyNames| {
-<<<<<<< HEAD
         let (table, reach) = (catalog::table_of(keys.relation), Reach::of(&keys.functions()));
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-        let (table, reach) = (catalog::table_of(keys.relation), Reach::of(&keys.functions));
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         let is_reached = !reach.named.is_disjoint(changed)
             || !reach.possible.is_disjoint(changed) && fences::may_lock(table);
         is_reached.then_some(table)

@@ -44,7 +44,6 @@ pub fn wait_for_related(text: &str, tree: Tree, targets: &[Oid]) -> bool {
     let subjects = Spelling::of(text, tree).candidates().unwrap_or_default();
     let read: Vec<_> = subjects.iter().chain([&Subject::Everything]).map(Subject::key).collect();
     let targets = catalog::lockable(targets.iter().copied());
-<<<<<<< HEAD
     let written = targets.iter().map(|it| Subject::from(it.name()));
     let freed = written.clone().filter(|_| frees_its_targets(tree));
     let freed = freed.map(|it| claims::object_names::key_of_early_use(&it));
@@ -71,12 +70,6 @@ fn redefined_by(tree: Tree) -> Vec<Subject> {
     }
     let subjects = |it| Subjects::after(&Difference::default()).of_object(it);
     objects.into_iter().flat_map(subjects).collect()
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    waiting::wait_for(subjects.iter().chain([&Subject::Everything]).map(Subject::key))
-=======
-    let written = targets.iter().map(|it| Subject::from(it.name()).key());
-    waiting::wait_for(read.iter().copied()) | claims::subject_locks::await_related(&read, written)
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// The subjects whose names are part of an object's whole name. None if it has been dropped.
