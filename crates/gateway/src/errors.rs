@@ -78,15 +78,17 @@ pub fn second_writer(table: &str) -> Diagnostic {
     serialization_failure("concurrent update", detail, None)
 }
 
+pub fn late_holder() -> Diagnostic {
+    let detail = "Another session held one of its locks after this transaction began.";
+    serialization_failure("concurrent update", detail.to_owned(), None)
+}
+
 pub fn deadlock(cycle: String) -> Diagnostic {
     Diagnostic::new("40P01", "deadlock detected").detail(cycle)
 }
 
-pub fn timed_out(is_for_locks: bool) -> Diagnostic {
-    match is_for_locks {
-        true => Diagnostic::new("55P03", "canceling statement due to lock timeout"),
-        false => Diagnostic::new("57014", "canceling statement due to statement timeout"),
-    }
+pub fn lock_timed_out() -> Diagnostic {
+    Diagnostic::new("55P03", "canceling statement due to lock timeout")
 }
 
 pub fn evicted() -> Diagnostic {

@@ -136,7 +136,7 @@ impl Conversation {
     /// The client has asked to cancel. Once there is a write set, it is too late.
     pub fn cancel(&mut self) {
         self.cycle.is_canceled |= !self.expected.is_empty();
-        let may_go_on = self.has_savepoint && self.is_running() && !self.is_doomed();
+        let may_go_on = self.block.has_savepoint && self.is_running() && !self.is_doomed();
         match (&mut self.phase, self.need) {
             (Phase::Riding(ride), _) => ride.is_canceled = true,
             (Phase::Serving, Need::Barrier) if may_go_on => self.cancel_in_backend(),
@@ -216,50 +216,12 @@ impl Conversation {
         }
         let query = self.running().query;
         let rolled_back = self.running().rolled_back.take();
-<<<<<<< HEAD:crates/gateway/src/conversation/ending.rs
-        let parameters = self.backend().parameters.clone();
-        (self.transaction, self.interrupt) = (Transaction::None, false);
-        match *ending {
-            Ending::Submit(mut handed_off) => {
-                (handed_off.parameters, handed_off.since) = (parameters, self.now);
-                self.phase = Phase::Certifying(handed_off);
-            }
-            Ending::Abort(abort) => {
-                self.parameters = parameters;
-                self.conclude_abort(abort, query);
-                if let Some(block) = rolled_back.filter(|_| self.is_rolled_back()) {
-                    (self.begin, self.has_own_parsing) = (Some(block.begin), block.has_own_parsing);
-                }
-            }
-            Ending::Defer if deferred => self.transaction = Transaction::Deferred,
-            Ending::Defer => {}
-            Ending::Close => self.phase = Phase::Closed,
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/gateway/src/conversation/ending.rs
-        let parameters = self.backend().parameters.clone();
-        (self.transaction, self.interrupt) = (Transaction::None, false);
-        match *ending {
-            Ending::Submit(mut handed_off) => {
-                handed_off.parameters = parameters;
-                self.phase = Phase::Certifying(handed_off);
-            }
-            Ending::Abort(abort) => {
-                self.parameters = parameters;
-                self.conclude_abort(abort, query);
-                if let Some(block) = rolled_back.filter(|_| self.is_rolled_back()) {
-                    (self.begin, self.has_own_parsing) = (Some(block.begin), block.has_own_parsing);
-                }
-            }
-            Ending::Defer if deferred => self.transaction = Transaction::Deferred,
-            Ending::Defer => {}
-            Ending::Close => self.phase = Phase::Closed,
-=======
         self.transaction = Transaction::None;
         self.parameters = parameters;
         self.answer_abort(abort, query);
         if let Some(block) = rolled_back.filter(|_| self.is_rolled_back()) {
             self.begin = Some(block.begin);
             self.block.has_own_parsing = block.has_own_parsing;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/gateway/src/conversation/abort.rs
         }
     }
 

@@ -1,5 +1,6 @@
 //! Takes a backend's errors: passes each on, replaces it, or has the transaction rolled back.
 
+use interlock_link::OPEN_MIGRATION_MESSAGE;
 use interlock_wire::backend::*;
 use interlock_wire::frontend::{Request, Target};
 use interlock_wire::{Diagnostic, Frame, Severity, diagnostic_field, put_message};
@@ -65,16 +66,13 @@ impl Conversation {
             let error = errors::conflict(table.as_deref());
             return self.abort(Some(at), Some(Cause::LocalConflict), error, begins);
         }
-        if self.is_error_in_doubt(field(b'C').unwrap_or_default()) {
-            let error = Diagnostic::decode(frame.body());
-            return self.abort(Some(at), Some(Cause::NeedsLocks), error, false);
-        }
         // PostgreSQL itself gives none of these for what drivers send, so they would not hear them.
         let is_unheard = field(b'C').is_some_and(errors::is_of_group)
             && (self.was_keeping_house(at)
                 || field(b'R') == Some(b"interlock") && self.was_inquiring(at))
             && self.backend().status != Status::Idle;
-        if was_begin || is_unheard || conflict && self.can_retry() {
+        let would_stall = field(b'M') == Some(OPEN_MIGRATION_MESSAGE.as_bytes());
+        if was_begin || is_unheard || conflict && !would_stall && self.can_retry() {
             let mut error = Diagnostic::decode(frame.body());
             error.table = field(b't').map(|table| String::from_utf8_lossy(table).into_owned());
             return self.abort(
@@ -91,10 +89,15 @@ impl Conversation {
         if was_preparing && field(b'C') != Some(b"25P02") {
             self.describe_parameters(at);
         }
+        let is_ours = conflict || field(b'R') == Some(b"interlock");
         // PostgreSQL itself sends the tag before the error of a deferred constraint.
-        match conflict || field(b'R') == Some(b"interlock") {
+        let may_be_hand_offs = was_sync && field(b'C').is_some_and(may_fail_hand_off);
+        match is_ours || may_be_hand_offs || field(b'C') == Some(b"57014") {
             true => self.output.withdraw(),
             false => self.output.release(),
+        }
+        if is_ours || field(b'C') == Some(b"57014") {
+            self.chain.on_error();
         }
         match refusal {
             Some(error) => error.put(&mut self.output.bytes, Severity::Error),
@@ -102,7 +105,7 @@ impl Conversation {
         }
         self.show();
         (self.running().errored, self.running().executed) = (true, true);
-        if was_sync && self.is_misled_by_failed_sync() {
+        if was_sync && self.is_misled_by_failed_sync(is_ours) {
             return self.close(Some(&errors::out_of_step()));
         }
         if skipped {
@@ -143,4 +146,12 @@ impl Conversation {
             put_message(&mut self.output.bytes, PARAMETER_DESCRIPTION, &[&form.types]);
         }
     }
+}
+
+/// Whether PostgreSQL may raise this error while a commit encodes its rows or waits for the group: for a
+/// wait, a cancel, a limit, a lack of room, or the right to an index's function.
+fn may_fail_hand_off(code: &[u8]) -> bool {
+    ["40", "42501", "53", "54", "55", "57", "58", "XX"]
+        .iter()
+        .any(|it| code.starts_with(it.as_bytes()))
 }

@@ -7,7 +7,7 @@ use interlock_wire::frontend::Request;
 use interlock_wire::{Diagnostic, Severity};
 
 use super::in_place::Wakeup;
-use super::states::{Extent, Move, Progress};
+use super::states::{Extent, Move};
 use super::unwind::Ending;
 use super::{Conditions, Conversation, Drain, Need, Phase, Transaction};
 use crate::errors;
@@ -64,7 +64,7 @@ impl Conversation {
         let is_due = limit_ms > 0
             && self.need == Need::Nothing
             && matches!(self.phase, Phase::Serving)
-            && self.cycle.progress == Progress::Ready
+            && !self.cycle.has_begun
             && self.output.bytes.is_empty()
             && !self.quantum.is_exhausted();
         is_due.then(|| (self.cursor.at, Duration::from_millis(limit_ms.into())))
@@ -79,24 +79,6 @@ impl Conversation {
         self.close(Some(&error));
     }
 
-<<<<<<< HEAD
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    /// psycopg 3 takes an error that answers a Sync alone for that Sync's result. It would take the
-    /// ReadyForQuery for the next statement's, and so report each success for the statement after it.
-    /// No order of replies keeps it in step, so its session is closed after that error.
-    pub(super) fn is_misled_by_failed_sync(&self) -> bool {
-        self.follows_flush && self.statements.are_of_psycopg
-    }
-
-=======
-    /// psycopg 3 takes an error that answers a Sync alone for that Sync's result. It would take the
-    /// ReadyForQuery for the next statement's, and so report each success for the statement after it.
-    /// No order of replies keeps it in step, so its session is closed after that error.
-    pub(super) fn is_misled_by_failed_sync(&self) -> bool {
-        self.cycle.progress == Progress::Flushed && self.statements.are_of_psycopg
-    }
-
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     /// The client will send no more. It may still be listening, so what it has sent is served.
     pub fn end_input(&mut self) {
         self.departure.has_input_ended = true;
@@ -183,22 +165,6 @@ impl Conversation {
         self.expected.clear();
     }
 
-<<<<<<< HEAD
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    /// A pool raises whatever ends its reset as the failure of the transaction before it.
-    fn is_resetting_after_commit(&self) -> bool {
-        self.follows_commit
-            && matches!(&self.transaction, Transaction::Running(it) if it.only_resets)
-    }
-
-=======
-    /// A pool raises whatever ends its reset as the failure of the transaction before it.
-    fn is_resetting_after_commit(&self) -> bool {
-        self.cycle.follows_commit
-            && matches!(&self.transaction, Transaction::Running(it) if it.only_resets)
-    }
-
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     fn say_last_word(&mut self, error: Option<&Diagnostic>) {
         let unknown;
         let error = match &self.phase {
@@ -216,7 +182,9 @@ impl Conversation {
                 unknown = errors::interrupted_after_commit();
                 error.and(Some(&unknown))
             }
-            _ if self.cycle.may_have_committed || self.follows_commit && self.is_resetting() => {
+            _ if self.cycle.may_have_committed
+                || self.cycle.follows_commit && self.is_resetting() =>
+            {
                 unknown = errors::closed_after_commit();
                 error.and(Some(&unknown))
             }

@@ -82,7 +82,7 @@ fn put_board(out: &mut Vec<u8>, sequence_memory: &[u8], begun_at: Option<Duratio
 pub fn deal(output: &[u8], trips: &[&BatchedTransaction]) -> Result<Vec<BatchOutcome>, Breakdown> {
     let mut output = Output(output);
     output.statement(|_| {}).map_err(|arrival| match arrival {
-        Arrival::Unfit => Breakdown::Rider(0, arrival),
+        BatchOutcome::Unfit => Breakdown::Rider(0, arrival),
         _ => Breakdown::Whole,
     })?;
     let arrivals = trips

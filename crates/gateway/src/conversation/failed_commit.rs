@@ -36,7 +36,7 @@ impl Conversation {
             Ok(Verdict::Yielded { claim, .. }) => {
                 (Cause::Yielded, errors::yielded(hand_off.table_of(claim)))
             }
-            Ok(Verdict::NeedsLocks) => (Cause::NeedsLocks, errors::needs_locks()),
+            Ok(Verdict::NeedsLocks) => unreachable!("only an earlier format's commands get that"),
             Ok(Verdict::Unscreened) => unreachable!("the replicator submits such a one again"),
             Ok(Verdict::SnapshotTooOld) => (Cause::SnapshotTooOld, errors::snapshot_too_old()),
             Ok(Verdict::Disowned) => (Cause::Disowned, errors::disowned()),

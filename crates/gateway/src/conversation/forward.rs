@@ -85,16 +85,8 @@ impl Conversation {
             Request::Describe(Target::Portal(_)) => self.send(request, Reply::Describe),
             Request::Execute { portal, .. } => {
                 let running = self.running();
-<<<<<<< HEAD
-                running.closing |= running.ending_portal.take_if(|it| **it == *portal).is_some();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-                running.closing |= running.ending_portal.take_if(|it| **it == *portal).is_some();
-                running.is_write_bound = false;
-=======
                 running.end.is_sent |=
                     running.bound.ending_portal.take_if(|it| **it == *portal).is_some();
-                running.bound.is_write = false;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
                 self.running().executed = true;
                 self.send(request, Reply::Execute);
                 if self.running().bound.has_copy {
@@ -203,23 +195,20 @@ impl Conversation {
         let backend = self.backend.as_mut().expect("a session is adopted by a backend");
         let same = |it: &Rc<_>| Rc::ptr_eq(it, &self.session) || it.state == self.session.state;
         let state = (!backend.session.as_ref().is_some_and(same)).then_some(&*self.session.state);
-<<<<<<< HEAD
+        let lane = self.lane.as_ref().and_then(|it| it.continuation()).map(Duty::Continue);
+        let has_duty = lane.is_some() || backend.has_duty;
         let is_another_client = std::mem::replace(&mut backend.client, self.client) != self.client;
         if state.is_some()
             || is_another_client
+            || has_duty
             || backend.write_locks != write_locks
             || begun.is_some()
         {
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        if state.is_some() || backend.write_locks != write_locks {
-=======
-        let lane = self.lane.as_ref().and_then(|it| it.continuation()).map(Duty::Continue);
-        let has_duty = lane.is_some() || backend.has_duty;
-        if state.is_some() || has_duty || backend.write_locks != write_locks {
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             let mut out = std::mem::take(&mut backend.outgoing.bytes);
-            backend
-                .put_adoption(&mut out, Adoption { lane, write_locks, is_another_client, state, begun });
+            backend.put_adoption(
+                &mut out,
+                Adoption { lane, write_locks, is_another_client, state, begun },
+            );
             backend.outgoing.bytes = out;
             backend.session = Some(self.session.clone());
             self.expected.push_back(Expected { at: self.cursor.at, reply: Reply::Adopt });
@@ -313,7 +302,7 @@ impl Conversation {
     fn use_statement(&mut self, name: &[u8], slot: Option<Slot>, message: Message, now: Duration) {
         let name = slot.as_ref().map_or(name, Slot::name);
         if let Request::Bind { portal, statement, values } = message.request {
-            let resets = self.is_whole_reset
+            let resets = self.cycle.is_whole_reset
                 || message.head.kind == Kind::Setting
                     && self.statements.get(statement).is_some_and(|it| sql::only_resets(&it.text));
             let running = self.running();
@@ -321,28 +310,15 @@ impl Conversation {
             self.note_statement(message.head.kind, now);
             let running = self.running();
             running.bound.ending_portal.take_if(|it| **it == *portal);
-            running.earlier_ending_portal.take_if(|it| **it == *portal);
-            running.setting_portal = (message.head.kind == Kind::Setting).then(|| portal.into());
+            running.bound.earlier_ending_portal.take_if(|it| **it == *portal);
+            running.bound.setting_portal =
+                (message.head.kind == Kind::Setting).then(|| portal.into());
             if message.head.kind.ends_block() {
-<<<<<<< HEAD
-                running.earlier_ending_portal = running.ending_portal.replace(portal.into());
-                running.has_other_ending |= running.earlier_ending_portal.is_some();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-                running.has_other_ending |= running.ending_portal.replace(portal.into()).is_some();
-=======
-                running.bound.has_other_ending |=
-                    running.bound.ending_portal.replace(portal.into()).is_some();
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+                let bound = &mut running.bound;
+                bound.earlier_ending_portal = bound.ending_portal.replace(portal.into());
+                bound.has_other_ending |= bound.earlier_ending_portal.is_some();
             }
-<<<<<<< HEAD
-            self.running().copy_bound |= message.head.kind == Kind::Copy;
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            running.is_write_bound = matches!(message.head.kind, Kind::Modify | Kind::Copy);
-            self.running().copy_bound |= message.head.kind == Kind::Copy;
-=======
-            running.bound.is_write = matches!(message.head.kind, Kind::Modify | Kind::Copy);
             self.running().bound.has_copy |= message.head.kind == Kind::Copy;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             let statement = self.statements.get(statement).cloned();
             self.running().bound.may_deallocate |=
                 statement.as_ref().is_some_and(|it| it.deallocates);
@@ -362,34 +338,17 @@ impl Conversation {
     }
 
     fn note_statement(&mut self, kind: Kind, now: Duration) {
+        self.block.may_have_written |= matches!(kind, Kind::Modify | Kind::Copy | Kind::Other);
         let closing = kind.ends_block();
         let alone = closing && !self.is_executing();
         let running = self.running();
         running.executed = true;
-<<<<<<< HEAD
-        running.setting_portal = None;
-        running.has_begun |= kind.begins_block();
-        // Outside a block, a procedure commits as it goes, whatever is sent behind it.
-        let may_commit = kind == Kind::Other && !running.deferred && !running.has_begun;
-        running.may_end |= closing || may_commit;
-        running.has_snapshot &= !running.closing;
-        running.keeps_snapshot &= !running.closing;
-        (running.closing, running.has_ended) = (closing, false);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        running.has_begun |= kind.begins_block();
-        // Outside a block, a procedure commits as it goes, whatever is sent behind it.
-        let may_commit = kind == Kind::Other && !running.deferred && !running.has_begun;
-        running.may_end |= closing || may_commit;
-        running.has_snapshot &= !running.closing;
-        running.keeps_snapshot &= !running.closing;
-        (running.closing, running.has_ended) = (closing, false);
-=======
+        running.bound.setting_portal = None;
         running.extent = running.extent.after(kind);
         if running.end.is_sent {
             running.snapshots = Snapshots::None;
         }
         running.end = End { is_sent: closing, has_run: false };
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         running.spared_until = if alone { now + CLOSING_GRACE } else { Duration::ZERO };
     }
 }

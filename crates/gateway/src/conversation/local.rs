@@ -228,14 +228,8 @@ impl Conversation {
             self.show();
         }
         self.forget_block();
-<<<<<<< HEAD
         self.begun_at = self.now;
-        self.has_begin_portal =
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        self.has_begin_portal =
-=======
         self.block.has_begin_portal =
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             matches!((control, message.request), (Control::Begin { .. }, Request::Bind { .. }));
         self.transaction = if in_block { Transaction::Deferred } else { Transaction::None };
         put_command_complete(&mut self.output.bytes, tag);

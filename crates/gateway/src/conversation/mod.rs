@@ -8,16 +8,8 @@
 //!   for a backend that waits for the verdict.
 //! - `abort` rolls a transaction back under its client, and runs a unit again. `postponing` and
 //!   `housekeeping` choose when its client is told, and `closing` ends the conversation.
-<<<<<<< HEAD
-//! - `preview`, `trip` and `convoy` are for transactions that want a hot row.
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-//! - `whole` chooses whether a transaction takes locks for its writes.
-//! - `preview`, `trip` and `convoy` are for transactions that want a hot row.
-=======
-//! - `whole` chooses whether a transaction takes locks for its writes.
 //! - `lane` runs a transaction without a backend of its own, for as long as that works.
 //! - `preview`, `rider`, `transcript` and `convoy` are for transactions that want a hot row.
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 mod abort;
 mod backend;
@@ -81,7 +73,7 @@ pub(crate) use self::lane::{LockQuestion, Locked};
 use self::quantum::Quantum;
 use self::replies::{Expected, Reply};
 use self::statements::Statements;
-use self::states::{Block, Cycle, Departure, Flow, Loan, Pinning, Progress};
+use self::states::{Block, Cycle, Departure, Flow, Loan, Pinning};
 use self::step_limit::StepLimit;
 use self::transaction::{Begin, BoundEnding, Running, Transaction, Unit};
 use crate::conversation::unwind::Ending;
@@ -175,7 +167,6 @@ pub struct Conversation {
     lane: Option<Box<LaneTransaction>>,
     /// The BEGIN to send for a deferred transaction, unless it is a plain one.
     begin: Option<Begin>,
-<<<<<<< HEAD
     /// When that transaction began.
     begun_at: Duration,
     /// As of the last [`Self::advance`].
@@ -184,65 +175,14 @@ pub struct Conversation {
     is_in_block: bool,
     /// Those that wait for the end of that block.
     notifications: Vec<u8>,
-    /// The client ran that BEGIN in the unnamed portal, and has not closed it.
-    has_begin_portal: bool,
-    bound_ending: Option<BoundEnding>,
-    bound_housekeeping: Option<BoundHousekeeping>,
-    /// Whether the transaction block may have a savepoint to go back to.
-    has_savepoint: bool,
-    /// The client's block has taken a lock in the group.
-    has_locked: bool,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    /// The client ran that BEGIN in the unnamed portal, and has not closed it.
-    has_begin_portal: bool,
-    bound_ending: Option<BoundEnding>,
-    bound_housekeeping: Option<BoundHousekeeping>,
-    /// Whether the transaction block may have a savepoint to go back to.
-    has_savepoint: bool,
-    /// The client's block has taken a lock in the group.
-    has_locked: bool,
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     /// A write set has yielded to a holder, and none has committed since. Its retry joins the lock's queue.
     has_yielded: bool,
-<<<<<<< HEAD
-    /// The block that was rolled back had changed a setting by which statements are parsed.
-    has_own_parsing: bool,
-    /// The block has failed, but no write has been told why, so its program may not know yet.
-    is_error_due: bool,
-    /// No message has been looked at since the last ReadyForQuery.
-    is_ready: bool,
     habits: libraries::Habits,
     chain: lost_chain::Chain,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    /// The block that was rolled back had changed a setting by which statements are parsed.
-    has_own_parsing: bool,
-    /// The block has failed, but no write has been told why, so its program may not know yet.
-    is_error_due: bool,
-    /// No message has been looked at since the last ReadyForQuery.
-    is_ready: bool,
-    /// Since the last ReadyForQuery there has been a Flush, and after it at most Closes and a Sync.
-    follows_flush: bool,
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     closures: Closures,
     unit: Option<Unit>,
     /// When a transaction last committed, or may have.
     committed_at: Option<Duration>,
-<<<<<<< HEAD
-    /// Whether it was so at the last ReadyForQuery, leaving aside those of resets.
-    follows_commit: bool,
-    /// All that is left until the next ReadyForQuery only resets the session.
-    is_whole_reset: bool,
-    /// Since the last ReadyForQuery, the client has asked to cancel what it had sent.
-    is_canceled: bool,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    /// Whether it was so at the last ReadyForQuery.
-    follows_commit: bool,
-    /// Since the last ReadyForQuery, the client has asked to cancel what it had sent.
-    is_canceled: bool,
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     /// It has no client, and its replies are dealt out to its riders.
     is_convoy: bool,
     /// The error of a doomed transaction, while another stands in for it to prepare statements.
@@ -276,7 +216,6 @@ pub struct Conversation {
     need: Need,
     losses: Vec<Loss>,
     abandoned: Option<Abandoned>,
-    batch_rows: Option<Box<[Key]>>,
     contended: Option<Key>,
     queued: Option<Key>,
     /// What came with the last hand-off, until the shell takes it.
@@ -309,50 +248,16 @@ impl Conversation {
             cycle: Cycle::default(),
             lane: None,
             begin: None,
-<<<<<<< HEAD
             begun_at: Duration::ZERO,
             now: Duration::ZERO,
             is_in_block: false,
             notifications: Vec::new(),
-            has_begin_portal: false,
-            bound_ending: None,
-            bound_housekeeping: None,
-            has_savepoint: false,
-            has_locked: false,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            has_begin_portal: false,
-            bound_ending: None,
-            bound_housekeeping: None,
-            has_savepoint: false,
-            has_locked: false,
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             has_yielded: false,
-<<<<<<< HEAD
-            has_own_parsing: false,
-            is_error_due: false,
-            is_ready: true,
             habits: <_>::default(),
             chain: <_>::default(),
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            has_own_parsing: false,
-            is_error_due: false,
-            is_ready: true,
-            follows_flush: false,
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             closures: Closures::default(),
             unit: None,
             committed_at: None,
-<<<<<<< HEAD
-            follows_commit: false,
-            is_whole_reset: false,
-            is_canceled: false,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            follows_commit: false,
-            is_canceled: false,
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             is_convoy: false,
             postponed: None,
             session,
@@ -373,7 +278,6 @@ impl Conversation {
             need: Need::Nothing,
             losses: Vec::new(),
             abandoned: None,
-            batch_rows: None,
             contended: None,
             queued: None,
             fence: None,
@@ -494,7 +398,7 @@ impl Conversation {
 
     /// What `pg_stat_activity` says of the client, where no backend speaks for it.
     pub fn client_state(&self) -> ClientState {
-        let is_served = self.cycle.progress == Progress::Ready
+        let is_served = !self.cycle.has_begun
             && self.need == Need::Nothing
             && self.expected.is_empty()
             && matches!(self.phase, Phase::Serving);
@@ -550,11 +454,6 @@ impl Conversation {
         self.abandoned.take()
     }
 
-    /// The rows of such a batch, if it took locks.
-    pub fn take_batch_rows(&mut self) -> Option<Box<[Key]>> {
-        self.batch_rows.take()
-    }
-
     /// The running statement has turned out to be long.
     pub fn linger(&mut self) {
         if matches!(self.phase, Phase::Serving) {
@@ -606,19 +505,12 @@ impl Conversation {
     /// Sends ReadyForQuery, after which the client has seen everything.
     fn ready(&mut self) {
         self.output.release();
-<<<<<<< HEAD
         // What has arrived already begins only now, so it needs a barrier of its own.
         self.synchronized_before = 0;
-        self.follows_commit &= std::mem::take(&mut self.is_whole_reset);
-        self.follows_commit |= std::mem::take(&mut self.may_have_committed);
         self.barrier_waived_at = None;
-        (self.is_canceled, self.is_ready) = (false, true);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        self.follows_commit = std::mem::take(&mut self.may_have_committed);
-        (self.is_canceled, self.is_ready, self.follows_flush) = (false, true, false);
-=======
-        self.cycle = Cycle { follows_commit: self.cycle.may_have_committed, ..Cycle::default() };
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+        let Cycle { may_have_committed, follows_commit, is_whole_reset, .. } = self.cycle;
+        let follows_commit = may_have_committed || follows_commit && is_whole_reset;
+        self.cycle = Cycle { follows_commit, ..Cycle::default() };
         if self.parameters != self.parameters_told {
             self.parameters.put_news(&self.parameters_told, &mut self.output.bytes);
             self.parameters_told = self.parameters.clone();

@@ -12,13 +12,20 @@ const MESSAGES_MAX: usize = 128;
 impl Conversation {
     /// The messages from the cursor on that have arrived, each with its length.
     pub(super) fn ahead(&self) -> impl Iterator<Item = (Request<'_>, usize)> {
-        let mut unread = self.input.from(self.cursor.at);
+        self.messages_in(self.input.from(self.cursor.at)).take(MESSAGES_MAX)
+    }
+
+    pub(super) fn messages_in<'a>(
+        &self,
+        mut unread: &'a [u8],
+    ) -> impl Iterator<Item = (Request<'a>, usize)> + use<'a> {
+        let bytes_max = self.message_bytes_max;
         let next = move || {
-            let (request, length) = Request::first(unread, self.message_bytes_max).ok()??;
+            let (request, length) = Request::first(unread, bytes_max).ok()??;
             unread = &unread[length..];
             Some((request, length))
         };
-        std::iter::from_fn(next).take(MESSAGES_MAX)
+        std::iter::from_fn(next)
     }
 
     /// The fingerprints of the waiting transaction, whose session logged in as `role`.
@@ -26,20 +33,14 @@ impl Conversation {
     pub fn fingerprints(&self, role: u32) -> Fingerprints {
         let (mut fingerprints, mut parsed) = (Fingerprints::default(), Vec::new());
         let (mut binds, mut modifies) = (0, false);
-        let mut add = |cues: &mut Cues, text, values| {
+        let mut add = |fingerprints: &mut Fingerprints, text, values| {
             modifies |= matches!(Head::of(text).kind, Kind::Modify);
-            cues.add(role, text, values);
+            fingerprints.add(role, text, values);
         };
         for (request, _) in self.ahead() {
             match request {
                 Request::Query { text } => {
-<<<<<<< HEAD
-                    add(&mut cues, text.get(self.cursor.skip..).unwrap_or_default(), b"");
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-                    cues.add(role, text.get(self.cursor.skip..).unwrap_or_default(), b"");
-=======
-                    fingerprints.add(role, text.get(self.cursor.skip..).unwrap_or_default(), b"");
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+                    add(&mut fingerprints, text.get(self.cursor.skip..).unwrap_or_default(), b"");
                     break;
                 }
                 Request::Parse { name, text, .. } => parsed.push((name, text)),
@@ -48,13 +49,7 @@ impl Conversation {
                     let known = known.filter(|it| !matches!(it.kind, Kind::Control(_)));
                     let text = parsed.iter().rfind(|it| it.0 == name).map(|it| it.1);
                     if let Some(text) = text.or(known.map(|it| &*it.text)) {
-<<<<<<< HEAD
-                        add(&mut cues, text, values);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-                        cues.add(role, text, values);
-=======
-                        fingerprints.add(role, text, values);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+                        add(&mut fingerprints, text, values);
                     }
                     binds += 1;
                 }
@@ -69,16 +64,10 @@ impl Conversation {
         {
             parsed.iter().for_each(|(_, text)| fingerprints.add(role, text, b""));
         }
-<<<<<<< HEAD
         if !modifies {
-            cues.add_outline((binds, matches!(self.transaction, Transaction::None)));
+            fingerprints.add_outline((binds, matches!(self.transaction, Transaction::None)));
         }
-        cues
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        cues
-=======
         fingerprints
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 
     pub fn has_handed_off(&self) -> bool {

@@ -10,7 +10,7 @@ use super::backend::SLOT_PREFIX;
 use super::replies::Reply;
 use super::transaction::RolledBack;
 use super::{Begin, Conversation, Phase, Transaction};
-use crate::{Cause, errors};
+use crate::errors;
 
 impl Conversation {
     pub(super) fn on_report(&mut self, body: &[u8]) -> Result<(), Violation> {
@@ -46,11 +46,12 @@ impl Conversation {
                 let at = self.expected.front().ok_or(Violation::Format)?.at;
                 self.answer_if_prepared(at, name, socket);
             }
+            Report::SqlStatement { name, exists: true } => _ = self.statements.of_sql.insert(name),
+            Report::SqlStatement { name, .. } => _ = self.statements.of_sql.remove(&name),
             Report::Reading(reading) => self.backend().reading = reading,
             Report::Contended(row) => self.contended = Some(row),
             Report::Queued(row) => self.queued = Some(row),
             Report::Abandoned(tables) => self.abandoned = Some(tables),
-            Report::BatchRows(rows) => self.batch_rows = Some(rows.into()),
             Report::IndexLogged => {
                 self.running().reported.index_logged = true;
                 self.show();
@@ -60,12 +61,19 @@ impl Conversation {
                     running.reported.awaits_table = awaits;
                 }
             }
-            Report::Unrepeatable => self.show(),
-            Report::SkippedLocks { of_old_row } => self.unit.iter_mut().for_each(|unit| {
-                unit.has_skipped_locks = true;
-                unit.has_skipped_old_row |= of_old_row;
-            }),
-            Report::NeedsLocks => self.roll_back(Cause::NeedsLocks, errors::needs_locks()),
+            Report::DeferredChecks => {
+                if let Transaction::Running(running) = &mut self.transaction {
+                    running.reported.is_checking = true;
+                }
+            }
+            Report::RaisedTimeout => {
+                self.unit.iter_mut().for_each(|it| it.has_raised_timeout = true)
+            }
+            Report::Unrepeatable => {
+                self.block.is_unrepeatable = true;
+                self.show();
+            }
+            Report::Private => self.backend().is_private = true,
             Report::Locked => self.block.has_locked |= self.is_serving(),
             Report::RolledBack { begin, has_own_parsing } => {
                 // A deferred BEGIN that was cut short has not set all its modes.

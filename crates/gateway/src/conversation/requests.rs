@@ -7,8 +7,8 @@ use interlock_wire::frontend::{Request, Target};
 use interlock_wire::{Diagnostic, Violation};
 
 use super::buffers::{Cursor, ReplayBuffer};
-use super::states::{Flow, Progress};
 use super::replies::Reply;
+use super::states::Flow;
 use super::step_limit::StepLimit;
 use super::{
     Conditions, Conversation, Drain, Need, OUTPUT_BYTES_MAX, Phase, Skip, Transaction, Unit,
@@ -29,6 +29,8 @@ pub struct Message<'a> {
     pub done: &'a [u8],
     pub at: u64,
     pub length: usize,
+    /// What has arrived from its start on, and after its end.
+    pub unread: &'a [u8],
     pub following: &'a [u8],
     /// How its statement starts, if it has or names one.
     pub head: Head,
@@ -128,23 +130,9 @@ impl Conversation {
         if !self.quantum.pay(message.at, self.cost_of(message)) {
             return Step::Wait(Need::Nothing);
         }
-<<<<<<< HEAD
-        self.is_ready = false;
+        self.cycle.has_begun = true;
         self.habits.observe(message.request);
         self.follow_chain(message);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        self.is_ready = false;
-        if !matches!(message.request, Request::Sync | Request::Close(_)) {
-            self.follows_flush = message.request == Request::Flush;
-        }
-=======
-        self.cycle.progress = match (message.request, self.cycle.progress) {
-            (Request::Flush, _) | (Request::Sync | Request::Close(_), Progress::Flushed) => {
-                Progress::Flushed
-            }
-            _ => Progress::Begun,
-        };
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         if !message.is_sync() && !matches!(message.request, Request::Close(_)) {
             self.output.release();
         }
@@ -154,7 +142,7 @@ impl Conversation {
         if !self.chain.admits(message) {
             return self.fail_chained_block(message.at);
         }
-        self.is_whole_reset = self.is_whole_reset || self.begins_whole_reset(message);
+        self.cycle.is_whole_reset = self.cycle.is_whole_reset || self.begins_whole_reset(message);
         if let Some(step) = self.send_away(message, conditions) {
             return step;
         }
@@ -219,7 +207,7 @@ impl Conversation {
             }
             Request::Execute { portal, .. }
                 if let Transaction::Running(it) = &self.transaction
-                    && it.setting_portal.as_deref() == Some(portal) =>
+                    && it.bound.setting_portal.as_deref() == Some(portal) =>
             {
                 head.kind = Kind::Setting;
             }
@@ -230,6 +218,7 @@ impl Conversation {
             done,
             at,
             length,
+            unread,
             following: &unread[length..],
             head,
             statement_bytes,
@@ -347,20 +336,12 @@ impl Conversation {
     fn check_freshness(&mut self, message: Message, conditions: &Conditions) -> Option<Step> {
         use Request::*;
         let kind = message.head.alone();
-<<<<<<< HEAD
         // Writes and utility statements take theirs when they are executed, and functions at any time.
         let may_read = |portal| {
             let Transaction::Running(it) = &self.transaction else { return false };
-            let endings = [&it.ending_portal, &it.earlier_ending_portal];
+            let endings = [&it.bound.ending_portal, &it.bound.earlier_ending_portal];
             !endings.map(Option::as_deref).contains(&Some(portal))
         };
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let is_write_bound =
-            matches!(&self.transaction, Transaction::Running(it) if it.is_write_bound);
-=======
-        let is_write_bound =
-            matches!(&self.transaction, Transaction::Running(it) if it.bound.is_write);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         let takes_none = matches!(message.request, Close(_) | Flush | Sync)
             || matches!(message.request, Execute { portal, .. } if !may_read(portal))
             || matches!(message.request, Describe(Target::Portal(_)))
@@ -379,9 +360,9 @@ impl Conversation {
             && (self.session.locking
                 || !matches!(&self.transaction, Transaction::Running(it) if it.snapshots.is_fixed())
                 || matches!(message.request, Query { text } if sql::may_hold_several(text)));
-        let is_waived = self
-            .barrier_waived_at
-            .is_some_and(|at| self.is_whole_reset || at == message.at && self.only_resets(message));
+        let is_waived = self.barrier_waived_at.is_some_and(|at| {
+            self.cycle.is_whole_reset || at == message.at && self.only_resets(message)
+        });
         if takes_none || is_waived || has_one && !may_take_another {
             return None;
         }
@@ -448,7 +429,7 @@ impl Conversation {
         if ends_in_ready {
             self.send(Request::Sync, Reply::Sync);
         }
-        (self.cursor, self.need) = (Place::start_of(at + length as u64), Need::Nothing);
+        (self.cursor, self.need) = (Cursor::start_of(at + length as u64), Need::Nothing);
     }
 
     /// The message that waits for a backend has lost its place in the queue. It gets 53000 only if

@@ -55,12 +55,12 @@ impl Conversation {
 
     /// Any other reset would leave its snapshot to whatever follows it.
     pub(super) fn may_go_unsynchronized(&self, message: Message) -> bool {
-        self.is_whole_reset || message.head.kind == Kind::Setting && self.only_resets(message)
+        self.cycle.is_whole_reset || message.head.kind == Kind::Setting && self.only_resets(message)
     }
 
     /// Whether the client waits for the answer to a reset.
     pub(super) fn is_resetting(&self) -> bool {
-        self.is_whole_reset
+        self.cycle.is_whole_reset
             || matches!(&self.transaction, Transaction::Running(it) if it.only_resets)
     }
 }

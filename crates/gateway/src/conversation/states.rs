@@ -11,24 +11,16 @@ use crate::sql::Kind;
 /// What has happened since the client was last sent ReadyForQuery.
 #[derive(Default)]
 pub struct Cycle {
-    pub progress: Progress,
+    /// A message has been looked at.
+    pub has_begun: bool,
     /// A transaction has committed, or may have.
     pub may_have_committed: bool,
-    /// That was so in the cycle before.
+    /// That was so in the cycle before, leaving aside those of resets.
     pub follows_commit: bool,
+    /// All that is left of the cycle only resets the session.
+    pub is_whole_reset: bool,
     /// The client has asked to cancel what it had sent.
     pub is_canceled: bool,
-}
-
-/// How far the client's messages have got in a [`Cycle`].
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Progress {
-    /// None has been looked at.
-    #[default]
-    Ready,
-    Begun,
-    /// There has been a Flush, and after it at most Closes and a Sync.
-    Flushed,
 }
 
 /// What is known of the client's transaction block, whether or not a backend still has it.
@@ -42,6 +34,10 @@ pub struct Block {
     pub has_savepoint: bool,
     /// The client's block has taken a lock in the group.
     pub has_locked: bool,
+    /// It has sent a statement that is no query.
+    pub may_have_written: bool,
+    /// It has done something that a rollback does not undo.
+    pub is_unrepeatable: bool,
     /// Its block has failed in a lane with a statement's own error, and ends as it would in a backend.
     pub has_failed_by_itself: bool,
     /// The block that was rolled back had changed a setting by which statements are parsed.
@@ -181,8 +177,6 @@ pub struct End {
 /// What the client has bound to portals, and so what an Execute may turn out to do.
 #[derive(Default)]
 pub struct Bound {
-    /// A write or a COPY has been bound, and takes its snapshot when it is executed.
-    pub is_write: bool,
     /// A COPY has been bound, so an Execute may turn out to read from the client.
     pub has_copy: bool,
     /// A `DEALLOCATE` or a `DISCARD` has been bound, so any Execute may remove statements.
@@ -191,6 +185,10 @@ pub struct Bound {
     pub ending_portal: Option<Box<[u8]>>,
     /// Another portal may hold one too, so any Execute may end the transaction.
     pub has_other_ending: bool,
+    /// The last such portal.
+    pub earlier_ending_portal: Option<Box<[u8]>>,
+    /// The portal of the last statement, if that is a [`Kind::Setting`].
+    pub setting_portal: Option<Box<[u8]>>,
 }
 
 /// What the extension has reported about a running transaction.
@@ -198,6 +196,8 @@ pub struct Bound {
 pub struct Reported {
     /// Its statement waits for a strong table lock.
     pub awaits_table: bool,
+    /// Its deferred checks have begun.
+    pub is_checking: bool,
     /// It has asked for synchronized reads, whatever the session says.
     pub is_synchronized: bool,
     /// The running statement must not succeed unless the session may keep its backend.

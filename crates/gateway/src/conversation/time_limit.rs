@@ -19,7 +19,7 @@ impl Conversation {
         let timeout = Duration::from_millis(self.session.statement_timeout_ms.into());
         let is_timed = !timeout.is_zero()
             && matches!(self.phase, Phase::Serving)
-            && !matches!(&self.transaction, Transaction::Running(it) if it.is_checking);
+            && !matches!(&self.transaction, Transaction::Running(it) if it.reported.is_checking);
         let unit =
             self.unit.as_ref().filter(|it| it.retries > 0 && is_timed && !it.has_raised_timeout)?;
         let began = unit.began?;
@@ -32,7 +32,9 @@ impl Conversation {
     pub fn time_out(&mut self) {
         self.show();
         match self.need {
-            Need::Barrier | Need::Backend => self.refuse(None, |_| errors::timed_out()),
+            Need::Barrier | Need::Backend | Need::Lane => {
+                self.refuse(None, |_| errors::timed_out())
+            }
             _ if self.is_running() => self.roll_back(Cause::LocalConflict, errors::timed_out()),
             _ => {}
         }

@@ -71,59 +71,6 @@ pub struct Running {
     pub deferred: bool,
     /// A statement has been bound or has failed, so there is something that the client could have seen.
     pub executed: bool,
-<<<<<<< HEAD
-    /// A statement that takes a snapshot has completed.
-    pub has_snapshot: bool,
-    /// Its later statements will take no other.
-    pub keeps_snapshot: bool,
-    /// Its statement waits for a strong table lock.
-    pub awaits_table: bool,
-    /// Its deferred checks have begun.
-    pub is_checking: bool,
-    /// It has asked for synchronized reads, whatever the session says.
-    pub is_synchronized: bool,
-    /// The running statement must not succeed unless the session may keep its backend.
-    pub is_pinning: bool,
-    /// The last statement sent was COMMIT or ROLLBACK.
-    pub closing: bool,
-    /// That statement has completed, and no other has been sent since.
-    pub has_ended: bool,
-    /// A BEGIN of the client's has been sent.
-    pub has_begun: bool,
-    /// Something has been sent, at any time, that may end the block or commit ahead of it.
-    pub may_end: bool,
-    /// The portal to which a COMMIT or ROLLBACK was bound last. Other statements may run before it.
-    pub ending_portal: Option<Box<[u8]>>,
-    /// Another portal may hold one too, so any Execute may end the transaction.
-    pub has_other_ending: bool,
-    /// The last such portal.
-    pub earlier_ending_portal: Option<Box<[u8]>>,
-    /// The portal of the last statement, if that is a [`crate::sql::Kind::Setting`].
-    pub setting_portal: Option<Box<[u8]>>,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    /// A statement that takes a snapshot has completed.
-    pub has_snapshot: bool,
-    /// Its later statements will take no other.
-    pub keeps_snapshot: bool,
-    /// Its statement waits for a strong table lock.
-    pub awaits_table: bool,
-    /// It has asked for synchronized reads, whatever the session says.
-    pub is_synchronized: bool,
-    /// The running statement must not succeed unless the session may keep its backend.
-    pub is_pinning: bool,
-    /// The last statement sent was COMMIT or ROLLBACK.
-    pub closing: bool,
-    /// That statement has completed, and no other has been sent since.
-    pub has_ended: bool,
-    /// A BEGIN of the client's has been sent.
-    pub has_begun: bool,
-    /// Something has been sent, at any time, that may end the block or commit ahead of it.
-    pub may_end: bool,
-    /// The portal to which a COMMIT or ROLLBACK was bound last. Other statements may run before it.
-    pub ending_portal: Option<Box<[u8]>>,
-    /// Another portal may hold one too, so any Execute may end the transaction.
-    pub has_other_ending: bool,
-=======
     pub extent: Extent,
     pub snapshots: Snapshots,
     pub batch: Batch,
@@ -131,7 +78,6 @@ pub struct Running {
     pub end: End,
     pub bound: Bound,
     pub reported: Reported,
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     /// Of the Query that was sent last.
     pub query: Option<QueryProgress>,
     /// That Query, or all that has been bound, only resets the session, and may have passed no barrier.
@@ -141,20 +87,6 @@ pub struct Running {
     pub rolled_back: Option<Box<RolledBack>>,
     /// It is left alone until then, being about to end by itself.
     pub spared_until: Duration,
-<<<<<<< HEAD
-    /// A COPY has been bound, so an Execute may turn out to read from the client.
-    pub copy_bound: bool,
-    /// A `DEALLOCATE` or a `DISCARD` has been bound, so any Execute may remove statements.
-    pub may_deallocate: bool,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    /// A write or a COPY has been bound, and takes its snapshot when it is executed.
-    pub is_write_bound: bool,
-    /// A COPY has been bound, so an Execute may turn out to read from the client.
-    pub copy_bound: bool,
-    /// A `DEALLOCATE` or a `DISCARD` has been bound, so any Execute may remove statements.
-    pub may_deallocate: bool,
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     /// The backend is reading COPY data.
     pub copying: bool,
     /// Settings have changed, and the session has not been reported since. The number stands for
@@ -164,30 +96,10 @@ pub struct Running {
     pub has_unnamed: bool,
     /// The statement at the cursor was prepared again, and is no longer what its client prepared.
     pub mismatch: Option<Box<Diagnostic>>,
-<<<<<<< HEAD
-    /// The backend needs a Sync before it will say ReadyForQuery.
-    pub unsynced: bool,
-    /// The backend may keep replies to itself until it gets a Flush.
-    pub unflushed: bool,
-    /// The last message for whose wait its idle timer was stopped.
-    pub roused_at: Option<u64>,
-    /// Nothing more is sent until all that was sent has been answered.
-    pub stalled: bool,
-    /// It is a CONCURRENTLY statement whose first step has taken effect.
-    pub index_logged: bool,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    /// The backend needs a Sync before it will say ReadyForQuery.
-    pub unsynced: bool,
-    /// The backend may keep replies to itself until it gets a Flush.
-    pub unflushed: bool,
-    /// Nothing more is sent until all that was sent has been answered.
-    pub stalled: bool,
-    /// It is a CONCURRENTLY statement whose first step has taken effect.
-    pub index_logged: bool,
-=======
     /// A Query or a FunctionCall has followed such an Execute, with no Sync between them.
     pub has_mixed_protocols: bool,
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+    /// The last message for whose wait its idle timer was stopped.
+    pub roused_at: Option<u64>,
     /// The client has been sent an error since the last ReadyForQuery.
     pub errored: bool,
     /// The last ReadyForQuery said that the block has failed, and no command has completed since.

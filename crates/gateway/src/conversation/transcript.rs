@@ -1,5 +1,7 @@
 //! What a transaction that is sent step by step has asked and been told, so that a convoy can run it again.
 
+use std::time::Duration;
+
 use interlock_link::{HandOff, Report};
 use interlock_replicator::Writes;
 use interlock_wire::Frame;
@@ -24,6 +26,8 @@ pub struct Transcript {
     /// How many of the replies' bytes answer earlier requests.
     earlier_bytes: usize,
     sequence_memory: Vec<u8>,
+    /// When its `BEGIN` was answered.
+    begun_at: Duration,
 }
 
 impl Transcript {
@@ -53,13 +57,15 @@ impl Conversation {
     pub fn begin_transcript(&self) -> Option<Transcript> {
         let is_plain_block =
             matches!(self.transaction, Transaction::Deferred) && self.begin.is_none();
-        let may_lose = self.session.optimistic && !self.has_yielded;
+        // A relay's commit does not outlast a fault, and knex would take its failure for success.
+        let may_lose = self.session.optimistic && !self.has_yielded && !self.has_begun_like_knex();
         (is_plain_block && may_lose && self.session.retries > 0).then(|| Transcript {
             start: (self.cursor.at, self.cursor.skip),
             requests: self.input.from(self.cursor.at).to_vec(),
             replies: Vec::new(),
             earlier_bytes: self.output.unwritten().len(),
             sequence_memory: self.session.sequence_memory().to_vec(),
+            begun_at: self.begun_at,
         })
     }
 
@@ -75,10 +81,12 @@ impl Conversation {
         let keeps_session =
             session.is_none_or(|it| !it.pinned && it.settings() == self.session.settings());
         let is_short = transcript.add(&[], self.output.unwritten());
-        (writes == Writes::Unlocked && keeps_session && is_short).then_some(())?;
+        let may_run_again = writes == Writes::Unlocked && !self.block.is_unrepeatable;
+        (may_run_again && keeps_session && is_short).then_some(())?;
         let trip = self.statements_before(handed_off.at, &transcript)?;
         let told = findings(transcript.replies.get(transcript.earlier_bytes..)?)?;
-        Some((BatchedTransaction { sequence_memory: transcript.sequence_memory, ..trip }, told))
+        let Transcript { sequence_memory, begun_at, .. } = transcript;
+        Some((BatchedTransaction { sequence_memory, begun_at: Some(begun_at), ..trip }, told))
     }
 
     /// The transcript's statements, if they are all queries and writes up to a `COMMIT` in the message at `end`.
@@ -121,6 +129,14 @@ impl Conversation {
             if commits {
                 return (is_last && rest.is_empty()).then_some(trip);
             }
+        }
+    }
+
+    /// A relay goes on without the running transaction, and would wait at the rows that it has written. So
+    /// it is rolled back, unless it has only sent queries, or holds a lock and so must not lose.
+    pub fn make_way_for_relay(&mut self, now: Duration) {
+        if self.block.may_have_written && !self.block.has_locked {
+            self.preempt(now, None, now);
         }
     }
 

@@ -57,7 +57,7 @@ impl Conversation {
         self.interrupt = false;
         self.transaction = match *ending {
             Ending::Submit(mut handed_off) => {
-                handed_off.parameters = parameters;
+                (handed_off.parameters, handed_off.since) = (parameters, self.now);
                 self.phase = Phase::Certifying(handed_off);
                 Transaction::None
             }

@@ -22,6 +22,9 @@ impl Conversation {
             unreachable!("a verdict comes only while it is needed");
         };
         let hand_off = handed_off.report();
+        if let Some(began) = self.unit.as_mut().and_then(|it| it.began.as_mut()) {
+            *began += now.saturating_sub(handed_off.since);
+        }
         self.cycle.may_have_committed |=
             matches!(outcome, Ok(Verdict::Commit) | Err(CommitError::Unknown));
         self.has_yielded &= outcome != Ok(Verdict::Commit);
@@ -47,7 +50,7 @@ impl Conversation {
             put_message(&mut self.output.bytes, EMPTY_QUERY_RESPONSE, &[]);
         }
         self.show();
-        self.needs_first_barrier = false;
+        (self.needs_first_barrier, self.synchronized_before) = (false, 0);
         self.forget_block();
         // A Query has dropped the unnamed statement; that stays, and only later messages are undone.
         self.statements.undo_from(handed_off.at + 1);
@@ -65,11 +68,10 @@ impl Conversation {
         }
         if let Some(chain) = resume.chain {
             self.begin = Some(Begin { text: chain.as_bytes().into(), chained: true });
-            self.transaction = Transaction::Deferred;
+            (self.transaction, self.begun_at) = (Transaction::Deferred, now);
         } else if self.backend.is_some() && self.session.pinned {
             // A LISTEN must take effect now, and not when the client next speaks.
-            let write_locks = self.backend().write_locks;
-            self.adopt(write_locks);
+            self.adopt(None);
             if !self.expected.is_empty() {
                 let running = Running { began: now, flow: Flow::Stalled, ..Running::default() };
                 self.transaction = Transaction::Running(running);

@@ -4,7 +4,7 @@
 use interlock_link::{Abandoned, BATCH_ROWS_MIN};
 use interlock_writeset::{Claim, Key, Mode};
 
-use super::Cue;
+use super::Fingerprint;
 
 /// A fence around a table stops all its writers, so one loss, which may be chance, is not enough.
 const TABLE_LOSSES_MIN: u32 = 2;
@@ -18,15 +18,8 @@ pub struct FenceEscalation {
     losses: u32,
     rows: Vec<Key>,
     tables: Option<Abandoned>,
-<<<<<<< HEAD
     /// The shape of the first statement of its tries, from the second on.
-    shape: Option<Cue>,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-    /// The rows that its last try had locked, or was about to.
-    wanted: Option<Box<[Key]>>,
-    has_reserved: bool,
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+    shape: Option<Fingerprint>,
 }
 
 /// What to fence off for a batch.
@@ -57,27 +50,12 @@ impl FenceEscalation {
         self.tables = Some(tables);
     }
 
-<<<<<<< HEAD
-    /// The client begins a transaction with this shape. If that is other work, the siege is over.
-    pub fn begin(&mut self, shape: Option<Cue>) {
+    /// The client begins a transaction with this shape. If that is other work, the escalation is over.
+    pub fn begin(&mut self, shape: Option<Fingerprint>) {
         if self.shape.is_some() && self.shape != shape {
             *self = Self::default();
         }
         self.shape = shape.filter(|_| self.has_begun());
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-    pub fn wanted(&mut self, rows: Box<[Key]>) {
-        self.wanted = Some(rows);
-    }
-
-    /// The rows to keep for the next try, before any table is closed. Only a rerun by the gateway is known
-    /// to want them again. If it loses all the same, it wants others too.
-    pub fn take_rows_to_reserve(&mut self, is_rerun: bool) -> Option<Box<[Key]>> {
-        let rows =
-            self.wanted.take().filter(|_| is_rerun && self.has_begun() && !self.has_reserved);
-        self.has_reserved |= rows.is_some();
-        rows
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 
     /// What to fence off for the next try. Rows do for one try: if the batch loses behind that
@@ -113,17 +91,6 @@ mod tests {
             escalation.lost(&writes(BATCH_ROWS_MIN - 1));
             assert_eq!(escalation.take_enclosure(), None);
         }
-    }
-
-    #[test]
-    fn rows_are_reserved_once_and_only_for_a_rerun() {
-        let mut escalation = FenceEscalation::default();
-        let reserves = [false, true, true].map(|is_rerun| {
-            escalation.wanted([Key::from_hash(2)].into());
-            escalation.lost(&[]);
-            escalation.take_rows_to_reserve(is_rerun).is_some()
-        });
-        assert_eq!(reserves, [false, true, false]);
     }
 
     #[test]

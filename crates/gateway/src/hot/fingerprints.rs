@@ -7,7 +7,7 @@ use interlock_writeset::Key;
 use ring::digest::{SHA256, digest};
 use rustc_hash::{FxBuildHasher, FxHasher};
 
-/// Cues of one transaction. Later statements and values go unnoticed.
+/// Fingerprints of one transaction. Later statements and values go unnoticed.
 const CUES_MAX: usize = 32;
 
 /// How much of a statement or a value is looked at.
@@ -22,17 +22,6 @@ pub struct Fingerprint {
     hash: u64,
 }
 
-<<<<<<< HEAD
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Cues {
-    all: Vec<Cue>,
-    /// A hash of the shapes of all its statements.
-    shapes: u64,
-    outline: Option<Cue>,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Cues(Vec<Cue>);
-=======
 impl Fingerprint {
     /// The key at which all with this fingerprint can take turns. It goes by the name of their role, which is the same
     /// on every member.
@@ -40,11 +29,15 @@ impl Fingerprint {
         let digest = digest(&SHA256, &[&self.hash.to_le_bytes(), role.as_bytes()].concat());
         Key::from_hash(u64::from_le_bytes(*digest.as_ref().first_chunk().expect("it has 32 bytes")))
     }
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Fingerprints(Vec<Fingerprint>);
+pub struct Fingerprints {
+    all: Vec<Fingerprint>,
+    /// A hash of the shapes of all its statements.
+    shapes: u64,
+    outline: Option<Fingerprint>,
+}
 
 impl Fingerprints {
     /// `values` are those of a Bind, if there is one. Literals count as values too, since many
@@ -67,15 +60,15 @@ impl Fingerprints {
         }
     }
 
-    /// Adds a cue for its statements together, if nothing in their text says that they write. `framing` tells
+    /// Adds a fingerprint for its statements together, if nothing in their text says that they write. `framing` tells
     /// a whole transaction from one that only begins alike.
     pub fn add_outline(&mut self, framing: impl Hash) {
         let hash = FxBuildHasher.hash_one((self.shapes, framing));
-        self.outline = self.all.first().map(|&first| Cue { hash, ..first });
+        self.outline = self.all.first().map(|&first| Fingerprint { hash, ..first });
         self.all.extend(self.outline);
     }
 
-    pub fn outline(&self) -> Option<Cue> {
+    pub fn outline(&self) -> Option<Fingerprint> {
         self.outline
     }
 

@@ -240,8 +240,10 @@ impl Heat {
     /// A mere reader must not: if the convoy's outcome stayed unknown, it would be told so of its own.
     pub fn may_ride(&self, fingerprints: &Fingerprints, now: Duration) -> bool {
         let lead = fingerprints.iter().next().and_then(|shape| self.leads.get(&shape));
-        let has_written = |cue| self.leads.get(&cue).is_some_and(|it| !it.hits.is_empty());
-        lead.is_none_or(|lead| lead.alone_until <= now) && cues.outline().is_none_or(has_written)
+        let has_written =
+            |fingerprint| self.leads.get(&fingerprint).is_some_and(|it| !it.hits.is_empty());
+        lead.is_none_or(|lead| lead.alone_until <= now)
+            && fingerprints.outline().is_none_or(has_written)
     }
 
     fn best_guess(&self, fingerprints: &Fingerprints) -> Option<Key> {

@@ -44,7 +44,7 @@ const PROBE_PERIOD: Duration = Duration::from_millis(20);
 /// Rounds of moving bytes after which a task joins the backlog.
 const ROUNDS_MAX: u32 = 32;
 
-pub async fn serve(home: &Rc<EventLoop>, arrival: login::BatchOutcome) {
+pub async fn serve(home: &Rc<EventLoop>, arrival: login::Arrival) {
     let limits = &home.shared.config.limits;
     let seat = Seat::take(home.clone()).await;
     // Boxed, or every idle client would carry the room that a login takes.
@@ -357,7 +357,7 @@ impl<'a> Client<'a> {
         }
         self.count_losses();
         if self.contender.poll_expiry(cx, self.conversation.is_retrying()) {
-            self.conversation.preempt(conditions.now, None, conditions.now);
+            self.conversation.make_way_for_relay(conditions.now);
             cx.waker().wake_by_ref();
         }
         if need == current { Poll::Pending } else { Poll::Ready(need) }
@@ -423,13 +423,10 @@ impl<'a> Client<'a> {
             self.contender.waited(&self.attachment.hot, row);
         }
         if let Some(row) = self.conversation.take_queued() {
-            self.contender.queued(row);
+            self.contender.starvation.waited(row);
         }
         if let Some(tables) = self.conversation.take_abandoned() {
             self.contender.escalation.abandoned(tables);
-        }
-        if let Some(rows) = self.conversation.take_batch_rows() {
-            self.contender.escalation.wanted(rows);
         }
         while let Some(loss) = self.conversation.take_loss() {
             self.contender.lost(&self.attachment.hot, loss.cause);

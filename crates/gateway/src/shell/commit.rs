@@ -1,6 +1,7 @@
 //! Takes a client's write set to the replicator, and its verdict back to the conversation.
 
 use std::pin::pin;
+use std::time::Instant;
 
 use bytes::Bytes;
 use interlock_replicator::{CommitError, Turn, Undecided, Writes};
@@ -30,21 +31,30 @@ impl Client<'_> {
         let mut write_set = self.conversation.write_set();
         // Unless a row is hot, there is no head start and no relay.
         let mut head_start = self.contender.before_commit(&attachment.hot, &mut write_set);
-        let outcome = if let Some(outcome) =
-            self.commit_in_relay(&mut head_start, &write_set).await?
-        {
-            outcome
-        } else if self.conversation.is_job() {
-            head_start.leave_queues();
-            Box::pin(self.commit_job(&write_set)).await?
-        } else {
-            let (writes, rows) = (self.conversation.writes(), self.rows.take());
-            let commit =
-                timed_commit(attachment, write_set.clone(), writes, head_start.turn.take(), rows);
-            self.during(Need::Verdict, pin!(commit)).await?
-        };
+        let outcome =
+            if let Some(outcome) = self.commit_in_relay(&mut head_start, &write_set).await? {
+                outcome
+            } else if self.conversation.is_job() {
+                head_start.leave_queues();
+                match attachment.replicator.lose_to_missed_lock(&write_set, self.began()) {
+                    Some(verdict) => Ok(verdict),
+                    None => Box::pin(self.commit_job(&write_set)).await?,
+                }
+            } else if self.conversation.is_deaf_to_failed_commit() {
+                Box::pin(self.commit_patiently(write_set.clone(), head_start.turn.take())).await?
+            } else {
+                let (writes, rows) = (self.conversation.writes(), self.rows.take());
+                let (began, turn) = (self.began(), head_start.turn.take());
+                let commit = timed_commit(attachment, write_set.clone(), writes, began, turn, rows);
+                self.during(Need::Verdict, pin!(commit)).await?
+            };
         self.contender.after_commit(&attachment.hot, head_start, &write_set, &outcome);
         Some(outcome)
+    }
+
+    /// When the transaction that needs a verdict began.
+    pub(super) fn began(&self) -> Instant {
+        Instant::now() - (now() - self.conversation.began())
     }
 }
 
@@ -53,13 +63,14 @@ pub async fn timed_commit(
     Attachment { replicator, hot, .. }: &Attachment,
     write_set: Bytes,
     writes: Writes,
+    began: Instant,
     turn: Option<Turn>,
     rows: Option<Undecided>,
 ) -> Result<Verdict, CommitError> {
-    let began = now();
-    let outcome = replicator.commit(write_set, writes, turn, rows).await;
+    let submitted_at = now();
+    let outcome = replicator.commit(write_set, writes, began, turn, rows).await;
     if matches!(outcome, Ok(Verdict::Commit)) {
-        hot.note_verdict_time(now() - began);
+        hot.note_verdict_time(now() - submitted_at);
     }
     outcome
 }

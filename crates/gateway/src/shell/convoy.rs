@@ -54,26 +54,12 @@ pub struct Rider {
 }
 
 /// What a convoy has handed off.
-<<<<<<< HEAD
-struct HandedOff {
-    write_set: Bytes,
-    writes: Writes,
-    began: std::time::Instant,
-    _locks: Option<KeptLocks>,
-    rows: Option<Undecided>,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-struct HandedOff {
-    write_set: Bytes,
-    writes: Writes,
-    _locks: Option<KeptLocks>,
-    rows: Option<Undecided>,
-=======
 pub struct HandedOff {
     pub write_set: Bytes,
     pub writes: Writes,
+    pub began: std::time::Instant,
     pub _locks: Option<KeptLocks>,
     pub rows: Option<Undecided>,
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 #[derive(Clone)]

@@ -41,7 +41,7 @@ const QUIET_TICK: Duration = Duration::from_secs(1);
 const READ_BYTES: usize = 16 << 10;
 
 pub enum Command {
-    Serve(super::login::BatchOutcome),
+    Serve(super::login::Arrival),
     Freeze(Freeze),
     Preempt {
         pid: i32,
@@ -237,19 +237,6 @@ impl EventLoop {
                     this.handle().connections.fetch_sub(1, Relaxed);
                 });
             }
-<<<<<<< HEAD
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            Command::Trim(role) => {
-                self.pool.borrow_mut().close_idle_of(role);
-                self.admit(now());
-            }
-=======
-            Command::Trim(role) => {
-                self.pool.borrow_mut().close_idle_of(role);
-                self.lanes.retire(Some(role));
-                self.admit(now());
-            }
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             Command::Freeze(freeze) => freeze.inflict(),
             Command::Preempt { pid, seen_at, table } => {
                 if let Some(client) =

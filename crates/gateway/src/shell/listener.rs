@@ -12,7 +12,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 
 use super::event_loop::Command;
-use super::login::BatchOutcome;
+use super::login::Arrival;
 use super::watchdog::Heartbeat;
 use super::{Shared, now};
 
@@ -137,7 +137,7 @@ async fn accept(shared: &Shared, socket: TcpListener) -> Stop {
                 shared.loops[last].connections.fetch_add(1, Relaxed);
                 let _ = shared.loops[last]
                     .commands
-                    .send(Command::Serve(BatchOutcome::Network(client)))
+                    .send(Command::Serve(Arrival::Network(client)))
                     .await;
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}

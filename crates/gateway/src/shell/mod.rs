@@ -54,16 +54,8 @@ use self::identity::Identity;
 use self::roles::Roles;
 pub use self::watchdog::{Freeze, SAMPLE_PERIOD, Watchdog};
 use crate::conversation::Drain;
-<<<<<<< HEAD
-use crate::{GatewayConfig, Stats};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use crate::pool::RoleId;
-use crate::{GatewayConfig, Stats};
-=======
 use crate::hba::HbaRules;
-use crate::pool::RoleId;
 use crate::{GatewayConfig, OtherDatabases, Stats};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 
 /// How long those who are midway through connecting are given to hear that they must go elsewhere.
 const CLOSE_TIME_MAX: Duration = Duration::from_secs(3);
@@ -211,7 +203,7 @@ impl Gateway {
         let handle = least_busy.expect("there is at least one loop");
         if let Ok(place) = handle.commands.reserve().await {
             handle.connections.fetch_add(1, Relaxed);
-            place.send(Command::Serve(login::BatchOutcome::Trusted(ours)));
+            place.send(Command::Serve(login::Arrival::Trusted(ours)));
         }
         theirs
     }

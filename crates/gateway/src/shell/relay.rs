@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use interlock_replicator::{CommitError, Turn};
@@ -32,6 +32,8 @@ pub type Baton = oneshot::Sender<Runner>;
 /// A transaction whose client has sent its `COMMIT`.
 pub struct Runner {
     write_set: Bytes,
+    /// When its first run began.
+    began: Instant,
     /// Its statements and their findings, if it can be run again.
     trip: Option<(BatchedTransaction, Vec<u8>)>,
     finish: oneshot::Sender<Finish>,
@@ -108,7 +110,8 @@ impl Client<'_> {
             return Some(Relayed::No(turn));
         }
         let (finish, finished) = oneshot::channel();
-        let runner = Runner { write_set, trip: self.conversation.trip_of(transcript), finish };
+        let trip = self.conversation.trip_of(transcript);
+        let runner = Runner { write_set, began: self.began(), trip, finish };
         if baton.is_none() && runner.trip.is_none() {
             return Some(Relayed::No(turn));
         }
@@ -197,20 +200,21 @@ impl Convoy {
     }
 
     /// Commits the second run of `riders`. It takes over the claims of their first, so that each still loses
-    /// to whoever has written one of its rows since it began.
+    /// to whoever has written one of its rows since it began, and to a table lock that this member has missed since.
     async fn commit_for(
         &self,
         riders: &[Runner],
-        HandedOff { write_set, writes, _locks, rows }: HandedOff,
+        HandedOff { write_set, writes, began, _locks, rows }: HandedOff,
         turn: Option<Turn>,
     ) -> Result<Verdict, CommitError> {
         let mut set = decode(&write_set);
         riders.iter().for_each(|it| set.late_claims.extend(decode(&it.write_set).all_claims()));
         set.late_claims.sort_unstable_by_key(|&(since, claim)| (claim, since));
         set.late_claims.dedup_by_key(|it| it.1);
+        let began = riders.iter().map(|it| it.began).fold(began, Instant::min);
         let _committing = Committing::begin(&self.home, self.role.id);
         let write_set = codec::encode(&set).into();
-        let outcome = timed_commit(&self.attachment, write_set, writes, turn, rows).await;
+        let outcome = timed_commit(&self.attachment, write_set, writes, began, turn, rows).await;
         if outcome == Ok(Verdict::Commit) {
             let mut stats = self.home.stats();
             stats.convoys += 1;

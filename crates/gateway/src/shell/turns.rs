@@ -139,27 +139,20 @@ impl Contender {
         self.advantage.is_some() || self.place.is_some()
     }
 
-<<<<<<< HEAD
-    /// A place has more than [`FENCE_TIME_MAX`] only while the gateway runs again what has asked for its row.
-    pub fn poll_expiry(&mut self, cx: &mut Context, is_rerun: bool) {
-        if let Some((_, expiry)) = self.place.as_mut().filter(|_| !is_rerun) {
-            let deadline = expiry.deadline().min(Instant::now() + FENCE_TIME_MAX);
-            expiry.as_mut().reset(deadline);
-        }
-        self.advantage.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    pub fn poll_expiry(&mut self, cx: &mut Context) {
-        self.advantage.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
-=======
     /// Whether it holds something that gives way only to a backend of its own.
     pub fn needs_backend(&self) -> bool {
         self.place.is_some() || self.advantage.as_ref().is_some_and(|it| it.tables.is_some())
     }
 
-    /// Returns whether the transaction must be rolled back, because a relay that needs its rows goes on without it.
-    pub fn poll_expiry(&mut self, cx: &mut Context) -> bool {
+    /// Returns whether a relay goes on without the transaction.
+    ///
+    /// A place has more than [`FENCE_TIME_MAX`] only while the gateway runs again what has asked for its row.
+    pub fn poll_expiry(&mut self, cx: &mut Context, is_rerun: bool) -> bool {
+        if let Some((_, expiry)) = self.place.as_mut().filter(|_| !is_rerun) {
+            let deadline = expiry.deadline().min(Instant::now() + FENCE_TIME_MAX);
+            expiry.as_mut().reset(deadline);
+        }
         let expired = self.advantage.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         self.place.take_if(|(_, expiry)| expiry.as_mut().poll(cx).is_ready());
         expired.is_some_and(|it| it.baton.is_some())
     }
@@ -193,15 +186,6 @@ impl Contender {
             None => heat.waited(row, now()),
         });
         self.awaited = Some(row);
-    }
-
-    /// The running transaction has waited for a row's lock, and so has given up its places. Whoever has
-    /// locked those rows since must not be kept from committing, since it will wait for them too.
-    pub fn queued(&mut self, row: Key) {
-        self.starvation.waited(row);
-        if let (Some(advantage), Some(_)) = (&mut self.advantage, &self.place) {
-            advantage.fence = None;
-        }
     }
 
     pub fn lost(&mut self, hot: &HotRows, cause: Cause) {
@@ -328,43 +312,6 @@ pub fn lend(place: &Place, lease: &Lease) {
     lease.socket.process.pid.get().into_iter().for_each(|pid| place.lend(pid));
 }
 
-<<<<<<< HEAD
-/// Commits a write set, and notes how long that took.
-pub async fn timed_commit(
-    Attachment { replicator, hot, .. }: &Attachment,
-    write_set: Bytes,
-    writes: Writes,
-    began: std::time::Instant,
-    turn: Option<Turn>,
-    rows: Option<Undecided>,
-) -> Result<Verdict, CommitError> {
-    let submitted_at = now();
-    let outcome = replicator.commit_in_turn(write_set, writes, began, turn, rows).await;
-    if matches!(outcome, Ok(Verdict::Commit)) {
-        note_time(&hot.pace, now() - submitted_at);
-    }
-    outcome
-}
-
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// Commits a write set, and notes how long that took.
-pub async fn timed_commit(
-    Attachment { replicator, hot, .. }: &Attachment,
-    write_set: Bytes,
-    writes: Writes,
-    turn: Option<Turn>,
-    rows: Option<Undecided>,
-) -> Result<Verdict, CommitError> {
-    let began = now();
-    let outcome = replicator.commit_in_turn(write_set, writes, turn, rows).await;
-    if matches!(outcome, Ok(Verdict::Commit)) {
-        note_time(&hot.pace, now() - began);
-    }
-    outcome
-}
-
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub fn decode(write_set: &[u8]) -> WriteSet<'_> {
     // The replicator refuses one that is malformed.
     codec::decode(write_set).unwrap_or_default()
@@ -393,11 +340,7 @@ impl Client<'_> {
         let (retry, now) = (std::mem::take(&mut self.contender.retry), now());
         let is_rerun = self.conversation.is_retrying();
         if !is_rerun {
-            self.contender.siege.begin(cues.iter().next());
-        }
-        if let Some(rows) = self.contender.escalation.take_rows_to_reserve(is_rerun) {
-            self.contender.fingerprints = fingerprints;
-            return Box::pin(self.reserve(rows.into())).await;
+            self.contender.escalation.begin(fingerprints.iter().next());
         }
         if let Some(enclosure) = self.contender.escalation.take_enclosure() {
             self.contender.fingerprints = fingerprints;
@@ -495,16 +438,6 @@ impl Client<'_> {
             self.contender.hold(FENCE_TIME_MAX).tables = tables;
             return true;
         }
-        self.fence(keys).await
-    }
-
-    /// Keeps all other writers off a batch's rows: by places those who take locks, and by a fence the rest.
-    async fn reserve(&mut self, rows: Vec<Key>) -> bool {
-        self.wait_for_place(&rows).await
-            && (self.contender.place.is_none() || self.fence(rows).await)
-    }
-
-    async fn fence(&mut self, keys: Vec<Key>) -> bool {
         let fence = self.attachment.replicator.fence(FenceId(rand::random()));
         let raised = self.during(Need::Backend, pin!(fence.enclose(keys))).await;
         if matches!(raised, Some(Ok(_))) {
@@ -557,163 +490,6 @@ impl Client<'_> {
         }
         true
     }
-<<<<<<< HEAD
-
-    /// When the transaction that needs a verdict began.
-    pub(super) fn began(&self) -> std::time::Instant {
-        std::time::Instant::now() - (now() - self.conversation.began())
-    }
-
-    /// Gets the verdict. The turns pass on right behind the write set.
-    pub(super) async fn certify(
-        &mut self,
-        mut write_set: Bytes,
-    ) -> Option<Result<Verdict, CommitError>> {
-        let (attachment, hot) = (self.attachment, &self.attachment.hot);
-        let cues = std::mem::take(&mut self.contender.cues);
-        if !cues.is_empty() {
-            let claims = claims_of(&write_set);
-            let turn = self.contender.advantage.as_ref().and_then(|it| it.turn.as_ref());
-            hot.with(|heat| {
-                let now = now();
-                heat.learn(&[&cues], &claims, now);
-                // A row that is not predicted yet would otherwise cool before it is.
-                if turn.is_some_and(Turn::contended) {
-                    let written = claims.iter().filter(|it| it.mode() == Mode::Exclusive);
-                    written.for_each(|it| heat.contended(it.key(), now));
-                }
-            });
-        }
-        let turn_began = self.contender.turn_began.take();
-        if let Some(began) = turn_began {
-            note_time(&hot.holders_pace, now() - began);
-        }
-        let (turn, mut fence, _tables) = self
-            .contender
-            .advantage
-            .take()
-            .map(|it| (it.turn, it.fence, it.tables))
-            .unwrap_or_default();
-        if let Some(id) = fence.as_ref().map(Fence::id)
-            && let Ok(set) = codec::decode::<WriteSet>(&write_set)
-        {
-            match set.fence {
-                // A schema change has raised a fence of its own, and ours would be in its way.
-                Some(_) => drop(fence.take()),
-                None => write_set = codec::encode(&WriteSet { fence: Some(id), ..set }).into(),
-            }
-        }
-        let place = self.contender.place.take();
-        let outcome = if self.conversation.is_job() {
-            drop((turn, place));
-            match attachment.replicator.lose_to_missed_lock(&write_set, self.began()) {
-                Some(verdict) => Ok(verdict),
-                None => Box::pin(self.commit_job(&write_set)).await?,
-            }
-        } else if self.conversation.is_deaf_to_failed_commit() {
-            Box::pin(self.commit_patiently(write_set.clone(), turn)).await?
-        } else {
-            let (writes, rows) = (self.conversation.writes(), self.rows.take());
-            let commit =
-                timed_commit(attachment, write_set.clone(), writes, self.began(), turn, rows);
-            self.during(Need::Verdict, pin!(commit)).await?
-        };
-        match outcome {
-            Ok(Verdict::Conflict { claim, key, .. } | Verdict::Yielded { claim, key }) => {
-                let set = decode(&write_set);
-                if let Some((_, claim)) = set.all_claims().nth(claim as usize) {
-                    hot.with(|heat| match (&outcome, turn_began) {
-                        // Once is enough, since its client may try again through another connection.
-                        (Ok(Verdict::Yielded { .. }), _) => {
-                            heat.lost_in_turn(claim, now());
-                            heat.lost_to_holder(key, now());
-                        }
-                        (_, Some(_)) => heat.lost_in_turn(claim, now()),
-                        (_, None) => heat.lost(claim, now()),
-                    });
-                }
-                self.contender.retry = Retry::AfterConflict(key);
-                self.contender.siege.lost(&set.claims);
-            }
-            Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => {}
-            _ => self.contender.forget_losses(),
-        }
-        Some(outcome)
-    }
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-
-    /// Gets the verdict. The turns pass on right behind the write set.
-    pub(super) async fn certify(
-        &mut self,
-        mut write_set: Bytes,
-    ) -> Option<Result<Verdict, CommitError>> {
-        let (attachment, hot) = (self.attachment, &self.attachment.hot);
-        let cues = std::mem::take(&mut self.contender.cues);
-        if !cues.is_empty() {
-            let claims = claims_of(&write_set);
-            let turn = self.contender.advantage.as_ref().and_then(|it| it.turn.as_ref());
-            hot.with(|heat| {
-                let now = now();
-                heat.learn(&[&cues], &claims, now);
-                // A row that is not predicted yet would otherwise cool before it is.
-                if turn.is_some_and(Turn::contended) {
-                    let written = claims.iter().filter(|it| it.mode() == Mode::Exclusive);
-                    written.for_each(|it| heat.contended(it.key(), now));
-                }
-            });
-        }
-        let turn_began = self.contender.turn_began.take();
-        if let Some(began) = turn_began {
-            note_time(&hot.holders_pace, now() - began);
-        }
-        let (turn, mut fence, _tables) = self
-            .contender
-            .advantage
-            .take()
-            .map(|it| (it.turn, it.fence, it.tables))
-            .unwrap_or_default();
-        if let Some(id) = fence.as_ref().map(Fence::id)
-            && let Ok(set) = codec::decode::<WriteSet>(&write_set)
-        {
-            match set.fence {
-                // A schema change has raised a fence of its own, and ours would be in its way.
-                Some(_) => drop(fence.take()),
-                None => write_set = codec::encode(&WriteSet { fence: Some(id), ..set }).into(),
-            }
-        }
-        let place = self.contender.place.take();
-        let outcome = if self.conversation.is_job() {
-            drop((turn, place));
-            Box::pin(self.commit_job(&write_set)).await?
-        } else {
-            let (writes, rows) = (self.conversation.writes(), self.rows.take());
-            let commit = timed_commit(attachment, write_set.clone(), writes, turn, rows);
-            self.during(Need::Verdict, pin!(commit)).await?
-        };
-        match outcome {
-            Ok(Verdict::Conflict { claim, key, .. } | Verdict::Yielded { claim, key }) => {
-                let set = decode(&write_set);
-                if let Some((_, claim)) = set.all_claims().nth(claim as usize) {
-                    hot.with(|heat| match (&outcome, turn_began) {
-                        // Once is enough, since its client may try again through another connection.
-                        (Ok(Verdict::Yielded { .. }), _) => {
-                            heat.lost_in_turn(claim, now());
-                            heat.lost_to_holder(key, now());
-                        }
-                        (_, Some(_)) => heat.lost_in_turn(claim, now()),
-                        (_, None) => heat.lost(claim, now()),
-                    });
-                }
-                self.contender.retry = Retry::AfterConflict(key);
-                self.contender.siege.lost(&set.claims);
-            }
-            Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => {}
-            _ => self.contender.forget_losses(),
-        }
-        Some(outcome)
-    }
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use interlock_link::lane::{Done, Locking, Needs, Reason};
-use interlock_link::{Consistency, Lock, LockMode, LockRefusal, WriteLocks, Writes};
+use interlock_link::{Consistency, Lock, LockMode, LockRefusal, Writes};
 use interlock_wire::Diagnostic;
 use interlock_writeset::{HeldLocks, Key, Position};
 
@@ -17,7 +17,7 @@ use crate::{Cause, errors};
 /// Runs of one `SELECT ... FOR`. Each keeps the rows that it has locked, so the second is mostly the last.
 const RUNS_MAX: u8 = 3;
 
-/// What a transaction in a lane has locked, and what it has done without.
+/// What a transaction in a lane has locked.
 #[derive(Default)]
 pub struct Locks {
     pub mode: Locking,
@@ -27,7 +27,6 @@ pub struct Locks {
     /// The [`Done::exported`] of its start, if that has moved.
     pub moved_start: Option<Box<[u8]>>,
     granted: Vec<Lock>,
-    has_old_rows: bool,
     /// How often the running statement has been run again.
     reruns: u8,
 }
@@ -40,7 +39,6 @@ impl Locks {
     pub fn writes(&self) -> Writes {
         match self.mode {
             Locking::Optimistic => Writes::Unlocked,
-            Locking::Whole => Writes::Skipped { of_old_rows: self.has_old_rows },
             Locking::StepByStep => Writes::Locked,
         }
     }
@@ -87,15 +85,8 @@ impl Conversation {
     pub(super) fn lane_locking(&self) -> Locking {
         match self.session.optimistic {
             true => Locking::Optimistic,
-            false if self.will_skip_locks() => Locking::Whole,
             false => Locking::StepByStep,
         }
-    }
-
-    /// What to tell the backend that takes a transaction over from its lane.
-    pub(in crate::conversation) fn write_locks_from_lane(&self) -> Option<WriteLocks> {
-        let lane = self.lane.as_ref()?;
-        (lane.locks.mode == Locking::Whole && self.unit.is_some()).then_some(WriteLocks::Skipped)
     }
 
     /// Whether a transaction that has run in a lane takes no further snapshot.
@@ -170,7 +161,11 @@ impl Conversation {
             needs.locks.iter().any(|it| writes.contains(&it.1))
         };
         let reruns = std::mem::take(&mut self.lane().locks.reruns) + 1;
-        if locked.rival.is_none() && !(needs.selects && locked.released > needs.seen) {
+        let is_late = needs.selects && locked.released > needs.seen;
+        if is_late && self.lane().locks.mode == Locking::Optimistic {
+            // A backend would inherit the lock, and not know that the snapshot is older than its grant.
+            self.fail_in_lane(Some(Cause::LocalConflict), errors::late_holder());
+        } else if locked.rival.is_none() && !is_late {
             let outcome = self.complete(asked, &done, answer.snapshot.clone());
             return outcome.inspect_err(|&reason| self.fall_back(reason)).is_ok();
         } else if needs.may_move_start && reruns < RUNS_MAX {
@@ -199,13 +194,14 @@ impl Conversation {
 
     fn heed_refusal(&mut self, refusal: LockRefusal, answer: &Answer, done: &Done) {
         let error = match refusal {
-            LockRefusal::TableFull => return self.fall_back_after_wait(answer, done),
+            LockRefusal::LeaveLane => return self.fall_back_after_wait(answer, done),
             LockRefusal::Lost => {
                 return self.fail_in_lane(Some(Cause::LocalConflict), errors::locks_found_lost());
             }
-            LockRefusal::TimedOut => {
-                errors::timed_out(timeout_of(&done.needs).is_some_and(|it| it.1))
-            }
+            LockRefusal::TimedOut => match timeout_of(&done.needs) {
+                Some((_, true)) => errors::lock_timed_out(),
+                _ => errors::timed_out(),
+            },
             LockRefusal::Deadlock(cycle) => errors::deadlock(cycle),
             LockRefusal::Failed { sqlstate, message } => Diagnostic::new(&sqlstate, message),
         };
@@ -227,25 +223,6 @@ impl Conversation {
         if !self.retry(cause, &error) {
             self.fail(self.cursor.at, error, in_block);
             (self.block.has_failed_by_itself, self.block.is_error_due) = (in_block, false);
-        }
-    }
-
-    /// A whole transaction has written without locks, and so must be run again if it loses.
-    pub(super) fn note_skipped_locks(&mut self, locks: &mut Locks, needs: &Needs) {
-        locks.has_old_rows |= needs.has_old_rows;
-        if let Some(unit) = self.unit.as_mut().filter(|_| locks.mode == Locking::Whole) {
-            (unit.has_skipped_locks, unit.has_skipped_old_row) = (true, locks.has_old_rows);
-        }
-    }
-
-    /// Too many replies are held back. A whole transaction takes locks from now on, or from its start.
-    pub(super) fn end_unit_in_lane(&mut self) {
-        if self.unit.as_ref().is_some_and(|it| it.has_skipped_locks) {
-            return self.fail_in_lane(Some(Cause::NeedsLocks), errors::needs_locks());
-        }
-        self.show();
-        if self.lane().locks.mode == Locking::Whole {
-            self.lane().locks.mode = Locking::StepByStep;
         }
     }
 }

@@ -10,6 +10,7 @@ mod portal;
 mod results;
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use interlock_link::lane::{self, Buffer, Continuation, Done, Locking, Reason, Run};
 use interlock_wire::Diagnostic;
@@ -24,7 +25,7 @@ use super::hand_off::CutShort;
 use super::replies::HELD_BYTES_MAX;
 use super::requests::{Message, Step};
 use super::statements::{Statement, digest_of};
-use super::states::{Progress, Snapshots};
+use super::states::Snapshots;
 use super::{Conversation, Need, Phase, Skip, Transaction};
 use crate::lane::{Answer, Question, Snapshot};
 use crate::stats::Fallback;
@@ -36,6 +37,8 @@ const BYTES_MAX: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct LaneTransaction {
+    /// No later than its first statement was run.
+    pub entered_at: Duration,
     /// There is one from its first statement on.
     pub snapshot: Option<Snapshot>,
     pub buffer: Buffer,
@@ -93,6 +96,7 @@ impl Conversation {
             && matches!(self.transaction, Transaction::None | Transaction::Deferred)
             && self.lane.is_none()
             && self.begin.is_none()
+            && !self.chain.is_lost
             && self.postponed.is_none()
             && self.cursor.skip == 0
     }
@@ -114,10 +118,12 @@ impl Conversation {
         let execution = self.read_execution(self.input.from(self.cursor.at));
         let state = State::Running(Asked::new(number, execution.expect("it fits a lane")));
         self.lane = Some(Box::new(LaneTransaction {
+            entered_at: self.now,
             state,
             locks: Locks::new(self.lane_locking()),
             ..<_>::default()
         }));
+        self.unit.iter_mut().for_each(|unit| _ = unit.began.get_or_insert(self.now));
         self.need = Need::Lane;
     }
 
@@ -176,7 +182,7 @@ impl Conversation {
             describes: true,
             locking: locks.mode,
             is_last: snapshot.is_none()
-                && locks.mode != Locking::StepByStep
+                && locks.mode == Locking::Optimistic
                 && asked.messages.ends_batch
                 && !self.is_in_lane_block(),
             sequences: &self.session.state[self.session.settings_bytes..],
@@ -226,9 +232,6 @@ impl Conversation {
             Rc::make_mut(&mut self.session).state = state;
         }
         lane.snapshot = snapshot;
-        if lane.buffer.has_written() {
-            self.note_skipped_locks(&mut lane.locks, &done.needs);
-        }
         let ends = messages.ends_batch && matches!(self.transaction, Transaction::None);
         let commits = ends && lane.buffer.has_written();
         results.put(&mut self.output, messages, commits);
@@ -244,7 +247,8 @@ impl Conversation {
         }
         self.needs_first_barrier = false;
         self.block.has_begin_portal = false;
-        self.cycle.progress = if messages.flushes { Progress::Flushed } else { Progress::Begun };
+        let served = &self.input.from(at)[..messages.length];
+        self.messages_in(served).for_each(|(request, _)| self.habits.observe(request));
         if commits {
             self.hand_off_buffer(&lane, self.cursor.at, CutShort::Nothing, false);
         } else if !ends {
@@ -256,7 +260,7 @@ impl Conversation {
             lane.bytes += done.parts.len() + done.written.len();
             self.lane = Some(lane);
             if self.output.held_bytes() > HELD_BYTES_MAX {
-                self.end_unit_in_lane();
+                self.show();
             }
         }
         Ok(())
@@ -324,10 +328,10 @@ impl Conversation {
     pub(super) fn leave_lane(&mut self) {
         let Some(lane) = self.lane.take().filter(|it| it.snapshot.is_some()) else { return };
         let running = self.running();
-        running.executed = true;
+        (running.began, running.executed) = (lane.entered_at, true);
         running.snapshots = match lane.locks.mode {
             Locking::Optimistic => Snapshots::Fixed,
-            _ => Snapshots::PerStatement,
+            Locking::StepByStep => Snapshots::PerStatement,
         };
         running.lane_locks = lane.locks.id;
         running.lane_snapshot = lane.snapshot;

@@ -102,7 +102,13 @@ impl Lanes {
 impl Lane {
     fn new(role: &PoolRole, session: &Session, now: Duration) -> Self {
         let (mut multiplexer, state) = (Multiplexer::new(), Some(&*session.state));
-        let adoption = Adoption { write_locks: WriteLocks::ByMode, state, lane: Some(Duty::Serve) };
+        let adoption = Adoption {
+            write_locks: WriteLocks::ByMode,
+            is_another_client: true,
+            state,
+            begun: None,
+            lane: Some(Duty::Serve),
+        };
         Backend::new().put_adoption(&mut multiplexer.outgoing, adoption);
         let multiplexer = RefCell::new(Some(multiplexer));
         let (is_retired, is_stalled, visits, leaving) = Default::default();

@@ -51,19 +51,22 @@ async fn read_proxy_header(socket: &mut TcpStream) -> Result<Option<SocketAddr>,
 pub(super) async fn check(
     shared: &Shared,
     roles: &Roles,
-    login: HbaLogin<'_>,
+    is_encrypted: bool,
+    address: SocketAddr,
+    (role, database): (&str, &str),
 ) -> Result<(), Failure> {
     let Some(rules) = shared.rules.read().clone() else { return Ok(()) };
     let memberships = &match rules.needs_memberships() {
-        true => roles.memberships(login.role).await.ok_or_else(|| not_now("starting up"))?,
+        true => roles.memberships(role).await.ok_or_else(|| not_now("starting up"))?,
         false => Vec::new(),
     };
-    let opening = match rules.decide(&HbaLogin { memberships, ..login }) {
-        HbaDecision::Allowed => return Ok(()),
-        HbaDecision::Rejected => "pg_hba.conf rejects connection",
-        HbaDecision::NoMatch => "no pg_hba.conf entry",
-    };
-    let HbaLogin { address, role, database, is_encrypted, .. } = login;
+    let address = address.ip().to_canonical();
+    let opening =
+        match rules.decide(&HbaLogin { address, is_encrypted, database, role, memberships }) {
+            HbaDecision::Allowed => return Ok(()),
+            HbaDecision::Rejected => "pg_hba.conf rejects connection",
+            HbaDecision::NoMatch => "no pg_hba.conf entry",
+        };
     let encryption = if is_encrypted { "SSL encryption" } else { "no encryption" };
     let message = format!(
         "{opening} for host \"{address}\", user \"{role}\", database \"{database}\", {encryption}"

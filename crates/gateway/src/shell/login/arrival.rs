@@ -10,7 +10,7 @@ use super::address;
 use super::encryption::{Connection, negotiate, read_opening};
 use crate::shell::Shared;
 
-pub enum BatchOutcome {
+pub enum Arrival {
     Network(std::net::TcpStream),
     /// From the member itself, in memory.
     Trusted(DuplexStream),
@@ -33,7 +33,7 @@ impl Source {
     }
 }
 
-impl BatchOutcome {
+impl Arrival {
     /// Reads all that comes before the password.
     pub(super) async fn receive(self, shared: &Shared) -> io::Result<(Source, Connection)> {
         let mut socket = match self {

@@ -2,9 +2,9 @@
 
 mod address;
 mod arrival;
+mod asyncpg;
 mod challenges;
 mod database;
-mod asyncpg;
 mod doubt;
 mod encryption;
 mod password;
@@ -14,7 +14,6 @@ mod wrong_passwords;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,15 +26,11 @@ use interlock_wire::{Diagnostic, Severity, Violation};
 use ring::digest::Digest;
 use tokio::io::AsyncWriteExt;
 
-<<<<<<< HEAD
-use self::asyncpg::{is_asyncpg, make_way, may_ask_for_way};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
 pub use self::address::load_rules;
-pub use self::arrival::BatchOutcome;
+pub use self::arrival::Arrival;
 use self::arrival::Source;
+use self::asyncpg::{is_asyncpg, make_way, may_ask_for_way};
 pub use self::challenges::Challenges;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub use self::doubt::Doubt;
 pub use self::encryption::Stream;
 use self::password::authenticate;
@@ -52,7 +47,6 @@ use super::roles::{Account, Role};
 use super::{Attachment, Counted, Shared, now};
 use crate::conversation::Drain;
 use crate::errors;
-use crate::hba::HbaLogin;
 use crate::pool::Entry;
 
 /// PostgreSQL cuts longer names short.
@@ -119,7 +113,7 @@ fn pass_on(home: &EventLoop, error: Diagnostic) -> Failure {
     Failure::Refused(errors::redirected(&error))
 }
 
-pub async fn log_in(seat: &Seat, arrival: BatchOutcome) -> Option<Admitted<'_>> {
+pub async fn log_in(seat: &Seat, arrival: Arrival) -> Option<Admitted<'_>> {
     let (source, (mut stream, end_point, opening)) =
         arrival.receive(&seat.home.shared).await.ok()?;
     let address = source.address();
@@ -131,13 +125,7 @@ pub async fn log_in(seat: &Seat, arrival: BatchOutcome) -> Option<Admitted<'_>> 
             return None;
         }
         Ok(Opening::Startup(startup)) => {
-<<<<<<< HEAD
-            admit(seat, &mut stream, (channel, address), &startup, &mut greeting).await
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            admit(seat, &mut stream, channel, &startup, &mut greeting).await
-=======
             admit(seat, &mut stream, source, channel, &startup, &mut greeting).await
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         }
         Ok(Opening::Unsupported { major, minor }) => Err(refuse(
             "0A000",
@@ -197,7 +185,7 @@ async fn admit<'a>(
     seat: &'a Seat,
     stream: &mut Stream,
     source: Source,
-    channel: (Channel<'_>, Option<SocketAddr>),
+    channel: Channel<'_>,
     startup: &Startup,
     out: &mut Vec<u8>,
 ) -> Result<Admission<'a>, Failure> {
@@ -214,7 +202,8 @@ async fn admit<'a>(
         .inspect_err(|_| shared.balance.balancer.lock().note_fault(now()));
     if attachment.is_err()
         && is_asyncpg(startup)
-        && may_ask_for_way(shared, stream, channel, &user, out).await
+        && let Some(address) = source.address()
+        && may_ask_for_way(shared, stream, (channel, address), (&user, &database), out).await
     {
         make_way(shared, startup);
     }
@@ -233,16 +222,9 @@ async fn admit<'a>(
     let role = match source {
         Source::Member => password::waive(&user, &account, out)?,
         Source::Network(address) => {
-            let login = HbaLogin {
-                address: address.ip().to_canonical(),
-                is_encrypted: stream.is_encrypted(),
-                database: &database,
-                role: &user,
-                memberships: &[],
-            };
-            let turns = (&shared.challenges, login.address);
-            address::check(shared, &attachment.roles, login).await?;
-            authenticate(shared, stream, turns, channel, &user, &account, out).await?
+            let (roles, names) = (&attachment.roles, (&*user, &*database));
+            address::check(shared, roles, stream.is_encrypted(), address, names).await?;
+            authenticate(shared, stream, (channel, address), &user, &account, out).await?
         }
     };
     if !role.can_log_in {

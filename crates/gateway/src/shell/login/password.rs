@@ -1,7 +1,6 @@
 //! The SCRAM exchange.
 
-use std::net::IpAddr;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use interlock_wire::backend::Authentication;
 use interlock_wire::scram::{self, Channel, Exchange};
@@ -19,14 +18,15 @@ const SASL_BYTES_MAX: usize = 1024;
 pub(super) async fn authenticate<'a>(
     shared: &Shared,
     stream: &mut Stream,
-    (channel, address): (Channel<'_>, Option<SocketAddr>),
+    (channel, address): (Channel<'_>, SocketAddr),
     user: &str,
     account: &'a Account,
     out: &mut Vec<u8>,
 ) -> Result<&'a Role, Failure> {
-    let outcome = exchange(stream, channel, user, account, out).await;
+    let turns = (&shared.challenges, address.ip().to_canonical());
+    let outcome = exchange(stream, turns, channel, user, account, out).await;
     if matches!(&outcome, Err(Failure::Refused(error)) if &*error.sqlstate == "28P01") {
-        let line = shared.wrong_passwords.lock().line(user, address, now());
+        let line = shared.wrong_passwords.lock().line(user, Some(address), now());
         line.inspect(|line| tracing::warn!("{line}"));
     }
     outcome

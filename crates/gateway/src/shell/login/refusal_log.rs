@@ -13,8 +13,11 @@ const LINES_PER_MINUTE_MAX: u32 = 300;
 static REFUSED: Mutex<(u64, u32)> = Mutex::new((0, 0));
 
 /// Logs a refusal. One that sends the client on to another member is routine, and is left out.
+/// So is a wrong password, which has [a line of its own](super::WrongPasswords).
 pub fn write(address: Option<SocketAddr>, error: &Diagnostic) {
-    let Some(address) = address.filter(|_| &*error.sqlstate != "57P03") else { return };
+    let Some(address) = address.filter(|_| !matches!(&*error.sqlstate, "57P03" | "28P01")) else {
+        return;
+    };
     let (minute, mut refused) = (now().as_secs() / 60, REFUSED.lock());
     let earlier = if refused.0 == minute { refused.1 } else { 0 };
     *refused = (minute, earlier.saturating_add(1));

@@ -59,22 +59,14 @@ pub(super) async fn open_session(
         return Ok(opened);
     }
     let mut calls = Vec::new();
-<<<<<<< HEAD
     let blank = Adoption {
         write_locks: <_>::default(),
         is_another_client: true,
         state: Some(&[]),
         begun: None,
+        lane: None,
     };
     backend.put_adoption(&mut calls, blank);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    backend.put_adoption(&mut calls, Adoption { write_locks: <_>::default(), state: Some(&[]) });
-=======
-    backend.put_adoption(
-        &mut calls,
-        Adoption { lane: None, write_locks: <_>::default(), state: Some(&[]) },
-    );
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     put_function_call(&mut calls, OPEN_SESSION_OID, startup.encoded_pairs());
     backend.session = None;
     lease.socket.exchange(&calls, 2, &mut backend).await.map_err(failed)?;
