@@ -33,14 +33,13 @@ impl LockFinder {
         let locks_writes = locking == Locking::StepByStep;
         for at in 0..log::with(|log| log.new_entries().len()) {
             let entry = log::with(|log| log.new_entries()[at]);
-            let (is_selected, is_old) = match entry.action {
-                Action::Wrote { old, .. } => (false, old.is_some()),
-                Action::Locked { is_check, .. } => (!is_check, false),
+            let is_selected = match entry.action {
+                Action::Wrote { .. } => false,
+                Action::Locked { is_check, .. } => !is_check,
                 _ => continue,
             };
-            needs.has_old_rows |= is_old;
             if locks_writes || is_selected {
-                self.add(entry, locking != Locking::Optimistic, needs);
+                self.add(entry, needs);
             }
         }
         needs.selects = SELECTS.get();
@@ -49,7 +48,7 @@ impl LockFinder {
             unsafe { (pg_sys::StatementTimeout as u32, pg_sys::LockTimeout as u32) };
     }
 
-    fn add(&mut self, entry: Entry, shares_table: bool, needs: &mut Needs) {
+    fn add(&mut self, entry: Entry, needs: &mut Needs) {
         let Self { old, new, claims, scratch } = self;
         let open = catalog::open(entry.relation, pg_sys::NoLock);
         let (relation, precision) = (open.as_ptr(), Precision::ByOverlap);
@@ -67,7 +66,7 @@ impl LockFinder {
             let indexes = &mut OpenIndexes::new(relation, pg_sys::AccessShareLock);
             let mut claimant =
                 Claimant { table, precision, is_at_cut: false, indexes, claims, scratch };
-            let locks = locks_of(operation, &mut claimant, shares_table);
+            let locks = locks_of(operation, &mut claimant);
             for lock in locks.into_iter().map(|it| (table.key, it)) {
                 if !needs.locks.contains(&lock) {
                     needs.locks.push(lock);

@@ -258,7 +258,7 @@ unsafe fn queue_deferred_checks(
 
 unsafe fn add_entries(relation: Relation, slot: *mut TupleTableSlot) {
     use pg_sys::IndexUniqueCheck::{UNIQUE_CHECK_EXISTING, UNIQUE_CHECK_NO, UNIQUE_CHECK_PARTIAL};
-    let holds_values = isolation::is_locking() && !locks::unlocked::is_skipping();
+    let holds_values = isolation::is_locking();
     // SAFETY: the slot holds the version that was just written, and a lane writes only tables with B-trees.
     unsafe {
         let (table, mut row) = (Table::of(relation), Tuple::default());

@@ -119,6 +119,10 @@ impl Buffered for [Entry] {
         })
     }
 
+    fn is_own(&self, version: Place) -> bool {
+        log::is_own(tid_of(version))
+    }
+
     unsafe fn read(
         &self,
         relation: pg_sys::Relation,

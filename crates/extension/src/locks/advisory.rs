@@ -153,12 +153,8 @@ impl Lock {
             refuse("cannot take an advisory lock outside a client's session", "Remove the call.");
         }
         crate::capture::convoy::refuse_at_once();
-<<<<<<< HEAD:crates/extension/src/session/advisory.rs
         locks::owed::end_streak();
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/session/advisory.rs
-=======
         crate::pg::databases::require_access_to_own();
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/advisory.rs
         let statement = Some(statement_start());
         if LOCKING_STATEMENT.with(|known| std::mem::replace(known, statement)) != statement {
             SESSION_LOCKS.with(|held| held.values_mut().for_each(|it| it.count_before = it.count));

@@ -302,14 +302,6 @@ fn process_of(pid: i32) -> Option<&'static pg_sys::PGPROC> {
 fn is_clients(pid: i32) -> bool {
     let system_role = process_of(deputy::pid()).map(|it| it.roleId);
     process_of(pid).is_some_and(|it| {
-<<<<<<< HEAD
         is_ordinary_backend(it) && it.roleId != Oid::INVALID && Some(it.roleId) != system_role
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        !it.isBackgroundWorker && it.roleId != Oid::INVALID && Some(it.roleId) != system_role
-=======
-        compat::is_regular_backend(it)
-            && it.roleId != Oid::INVALID
-            && Some(it.roleId) != system_role
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     })
 }

@@ -9,31 +9,15 @@ use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, SubTransactionId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-<<<<<<< HEAD
 use super::twins;
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use super::{owed, twins, unguarded, unlocked};
-=======
-use super::{owed, spare, twins, unguarded, unlocked};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::capture::convoy;
 use crate::data::position;
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
 use crate::pg::settings::threshold;
 
-<<<<<<< HEAD
 /// In the order in which they were granted.
 static HELD: Local<IndexMap<Lock, Granted, FxBuildHasher>> =
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// In the order in which they were granted, each with the subtransaction that asked. The member's
-/// share of the lock table bounds it.
-static HELD: Local<IndexMap<Lock, SubTransactionId, FxBuildHasher>> =
-=======
-/// In the order in which they were granted, each with the subtransaction that asked and its request. The member's
-/// share of the lock table bounds it.
-static HELD: Local<IndexMap<Lock, (SubTransactionId, u64), FxBuildHasher>> =
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     Local::new(IndexMap::with_hasher(FxBuildHasher));
 
 struct Granted {
@@ -78,11 +62,6 @@ pub enum Outcome {
 
 pub fn count() -> usize {
     COUNT.get()
-}
-
-/// The locks that it holds, in the order of their grants.
-pub fn all() -> Vec<Lock> {
-    HELD.with(|held| held.keys().copied().collect())
 }
 
 /// Like [`count`], without those of `SELECT ... FOR`.
@@ -169,7 +148,6 @@ pub fn covers(lock: Lock) -> bool {
 }
 
 /// Asks for those of `locks` that it lacks, in order. Afterwards `locks` holds only those.
-<<<<<<< HEAD
 pub fn acquire(table: Key, locks: &mut Vec<Lock>, may_wait: bool) -> Outcome {
     acquire_within(table, locks, may_wait, super::timeout())
 }
@@ -195,79 +173,7 @@ pub fn acquire_within(
             }
             return Outcome::Refused;
         }
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-pub fn acquire(locks: &mut Vec<Lock>, may_wait: bool) -> Outcome {
-    locks.retain(|&lock| !covers(lock));
-    let mut outcome = Outcome::Unasked;
-    for locks in locks.chunks(LOCKS_PER_REQUEST_MAX) {
-        let skip = WaitPolicy::Skip { granted_max: locks.len() as u32 };
-        // A convoy that waited with its earlier riders' locks could deadlock where no rider would.
-        let policy = if may_wait && !convoy::is_following() { WaitPolicy::Block } else { skip };
-        let Ok(grant) = super::acquire(locks, policy) else {
-            unlocked::note_limit();
-            unguarded::note_refusal();
-            break;
-        };
-        add(locks, &grant);
-        if grant.granted.len() < locks.len() {
-            if may_wait {
-                fail(ERRCODE_LOCK_NOT_AVAILABLE, "cannot wait for a lock within a convoy");
-            }
-            return Outcome::Refused;
-        }
-=======
-/// They are on rows and values of these `tables`.
-pub fn acquire(tables: &[Key], locks: &mut Vec<Lock>, may_wait: bool) -> Outcome {
-    acquire_with(tables, locks, may_wait, |_, _| {})
-}
-
-/// Like [`acquire`]. If it has to ask, `add_next` may append further locks, and their tables. Those are
-/// taken as far as they are free, and become [`spare`].
-pub fn acquire_with(
-    tables: &[Key],
-    locks: &mut Vec<Lock>,
-    may_wait: bool,
-    add_next: impl Fn(&mut Vec<Key>, &mut Vec<Lock>),
-) -> Outcome {
-    let before = count();
-    locks.retain(|&lock| {
-        !covers(lock) && spare::take(lock).map(|request| note(lock, request)).is_none()
-    });
-    let mut outcome = if count() > before { Outcome::Granted } else { Outcome::Unasked };
-    // A convoy that waited with its earlier riders' locks could deadlock where no rider would.
-    let can_wait = may_wait && !convoy::is_following();
-    let mut missing = &locks[..];
-    while let Some(own) = missing.chunks(LOCKS_PER_REQUEST_MAX).next() {
-        let (mut tables, mut asked, has_spares) = (tables.to_vec(), own.to_vec(), spare::has_any());
-        if !has_spares {
-            add_next(&mut tables, &mut asked);
-        }
-        let policy = match (can_wait, asked.len() > own.len()) {
-            (false, false) => WaitPolicy::Skip { granted_max: own.len() as u32 },
-            (true, false) if !has_spares => WaitPolicy::Block,
-            (true, true) => WaitPolicy::WhileFree { waited_for: own.len() as u32 },
-            _ => WaitPolicy::WhileFree { waited_for: 0 },
-        };
-        let Ok(mut grant) = super::acquire_in(&tables, &asked, policy) else {
-            unlocked::note_limit();
-            unguarded::note_refusal();
-            break;
-        };
-        let next = grant.granted.extract_if(.., |at| *at as usize >= own.len());
-        spare::add(next.map(|at| asked[at as usize]));
-        add(own, &grant);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         outcome = Outcome::Granted;
-        missing = &missing[grant.granted.len()..];
-        if grant.granted.len() < own.len() {
-            match (can_wait, may_wait) {
-                (true, _) => spare::give_back(),
-                (false, true) => {
-                    fail(ERRCODE_LOCK_NOT_AVAILABLE, "cannot wait for a lock within a convoy")
-                }
-                (false, false) => return Outcome::Refused,
-            }
-        }
     }
     outcome
 }
@@ -275,18 +181,11 @@ pub fn acquire_with(
 /// Takes the first of `locks` that is free, and returns its index.
 pub fn acquire_first_free(table: Key, locks: &[Lock]) -> Option<usize> {
     let policy = WaitPolicy::FirstFree { seen: position::newest() };
-<<<<<<< HEAD
     let grant = super::acquire_rows(table, locks, policy, super::timeout());
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    let grant = super::acquire(locks, policy).ok()?;
-=======
-    let grant = super::acquire_in(&[table], locks, policy).ok()?;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     add(locks, &grant);
     grant.granted.first().map(|&at| at as usize)
 }
 
-<<<<<<< HEAD
 /// Locks that were granted together, and are the last that the transaction has got.
 pub struct Batch {
     table: Key,
@@ -322,82 +221,33 @@ impl Batch {
         truncate(self.held_before + count);
         super::release_request(self.request);
     }
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// Locks that were granted together, and are the last that the transaction has got.
-pub struct Batch {
-    locks: Vec<Lock>,
-    held_before: usize,
-    request: u64,
-}
-
-impl Batch {
-    /// Takes all of `locks` or none, without waiting. The transaction has none of them yet.
-    pub fn acquire(locks: Vec<Lock>) -> Option<Self> {
-        let held_before = count();
-        let grant = super::acquire(&locks, WaitPolicy::AllOrNone).ok()?;
-        add(&locks, &grant);
-        (!grant.granted.is_empty()).then(|| Self { locks, held_before, request: super::last_ask() })
-    }
-
-    /// Gives back all but the first. Locks end by their request, so those are asked for again.
-    pub fn keep_first(self, count: usize) {
-        if count == 0 || super::acquire(&self.locks[..count], WaitPolicy::Block).is_ok() {
-            truncate(self.held_before + count);
-            super::release_request(self.request);
-        }
-    }
-=======
-/// Asks for `locks` without waiting, and returns the indexes of those that are now [`spare`], unless it could not ask.
-pub fn acquire_spares(tables: &[Key], locks: &[Lock], policy: WaitPolicy) -> Option<Vec<u32>> {
-    let mut grant = super::acquire_in(tables, locks, policy).ok()?;
-    let granted = std::mem::take(&mut grant.granted);
-    spare::add(granted.iter().map(|&at| locks[at as usize]));
-    add(&[], &grant);
-    Some(granted)
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// Notes what a request for `locks` has got.
 pub fn add(locks: &[Lock], grant: &Grant) {
-    LAST_CONFLICT.with(|last| *last = grant.last_conflict.max(*last));
-    grant.granted.iter().for_each(|&at| note(locks[at as usize], super::last_request()));
-    owed::check_reads(locks, grant.released);
-}
-
-fn note(lock: Lock, request: u64) {
-    // SAFETY: a transaction is running.
-<<<<<<< HEAD
-    let asker = unsafe { pg_sys::GetCurrentSubTransactionId() };
     LAST_RELEASE.with(|last| *last = grant.released.max(*last));
     LAST_CONFLICT.with(|last| *last = grant.last_conflict.max(*last));
+    note(grant.granted.iter().map(|&at| locks[at as usize]));
+}
+
+/// Notes the locks that the transaction got in a lane, where any visible commit may have been a rival's.
+pub fn add_inherited(locks: &[Lock]) {
+    LAST_CONFLICT.set(position::visible());
+    note(locks.iter().copied());
+}
+
+fn note(locks: impl Iterator<Item = Lock>) {
+    // SAFETY: a transaction is running.
+    let asker = unsafe { pg_sys::GetCurrentSubTransactionId() };
     HELD.with(|held| {
-        for &at in &grant.granted {
-            held.entry(locks[at as usize]).or_insert_with(|| Granted {
+        for lock in locks {
+            held.entry(lock).or_insert_with(|| Granted {
                 asker,
                 at: position::visible(),
                 ordinal: COUNT.with(|it| std::mem::replace(it, *it + 1)),
             });
         }
     });
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
-    LAST_CONFLICT.with(|last| *last = grant.last_conflict.max(*last));
-    HELD.with(|held| {
-        for &at in &grant.granted {
-            held.entry(locks[at as usize]).or_insert(subtransaction);
-        }
-    });
-    owed::check_reads(locks, grant.released);
-=======
-    let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
-    HELD.with(|held| _ = held.entry(lock).or_insert((subtransaction, request)));
-}
-
-/// Notes locks whose grants another has seen. Their last conflicts are visible.
-pub fn add_inherited(locks: &[Lock], request: u64) {
-    LAST_CONFLICT.set(position::visible());
-    locks.iter().for_each(|&lock| note(lock, request));
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 pub fn mark() -> Mark {
@@ -414,12 +264,6 @@ pub fn release_since(mark: Mark) {
     twins::release_since(mark.held);
     let mark = std::cmp::max_by_key(KEPT.get(), mark, |it| it.last_ask);
     if count() > mark.held {
-        let were_spare = HELD.with(|held| {
-            let since = held[mark.held..].iter().map(|(&lock, &(_, request))| (request, lock));
-            since.filter(|it| it.0 <= mark.last_ask).collect::<Vec<_>>()
-        });
-        were_spare.into_iter().for_each(|(request, lock)| super::give_back(request, vec![lock]));
-        spare::give_back();
         truncate(mark.held);
         super::release_after(mark.last_ask);
     }
@@ -427,16 +271,10 @@ pub fn release_since(mark: Mark) {
 
 /// Forgets the locks that end with this subtransaction, or with the transaction if it is 0.
 pub fn roll_back_to(subtransaction: SubTransactionId) {
-<<<<<<< HEAD
     truncate(HELD.with(|held| {
         let kept = held.partition_point(|_, it| it.asker < subtransaction);
         kept.checked_sub(1).map_or(0, |last| held[last].ordinal + 1)
     }));
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    truncate(HELD.with(|held| held.partition_point(|_, &asker| asker < subtransaction)));
-=======
-    truncate(HELD.with(|held| held.partition_point(|_, &(asker, _)| asker < subtransaction)));
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     HELD.with(|held| {
         if subtransaction == 0 {
             held.shrink_to(LOCKS_PER_REQUEST_MAX);

@@ -107,7 +107,7 @@ pub fn add_claims() {
     for lock in CLAIMS.with(std::mem::take) {
         if crate::pg::isolation::is_read_committed() {
             // Its statements saw the earlier holders' commits, and a lost lock fails it anyway.
-            transaction::claim_from(Position::FUTURE_RESERVED, lock, "pg_locks");
+            transaction::claim_from(Position::FUTURE, lock, "pg_locks");
         } else {
             transaction::claim(lock, "pg_locks");
         }

@@ -17,7 +17,6 @@ pub mod owed;
 pub mod patience;
 pub mod pings;
 mod queues;
-pub mod spare;
 pub mod subjects;
 pub mod tables;
 pub mod twins;
@@ -33,14 +32,13 @@ use std::time::Duration;
 
 use interlock_link::{
     Grant, LOCK_SOCKET_NAME, Lock, LockAnswer, LockAsk, LockListing, LockMode, LockRefusal,
-    LockRelease, LockRequest, LockReturn, LockScope, Report, WaitPolicy,
+    LockRelease, LockRequest, LockScope, Report, WaitPolicy,
 };
 use interlock_writeset::{HeldLocks, Key, LockOwner, Registration, codec};
 use pgrx::PgSqlErrorCode::*;
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{ereport, pg_sys};
 
-use crate::capture::transaction::statement;
 use crate::pg::backend::{Local, message_start, now};
 use crate::pg::compat::wait_for_socket;
 use crate::pg::error::{fail, fail_with, raise};
@@ -63,8 +61,6 @@ struct State {
     last_ask: u64,
     /// The registration under which the locks that it holds were granted.
     registration: Option<Registration>,
-    /// None of them goes to another before this time.
-    leased_until: Duration,
     /// For each subtransaction that has asked for locks, its first request. Both ascend.
     first_requests: Vec<(pg_sys::SubTransactionId, u64)>,
     has_advisory_locks: bool,
@@ -91,7 +87,6 @@ static STATE: Local<State> = Local::new(State {
     serial: None,
     last_ask: 0,
     registration: None,
-    leased_until: Duration::ZERO,
     first_requests: Vec::new(),
     has_advisory_locks: false,
     message: (0, 0),
@@ -107,12 +102,7 @@ static STATE: Local<State> = Local::new(State {
 /// Takes locks for the transaction, at the cost of a round trip even if it has them already. It
 /// serves interrupts, and raises PostgreSQL's errors for `lock_timeout` and for a deadlock.
 pub fn acquire(locks: &[Lock], policy: WaitPolicy) -> Grant {
-    acquire_in(&[], locks, policy)
-}
-
-/// Like [`acquire`], for rows and values of these tables.
-fn acquire_in(tables: &[Key], locks: &[Lock], policy: WaitPolicy) -> Result<Grant, TableFull> {
-    let (number, grant) = request(tables, locks, LockScope::Transaction, policy);
+    let (number, grant) = request(locks, LockScope::Transaction, policy);
     note_grant(locks, number, &grant);
     grant
 }
@@ -132,8 +122,8 @@ fn acquire_rows(
 
 /// Like [`acquire`], for a lock that the transaction can do without. It gives up after `patience`,
 /// and rather than deadlock.
-pub fn acquire_within(lock: Lock, patience: Duration) -> Option<Grant> {
-    match try_request(&[], &[lock], LockScope::Transaction, WaitPolicy::Block, Some(patience)) {
+fn acquire_within(lock: Lock, patience: Duration) -> Option<Grant> {
+    match try_request(&[lock], LockScope::Transaction, WaitPolicy::Block, Some(patience)) {
         Ok((number, grant)) => {
             note_grant(&[lock], number, &grant);
             Some(grant)
@@ -154,7 +144,7 @@ pub fn inherit(from: HeldLocks) {
         state.registration = Some(from.registration);
     });
     match ask(&LockAsk::Inherit { from, to, number }) {
-        LockAnswer::Inherited(locks) => held::add_inherited(&locks, number),
+        LockAnswer::Inherited(locks) => held::add_inherited(&locks),
         answer => unreachable!("asked for a lane's locks and got {answer:?}"),
     }
 }
@@ -191,16 +181,6 @@ fn release_after(ask: u64) {
 /// Gives back, unused, what one request has got.
 fn release_request(number: u64) {
     STATE.with(|state| state.release(LockScope::Transaction, number..=number, false));
-}
-
-/// Gives back, unused, some of what one request has got.
-fn give_back(request: u64, locks: Vec<Lock>) {
-    STATE.with(|state| {
-        if state.connection.is_some() && !locks.is_empty() {
-            let unused = LockReturn { owner: state.owner(), request, locks };
-            state.unconfirmed = state.send(&LockAsk::Return(unused)).ok();
-        }
-    });
 }
 
 /// Tells the gateway of a wait for a row, so that its writers can queue before their snapshots.
@@ -254,7 +234,7 @@ fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
 
 /// Like [`acquire`], for the session. Returns the number by which a granted lock is released.
 pub fn acquire_for_session(lock: Lock, policy: WaitPolicy) -> Option<(u64, Grant)> {
-    let (number, grant) = request(&[], &[lock], LockScope::Session, policy);
+    let (number, grant) = request(&[lock], LockScope::Session, policy);
     STATE.with(|state| state.session_requests += grant.granted.len());
     (!grant.granted.is_empty()).then_some((number, grant))
 }
@@ -268,7 +248,6 @@ pub fn release_for_session(number: u64) {
     });
 }
 
-<<<<<<< HEAD
 fn request(locks: &[Lock], scope: LockScope, policy: WaitPolicy) -> (u64, Grant) {
     request_in_time(None, locks, scope, policy, timeout())
         .unwrap_or_else(|refusal| raise_refusal(refusal))
@@ -278,16 +257,9 @@ fn request(locks: &[Lock], scope: LockScope, policy: WaitPolicy) -> (u64, Grant)
 /// the way to the manager, so a request whose time is up still gets its locks if all are free.
 fn request_in_time(
     table: Option<Key>,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-fn request(
-=======
-fn request(
-    tables: &[Key],
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     locks: &[Lock],
     scope: LockScope,
     policy: WaitPolicy,
-<<<<<<< HEAD
     timeout: Option<Duration>,
 ) -> Result<(u64, Grant), LockRefusal> {
     let ask = |policy, timeout| try_request_in(table, locks, scope, policy, timeout);
@@ -297,23 +269,9 @@ fn request(
             .ok_or(LockRefusal::TimedOut),
         result => result,
     }
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-) -> Result<(u64, Grant), TableFull> {
-    try_request(locks, scope, policy, timeout()).map_err(|refusal| match refusal {
-        LockRefusal::TableFull => TableFull,
-        refusal => raise_refusal(refusal),
-    })
-=======
-) -> Result<(u64, Grant), TableFull> {
-    try_request(tables, locks, scope, policy, timeout()).map_err(|refusal| match refusal {
-        LockRefusal::TableFull => TableFull,
-        refusal => raise_refusal(refusal),
-    })
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 fn try_request(
-    tables: &[Key],
     locks: &[Lock],
     scope: LockScope,
     policy: WaitPolicy,
@@ -356,24 +314,10 @@ fn request_once(
         }
     }
 
-<<<<<<< HEAD
     let is_for_commit = table.is_some() && crate::capture::transaction::statement::is_at_commit();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-    if policy == WaitPolicy::Block {
-        spare::give_back();
-    }
-    let (tables, is_at_commit) = (tables.to_vec(), statement::is_at_commit());
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     let sent = STATE.with(|state| {
         let (owner, number, locks) = (state.owner(), state.last_ask + 1, locks.to_vec());
-<<<<<<< HEAD
         let request = LockRequest { owner, number, scope, policy, locks, table, is_for_commit };
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let request = LockRequest { owner, number, scope, policy, locks };
-=======
-        let request = LockRequest { owner, number, scope, policy, locks, tables, is_at_commit };
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         if state.message.0 != message_start() {
             state.message = (message_start(), number);
         }
@@ -391,9 +335,7 @@ fn request_once(
         if !state.holds_any() {
             state.registration = Some(grant.registration);
         }
-        let is_lost = state.registration != Some(grant.registration);
-        state.leased_until = if is_lost { Duration::ZERO } else { grant.leased_until };
-        is_lost
+        state.registration != Some(grant.registration)
     });
     if is_lost {
         raise_lost();
@@ -426,6 +368,7 @@ fn raise_refusal(refusal: LockRefusal) -> ! {
         ),
         LockRefusal::Failed { sqlstate, message } => fail_with(&sqlstate, &message),
         LockRefusal::Lost => raise_lost(),
+        LockRefusal::LeaveLane => unreachable!("only the gateway asks for the locks of a lane"),
     }
 }
 
@@ -446,7 +389,6 @@ pub fn raise_lost() -> ! {
 fn lose_connection(error: io::Error) -> ! {
     let holds_any = STATE.with(|state| {
         (state.connection, state.registration) = (None, None);
-        state.leased_until = Duration::ZERO;
         state.holds_any()
     });
     if holds_any { raise_lost() } else { fail_to_reach_member(error) }
@@ -455,18 +397,14 @@ fn lose_connection(error: io::Error) -> ! {
 /// Raises an error if the group may have taken any of this backend's locks away. A client may act
 /// on a lock without writing, and takes a statement's success to mean that it still has it.
 ///
-/// Unless the check `is_exact`, it goes by the lease, or by as much of the log as the member has read. That is
+/// Unless the check `is_exact`, it goes by as much of the log as the member has read. That is
 /// enough after a barrier, and before a verdict.
 pub fn check_not_lost(is_exact: bool) {
-    while (is_exact || is_lease_over()) && is_any_lost(is_exact) {
+    while is_any_lost(is_exact) {
         if !patience::outlast_fault() {
             raise_lost();
         }
     }
-}
-
-fn is_lease_over() -> bool {
-    STATE.with(|state| state.holds_any() && state.leased_until <= now())
 }
 
 fn is_any_lost(is_exact: bool) -> bool {
@@ -479,15 +417,9 @@ fn is_any_lost(is_exact: bool) -> bool {
     };
     let Some((sent, granted_under)) = STATE.with(ask) else { return false };
     let answer = wait_for_answer(sent.unwrap_or_else(|error| lose_connection(error)));
-    let lease = match answer {
-        LockAnswer::Registration(lease) => lease.filter(|it| Some(it.0) == granted_under),
-        _ => None,
-    };
-    STATE.with(|state| state.leased_until = lease.map_or(Duration::ZERO, |it| it.1));
-    lease.is_none()
+    granted_under.is_none() || answer != LockAnswer::Registration(granted_under)
 }
 
-<<<<<<< HEAD
 /// Has the next statement check the locks, though it is part of the same message.
 pub fn doubt() {
     STATE.with(|state| state.checked_in = 0);
@@ -495,20 +427,11 @@ pub fn doubt() {
 
 /// Checks the locks, unless that has been done in this message with no [`doubt`] since. A convoy's
 /// riders hear nothing before its verdict.
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// Checks the locks that are older than the client's message, once for each message. A convoy's
-/// riders hear nothing before its verdict.
-=======
-/// Checks the locks that are older than the client's message, once for each message, unless they are leased.
-/// A convoy's riders hear nothing before its verdict.
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub fn before_statement(has_passed_barrier: bool) {
     if STATE.with(|state| state.checked_in != message_start())
         && !crate::capture::convoy::is_running()
     {
-        if is_lease_over() {
-            check_not_lost(!has_passed_barrier);
-        }
+        check_not_lost(!has_passed_barrier);
         STATE.with(|state| state.checked_in = message_start());
     }
 }
@@ -542,14 +465,13 @@ pub fn ask(ask: &LockAsk) -> LockAnswer {
     }
 }
 
-<<<<<<< HEAD
 /// Like [`ask`], but returns a refusal.
 pub fn try_ask(ask: &LockAsk) -> LockAnswer {
     confirm_releases();
     let sent = STATE.with(|state| state.send(ask));
     wait_for_answer(sent.unwrap_or_else(|error| lose_connection(error)))
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
+}
+
 /// Like [`ask`], but does not wait. Returns the ask's number, and the socket on which the answer will come.
 pub fn post(ask: &LockAsk) -> io::Result<(u64, i32)> {
     STATE.with(|state| {
@@ -563,7 +485,6 @@ pub fn poll_answer(number: u64) -> io::Result<Option<LockAnswer>> {
     STATE
         .with(|state| state.receive(number).inspect_err(|_| state.connection = None))
         .map(Result::ok)
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// The session's `lock_timeout`.
@@ -590,11 +511,6 @@ pub fn held() -> Option<HeldLocks> {
     held.map(|held| held.unwrap_or_else(|| raise_lost()))
 }
 
-/// Whether the transaction has locks, and has not left them to a write set.
-pub fn has_any() -> bool {
-    STATE.with(|state| !state.first_requests.is_empty())
-}
-
 /// Leaves the transaction's locks to its write set.
 pub fn handed_off() {
     STATE.with(|state| {
@@ -607,14 +523,6 @@ pub fn handed_off() {
 
 /// Forgets the locks that were taken since this subtransaction began. [`send_releases`] must follow.
 pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
-<<<<<<< HEAD
-    heap::roll_back_to(subtransaction);
-    pages::forget();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    heap::forget_speculation();
-    pages::forget();
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     first_writer::roll_back_to(subtransaction);
     audit::roll_back_to(subtransaction);
     owed::roll_back_to(subtransaction);
@@ -651,25 +559,11 @@ pub fn send_releases() {
 pub fn end() {
     roll_back_to(0);
     missed_tables::end();
-<<<<<<< HEAD
     patience::end();
-    rows::end();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    rows::end();
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     twins::end();
     unlocked::end();
     values::end();
-<<<<<<< HEAD
     late_barrier::end();
-    twin_search::end();
-    rerun::end_transaction();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    twin_search::end();
-    rerun::end_transaction();
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     STATE.with(|state| {
         state.has_advisory_locks = false;
         state.serial.take_if(|_| state.session_requests == 0);
@@ -826,5 +720,6 @@ impl Connection {
 pub fn begin_wait_for_workers() -> Option<Key> {
     let key = Key::from_hash(crate::pg::backend::random());
     let lock = Lock { key, mode: LockMode::Running };
-    acquire(&[lock], WaitPolicy::Block).is_ok().then_some(key)
+    acquire(&[lock], WaitPolicy::Block);
+    Some(key)
 }

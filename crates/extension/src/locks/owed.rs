@@ -14,12 +14,7 @@ use super::{first_writer, held};
 use crate::capture::transaction::snapshot;
 use crate::data::table::Table;
 use crate::pg::backend::Local;
-<<<<<<< HEAD
-use crate::pg::{catalog, isolation};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-use crate::pg::lock_queue;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+use crate::pg::{catalog, isolation, lock_queue};
 
 /// What the operations of one subtransaction in one table have gone ahead without.
 #[derive(Clone)]
@@ -103,44 +98,13 @@ pub fn is_debtor(xid: pg_sys::TransactionId) -> bool {
         && lock_queue::is_held(&sign_of(unsafe { pg_sys::SubTransGetTopmostTransaction(xid) }))
 }
 
-pub fn has_debts() -> bool {
-    COUNT.get() > 0
-}
-
 /// Waits for the locks that are owed, and raises `40001` if a rival has got in before them. Those of outer
 /// subtransactions also stay owed, since a rollback of this one would release them.
 pub fn settle() {
-<<<<<<< HEAD
     for at in 0..DEBTS.with(|debts| debts.len()) {
         let Debt { table, mut locks, claims, .. } = DEBTS.with(|debts| debts[at].clone());
         held::acquire(table.key, &mut locks, true);
         held::keep_all();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    if DEBTS.with(|debts| debts.is_empty()) {
-        return;
-    }
-    let subtransaction = running_subtransaction();
-    let mut locks = DEBTS.with(|debts| {
-        let due = debts.iter().filter(|it| it.subtransaction >= subtransaction);
-        due.flat_map(|it| &it.locks).copied().collect()
-    });
-    held::acquire(&mut locks, true);
-    for Debt { table, claims, .. } in take_from(subtransaction) {
-=======
-    if DEBTS.with(|debts| debts.is_empty()) {
-        return;
-    }
-    let subtransaction = running_subtransaction();
-    let (tables, mut locks): (Vec<_>, _) = DEBTS.with(|debts| {
-        let due = debts.iter().filter(|it| it.subtransaction >= subtransaction);
-        (
-            due.clone().map(|it| it.table.key).collect(),
-            due.flat_map(|it| &it.locks).copied().collect(),
-        )
-    });
-    held::acquire(&tables, &mut locks, true);
-    for Debt { table, claims, .. } in take_from(subtransaction) {
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         first_writer::check_granted(&table, claims);
         first_writer::check();
     }

@@ -47,8 +47,6 @@ unsafe extern "C-unwind" fn putmessage(kind: c_char, body: *const c_char, length
         }
         if kind as u8 == READY_FOR_QUERY {
             WHEN_READY.get()();
-            // A portal whose client has heard of it keeps its snapshot.
-            super::rerun::forgo();
         }
         let status =
             (*SOCKET.get()).putmessage.expect("every connection has one")(kind, body, length);

@@ -42,14 +42,8 @@ impl TableLock {
         let stops_draws = (pg_sys::ShareLock..pg_sys::ExclusiveLock).contains(&self.mode)
             && Class::of(self.table).is_some_and(|it| it.is(pg_sys::RELKIND_SEQUENCE));
         let mode = if stops_draws { pg_sys::ExclusiveLock } else { self.mode };
-<<<<<<< HEAD
         let mode = if self.is_for_rows { TableMode::AllRows } else { table_mode(mode) };
         Lock { key: self.key, mode: kind(mode) }
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        Lock { key: self.key, mode: kind(table_mode(self.mode)) }
-=======
-        Lock { key: self.key, mode: kind(table_mode(mode)) }
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 
     fn covers(self, other: Self) -> bool {
@@ -112,13 +106,7 @@ pub fn lock(locks: &[TableLock], purpose: Purpose, may_wait: bool) -> bool {
     });
     let has_waited = !strong.is_empty()
         && super::while_awaiting_table(|| {
-<<<<<<< HEAD
             commit_timer::limit(|| lock_everywhere(&strong, purpose, Awaited::All, may_wait))
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        && super::while_awaiting_table(|| lock_everywhere(&strong, purpose, may_wait));
-=======
-            lock_everywhere(&strong, purpose, Awaited::All, may_wait)
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         });
     take(&weak, LockMode::Table, may_wait) || has_waited
 }
@@ -282,7 +270,7 @@ fn ask(
     policy: WaitPolicy,
     timeout: Option<Duration>,
 ) -> Result<(u64, Grant), LockRefusal> {
-    let (number, grant) = super::try_request(&[], locks, LockScope::Transaction, policy, timeout)?;
+    let (number, grant) = super::try_request(locks, LockScope::Transaction, policy, timeout)?;
     super::note_grant(locks, number, &grant);
     Ok((number, grant))
 }

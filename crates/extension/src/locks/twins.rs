@@ -206,20 +206,11 @@ pub fn claim_sets() {
         sets.sort_unstable_by_key(|&(table, lock)| (table, lock.key));
         locks.append(&mut sets);
     }
-<<<<<<< HEAD
     for run in locks.chunk_by(|one, other| one.0 == other.0) {
         let locks = &mut run.iter().map(|it| it.1).collect();
         // A convoy cannot wait, and leaves it to the claims. PostgreSQL has no such wait, so `lock_timeout` does not count.
         held::acquire_within(run[0].0, locks, !convoy::is_following(), None);
     }
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    // A convoy cannot wait, and leaves it to the claims.
-    held::acquire(&mut locks, !convoy::is_following());
-=======
-    let tables: Vec<_> = deferred.iter().map(|it| it.0.key).collect();
-    // A convoy cannot wait, and leaves it to the claims.
-    held::acquire(&tables, &mut locks, !convoy::is_following());
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     for (table, claims) in deferred {
         transaction::add_claims_from(Some(position::visible()), &table, &claims);
     }

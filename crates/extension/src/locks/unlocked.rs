@@ -1,9 +1,11 @@
 //! The writes of an optimistic transaction take no locks in the group, and so yield to the holders
 //! of locks. See `README.md`.
 
-use interlock_link::Writes;
+use interlock_link::{Report, Writes};
 
+use crate::capture::convoy;
 use crate::pg::backend::Local;
+use crate::pg::link;
 use crate::pg::settings::{YIELD_TO_LOCKS, is_client};
 
 static HAS_WRITTEN: Local<bool> = Local::new(false);
@@ -21,12 +23,11 @@ pub fn end() {
     HAS_WRITTEN.set(false);
 }
 
-/// Like [`before_lasting_effect`], and also keeps the gateway from running the transaction again.
+/// Something is about to be done that no rollback undoes, so the gateway must not run the transaction again.
 pub fn before_outside_effect() {
     if is_client() {
         convoy::refuse_at_once();
-        crate::locks::unlocked::before_lasting_effect();
-        crate::pg::link::tell_gateway(&Report::Unrepeatable);
+        link::tell_gateway(&Report::Unrepeatable);
         link::flush();
     }
 }

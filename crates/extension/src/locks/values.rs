@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use interlock_changes::keys;
-use interlock_link::{Ask, Lock, LockMode};
+use interlock_link::{Lock, LockMode};
 use interlock_writeset::{Claim, Key, Position};
 use pgrx::pg_sys::{self, Datum, IndexUniqueCheck, Relation};
 use rustc_hash::{FxBuildHasher, FxHashSet};
@@ -15,8 +15,7 @@ use super::held::{self, Outcome};
 use crate::capture::transaction::read_committed;
 use crate::data::position;
 use crate::data::table::{Entry, Table, place_of};
-use crate::pg::backend::Local;
-use crate::pg::link;
+use crate::pg::backend::{Local, message_start};
 use crate::pg::settings::threshold;
 
 /// Past so many values that are put off, further ones are waited for at once.
@@ -44,37 +43,12 @@ pub fn is_deferrable(table: &Table, at: usize) -> bool {
 
 /// Takes those of `locks` that are free, and puts the others off. No row had their values when the
 /// position `looked_at` was visible.
-<<<<<<< HEAD
 pub fn acquire_or_put_off(table: &Table, mut locks: Vec<Lock>, looked_at: Position) -> Outcome {
     let mark = held::mark();
     let outcome = held::acquire(table.key, &mut locks, false);
     // A row may have such a value by now.
     if outcome != Outcome::Unasked && held::last_conflict() > looked_at {
         held::release_since(mark);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// Takes those of `locks` that are free, and puts the others off.
-pub fn acquire_or_put_off(locks: impl Iterator<Item = Lock>) -> Outcome {
-    let mut locks: Vec<_> = locks.collect();
-    let must_wait = PUT_OFF.with(|keys| keys.len() >= PUT_OFF_MAX);
-    let outcome = held::acquire(&mut locks, must_wait);
-    if outcome == Outcome::Refused {
-        let missing = locks.into_iter().filter(|&lock| !held::covers(lock));
-        PUT_OFF.with(|keys| keys.extend(missing.map(|lock| lock.key)));
-=======
-pub fn acquire_or_put_off(
-    table: &Table,
-    locks: impl Iterator<Item = Lock>,
-    looked_at: Position,
-) -> Outcome {
-    let (mut locks, mark) = (locks.collect(), held::mark());
-    let outcome = held::acquire(&[table.key], &mut locks, !has_room());
-    if has_room() {
-        // A row may have such a value by now.
-        if held::last_conflict() > looked_at {
-            held::release_since(mark);
-        }
-        locks.into_iter().for_each(put_off);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
     locks.into_iter().for_each(put_off);
     outcome
@@ -82,15 +56,7 @@ pub fn acquire_or_put_off(
 
 /// Whether further values may be put off.
 pub fn has_room() -> bool {
-<<<<<<< HEAD
     PUT_OFF.with(|keys| keys.len() < threshold(PUT_OFF_MAX))
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-/// Whether the transaction has written this value, and has yet to wait for it.
-pub fn is_put_off(key: Key) -> bool {
-    was_put_off(key) && !held::covers(lock_on(key))
-=======
-    PUT_OFF.with(|keys| keys.len() < PUT_OFF_MAX)
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 /// Leaves a value to its check, unless the transaction has its lock.
@@ -125,9 +91,9 @@ pub unsafe fn before_check(
     if check == IndexUniqueCheck::UNIQUE_CHECK_EXISTING {
         let outcome = held::acquire(table.key, &mut vec![lock_on(key)], true);
         // The check must not find a row whose delete has been acknowledged, and no `COMMIT` passes a barrier.
-        if outcome == Outcome::Granted || BARRIER_PASSED_IN.get() != super::message_start() {
+        if outcome == Outcome::Granted || BARRIER_PASSED_IN.get() != message_start() {
             super::patience::synchronize();
-            BARRIER_PASSED_IN.set(super::message_start());
+            BARRIER_PASSED_IN.set(message_start());
         }
         read_committed::claim_recent(&table, position::visible(), &[Claim::exclusive(key)]);
     }
@@ -180,31 +146,8 @@ unsafe fn deferrable_key(
             (entry.datums[at], entry.nulls[at]) = (*values.add(at), *nulls.add(at));
         }
         let known = table.indexes.iter().find(|it| it.oid == (*index).rd_id && it.has_exact_keys());
-<<<<<<< HEAD
         let key = known?.constraint.as_ref()?.key(&entry, &mut Vec::new())?;
         Some((table, key))
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let key = known.and_then(|it| it.constraint.as_ref()?.key(&entry, &mut Vec::new()));
-        (table, key)
-    };
-    let Some(key) = key.filter(|&key| was_put_off(key)) else { return false };
-    if check == IndexUniqueCheck::UNIQUE_CHECK_EXISTING {
-        held::acquire(&mut vec![lock_on(key)], true);
-        read_committed::claim(&table, position::visible(), &[Claim::exclusive(key)]);
-=======
-        let key = known.and_then(|it| it.constraint.as_ref()?.key(&entry, &mut Vec::new()));
-        (table, key)
-    };
-    let Some(key) = key.filter(|&key| was_put_off(key)) else { return false };
-    if check == IndexUniqueCheck::UNIQUE_CHECK_EXISTING {
-        held::acquire(&[table.key], &mut vec![lock_on(key)], true);
-        // The check must not find a row whose delete has been acknowledged, and no `COMMIT` passes a barrier.
-        if BARRIER_PASSED_IN.get() != crate::pg::backend::message_start() {
-            link::ask(&Ask::Synchronize);
-            BARRIER_PASSED_IN.set(crate::pg::backend::message_start());
-        }
-        read_committed::claim_recent(&table, position::visible(), &[Claim::exclusive(key)]);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 }
 
@@ -221,7 +164,7 @@ pub fn against_removals(value: Lock) -> Lock {
 /// Waits for those writers.
 pub fn await_removals(table: &Table, value: Lock) {
     let mark = held::mark();
-    held::acquire(table.key, &[], &mut vec![against_removals(value)], true);
+    held::acquire(table.key, &mut vec![against_removals(value)], true);
     held::release_since(mark);
 }
 
@@ -231,8 +174,14 @@ pub fn await_removals(table: &Table, value: Lock) {
 /// # Safety
 /// `index` is an open B-tree of `relation`, and `entry` is one for it.
 pub unsafe fn exists(relation: Relation, index: Relation, entry: &Entry) -> bool {
-    // SAFETY: as the caller promises.
-    unsafe { finds(relation, index, entry, &raw mut pg_sys::SnapshotSelfData, |_| true) }
+    // SAFETY: as the caller promises, and the registered snapshot is a copy.
+    unsafe {
+        let newest = pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot());
+        (*newest).curcid = pg_sys::CommandId::MAX;
+        let exists = finds(relation, index, entry, newest, |_| true);
+        pg_sys::UnregisterSnapshot(newest);
+        exists
+    }
 }
 
 /// Whether all rows with this entry, but the one at `own`, are uncommitted ones of transactions that
@@ -274,15 +223,7 @@ unsafe fn finds(
             (key.sk_argument, key.sk_flags) =
                 (entry.datums[at], if entry.nulls[at] { null as _ } else { 0 });
         }
-<<<<<<< HEAD
-        let (newest, count) =
-            (pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot()), keys.len() as _);
-        (*newest).curcid = pg_sys::CommandId::MAX;
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let (newest, count) = (&raw mut pg_sys::SnapshotSelfData, keys.len() as _);
-=======
         let count = keys.len() as _;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         let slot = pg_sys::table_slot_create(relation, std::ptr::null_mut());
         let scan = crate::pg::compat::begin_index_scan(relation, index, snapshot, keys.len());
         pg_sys::index_rescan(scan, keys.as_mut_ptr(), count, std::ptr::null_mut(), 0);
@@ -291,7 +232,6 @@ unsafe fn finds(
         let exists = std::iter::from_fn(next).any(counts);
         pg_sys::index_endscan(scan);
         pg_sys::ExecDropSingleTupleTableSlot(slot);
-        pg_sys::UnregisterSnapshot(newest);
         exists
     }
 }

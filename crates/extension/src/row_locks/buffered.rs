@@ -3,8 +3,7 @@
 
 use interlock_link::{Lock, LockMode};
 
-use super::rows::Intent;
-use super::value_locks::{Values, lock_value};
+use super::rows::{Intent, Values, lock_value};
 use crate::data::keys::Strength;
 use crate::data::table::Tuple;
 use crate::write_set::claimant::Claimant;
@@ -17,9 +16,8 @@ pub enum Buffered<'a> {
     Lock(&'a Tuple, Strength),
 }
 
-/// Returns them in the order in which to take them. That on the table is left out unless the
-/// transaction `locks_writes`.
-pub fn locks_of(operation: Buffered, claimant: &mut Claimant, locks_writes: bool) -> Values {
+/// Returns them in the order in which to take them.
+pub fn locks_of(operation: Buffered, claimant: &mut Claimant) -> Values {
     let (table, mut locks, mut changed) = (claimant.table, Values::default(), Vec::new());
     let indexes = || (0..table.indexes.len()).filter(|&at| table.indexes[at].constraint.is_some());
     let (old, intent, strength) = match operation {
@@ -45,7 +43,7 @@ pub fn locks_of(operation: Buffered, claimant: &mut Claimant, locks_writes: bool
             lock_value(claimant, at, new, &mut locks);
         }
     }
-    if locks_writes && strength > Strength::KeyShare {
+    if strength > Strength::KeyShare {
         locks.insert(Lock { key: table.key, mode: LockMode::TableShared });
     }
     locks

@@ -17,16 +17,15 @@ use pgrx::pg_sys::{
 
 use super::rows::{self, Attempt, Intent, OnDuplicate, Operation, Outcome, Suspended};
 use super::twin_search::TwinSearch;
-use super::{first_writer, late_barrier, local, rerun, upsert};
+use super::{local, pages, rerun, upsert};
 use crate::capture::rows::{is_replicated, kept_values};
 use crate::capture::transaction;
 use crate::data::keys::Strength;
 use crate::data::table::{self, Table, place_of};
-use crate::locks::{tables, unlocked};
+use crate::locks::{first_writer, late_barrier, tables, unlocked};
 use crate::pg::backend::{Local, text};
 use crate::pg::error::fail;
 use crate::pg::{compat, constant, isolation};
-use crate::row_locks::versions;
 
 /// The heap's methods as they were before these wrappers.
 static HEAP: Local<*const TableAmRoutine> = Local::new(std::ptr::null());
@@ -379,15 +378,8 @@ unsafe extern "C-unwind" fn lock_everywhere(
         }
         let is_check = is_key_share && guarded(|| pg_sys::InNoForceRLSOperation());
         let intent = if is_selected && !is_check { Intent::Select } else { Intent::Hold };
-<<<<<<< HEAD:crates/extension/src/locks/heap.rs
         // Most writers are not in the way of `FOR KEY SHARE`.
         let meets_writers = !is_locking && !is_key_share;
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/heap.rs
-        // Most writers are not in the way of `FOR KEY SHARE`.
-        let meets_writers = (!is_locking || unlocked::is_skipping()) && !is_key_share;
-=======
-        let meets_writers = local::meets_writers(strength);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/heap.rs
         let lock_in_group = |row, flags, awaits_verdicts: bool| loop {
             let is_free =
                 !awaits_verdicts || guarded(|| local::wait_for_verdict(relation, row, blocks));
@@ -414,6 +406,10 @@ unsafe extern "C-unwind" fn lock_everywhere(
             }
             guarded(|| local::wait_for_holders(relation, row, strength));
         };
+        let lock_at_once = || lock(first, LockWaitSkip, flags & !FIND_LAST_VERSION);
+        if blocks && is_selected && lock_in_batch(relation, first, strength, lock_at_once) {
+            return TM_Result::TM_Ok;
+        }
         let among_twins = (wait == LockWaitSkip).then(|| {
             // A twin that has been handed off is counted by its number already.
             lock_twin(relation, first, strength, flags, |row, has_met_twins| {
@@ -426,12 +422,43 @@ unsafe extern "C-unwind" fn lock_everywhere(
         let keeps_old_values = is_newer
             && is_key_share
             && is_locking
-            && !guarded(|| versions::is_outdated_for_key_share(relation, first));
+            && !guarded(|| rows::is_outdated_for_key_share(relation, first));
         // Otherwise PostgreSQL computes its result anew, from the row that we have locked.
         if result == TM_Result::TM_Ok && place_of(*tid) != place_of(first) && !keeps_old_values {
             (*failure).traversed = true;
         }
         result
+    }
+}
+
+/// Calls `lock`, which must not wait, if the row's lock comes with those of its neighbors. Returns
+/// false if the row is still to be locked like any other.
+///
+/// # Safety
+/// As for [`pages::begin`], and the caller owns nothing.
+unsafe fn lock_in_batch(
+    relation: Relation,
+    tid: ItemPointerData,
+    strength: Strength,
+    lock: impl FnOnce() -> TM_Result::Type,
+) -> bool {
+    let operation = Operation::Lock(tid, Intent::Select, strength, LockWaitPolicy::LockWaitBlock);
+    // SAFETY: as the caller promises.
+    unsafe {
+        if !guarded(|| pages::begin(relation, tid, strength)) {
+            return false;
+        }
+        let is_free =
+            isolation::is_locking() || guarded(|| local::wait_for_verdict(relation, tid, false));
+        let is_locked = is_free && {
+            let attempt = guarded(|| rows::begin_granted(relation, operation));
+            guarded(rerun::note_grant);
+            let result = lock();
+            guarded(|| attempt.end(result));
+            result == TM_Result::TM_Ok
+        };
+        guarded(|| pages::end(is_locked));
+        is_locked
     }
 }
 
@@ -466,11 +493,11 @@ unsafe fn lock_twin(
                     }
                 }
             }
-            if !guarded(|| versions::is_outdated(relation, row)) {
+            if !guarded(|| rows::is_outdated(relation, row)) {
                 return Some((TM_Result::TM_WouldBlock, false));
             }
             // The row has left its set, and may be wanted in another.
-            let newest = guarded(|| versions::newest_version(relation, row));
+            let newest = guarded(|| rows::newest_version(relation, row));
             if flags & FIND_LAST_VERSION == 0 || place_of(newest) == place_of(row) {
                 return None;
             }

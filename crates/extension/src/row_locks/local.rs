@@ -4,12 +4,11 @@
 use interlock_writeset::Key;
 use pgrx::pg_sys::{self, ItemPointerData, MultiXactStatus, Relation, TransactionId, XLTW_Oper};
 
-use super::versions::newest_version;
+use super::rows::newest_version;
 use crate::data::blockers;
 use crate::data::keys::{Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
-use crate::locks::{spare, undecided, unlocked};
-use crate::pg::isolation;
+use crate::locks::undecided;
 use crate::write_set::claimant::Claimant;
 
 /// Waits for the running transactions that keep a row from being locked so strongly.
@@ -24,7 +23,6 @@ pub unsafe fn wait_for_holders(relation: Relation, tid: ItemPointerData, strengt
         let holders = blockers::holders(&version, strength == Strength::Update);
         version.release();
         for xid in holders {
-            spare::give_back();
             pg_sys::XactLockTableWait(xid, relation, &mut tid, XLTW_Oper::XLTW_Lock);
         }
     }
@@ -49,7 +47,6 @@ pub unsafe fn after_writer<R>(
             while let Some((xid, is_alone)) =
                 last_writer(relation, tid).filter(|&(xid, _)| Some(xid) != awaited)
             {
-                spare::give_back();
                 if pg_sys::TransactionIdIsInProgress(xid) {
                     // Waiters queue as in PostgreSQL, where an applier finds them. One that may
                     // share the row already must not wait behind those that wait for it.
@@ -93,35 +90,16 @@ pub unsafe fn being_written(relation: Relation, tid: ItemPointerData) -> Option<
 pub unsafe fn wait_for_verdict(relation: Relation, tid: ItemPointerData, may_wait: bool) -> bool {
     // SAFETY: as the caller promises.
     unsafe {
-        match ended_writer(relation, tid) {
-            Some(xid) if spare::has_any() && !undecided::is_undecided(xid) => {}
-            Some(xid) if may_wait => {
-                spare::give_back();
-                undecided::wait(xid, || row_key(relation, tid));
-            }
+        match last_writer(relation, tid)
+            .map(|it| it.0)
+            .filter(|&xid| !pg_sys::TransactionIdIsInProgress(xid))
+        {
+            Some(xid) if may_wait => undecided::wait(xid, || row_key(relation, tid)),
             Some(xid) => return !undecided::is_undecided(xid),
             None => {}
         }
     }
     true
-}
-
-/// Another transaction that wrote this version and has ended here, perhaps by a hand-off.
-///
-/// # Safety
-/// As for [`after_writer`].
-pub unsafe fn ended_writer(relation: Relation, tid: ItemPointerData) -> Option<TransactionId> {
-    // SAFETY: as the caller promises.
-    unsafe {
-        last_writer(relation, tid)
-            .map(|it| it.0)
-            .filter(|&xid| !pg_sys::TransactionIdIsInProgress(xid))
-    }
-}
-
-/// Whether a lock of this strength looks out for writers that await their verdicts. Most are not in the way of `FOR KEY SHARE`.
-pub fn meets_writers(strength: Strength) -> bool {
-    (!isolation::is_locking() || unlocked::is_skipping()) && strength != Strength::KeyShare
 }
 
 /// The strongest lock that this transaction has on a version which it has not written.

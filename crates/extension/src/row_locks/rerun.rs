@@ -20,19 +20,13 @@ use pgrx::pg_sys::{self, DestReceiver, ItemPointerData, Oid, QueryDesc, ScanDire
 use rustc_hash::FxHashMap;
 
 use crate::capture::transaction::{snapshot, start};
-<<<<<<< HEAD:crates/extension/src/locks/rerun.rs
 use crate::data::table::place_of;
+use crate::locks::held;
 use crate::pg::backend::{Local, cells};
 use crate::pg::error::fail;
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rerun.rs
-use crate::pg::backend::Local;
-=======
-use crate::locks::held;
-use crate::pg::backend::Local;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rerun.rs
 use crate::pg::sys::unguarded::{ExecutorStart, SetTuplestoreDestReceiverParams};
 use crate::pg::tree::Tree;
-use crate::pg::{catalog, compat, isolation, rethrow};
+use crate::pg::{catalog, compat, isolation, rethrow, running};
 use crate::schema::claims::fresh_plans::may_lack_partition;
 
 const FORWARD: ScanDirection::Type = ScanDirection::ForwardScanDirection;
@@ -120,7 +114,7 @@ pub fn note_grant() {
 
 /// The watched run, unless a query that it has called is running.
 fn own_run() -> Option<Run> {
-    RUN.get().filter(|it| it.query == super::running::query())
+    RUN.get().filter(|it| it.query == running::query())
 }
 
 /// The running query has locked this version.

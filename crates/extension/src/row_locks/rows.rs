@@ -4,38 +4,20 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use indexmap::IndexSet;
 use interlock_changes::keys;
 use interlock_link::{Lock, LockMode};
 use interlock_writeset::{Claim, Key, Mode, Position};
 use pgrx::pg_sys::{self, ItemPointerData, LockWaitPolicy, Relation, TM_Result, TupleTableSlot};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
-<<<<<<< HEAD:crates/extension/src/locks/rows.rs
-pub use super::held::Outcome;
-use super::held::{self, Mark, lock_for};
-use super::{audit, first_writer, late_barrier, owed, twins, values};
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rows.rs
-pub use super::held::Outcome;
-use super::held::{self, Mark, lock_for};
-use super::unguarded::{PAST_LIMIT, Reads};
-use super::{first_writer, owed, twins, unlocked, values};
-use crate::capture::convoy;
-=======
-use super::ahead;
-use super::value_locks::{
-    Rivals, Values, is_duplicate, lock_new_value, lock_old_value, lock_value,
-};
-use super::versions::newest_version;
-use crate::capture::convoy;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rows.rs
 use crate::capture::transaction::{self, read_committed, start, statement};
 use crate::data::keys::{Precision, Strength};
-use crate::data::table::{Index, OpenIndexes, Table, Tuple, Version, place_of};
+use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
 use crate::data::{last_change, position};
 pub use crate::locks::held::Outcome;
 use crate::locks::held::{self, Mark, lock_for};
-use crate::locks::unguarded::{PAST_LIMIT, Reads};
-use crate::locks::{first_writer, owed, twins, unlocked, values};
+use crate::locks::{audit, first_writer, late_barrier, owed, twins, values};
 use crate::pg::backend::{Local, Scratch};
 use crate::pg::settings::threshold;
 use crate::pg::{compat, isolation};
@@ -54,6 +36,9 @@ const ESCALATION_PATIENCE: Duration = Duration::from_secs(1);
 /// first few in each table and each query.
 const LOCKS_MAX: usize = 32 << 10;
 const FIRST_ROWS: usize = 64;
+
+/// A statement locks so many rows of a table one by one, before it looks for a [batch](super::pages).
+const SINGLE_ROWS: usize = 16;
 
 /// What is about to be done in the heap.
 #[derive(Clone, Copy)]
@@ -98,6 +83,8 @@ impl Intent {
 enum Timing {
     /// Before it calls the heap.
     First,
+    /// It has got them with those of its page.
+    Granted,
     /// Afterwards, in a batch with those of other rows. Until then they are [owed].
     Later,
     /// A lock on its table stands for them.
@@ -118,7 +105,6 @@ pub struct Attempt {
     replaces: bool,
 }
 
-<<<<<<< HEAD:crates/extension/src/locks/rows.rs
 /// An attempt that leaves room for other operations before its end.
 pub struct Suspended(Attempt, Option<Box<Needs>>);
 
@@ -133,7 +119,7 @@ impl Suspended {
     }
 }
 
-type Values = IndexSet<Lock, FxBuildHasher>;
+pub(super) type Values = IndexSet<Lock, FxBuildHasher>;
 
 /// The locks on new values that are not simply waited for.
 #[derive(Default)]
@@ -166,21 +152,6 @@ impl Rivals {
     }
 }
 
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rows.rs
-type Values = IndexSet<Lock, FxBuildHasher>;
-
-/// The locks on new values that are not simply waited for.
-#[derive(Default)]
-struct Rivals {
-    deferrable: Values,
-    /// Those that many values share, if a row has this very one and may be about to go.
-    taken: Values,
-    /// Those of a whole transaction that a row has already. Its remover may be waited for.
-    duplicates: Values,
-}
-
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rows.rs
 /// What one operation needs. The buffers are kept for the next.
 #[derive(Default)]
 struct Needs {
@@ -254,35 +225,17 @@ pub unsafe fn begin(relation: Relation, operation: Operation) -> Attempt {
     unsafe { begin_if(relation, operation, |table| timing_of(table, operation)) }
 }
 
-/// Appends the locks that [`begin`] would ask for now. Returns false if that cannot be said without effects,
-/// or if it would not ask first.
+/// Like [`begin`], for a row whose lock has come in a batch.
 ///
 /// # Safety
-/// As for [`begin`], and `table` describes `relation`.
-pub unsafe fn foresee(
-    relation: Relation,
-    table: &Table,
-    operation: Operation,
-    locks: &mut Vec<Lock>,
-) -> bool {
-    let is_in_bulk = || {
-        with_usage(table, |usage| usage.rows >= BULK_ROWS_MIN)
-            || held::count_for_writes() >= LOCKS_MAX
-            || held::covers(all_rows(table))
+/// As for [`begin`].
+pub unsafe fn begin_granted(relation: Relation, operation: Operation) -> Attempt {
+    let count = |table: &Table| {
+        with_usage(table, |usage| usage.rows += 1);
+        held::note_selected(1);
+        Timing::Granted
     };
-    let is_plain = |it: &Index| {
-        it.constraint.is_none() || !it.is_computed && !it.has_shared_removals() && it.is_immediate
-    };
-    if has_every_row(table)
-        || operation.row().is_some() && table.row_index().is_none()
-        || operation.is_for_write() && (is_in_bulk() || !table.indexes.iter().all(is_plain))
-    {
-        return false;
-    }
-    let mut needs = NEEDS.with(Option::take).unwrap_or_default();
-    (needs.timing, needs.is_deferred) = (Timing::First, false);
     // SAFETY: as the caller promises.
-<<<<<<< HEAD:crates/extension/src/locks/rows.rs
     unsafe { begin_if(relation, operation, count) }
 }
 
@@ -298,30 +251,6 @@ pub fn room_for_batch(table: &Table, strength: Strength) -> usize {
         false if has_every_row(table) => threshold(LOCKS_MAX).saturating_sub(held::count()),
         false => usize::MAX,
     }
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rows.rs
-    unsafe { begin_if(relation, operation, count) }
-}
-
-/// How many more rows the statement would lock so strongly by one lock each, and by no other.
-pub fn room_for_batch(table: &Table, strength: Strength) -> usize {
-    let rows = with_usage(table, |usage| usage.rows);
-    if rows < SINGLE_ROWS || strength == Strength::KeyShare || table.row_index().is_none() {
-        return 0;
-    }
-    let shared = Lock { key: table.key, mode: LockMode::TableShared };
-    match isolation::is_locking() && !held::covers(shared) {
-        true => 0,
-        false if has_every_row(table) => LOCKS_MAX.saturating_sub(held::count()),
-        false => usize::MAX,
-    }
-=======
-    unsafe { needs.work_out(relation, table, operation, operation.row()) };
-    locks.extend(needs.locks.iter().filter(|&&lock| !held::covers(lock)));
-    // `SKIP LOCKED` does not simply skip such a row.
-    let is_ours = !operation.may_wait() && (needs.is_own || needs.local_lock.is_some());
-    NEEDS.set(Some(needs));
-    !is_ours
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rows.rs
 }
 
 /// Whether a lock on the table keeps out all who could lock its rows.
@@ -348,7 +277,6 @@ unsafe fn begin_if(
     needs.reset();
     needs.is_reference = operation.is_for_write() && operation.may_lock_old_version();
     let (is_wanted, mark) = (needs.timing == Timing::First, held::mark());
-    let began_at = position::visible();
     needs.is_deferred = is_wanted
         && statement::is_at_commit()
         && isolation::is_locking()
@@ -404,26 +332,9 @@ unsafe fn begin_if(
     {
         twins::lose_track();
     }
-<<<<<<< HEAD:crates/extension/src/locks/rows.rs
     if needs.timing != Timing::Never {
         needs.rivals.deferrable_taken.drain(..).for_each(values::put_off);
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rows.rs
-    if is_wanted
-        && !needs.rivals.deferrable.is_empty()
-        && values::acquire_or_put_off(needs.rivals.deferrable.drain(..)) != Outcome::Unasked
-    {
-        attempt.outcome = Outcome::Granted;
-=======
-    if is_wanted && !needs.rivals.deferrable.is_empty() {
-        let Rivals { deferrable, deferrable_taken, .. } = &mut needs.rivals;
-        deferrable_taken.iter().copied().for_each(values::put_off);
-        let free = deferrable.drain(..).filter(|it| !deferrable_taken.contains(it));
-        if values::acquire_or_put_off(&table, free, began_at) != Outcome::Unasked {
-            attempt.outcome = Outcome::Granted;
-        }
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rows.rs
     }
-<<<<<<< HEAD:crates/extension/src/locks/rows.rs
     if needs.timing == Timing::First && !needs.rivals.deferrable.is_empty() {
         let free = needs.rivals.deferrable.drain(..).collect();
         if values::acquire_or_put_off(&table, free, needs.looked_at) != Outcome::Unasked {
@@ -434,11 +345,6 @@ unsafe fn begin_if(
     needs
         .claims
         .retain(|it| it.mode() == Mode::Shared && !is_own || !values::was_put_off(it.key()));
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rows.rs
-    needs.claims.retain(|claim| !values::is_put_off(claim.key()));
-=======
-    needs.claims.retain(|it| it.mode() == Mode::Shared || !values::was_put_off(it.key()));
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rows.rs
     if attempt.outcome == Outcome::Granted && !needs.was_held {
         let rows = if let Operation::Insert(slots, _) = operation { slots.len() } else { 1 };
         with_usage(&table, |usage| usage.rows += rows);
@@ -447,7 +353,7 @@ unsafe fn begin_if(
     attempt.is_recent = is_recent();
     // SAFETY: as the caller promises.
     let oid = unsafe { (*relation).rd_id };
-    crate::schema::claims::table_locks::note_operation(&table, oid);
+    crate::schema::claims::table_locks::note_first_use(oid);
     read_committed::before_operation(&table, attempt.since, operation.may_lock_old_version());
     attempt.is_recent |= needs.is_deferred
         && !read_committed::takes_claims(&table)
@@ -609,9 +515,8 @@ pub fn mode_of(strength: Strength) -> LockMode {
     }
 }
 
-<<<<<<< HEAD:crates/extension/src/locks/rows.rs
 /// Adds the locks on what a version has in one index.
-fn lock_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &mut Values) {
+pub(super) fn lock_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &mut Values) {
     let (kept, is_exact) = (claimant.claims.len(), claimant.table.indexes[at].has_exact_keys());
     claimant.new_value(at, version);
     let values = claimant.claims.drain(kept..).map(|claim| lock_for(&claim));
@@ -702,103 +607,14 @@ fn lock_old_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &m
     locks.extend(exclusive.into_iter().map(values::removal));
 }
 
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rows.rs
-/// Adds the locks on what a version has in one index.
-fn lock_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &mut Values) {
-    let (kept, is_exact) = (claimant.claims.len(), claimant.table.indexes[at].has_exact_keys());
-    claimant.new_value(at, version);
-    let values = claimant.claims.drain(kept..).map(|claim| lock_for(&claim));
-    let as_unique = |lock| Lock { mode: LockMode::UniqueValue, ..lock };
-    locks.extend(values.map(|lock| if is_exact { as_unique(lock) } else { lock }));
-}
-
-/// Likewise for a value that an operation brings in.
-///
-/// # Safety
-/// `relation` is open, and `version` is a row for it.
-unsafe fn lock_new_value(
-    relation: Relation,
-    claimant: &mut Claimant,
-    at: usize,
-    version: &Tuple,
-    (locks, rivals): (&mut Values, &mut Rivals),
-) {
-    let (table, index) = (claimant.table, &claimant.table.indexes[at]);
-    if values::is_deferrable(table, at) {
-        return lock_value(claimant, at, version, &mut rivals.deferrable);
-    }
-    lock_value(claimant, at, version, locks);
-    // SAFETY: as the caller promises.
-    if unlocked::is_skipping() && unsafe { is_duplicate(relation, claimant, at, version) } {
-        lock_value(claimant, at, version, &mut rivals.duplicates);
-    }
-    if index.is_unique
-        && !index.has_exact_keys()
-        && let Some(entry) = claimant.indexes.entry(table, at, version)
-        // SAFETY: as the caller promises, and only a B-tree can be unique.
-        && unsafe { values::exists(relation, claimant.indexes.open(table, at).0, &entry) }
-    {
-        lock_value(claimant, at, version, &mut rivals.taken);
-    }
-}
-
-/// Whether an index would refuse a new row at once, as things stand.
-///
-/// # Safety
-/// `relation` is open, and `version` is a row for it.
-unsafe fn is_duplicate(
-    relation: Relation,
-    claimant: &mut Claimant,
-    at: usize,
-    version: &Tuple,
-) -> bool {
-    let (table, index) = (claimant.table, &claimant.table.indexes[at]);
-    if !(index.is_valid && index.is_immediate && index.has_exact_keys()) || index.is_computed {
-        return false;
-    }
-    claimant.indexes.entry(table, at, version).is_some_and(|entry| {
-        // An entry whose null is distinct from all others has no key.
-        index.constraint.as_ref().is_some_and(|it| it.key(&entry, claimant.scratch).is_some())
-            // SAFETY: as the caller promises, and only a B-tree can be unique.
-            && unsafe { values::exists(relation, claimant.indexes.open(table, at).0, &entry) }
-    })
-}
-
-/// Like [`lock_value`], for a value that is being deleted. If other values of a unique index may have its
-/// key, it is enough to keep out those who have found their value taken.
-fn lock_old_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &mut Values) {
-    let index = &claimant.table.indexes[at];
-    if !index.is_unique || index.has_exact_keys() {
-        return lock_value(claimant, at, version, locks);
-    }
-    let mut exclusive = Values::default();
-    lock_value(claimant, at, version, &mut exclusive);
-    locks.extend(exclusive.into_iter().map(values::removal));
-}
-
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rows.rs
 impl Needs {
     /// Has the statement find out whether these claims of the operation would lose. Their grants
     /// mostly show that they would not. But a row that has no row key is claimed by more keys than it is locked by.
     fn check_later(&self, table: &Rc<Table>, claims: &[Claim]) {
-<<<<<<< HEAD:crates/extension/src/locks/rows.rs
         audit::note_check(claims.iter().copied());
         let has_grants = self.timing == Timing::First && table.row_index().is_some();
         let last_rival = if has_grants { held::last_conflict() } else { position::newest() };
         if last_rival > start::position() && !claims.is_empty() {
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rows.rs
-        let last_rival =
-            if self.timing == Timing::First { held::last_conflict() } else { position::visible() };
-        // The verdict on a whole transaction comes soon enough, since its client sees nothing before.
-        if last_rival > start::position() && !unlocked::has_skipped() {
-=======
-        // A row without a primary key is also claimed by all its values, which no lock stands for.
-        let are_locked = self.timing == Timing::First && table.row_index().is_some();
-        let last_rival = if are_locked { held::last_conflict() } else { position::visible() };
-        // The verdict on a whole transaction comes soon enough, since its client sees nothing before.
-        if last_rival > start::position() && !unlocked::has_skipped() {
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rows.rs
             first_writer::check_later(table, claims.iter().copied());
         }
     }
@@ -833,7 +649,7 @@ impl Needs {
         transaction::add_claims_from(Some(attempt.since), table, &against_kept.collect::<Vec<_>>());
         // Claims that share a position are certified from before their grants.
         let is_full = isolation::is_read_committed() && !read_committed::takes_claims(table);
-        if is_full && self.timing == Timing::First {
+        if is_full && matches!(self.timing, Timing::First | Timing::Granted) {
             first_writer::check_granted(table, self.dated_claims(table, attempt));
         }
     }
@@ -929,23 +745,8 @@ impl Needs {
                 self.timing = if has_every_row(table) { Timing::Never } else { Timing::Later };
             }
             if self.timing != Timing::First {
-<<<<<<< HEAD:crates/extension/src/locks/rows.rs
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rows.rs
-                // A violation is not run again, so it first waits for whoever is removing that value.
-                if unlocked::is_skipping() && !convoy::is_running() {
-                    self.rivals.taken.drain(..).for_each(values::await_removals);
-                    self.rivals.duplicates.drain(..).for_each(super::await_free);
-                }
-=======
-                // A violation is not run again, so it first waits for whoever is removing that value.
-                if unlocked::is_skipping() && !convoy::is_running() {
-                    self.rivals.taken.drain(..).for_each(values::await_removals);
-                    self.rivals.duplicates.drain(..).for_each(crate::locks::await_free);
-                }
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rows.rs
                 return outcome;
             }
-<<<<<<< HEAD:crates/extension/src/locks/rows.rs
             // A value that is still taken after that wait keeps its row's writers out, so that it meets none in the heap.
             if !self.rivals.taken.is_empty() && !std::mem::replace(&mut has_awaited_removals, true)
             {
@@ -955,15 +756,6 @@ impl Needs {
             }
             self.locks.splice(..0, self.rivals.taken.iter().copied().map(values::against_removals));
             self.locks.extend(needs_all_rows.then(|| all_rows(table)));
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rows.rs
-            self.rivals.taken.drain(..).for_each(values::await_removals);
-=======
-            // With a value's lock in hand it must meet no writer in the heap, whose commit may need that lock.
-            match outcome {
-                Outcome::Unasked => self.rivals.taken.drain(..).for_each(values::await_removals),
-                _ => self.locks.extend(self.rivals.taken.drain(..).map(values::against_removals)),
-            }
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rows.rs
             let shared = self.table_lock(table).or(self.gate).filter(|_| self.row_lock.is_some());
             if !self.is_twin && self.row_lock.is_some_and(|lock| !held::covers(lock)) {
                 held::release_since(mark);
@@ -973,16 +765,10 @@ impl Needs {
                 self.was_held = self.row_lock.map(weakest).is_some_and(held::covers);
             }
             if let Some(row) = self.row_lock.filter(|_| self.gate.is_some())
-                && held::acquire(table.key, &[table.key], &mut vec![row], false) == Outcome::Refused
+                && held::acquire(table.key, &mut vec![row], false) == Outcome::Refused
             {
                 held::acquire(
-<<<<<<< HEAD:crates/extension/src/locks/rows.rs
                     table.key,
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rows.rs
-                held::acquire(&mut vec![Lock { mode: LockMode::KeyShareAtOnce, ..row }], false);
-=======
-                    &[table.key],
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rows.rs
                     &mut vec![Lock { mode: LockMode::KeyShareAtOnce, ..row }],
                     false,
                 );
@@ -990,23 +776,12 @@ impl Needs {
             // The table comes last, so that whoever waits for a row is not in the way of an escalation.
             // One that must wait for the table is without its row meanwhile.
             self.locks.extend(shared);
-<<<<<<< HEAD:crates/extension/src/locks/rows.rs
             let mut asked = held::acquire(table.key, &mut self.locks, operation.may_wait());
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rows.rs
-            let mut asked = held::acquire(&mut self.locks, operation.may_wait());
-=======
-            let mut asked = held::acquire_with(
-                &[table.key],
-                &mut self.locks,
-                operation.may_wait(),
-                ahead::add_next,
-            );
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rows.rs
             // `SKIP LOCKED` and `NOWAIT` are about rows, and wait for a table as in PostgreSQL.
             if asked == Outcome::Refused
                 && self.locks.iter().all(|&lock| Some(lock) == shared || held::covers(lock))
             {
-                asked = held::acquire(table.key, &[table.key], &mut self.locks, true);
+                asked = held::acquire(table.key, &mut self.locks, true);
             }
             match asked {
                 Outcome::Unasked => return outcome,
@@ -1027,16 +802,7 @@ impl Needs {
             }
             let before = std::mem::replace(&mut version, newest());
             let has_moved = before.map(place_of) != version.map(place_of);
-<<<<<<< HEAD:crates/extension/src/locks/rows.rs
             if !has_moved && self.past_duplicate.is_empty() && !self.rivals.has_looked {
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rows.rs
-            if before.map(place_of) == version.map(place_of) && !self.ends_at_duplicate {
-=======
-            if !(has_moved
-                || self.ends_at_duplicate
-                || table.indexes.iter().any(Index::has_shared_removals))
-            {
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rows.rs
                 return outcome;
             }
             // The new version needs a number of its own, and should get the lowest.
@@ -1051,7 +817,7 @@ impl Needs {
     fn check_not_taken(&self, table: &Table) {
         let (Some(row), Some(strength)) = (self.row_lock, self.local_lock) else { return };
         let (mark, mode) = (held::mark(), mode_of(strength));
-        if held::acquire(table.key, &[table.key], &mut vec![Lock { mode, ..row }], false) == Outcome::Refused {
+        if held::acquire(table.key, &mut vec![Lock { mode, ..row }], false) == Outcome::Refused {
             transaction::raise_missed_holder();
         }
         held::release_since(mark);
@@ -1088,32 +854,7 @@ impl Needs {
         operation: Operation,
         newest: Option<ItemPointerData>,
     ) {
-<<<<<<< HEAD:crates/extension/src/locks/rows.rs
         self.reset();
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rows.rs
-        self.locks.clear();
-        self.claims.clear();
-        self.written.clear();
-        self.values.clear();
-        self.rivals.deferrable.clear();
-        self.rivals.taken.clear();
-        self.rivals.duplicates.clear();
-        (self.row_claims, self.drawn) = (0, 0);
-        (self.gate, self.renamed, self.ends_at_duplicate) = (None, None, false);
-        (self.row_lock, self.strength, self.is_twin, self.is_own) = (None, None, false, false);
-=======
-        self.locks.clear();
-        self.claims.clear();
-        self.written.clear();
-        self.values.clear();
-        self.rivals.deferrable.clear();
-        self.rivals.deferrable_taken.clear();
-        self.rivals.taken.clear();
-        self.rivals.duplicates.clear();
-        (self.row_claims, self.drawn) = (0, 0);
-        (self.gate, self.renamed, self.ends_at_duplicate) = (None, None, false);
-        (self.row_lock, self.strength, self.is_twin, self.is_own) = (None, None, false, false);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rows.rs
         let memory = Scratch::new();
         let replaces = matches!(operation, Operation::Update(..) | Operation::Delete(_));
         // SAFETY: as the caller promises. The slots hold rows of this table.
@@ -1281,25 +1022,12 @@ impl Needs {
                         unsafe {
                             lock_new_value(relation, &mut claimant, at, new, (values, rivals))
                         };
-<<<<<<< HEAD:crates/extension/src/locks/rows.rs
                     } else if index.has_exact_keys()
                         && !values::is_deferrable(table, at)
                         && table.row_index() != Some(at)
                     {
                         // A duplicate would take this lock and then wait for us in the heap.
                         lock_value(&mut claimant, at, old, values);
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/rows.rs
-                    } else if index.has_exact_keys()
-                        && index.is_immediate
-                        && table.row_index() != Some(at)
-                    {
-                        // A duplicate would take this lock and then wait for us in the heap.
-                        lock_value(&mut claimant, at, old, values);
-=======
-                    } else if !values::is_deferrable(table, at) && table.row_index() != Some(at) {
-                        // A duplicate would take the value's lock and then wait for us in the heap.
-                        lock_old_value(&mut claimant, at, old, values);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/rows.rs
                     }
                 }
             }
@@ -1356,6 +1084,48 @@ impl Needs {
             _ => {}
         }
     }
+}
+
+/// Whether a committed transaction has replaced or deleted this version.
+///
+/// # Safety
+/// `relation` is open, and a snapshot sees the version at `tid`.
+pub unsafe fn is_outdated(relation: Relation, tid: ItemPointerData) -> bool {
+    // SAFETY: as the caller promises.
+    let version = unsafe { Version::pin(relation, place_of(tid)) };
+    let is_outdated = version.is_outdated();
+    version.release();
+    is_outdated
+}
+
+/// Like [`is_outdated`], but only if it or a later version went under `FOR UPDATE`.
+///
+/// # Safety
+/// As for [`is_outdated`].
+pub unsafe fn is_outdated_for_key_share(relation: Relation, tid: ItemPointerData) -> bool {
+    let mut place = place_of(tid);
+    loop {
+        // SAFETY: as the caller promises, and that snapshot keeps newer versions.
+        let version = unsafe { Version::pin(relation, place) };
+        let replacement = version.is_outdated().then(|| version.replacement());
+        version.release();
+        match replacement {
+            Some((false, next)) if next != place => place = next,
+            _ => return replacement.is_some(),
+        }
+    }
+}
+
+/// The last committed version of the row at `tid`, or this transaction's own.
+///
+/// # Safety
+/// `relation` is open, and has a version at `tid`.
+pub unsafe fn newest_version(relation: Relation, mut tid: ItemPointerData) -> ItemPointerData {
+    let rs_snapshot = &raw mut pg_sys::SnapshotSelfData;
+    let mut scan = pg_sys::TableScanDescData { rs_rd: relation, rs_snapshot, ..Default::default() };
+    // SAFETY: it reads only those two fields of the scan.
+    unsafe { pg_sys::heap_get_latest_tid(&mut scan, &mut tid) };
+    tid
 }
 
 pub fn end() {

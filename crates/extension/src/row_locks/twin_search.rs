@@ -7,13 +7,12 @@ use pgrx::pg_sys::{self, ItemPointerData, QueryDesc, Relation};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::local;
-use super::rows::mode_of;
-use super::versions::is_outdated;
+use super::rows::{is_outdated, mode_of};
 use crate::data::keys::Strength;
 use crate::data::table::{Table, Tuple, Version, place_of};
-use crate::locks::{held, running, twins};
+use crate::locks::{held, twins};
 use crate::pg::backend::Local;
-use crate::pg::isolation;
+use crate::pg::{isolation, running};
 
 /// Sets whose skipped rows are remembered.
 const SKIPPED_SETS_MAX: usize = 256 << 10;
@@ -89,14 +88,9 @@ impl TwinSearch {
             skipped.insert((query, set), rows);
         });
         // SAFETY: as the caller promises.
-<<<<<<< HEAD:crates/extension/src/locks/twin_search.rs
         let table = unsafe { Table::of(relation) }.key;
         // The lower numbers were held when earlier rows asked, which may have been for a row that is gone.
         let requests = if gone > 0 { usize::MAX } else { 1 };
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/locks/twin_search.rs
-=======
-        let table = unsafe { Table::of(relation).key };
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/row_locks/twin_search.rs
         let first_free = |mode| {
             let lock = |&number: &usize| Lock { key: keys::twin(set, number), mode };
             numbers.rchunks(LOCKS_PER_REQUEST_MAX).take(requests).find_map(|numbers| {

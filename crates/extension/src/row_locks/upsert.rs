@@ -7,10 +7,9 @@
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::{self, EState, IndexInfo, NodeTag, Relation, ResultRelInfo, TupleTableSlot};
 
-use crate::locks::running;
 use crate::pg::backend::pointers;
 use crate::pg::error::fail;
-use crate::pg::{compat, isolation};
+use crate::pg::{compat, isolation, running};
 
 /// Whether the running query takes locks, and has an `INSERT ... ON CONFLICT DO NOTHING`.
 pub fn is_skipping_conflicts() -> bool {

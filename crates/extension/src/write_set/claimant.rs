@@ -1,15 +1,33 @@
 //! Says which keys a written or locked row claims. `data/keys/README.md` argues why they are enough.
 
-use interlock_changes::keys::{reference, twin, within};
+use interlock_changes::keys::{reference, removals, twin, vacated, within};
 use interlock_changes::net::Place;
 use interlock_writeset::{Claim, Key};
 
 use crate::capture::transaction::read_committed;
 use crate::data::keys::{Origin, Precision, Strength};
-use crate::data::table::{OpenIndexes, Table, Tuple};
+use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
 use crate::data::values::Purpose;
 use crate::locks::{twins, values};
 use crate::pg::isolation;
+
+/// What a claim must know of a version, besides its values.
+pub trait RowVersion {
+    fn place(&self) -> Place;
+
+    /// Whether the transaction has written it.
+    fn is_own(&self) -> bool;
+}
+
+impl RowVersion for Version {
+    fn place(&self) -> Place {
+        place_of(self.tid)
+    }
+
+    fn is_own(&self) -> bool {
+        Version::is_own(self)
+    }
+}
 
 /// What stands for a row in claims and in locks.
 pub struct LockedRow {
@@ -36,18 +54,36 @@ impl Claimant<'_> {
     }
 
     /// `changed` are the columns that differ.
-    pub fn update(&mut self, old: &Tuple, place: Place, new: &Tuple, changed: &[usize]) {
-        let row = self.lock(old, place, self.table.strength_of_update(old, changed));
+    pub fn update(
+        &mut self,
+        old: &Tuple,
+        version: &impl RowVersion,
+        new: &Tuple,
+        changed: &[usize],
+    ) {
+        let row = self.lock(old, version, self.table.strength_of_update(old, changed));
         self.appear(new, Some(changed), row.is_numbered);
         self.vacate(old, Some(changed));
-        if changed.is_empty() {
-            let unchanged = interlock_changes::keys::unchanged(self.row_key(old));
-            self.claims.push(Claim::shared(unchanged));
-        }
     }
 
-    pub fn delete(&mut self, old: &Tuple, place: Place) {
-        self.lock(old, place, Strength::Update);
+    /// What a write leaves for others to find, who ask whether they are its row's second writer. It is no
+    /// reason for the write itself to lose. `changed` is `None` for a delete.
+    pub fn trace(&mut self, old: &Tuple, changed: Option<&[usize]>) -> Option<Claim> {
+        self.vacancy(old, changed).map(Claim::shared)
+    }
+
+    /// What stands for the removal of a version's primary key, if that is no row key and is among the `changed` columns.
+    pub fn vacancy(&mut self, version: &Tuple, changed: Option<&[usize]>) -> Option<Key> {
+        let at = self.table.indexes.iter().position(|it| {
+            it.is_primary
+                && it.has_shared_keys()
+                && changed.is_none_or(|changed| it.reads_any(changed))
+        })?;
+        self.index_key(at, version).map(vacated)
+    }
+
+    pub fn delete(&mut self, old: &Tuple, version: &impl RowVersion) {
+        self.lock(old, version, Strength::Update);
         self.vacate(old, None);
     }
 
@@ -74,7 +110,7 @@ impl Claimant<'_> {
                 self.new_value(at, version);
             }
         }
-        self.claims.extract_if(before.., |it| values::was_put_off(it.key())).for_each(drop);
+        self.claims.extract_if(before.., |it| values::is_unchecked(it.key())).for_each(drop);
     }
 
     /// Claims what a version brings into one index.
@@ -82,8 +118,25 @@ impl Claimant<'_> {
         self.claim_value(at, version, Origin::New);
     }
 
-    /// Claims the version at `place`, which `tuple` holds.
-    pub fn lock(&mut self, tuple: &Tuple, place: Place, strength: Strength) -> LockedRow {
+    pub fn kept_value(&mut self, at: usize, version: &Tuple) {
+        self.claim_value(at, version, Origin::Kept);
+    }
+
+    /// Claims a version, which `tuple` holds.
+    pub fn lock(
+        &mut self,
+        tuple: &Tuple,
+        version: &impl RowVersion,
+        strength: Strength,
+    ) -> LockedRow {
+        match self.table.row_index().is_none() && version.is_own() {
+            true => self.lock_own(tuple, strength),
+            false => self.lock_known(tuple, version.place(), strength),
+        }
+    }
+
+    /// Claims a version that others can name.
+    fn lock_known(&mut self, tuple: &Tuple, place: Place, strength: Strength) -> LockedRow {
         let (row, before) = (self.row_key(tuple), self.claims.len());
         let claim = if strength > Strength::Share { Claim::exclusive } else { Claim::shared };
         let (mut key, mut is_numbered) = (row, false);
@@ -110,6 +163,23 @@ impl Claimant<'_> {
         LockedRow { key, is_numbered }
     }
 
+    /// Claims a version without a row key that the transaction has written. No other can name that by all its
+    /// values, and its first write has claimed what others do know the row by, short of removing it.
+    fn lock_own(&mut self, tuple: &Tuple, strength: Strength) -> LockedRow {
+        if self.table.may_have_twins(tuple) {
+            return LockedRow { key: self.row_key(tuple), is_numbered: true };
+        }
+        let (key, before) =
+            (self.key_of_columns(tuple, self.table.referable.iter().copied()), self.claims.len());
+        if strength == Strength::Update {
+            self.claims.extend([key, reference(key)].map(Claim::exclusive));
+        }
+        if self.is_at_cut {
+            read_committed::drop_recent(self.claims, before);
+        }
+        LockedRow { key, is_numbered: false }
+    }
+
     /// Claims a set of equal rows. For a row that has a number, that waits until the end of the cut.
     fn claim_set(&mut self, claim: Claim, is_numbered: bool) {
         if !is_numbered {
@@ -127,8 +197,7 @@ impl Claimant<'_> {
             // Identical rows may be inserted at will, but an applier must not look for one early.
             let row = self.row_key(new);
             // A writer that locks the set at its cut neither fails the delete of an equal row, nor loses to it.
-            let locks_set =
-                || isolation::is_locking() && self.table.may_have_twins(new) && twins::has_room();
+            let locks_set = || isolation::is_locking() && self.table.may_have_twins(new);
             self.claim_set(Claim::shared(row), was_numbered || locks_set());
         }
         for (at, index) in self.table.indexes.iter().enumerate() {
@@ -136,12 +205,12 @@ impl Claimant<'_> {
                 self.claim_new_value(at, new);
             } else if row_index != Some(at) {
                 // A kept primary key is the row key, which the update has claimed already.
-                self.claim_kept_value(at, new);
+                self.kept_value(at, new);
             }
         }
     }
 
-    /// The cut leaves out a value that was put off, if its check has claimed it.
+    /// One that was put off has been claimed by its check.
     fn claim_new_value(&mut self, at: usize, version: &Tuple) {
         let before = self.claims.len();
         self.new_value(at, version);
@@ -150,23 +219,18 @@ impl Claimant<'_> {
         }
     }
 
-    /// Where other values may have the same key, the claim and its lock wait until the end of the cut.
-    /// Two writers that shared that lock any earlier would deadlock if both went on to insert.
-    fn claim_kept_value(&mut self, at: usize, version: &Tuple) {
-        let (index, before) = (&self.table.indexes[at], self.claims.len());
-        self.claim_value(at, version, Origin::Kept);
-        if index.has_shared_removals() && isolation::is_locking() {
-            if !self.is_at_cut {
-                self.claims.truncate(before);
-            } else if twins::has_room() {
-                self.claims.drain(before..).for_each(twins::defer);
-            }
-        }
-    }
-
     /// Claims what a version has in one index, if that enforces a constraint.
     fn claim_value(&mut self, at: usize, version: &Tuple, origin: Origin) {
-        if let Some(constraint) = &self.table.indexes[at].constraint
+        let index = &self.table.indexes[at];
+        if index.has_shared_keys() {
+            let Some(key) = self.index_key(at, version) else { return };
+            // A writer that takes locks looks for its value itself, and claims the kept ones only if it finds it.
+            match origin {
+                Origin::Kept => self.claims.push(Claim::shared(removals(key))),
+                Origin::New if isolation::is_locking() => self.claims.push(Claim::exclusive(key)),
+                Origin::New => self.claims.extend([key, removals(key)].map(Claim::exclusive)),
+            }
+        } else if let Some(constraint) = &index.constraint
             && let Some(entry) = self.indexes.entry(self.table, at, version)
         {
             constraint.claim(&entry, origin, self.precision, self.scratch, self.claims);

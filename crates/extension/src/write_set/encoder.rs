@@ -9,7 +9,7 @@ use interlock_changes::{Change, Row, Rows, keys};
 use interlock_writeset::{Claim, Position, consolidate};
 use pgrx::pg_sys::{self, Oid, Relation};
 
-use super::claimant::Claimant;
+use super::claimant::{Claimant, RowVersion};
 use super::lookalikes::Lookalikes;
 use crate::capture::rows::{Action, Event};
 use crate::capture::transaction;
@@ -78,11 +78,30 @@ pub trait Buffered {
     /// Like [`Version::was_held_for_update`], for all the updates of the row that had this version.
     fn was_held_for_update(&self, version: Place) -> bool;
 
+    /// Whether the transaction has written this version.
+    fn is_own(&self, version: Place) -> bool;
+
     /// Reads a version, and returns it if it is one of the heap's.
     ///
     /// # Safety
     /// As for [`Version::read`].
     unsafe fn read(&self, relation: Relation, place: Place, row: &mut Tuple) -> Option<Version>;
+}
+
+/// A version that a [`Buffered`] names.
+struct BufferedVersion {
+    place: Place,
+    is_own: bool,
+}
+
+impl RowVersion for BufferedVersion {
+    fn place(&self) -> Place {
+        self.place
+    }
+
+    fn is_own(&self) -> bool {
+        self.is_own
+    }
 }
 
 impl Encoder {
@@ -98,6 +117,8 @@ impl Encoder {
         changes: &mut Vec<u8>,
     ) {
         let Self { writes, superseded, scratch, rows, .. } = self;
+        let version = |place| BufferedVersion { place, is_own: buffered.is_own(place) };
+        let mut has_only_locked = false;
         rows.restart();
         writes.splice(.., buffered.writes());
         superseded.splice(.., net::superseded(writes));
@@ -118,31 +139,34 @@ impl Encoder {
             };
             for (place, strength) in buffered.locks() {
                 let pinned = buffered.read(relation, place, &mut rows.old);
-                claimant.lock(&rows.old, place, strength);
+                claimant.lock(&rows.old, &version(place), strength);
+                has_only_locked |= strength > Strength::KeyShare
+                    && buffered.writes().all(|it| it.old != Some(place));
                 pinned.into_iter().for_each(Version::release);
             }
             for &write in &*superseded {
                 let pinned = read(write, rows);
-                rows.claim_superseded(&mut claimant, write.old);
+                let was_held = write.old.is_some_and(|it| buffered.was_held_for_update(it));
+                rows.claim_superseded(&mut claimant, write.old.map(version).as_ref(), was_held);
                 pinned.for_each(Version::release);
             }
             for &write in &*writes {
                 let pinned = read(write, rows);
                 match (write.old, write.new) {
                     (None, _) => rows.insert_and_claim(relation, &mut claimant),
-                    (Some(old), None) => rows.delete_and_claim(&mut claimant, old, false),
+                    (Some(old), None) => rows.delete_and_claim(&mut claimant, &version(old), false),
                     (Some(old), Some(_)) => {
                         let was_held = buffered.was_held_for_update(old);
-                        rows.update_and_claim(relation, &mut claimant, old, was_held);
+                        rows.update_and_claim(relation, &mut claimant, &version(old), was_held);
                     }
                 }
                 pinned.for_each(Version::release);
             }
             indexes.close();
-            if !rows.stream.is_empty() {
-                let (schema, table) = (&table.schema, &table.name);
-                Change::Rows(Rows { schema, table, continues: false, rows: &rows.stream })
-                    .write(changes);
+            let (schema, table) = (&table.schema, &table.name);
+            let written = (!rows.stream.is_empty()).then_some(rows.stream.as_slice());
+            for rows in written.into_iter().chain(has_only_locked.then_some(&[][..])) {
+                Change::Rows(Rows { schema, table, continues: false, rows }).write(changes);
             }
         }
         consolidate(claims);
@@ -284,40 +308,8 @@ impl Encoder {
             for write in &*superseded {
                 let old = write.old.map(|place| Version::read(relation, place, &mut rows.old));
                 let new = write.new.map(|place| Version::read(relation, place, &mut rows.new));
-<<<<<<< HEAD:crates/extension/src/capture/rows/encode.rs
-                if let Some(old) = &old {
-                    let was_held = old.replacement().0;
-                    memory.run(|| {
-                        table.compare_stored(&rows.old, &rows.new, was_held, &mut rows.changed)
-                    });
-                }
-                let changed = old.is_some().then_some(rows.changed.as_slice());
-                // A key that is changed and changed back has held its row `FOR UPDATE` all the same.
-                // So does any update of a row without a key, and its net effect claims that.
-                if let Some((version, changed)) = old.as_ref().zip(changed)
-                    && !table.may_have_twins(&rows.old)
-                    && table.strength_of_update(&rows.old, changed) == Strength::Update
-                {
-                    memory.run(|| claimant.lock(&rows.old, version, Strength::Update));
-                }
-                memory.run(|| claimant.superseded(&rows.new, changed));
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/capture/rows/encode.rs
-                if old.is_some() {
-                    table.compare(&rows.old, &rows.new, &mut rows.changed);
-                }
-                let changed = old.is_some().then_some(rows.changed.as_slice());
-                // A key that is changed and changed back has held its row `FOR UPDATE` all the same.
-                // So does any update of a row without a key, and its net effect claims that.
-                if let Some((place, changed)) = write.old.zip(changed)
-                    && !table.may_have_twins(&rows.old)
-                    && table.strength_of_update(&rows.old, changed) == Strength::Update
-                {
-                    memory.run(|| claimant.lock(&rows.old, place, Strength::Update));
-                }
-                memory.run(|| claimant.superseded(&rows.new, changed));
-=======
-                memory.run(|| rows.claim_superseded(&mut claimant, write.old));
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/write_set/encoder.rs
+                let was_held = old.as_ref().is_some_and(|it| it.replacement().0);
+                memory.run(|| rows.claim_superseded(&mut claimant, old.as_ref(), was_held));
                 old.into_iter().chain(new).for_each(Version::release);
                 rows.flush_if_full(table, claimant.claims);
             }
@@ -330,32 +322,10 @@ impl Encoder {
             for write in net::merge(runs, writes) {
                 let old = write.old.map(|place| Version::read(relation, place, &mut rows.old));
                 let new = write.new.map(|place| Version::read(relation, place, &mut rows.new));
-<<<<<<< HEAD:crates/extension/src/capture/rows/encode.rs
                 memory.run(|| match (&old, &new) {
-                    (None, _) => {
-                        rows.insert(table, claimant.indexes);
-                        rows.check_size(relation, table, |_| true);
-                        claimant.insert(&rows.new);
-                    }
-                    (Some(old), None) => {
-                        rows.delete(table, old.has_moved(relation));
-                        claimant.delete(&rows.old, old);
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/capture/rows/encode.rs
-                memory.run(|| match (old.as_ref().zip(write.old), &new) {
-                    (None, _) => {
-                        rows.insert(table, claimant.indexes);
-                        rows.check_size(relation, table, |_| true);
-                        claimant.insert(&rows.new);
-                    }
-                    (Some((old, place)), None) => {
-                        rows.delete(table, old.has_moved(relation));
-                        claimant.delete(&rows.old, place);
-=======
-                memory.run(|| match (old.as_ref().zip(write.old), &new) {
                     (None, _) => rows.insert_and_claim(relation, &mut claimant),
-                    (Some((old, place)), None) => {
-                        rows.delete_and_claim(&mut claimant, place, old.has_moved(relation));
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/extension/src/write_set/encoder.rs
+                    (Some(old), None) => {
+                        rows.delete_and_claim(&mut claimant, old, old.has_moved(relation));
                     }
                     (Some(old), Some(new)) => {
                         let was_held = old.was_held_for_update(relation, place_of(new.tid));
@@ -438,16 +408,21 @@ impl RowWriter {
     }
 
     /// Claims for a write whose new version the transaction has replaced or deleted since.
-    fn claim_superseded(&mut self, claimant: &mut Claimant, old: Option<Place>) {
+    fn claim_superseded(
+        &mut self,
+        claimant: &mut Claimant,
+        old: Option<&impl RowVersion>,
+        was_held: bool,
+    ) {
         let table = claimant.table;
-        if let Some(place) = old {
-            table.compare(&self.old, &self.new, &mut self.changed);
+        if let Some(version) = old {
+            table.compare_stored(&self.old, &self.new, was_held, &mut self.changed);
             // A key that is changed and changed back has held its row `FOR UPDATE` all the same.
             // So does any update of a row without a key, and its net effect claims that.
             if !table.may_have_twins(&self.old)
                 && table.strength_of_update(&self.old, &self.changed) == Strength::Update
             {
-                claimant.lock(&self.old, place, Strength::Update);
+                claimant.lock(&self.old, version, Strength::Update);
             }
         }
         claimant.superseded(&self.new, old.map(|_| self.changed.as_slice()));
@@ -468,7 +443,7 @@ impl RowWriter {
         &mut self,
         relation: Relation,
         claimant: &mut Claimant,
-        old: Place,
+        old: &impl RowVersion,
         was_held: bool,
     ) {
         self.update(claimant.table, claimant.indexes, was_held);
@@ -479,7 +454,12 @@ impl RowWriter {
         claimant.update(&self.old, old, &self.new, &self.changed);
     }
 
-    fn delete_and_claim(&mut self, claimant: &mut Claimant, old: Place, has_moved: bool) {
+    fn delete_and_claim(
+        &mut self,
+        claimant: &mut Claimant,
+        old: &impl RowVersion,
+        has_moved: bool,
+    ) {
         self.delete(claimant.table, has_moved);
         claimant.delete(&self.old, old);
     }

@@ -45,7 +45,7 @@ pub fn encode_events() {
     }
     // SAFETY: it was pushed above.
     unsafe { pg_sys::PopActiveSnapshot() };
-    twins::claim_sets();
+    twins::end_cut();
     if transaction::is_small() {
         ENCODER.set(Some(encoder));
         transaction::recycle(events);

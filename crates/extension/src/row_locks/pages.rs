@@ -1,5 +1,5 @@
 //! Asks in one request for the rows of a page that a query is sure to lock next, if all are free.
-//! `README.md` says why no query can tell.
+//! `locks/README.md` says why no query can tell.
 
 use std::ffi::c_void;
 
@@ -9,12 +9,13 @@ use pgrx::itemptr::{item_pointer_get_both, item_pointer_set_all};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ItemPointerData, Node, NodeTag, PlanState, Relation, SeqScanState};
 
-use super::held::{self, Batch};
+use super::local;
 use super::rows::{self, mode_of};
-use super::{local, running};
 use crate::data::keys::Strength;
 use crate::data::table::{Table, Version, place_of};
+use crate::locks::held::{self, Batch};
 use crate::pg::backend::{Local, Scratch, pointers, walk};
+use crate::pg::running;
 
 /// The rows whose locks the running query has in the group, and not yet in the heap.
 struct Ahead {
