@@ -201,7 +201,7 @@ impl Lane {
                     check_catalog(&start)
                 })?;
                 let may_begin_now =
-                    has_own_snapshot || is_first && run.locking != Locking::Optimistic;
+                    has_own_snapshot || is_first && run.locking == Locking::StepByStep;
                 needs.may_move_start = may_begin_now && locks::moves_start_from(start.position);
                 if needs.may_move_start {
                     start = snapshot.clone();

@@ -122,7 +122,7 @@ fn acquire_rows(
 
 /// Like [`acquire`], for a lock that the transaction can do without. It gives up after `patience`,
 /// and rather than deadlock.
-fn acquire_within(lock: Lock, patience: Duration) -> Option<Grant> {
+pub fn acquire_within(lock: Lock, patience: Duration) -> Option<Grant> {
     match try_request(&[lock], LockScope::Transaction, WaitPolicy::Block, Some(patience)) {
         Ok((number, grant)) => {
             note_grant(&[lock], number, &grant);

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use pgrx::pg_sys::{self, Datum, LOCKMODE, LockInstanceData};
 use pgrx::{FromDatum, IntoDatum};
 
-use crate::pg::lock_queue::is_latch;
 use crate::pg::lock_queue::{awaits_against, holds_against, is_latch};
 use crate::pg::settings::require_applier;
 use crate::pg::{compat, deputy};

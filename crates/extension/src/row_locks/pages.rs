@@ -11,6 +11,7 @@ use pgrx::pg_sys::{self, ItemPointerData, Node, NodeTag, PlanState, Relation, Se
 
 use super::local;
 use super::rows::{self, mode_of};
+use crate::data::blockers;
 use crate::data::keys::Strength;
 use crate::data::table::{Table, Version, place_of};
 use crate::locks::held::{self, Batch};
@@ -103,7 +104,7 @@ unsafe fn is_untouched(relation: Relation, tid: ItemPointerData, strength: Stren
     unsafe {
         let version = Version::pin(relation, place_of(tid));
         let is_untouched = !version.is_own()
-            && crate::apply::holders(&version, strength == Strength::Update).is_empty()
+            && blockers::holders(&version, strength == Strength::Update).is_empty()
             && !version.is_outdated();
         version.release();
         is_untouched
