@@ -255,11 +255,6 @@ impl Certifier {
         self.reservations.in_the_way(claim)
     }
 
-    /// The open job that reserves this table as a whole.
-    pub fn table_reserved_by(&self, table: Key) -> Option<JobId> {
-        self.reservations.of_table(table)
-    }
-
     pub fn roster(&self) -> &Roster {
         &self.roster
     }

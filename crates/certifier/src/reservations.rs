@@ -127,10 +127,6 @@ impl Reservations {
         self.0.iter().find(|it| it.job == job)
     }
 
-    pub fn of_table(&self, table: Key) -> Option<JobId> {
-        self.0.iter().find(|it| it.bulk.tables.contains(&table)).map(|it| it.job)
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -213,21 +213,13 @@ impl Body {
             Self::Appended { term, .. }
             | Self::Commit { term, .. }
             | Self::Heartbeat(Heartbeat { term, .. })
-<<<<<<< HEAD
-            | Self::Alive { term, .. }
-            | Self::Deny { term, .. }
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            | Self::Alive { term, .. }
-            | Self::Grant { term, .. }
-            | Self::Deny { term, .. }
-=======
             | Self::HeartbeatResponse { term, .. }
-            | Self::VoteGranted { term, .. }
             | Self::VoteRejected { term, .. }
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             | Self::InTerm(TermAnswer { term, .. })
             | Self::TimeoutNow { term } => is_term(term),
-            Self::Grant { term, order, .. } => is_term(term) && order.as_ref().is_none_or(is_order),
+            Self::VoteGranted { term, order, .. } => {
+                is_term(term) && order.as_ref().is_none_or(is_order)
+            }
             Self::Recover { order, .. } => is_order(order),
             Self::Serving
             | Self::Resign { .. }

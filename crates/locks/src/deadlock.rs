@@ -108,18 +108,10 @@ impl Graph {
                 table.promote(party);
                 continue;
             }
-<<<<<<< HEAD
             let can_be_refused = |&at: &usize| at == 0 || self.waits_for_rows(table, cycle[at]);
             let cost =
                 |&at: &usize| (table.is_committing(cycle[at]), !table.is_closed_out(cycle[at]));
             let victim = (0..cycle.len()).filter(can_be_refused).min_by_key(cost).unwrap_or(0);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-            let is_at_statement = |&party: &Party| {
-                table.wanted(party, self.waits).is_some() && !table.is_committing(party)
-            };
-            let victim = cycle.iter().position(is_at_statement).unwrap_or(0);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             cycle.rotate_left(victim);
             table.refuse(cycle[0], self.describe(table, &cycle));
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use interlock_link::{
     LocalTransaction, Lock, LockMode, LockRelease, LockRequest, LockScope, TableMode, TableRequest,
-    ticket,
+    WaitPolicy, ticket,
 };
 use interlock_writeset::{Key, LockOwner};
 
@@ -162,22 +162,9 @@ fn declare_user((ticket, user): (Key, LocalTransaction), number: u64) -> ToManag
 }
 
 fn enter_waiter((waiter, key, mode): (LocalTransaction, Key, TableMode), number: u64) -> ToManager {
-<<<<<<< HEAD
     let (owner, scope) = (stand_in(waiter, Role::Waiter), LockScope::Transaction);
     let locks = vec![Lock { key, mode: LockMode::TableHolders(mode) }];
     ToManager::Acquire(LockRequest::new(owner, number, scope, WaitPolicy::Block, locks))
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    ToManager::Acquire(LockRequest {
-        owner: stand_in(waiter, Role::Waiter),
-        number,
-        scope: LockScope::Transaction,
-        policy: WaitPolicy::Block,
-        locks: vec![Lock { key, mode: LockMode::TableHolders(mode) }],
-    })
-=======
-    let locks = vec![Lock { key, mode: LockMode::TableHolders(mode) }];
-    ToManager::Acquire(LockRequest::new(stand_in(waiter, Role::Waiter), number, locks))
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 fn release(owner: LockOwner, number: u64) -> ToManager {

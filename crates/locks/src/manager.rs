@@ -12,8 +12,8 @@ use crate::absences::Absences;
 use crate::channel::Channel;
 use crate::deadlock::Graph;
 use crate::everywhere::Progress;
-use crate::modes::claims_of;
 use crate::lost::lost_registration;
+use crate::modes::claims_of;
 use crate::protocol::{Body, Note, ToManager, ToProxy};
 use crate::reports::Reports;
 use crate::screen::Screen;
@@ -448,10 +448,8 @@ impl Manager {
             if self.has_opened {
                 self.table.everywhere.tell(&mut link.tables, &mut link.channel);
             }
-            let certified = link.undeclared_ticks.is_none().then_some(self.certified);
             while let Some(packet) = link.channel.next_packet() {
-                let body = Body::ToProxy { certified, packet };
-                send(member, Note { epoch, registration, body });
+                send(member, Note { epoch, registration, body: Body::ToProxy(packet) });
             }
         }
         switch
@@ -556,11 +554,11 @@ mod tests {
             proxy.follow(log.roster());
             proxy.set_applied(log.position());
             let mut manager = Manager::new(log.position(), log.roster());
-            let scope = LockScope::Transaction;
+            let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
             let [first, next] = [1, 2].map(|pid| LockOwner { pid, serial: 1 });
             for owner in [first, next] {
                 let locks = vec![Lock { key: Key::from_hash(2), mode }];
-                proxy.acquire(LockRequest::new(owner, 1, locks), ());
+                proxy.acquire(LockRequest::new(owner, 1, scope, policy, locks), ());
             }
             let mut answers = exchange(&mut proxy, &mut manager, &log);
             assert!(manager.wants_read_index());
@@ -634,15 +632,8 @@ mod tests {
 
     fn ask(manager: &mut Manager, pid: i32, policy: WaitPolicy) {
         let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::Update }];
-<<<<<<< HEAD
         let (owner, scope) = (owner(pid), LockScope::Transaction);
         let request = LockRequest::new(owner, 1, scope, policy, locks);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let (owner, scope) = (owner(pid), LockScope::Transaction);
-        let request = LockRequest { owner, number: 1, scope, policy, locks };
-=======
-        let request = LockRequest { policy, ..LockRequest::new(owner(pid), 1, locks) };
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         manager.take(MEMBER, ToManager::Acquire(request));
     }
 
@@ -676,15 +667,8 @@ mod tests {
         let key = |job: i32| Key::from_hash(2 * job as u64);
         for job in 1..=3 {
             let locks = vec![Lock { key: key(job), mode: LockMode::Running }];
-<<<<<<< HEAD
             let (owner, scope, policy) = (owner(job), LockScope::Transaction, WaitPolicy::Block);
             let request = LockRequest::new(owner, 1, scope, policy, locks);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            let (owner, scope, policy) = (owner(job), LockScope::Transaction, WaitPolicy::Block);
-            let request = LockRequest { owner, number: 1, scope, policy, locks };
-=======
-            let request = LockRequest::new(owner(job), 1, locks);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             manager.take(MEMBER, ToManager::Acquire(request));
         }
         let mut graph = Graph::new(0);

@@ -31,11 +31,7 @@ pub enum Body {
         applied: Position,
         packet: Packet<ToManager>,
     },
-    ToProxy {
-        /// How much of the log the manager has read, once the receiver has declared its locks.
-        certified: Option<Position>,
-        packet: Packet<ToProxy>,
-    },
+    ToProxy(Packet<ToProxy>),
     /// For a member that may be too far behind to read of this epoch in the log.
     NewManager(MemberId),
 }
@@ -87,12 +83,8 @@ pub enum ToManager {
     Waits(u64, Vec<LocalWait<LockOwner>>),
     /// Answers [`ToProxy::TablesWanted`], once those who are in its way have been declared.
     TablesTaken(Key),
-<<<<<<< HEAD
     Fold(LockOwner, Folding),
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
     Return(LockReturn),
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

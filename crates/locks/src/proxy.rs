@@ -2,13 +2,11 @@
 //! can tell a new manager, and it holds each grant back until the commits before it are visible.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use interlock_certifier::{Epoch, Roster, RosterCommand};
 use interlock_link::{
     ClientPid, Grant, Lock, LockAnswer, LockListing, LockMode, LockRefusal, LockRelease,
-    LockRequest, LockReturn, LockScope,
-    Thresholds,
+    LockRequest, LockReturn, LockScope, Thresholds,
 };
 use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registration};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -60,8 +58,8 @@ struct Account<W> {
     has_exited: bool,
     /// A request whose locks were given up without its owner's knowing, until it ends that request.
     given_up: Option<u64>,
-    /// What the log has released and where, though this member may not have applied that far.
-    logged_release: Option<(Position, LockRelease)>,
+    /// What the log has released, though this member may not have applied that far.
+    logged_release: Option<LockRelease>,
 }
 
 impl<W> Default for Account<W> {
@@ -105,9 +103,6 @@ pub struct Proxy<W> {
     /// It has been told of `epoch`, and has yet to read of it in the log.
     is_ahead_of_log: bool,
     channel: Channel<ToManager>,
-    /// The manager has read the log from after the first position up to the second, with this member's
-    /// locks in its table. A release that it read sooner may have come before their declaration.
-    read_by_manager: Option<(Position, Position)>,
     applied: Position,
     accounts: FxHashMap<LockOwner, Account<W>>,
     lock_count: usize,
@@ -139,7 +134,6 @@ impl<W> Proxy<W> {
             last_epoch: Position::default(),
             is_ahead_of_log: false,
             channel: Channel::default(),
-            read_by_manager: None,
             applied: Position::default(),
             accounts: FxHashMap::default(),
             lock_count: 0,
@@ -195,9 +189,8 @@ impl<W> Proxy<W> {
         (self.registration, self.epoch) = now;
         self.last_epoch = self.epoch.map_or(self.last_epoch, |epoch| epoch.began_at);
         (self.channel, self.proposed, self.probe) = (Channel::default(), None, None);
-        self.read_by_manager = None;
         for (&owner, account) in &self.accounts {
-            let release = account.logged_release.as_ref().map(|it| &it.1);
+            let release = account.logged_release.as_ref();
             let stands = |it: &&Holding| !release.is_some_and(|by| by.covers(it.scope, it.number));
             // The new manager would not know whom a place is lent to, or whether that has used it.
             let is_place = |it: &Holding| it.locks.iter().any(|it| it.mode == LockMode::Place);
@@ -217,25 +210,12 @@ impl<W> Proxy<W> {
 
     /// Takes in a release that the log holds. A later manager has read it too, so it must not be
     /// told of those locks.
-    pub fn follow_release(
-        &mut self,
-        at: Position,
-        registration: Registration,
-        release: &LockRelease,
-    ) {
+    pub fn follow_release(&mut self, registration: Registration, release: &LockRelease) {
         if self.registration == Some(registration)
             && let Some(account) = self.accounts.get_mut(&release.owner)
         {
-            account.logged_release = Some((at, release.clone()));
+            account.logged_release = Some(release.clone());
         }
-    }
-
-    /// Whether the manager is known to have released a write set's locks, by certifying it.
-    pub fn has_manager_read_release_of(&self, held: &HeldLocks) -> bool {
-        let logged = self.accounts.get(&held.owner).and_then(|it| it.logged_release.as_ref());
-        logged.zip(self.read_by_manager).is_some_and(|((at, release), (first, last))| {
-            release.covers(LockScope::Transaction, held.last_request) && first < *at && *at <= last
-        })
     }
 
     /// Forgets all holdings and their keepers. A request of an owner that had neither is simply made again.
@@ -285,7 +265,6 @@ impl<W> Proxy<W> {
         self.channel.send(ToManager::Lend(owner, pid));
     }
 
-<<<<<<< HEAD
     /// Folds some of an owner's row locks if it has too many.
     fn make_room(&mut self, owner: LockOwner) {
         let Some(account) = self.accounts.get_mut(&owner) else { return };
@@ -306,8 +285,8 @@ impl<W> Proxy<W> {
         (account.lock_count, account.left_unfolded) = (own - count, own - count);
         self.lock_count -= count;
         foldings.into_iter().for_each(|it| self.channel.send(ToManager::Fold(owner, it)));
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
+    }
+
     /// Whether an owner holds or wants any lock.
     pub fn knows(&self, owner: LockOwner) -> bool {
         self.accounts.contains_key(&owner)
@@ -317,11 +296,23 @@ impl<W> Proxy<W> {
     /// The manager enters the new holder before it drops the old, so no waiter gets in between.
     pub fn pass_on(&mut self, from: &HeldLocks, to: LockOwner, number: u64) -> Option<Vec<Lock>> {
         let account = self.account_of(from).filter(|it| it.given_up.is_none())?;
-        let locks: Vec<_> = account.holdings.iter().flat_map(|it| &it.locks).copied().collect();
-        let holding = Holding { number, scope: LockScope::Transaction, locks: locks.clone() };
-        self.channel.send(ToManager::Declare(to, holding.clone()));
+        // One holding for each table, since a fold is named by its table and its request.
+        let mut holdings = Vec::<Holding>::new();
+        for holding in &account.holdings {
+            match holdings.iter_mut().find(|it| it.table == holding.table) {
+                Some(same) => {
+                    same.locks.extend(&holding.locks);
+                    same.folds.extend(&holding.folds);
+                    same.folds.sort_unstable();
+                    same.folds.dedup();
+                }
+                None => holdings.push(Holding { number, ..holding.clone() }),
+            }
+        }
+        let locks: Vec<_> = holdings.iter().flat_map(|it| &it.locks).copied().collect();
+        holdings.iter().for_each(|it| self.channel.send(ToManager::Declare(to, it.clone())));
         let heir = self.accounts.entry(to).or_default();
-        heir.holdings.push(holding);
+        heir.holdings.extend(holdings);
         heir.lock_count += locks.len();
         self.lock_count += locks.len();
         let (owner, scope) = (from.owner, LockScope::Transaction);
@@ -338,9 +329,8 @@ impl<W> Proxy<W> {
                 LockRelease { owner, scope, requests: number..=number, is_barrier: false };
             self.channel.send(ToManager::Release(release));
             self.forget_if_idle(owner);
-            self.answers.push((waiter, LockAnswer::Refused(LockRefusal::TableFull)));
+            self.answers.push((waiter, LockAnswer::Refused(LockRefusal::LeaveLane)));
         }
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 
     pub fn release(&mut self, release: LockRelease) {
@@ -493,13 +483,9 @@ impl<W> Proxy<W> {
             self.is_ahead_of_log = true;
             self.switch_to((self.registration, Some(Epoch { manager, began_at: note.epoch })));
         }
-        let Body::ToProxy { certified, packet } = note.body else { return };
+        let Body::ToProxy(packet) = note.body else { return };
         if self.address() != Some((note.epoch, note.registration)) {
             return;
-        }
-        if let Some(certified) = certified {
-            let (_, last) = self.read_by_manager.get_or_insert((certified, certified));
-            *last = certified.max(*last);
         }
         for message in self.channel.receive(packet) {
             match message {
@@ -511,7 +497,6 @@ impl<W> Proxy<W> {
                         released,
                         has_waited,
                         registration: note.registration,
-                        leased_until: Duration::ZERO,
                     };
                     self.duties.end_wait(owner, number, false);
                     self.granted(owner, number, grant);
@@ -657,6 +642,7 @@ impl<W> Proxy<W> {
 #[cfg(test)]
 mod tests {
     use interlock_certifier::Certifier;
+    use interlock_link::WaitPolicy;
     use interlock_writeset::Key;
 
     use super::*;
@@ -707,7 +693,6 @@ mod tests {
             (share, LOCKS_PER_OWNER_MIN, false),
             (share, LOCKS_PER_LARGE_OWNER_MIN, true),
         ] {
-<<<<<<< HEAD
             let (mut proxy, _, LockRelease { owner, scope, .. }) = holding(LockMode::Update);
             let (account, table) =
                 (proxy.accounts.get_mut(&owner).unwrap(), Some(Key::from_hash(4)));
@@ -722,22 +707,6 @@ mod tests {
             proxy.acquire(LockRequest { table, ..request }, ());
             assert!(proxy.take_answers().is_empty());
             assert_eq!(proxy.lock_count < all, is_folded);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            proxy.lock_count = all;
-            proxy.accounts.get_mut(&owner).unwrap().lock_count = own;
-            let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::Update }];
-            proxy.acquire(
-                LockRequest { owner, number: 2, scope, policy: WaitPolicy::Block, locks },
-                (),
-            );
-            assert_eq!(proxy.take_answers().len(), refusals);
-=======
-            proxy.lock_count = all;
-            proxy.accounts.get_mut(&owner).unwrap().lock_count = own;
-            let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::Update }];
-            proxy.acquire(LockRequest::new(owner, 2, locks), ());
-            assert_eq!(proxy.take_answers().len(), refusals);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         }
     }
 
@@ -745,37 +714,11 @@ mod tests {
     fn a_new_manager_is_not_told_of_locks_that_the_log_has_released() {
         let (mut proxy, mut certifier, release) = holding(LockMode::Update);
         let registration = proxy.registration().unwrap();
-        proxy.follow_release(Position(2), registration, &release);
+        proxy.follow_release(registration, &release);
         certifier.change_roster(MemberId(1), RosterCommand::TakeOver { registration, from: None });
         proxy.follow(certifier.roster());
         let sent = Channel::<ToProxy>::default().receive(proxy.channel.next_packet().unwrap());
         assert!(matches!(sent[..], [ToManager::Declared]), "{sent:?}");
-    }
-
-    #[test]
-    fn a_release_is_confirmed_once_the_manager_has_read_it_with_the_lock_in_its_table() {
-        for (told, is_confirmed) in
-            [([Some(3), Some(4)], false), ([Some(4), Some(5)], true), ([None, Some(9)], false)]
-        {
-            let (mut proxy, _, release) = holding(LockMode::Update);
-            proxy.epoch = Some(Epoch { manager: MemberId(1), began_at: Position(2) });
-            let (epoch, registration) = proxy.address().unwrap();
-            proxy.follow_release(Position(5), registration, &release);
-            let mut channel = Channel::default();
-            for certified in told.map(|it| it.map(Position)) {
-                channel.send(ToProxy::Wanted);
-                let body = Body::ToProxy { certified, packet: channel.next_packet().unwrap() };
-                proxy.hear(Note { epoch, registration, body });
-            }
-            let held = HeldLocks {
-                registration,
-                owner: release.owner,
-                last_request: 1,
-                has_advisory_locks: false,
-                guards_work: true,
-            };
-            assert_eq!(proxy.has_manager_read_release_of(&held), is_confirmed, "{told:?}");
-        }
     }
 
     /// As when its backend has exited between the hand-off and the gateway's reading of it.
@@ -812,16 +755,8 @@ mod tests {
             guards_work: false,
         };
         assert!(proxy.keep(&held));
-<<<<<<< HEAD
         let (scope, policy) = (LockScope::Session, interlock_link::WaitPolicy::Block);
         proxy.acquire(LockRequest::new(owner, 2, scope, policy, Vec::new()), ());
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let (scope, policy) = (LockScope::Session, interlock_link::WaitPolicy::Block);
-        proxy.acquire(LockRequest { owner, number: 2, scope, policy, locks: Vec::new() }, ());
-=======
-        let scope = LockScope::Session;
-        proxy.acquire(LockRequest { scope, ..LockRequest::new(owner, 2, Vec::new()) }, ());
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         certifier.change_roster(member, RosterCommand::EvictUnchecked(registration));
         proxy.follow(certifier.roster());
         proxy.let_go(&held);

@@ -6,7 +6,7 @@ use std::ops::DerefMut;
 use interlock_certifier::ScreeningState::{self, Off, On};
 use interlock_certifier::{Certifier, Screening, ScreeningSwitch};
 use interlock_link::{LockMode, WaitPolicy};
-use interlock_writeset::{Claim, JobId, Key, Position};
+use interlock_writeset::{Claim, JobId, Position};
 
 use crate::modes::claims_of;
 use crate::screen::{EntryId, Screen};
@@ -38,13 +38,6 @@ pub struct Log<'a> {
 impl Log<'_> {
     fn is_reserved(&self, claim: Claim) -> bool {
         self.certifier.reserved_by(claim).is_some_and(|it| !self.jobs_behind_readers.contains(&it))
-    }
-
-    /// Whether a job only lists its claims in this table, and so may have written any row of it.
-    fn is_table_reserved(&self, table: Key) -> bool {
-        self.certifier
-            .table_reserved_by(table)
-            .is_some_and(|it| !self.jobs_behind_readers.contains(&it))
     }
 }
 
@@ -116,10 +109,7 @@ impl Screener {
             // A rival that comes later is marked, so a claim that is clear stays so.
             let is_clear =
                 |claim: &mut _| !screen.has_pending_rival(*claim) && !log.is_reserved(*claim);
-            let is_open =
-                |it: &&mut Decision| !it.request.tables.iter().any(|&it| log.is_table_reserved(it));
-            let open = table.decisions.iter_mut().filter(is_open);
-            for claims in open.filter_map(|it| it.unscreened.as_mut()) {
+            for claims in table.decisions.iter_mut().filter_map(|it| it.unscreened.as_mut()) {
                 while claims.pop_if(is_clear).is_some() {}
             }
         }

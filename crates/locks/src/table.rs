@@ -366,38 +366,14 @@ impl Table {
                 && it.folds.in_the_way(request.table, party, lock).next().is_none()
         };
         let granted_max = match request.policy {
-<<<<<<< HEAD
-            WaitPolicy::Block => return self.advance(party, request, 0, None),
-            WaitPolicy::Skip { granted_max } => granted_max,
-            WaitPolicy::FirstFree { .. } => 1,
-            WaitPolicy::AllOrNone => {
-                if request.locks.iter().all(|&it| is_free(self, it)) {
-                    u32::MAX
-                } else {
-                    0
-                }
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            WaitPolicy::Block => return self.advance(party, request, 0, None),
-            WaitPolicy::Skip { granted_max } => granted_max,
-            WaitPolicy::FirstFree { .. } => 1,
-            WaitPolicy::AllOrNone => {
-                if request.locks.iter().all(|&it| self.admits(party, it)) {
-                    u32::MAX
-                } else {
-                    0
-                }
-=======
             WaitPolicy::Block | WaitPolicy::WhileFree { .. } => {
                 return self.advance(party, request, 0, None);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             }
             WaitPolicy::Skip { granted_max } | WaitPolicy::SkipUnseen { granted_max, .. } => {
                 granted_max
             }
             WaitPolicy::FirstFree { .. } => 1,
-            WaitPolicy::AllOrNone if request.locks.iter().all(|&it| self.admits(party, it)) => {
-                u32::MAX
-            }
+            WaitPolicy::AllOrNone if request.locks.iter().all(|&it| is_free(self, it)) => u32::MAX,
             WaitPolicy::AllOrNone => 0,
         };
         // A coarse fold cannot tell which rows are free, so it is waited for like a lock on the table.
@@ -412,8 +388,7 @@ impl Table {
         }
         let mut granted = Vec::new();
         for (index, &lock) in (0..).zip(&request.locks) {
-            if granted.len() < granted_max as usize && is_free(self, lock) && !is_skipped(lock)
-            {
+            if granted.len() < granted_max as usize && is_free(self, lock) && !is_skipped(lock) {
                 self.hold(party, Held::of(&request, lock));
                 granted.push(index);
             } else if granted.len() < granted_max as usize {
@@ -557,11 +532,6 @@ impl Table {
         self.waiting.get(&party).map(|it| it.since)
     }
 
-    /// Whether a party waits in the commit of its transaction.
-    pub fn is_committing(&self, party: Party) -> bool {
-        self.waiting.get(&party).is_some_and(|it| it.request.is_at_commit)
-    }
-
     /// The lock that a party waits for, if it is among [`waiters_since`](Self::waiters_since).
     pub fn wanted(&self, party: Party, waits: u64) -> Option<Lock> {
         let waiting = self.waiting.get(&party).filter(|it| it.since < waits)?;
@@ -688,8 +658,8 @@ impl Table {
 
     /// Gives a party that has left the queue the lock that it waited for.
     fn grant(&mut self, party: Party, Waiting { request, next, arrival, .. }: Waiting) {
-        if request.policy != WaitPolicy::Block {
-            return self.start(party, request);
+        if !matches!(request.policy, WaitPolicy::Block | WaitPolicy::WhileFree { .. }) {
+            return self.start(party, request, |_| false);
         }
         let lock = request.locks[next];
         self.hold(party, Held::of(&request, lock));
@@ -791,13 +761,7 @@ mod tests {
         let lock = |&key: &u64| Lock { key: Key::from_hash(key), mode: LockMode::Turn };
         let locks = keys.iter().map(lock).collect();
         let (owner, scope) = (LockOwner { pid: 0, serial }, LockScope::Transaction);
-<<<<<<< HEAD
         let request = LockRequest::new(owner, 0, scope, WaitPolicy::Block, locks);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let request = LockRequest { owner, number: 0, scope, policy: WaitPolicy::Block, locks };
-=======
-        let request = LockRequest { scope, ..LockRequest::new(owner, 0, locks) };
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         table.acquire(MemberId(serial / 10), request);
     }
 
@@ -817,13 +781,7 @@ mod tests {
         let ask = |table: &mut Table, serial, mode| {
             let locks = vec![Lock { key: Key::from_hash(2), mode }];
             let (owner, scope) = (LockOwner { pid: 0, serial }, LockScope::Transaction);
-<<<<<<< HEAD
             let request = LockRequest::new(owner, 0, scope, WaitPolicy::Block, locks);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            let request = LockRequest { owner, number: 0, scope, policy: WaitPolicy::Block, locks };
-=======
-            let request = LockRequest { scope, ..LockRequest::new(owner, 0, locks) };
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             table.acquire(MemberId(serial / 10), request);
         };
         let rows = LockMode::Table(TableMode::RowShare);
@@ -844,16 +802,7 @@ mod tests {
         let party = Party { member: MemberId(serial / 10), owner: LockOwner { pid, serial } };
         let locks = keys.iter().map(|&key| Lock { key: Key::from_hash(key), mode }).collect();
         let (owner, scope, policy) = (party.owner, LockScope::Transaction, WaitPolicy::Block);
-<<<<<<< HEAD
         table.acquire(party.member, LockRequest::new(owner, 0, scope, policy, locks));
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        table.acquire(party.member, LockRequest { owner, number: 0, scope, policy, locks });
-=======
-        table.acquire(
-            party.member,
-            LockRequest { scope, policy, ..LockRequest::new(owner, 0, locks) },
-        );
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         party
     }
 

@@ -145,7 +145,6 @@ impl Log {
         }
     }
 
-<<<<<<< HEAD
     /// Like [`Log::inspect`], and visits in order the entries after `after`, committed or not.
     pub fn inspect_entries(
         disk: &dyn Disk,
@@ -174,40 +173,8 @@ impl Log {
         if next > outline.last() { Ok(()) } else { Err(LogError::Trimmed(next)) }
     }
 
-    pub fn shelf(&self) -> &Arc<Shelf> {
-        &self.shelf
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    pub fn shelf(&self) -> &Arc<Shelf> {
-        &self.shelf
-=======
-    /// Visits the entries after `after` of a log that nobody is writing, committed or not, and
-    /// changes nothing. Returns false if some of them are trimmed or unreadable.
-    pub fn scan(
-        disk: &dyn Disk,
-        mut after: Index,
-        mut visit: impl FnMut(&crate::Entry),
-    ) -> Result<bool, LogError> {
-        let (outline, segments) = (Self::inspect(disk)?, list(disk)?);
-        let first = segments.iter().rposition(|it| it.name.after <= after).unwrap_or(0);
-        for &Segment { name, .. } in &segments[first..] {
-            let mut reader = SegmentReader::new(name, disk.open(&name.to_string())?)?;
-            let (_, _, mut offset) = reader.preamble()?;
-            while let Some((frame, next)) = reader.frame(offset)? {
-                for entry in &frame.entries {
-                    if entry.index == after + 1 && outline.term(entry.index) == Some(entry.term) {
-                        visit(entry);
-                        after += 1;
-                    }
-                }
-                offset = next;
-            }
-        }
-        Ok(after >= outline.last())
-    }
-
     pub fn segment_set(&self) -> &Arc<SegmentSet> {
         &self.segment_set
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     }
 
     /// Whether each write also flushes its receipt. That takes a second flush, and is needed where

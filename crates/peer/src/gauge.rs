@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use interlock_consensus::Room;
-use interlock_logstore::{Directory, Shelf};
+use interlock_logstore::{Directory, SegmentSet};
 use parking_lot::Mutex;
 
 /// What entries leave free: for the append that crosses the line, for votes, and for a new start.
@@ -30,11 +30,11 @@ impl Gauge {
         Self { measuring: Mutex::default(), bytes: u64::MAX.into(), is_log_to_blame: false.into() }
     }
 
-    pub fn measure(&self, directory: &Directory, shelf: &Shelf) {
+    pub fn measure(&self, directory: &Directory, segment_set: &SegmentSet) {
         let _measuring = self.measuring.lock();
         let Some(volume) = directory.volume() else { return };
         let blame_bytes = (volume.size_bytes / BLAME_PARTS).clamp(BLAME_BYTES_MIN, BLAME_BYTES_MAX);
-        self.is_log_to_blame.store(shelf.size_bytes() >= blame_bytes, Relaxed);
+        self.is_log_to_blame.store(segment_set.size_bytes() >= blame_bytes, Relaxed);
         self.bytes.store(volume.free_bytes.saturating_sub(RESERVE_BYTES), Relaxed);
     }
 

@@ -38,13 +38,7 @@ pub use interlock_consensus::{
 };
 pub use net::tls::Tls;
 pub use net::{Stream, caller_in};
-<<<<<<< HEAD
 pub use offline::{Recovery, check_size, force_recover, found, inspect_entries};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-pub use offline::{Recovery, check_size, force_recover, found};
-=======
-pub use offline::{Recovery, check_size, force_recover, found, scan_log};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 pub use reader::Reader;
 pub use scheduling::{Priority, make_real_time};
 pub use status::{LogFigures, PeerStatus};

@@ -11,7 +11,7 @@ use interlock_consensus::{Change, Committed, MEMBERS_MAX, Membership, RecoveryOr
 use interlock_logstore::{Directory, Disk, Limits, Log, LogError};
 use interlock_writeset::{MemberId, codec};
 
-use crate::{Committed, GroupId, Index, PeerError, founding_token};
+use crate::{GroupId, Index, PeerError, founding_token};
 
 /// Holds the survivors of a forced recovery, until the log itself shows it carried out.
 const SURVIVORS: &str = "survivors";
@@ -65,22 +65,6 @@ pub(crate) fn take_founding(disk: &dyn Disk) -> io::Result<bool> {
     disk.remove(FOUNDED)?;
     disk.sync()?;
     Ok(is_first)
-}
-
-/// Visits the entries after `after`, and changes nothing. The last ones may not be committed.
-/// Returns false if some of them cannot be read.
-pub fn scan_log(
-    log_dir: &Path,
-    after: Index,
-    mut visit: impl FnMut(&Committed),
-) -> Result<bool, PeerError> {
-    let disk = Directory::lock(log_dir).map_err(LogError::Io)?;
-    let mut is_sound = true;
-    let is_whole = Log::scan(&disk, after, |entry| match Committed::try_from(entry) {
-        Ok(entry) => visit(&entry),
-        Err(_) => is_sound = false,
-    })?;
-    Ok(is_whole && is_sound)
 }
 
 /// What a forced recovery gives up.

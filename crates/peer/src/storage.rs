@@ -155,7 +155,7 @@ impl Storage {
     }
 
     fn measure_room(&self) {
-        self.gauge.measure(&self.directory, &self.shelf);
+        self.gauge.measure(&self.directory, &self.segment_set);
     }
 
     /// Fits the retention to the room that the volume has now, unless it is fixed.
@@ -282,23 +282,15 @@ pub fn tend_log(shared: &Shared) {
     let tend = || -> Result<(), LogError> {
         let base = storage.segment_set.base();
         storage.update_retention();
-<<<<<<< HEAD
         storage.measure_room();
         let released = storage.released.load(Relaxed);
         let has_worked = match storage.gauge.room().bytes < AMPLE_ROOM_BYTES {
-            true => storage.shelf.trim_oldest(released)?,
-            false => {
-                storage.shelf.tend_retaining(released, storage.retention_bytes.load(Relaxed))?
-            }
+            true => storage.segment_set.trim_oldest(released)?,
+            false => storage
+                .segment_set
+                .tend_retaining(released, storage.retention_bytes.load(Relaxed))?,
         };
         if has_worked {
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let retention_bytes = storage.retention_bytes.load(Relaxed);
-        if storage.shelf.tend_retaining(storage.released.load(Relaxed), retention_bytes)? {
-=======
-        let retention_bytes = storage.retention_bytes.load(Relaxed);
-        if storage.segment_set.tend_retaining(storage.released.load(Relaxed), retention_bytes)? {
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             storage.wake_upkeep();
         }
         note_trimming(shared, base);

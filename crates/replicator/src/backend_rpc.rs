@@ -17,7 +17,7 @@ use tokio::net::{UnixListener, UnixStream};
 
 use crate::sequences::Proposal;
 use crate::state::Shared;
-use crate::{CommitError, Failure, Fence, Replicator, Writes, history, locks};
+use crate::{CommitError, Failure, Fence, Replicator, history, locks};
 
 /// An ask carries at most a small write set.
 const ASK_BYTES_MAX: u32 = 16 << 20;
@@ -94,9 +94,7 @@ impl Backend {
             ),
             Ask::Commit(write_set) => {
                 let write_set = Bytes::copy_from_slice(write_set);
-                Answer::Verdict(
-                    self.replicator.commit(write_set, Writes::Locked, None, None).await?,
-                )
+                Answer::Verdict(self.replicator.commit_for_backend(write_set).await?)
             }
             Ask::Fence { fence, keys } => {
                 self.fence.take_if(|old| old.id() != fence);

@@ -13,16 +13,8 @@ use interlock_peer::Index;
 use interlock_writeset::{Position, codec};
 use tokio::sync::{mpsc, oneshot};
 
-<<<<<<< HEAD
-use crate::Failure;
 use crate::apply::Task;
-use crate::format::{Ledger5, Ledger6};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use crate::Failure;
-use crate::format::{Ledger5, Ledger6};
-=======
 use crate::format::{StateMachine5, StateMachine6};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 use crate::postgres::Connection;
 use crate::state::Shared;
 use crate::state_machine::StateMachine;
@@ -171,7 +163,7 @@ pub async fn load(dir: &Path, group: u128) -> Result<StateMachine, Failure> {
     load.await.map_err(|_| Failure::Stopped)?
 }
 
-fn read(dir: &Path, group: u128) -> Result<Ledger, Failure> {
+fn read(dir: &Path, group: u128) -> Result<StateMachine, Failure> {
     let path = dir.join(FILE_NAME);
     match fs::read(&path) {
         Ok(bytes) => decode(&bytes),
@@ -182,10 +174,10 @@ fn read(dir: &Path, group: u128) -> Result<Ledger, Failure> {
 
 /// How far a database must be to hold every commit in the log of a member that is not running.
 pub fn last_logged_commit(dir: &Path, log_dir: &Path, group: u128) -> Result<Position, Failure> {
-    let mut ledger = read(dir, group)?;
-    let (mut last, mut is_whole) = (ledger.stored, true);
-    let inspected = interlock_peer::inspect_entries(log_dir, ledger.index, |entry| {
-        let read = ledger.read(entry, |step| match step.effect.task {
+    let mut machine = read(dir, group)?;
+    let (mut last, mut is_whole) = (machine.stored, true);
+    let inspected = interlock_peer::inspect_entries(log_dir, machine.index, |entry| {
+        let read = machine.read(entry, |step| match step.effect.task {
             Some(Task::Apply(work)) if !work.changes.is_empty() || work.job.is_some() => {
                 last = step.position;
             }
@@ -212,15 +204,6 @@ fn decode(bytes: &[u8]) -> Result<StateMachine, Failure> {
     }
     let parts = content.strip_prefix(MAGIC).and_then(<[u8]>::split_first);
     match parts.map(|(&format, body)| (format.into(), body)) {
-<<<<<<< HEAD
-        Some((7..=FORMAT, body)) => codec::decode(body).map_err(|_| damaged()),
-        Some((6, body)) => codec::decode(body).map(Ledger6::into).map_err(|_| damaged()),
-        Some((FORMAT_5, body)) => codec::decode(body).map(Ledger5::into).map_err(|_| damaged()),
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        Some((FORMAT, body)) => codec::decode(body).map_err(|_| damaged()),
-        Some((6, body)) => codec::decode(body).map(Ledger6::into).map_err(|_| damaged()),
-        Some((FORMAT_5, body)) => codec::decode(body).map(Ledger5::into).map_err(|_| damaged()),
-=======
         Some((format, _)) if format > FORMAT_NEWEST => Err(Failure::Format(format)),
         Some((raised_to @ 7.., body)) => {
             Ok(StateMachine { raised_to, ..codec::decode(body).map_err(|_| damaged())? })
@@ -229,7 +212,6 @@ fn decode(bytes: &[u8]) -> Result<StateMachine, Failure> {
         Some((FORMAT_5, body)) => {
             codec::decode(body).map(StateMachine5::into).map_err(|_| damaged())
         }
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         _ => Err(Failure::Disk("the certifier's checkpoint was written by another version".into())),
     }
 }

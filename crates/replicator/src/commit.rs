@@ -4,56 +4,87 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use interlock_link::Writes;
-use interlock_writeset::{Position, Verdict, WriteSet, codec};
+use interlock_writeset::{Verdict, WriteSet, codec};
 
 use crate::command::Command;
 use crate::error::CommitError;
 use crate::history::{self, Listings};
 use crate::locks::KeptLocks;
 use crate::locks::hand_offs::Undecided;
+use crate::locks::missed_locks::NOBODY;
+use crate::locks::requests::release_decided;
 use crate::locks::screening::Backoff;
 use crate::locks::turn::Turn;
 use crate::state::next_ticket;
 use crate::{FENCE_PATIENCE, Replicator, decode, jobs, resubmission};
 
+/// How a write set is submitted.
+#[derive(Clone, Copy)]
+pub struct Manner {
+    pub writes: Writes,
+    pub patient_until: Duration,
+}
+
 impl Replicator {
     /// Puts an encoded write set through the log, and returns its verdict once that position is
     /// visible here. A loser waits too, so that its retry sees the winner.
     ///
-    /// Any `turn` passes on right behind the write set. `rows` ends with the verdict, even if that is then held back.
+    /// Its transaction `began` then. Any `turn` passes on right behind the write set. `rows` ends with
+    /// the verdict, even if that is then held back.
     pub async fn commit(
         &self,
         write_set: Bytes,
         writes: Writes,
+        began: Instant,
         turn: Option<Turn>,
         rows: Option<Undecided>,
     ) -> Result<Verdict, CommitError> {
+        let manner = Manner { writes, patient_until: Duration::ZERO };
+        self.commit_unless_missed(write_set, manner, began, turn, rows).await
+    }
+
+    /// Like [`commit`](Self::commit), for a write set that a backend makes on its own account.
+    pub(crate) async fn commit_for_backend(
+        &self,
+        write_set: Bytes,
+    ) -> Result<Verdict, CommitError> {
+        let manner = Manner { writes: Writes::Locked, patient_until: Duration::ZERO };
+        self.commit_until(write_set, manner, None, None).await
+    }
+
+    pub(crate) async fn commit_until(
+        &self,
+        write_set: Bytes,
+        manner: Manner,
+        turn: Option<Turn>,
+        rows: Option<Undecided>,
+    ) -> Result<Verdict, CommitError> {
+        let writes = manner.writes;
         let set = decode(&write_set)?;
         if set.job.is_some() {
             drop(turn);
             return Box::pin(self.commit_job(&write_set, writes, None, std::future::pending()))
                 .await;
         }
-        let held = set.locks;
+        let held = set.locks.filter(|it| it.owner != NOBODY);
         let keep = || held.map(|held| self.shared.locks.keep(held)).transpose();
         let (Ok(locks), Ok(spare)) = (keep(), keep()) else {
             return Ok(Verdict::LocksLost);
         };
         let mut verdict = if history::is_too_old(&self.shared, &set) {
             drop(turn);
-            Box::pin(self.commit_old(set, writes, locks)).await?
+            Box::pin(self.commit_old(set, manner, locks)).await?
         } else {
-            let began_at = history::oldest_position(&set);
             drop(set);
-            self.propose(write_set.clone(), writes, began_at, turn, locks).await?
+            self.propose(write_set.clone(), manner, turn, locks).await?
         };
         if resubmission::may_follow(verdict) {
-            let locks = spare.as_ref();
-            verdict = Box::pin(self.resubmit(&write_set, writes, locks, rows, verdict)).await?;
+            verdict =
+                Box::pin(self.resubmit(&write_set, manner, spare.as_ref(), rows, verdict)).await?;
         } else {
             drop(rows);
         }
-        self.shared.locks.release_decided(held, verdict == Verdict::Commit).await;
+        release_decided(&self.shared, held, verdict == Verdict::Commit).await;
         if matches!(verdict, Verdict::Reserved { .. }) {
             self.hold_back(verdict).await;
         }
@@ -61,28 +92,23 @@ impl Replicator {
     }
 
     /// Submits a write set again for as long as the leader cannot screen it.
-    pub(super) async fn propose(
+    pub(crate) async fn propose(
         &self,
         write_set: Bytes,
-        writes: Writes,
-        began_at: Position,
+        Manner { writes, patient_until }: Manner,
         mut turn: Option<Turn>,
         locks: Option<KeptLocks>,
     ) -> Result<Verdict, CommitError> {
         if writes == Writes::Locked {
-            return self.propose_once(Command::Write(&write_set), turn, locks).await;
+            return self.propose_once(Command::Write(&write_set), turn, locks, patient_until).await;
         }
-        let command = match writes {
-            Writes::Skipped { .. } => Command::WholeWrite(began_at, &write_set),
-            Writes::PartlyLocked { read_at: Some(at) } => Command::WholeWrite(at, &write_set),
-            _ => Command::UnlockedWrite(&write_set),
-        };
         let mut backoff = Backoff::FIRST;
         loop {
             let Ok(locks) = locks.as_ref().map(KeptLocks::try_clone).transpose() else {
                 return Ok(Verdict::LocksLost);
             };
-            match self.propose_once(command.clone(), turn.take(), locks).await? {
+            let command = Command::UnlockedWrite(&write_set);
+            match self.propose_once(command, turn.take(), locks, patient_until).await? {
                 Verdict::Unscreened => backoff.wait().await,
                 verdict => return Ok(verdict),
             }
@@ -94,8 +120,10 @@ impl Replicator {
         command: Command<'_>,
         turn: Option<Turn>,
         locks: Option<KeptLocks>,
+        patient_until: Duration,
     ) -> Result<Verdict, CommitError> {
-        let (command, reply) = self.shared.enroll(next_ticket(), command, locks).await?;
+        let (command, reply) =
+            self.shared.enroll_until(next_ticket(), command, locks, patient_until).await?;
         let end_of_turn = turn.as_ref().and_then(Turn::end_in_log);
         self.shared.peer.propose_together([command].into_iter().chain(end_of_turn));
         let proposed_at = Instant::now();
@@ -108,13 +136,12 @@ impl Replicator {
     async fn commit_old(
         &self,
         mut set: WriteSet<'_>,
-        writes: Writes,
+        manner: Manner,
         locks: Option<KeptLocks>,
     ) -> Result<Verdict, CommitError> {
-        let began_at = history::oldest_position(&set);
         match history::revalidate(&self.shared, &mut set, Listings::GiveUp).await? {
             Some(loss) => Ok(loss),
-            None => self.propose(codec::encode(&set).into(), writes, began_at, None, locks).await,
+            None => self.propose(codec::encode(&set).into(), manner, None, locks).await,
         }
     }
 
@@ -134,7 +161,7 @@ impl Replicator {
         let verdict = jobs::run(&self.shared, set, &user, writes, trial_timeout, cancel).await;
         drop(user);
         if verdict != Err(CommitError::Unknown) {
-            self.shared.locks.release_decided(held, verdict == Ok(Verdict::Commit)).await;
+            release_decided(&self.shared, held, verdict == Ok(Verdict::Commit)).await;
         }
         let verdict = verdict?;
         self.hold_back(verdict).await;

@@ -40,13 +40,7 @@ pub struct ReplicatorConfig {
     pub staleness_max: Duration,
     /// How long a schema change may keep writers off its tables.
     pub fence_age_max: Duration,
-<<<<<<< HEAD
     pub thresholds: Thresholds,
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-    /// A member that has been silent for this long has no say in voiding later commits.
-    pub silence_max: Duration,
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
 }
 
 pub type PreemptHook = Box<dyn Fn(i32, u64, Option<&str>) -> bool + Send + Sync>;

@@ -43,9 +43,6 @@ pub enum Failure {
     /// Only a restart of PostgreSQL ends such a backend.
     #[error("backends that do not exit hold up a commit on all members")]
     HeldUp,
-    /// It may apply nothing more until it has logged a new start.
-    #[error("the group has not heard this member for so long that it must start anew")]
-    Absent,
     #[error("the group uses format {0}, which this build does not know; use a newer build")]
     Format(u32),
     #[error("the replicator was stopped")]

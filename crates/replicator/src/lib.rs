@@ -28,18 +28,9 @@ mod history;
 mod jobs;
 mod locks;
 pub mod memory;
-<<<<<<< HEAD
-mod missed_locks;
-mod own_locks;
-mod patient_commit;
-mod places;
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-mod own_locks;
-mod places;
-=======
 #[cfg(feature = "next-release")]
 mod next_release;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+mod patient_commit;
 mod postgres;
 mod resubmission;
 mod sequences;
@@ -60,7 +51,7 @@ use bytes::Bytes;
 pub use checkpoint::{checkpoint_index, install_checkpoint, last_logged_commit};
 pub use config::{AskHook, Hooks, MarkHook, PreemptHook, ReplicatorConfig, SessionsHook};
 pub use error::{CommitError, Failure, Unavailable};
-pub use flow::{Aside, Standing};
+pub use flow::Standing;
 pub use guards::Fence;
 use interlock_link::ASK_SOCKET_NAME;
 pub use interlock_link::Writes;
@@ -70,14 +61,6 @@ use interlock_writeset::{
     FenceId, HeldLocks, Key, MemberId, Outcome, Position, TransactionId, WriteSet, codec,
 };
 pub use jobs::{JobError, JobStatus, Vote};
-<<<<<<< HEAD
-pub use locks::{KeptLocks, Turn};
-pub use places::Place;
-pub use signals::{end_backend, signal_backend};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-pub use locks::{KeptLocks, Turn};
-pub use places::Place;
-=======
 pub use locks::KeptLocks;
 pub use locks::closed_tables::ClosedTables;
 pub use locks::courier::batch_lock_requests;
@@ -85,7 +68,7 @@ pub use locks::hand_offs::Undecided;
 pub use locks::lane_locks::LaneLocks;
 pub use locks::places::Place;
 pub use locks::turn::Turn;
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+pub use signals::{end_backend, signal_backend};
 pub use stats::{MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
 pub use unapplied::count_unapplied;
@@ -107,13 +90,6 @@ const FENCE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What one command may hold. A large transaction's rows and their claims travel apart from it.
 const WRITE_SET_BYTES_MAX: usize = 64 << 20;
-
-/// How a write set is submitted.
-#[derive(Clone, Copy)]
-struct Manner {
-    writes: Writes,
-    patient_until: Duration,
-}
 
 #[derive(Clone)]
 pub struct Replicator {
@@ -144,7 +120,6 @@ impl Replicator {
         shared.spawn(flow::watch_quorum_rtt(shared.clone()));
         shared.spawn(flow::watch_leader(shared.clone()));
         shared.spawn(voiding::log_absences(shared.clone()));
-        shared.spawn(voiding::log_silences(shared.clone()));
         shared.spawn(backend_rpc::serve(replicator.clone(), asks));
         shared.spawn(locks::local_waits::answer_manager(shared.clone()));
         Ok(replicator)
@@ -195,297 +170,6 @@ impl Replicator {
         }
     }
 
-<<<<<<< HEAD
-    /// Puts an encoded write set through the log, and returns its verdict once that position is
-    /// visible here. A loser waits too, so that its retry sees the winner.
-    pub async fn commit(&self, write_set: Bytes) -> Result<Verdict, CommitError> {
-        let manner = Manner { writes: Writes::Locked, patient_until: Duration::ZERO };
-        self.commit_until(write_set, manner, None, None).await
-    }
-
-    /// Like [`commit`](Self::commit), and passes `turn` on right behind the write set. `rows` ends
-    /// with the verdict, even if that is then held back.
-    pub async fn commit_in_turn(
-        &self,
-        write_set: Bytes,
-        writes: Writes,
-        began: Instant,
-        turn: Option<Turn>,
-        rows: Option<Undecided>,
-    ) -> Result<Verdict, CommitError> {
-        let manner = Manner { writes, patient_until: Duration::ZERO };
-        self.commit_unless_missed(write_set, manner, began, turn, rows).await
-    }
-
-    async fn commit_until(
-        &self,
-        write_set: Bytes,
-        manner: Manner,
-        turn: Option<Turn>,
-        rows: Option<Undecided>,
-    ) -> Result<Verdict, CommitError> {
-        let writes = manner.writes;
-        let set = decode(&write_set)?;
-        if set.job.is_some() {
-            drop(turn);
-            return Box::pin(self.commit_job(&write_set, writes, None, std::future::pending()))
-                .await;
-        }
-        let held = set.locks.filter(|it| it.owner != missed_locks::NOBODY);
-        let keep = || held.map(|held| self.shared.locks.keep(held)).transpose();
-        let (Ok(locks), Ok(spare)) = (keep(), keep()) else {
-            return Ok(Verdict::LocksLost);
-        };
-        let mut verdict = if history::is_too_old(&self.shared, &set) {
-            drop(turn);
-            Box::pin(self.commit_old(set, manner, locks)).await?
-        } else {
-            drop(set);
-            self.propose(write_set.clone(), manner, turn, locks).await?
-        };
-        if resubmission::may_follow(verdict) {
-            verdict =
-                Box::pin(self.resubmit(&write_set, manner, spare.as_ref(), rows, verdict)).await?;
-        } else {
-            drop(rows);
-        }
-        locks::release_decided(&self.shared, held, verdict == Verdict::Commit).await;
-        if matches!(verdict, Verdict::Reserved { .. }) {
-            self.hold_back(verdict).await;
-        }
-        Ok(verdict)
-    }
-
-    /// Submits a write set again for as long as the leader cannot screen it.
-    async fn propose(
-        &self,
-        write_set: Bytes,
-        Manner { writes, patient_until }: Manner,
-        mut turn: Option<Turn>,
-        locks: Option<KeptLocks>,
-    ) -> Result<Verdict, CommitError> {
-        if writes == Writes::Locked {
-            return self.propose_once(Command::Write(&write_set), turn, locks, patient_until).await;
-        }
-        let mut backoff = Backoff::FIRST;
-        loop {
-            let Ok(locks) = locks.as_ref().map(KeptLocks::try_clone).transpose() else {
-                return Ok(Verdict::LocksLost);
-            };
-            let command = Command::UnlockedWrite(&write_set);
-            match self.propose_once(command, turn.take(), locks, patient_until).await? {
-                Verdict::Unscreened => backoff.wait().await,
-                verdict => return Ok(verdict),
-            }
-        }
-    }
-
-    async fn propose_once(
-        &self,
-        command: Command<'_>,
-        turn: Option<Turn>,
-        locks: Option<KeptLocks>,
-        patient_until: Duration,
-    ) -> Result<Verdict, CommitError> {
-        let (command, reply) =
-            self.shared.enroll_until(next_ticket(), command, locks, patient_until).await?;
-        let end_of_turn = turn.as_ref().and_then(Turn::end_in_log);
-        self.shared.peer.propose_together([command].into_iter().chain(end_of_turn));
-        let proposed_at = Instant::now();
-        let reply = reply.await.map_err(|_| CommitError::Unknown)?;
-        self.shared.pacing.note_commit(proposed_at.elapsed());
-        reply.into_verdict()
-    }
-
-    /// For a write set whose snapshot is older than the certifier's history.
-    async fn commit_old(
-        &self,
-        mut set: WriteSet<'_>,
-        manner: Manner,
-        locks: Option<KeptLocks>,
-    ) -> Result<Verdict, CommitError> {
-        match history::revalidate(&self.shared, &mut set, Listings::GiveUp).await? {
-            Some(loss) => Ok(loss),
-            None => self.propose(codec::encode(&set).into(), manner, None, locks).await,
-        }
-    }
-
-    /// Like [`commit`](Self::commit), for a write set that is marked as a job. That can take hours,
-    /// so `cancel` may ask for an abort meanwhile. Dropping the future does the same.
-    pub async fn commit_job(
-        &self,
-        write_set: &[u8],
-        writes: Writes,
-        trial_timeout: Option<Duration>,
-        cancel: impl Future<Output = ()>,
-    ) -> Result<Verdict, CommitError> {
-        let set = decode(write_set)?;
-        let held = set.locks;
-        let _locks = held.map(|held| self.shared.locks.keep(held)).transpose()?;
-        let user = self.shared.locks.slow_commits.enter(&set);
-        let verdict = jobs::run(&self.shared, set, &user, writes, trial_timeout, cancel).await;
-        drop(user);
-        if verdict != Err(CommitError::Unknown) {
-            locks::release_decided(&self.shared, held, verdict == Ok(Verdict::Commit)).await;
-        }
-        let verdict = verdict?;
-        self.hold_back(verdict).await;
-        Ok(verdict)
-    }
-
-    /// Waits a while for the end of the fence or the job that a write set was turned away by.
-    async fn hold_back(&self, verdict: Verdict) {
-        let cleared = async {
-            match verdict {
-                Verdict::Fenced { fence, .. } => resubmission::fall_of(&self.shared, fence).await,
-                Verdict::Reserved { job, .. } => self.shared.job_ended(job).await,
-                _ => {}
-            }
-        };
-        let _ = tokio::time::timeout(FENCE_PATIENCE, cleared).await;
-    }
-
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-    /// Puts an encoded write set through the log, and returns its verdict once that position is
-    /// visible here. A loser waits too, so that its retry sees the winner.
-    pub async fn commit(&self, write_set: Bytes) -> Result<Verdict, CommitError> {
-        self.commit_in_turn(write_set, Writes::Locked, None, None).await
-    }
-
-    /// Like [`commit`](Self::commit), and passes `turn` on right behind the write set. `rows` ends
-    /// with the verdict, even if that is then held back.
-    pub async fn commit_in_turn(
-        &self,
-        write_set: Bytes,
-        writes: Writes,
-        turn: Option<Turn>,
-        rows: Option<Undecided>,
-    ) -> Result<Verdict, CommitError> {
-        let set = decode(&write_set)?;
-        if set.job.is_some() {
-            drop(turn);
-            return Box::pin(self.commit_job(&write_set, writes, None, std::future::pending()))
-                .await;
-        }
-        let held = set.locks;
-        let keep = || held.map(|held| self.shared.locks.keep(held)).transpose();
-        let (Ok(locks), Ok(spare)) = (keep(), keep()) else {
-            return Ok(Verdict::LocksLost);
-        };
-        let mut verdict = if history::is_too_old(&self.shared, &set) {
-            drop(turn);
-            Box::pin(self.commit_old(set, writes, locks)).await?
-        } else {
-            let began_at = history::oldest_position(&set);
-            drop(set);
-            self.propose(write_set.clone(), writes, began_at, turn, locks).await?
-        };
-        drop(rows);
-        if resubmission::may_follow(verdict) {
-            verdict = Box::pin(self.resubmit(&write_set, writes, spare.as_ref(), verdict)).await?;
-        }
-        self.shared.locks.release_decided(held, verdict == Verdict::Commit).await;
-        if matches!(verdict, Verdict::Reserved { .. }) {
-            self.hold_back(verdict).await;
-        }
-        Ok(verdict)
-    }
-
-    /// Submits a write set again for as long as the leader cannot screen it.
-    async fn propose(
-        &self,
-        write_set: Bytes,
-        writes: Writes,
-        began_at: Position,
-        mut turn: Option<Turn>,
-        locks: Option<KeptLocks>,
-    ) -> Result<Verdict, CommitError> {
-        if writes == Writes::Locked {
-            return self.propose_once(Command::Write(&write_set), turn, locks).await;
-        }
-        let command = match writes {
-            Writes::Skipped { .. } => Command::WholeWrite(began_at, &write_set),
-            Writes::PartlyLocked { read_at: Some(at) } => Command::WholeWrite(at, &write_set),
-            _ => Command::UnlockedWrite(&write_set),
-        };
-        let mut backoff = Backoff::FIRST;
-        loop {
-            let Ok(locks) = locks.as_ref().map(KeptLocks::try_clone).transpose() else {
-                return Ok(Verdict::LocksLost);
-            };
-            match self.propose_once(command.clone(), turn.take(), locks).await? {
-                Verdict::Unscreened => backoff.wait().await,
-                verdict => return Ok(verdict),
-            }
-        }
-    }
-
-    async fn propose_once(
-        &self,
-        command: Command<'_>,
-        turn: Option<Turn>,
-        locks: Option<KeptLocks>,
-    ) -> Result<Verdict, CommitError> {
-        let (command, reply) = self.shared.enroll(next_ticket(), command, locks).await?;
-        let end_of_turn = turn.as_ref().and_then(Turn::end_in_log);
-        self.shared.peer.propose_together([command].into_iter().chain(end_of_turn));
-        let proposed_at = Instant::now();
-        let reply = reply.await.map_err(|_| CommitError::Unknown)?;
-        self.shared.pacing.note_commit(proposed_at.elapsed());
-        reply.into_verdict()
-    }
-
-    /// For a write set whose snapshot is older than the certifier's history.
-    async fn commit_old(
-        &self,
-        mut set: WriteSet<'_>,
-        writes: Writes,
-        locks: Option<KeptLocks>,
-    ) -> Result<Verdict, CommitError> {
-        let began_at = history::oldest_position(&set);
-        match history::revalidate(&self.shared, &mut set, Listings::GiveUp).await? {
-            Some(loss) => Ok(loss),
-            None => self.propose(codec::encode(&set).into(), writes, began_at, None, locks).await,
-        }
-    }
-
-    /// Like [`commit`](Self::commit), for a write set that is marked as a job. That can take hours,
-    /// so `cancel` may ask for an abort meanwhile. Dropping the future does the same.
-    pub async fn commit_job(
-        &self,
-        write_set: &[u8],
-        writes: Writes,
-        trial_timeout: Option<Duration>,
-        cancel: impl Future<Output = ()>,
-    ) -> Result<Verdict, CommitError> {
-        let set = decode(write_set)?;
-        let held = set.locks;
-        let _locks = held.map(|held| self.shared.locks.keep(held)).transpose()?;
-        let user = self.shared.locks.slow_commits.enter(&set);
-        let verdict = jobs::run(&self.shared, set, &user, writes, trial_timeout, cancel).await;
-        drop(user);
-        if verdict != Err(CommitError::Unknown) {
-            self.shared.locks.release_decided(held, verdict == Ok(Verdict::Commit)).await;
-        }
-        let verdict = verdict?;
-        self.hold_back(verdict).await;
-        Ok(verdict)
-    }
-
-    /// Waits a while for the end of the fence or the job that a write set was turned away by.
-    async fn hold_back(&self, verdict: Verdict) {
-        let cleared = async {
-            match verdict {
-                Verdict::Fenced { fence, .. } => resubmission::fall_of(&self.shared, fence).await,
-                Verdict::Reserved { job, .. } => self.shared.job_ended(job).await,
-                _ => {}
-            }
-        };
-        let _ = tokio::time::timeout(FENCE_PATIENCE, cleared).await;
-    }
-
-=======
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
     /// Waits for a turn at the rows with these keys, one after the other. A snapshot taken then
     /// sees all earlier turns.
     pub async fn turn(&self, keys: &[Key]) -> Result<Turn, CommitError> {

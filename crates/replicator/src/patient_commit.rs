@@ -11,10 +11,9 @@ use interlock_locks::{Loss, TICK};
 use interlock_writeset::{HeldLocks, Registration, Verdict, WriteSet, codec};
 use tokio::time::{sleep, timeout};
 
+use crate::commit::Manner;
 use crate::state::Shared;
-use crate::{
-    CommitError, KeptLocks, Manner, Replicator, Standing, Turn, Undecided, Writes, decode, locks,
-};
+use crate::{CommitError, KeptLocks, Replicator, Standing, Turn, Undecided, Writes, decode, locks};
 
 impl Replicator {
     /// Like [`commit_in_turn`](Self::commit_in_turn), for a write set that is no job.
@@ -113,7 +112,7 @@ async fn ask_again(shared: &Shared, loss: &Loss, registration: Registration) -> 
     }
     for request in &loss.requests {
         let ask = LockAsk::Acquire { request: request.clone(), timeout: None };
-        match locks::answer(shared, ask).await {
+        match locks::requests::answer(shared, ask).await {
             LockAnswer::Granted(grant) if grant.registration == registration => {
                 if grant.granted.len() < request.locks.len() || grant.released > loss.stood_until {
                     return Retaking::TooLate;

@@ -8,9 +8,10 @@ use std::time::Duration;
 use interlock_writeset::{FenceId, JobId, Position, Verdict, WriteSet, codec};
 use tokio::time::{Instant, timeout_at};
 
+use crate::commit::Manner;
 use crate::history::{self, Listings};
 use crate::state::Shared;
-use crate::{CommitError, KeptLocks, Manner, Replicator, Undecided, Writes, decode};
+use crate::{CommitError, KeptLocks, Replicator, Undecided, Writes, decode};
 
 /// How long a write set waits for a fence to fall. A batch's stands for two seconds.
 pub const FENCE_WAIT_MAX: Duration = Duration::from_secs(3);

@@ -102,9 +102,6 @@ pub struct Shared {
     /// The state machine's. Nothing of a later format may be proposed, sent or stored.
     pub format: AtomicU32,
     pub is_unresponsive: AtomicBool,
-    /// How many [`Aside`](crate::Aside)s exist, and whether the log is left unread for them.
-    pub asides: AtomicU64,
-    pub is_paused: AtomicBool,
     pub cuts: Mutex<Cuts>,
     /// Copies of what the hot path asks, which take no lock to read.
     standing: AtomicU8,
@@ -157,8 +154,6 @@ impl Shared {
             burst_after: AtomicU64::new(0),
             format: AtomicU32::new(0),
             is_unresponsive: AtomicBool::new(false),
-            asides: AtomicU64::new(0),
-            is_paused: AtomicBool::new(false),
             standing: AtomicU8::new(Standing::Recovering as u8),
             has_leader: AtomicBool::new(false),
             fresh_until_micros: AtomicU64::new(0),
@@ -219,17 +214,9 @@ impl Shared {
 
     /// Waits until all that was committed before this call is applied.
     pub async fn barrier(&self) {
-        let (began, asked_at) = (self.now(), crate::apply::monotonic_nanos());
+        let began = self.now();
         self.applied_through(self.peer.read_index().await).await;
-        self.renew_lock_lease(asked_at);
         self.keep_fresh_until(began + self.config.staleness_max);
-    }
-
-    /// A member that lags lets its lease run out, so that it can give up its row locks.
-    pub(crate) fn renew_lock_lease(&self, asked_at_nanos: u64) {
-        if self.standing() == Standing::Online {
-            self.locks.lease.renew(asked_at_nanos);
-        }
     }
 
     /// A copy of the state machine as far as the log has been read, unless the replicator has stopped.

@@ -166,8 +166,9 @@ impl StateMachine {
                 // Its origin may submit it again, and otherwise releases its locks itself.
                 let may_return = certified.verdict == Verdict::Unscreened
                     || crate::resubmission::may_follow(certified.verdict);
-                let ending =
-                    set.locks.filter(|it| !may_return && it.owner != crate::missed_locks::NOBODY);
+                let ending = set
+                    .locks
+                    .filter(|it| !may_return && it.owner != crate::locks::missed_locks::NOBODY);
                 effect.release = ending.map(|held| {
                     let has_committed = certified.verdict == Verdict::Commit;
                     (held.registration, LockRelease::of_write_set(&held, has_committed))

@@ -25,10 +25,11 @@ pub async fn count_unapplied(
             count += u64::from(!work.changes.is_empty() || work.job.is_some());
         }
     };
-    let scanned = interlock_peer::scan_log(log_dir, machine.index, |entry| {
+    let scanned = interlock_peer::inspect_entries(log_dir, machine.index, |entry| {
         is_sound &= machine.read(entry, &mut note).is_ok();
     });
-    match scanned.map_err(|error| Failure::Damaged(error.to_string()))? && is_sound {
+    scanned.map_err(|error| Failure::Damaged(error.to_string()))?;
+    match is_sound {
         true => Ok(count),
         false => Err(Failure::Damaged("the log does not continue the database".into())),
     }

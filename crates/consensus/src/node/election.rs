@@ -181,7 +181,7 @@ impl Node {
                 return;
             }
         }
-        if let Body::Canvass { term, last, pre_vote, .. } = body
+        if let Body::RequestVote { term, last, pre_vote, .. } = body
             && self.counts_on_order
         {
             self.skip_terms_unless_past(term, last.1);
@@ -270,24 +270,18 @@ impl Node {
         if !pre_vote {
             self.note_election();
         }
-        let term = term + if trial && may_be_outgrown { self.draw_term() } else { 0 };
+        let term = term + if pre_vote && may_be_outgrown { self.draw_term() } else { 0 };
         for voter in mem::take(&mut self.election.grants).into_keys() {
-<<<<<<< HEAD
             self.deliver(
                 voter,
-                Body::Grant {
+                Body::VoteGranted {
                     term,
-                    trial,
+                    pre_vote,
                     candidate: self.incarnation,
                     order: None,
                     survivors: [].into(),
                 },
             );
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            self.deliver(voter, Body::Grant { term, trial, candidate: self.incarnation });
-=======
-            self.deliver(voter, Body::VoteGranted { term, pre_vote, candidate: self.incarnation });
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         }
     }
 }

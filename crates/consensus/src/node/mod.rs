@@ -234,7 +234,7 @@ impl Node {
         if let Body::Recover { order, age_ms } = &body {
             self.supersede_orders(order, Duration::from_millis(*age_ms));
         }
-        if let Body::Recover { order, .. } | Body::Grant { order: Some(order), .. } = &body {
+        if let Body::Recover { order, .. } | Body::VoteGranted { order: Some(order), .. } = &body {
             self.hear_order(from, incarnation, order.clone());
         }
         if self.leaves_out(from) {

@@ -54,8 +54,15 @@ impl Node {
                     log_term: last.1,
                     commit: commit.0,
                     commit_term: commit.1,
-                    context: if is_transfer { CAMPAIGN_TRANSFER.into() } else { Default::default() },
-                    ..new(if pre_vote { Kind::MsgRequestPreVote } else { Kind::MsgRequestVote }, term)
+                    context: if is_transfer {
+                        CAMPAIGN_TRANSFER.into()
+                    } else {
+                        Default::default()
+                    },
+                    ..new(
+                        if pre_vote { Kind::MsgRequestPreVote } else { Kind::MsgRequestVote },
+                        term,
+                    )
                 }
             }
             Body::VoteGranted { term, pre_vote, .. } => vote_reply(pre_vote, term),
@@ -85,7 +92,14 @@ impl Node {
             Kind::MsgRequestVote | Kind::MsgRequestPreVote => {
                 let is_transfer = message.context == CAMPAIGN_TRANSFER;
                 let settled = self.recovery.is_some().then(|| self.settled_end());
-                Body::RequestVote { term, pre_vote, is_transfer, last: (index, log_term), settled, commit }
+                Body::RequestVote {
+                    term,
+                    pre_vote,
+                    is_transfer,
+                    last: (index, log_term),
+                    settled,
+                    commit,
+                }
             }
             Kind::MsgRequestVoteResponse | Kind::MsgRequestPreVoteResponse if reject => {
                 Body::VoteRejected { term, pre_vote, commit }

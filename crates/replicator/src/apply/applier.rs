@@ -89,21 +89,11 @@ impl Applier {
     async fn attempt(&mut self, batch: &Batch) -> Result<Option<SqlError>, Failure> {
         let write_sets = batch.write_sets.iter().map(|it| (Changes(&it.0), it.1)).collect();
         let Batch { after, upto, digest, .. } = *batch;
-<<<<<<< HEAD
-        let message = interlock_link::Batch { after, upto, digest, write_sets };
-        let size: usize = batch.write_sets.iter().map(|it| it.0.len() + 5).sum();
-        let mut encoded = Vec::with_capacity(size + 32);
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let message = interlock_link::Batch { after, upto, digest, early, late };
-        let size: usize = batch.early.iter().chain(&batch.late).map(|it| it.len() + 4).sum();
-        let mut encoded = Vec::with_capacity(size + 32);
-=======
         let record = &BatchRecord::encode(batch.record.as_ref());
         let positions = batch.positions.clone();
-        let message = interlock_link::Batch { after, upto, digest, early, late, record, positions };
-        let size: usize = batch.early.iter().chain(&batch.late).map(|it| it.len() + 12).sum();
+        let message = interlock_link::Batch { after, upto, digest, write_sets, record, positions };
+        let size: usize = batch.write_sets.iter().map(|it| it.0.len() + 13).sum();
         let mut encoded = Vec::with_capacity(size + record.len() + 40);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         codec::encode_into(&message, &mut encoded);
         self.connection.execute(&encoded).await?;
         drop(encoded);

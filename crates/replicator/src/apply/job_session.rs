@@ -9,14 +9,8 @@ use interlock_writeset::{JobSpec, Position, codec};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-<<<<<<< HEAD
-use super::blockers::{Precedence, Registration, Standoff};
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-use super::blockers::{Precedence, Registration, Standoff, end_backend};
-=======
 use super::BatchRecord;
-use super::blockers::{LockWait, Precedence, Registration, end_backend};
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+use super::blockers::{LockWait, Precedence, Registration};
 use super::schedule::Batch;
 use super::worker::WorkerContext;
 use crate::command::Command;

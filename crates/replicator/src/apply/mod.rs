@@ -215,7 +215,6 @@ impl ApplyLoop {
             self.publish(limit);
             let paced = self.replies.front().is_some_and(|&(position, ..)| position > limit);
             let capped = self.cap > 0 && self.schedule.has_waiting();
-            let reads = self.schedule.has_room() && !self.shared.is_paused.load(Relaxed);
             tokio::select! {
                 biased;
                 Some(ended) = self.busy.join_next() => match ended.expect("an applier panicked") {
@@ -230,7 +229,7 @@ impl ApplyLoop {
                     self.sequences.tick();
                 }
                 Some(request) = requested.recv() => request(&self.machine),
-                entries = reader.next(READ_BYTES), if reads => {
+                entries = reader.next(READ_BYTES), if self.schedule.has_room() => {
                     let entries = entries.map_err(|error| Failure::Log(error.to_string()))?;
                     if !std::mem::replace(&mut is_confirmed, true) {
                         self.confirm_checkpoint().await?;
@@ -276,7 +275,7 @@ impl ApplyLoop {
                 self.shared.locks.note_fence(&effect.fenced, position);
                 if let Some((registration, release)) = &effect.release {
                     passes_turn |= release.owner.pid == 0;
-                    self.locks.release(position, *registration, release);
+                    self.locks.release(*registration, release);
                 }
                 self.schedule.push(position, effect.task);
                 if let Some(event) = effect.voiding {
@@ -303,13 +302,12 @@ impl ApplyLoop {
                 }
             });
             read?;
-            self.voids.check_presence(&self.machine, self.shared.config.member)?;
             if std::mem::take(&mut has_new_roster) {
-                self.shared.locks.with(|proxy| proxy.losses.date(self.ledger.stored));
+                self.shared.locks.with(|proxy| proxy.losses.date(self.machine.stored));
                 let registration = self.shared.locks.registration();
                 let mut registered = self.shared.registered.lock();
                 if registered.0 != registration {
-                    *registered = (registration, self.ledger.stored);
+                    *registered = (registration, self.machine.stored);
                 }
             }
             self.entries.push_back((self.machine.certifier.position(), entry.index));
@@ -342,7 +340,7 @@ impl ApplyLoop {
 
     /// Gives up the jobs that would fill the log, which could then not take their end.
     fn shed_jobs(&mut self) {
-        let (peer, jobs) = (&self.shared.peer, &mut self.ledger.jobs);
+        let (peer, jobs) = (&self.shared.peer, &mut self.machine.jobs);
         let room = peer.room();
         if room.is_log_to_blame && jobs.first_needed().is_some() {
             let log_bytes_max = room.bytes.saturating_add(peer.log_figures().size_bytes);

@@ -66,6 +66,7 @@ pub struct Batch {
     pub digest: u64,
     pub commits: usize,
     pub write_sets: Vec<(Bytes, Phase)>,
+    /// The position of each of those.
     pub positions: Vec<Position>,
     /// Set if the batch is this job's commit, and nothing else.
     pub job: Option<Source>,
@@ -252,16 +253,9 @@ impl Schedule {
             bytes += work.changes.len();
             if !work.changes.is_empty() {
                 let late = visible.is_some_and(|visible| work.depends_on > visible);
-<<<<<<< HEAD
                 let phase = if late { Phase::Late } else { Phase::Early };
                 batch.write_sets.push((work.changes.clone(), phase));
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-                if late { &mut batch.late } else { &mut batch.early }.push(work.changes.clone());
-=======
-                let place = if late { batch.positions.len() } else { batch.early.len() };
-                batch.positions.insert(place, position);
-                if late { &mut batch.late } else { &mut batch.early }.push(work.changes.clone());
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
+                batch.positions.push(position);
             }
             commits.push((position, work));
         }
@@ -384,8 +378,8 @@ mod tests {
                     for at in positions(&batch, Phase::Early) {
                         prop_assert!(under_way.is_empty() || depends_on(at) <= visible);
                     }
-                    let named = batch.positions.iter().map(|it| it.0);
-                    prop_assert!(named.eq([positions(&batch.early), positions(&batch.late)].concat()));
+                    let at = |it: &(Bytes, _)| Position(u64::from_le_bytes(it.0[..].try_into().unwrap()));
+                    prop_assert!(batch.write_sets.iter().map(at).eq(batch.positions.iter().copied()));
                     under_way.push_back(batch);
                     let mut open = visible + 1..=under_way.back().unwrap().upto.0;
                     prop_assert!(open.clone().count() == 1 || !open.any(alone));

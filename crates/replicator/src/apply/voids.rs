@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use interlock_changes::{Change, Summary, Voided};
 use interlock_link::{Attempt, Changes, Fragment, Phase};
-use interlock_writeset::{MemberId, Outcome, Position, Verdict, WriteSet, codec};
+use interlock_writeset::{Outcome, Position, Verdict, WriteSet, codec};
 use tokio::sync::watch;
 
 use super::applier::Applier;
@@ -17,7 +17,6 @@ use super::{ApplyLoop, Ended};
 use crate::command::{Command, Reply};
 use crate::jobs::{Pieces, Source};
 use crate::state::Shared;
-use crate::state_machine::StateMachine;
 use crate::voiding::{Event, Lives, Void};
 use crate::{Failure, JobError};
 
@@ -46,17 +45,6 @@ impl Voids {
 
     pub fn started_at(&self) -> Option<Position> {
         self.started_at
-    }
-
-    /// Fails if the state machine has read of this member's absence since its start. Any later commit may be
-    /// voided without it, and so must not be shown.
-    pub fn check_presence(&self, machine: &StateMachine, me: MemberId) -> Result<(), Failure> {
-        let has_started = self.started_at.is_some_and(|at| at <= machine.certifier.position());
-        if has_started && !machine.reports.members().contains(&me) {
-            self.lives.forget();
-            return Err(Failure::Absent);
-        }
-        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -219,7 +207,14 @@ impl ApplyLoop {
                         Vec::from_iter(record.next().await?.map(|it| (it, Phase::Early)));
                     let record = batch.record.map(|it| it.summarized_as("voided"));
                     return applier
-                        .apply(Batch { after, upto, digest, write_sets, record, ..Batch::default() })
+                        .apply(Batch {
+                            after,
+                            upto,
+                            digest,
+                            write_sets,
+                            record,
+                            ..Batch::default()
+                        })
                         .await;
                 };
                 save_job(context, job, record, batch).await.map_err(|why| match why {

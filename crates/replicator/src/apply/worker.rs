@@ -230,7 +230,7 @@ impl Run {
 
     /// Waits until the log says that this member has no room for the job. A trial would only take more.
     async fn is_without_room(&self) {
-        let shared = &self.workshop.shared;
+        let shared = &self.context.shared;
         let says_so = |job: &Job| {
             job.id() == self.source.job
                 && job.votes.get(&shared.config.member) == Some(&Vote::NoRoom)
@@ -239,7 +239,7 @@ impl Run {
     }
 
     fn is_origin(&self) -> bool {
-        let shared = &self.workshop.shared;
+        let shared = &self.context.shared;
         let is_ours = |job: &Job| job.id() == self.source.job && job.origin == shared.config.member;
         shared.jobs.borrow().iter().any(is_ours)
     }
@@ -335,14 +335,6 @@ impl Run {
     fn explain(&self, interruption: Interruption) -> JobError {
         let member = self.context.shared.config.member;
         let place = format!("It failed on member {member}, and was rolled back on all members.");
-<<<<<<< HEAD
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let is_ours = |job: &Job| job.id() == self.source.job && job.origin == member;
-        let is_origin = self.workshop.shared.jobs.borrow().iter().any(is_ours);
-=======
-        let is_ours = |job: &Job| job.id() == self.source.job && job.origin == member;
-        let is_origin = self.context.shared.jobs.borrow().iter().any(is_ours);
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         let member_failed = |failure: &dyn Display| {
             let message = "transaction was rolled back because a member failed while trying it";
             JobError::new("40001", message, Some(&format!("Member {member} reports: {failure}.")))

@@ -1,7 +1,6 @@
 //! Flow control: members tell each other how far they are, and each decides for itself whether to
 //! serve and how fast to answer its writers. Nothing here bears on a verdict.
 
-mod aside;
 mod backlog;
 mod cuts;
 mod fences;
@@ -18,7 +17,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-pub use aside::Aside;
 pub use cuts::Cuts;
 use interlock_writeset::{MemberId, codec};
 pub use monitor::{Monitor, Standing};
@@ -42,9 +40,6 @@ pub const GATEWAY_CHANNEL: u8 = 19;
 
 /// A member that lags or is stuck gives its waiting writers this long before it says their outcome is unknown.
 pub const LAGGING_PATIENCE: Duration = Duration::from_secs(5);
-
-/// A member that steps aside on request goes on applying for this long, so that its clients can finish.
-const PAUSE_AFTER: Duration = Duration::from_secs(1);
 
 /// How often a lagging leader tries to hand over.
 const HAND_OVER_PAUSE: Duration = Duration::from_secs(2);
@@ -76,7 +71,6 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
         let has_overdue_job = shared.slow_appliers.lock().has_overdue_job(shared.now());
         let seen = Observation {
             has_overdue_job,
-            is_asked_aside: shared.asides.load(Relaxed) > 0,
             has_waited_for_lock: shared.locks.has_waited.swap(false, Relaxed),
             is_wanted: shared.locks.take_wanted() | control.has_fenced_others(),
             is_held_up: shared.slow_appliers.lock().is_held_up(shared.now()),
@@ -287,12 +281,7 @@ impl Control {
 
     fn tick(&mut self, seen: Observation, leads: bool) {
         let shared = self.shared.clone();
-<<<<<<< HEAD
         let cannot_manage = leads && shared.locks.stays_out();
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-=======
-        let in_flight = shared.in_flight();
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         let mut monitor = shared.monitor.lock();
         // Read under the lock, since other threads take in gossip too.
         let now = shared.now();
@@ -327,13 +316,6 @@ impl Control {
         shared.set_standing(standing);
 
         let lagging = standing == Standing::Lagging;
-        // A leader needs the log to grant locks.
-        let pauses = seen.is_asked_aside
-            && lagging
-            && !leads
-            && now - monitor.standing_since() >= PAUSE_AFTER
-            && in_flight == 0;
-        shared.is_paused.store(pauses, Relaxed);
         let is_behind = lagging || standing == Standing::Stuck;
         if standing == Standing::Minority
             || is_behind && now - monitor.standing_since() > LAGGING_PATIENCE

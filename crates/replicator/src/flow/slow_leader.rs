@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use interlock_writeset::{MemberId, codec};
 
-use super::quorum_rtt::{PING_PERIOD, Probe, Reach};
+use super::quorum_rtt::{PING_PERIOD, Probe, QuorumRtt};
 use super::{LEADER_PROBE_CHANNEL, hand_over};
 use crate::Failure;
 use crate::state::Shared;
@@ -27,7 +27,7 @@ const COMPLAINT_AGE_MAX: Duration = Duration::from_secs(1);
 #[derive(Default)]
 struct Watch {
     leader: Option<MemberId>,
-    reach: Reach,
+    reach: QuorumRtt,
     judged_at: Duration,
     strikes: u32,
     complaints: BTreeMap<MemberId, Duration>,

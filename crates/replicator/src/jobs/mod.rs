@@ -75,34 +75,8 @@ struct Sender {
 
 impl Sender {
     fn address(self, command: JobCommand<'_>) -> Command<'_> {
-<<<<<<< HEAD
         let makes_claims = matches!(command, JobCommand::Prepare(_) | JobCommand::Reserve(_));
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-        let makes_claims = matches!(command, JobCommand::Prepare(_) | JobCommand::Reserve(_));
-        let names_claims = makes_claims || matches!(command, JobCommand::List(_));
-=======
-        let makes_claims = matches!(
-            command,
-            JobCommand::Prepare(_) | JobCommand::Reserve(_) | JobCommand::List(_)
-        );
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
         match self.writes {
-<<<<<<< HEAD
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-            Writes::PartlyLocked { read_at: Some(at) } if names_claims => {
-                Command::WholeJob(at, self.job, self.owner, command)
-            }
-            Writes::Skipped { .. } if names_claims => {
-                Command::WholeJob(self.began_at, self.job, self.owner, command)
-            }
-=======
-            Writes::PartlyLocked { read_at: Some(at) } if makes_claims => {
-                Command::WholeJob(at, self.job, self.owner, command)
-            }
-            Writes::Skipped { .. } if makes_claims => {
-                Command::WholeJob(self.began_at, self.job, self.owner, command)
-            }
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
             Writes::Unlocked if makes_claims => Command::UnlockedJob(self.job, self.owner, command),
             _ => Command::Job(self.job, command),
         }

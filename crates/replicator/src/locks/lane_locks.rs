@@ -4,15 +4,16 @@
 use std::cell::Cell;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use interlock_link::{
     ClientPid, Grant, Lock, LockAnswer, LockAsk, LockRefusal, LockRelease, LockRequest, LockScope,
+    WaitPolicy,
 };
 use interlock_locks::claims_of;
 use interlock_writeset::{HeldLocks, Key, LockOwner, Position, Registration};
 
-use super::requests::answer;
+use super::requests::{answer, confirm, registration};
 use crate::state::{Shared, next_ticket};
 use crate::{CommitError, Replicator, history};
 
@@ -44,46 +45,72 @@ impl Replicator {
 }
 
 impl LaneLocks {
-    /// Waits for locks, each with its table's key. Dropping the future leaves the queue.
+    /// Waits for one lock or more, each with its table's key. Dropping the future leaves the queue.
+    ///
+    /// It asks once for each table, since only a request that names its table meets the folds there.
     pub async fn acquire(
         &self,
         locks: &[(Key, Lock)],
         timeout: Option<Duration>,
     ) -> Result<Grant, LockRefusal> {
+        /// The requests from this one on, which end unless all are granted.
         struct Open<'a>(&'a LaneLocks, u64);
         impl Drop for Open<'_> {
             fn drop(&mut self) {
-                self.0.release_requests(self.1..=self.1, false);
+                self.0.release_requests(self.1..=self.0.last_request.get(), false);
             }
         }
 
-        self.last_request.update(|it| it + 1);
-        let open = Open(self, self.last_request.get());
-        let (mut tables, locks): (Vec<_>, _) = locks.iter().copied().unzip();
-        tables.dedup();
-        let request = LockRequest { tables, ..LockRequest::new(self.owner, open.1, locks) };
-        let grant = match answer(&self.shared, LockAsk::Acquire { request, timeout }).await {
-            LockAnswer::Granted(grant) => grant,
-            LockAnswer::Refused(refusal) => return Err(refusal),
-            answer => unreachable!("a request for locks was answered with {answer:?}"),
-        };
-        if self.registration.get().is_some_and(|it| it != grant.registration) {
-            return Err(LockRefusal::Lost);
+        let open = Open(self, self.last_request.get() + 1);
+        let (began, mut all) = (Instant::now(), None::<Grant>);
+        for run in locks.chunk_by(|one, other| one.0 == other.0) {
+            let timeout = timeout.map(|it| it.saturating_sub(began.elapsed()));
+            let grant = self.acquire_in_table(run, timeout).await?;
+            let registration = all.as_ref().map(|it| it.registration).or(self.registration.get());
+            if registration.is_some_and(|it| it != grant.registration) {
+                return Err(LockRefusal::Lost);
+            }
+            all = Some(match all {
+                None => grant,
+                Some(all) => Grant {
+                    granted: (0..(all.granted.len() + run.len()) as u32).collect(),
+                    visible: all.visible.max(grant.visible),
+                    last_conflict: all.last_conflict.max(grant.last_conflict),
+                    released: all.released.max(grant.released),
+                    has_waited: all.has_waited || grant.has_waited,
+                    registration: all.registration,
+                },
+            });
         }
+        let grant = all.expect("a lane asks for a lock or more");
         std::mem::forget(open);
         self.registration.set(Some(grant.registration));
         self.last_conflict.update(|it| it.max(grant.last_conflict));
         Ok(grant)
     }
 
+    async fn acquire_in_table(
+        &self,
+        run: &[(Key, Lock)],
+        timeout: Option<Duration>,
+    ) -> Result<Grant, LockRefusal> {
+        self.last_request.update(|it| it + 1);
+        let (number, locks) = (self.last_request.get(), run.iter().map(|it| it.1).collect());
+        let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
+        let request = LockRequest::new(self.owner, number, scope, policy, locks);
+        let request = LockRequest { table: Some(run[0].0), ..request };
+        match answer(&self.shared, LockAsk::Acquire { request, timeout }).await {
+            LockAnswer::Granted(grant) => Ok(grant),
+            LockAnswer::Refused(refusal) => Err(refusal),
+            answer => unreachable!("a request for locks was answered with {answer:?}"),
+        }
+    }
+
     /// What a write set must name, unless they are lost. If the check `is_exact`, it needs no barrier before it.
     pub async fn check(&self, is_exact: bool) -> Result<HeldLocks, LockRefusal> {
         let (owner, last_request) = (self.owner, self.last_request.get());
-        let found = match is_exact && self.shared.locks.lease.has_ended() {
-            true => super::requests::registration(&self.shared, owner, true).await,
-            false => self.shared.locks.lease_of(owner),
-        };
-        let registration = found.map(|it| it.0).filter(|&it| Some(it) == self.registration.get());
+        let found = registration(&self.shared, owner, is_exact).await;
+        let registration = found.filter(|&it| Some(it) == self.registration.get());
         Ok(HeldLocks {
             registration: registration.ok_or(LockRefusal::Lost)?,
             owner,
@@ -126,11 +153,11 @@ impl LaneLocks {
     /// Releases those that no backend has taken over. If there were any, the result waits until the lock
     /// manager knows, since the client may next tell another that they are free.
     pub fn release(&self) -> Option<impl Future<Output = ()> + use<>> {
-        let locks = self.registration.take().map(|_| self.shared.locks.clone())?;
-        let had_any = locks.with(|proxy| proxy.knows(self.owner));
+        let shared = self.registration.take().map(|_| self.shared.clone())?;
+        let had_any = shared.locks.with(|proxy| proxy.knows(self.owner));
         self.release_requests(self.last_heard_of.get() + 1..=u64::MAX, false);
         self.release_requests(0..=u64::MAX, true);
-        had_any.then_some(async move { locks.await_confirmation().await })
+        had_any.then_some(async move { confirm(&shared).await })
     }
 
     fn release_requests(&self, requests: RangeInclusive<u64>, is_barrier: bool) {

@@ -7,7 +7,7 @@ pub mod deputy;
 pub mod hand_offs;
 pub mod lane_locks;
 pub mod local_waits;
-pub mod lock_lease;
+pub mod missed_locks;
 pub mod own_locks;
 pub mod places;
 pub mod requests;
@@ -21,27 +21,24 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use interlock_link::{LockAnswer, LockRefusal, LockRelease};
+use interlock_link::{LockAnswer, LockRefusal};
 use interlock_locks::{LocalWait, Note, Proxy};
 use interlock_peer::{Index, Peer};
-use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Registration, codec};
+use interlock_writeset::{HeldLocks, Key, MemberId, Position, Registration, codec};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::locks::closed_tables::Guests;
 use crate::locks::hand_offs::HandOffs;
-use crate::locks::lock_lease::LockLease;
+use crate::locks::missed_locks::MissedLocks;
 use crate::locks::slow_commits::SlowCommits;
-use crate::{CommitError, JobError};
+use crate::{CommitError, JobError, ReplicatorConfig};
 
 /// The peer channel that the lock manager's notes travel on.
 const LOCK_CHANNEL: u8 = 3;
 
 /// Notes to this member's own manager that may wait for it. Further ones are sent again later.
 const OWN_NOTES_MAX: usize = 1024;
-
-/// How long a commit's answer waits for the manager to confirm that its locks are free.
-const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A member does not register while its PostgreSQL has owed the deputy's task an answer for this long.
 /// Each request for a table would only have to wait for its next eviction.
@@ -72,18 +69,21 @@ pub struct Locks {
     pub hand_offs: Arc<HandOffs>,
     pub slow_commits: SlowCommits,
     pub guests: Guests,
-    pub lease: LockLease,
+    pub missed: Mutex<MissedLocks>,
     /// A backend has been granted a lock after a wait, since flow control last looked.
     pub has_waited: AtomicBool,
 }
 
 impl Locks {
-    pub fn new(member: MemberId, peer: Peer) -> (Arc<Self>, Inbox) {
+    pub fn new(config: &ReplicatorConfig, peer: Peer) -> (Arc<Self>, Inbox) {
+        let member = config.member;
         let (own_notes, own) = mpsc::channel(OWN_NOTES_MAX);
         let inbox = Inbox { own, others: peer.listen(LOCK_CHANNEL) };
         let locks = Arc::new_cyclic(|this| Self {
             this: this.clone(),
-            proxy: Mutex::new(Proxy::new(member, rand::random())),
+            proxy: Mutex::new(
+                Proxy::new(member, rand::random()).with_thresholds(config.thresholds),
+            ),
             member,
             peer,
             own_notes,
@@ -96,7 +96,7 @@ impl Locks {
             workers: Mutex::default(),
             hand_offs: Arc::default(),
             guests: Guests::default(),
-            lease: LockLease::default(),
+            missed: Mutex::default(),
             slow_commits: SlowCommits::default(),
             has_waited: AtomicBool::new(false),
         });
@@ -113,6 +113,13 @@ impl Locks {
         }
         if proxy.duties.is_current() != had_tables {
             self.has_tables.send_replace(!had_tables);
+            // These may have been granted without it, and have their fences still to come.
+            if let Some(registration) = proxy.registration().filter(|_| !had_tables) {
+                let locks = proxy.duties.requests().filter(|it| !it.is_survey);
+                self.missed
+                    .lock()
+                    .note(locks.flat_map(|it| &it.tables).map(|it| it.0), registration.0);
+            }
         }
         if proxy.has_note() && !courier::take_notes_of(&self.this) {
             self.send_notes_of(&mut proxy);
@@ -155,16 +162,16 @@ impl Locks {
         async { answer.await.unwrap_or(LockAnswer::Refused(LockRefusal::Lost)) }
     }
 
-    fn release_and_confirm(&self, release: LockRelease) -> impl Future<Output = LockAnswer> {
-        self.ask(|proxy, waiter| {
-            proxy.release(release);
-            proxy.confirm(waiter);
-        })
-    }
-
     /// Whether another member has wanted this one's locks since the last call.
     pub fn take_wanted(&self) -> bool {
         self.proxy.lock().take_wanted()
+    }
+
+    /// Whether this member does not register, and so cannot become the manager, because its PostgreSQL hangs.
+    pub fn stays_out(&self) -> bool {
+        let is_stuck =
+            self.unanswered_since.lock().is_some_and(|it| it.elapsed() > DEPUTY_PATIENCE);
+        is_stuck && self.registration().is_none()
     }
 
     /// This member's registration, as far as the log has been read.
@@ -172,15 +179,15 @@ impl Locks {
         self.proxy.lock().registration()
     }
 
-    /// That registration and the end of its lease, unless some of this owner's locks were given up.
-    pub fn lease_of(&self, owner: LockOwner) -> Option<(Registration, Duration)> {
-        let (end, proxy) = (self.lease.end(), self.proxy.lock());
-        Some((proxy.registration().filter(|_| !proxy.has_given_up(owner))?, end))
-    }
-
     /// Whether this member holds all of the group's table locks. One that has just registered may not.
     pub fn has_tables(&self) -> bool {
         *self.has_tables.borrow()
+    }
+
+    pub fn note_fence(&self, keys: &[Key], position: Position) {
+        if !keys.is_empty() && !self.has_tables() {
+            self.missed.lock().note(keys.iter().copied(), position);
+        }
     }
 
     pub async fn await_tables(&self) {
@@ -205,27 +212,6 @@ impl Locks {
     /// Whether a write set's owner has locked any row or table.
     pub fn has_rows(&self, held: HeldLocks) -> bool {
         self.with(|proxy| proxy.has_rows(&held))
-    }
-
-    /// Releases the locks of a write set that has its verdict.
-    ///
-    /// The verdict may be known here before the manager has it, as when the leader's disk is slow.
-    /// So this waits for the manager's word, since the client may next tell another that they are free.
-    pub async fn release_decided(&self, held: Option<HeldLocks>, has_committed: bool) {
-        let Some(held) = held else { return };
-        let is_confirmed = self.with(|proxy| {
-            let is_confirmed = proxy.has_manager_read_release_of(&held);
-            proxy.release(LockRelease::of_write_set(&held, has_committed));
-            is_confirmed
-        });
-        if !is_confirmed {
-            self.await_confirmation().await;
-        }
-    }
-
-    /// Waits a while until the manager has done all that it has been told.
-    pub async fn await_confirmation(&self) {
-        let _ = tokio::time::timeout(CONFIRMATION_PATIENCE, self.ask(Proxy::confirm)).await;
     }
 
     /// Tells the search for deadlocks, for as long as the result lives, that whoever holds `key`

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlock_link::{Lock, LockAnswer, LockAsk, LockRelease, LockRequest, LockScope};
+use interlock_link::{Lock, LockAnswer, LockAsk, LockRelease, LockRequest, LockScope, WaitPolicy};
 use interlock_writeset::LockOwner;
 
 use super::requests::answer;
@@ -23,7 +23,8 @@ impl OwnLocks {
 
     /// Returns false after `timeout`, if it would close a deadlock, or if this member does not serve.
     pub async fn take(&self, number: u64, locks: Vec<Lock>, timeout: Option<Duration>) -> bool {
-        let request = LockRequest::new(self.owner, number, locks);
+        let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
+        let request = LockRequest::new(self.owner, number, scope, policy, locks);
         matches!(
             answer(&self.shared, LockAsk::Acquire { request, timeout }).await,
             LockAnswer::Granted(_)

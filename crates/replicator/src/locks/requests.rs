@@ -3,19 +3,40 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use interlock_link::{LockAnswer, LockAsk, LockRefusal, LockRequest};
+use interlock_link::{LockAnswer, LockAsk, LockRefusal, LockRelease, LockRequest};
 use interlock_locks::Proxy;
-use interlock_writeset::{LockOwner, Registration};
+use interlock_writeset::{HeldLocks, LockOwner, Registration};
 
-use crate::apply::monotonic_nanos;
 use crate::state::Shared;
 use crate::{CommitError, Standing};
 
+/// How long a member that is out of service, but not cut off from all, still waits for its releases.
+const RELAY_PATIENCE: Duration = Duration::from_secs(10);
+
 /// Answers a backend. The proxy hears of the ask when this is first polled.
 pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
-    if let LockAsk::Registration { owner, is_exact } = ask {
-        return LockAnswer::Registration(registration(shared, owner, is_exact).await);
-    }
+    let ask = match ask {
+        LockAsk::Registration { owner, is_exact } => {
+            return LockAnswer::Registration(registration(shared, owner, is_exact).await);
+        }
+        LockAsk::Release(release) => {
+            release_and_confirm(shared, release).await;
+            return LockAnswer::Released;
+        }
+        LockAsk::Return(unused) => {
+            shared.locks.with(|proxy| proxy.give_back(unused));
+            confirm(shared).await;
+            return LockAnswer::Released;
+        }
+        LockAsk::Inherit { from, to, number } => {
+            let locks = shared.locks.with(|proxy| proxy.pass_on(&from, to, number));
+            return locks.map_or(LockAnswer::Refused(LockRefusal::Lost), LockAnswer::Inherited);
+        }
+        LockAsk::Outlast { held, patience } => {
+            return Box::pin(crate::patient_commit::outlast(shared, held, patience)).await;
+        }
+        ask => ask,
+    };
     let (locks, standing) = (&shared.locks, shared.standing());
     let timeout = match ask {
         LockAsk::Acquire { timeout, .. } | LockAsk::AwaitVerdict { timeout, .. } => timeout,
@@ -23,29 +44,15 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
     };
     let answer = async {
         match ask {
-            LockAsk::Registration { .. } => unreachable!("it was answered above"),
-            // With no manager in reach, asks would pile up in the proxy.
-            LockAsk::Release(release) if standing != Standing::Online => {
-                locks.with(|proxy| proxy.release(release));
-                LockAnswer::Released
+            LockAsk::Registration { .. }
+            | LockAsk::Release(_)
+            | LockAsk::Return(_)
+            | LockAsk::Inherit { .. }
+            | LockAsk::Outlast { .. } => {
+                unreachable!("it was answered above")
             }
-            LockAsk::Return(unused) if standing != Standing::Online => {
-                locks.with(|proxy| proxy.give_back(unused));
-                LockAnswer::Released
-            }
-            LockAsk::Inherit { from, to, number } => locks
-                .with(|proxy| proxy.pass_on(&from, to, number))
-                .map_or(LockAnswer::Refused(LockRefusal::Lost), LockAnswer::Inherited),
             _ if standing != Standing::Online => refusal(standing),
-            LockAsk::Return(unused) => {
-                let confirmed = locks.ask(|proxy, waiter| {
-                    proxy.give_back(unused);
-                    proxy.confirm(waiter);
-                });
-                confirmed.await
-            }
             LockAsk::Acquire { request, .. } => acquire(shared, request).await,
-            LockAsk::Release(release) => locks.release_and_confirm(release).await,
             LockAsk::Draw(draw) => shared.sequences.draw(draw).await,
             LockAsk::List => locks.ask(Proxy::list).await,
             LockAsk::AwaitVerdict { xid, .. } => {
@@ -65,33 +72,79 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
     }
 }
 
-/// The registration under which an owner's locks stand, if they all do, and the end of their lease.
+/// Releases the locks of a write set that has its verdict, which the manager may not have yet.
+pub async fn release_decided(shared: &Shared, held: Option<HeldLocks>, has_committed: bool) {
+    if let Some(held) = held {
+        release_and_confirm(shared, LockRelease::of_write_set(&held, has_committed)).await;
+    }
+}
+
+async fn release_and_confirm(shared: &Shared, release: LockRelease) {
+    shared.locks.with(|proxy| proxy.release(release));
+    confirm(shared).await;
+}
+
+/// Waits for the manager's word on a release, since the client may next tell another that those locks are free.
+/// None can come to a member that is cut off from all, whose locks end with its eviction.
+pub async fn confirm(shared: &Shared) {
+    tokio::select! {
+        biased;
+        () = beyond_reach(shared) => {}
+        // Asked only now, or with no manager in reach these would pile up in the proxy.
+        _ = async { shared.locks.ask(Proxy::confirm).await } => {}
+    }
+}
+
+/// A member that still hears one that serves is not silent, and so keeps its locks until the others learn that it
+/// has no leader. It soon gets a relay, and with it the manager's word or the news of its eviction.
+async fn beyond_reach(shared: &Shared) {
+    let may_get_word = || {
+        let monitor = shared.monitor.lock();
+        shared.standing() != Standing::Stopped
+            && shared.now() < monitor.standing_since() + RELAY_PATIENCE
+            && monitor.hears_one_that_serves()
+    };
+    loop {
+        out_of_touch(shared).await;
+        if !may_get_word() {
+            return;
+        }
+        tokio::time::sleep(interlock_locks::TICK).await;
+    }
+}
+
+async fn out_of_touch(shared: &Shared) {
+    let mut standings = shared.standings.subscribe();
+    let _ = standings.wait_for(|it| !matches!(it, Standing::Online | Standing::Lagging)).await;
+}
+
+/// The registration under which an owner's locks stand, if they all do.
 pub async fn registration(
     shared: &Shared,
     owner: LockOwner,
     is_exact: bool,
-) -> Option<(Registration, Duration)> {
-    let (mut standings, mut followed) =
-        (shared.standings.subscribe(), shared.locks.followed.subscribe());
+) -> Option<Registration> {
+    let mut followed = shared.locks.followed.subscribe();
     let caught_up = async {
         if is_exact {
-            let asked_at = monotonic_nanos();
             let index = shared.peer.read_index().await;
             let _ = followed.wait_for(|&it| it >= index).await;
-            shared.renew_lock_lease(asked_at);
         }
     };
     tokio::select! {
         biased;
         // A member that is cut off must assume that the others have taken its locks.
-        _ = standings.wait_for(|it| !matches!(it, Standing::Online | Standing::Lagging)) => None,
-        () = caught_up => shared.locks.lease_of(owner),
+        () = out_of_touch(shared) => None,
+        () = caught_up => {
+            let proxy = shared.locks.proxy.lock();
+            proxy.registration().filter(|_| !proxy.has_given_up(owner))
+        }
     }
 }
 
-pub async fn acquire(shared: &Shared, request: LockRequest) -> LockAnswer {
+async fn acquire(shared: &Shared, request: LockRequest) -> LockAnswer {
     let is_advisory = request.locks.iter().any(|lock| lock.mode.is_advisory());
-    let (owner, is_backend) = (request.owner, request.owner.pid != 0);
+    let is_backend = request.owner.pid != 0;
     let host = shared.locks.guests.host_in_the_way_of(&request);
     let answer = shared.locks.ask(|proxy, waiter| {
         proxy.acquire(request, waiter);
@@ -104,9 +157,6 @@ pub async fn acquire(shared: &Shared, request: LockRequest) -> LockAnswer {
     let mut answer = answer.await;
     if let LockAnswer::Granted(grant) = &mut answer {
         grant.visible = grant.visible.max(shared.applied.borrow().position);
-        let lease = is_backend.then(|| shared.locks.lease_of(owner)).flatten();
-        grant.leased_until =
-            lease.filter(|it| it.0 == grant.registration).map_or(Duration::ZERO, |it| it.1);
         shared.locks.has_waited.fetch_or(is_backend && grant.has_waited, Relaxed);
     }
     answer

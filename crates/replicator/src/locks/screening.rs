@@ -62,39 +62,11 @@ impl Stamper for ScreenStamper {
 
 fn unlocked(command: u32, bytes: &[u8]) -> Option<Unlocked> {
     let (_, decoded) = Command::decode(bytes).ok()?;
-<<<<<<< HEAD:crates/replicator/src/screening.rs
     let write_set = match decoded {
         Command::UnlockedWrite(write_set) => write_set,
         Command::UnlockedJob(.., JobCommand::Prepare(prepare)) => prepare.write_set,
         Command::UnlockedJob(_, owner, JobCommand::Reserve(claims)) => {
             return Some(Unlocked { command, owner, claims });
-||||||| 0ccf38f7 (Keep the unreleased features in the history):crates/replicator/src/screening.rs
-    let began_at = decoded.began_at();
-    let (write_set, passes_tables) = match decoded {
-        Command::UnlockedWrite(write_set) | Command::WholeWrite(_, write_set) => (write_set, false),
-        Command::UnlockedJob(.., JobCommand::Prepare(prepare))
-        | Command::WholeJob(.., JobCommand::Prepare(prepare)) => (prepare.write_set, false),
-        Command::PartlyLockedJob(_, _, JobCommand::Prepare(prepare)) => (prepare.write_set, true),
-        Command::UnlockedJob(_, owner, JobCommand::Reserve(claims))
-        | Command::WholeJob(.., owner, JobCommand::Reserve(claims) | JobCommand::List(claims))
-        | Command::PartlyLockedJob(_, owner, JobCommand::Reserve(claims)) => {
-            return Some(Unlocked { command, owner, claims, passes_tables: false, began_at });
-=======
-    let began_at = decoded.began_at();
-    let (write_set, passes_tables) = match decoded {
-        Command::UnlockedWrite(write_set) | Command::WholeWrite(_, write_set) => (write_set, false),
-        Command::UnlockedJob(.., JobCommand::Prepare(prepare))
-        | Command::WholeJob(.., JobCommand::Prepare(prepare)) => (prepare.write_set, false),
-        Command::PartlyLockedJob(_, _, JobCommand::Prepare(prepare)) => (prepare.write_set, true),
-        Command::UnlockedJob(_, owner, JobCommand::Reserve(claims) | JobCommand::List(claims))
-        | Command::WholeJob(.., owner, JobCommand::Reserve(claims) | JobCommand::List(claims))
-        | Command::PartlyLockedJob(
-            _,
-            owner,
-            JobCommand::Reserve(claims) | JobCommand::List(claims),
-        ) => {
-            return Some(Unlocked { command, owner, claims, passes_tables: false, began_at });
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history):crates/replicator/src/locks/screening.rs
         }
         _ => return None,
     };

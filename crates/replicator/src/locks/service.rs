@@ -3,17 +3,15 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use interlock_certifier::{Roster, RosterCommand};
 use interlock_link::LockRelease;
-use interlock_locks::{EntryId, Health, Log, Lookout, Manager, Note, Surroundings};
+use interlock_locks::{EntryId, Health, Log, Lookout, Manager, Note, Proxy, Surroundings};
 use interlock_peer::Index;
 use interlock_writeset::{MemberId, Position, Registration, codec};
 
-use super::lock_lease::GRACE;
+use super::Inbox;
 use super::screening::SharedScreen;
-use super::{DEPUTY_PATIENCE, Inbox};
 use crate::Standing;
 use crate::command::Command;
 use crate::state::Shared;
@@ -29,9 +27,6 @@ pub struct LockService {
     reading: Option<Pin<Box<dyn Future<Output = Index> + Send + Sync>>>,
     read_index: Option<Index>,
     lookout: Lookout,
-    registrations: Vec<Registration>,
-    /// Until then, a lease under a registration that has ended may still run. The manager sends nothing.
-    grace_ends_at: Option<Instant>,
 }
 
 impl LockService {
@@ -44,8 +39,6 @@ impl LockService {
             reading: None,
             read_index: None,
             lookout: Lookout::default(),
-            registrations: Vec::new(),
-            grace_ends_at: Some(Instant::now() + GRACE),
         };
         service.follow(roster);
         service
@@ -54,10 +47,6 @@ impl LockService {
     /// Takes in a change of the roster.
     pub fn follow(&mut self, roster: &Roster) {
         self.lookout.follow(roster);
-        if self.registrations.iter().any(|&it| roster.member_with(it).is_none()) {
-            self.grace_ends_at = Some(Instant::now() + GRACE);
-        }
-        self.registrations = roster.registrations().map(|it| it.1).collect();
         let managed = self.shared.locks.with(|proxy| {
             proxy.follow(roster);
             proxy.managed_epoch()
@@ -65,7 +54,8 @@ impl LockService {
         match &mut self.manager {
             Some(manager) if Some(manager.epoch()) == managed => manager.follow(roster),
             manager => {
-                *manager = managed.map(|epoch| Manager::new(epoch, roster));
+                let thresholds = self.shared.config.thresholds;
+                *manager = managed.map(|it| Manager::new(it, roster).with_thresholds(thresholds));
                 self.screen.clear();
                 (self.reading, self.read_index) = (None, None);
             }
@@ -73,20 +63,16 @@ impl LockService {
     }
 
     /// Takes in a release that the log holds.
-    pub fn release(&mut self, at: Position, registration: Registration, release: &LockRelease) {
+    pub fn release(&mut self, registration: Registration, release: &LockRelease) {
         self.manager.iter_mut().for_each(|manager| manager.release(registration, release));
-        self.shared.locks.proxy.lock().follow_release(at, registration, release);
+        self.shared.locks.proxy.lock().follow_release(registration, release);
     }
 
-    /// Waits for a note, a read index or the end of a grace, and takes it in. Canceling it loses none.
+    /// Waits for a note or a read index, and takes it in. Canceling it loses none.
     pub async fn hear(&mut self) {
         let me = self.shared.config.member;
         let reading = self.reading.as_mut();
-        let grace = self.grace_ends_at;
         tokio::select! {
-            Some(()) = async { tokio::time::sleep_until(grace?.into()).await; Some(()) } => {
-                self.grace_ends_at = None;
-            }
             Some(index) = async { Some(reading?.await) } => {
                 (self.reading, self.read_index) = (None, Some(index));
             }
@@ -136,11 +122,7 @@ impl LockService {
         let manager = shared.locks.proxy.lock().manager();
         let seen = surroundings(shared, manager.is_some_and(|it| health(it) == Health::Up));
         if shared.standing() == Standing::Lagging {
-            shared.locks.with(|proxy| {
-                if shared.locks.lease.has_ended() {
-                    proxy.give_up_row_locks();
-                }
-            });
+            shared.locks.with(Proxy::give_up_row_locks);
         }
         let own = shared.locks.with(|proxy| proxy.tick(seen));
         // A manager that is cut off hears nobody. Its proposals would land when it is back.
@@ -150,9 +132,14 @@ impl LockService {
             manager.see_log(shared.peer.commit_index(), shared.peer.last_index());
             let leader = shared.peer.status().borrow().leader;
             let leader_serves = leader.is_some_and(|it| health(it) == Health::Up);
-            if manager.see_lead(seen.is_leader) && seen.is_online && !leader_serves {
-                tracing::info!("asking for the lead: the leader cannot be the lock manager");
-                crate::flow::hand_over(&self.shared, Some(me));
+            if manager.see_lead(seen.is_leader)
+                && !leader_serves
+                && let Some(successor) = online_voter(shared)
+            {
+                tracing::info!(
+                    "asking that member {successor} lead: the leader cannot be the lock manager"
+                );
+                crate::flow::hand_over(&self.shared, Some(successor));
             }
             manager.tick(health, hears_majority(shared))
         });
@@ -169,8 +156,7 @@ impl LockService {
     /// Sends the manager's notes, and answers the grants that waited for `applied`.
     pub fn flush(&mut self, machine: &StateMachine, applied: Position) {
         let locks = &self.shared.locks;
-        self.grace_ends_at.take_if(|it| *it <= Instant::now());
-        if let Some(manager) = self.manager.as_mut().filter(|_| self.grace_ends_at.is_none()) {
+        if let Some(manager) = &mut self.manager {
             if self.read_index.take_if(|index| *index <= machine.index).is_some() {
                 manager.date_releases(machine.stored);
             }
@@ -199,14 +185,24 @@ impl LockService {
 }
 
 fn surroundings(shared: &Shared, is_manager_up: bool) -> Surroundings {
-    let is_stuck =
-        shared.locks.unanswered_since.lock().is_some_and(|it| it.elapsed() > DEPUTY_PATIENCE);
-    let stays_out = is_stuck && shared.locks.proxy.lock().registration().is_none();
     Surroundings {
-        is_online: shared.standing() == Standing::Online && !stays_out,
+        is_online: shared.standing() == Standing::Online && !shared.locks.stays_out(),
         is_leader: shared.peer.status().borrow().leader == Some(shared.config.member),
         is_manager_up,
     }
+}
+
+/// A member that could both lead and be the manager: this one, if it can.
+fn online_voter(shared: &Shared) -> Option<MemberId> {
+    let (me, voters) = (shared.config.member, shared.peer.status().borrow().voters.clone());
+    let standing = |voter| match voter == me {
+        true => Some(shared.standing()),
+        false => shared.monitor.lock().standing_of(shared.now(), voter),
+    };
+    voters
+        .into_iter()
+        .filter(|&it| standing(it) == Some(Standing::Online))
+        .max_by_key(|&it| it == me)
 }
 
 fn log_eviction(shared: &Shared, member: MemberId) {

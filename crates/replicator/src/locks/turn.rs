@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use interlock_link::{Lock, LockAnswer, LockAsk, LockMode, LockRelease, LockRequest, LockScope};
+use interlock_link::{
+    Lock, LockAnswer, LockAsk, LockMode, LockRelease, LockRequest, LockScope, WaitPolicy,
+};
 use interlock_peer::BusyPoll;
 use interlock_writeset::{Key, LockOwner, Registration};
 
@@ -26,7 +28,8 @@ impl Turn {
     pub(crate) async fn take(shared: &Arc<Shared>, keys: &[Key]) -> Result<Self, CommitError> {
         let owner = LockOwner { pid: 0, serial: next_ticket().0 };
         let locks = keys.iter().map(|&key| Lock { key, mode: LockMode::Turn }).collect();
-        let request = LockRequest::new(owner, 0, locks);
+        let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
+        let request = LockRequest::new(owner, 0, scope, policy, locks);
         // Made before the wait, so that giving that up leaves the queue.
         let mut turn = Self { shared: shared.clone(), owner, grant: None };
         match answer(shared, LockAsk::Acquire { request, timeout: None }).await {

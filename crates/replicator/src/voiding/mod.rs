@@ -10,7 +10,7 @@ mod model;
 mod rule;
 mod state;
 
-pub use absence::{log_absences, log_silences, tell_absence};
+pub use absence::{log_absences, tell_absence};
 pub use crashes::Crashes;
 use interlock_writeset::{MemberId, Position, TransactionId};
 pub use lives::Lives;
@@ -29,7 +29,7 @@ pub enum VoidCommand {
     Report(Report),
     /// An operator has accepted the loss.
     Force(Force),
-    /// The life of this member that last started, at `changed_at` or before, is over, or ends here.
+    /// The life of this member that last started, at `changed_at` or before, is over.
     Absent { member: MemberId, changed_at: Position },
     /// As `Start`, but no life of the proposer since its last `Start` has committed past this position.
     Resume { life: u64, committed_through: Position },

@@ -28,11 +28,8 @@ enum Weakness {
     TriesAgainAfterReporting,
     /// A member that has applied the commit reads past its void.
     SkipsConfirmation,
-    /// An absence counts although the member has started again since, and goes on. No member is
-    /// taken for dead, so that this alone can do the harm.
+    /// An absence counts although the member has started again since.
     HeedsLateAbsences,
-    /// A member that was only silent goes on when it has read of its absence.
-    AppliesPastItsAbsence,
     /// A life resumes as if those before it had committed nothing.
     ForgetsWhatWasCommitted,
     ResumesAfterReporting,
@@ -56,8 +53,6 @@ struct Member {
     start: Option<Position>,
     data: Data,
     is_removed: bool,
-    /// Its absence was logged after this life's start, and before the commit.
-    is_absent: bool,
     /// As in `lives.rs`: whether its next life may resume, and whether its process has seen the commit applied.
     is_unbroken: bool,
     has_committed: bool,
@@ -116,8 +111,6 @@ enum Action {
     },
     /// The member comes back with another's database, which lacks the commit.
     Refill(usize),
-    /// The others take the member for dead, whether or not it is.
-    Miss(usize),
     Remove(usize),
     Order,
 }
@@ -143,10 +136,7 @@ impl Group {
         let may_try = data == Data::Untried
             || data == Data::Failed && self.has(Weakness::TriesAgainAfterReporting);
         // A member that was removed gets no further entries, but may work off those that it has.
-        let has_stopped = state.members[member].is_absent
-            && !self.has(Weakness::AppliesPastItsAbsence)
-            && !self.has(Weakness::HeedsLateAbsences);
-        if state.commit.is_some() && may_try && !has_stopped {
+        if state.commit.is_some() && may_try {
             actions.push(Action::Reach(member, Data::Applied));
             if start.is_some() || self.has(Weakness::ReportsBeforeItsStartIsLogged) {
                 actions.push(Action::Reach(member, Data::Failed));
@@ -169,17 +159,14 @@ impl Group {
         if self.has_crashes {
             let crash = |keeps_commit| Action::Crash { member, keeps_commit };
             let restart = Action::Restart { member, keeps_commit: false };
-            let faults =
-                [crash(true), crash(false), restart, Action::Refill(member), Action::Miss(member)];
+            let faults = [crash(true), crash(false), restart, Action::Refill(member)];
             let may_fail = member == 0 && state.faults < Self::FAULTS_MAX;
             actions.extend(faults.into_iter().filter(|_| may_fail));
         } else if state.faults < Self::FAULTS_MAX && !is_removed {
             actions
                 .extend([true, false].map(|keeps_commit| Action::Restart { member, keeps_commit }));
             match self.has_refills {
-                true => actions.extend(
-                    [Action::Refill(0), Action::Miss(0)].into_iter().filter(|_| member == 0),
-                ),
+                true => actions.extend((member == 0).then_some(Action::Refill(member))),
                 false => actions.push(Action::Remove(member)),
             }
         }
@@ -219,11 +206,6 @@ impl Group {
             }
         };
         let mut event = state.reports.decide(at, id(from), command);
-        if let Proposal::Absent { member, .. } = proposal {
-            let is_dropped = !state.reports.members().contains(&id(member));
-            let it = &mut state.members[member];
-            it.is_absent |= is_dropped && it.start.is_some() && state.commit.is_none();
-        }
         let reporters = state.reports.reporters(position);
         let is_enough = self.has(Weakness::MajoritySuffices)
             || self.has(Weakness::MajorityWithOriginSuffices) && reporters.contains(&id(0));
@@ -265,8 +247,6 @@ impl Model for Group {
         actions.extend(may_order.then_some(Action::Order));
         actions.extend(state.in_flight.iter().copied().map(Action::Log));
         (0..MEMBERS).for_each(|member| self.actions_of(state, member, actions));
-        actions
-            .retain(|it| !(matches!(it, Action::Miss(_)) && self.has(Weakness::HeedsLateAbsences)));
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -316,14 +296,10 @@ impl Model for Group {
                     state.in_flight.insert(Proposal::Resume { member, life, committed_through });
                 }
             }
-            Action::Refill(member) | Action::Miss(member) => {
+            Action::Refill(member) => {
                 let changed_at = state.reports.changed_at();
                 state.in_flight.insert(Proposal::Absent { member, changed_at });
-                if action == Action::Refill(member) {
-                    return self
-                        .next_state(&state, Action::Restart { member, keeps_commit: false });
-                }
-                state.faults += 1;
+                return self.next_state(&state, Action::Restart { member, keeps_commit: false });
             }
             Action::Remove(member) => {
                 state.members[member].is_removed = true;
@@ -400,11 +376,10 @@ fn each_part_of_the_rule_is_needed() {
         TriesAgainAfterReporting,
         SkipsConfirmation,
         HeedsLateAbsences,
-        AppliesPastItsAbsence,
     ] {
         let checked = Group {
             weakness: Some(weakness),
-            has_refills: matches!(weakness, HeedsLateAbsences | AppliesPastItsAbsence),
+            has_refills: weakness == HeedsLateAbsences,
             has_crashes: false,
         }
         .checker()

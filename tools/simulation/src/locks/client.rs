@@ -193,14 +193,7 @@ impl Client {
                 self.last_request += 1;
                 let (owner, number, scope) =
                     (self.owner(), self.last_request, LockScope::Transaction);
-<<<<<<< HEAD
                 let request = LockRequest::new(owner, number, scope, policy, locks.clone());
-||||||| 0ccf38f7 (Keep the unreleased features in the history)
-                let request = LockRequest { owner, number, scope, policy, locks: locks.clone() };
-=======
-                let request =
-                    LockRequest { scope, policy, ..LockRequest::new(owner, number, locks.clone()) };
->>>>>>> parent of 0ccf38f7 (Keep the unreleased features in the history)
                 at.proxy.acquire(request, Some((self.index, number)));
                 self.state = State::Asking(locks);
             }

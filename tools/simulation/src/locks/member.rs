@@ -223,8 +223,7 @@ impl Member {
             manager.release(held.registration, &release);
         }
         if let Some(held) = &set.locks {
-            let release = LockRelease::of_write_set(held, true);
-            self.proxy.follow_release(self.certifier.position(), held.registration, &release);
+            self.proxy.follow_release(held.registration, &LockRelease::of_write_set(held, true));
         }
         self.decided.push(name);
         (name, verdict)

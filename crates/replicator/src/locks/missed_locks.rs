@@ -11,7 +11,8 @@ use interlock_locks::TICK;
 use interlock_writeset::{HeldLocks, Key, LockOwner, Position, Registration, Verdict, codec};
 use rustc_hash::FxHashMap;
 
-use crate::{CommitError, Manner, Replicator, Standing, Turn, Undecided, decode};
+use crate::commit::Manner;
+use crate::{CommitError, Replicator, Standing, Turn, Undecided, decode};
 
 /// Past so many keys, every table counts as locked.
 const KEYS_MAX: usize = 4096;
