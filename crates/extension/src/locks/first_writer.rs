@@ -8,17 +8,15 @@ use std::rc::Rc;
 use interlock_writeset::{Claim, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::panic::ErrorReport;
-use pgrx::pg_sys::{self, Oid, Relation, SubTransactionId, TransactionId};
+use pgrx::pg_sys::{self, Oid, SubTransactionId, TransactionId};
 
 use super::{Unused, held};
-use crate::capture::transaction::{self, snapshot, start, statement};
+use crate::capture::transaction::{self, snapshot, start};
 use crate::data::last_change;
-use crate::data::table::{Change, Table};
+use crate::data::table::Table;
 use crate::pg::backend::Local;
 use crate::pg::error::raise;
-use crate::pg::{catalog, compat, isolation};
-use crate::schema::claims::has_stopped_writers_of;
-use crate::schema::claims::table_locks::renamed_at;
+use crate::pg::isolation;
 
 /// Claims that are checked by one question to the member.
 const BATCH_CLAIMS_MAX: usize = 4096;
@@ -51,17 +49,9 @@ pub fn note_truncation(table: Oid) {
     WIPED.with(|all| all.push((table, subtransaction, has_missed_rows)));
 }
 
-/// Raises `40001` if a new row may be the stale copy of one of those. A row key would tell whether it is,
-/// unless it has changed since.
-pub fn check_refill(table: &Table) {
-    if WIPED.with(|all| all.iter().any(|it| it.0 == table.oid && it.2))
-        && (table.row_index().is_none()
-            || is_rekeyed_by_another(table)
-            || (has_stopped_writers_of(table.oid) || renamed_at(table.oid) > Position(0))
-                && is_rekeyed_by_itself(table))
-    {
-        lose(table);
-    }
+/// Whether it has emptied the table of rows that it may have read before others wrote them.
+pub fn has_wiped_newer_rows(table: &Table) -> bool {
+    WIPED.with(|all| all.iter().any(|it| it.0 == table.oid && it.2))
 }
 
 /// Raises `40001` if `writer` committed its version of a row after the start.
@@ -69,69 +59,6 @@ pub fn check_writer(table: &Table, writer: TransactionId) {
     if start::is_before(writer) {
         lose(table);
     }
-}
-
-/// Raises `40001` if the table's rows may have got other keys since the start, and only a claim under a former
-/// key could tell of a rival. That is so if it has only locked its row, or if our own rewrite may have hidden it.
-pub fn check_keying(table: &Table) {
-    let has_locker = has_locker(table.oid);
-    let has_rival = has_locker || last_change::of_rows(table.oid) > start::position();
-    if has_locker && is_rekeyed_by_another(table)
-        || has_rival && start::is_left_behind() && is_rekeyed_by_itself(table)
-    {
-        lose_to_keying(table);
-    }
-}
-
-/// Like [`check_keying`], for a transaction with one snapshot. That has failed already if others have written the table.
-///
-/// # Safety
-/// `relation` is an open, replicated table.
-pub unsafe fn check_keying_of_snapshot(relation: Relation) {
-    // SAFETY: as the caller promises.
-    if has_locker(unsafe { (*relation).rd_id }) {
-        // SAFETY: likewise.
-        let table = unsafe { Table::of(relation) };
-        if is_rekeyed_by_another(&table) || is_rekeyed_by_itself(&table) {
-            lose_to_keying(&table);
-        }
-    }
-}
-
-/// A deferred trigger that takes locks loses to nobody who has only locked its row, since it would fail the `COMMIT`.
-fn has_locker(table: Oid) -> bool {
-    last_change::of_locker(table) > start::position()
-        && !(statement::is_at_commit() && isolation::is_locking())
-}
-
-fn lose_to_keying(table: &Table) -> ! {
-    lose_because(format!(
-        "Since this transaction began, the name or the key of table \"{}\" may have changed.",
-        table.name
-    ))
-}
-
-fn is_rekeyed_by_another(table: &Table) -> bool {
-    let is_recent = |change: fn(Oid) -> Position| change(table.oid) > start::position();
-    let change = || Change {
-        is_author: start::is_before,
-        is_exclusive: is_recent(last_change::of_definition),
-        may_redefine_types: is_recent(last_change::of_meaning),
-    };
-    // Without a primary key, a unique index that is gone has left no trace.
-    table.row_index().is_none() && is_recent(last_change::of_indexes)
-        || is_recent(last_change::of_lock) && change().may_rekey(table)
-}
-
-fn is_rekeyed_by_itself(table: &Table) -> bool {
-    let change = Change {
-        // SAFETY: it only compares ids.
-        is_author: |it| unsafe { pg_sys::TransactionIdIsCurrentTransactionId(it) },
-        is_exclusive: catalog::holds_lock(table.oid, pg_sys::AccessExclusiveLock),
-        may_redefine_types: super::tables::has_every_row(table.key),
-    };
-    change.may_rekey(table)
-        && !compat::is_created_by_this_transaction(&catalog::open(table.oid, pg_sys::NoLock))
 }
 
 /// Has these claims checked from the start, by the end of the statement at the latest.
@@ -172,19 +99,10 @@ fn check_later_from(since: Position, table: &Rc<Table>, claims: impl Iterator<It
     UNCHECKED.with(|it| it.get_or_insert_with(new).claims.extend(claims));
 }
 
-/// The statement has brought in a primary key. Has it fail if claims cannot show that no rival has removed that.
-pub fn note_new_key(table: &Rc<Table>) {
-    let start = start::position();
-    let is_hidden = |keying| last_change::of_removal_not_under(table.oid, keying) > start;
-    let is_hidden_by_itself = has_stopped_writers_of(table.oid)
-        && last_change::of_removal(table.oid) > start
-        && is_rekeyed_by_itself(table);
-    if is_hidden_by_itself
-        || last_change::of_schema() > start && table.keying().is_some_and(is_hidden)
-    {
-        check_later(table, std::iter::empty());
-        UNCHECKED.with(|it| it.iter_mut().for_each(|batch| batch.is_in_doubt = true));
-    }
+/// Has the statement fail at its next [`check`], since a rival may have removed its new primary key under another key.
+pub fn doubt_new_key(table: &Rc<Table>) {
+    check_later(table, std::iter::empty());
+    UNCHECKED.with(|it| it.iter_mut().for_each(|batch| batch.is_in_doubt = true));
 }
 
 /// Raises `40001` if any claim that is still to be checked would lose.
@@ -207,14 +125,14 @@ pub fn check() {
     }
 }
 
-fn lose(table: &Table) -> ! {
+pub fn lose(table: &Table) -> ! {
     lose_because(format!(
         "Another transaction has committed the same row of table \"{}\" since this one began.",
         table.name
     ))
 }
 
-fn lose_because(detail: String) -> ! {
+pub fn lose_because(detail: String) -> ! {
     super::note_unheard(Unused::Last);
     let message = "could not serialize access due to concurrent update";
     let report = ErrorReport::new(ERRCODE_T_R_SERIALIZATION_FAILURE, message, "interlock");

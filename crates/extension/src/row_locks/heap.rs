@@ -17,12 +17,12 @@ use pgrx::pg_sys::{
 
 use super::rows::{self, Attempt, Intent, OnDuplicate, Operation, Outcome, Suspended};
 use super::twin_search::TwinSearch;
-use super::{local, pages, rerun, upsert};
+use super::{keying, local, pages, rerun, upsert};
 use crate::capture::rows::{is_replicated, kept_values};
 use crate::capture::transaction;
 use crate::data::keys::Strength;
 use crate::data::table::{self, Table, place_of};
-use crate::locks::{first_writer, late_barrier, tables, unlocked};
+use crate::locks::{late_barrier, tables, unlocked};
 use crate::pg::backend::{Local, text};
 use crate::pg::error::fail;
 use crate::pg::{compat, constant, isolation};
@@ -99,7 +99,7 @@ unsafe fn locked(
             guarded(|| table::note_writer(relation));
         }
         if operation.row().is_some() && !isolation::is_read_committed() {
-            guarded(|| first_writer::check_keying_of_snapshot(relation));
+            guarded(|| keying::check_keying_of_snapshot(relation));
         }
         let is_locking = isolation::is_locking();
         let write = || {

@@ -4,6 +4,7 @@
 
 pub mod buffered;
 pub mod heap;
+mod keying;
 pub mod local;
 mod pages;
 pub mod rerun;

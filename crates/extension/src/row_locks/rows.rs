@@ -11,6 +11,7 @@ use interlock_writeset::{Claim, Key, Mode, Position};
 use pgrx::pg_sys::{self, ItemPointerData, LockWaitPolicy, Relation, TM_Result, TupleTableSlot};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
+use super::keying;
 use crate::capture::transaction::{self, read_committed, start, statement};
 use crate::data::keys::{Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
@@ -269,7 +270,7 @@ unsafe fn begin_if(
     let table = unsafe { Table::of(relation) };
     let mut needs = NEEDS.with(Option::take).unwrap_or_default();
     if operation.row().is_none() {
-        first_writer::check_refill(&table);
+        keying::check_refill(&table);
         late_barrier::before_insert(&table);
     }
     held::forget_some();
@@ -313,7 +314,7 @@ unsafe fn begin_if(
             if needs.is_twin || needs.is_deferred || last_change::of_schema() > start::position() {
                 first_writer::check_writer(&table, writer(tid));
             }
-            first_writer::check_keying(&table);
+            keying::check_keying(&table);
             let replaced = needs.written[..needs.replaced].iter().copied().map(Claim::exclusive);
             needs.check_later(&table, &replaced.collect::<Vec<_>>());
             if needs.timing == Timing::First {
@@ -637,7 +638,7 @@ impl Needs {
         }
         let has_new_key = self.written.len() > self.replaced;
         if has_new_key && (isolation::first_writer_wins() || !isolation::is_read_committed()) {
-            first_writer::note_new_key(table);
+            keying::note_new_key(table);
         }
         match attempt.is_recent {
             true => read_committed::claim_recent(table, attempt.since, &self.claims),
