@@ -13,7 +13,7 @@ up to 460 held rows, and their holders committed meanwhile. An `UPDATE` of 1,000
 | Fetch ahead only if no expression can fail, as for a plain scan's page before | It leaves out `SET n = n + 1`. |
 | **Fetch ahead where nothing has an effect, and put an error off until its row** | Chosen. It replaces the batches by page. |
 
-[The README](../crates/extension/src/locks/README.md#batches) says why no query can tell. The further locks ride on the request that the first row needs anyway, so a contended row costs no extra trip.
+The README says why no query can tell. The further locks ride on the request that the first row needs anyway, so a contended row costs no extra trip.
 
 ## Figures
 
