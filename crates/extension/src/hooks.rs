@@ -7,7 +7,7 @@
 //! | A statement is parsed | [`analyzed`] | Notes its text and the tables that it names, before rules replace them. |
 //! | It is planned, unless its plan is cached | [`planner`], [`relation_info`] | Edits the query, and notes what the plan depends on. |
 //! | A query starts | [`executor_start`] | Settles its snapshot, and then checks the plan against that. |
-//! | It runs | [`executor_run`], [`executor_finish`] | Takes locks ahead, and tells a second writer that it has lost. |
+//! | It runs | [`executor_run`], [`executor_finish`] | Tells a second writer that it has lost. |
 //! | It ends | [`executor_end`] | Notes its tag, which a hand-off would keep from the client. |
 //! | Any other statement runs | [`process_utility`] | Has it replicated, kept in the session, or refused. |
 //! | The transaction commits or aborts | [`transaction_event`] | Hands it off by [`commit::run`], and then forgets it. |
@@ -31,19 +31,18 @@ use crate::capture::transaction::{self, statement};
 use crate::commit::{self, hand_off, in_place};
 use crate::data::values::oid_watch;
 use crate::data::{findings, invalidations, position, sandbox};
-use crate::locks::{self, running};
 use crate::pg::backend::Local;
 use crate::pg::settings::{is_background, is_client};
 use crate::pg::sys::unguarded::{
     standard_ExecutorFinish, standard_ExecutorStart, standard_planner,
 };
 use crate::pg::utility::{self, Utility};
-use crate::pg::{compat, rethrow};
+use crate::pg::{compat, rethrow, running};
 use crate::row_locks::{self, rerun};
 use crate::schema::claims::kept_queries;
 use crate::session::local_ids::{addresses, system_columns};
 use crate::tuning::{executors, memory, small_tables, wal_writer};
-use crate::{lane, schema, sequences, session, write_set};
+use crate::{lane, locks, schema, sequences, session, write_set};
 
 /// The hooks that other libraries installed before ours.
 #[derive(Clone, Copy)]
@@ -300,7 +299,7 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
         || sandbox::needs_hook(function)
         || session::dblink::needs_hook(function)
         || crate::capture::pg_cron::is_unschedule(function)
-        || session::fixed_path::of(function).is_some()
+        || schema::fixed_path::of(function).is_some()
         || oid_watch::forbids_inlining(function)
         || system_columns::forbids_inlining(function)
         || PREVIOUS.get().needs_call_hook.is_some_and(asks)
@@ -322,9 +321,9 @@ unsafe extern "C-unwind" fn call_hook(
         let mut path = None;
         if starts {
             before_call((*function).fn_oid);
-            path = session::fixed_path::of((*function).fn_oid);
+            path = schema::fixed_path::of((*function).fn_oid);
         } else {
-            session::fixed_path::leave(event == pg_sys::FmgrHookEventType::FHET_ABORT);
+            schema::fixed_path::leave(event == pg_sys::FmgrHookEventType::FHET_ABORT);
         }
         if event == pg_sys::FmgrHookEventType::FHET_END {
             session::dblink::after_call((*function).fn_oid);
@@ -334,9 +333,9 @@ unsafe extern "C-unwind" fn call_hook(
         sandbox::on_call(event, &mut *function, &mut *private);
         // This comes last, since PostgreSQL reports no end of a call whose start has failed.
         if starts {
-            session::fixed_path::enter(path);
+            schema::fixed_path::enter(path);
         } else if event == pg_sys::FmgrHookEventType::FHET_END {
-            session::missed_names::after_call();
+            schema::fixed_path::missed_names::after_call();
         }
     }
 }
@@ -531,7 +530,8 @@ unsafe fn executor_run(query: *mut pg_sys::QueryDesc, fetch: compat::Fetch) {
             rethrow::hook(|| locks::before_statement(false));
         }
         session::barriers::note_work();
-        let execute = move |query| running::around(query, || fetch.run(next, query));
+        let execute =
+            move |query| running::around(query, fetch.is_exhaustive(), || fetch.run(next, query));
         let last_release = locks::held::last_release();
         addresses::record_result(query, || {
             if rerun::before_run(query, direction, is_last) {
@@ -559,7 +559,7 @@ unsafe extern "C-unwind" fn executor_finish(query: *mut pg_sys::QueryDesc) {
         return unsafe { next(query) };
     }
     // SAFETY: this is the argument that the hook was called with, and this frame owns nothing.
-    running::around(query, || unsafe { next(query) });
+    running::around(query, false, || unsafe { next(query) });
     // SAFETY: likewise.
     unsafe {
         rethrow::hook(|| {
@@ -657,9 +657,8 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             position::at_abort();
             sequences::supplied::forget();
             crate::data::last_change::at_abort();
-            // These two tell the gateway of state that `transaction::end` clears.
+            // This tells the gateway of state that `transaction::end` clears.
             transaction::abandoned::at_abort();
-            row_locks::report_batch();
             transaction::statement::at_abort();
             transaction::end();
             locks::last_holders::end();

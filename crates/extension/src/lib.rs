@@ -27,7 +27,7 @@ use self::pg::{isolation, settings};
 use self::tuning::{executors, memory};
 use crate::indexes::{busy_rows, insert_guard};
 use crate::pg::rewrites;
-use crate::row_locks::heap;
+use crate::row_locks::{heap, rerun};
 // `#[pg_guard]` on an `extern` block looks for this module at the root of the crate.
 use pgrx::pg_sys::ffi;
 use pgrx::{pg_guard, pg_sys};
@@ -57,7 +57,13 @@ pub extern "C-unwind" fn _PG_init() {
     rows::speculation::install();
     insert_guard::install();
     heap::install();
-    locks::pings::install(session::barriers::note_passed, session::after_answer);
+    let when_ready = || {
+        session::barriers::note_passed();
+        rerun::forgo();
+    };
+    locks::pings::install(when_ready, session::after_answer);
+    pg::compiled::BEFORE_HANDLED_BLOCK.set(locks::owed::end_streak);
+    rows::CHECK_NEW_VERSION.set(write_set::encoder::rehearsal::check);
     capture::disk_reserve::install();
     values::dropped::install();
     pg::compat::extend_bitmap_scans();
@@ -67,7 +73,7 @@ pub extern "C-unwind" fn _PG_init() {
     feed::install();
     busy_rows::install();
     table::watch_catalog();
-    session::fixed_path::watch_catalog();
+    schema::fixed_path::watch_catalog();
     schema::replay::unbuilt::install();
     schema::online::worker::register();
     executors::watch_catalog();

@@ -89,7 +89,7 @@ pub fn install() {
     wrap! { heap.tuple_update(
         table: Relation, old: ItemPointer, row: *mut TupleTableSlot, command: CommandId,
         snapshot: Snapshot, crosscheck: Snapshot, waits: bool, failure: *mut TM_FailureData,
-        mode: *mut LockTupleMode::Type, updates_indexes: *mut bool
+        mode: *mut LockTupleMode::Type, updates_indexes: *mut crate::pg::compat::UpdateIndexes
     ) -> TM_Result::Type }
     // SAFETY: as for the other methods.
     let replaced =

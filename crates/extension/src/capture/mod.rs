@@ -2,7 +2,7 @@
 
 pub mod build_reserve;
 pub mod convoy;
-pub mod pg_cron;
 pub mod disk_reserve;
+pub mod pg_cron;
 pub mod rows;
 pub mod transaction;

@@ -85,7 +85,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     // SAFETY: a transaction is running.
     unsafe { pg_sys::AcceptInvalidationMessages() };
     write_set::encode_events();
-    crate::locks::audit::at_hand_off();
+    transaction::audit::at_hand_off(locks::held::dates, locks::tables::has_every_row);
     let snapshot = seal::no_later_than_cuts(snapshot);
     renames::check();
     outdated_plans::claim();
@@ -102,7 +102,8 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     let trial_timeout_ms = trial_timeout_ms();
     let (is_job, locks) = (job.is_some(), locks::held());
 
-    let Sealed { write_set, tables, draws } = seal::seal(snapshot, job, locks, draws, patience::date_claims);
+    let Sealed { write_set, tables, draws } =
+        seal::seal(snapshot, job, locks, draws, patience::date_claims);
     let last = LAST.get();
     let (tag, chain) = (last.tag(), last.chain.map(|chain| chain.begin()));
     codec::encode(&Report::HandOff(HandOff {

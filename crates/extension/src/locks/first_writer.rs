@@ -68,7 +68,7 @@ pub fn check_later(table: &Rc<Table>, claims: impl Iterator<Item = Claim>) {
 
 /// Like [`check_later`], for claims that have their locks, each from a position of its own.
 pub fn check_granted(table: &Rc<Table>, mut claims: Vec<(Position, Claim)>) {
-    super::audit::note_check(claims.iter().map(|it| it.1));
+    crate::capture::transaction::audit::note_check(claims.iter().map(|it| it.1));
     claims.retain(|&(since, _)| since < held::last_conflict());
     claims.sort_unstable();
     for run in claims.chunk_by(|one, other| one.0 == other.0) {

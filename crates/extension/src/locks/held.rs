@@ -78,7 +78,7 @@ pub fn forget_some() {
     let (limit, count) = (threshold(REMEMBERED_MAX), count());
     HELD.with(|held| {
         if held.len() > limit {
-            super::audit::give_up();
+            crate::capture::transaction::audit::give_up();
             let middle = limit / 4 + 1..count - limit / 4 - 1;
             held.retain(|lock, it| !(is_on_row(lock) && middle.contains(&it.ordinal)));
         }

@@ -4,7 +4,6 @@
 //! transaction that took them or, after a hand-off, with the verdict on its write set.
 
 pub mod advisory;
-pub mod audit;
 mod deputy;
 pub mod first_writer;
 pub mod held;
@@ -524,7 +523,7 @@ pub fn handed_off() {
 /// Forgets the locks that were taken since this subtransaction began. [`send_releases`] must follow.
 pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
     first_writer::roll_back_to(subtransaction);
-    audit::roll_back_to(subtransaction);
+    crate::capture::transaction::audit::roll_back_to(subtransaction);
     owed::roll_back_to(subtransaction);
     held::roll_back_to(subtransaction);
     tables::roll_back_to(subtransaction);

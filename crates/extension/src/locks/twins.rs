@@ -140,7 +140,7 @@ pub fn has_room_for_origin() -> bool {
 /// No lock may tell `FOR KEY SHARE` that a renamed row has gone. So the commit must lose to
 /// whoever has passed an update, where it would have waited for them.
 pub fn lose_track() {
-    super::audit::give_up();
+    crate::capture::transaction::audit::give_up();
     with(|it| it.has_lost_track = true);
 }
 

@@ -60,6 +60,9 @@ static STATE: Local<State> = Local::new(State {
     has_context_changed: false,
 });
 
+/// Is called before each block that has an exception handler.
+pub static BEFORE_HANDLED_BLOCK: Local<fn()> = Local::new(|| ());
+
 /// PostgreSQL's own hooks for `search_path` and `role`.
 static ASSIGN: Local<[pg_sys::GucStringAssignHook; 2]> = Local::new([None; 2]);
 
@@ -234,7 +237,7 @@ unsafe extern "C-unwind" fn on_statement<const IS_DONE: bool>(
             && (*statement).cmd_type == PLPGSQL_STMT_BLOCK
             && !(*statement.cast::<pg_sys::PLpgSQL_stmt_block>()).exceptions.is_null()
         {
-            crate::pg::rethrow::hook(crate::locks::owed::end_streak);
+            crate::pg::rethrow::hook(BEFORE_HANDLED_BLOCK.get());
         }
         match (*statement).cmd_type {
             PLPGSQL_STMT_COMMIT => (*statement.cast::<pg_sys::PLpgSQL_stmt_commit>()).chain,

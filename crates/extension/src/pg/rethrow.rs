@@ -12,9 +12,7 @@ use pgrx::pg_sys::panic::{CaughtError, pgrx_extern_c_guard};
 use pgrx::pg_sys::{self, ErrorData};
 
 use crate::pg::backend::Local;
-use crate::pg::sys::unguarded::{
-    CopyErrorData, FreeErrorData, ReThrowError, geterrcode, pg_re_throw,
-};
+use crate::pg::sys::unguarded::{CopyErrorData, FreeErrorData, ReThrowError, pg_re_throw};
 
 /// The last error that left [`call`]. It is freed when the next one does.
 static LAST: Local<*mut ErrorData> = Local::new(null_mut());
@@ -70,45 +68,6 @@ pub unsafe fn call<R>(function: impl FnOnce() -> R) -> R {
             })
         })
     }
-}
-
-/// Like [`call`], but an error about a value, as of a division by zero, is returned for [`throw`].
-///
-/// # Safety
-/// As for [`call`]. `function` holds no lock or pin that only it knows of when it raises such an error.
-pub unsafe fn catch_data_error<R>(function: impl FnOnce() -> R) -> Result<R, *mut ErrorData> {
-    const CLASS: i32 = (1 << 12) - 1;
-    // SAFETY: this is `PG_TRY`, with a handler that copies the error to the caller's memory or throws again.
-    unsafe {
-        call(|| {
-            let (outer, contexts) = (pg_sys::PG_exception_stack, pg_sys::error_context_stack);
-            let (memory, mut result) = (pg_sys::CurrentMemoryContext, None);
-            cee_scape::call_with_sigsetjmp(false, |buffer| {
-                pg_sys::PG_exception_stack = std::ptr::from_ref(buffer).cast_mut().cast();
-                result = Some(function());
-                0
-            });
-            (pg_sys::PG_exception_stack, pg_sys::error_context_stack) = (outer, contexts);
-            result.ok_or_else(|| {
-                pg_sys::CurrentMemoryContext = memory;
-                if geterrcode() & CLASS != pgrx::PgSqlErrorCode::ERRCODE_DATA_EXCEPTION as i32 {
-                    pg_re_throw();
-                }
-                let error = CopyErrorData();
-                pg_sys::FlushErrorState();
-                error
-            })
-        })
-    }
-}
-
-/// Raises an error that [`catch_data_error`] has returned.
-///
-/// # Safety
-/// Its memory is still there, and this is within [`hook`].
-pub unsafe fn throw(error: *mut ErrorData) -> ! {
-    // SAFETY: as the caller promises.
-    unsafe { call(|| ReThrowError(error)) }
 }
 
 /// The body of a hook, in place of `#[pg_guard]`.

@@ -11,14 +11,18 @@ use interlock_writeset::{Claim, Key, Mode, Position};
 use pgrx::pg_sys::{self, ItemPointerData, LockWaitPolicy, Relation, TM_Result, TupleTableSlot};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
+<<<<<<< HEAD
 use super::keying;
+=======
+use crate::capture::transaction::audit;
+>>>>>>> d46f665d (Make the merged extension compile)
 use crate::capture::transaction::{self, read_committed, start, statement};
 use crate::data::keys::{Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
 use crate::data::{last_change, position};
 pub use crate::locks::held::Outcome;
 use crate::locks::held::{self, Mark, lock_for};
-use crate::locks::{audit, first_writer, late_barrier, owed, twins, values};
+use crate::locks::{first_writer, late_barrier, owed, twins, values};
 use crate::pg::backend::{Local, Scratch};
 use crate::pg::settings::threshold;
 use crate::pg::{compat, isolation};

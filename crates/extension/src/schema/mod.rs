@@ -3,6 +3,7 @@
 
 pub mod claims;
 pub mod dropped;
+pub mod fixed_path;
 mod kinds;
 mod locales;
 pub mod online;
@@ -14,7 +15,6 @@ use interlock_changes::schema::Schema;
 use interlock_link::Attempt;
 use pgrx::pg_sys;
 
-pub use self::claims::weak_locks::claim as claim_weak_locks;
 use self::claims::{
     fences, footprint, fresh_plans, named_tables, outdated_plans, renames, snapshots, table_locks,
     weak_locks,

@@ -72,11 +72,15 @@ pub(super) fn sets_literal(call: pg_sys::FunctionCallInfo) -> bool {
 fn tables_of_statement() -> Vec<Oid> {
     let caller = (!running::is_in_trigger()).then(running::outermost_query);
     // SAFETY: each is null or running, and so has its plan.
-    let entries = |query: *mut pg_sys::QueryDesc| unsafe {
-        query.as_ref().map(|it| all::<pg_sys::RangeTblEntry>((*it.plannedstmt).rtable))
-    };
-    let entries = caller.into_iter().chain([running::query()]).filter_map(entries).flatten();
-    let read = entries.filter(|it| it.requiredPerms & pg_sys::ACL_SELECT as pg_sys::AclMode != 0);
+    let plan_of =
+        |query: *mut pg_sys::QueryDesc| unsafe { query.as_ref().map(|it| &*it.plannedstmt) };
+    let plans = caller.into_iter().chain([running::query()]).filter_map(plan_of);
+    let read = plans.flat_map(|plan| {
+        all::<pg_sys::RangeTblEntry>(plan.rtable).filter(move |it| {
+            crate::pg::compat::required_rights(plan, it) & pg_sys::ACL_SELECT as pg_sys::AclMode
+                != 0
+        })
+    });
     read.flat_map(|it| catalog::family(it.relid)).collect()
 }
 

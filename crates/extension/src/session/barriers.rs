@@ -6,11 +6,12 @@
 use pgrx::pg_sys;
 
 use crate::capture::transaction::{snapshot, statement};
-use crate::locks::{late_barrier, running};
+use crate::locks::late_barrier;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::isolation;
 use crate::pg::tree::all;
+use crate::pg::{compat, running};
 
 /// No statement has run since the last barrier.
 static HAS_JUST_PASSED: Local<bool> = Local::new(true);
@@ -35,7 +36,7 @@ impl Reads {
         let of_entry = |entry: &pg_sys::RangeTblEntry| match Class::of(entry.relid) {
             None => Self::Nothing,
             Some(table) if table.is_temporary() => Self::Nothing,
-            _ if entry.requiredPerms == pg_sys::ACL_INSERT as pg_sys::AclMode
+            _ if compat::required_rights(plan, entry) == pg_sys::ACL_INSERT as pg_sys::AclMode
                 && running::is_in_trigger() =>
             {
                 Self::References

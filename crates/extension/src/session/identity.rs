@@ -50,7 +50,7 @@ pub fn define() {
 }
 
 /// The gateway holds logins to their role's `CONNECTION LIMIT`. PostgreSQL would refuse an open session its
-/// next backend once that is lowered. It uses this flag only to leave a process out of such counts.
+/// next backend once that is lowered.
 #[pg_guard]
 unsafe extern "C-unwind" fn leave_limit_to_gateway(port: *mut pg_sys::Port, status: c_int) {
     // SAFETY: these are the hook's arguments, and a backend has its record by now.
@@ -58,7 +58,7 @@ unsafe extern "C-unwind" fn leave_limit_to_gateway(port: *mut pg_sys::Port, stat
         if let Some(next) = AFTER_AUTHENTICATION.get() {
             pg_guard_ffi_boundary(|| next(port, status));
         }
-        (*pg_sys::MyProc).isBackgroundWorker = true;
+        crate::pg::compat::leave_out_of_connection_counts();
     }
 }
 

@@ -336,7 +336,7 @@ impl Encoder {
                     let changed = new.is_some().then_some(rows.changed.as_slice());
                     let trace = memory.run(|| claimant.trace(&rows.old, changed));
                     // Its rivals are those of the row's own claim.
-                    crate::locks::audit::note_guard(trace.into_iter().map(Claim::key), None);
+                    transaction::audit::note_guard(trace.into_iter().map(Claim::key), None);
                     if is_locking { &mut from_cut } else { &mut *claimant.claims }.extend(trace);
                 }
                 if new.is_some() && may_miss_removal {

@@ -30,7 +30,7 @@ const STATEFUL_FUNCTIONS: [u32; 4] = [
 ];
 
 /// These are kept from workers for a state that is no rider's.
-const HARMLESS_FUNCTIONS: [u32; 2] = [pg_sys::F_RANDOM, pg_sys::F_PG_TRIGGER_DEPTH];
+const HARMLESS_FUNCTIONS: [u32; 2] = [crate::pg::compat::RANDOM, pg_sys::F_PG_TRIGGER_DEPTH];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Place {

@@ -9,11 +9,17 @@ use pgrx::{PgBox, PgSqlErrorCode};
 use super::{Action, Event};
 use crate::capture::transaction;
 use crate::data::table::place_of;
-use crate::pg::backend::triggers;
+use crate::pg::backend::{Local, triggers};
 use crate::pg::error::fail;
 use crate::sql_function;
 
 sql_function!("interlock_capture", capture);
+
+type Slot = *mut pg_sys::TupleTableSlot;
+
+/// Is shown each captured version of a row, after the one that it replaces.
+pub static CHECK_NEW_VERSION: Local<unsafe fn(pg_sys::Relation, Option<Slot>, Slot)> =
+    Local::new(|_, _, _| ());
 
 unsafe fn capture(call: pg_sys::FunctionCallInfo) -> Datum {
     // SAFETY: the context is checked to be a trigger's, whose slots hold the rows of its event.
@@ -23,7 +29,7 @@ unsafe fn capture(call: pg_sys::FunctionCallInfo) -> Datum {
             let code = PgSqlErrorCode::ERRCODE_E_R_I_E_TRIGGER_PROTOCOL_VIOLATED;
             fail(code, "only Interlock's own triggers may call interlock.capture()");
         }
-        let place = |slot: *mut pg_sys::TupleTableSlot| Some(place_of((*slot).tts_tid));
+        let place = |slot: Slot| Some(place_of((*slot).tts_tid));
         let first = place((*data).tg_trigslot);
         let write = match (*data).tg_event & pg_sys::TRIGGER_EVENT_OPMASK {
             pg_sys::TRIGGER_EVENT_INSERT => Write { old: None, new: first },
@@ -40,7 +46,7 @@ unsafe fn capture(call: pg_sys::FunctionCallInfo) -> Datum {
         if write.new.is_some() && transaction::is_capturing() {
             let old = write.old.map(|_| (*data).tg_trigslot);
             let new = if old.is_some() { (*data).tg_newslot } else { (*data).tg_trigslot };
-            super::encode::rehearsal::check((*data).tg_relation, old, new);
+            CHECK_NEW_VERSION.get()((*data).tg_relation, old, new);
         }
     }
     Datum::null()

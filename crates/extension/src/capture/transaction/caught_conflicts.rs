@@ -17,8 +17,8 @@ use pgrx::pg_sys::{self, ErrorContextCallback, PLpgSQL_plugin};
 use pgrx::{PgSqlErrorCode, pg_guard};
 
 use crate::data::sandbox;
-use crate::pg::compiled::plugin;
 use crate::pg::backend::{Local, text};
+use crate::pg::compiled::plugin;
 use crate::pg::error::raise;
 use crate::pg::isolation;
 use crate::pg::settings::is_client;

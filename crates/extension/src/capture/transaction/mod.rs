@@ -1,6 +1,7 @@
 //! The write set of the running transaction. All but its name and its fence follows savepoints.
 
 pub mod abandoned;
+pub mod audit;
 pub mod bloat;
 pub mod caught_conflicts;
 pub mod guard;
@@ -26,7 +27,7 @@ use crate::pg::error::{fail, raise};
 use crate::pg::link;
 use crate::pg::settings::{WRITE_SET_KB_MAX, is_client, threshold};
 use guard::{Occasion, WriteCounts};
-use interlock_changes::{Change, Rows, keys};
+use interlock_changes::{Change, Rows};
 use interlock_link::{Answer, Ask};
 use interlock_writeset::{
     Claim, FenceId, JobSpec, Key, Position, TransactionId, Verdict, WriteSet, codec,
@@ -306,7 +307,7 @@ pub fn add_claims_from(since: Option<Position>, table: &Table, claims: &[Claim])
     if claims.is_empty() {
         return;
     }
-    crate::locks::audit::note_claims(table, since, claims);
+    audit::note_claims(table, since, claims);
     with(|it| {
         if it.claims.len() + it.late_claims.len() + claims.len() > threshold(CLAIMS_MAX) {
             it.spool.get_or_insert_with(SpoolFile::create).add_claims(table, claims, since);
@@ -323,7 +324,7 @@ pub fn add_claims_from(since: Option<Position>, table: &Table, claims: &[Claim])
 
 /// Like [`claim_from`], with a name that need not be copied.
 fn claim_on_from(table: &Table, position: Position, claim: Claim) {
-    crate::locks::audit::note_claims(table, Some(position), &[claim]);
+    audit::note_claims(table, Some(position), &[claim]);
     with(|transaction| transaction.late_claims.push((position, claim, table.name.clone())));
 }
 

@@ -1,7 +1,7 @@
 //! Finds the names in a function's body that mean something else, or nothing, under [`FIXED_PATH`].
 //!
 //! A body that is a string is read only when it runs, and PL/pgSQL's only branch by branch. So this goes by
-//! its tokens. That only warns early: a name that it misses fails when it is reached (`session/overloads.rs`).
+//! its tokens. That only warns early: a name that it misses fails when it is reached (`schema/fixed_path/overloads.rs`).
 //! Only the objects of the function's owner and the database's count, or any role could stop a table's writes.
 
 use std::collections::BTreeSet;

@@ -20,6 +20,11 @@ impl Fetch {
         self.is_only || self.count == 0
     }
 
+    /// Whether all rows that are left are wanted.
+    pub fn is_exhaustive(self) -> bool {
+        self.count == 0 && self.direction == ScanDirection::ForwardScanDirection
+    }
+
     /// Passes the call on to the hook that was there before ours, or else to PostgreSQL. It is unguarded.
     ///
     /// # Safety

@@ -106,21 +106,27 @@ pub fn awaited_locks() -> Vec<Awaited> {
     // SAFETY: the records of processes and locks stay in shared memory.
     let awaited = |process: *mut PGPROC| unsafe {
         let tag = (&raw const (*process).waitLock).read_volatile().as_ref()?.tag;
-        let backend = cfg_select! {
-            pg_before = "17" => (*pg_sys::MyProc).backendId,
-            _ => (*pg_sys::MyProc).vxid.procNumber,
-        };
         match tag.locktag_type.into() {
             LockTagType::LOCKTAG_RELATION => {
                 Some(Awaited::Relation(tag.locktag_field2.into(), (*process).waitLockMode))
             }
             LockTagType::LOCKTAG_VIRTUALTRANSACTION => {
-                (tag.locktag_field1 == backend as u32).then_some(Awaited::OwnTransaction)
+                (tag.locktag_field1 == own_number_in_tags()).then_some(Awaited::OwnTransaction)
             }
             _ => None,
         }
     };
     waiters().filter_map(awaited).collect()
+}
+
+/// What stands for this backend in the tag of its transaction's lock.
+fn own_number_in_tags() -> u32 {
+    // SAFETY: every backend has a process record.
+    let me = unsafe { &*pg_sys::MyProc };
+    cfg_select! {
+        pg_before = "17" => me.backendId as u32,
+        _ => me.vxid.procNumber as u32,
+    }
 }
 
 pub fn has_lock_waiters() -> bool {
@@ -186,8 +192,11 @@ pub fn release_own_waiters(is_chosen: impl Fn(i32) -> bool) {
         {
             return;
         }
-        let own =
-            (LockTagType::LOCKTAG_VIRTUALTRANSACTION as u8, (*me).backendId as u32, (*me).lxid);
+        let own = (
+            LockTagType::LOCKTAG_VIRTUALTRANSACTION as u8,
+            own_number_in_tags(),
+            super::local_transaction_id(),
+        );
         frozen(|| {
             for process in waiters() {
                 let (lock, tag) = ((*process).waitLock, (*(*process).waitLock).tag);

@@ -356,8 +356,7 @@ pub unsafe fn hold_horizon(snapshot: pg_sys::Snapshot) -> pg_sys::Snapshot {
     // SAFETY: as the caller promises. Registering a snapshot that is not marked as a copy makes one.
     unsafe {
         let xmin = (*pg_sys::MyProc).xmin;
-        let mut oldest =
-            pg_sys::SnapshotData { xmin, copied: false, ..*snapshot };
+        let mut oldest = pg_sys::SnapshotData { xmin, copied: false, ..*snapshot };
         pg_sys::RegisterSnapshotOnOwner(&mut oldest, pg_sys::TopTransactionResourceOwner)
     }
 }
@@ -415,10 +414,19 @@ pub fn owner_of_lock(lock: &pg_sys::LockInstanceData) -> (c_int, pg_sys::LocalTr
     }
 }
 
-/// Whether a process serves a connection, unlike autovacuum and the workers.
-pub fn is_regular_backend(process: &pg_sys::PGPROC) -> bool {
-    cfg_select! {
-        pg_before = "18" => !process.isBackgroundWorker,
-        _ => process.isRegularBackend,
+/// Has this backend count towards no `CONNECTION LIMIT`. PostgreSQL uses that flag for nothing else.
+pub fn leave_out_of_connection_counts() {
+    // SAFETY: every backend has a process record.
+    unsafe {
+        cfg_select! {
+            pg_before = "18" => (*pg_sys::MyProc).isBackgroundWorker = true,
+            _ => (*pg_sys::MyProc).isRegularBackend = false,
+        }
     }
 }
+
+/// `random()` without arguments.
+pub const RANDOM: u32 = cfg_select! {
+    pg_before = "17" => pg_sys::F_RANDOM,
+    _ => pg_sys::F_RANDOM_,
+};

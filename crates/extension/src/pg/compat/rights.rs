@@ -138,6 +138,27 @@ pub fn has_rights_check(entry: &pg_sys::RangeTblEntry) -> bool {
     }
 }
 
+/// The record of the rights that a plan needs for one entry of its range table.
+#[cfg(not(pg_before = "16"))]
+fn rights_record<'a>(
+    plan: &'a pg_sys::PlannedStmt,
+    entry: &pg_sys::RangeTblEntry,
+) -> Option<&'a pg_sys::RTEPermissionInfo> {
+    // An entry counts them from 1.
+    crate::pg::tree::all(plan.permInfos).nth((entry.perminfoindex as usize).checked_sub(1)?)
+}
+
+/// The rights that a plan needs for one entry of its range table.
+pub fn required_rights(
+    #[cfg_attr(pg_before = "16", expect(unused_variables))] plan: &pg_sys::PlannedStmt,
+    entry: &pg_sys::RangeTblEntry,
+) -> pg_sys::AclMode {
+    cfg_select! {
+        pg_before = "16" => entry.requiredPerms,
+        _ => rights_record(plan, entry).map_or(0, |it| it.requiredPerms),
+    }
+}
+
 /// The columns that a plan needs the right to read, in one entry of its range table. The set may be null.
 pub fn selected_columns(
     #[cfg_attr(pg_before = "16", expect(unused_variables))] plan: &pg_sys::PlannedStmt,
@@ -145,12 +166,7 @@ pub fn selected_columns(
 ) -> *mut pg_sys::Bitmapset {
     cfg_select! {
         pg_before = "16" => entry.selectedCols,
-        // SAFETY: the list is of such records, and an entry counts them from 1.
-        _ => unsafe {
-            let mut all = crate::pg::backend::pointers::<pg_sys::RTEPermissionInfo>(plan.permInfos);
-            let rights = (entry.perminfoindex as usize).checked_sub(1).and_then(|at| all.nth(at));
-            rights.map_or(std::ptr::null_mut(), |it| (*it).selectedCols)
-        },
+        _ => rights_record(plan, entry).map_or(std::ptr::null_mut(), |it| it.selectedCols),
     }
 }
 

@@ -71,7 +71,7 @@ pub fn check_statement(tree: Tree, targets: &Targets, effects: &Effects) {
             moved.extend(catalog::family(*relation).into_iter().filter(|it| it != relation));
         }
     }
-    if !alter_table::of_kind(tree, AlterTableType::AT_AlterColumnType).is_empty() {
+    if !subcommands::of_kind(tree, AlterTableType::AT_AlterColumnType).is_empty() {
         moved.extend(targets.relations.first().into_iter().flat_map(|&it| catalog::family(it)));
     }
     moved.extend(effects.narrowed.iter().flat_map(|&it| holders_of_row_type(it)));

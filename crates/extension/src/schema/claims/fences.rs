@@ -18,8 +18,8 @@ use crate::locks::tables::{self, Guesses, Purpose, TableLock};
 pub use crate::locks::while_awaiting_table;
 use crate::pg::backend::{Local, random};
 use crate::pg::catalog::{self, Class};
-use crate::pg::link;
 use crate::pg::tree::Tree;
+use crate::pg::{compat, link};
 use crate::schema::record::targets::Targets;
 
 /// Any of these lets a role run `LOCK TABLE` in a mode that stops writers.

@@ -154,7 +154,7 @@ pub unsafe fn before_start(query: &mut QueryDesc, began: PlanStart) -> PlanStart
     unsafe {
         catch_up_for(query);
         note_part(query);
-        let lacks_partition = outset(query).snapshot != began.snapshot
+        let lacks_partition = plan_start(query).snapshot != began.snapshot
             && may_lack_partition(&*query.plannedstmt, began.announced);
         if lacks_partition {
             position::wait_until_announced(position::of_snapshot(query.snapshot));
@@ -172,7 +172,7 @@ pub unsafe fn before_start(query: &mut QueryDesc, began: PlanStart) -> PlanStart
                 statement::keeping_last(|| plan_again(query, portal, statement, nth));
             return anew;
         }
-        let anew = outset(query);
+        let anew = plan_start(query);
         if lacks_partition && let Some(plan) = claims::kept_queries::plan_again(query) {
             query.plannedstmt = plan;
             return anew;

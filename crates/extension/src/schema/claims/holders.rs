@@ -94,8 +94,7 @@ fn await_release(holder: LockHolder, table: Oid, mode: u32) {
             self.0.pid.store(0, SeqCst);
         }
     }
-    // SAFETY: a plain global. Whoever runs a transaction has an id.
-    let wish = &wishes()[unsafe { pg_sys::MyBackendId } as usize];
+    let wish = &wishes()[compat::backend_id() as usize];
     wish.table.store(table.to_u32(), SeqCst);
     wish.mode.store(mode, SeqCst);
     wish.pid.store(std::process::id(), SeqCst);

@@ -28,6 +28,7 @@ use crate::pg::utility::Utility;
 use crate::pg::{compat, link};
 use crate::schema::claims::footprint::{self, Mark, Trace};
 use crate::schema::claims::{self, fences};
+use crate::schema::fixed_path::missed_names;
 use crate::schema::record::effects::watch;
 use crate::schema::record::targets::Targets;
 use crate::schema::record::text::{describe, parse_again, source_text};
@@ -349,9 +350,7 @@ pub fn add_older_rows(index: Oid) {
         let scan = || {
             // This backend may have folded calls for another role, or before a function changed.
             resend::forget_folded(vec![index.oid()]);
-            session::missed_names::listening(|| {
-                pg_sys::validate_index(table.oid(), index.oid(), snapshot)
-            });
+            missed_names::listening(|| pg_sys::validate_index(table.oid(), index.oid(), snapshot));
             resend::forget_folded(vec![index.oid()]);
         };
         build_reserve::watch(|| {

@@ -7,9 +7,10 @@ use interlock_writeset::{MemberId, WriteSet};
 use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
+use super::index;
 use super::worker::Chore;
-use super::{Stage, index};
 use crate::capture::transaction;
+use crate::data::table::stage::{self, Stage};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, resolve};
 use crate::pg::compat;
@@ -73,7 +74,7 @@ pub fn before_commit() {
     if !IS_REWRITING.get() {
         return;
     }
-    let is_valid = |&it: &Oid| index::flags(it).is_some_and(|it| it.indisvalid);
+    let is_valid = |&it: &Oid| stage::flags(it).is_some_and(|it| it.indisvalid);
     UNFINISHED
         .with(|all| all.clone())
         .into_iter()

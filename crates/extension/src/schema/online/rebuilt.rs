@@ -6,8 +6,8 @@ use interlock_link::Attempt;
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, Oid};
 
-use super::{Stage, index, reindex};
-use crate::capture::{rows, transaction};
+use super::{index, reindex};
+use crate::data::table::stage::{self, Stage};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::compat;
@@ -17,6 +17,7 @@ use crate::schema::claims;
 use crate::schema::record::effects::watch;
 use crate::schema::record::{self, contents};
 use crate::schema::replay::resend;
+use crate::write_set;
 
 struct Rebuilt {
     index: Oid,
@@ -59,7 +60,7 @@ pub fn ship() {
     }
     rebuilt.sort_by_key(|it| (it.index.to_u32(), !it.needs_rows));
     rebuilt.dedup_by_key(|it| it.index);
-    transaction::cut();
+    write_set::cut();
     let mut reloaded: Vec<Class> = Vec::new();
     for Rebuilt { index, needs_rows, .. } in rebuilt {
         let table = replicated_table_of(index);
@@ -73,8 +74,7 @@ pub fn ship() {
     }
     index::with_snapshot(|| {
         index::refuse_if_unfinished(&reloaded.iter().map(|it| it.0.oid).collect::<Vec<_>>());
-        contents::push_truncations(&reloaded);
-        reloaded.iter().for_each(|table| rows::capture_all(table.0.oid));
+        contents::push_reload(&reloaded, []);
     });
     claims::claim_locked(&[]);
     claims::before_commit();
@@ -129,7 +129,7 @@ fn build(table: &PgRelation, index: &PgRelation) {
     // SAFETY: both are locked, and the applier has closed its scans.
     watch(|| index::as_for_rows(table, || unsafe { compat::build_in_new_file(table, index) }));
     resend::forget_folded(vec![index.oid()]);
-    let is_invalid = index::flags(index.oid()).is_some_and(|it| !it.indisvalid);
+    let is_invalid = stage::flags(index.oid()).is_some_and(|it| !it.indisvalid);
     if is_invalid && Stage::of(index.oid()) == Stage::Settled {
         index::set_valid(index.oid(), true);
     }

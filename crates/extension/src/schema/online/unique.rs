@@ -25,7 +25,7 @@ pub fn complete(index: Oid) {
     let is_finished = || {
         let now = name.as_ref().and_then(catalog::find).filter(|&it| !Stage::of(it).awaits_log());
         now.filter(|&it| definition(it) == wanted)
-            .and_then(index::flags)
+            .and_then(stage::flags)
             .is_some_and(|it| it.indisvalid)
     };
     PgTryBuilder::new(|| take_steps(index))

@@ -23,6 +23,7 @@ use interlock_writeset::codec;
 use pgrx::pg_sys;
 
 use super::claims::footprint;
+use super::fixed_path;
 use super::online::{detach, index, reindex};
 use super::record::effects::watch;
 use super::record::targets::Targets;
@@ -35,7 +36,6 @@ use crate::pg::compiled;
 use crate::pg::error::refuse;
 use crate::pg::subtransaction::Subtransaction;
 use crate::pg::tree::{self, Tree, all, c_text, word};
-use crate::session::fixed_path;
 
 /// The statement succeeded once against this very schema and data. If it fails here, something
 /// that only this member has is in the way. In a trial that aborts the job. Once the job has

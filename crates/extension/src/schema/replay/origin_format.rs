@@ -1,11 +1,11 @@
-//! The format of the build at which a statement ran. A member that was down during an upgrade replays
+//! The format of the database in which a statement ran. A member that was down during an upgrade replays
 //! statements of an earlier one, after it has added objects that their origin lacked.
 //!
 //! A statement names its format among its settings, from format 8 on. A migration labels each object that it
 //! adds with the format that it leads to, in `pg_seclabel`.
 
 use interlock_changes::schema::{Setting, Settings};
-use interlock_writeset::FORMAT;
+use interlock_writeset::FORMAT_ROLLING;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
 use crate::pg::catalog;
@@ -14,8 +14,13 @@ use crate::pg::tree::Tree;
 /// PostgreSQL knows no such setting.
 pub const SETTING: &str = "interlock.format";
 
+/// Until an upgrade is finalized, the database is of an earlier format than the build. A maintenance
+/// database names none.
 pub fn setting() -> Setting {
-    Setting { name: SETTING.into(), value: FORMAT.to_string(), needs_superuser: false }
+    let version =
+        catalog::query(c"SELECT extversion FROM pg_extension WHERE extname = 'interlock'", &[]);
+    let format = version.first().and_then(|it| it.parse().ok()).unwrap_or(FORMAT_ROLLING);
+    Setting { name: SETTING.into(), value: format.to_string(), needs_superuser: false }
 }
 
 /// One that names none is taken to be of the format from which this database was upgraded. 7 stands for 6 too.
@@ -33,7 +38,7 @@ pub fn of(settings: &Settings) -> u32 {
 /// ones are in another meanwhile.
 pub fn without_later_objects<R>(format: u32, tree: Tree, run: impl FnOnce() -> R) -> R {
     let all = pg_sys::GrantTargetType::ACL_TARGET_ALL_IN_SCHEMA;
-    if format == FORMAT || tree.get::<pg_sys::GrantStmt>().is_none_or(|it| it.targtype != all) {
+    if tree.get::<pg_sys::GrantStmt>().is_none_or(|it| it.targtype != all) {
         return run();
     }
     let sql = c"SELECT objoid FROM pg_seclabel

@@ -7,8 +7,8 @@ use pgrx::pg_sys::panic::pgrx_extern_c_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, IndexBuildResult, Oid, Relation};
 use pgrx::{PgRelation, pg_guard};
 
-use crate::data::table::stage::Stage;
 use crate::capture::build_reserve;
+use crate::data::table::stage::Stage;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::settings::is_applier;

@@ -7,8 +7,8 @@ use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 
 use super::Builtin;
 use crate::capture::convoy;
-use crate::capture::transaction::{local_values, workers};
 use crate::capture::transaction::statement::is_planning;
+use crate::capture::transaction::{local_values, workers};
 use crate::pg::tree::Tree;
 
 /// Stands in a call's `location` if its result is only compared with `xmin`. To PostgreSQL any
@@ -40,9 +40,15 @@ pub(super) const WRAPPERS: &[(u32, Builtin)] = wrappers! {
     F_TXID_CURRENT_SNAPSHOT pg_current_snapshot "txid_current_snapshot"
 };
 
+const WAL_POSITIONS: [u32; 3] = [
+    pg_sys::F_PG_CURRENT_WAL_LSN,
+    pg_sys::F_PG_CURRENT_WAL_INSERT_LSN,
+    pg_sys::F_PG_CURRENT_WAL_FLUSH_LSN,
+];
+
 /// A parallel worker would not tell its leader of a call.
 pub fn before_function(function: pg_sys::Oid) {
-    if WRAPPERS.iter().any(|it| it.0 == function.to_u32()) {
+    if WRAPPERS.iter().map(|it| it.0).chain(WAL_POSITIONS).any(|it| it == function.to_u32()) {
         workers::keep_in_leader();
     }
 }

@@ -33,8 +33,8 @@ use crate::data::values::names::Kind;
 use crate::data::values::tombstones::arguments_of;
 use crate::pg::catalog;
 use crate::pg::tree::{Tree, all};
-use crate::schema::{claims, subcommands};
 use crate::schema::record::targets::Targets;
+use crate::schema::{claims, subcommands};
 
 const INHERITANCE: Oid = Oid::from_u32(2611);
 

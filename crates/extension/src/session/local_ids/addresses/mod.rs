@@ -20,12 +20,11 @@ use self::probes::{CARRIER, Probe};
 use super::{Builtin, system_columns};
 use crate::capture::transaction::statement;
 use crate::data::table::{Version, place_of};
-use crate::locks::running;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::refuse;
-use crate::pg::rethrow;
 use crate::pg::tree::Tree;
+use crate::pg::{rethrow, running};
 
 static GIVEN: Local<Given> = Local::new(Given::new());
 
@@ -41,7 +40,7 @@ pub(super) fn note_shared_snapshot() {
 /// Forgets the addresses of the rows that a procedure's transaction has written. An applier will store
 /// those elsewhere.
 pub fn before_commit() {
-    if in_place::is_in_procedure() {
+    if statement::is_in_procedure() {
         let mut given = GIVEN.with(|it| std::mem::replace(it, Given::new()));
         let mut families = FxHashMap::default();
         given.retain_recent(|table, address| {
@@ -148,7 +147,7 @@ pub(super) fn is_address_type(of_type: Oid) -> bool {
 /// unless it has no address yet.
 fn may_be_of_trigger(address: Address, tables: &[Oid]) -> bool {
     let mut family = tables.iter().flat_map(|&it| catalog::family(it));
-    let is_held = |it: &Version| it.is_own() || crate::locks::local::own_lock(it).is_some();
+    let is_held = |it: &Version| it.is_own() || crate::row_locks::local::own_lock(it).is_some();
     running::is_in_trigger()
         && (address.block == pg_sys::InvalidBlockNumber
             || family.any(|it| has_version(it, address, is_held)))

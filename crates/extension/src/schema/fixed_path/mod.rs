@@ -7,13 +7,15 @@
 //! The path never changes a function's meaning in silence. A name that it lacks fails, and so does one that it
 //! would take for a built-in namesake.
 
+pub mod missed_names;
+mod overloads;
+
 use std::ffi::{CStr, c_int};
 
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::pg_sys::{self, Datum, Oid, SysCacheIdentifier};
 use pgrx::{PgSqlErrorCode, pg_guard};
 
-use super::{missed_names, overloads};
 use crate::capture::transaction::caught_conflicts::ON_CATCHABLE_ERROR;
 use crate::data::sandbox::is_user_code;
 use crate::data::table::lookups::{self, FIXED_PATH, Lookups};
@@ -136,7 +138,7 @@ fn keyed_by(catalog: Oid, object: Oid) -> Vec<Oid> {
 }
 
 /// The function that is running under the fixed path.
-pub(super) fn running() -> Option<Oid> {
+fn running() -> Option<Oid> {
     CALLS.with(|all| Some(all.last()?.as_ref()?.function))
 }
 

@@ -7,8 +7,7 @@ use interlock_writeset::{Claim, Key, Position};
 use pgrx::pg_sys::{self, SubTransactionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::held;
-use crate::capture::transaction::{self, start};
+use super::start;
 use crate::data::last_change;
 use crate::data::table::Table;
 use crate::pg::backend::Local;
@@ -85,12 +84,13 @@ pub fn note_check(claims: impl Iterator<Item = Claim>) {
     with(|it| it.checked.extend(claims.map(Claim::key)));
 }
 
-pub fn at_hand_off() {
+/// `dates` says when each lock was granted, and `has_every_row` whether a table's rows are locked as a whole.
+pub fn at_hand_off(dates: fn() -> FxHashMap<Key, Position>, has_every_row: fn(Key) -> bool) {
     let is_due =
-        |it: &Audit| !it.is_off && it.schema == last_change::of_schema() && !transaction::is_job();
+        |it: &Audit| !it.is_off && it.schema == last_change::of_schema() && !super::is_job();
     let Some(audit) = AUDIT.with(Option::take).filter(is_due) else { return };
-    let granted_at = held::dates();
-    let by_rows = audit.claims.into_iter().filter(|it| !super::tables::has_every_row(it.table.0));
+    let granted_at = dates();
+    let by_rows = audit.claims.into_iter().filter(|it| !has_every_row(it.table.0));
     for Entry { table: (table, name), since, claim, .. } in by_rows {
         let guards = audit.guards.get(&claim.key()).into_iter().flatten().copied();
         let date =

@@ -7,7 +7,7 @@ use std::ffi::c_void;
 use pgrx::pg_sys::{self, ErrorContextCallback, Oid};
 use pgrx::{PgSqlErrorCode, pg_guard};
 
-use super::fixed_path::running;
+use super::running;
 use crate::data::table::mentions::Kind;
 use crate::data::table::{Fault, lookups};
 use crate::pg::backend::{Local, text};
