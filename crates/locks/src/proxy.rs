@@ -685,6 +685,40 @@ mod tests {
     }
 
     #[test]
+    fn locks_that_are_passed_on_keep_their_tables_and_their_folds() {
+        let (mut proxy, _, LockRelease { owner, .. }) = holding(LockMode::Update);
+        let [seats, sales] = [4, 6].map(|it| Some(Key::from_hash(it)));
+        let account = proxy.accounts.get_mut(&owner).unwrap();
+        let first = account.holdings.remove(0);
+        account.holdings = vec![
+            Holding { table: seats, ..first.clone() },
+            Holding { number: 2, table: sales, ..first.clone() },
+            Holding { number: 3, table: seats, folds: vec![LockMode::Share], ..first },
+        ];
+        (proxy.lock_count, account.lock_count) = (3, 3);
+        let held = HeldLocks {
+            registration: proxy.registration().unwrap(),
+            owner,
+            last_request: 3,
+            has_advisory_locks: false,
+            guards_work: true,
+        };
+        let heir = LockOwner { pid: 2, serial: 1 };
+        assert_eq!(proxy.pass_on(&held, heir, 7).map(|it| it.len()), Some(3));
+
+        let sent = Channel::<ToProxy>::default().receive(proxy.channel.next_packet().unwrap());
+        let declared = sent.iter().filter_map(|message| match message {
+            ToManager::Declare(to, it) => {
+                Some((*to, it.number, it.table, it.locks.len(), it.folds.len()))
+            }
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(declared), [(heir, 7, seats, 2, 1), (heir, 7, sales, 1, 0)]);
+        assert!(matches!(sent.last(), Some(ToManager::Release(it)) if it.owner == owner));
+        assert_eq!((proxy.knows(owner), proxy.lock_count), (false, 3));
+    }
+
+    #[test]
     fn a_small_transaction_is_not_folded_on_a_member_whose_share_is_taken() {
         let (share, with_reserve) = (LOCKS_PER_MEMBER_MAX, LOCKS_PER_MEMBER_MAX * 3 / 2);
         for (all, own, is_folded) in [

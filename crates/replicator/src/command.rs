@@ -93,7 +93,7 @@ impl<'a> Command<'a> {
         Self::decode_timed(bytes).map(|(ticket, command, _)| (ticket, command))
     }
 
-    /// Also returns when it was proposed, in microseconds since 1970. Before format 8 that is 0.
+    /// Also returns when it was proposed, in microseconds since 1970. Before format 10 that is 0.
     pub fn decode_timed(bytes: &'a [u8]) -> Result<(Ticket, Self, i64), codec::Malformed> {
         #[cfg(feature = "next-release")]
         let bytes = crate::next_release::strip_checksum(bytes);
