@@ -11,12 +11,8 @@ use interlock_writeset::{Claim, Key, Mode, Position};
 use pgrx::pg_sys::{self, ItemPointerData, LockWaitPolicy, Relation, TM_Result, TupleTableSlot};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
-<<<<<<< HEAD
 use super::keying;
-=======
-use crate::capture::transaction::audit;
->>>>>>> d46f665d (Make the merged extension compile)
-use crate::capture::transaction::{self, read_committed, start, statement};
+use crate::capture::transaction::{self, audit, read_committed, start, statement};
 use crate::data::keys::{Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
 use crate::data::{last_change, position};
