@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use interlock_link::REPORT_MESSAGE_TYPE;
 use interlock_wire::backend::*;
-use interlock_wire::frontend::Request;
+use interlock_wire::frontend::{Request, Target};
 use interlock_wire::{Diagnostic, Frame, Violation, put_message, put_moved_back};
 use interlock_writeset::codec;
 

@@ -14,6 +14,7 @@ use crate::lane::Snapshot;
 use crate::sql::Control;
 
 /// The client's transaction.
+#[expect(clippy::large_enum_variant, reason = "a box would be allocated for every transaction")]
 pub enum Transaction {
     None,
     /// BEGIN has been answered, and will be sent with the first statement.

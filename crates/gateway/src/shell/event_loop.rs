@@ -212,13 +212,13 @@ impl EventLoop {
     async fn obey(self: Rc<Self>, mut inbox: mpsc::Receiver<Command>) {
         loop {
             tokio::select! {
-                            Some(command) = inbox.recv() => self.carry_out(command),
-                            () = self.handle().trim.notified() => {
-                                self.pool.borrow_mut().close_idle();
-            self.lanes.retire(None);
-                                self.admit(now());
-                            }
-                            () = self.handle().rouse.notified() => self.rouse(),
+                Some(command) = inbox.recv() => self.carry_out(command),
+                () = self.handle().trim.notified() => {
+                    self.pool.borrow_mut().close_idle();
+                    self.lanes.retire();
+                    self.admit(now());
+                }
+                () = self.handle().rouse.notified() => self.rouse(),
             }
         }
     }

@@ -31,22 +31,13 @@ pub struct PoolRole {
     pub key: RoleKey,
     pub id: RoleId,
     pub is_superuser: bool,
-    pub may_use_lanes: bool,
     /// The client's database, unless that is the group's.
     pub other_database: Option<&'static str>,
 }
 
 impl PoolRole {
     pub fn new(name: String, oid: u32, key: RoleKey, is_superuser: bool) -> Self {
-        Self {
-            id: Self::id_of(&name),
-            name,
-            oid,
-            key,
-            is_superuser,
-            may_use_lanes: false,
-            other_database: None,
-        }
+        Self { id: Self::id_of(&name), name, oid, key, is_superuser, other_database: None }
     }
 
     /// A role is known by its name, since logins are throttled before it is looked up.

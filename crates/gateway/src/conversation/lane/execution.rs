@@ -43,8 +43,6 @@ pub struct Messages {
     pub describes_portal: bool,
     pub rows_max: u32,
     pub closes_portal: bool,
-    /// Only a Flush just before a Sync is a part of it.
-    pub flushes: bool,
     /// It is a Query, or a Sync follows.
     pub ends_batch: bool,
 }
@@ -120,6 +118,7 @@ impl Conversation {
             Some(source) => name.is_empty().then_some(source),
             None => self.statements.get(name).map(Source::Prepared),
         }?;
+        // Only a Flush just before a Sync is a part of it.
         let flushes = unread[length..].starts_with(FLUSH_AND_SYNC);
         length += usize::from(flushes) * (FLUSH_AND_SYNC.len() - SYNC.len());
         let messages = Messages {
@@ -131,7 +130,6 @@ impl Conversation {
             describes_portal,
             rows_max,
             closes_portal,
-            flushes,
             ends_batch: unread[length..].starts_with(SYNC),
         };
         Some(Execution { source, values, messages })

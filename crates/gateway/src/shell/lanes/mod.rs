@@ -23,7 +23,7 @@ use super::lease::PoolRole;
 use crate::PoolStats;
 use crate::conversation::Backend;
 use crate::lane::{Answer, Multiplexer, Predictor, Question};
-use crate::pool::{RoleId, Usage};
+use crate::pool::Usage;
 use crate::stats::Fallback;
 
 /// A lane that has gone unused for this long makes way for another.
@@ -85,10 +85,8 @@ impl Lanes {
         None
     }
 
-    /// Retires the lanes of one role, or of all.
-    pub fn retire(&self, role: Option<RoleId>) {
-        let all = self.all.borrow();
-        all.iter().filter(|it| role.is_none_or(|id| it.role.id == id)).for_each(|it| it.retire());
+    pub fn retire(&self) {
+        self.all.borrow().iter().for_each(|it| it.retire());
     }
 
     pub fn count(&self, stats: &mut PoolStats) {

@@ -53,7 +53,7 @@ impl Client<'_> {
     fn choose_lane(&self, role: &PoolRole) -> Option<(Rc<Lane>, Opening)> {
         let (home, session) = (&self.seat.home, self.conversation.session());
         let may_enter = home.shared.config.shared_lane
-            && role.may_use_lanes
+            && role.other_database.is_none()
             && !self.contender.needs_backend()
             && self.attachment.replicator.standing() == Standing::Online;
         let (text, is_reusable) = may_enter.then(|| self.conversation.lane_opening())??;

@@ -251,10 +251,7 @@ async fn admit<'a>(
 
     let mut hasher = DefaultHasher::new();
     (attachment.number, role.oid, &user, &role.defaults_version, other_database).hash(&mut hasher);
-    // PostgreSQL counts lanes against the role's limit, which must leave room for falling back.
-    let may_use_lanes = role.connections_max.is_none_or(|it| it >= 4 * shared.config.loops);
     let role = PoolRole {
-        may_use_lanes: may_use_lanes && other_database.is_none(),
         other_database,
         ..PoolRole::new(user, role.oid, hasher.finish(), role.is_superuser)
     };
