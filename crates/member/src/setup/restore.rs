@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
-use interlock_link::{Batch, Changes};
+use interlock_link::{Batch, Changes, Phase};
 use interlock_replicator::CommitContent;
 use interlock_writeset::codec;
 use nix::sys::signal::{Signal, kill};
@@ -109,11 +109,12 @@ fn apply_rest(
     RestorePlan { stop, .. }: &RestorePlan,
 ) -> Result<()> {
     let changes = stop.rest.iter().filter_map(|commit| match &commit.content {
-        CommitContent::Changes(changes) => Some(Changes(changes)),
+        CommitContent::Changes(changes) => Some((Changes(changes), Phase::Early)),
         CommitContent::Summary(_) => None,
     });
     let (after, upto) = (stop.after, stop.last_kept.position);
-    let batch = codec::encode(&Batch { after, upto, early: changes.collect(), ..Batch::default() });
+    let batch =
+        codec::encode(&Batch { after, upto, write_sets: changes.collect(), ..Batch::default() });
     let batch = hex::encode(batch);
     let script = format!(
         "SELECT interlock.recover();\n\n\
