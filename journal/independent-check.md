@@ -1116,7 +1116,7 @@ By someone who wrote none of them, on debug builds from `e8f11809` on.
 | In `postgres`, `pg_replication_slots` was empty while the group had a slot, and `pg_current_wal_lsn()` was the member's own. | Both are refused there. |
 | **With lanes, `ALTER SEQUENCE` failed `COMMIT`s of the default mode,** with no fault: 84 of 2,648, and none of 2,859 without lanes. Nothing locks the sequence while a statement waits for its value or falls back. Nothing wrong is stored. | Mended by `6c7f2880`, which we wrote ourselves. None of 8,046 then failed. |
 | A holder that leaves its lane, and then updates an indexed column, still [deadlocks with a bulk insert](bugs/fallback-deadlocks-with-a-bulk-insert.md). | Not mended. |
-| `cron.unschedule()` takes no row lock, so a rival fails its `COMMIT` with `40001`. The members agreed afterwards. | Not mended. |
+| `cron.unschedule()` takes no row lock, so a rival fails its `COMMIT` with `40001`. The members agreed afterwards. | [Mended later](bugs/unschedule-takes-no-lock.md). |
 
 The recorder showed the sequence's bug once, and passed that run, since it only counts such a `COMMIT` while a member is down. We read that line, and then provoked it without a fault.
 

@@ -321,6 +321,7 @@ unsafe extern "C-unwind" fn call_hook(
         let mut path = None;
         if starts {
             before_call((*function).fn_oid);
+            crate::capture::pg_cron::before_call(&mut *function);
             path = schema::fixed_path::of((*function).fn_oid);
         } else {
             schema::fixed_path::leave(event == pg_sys::FmgrHookEventType::FHET_ABORT);
@@ -329,7 +330,6 @@ unsafe extern "C-unwind" fn call_hook(
             session::dblink::after_call((*function).fn_oid);
         }
         schema::record::event_triggers::on_call(event, (*function).fn_oid);
-        crate::capture::pg_cron::on_call(event, (*function).fn_oid);
         sandbox::on_call(event, &mut *function, &mut *private);
         // This comes last, since PostgreSQL reports no end of a call whose start has failed.
         if starts {

@@ -7,6 +7,8 @@ use interlock_tests::{
     Group, MemberId, Session, eventually, pg_config, postgres_major, wait_until,
 };
 
+use crate::transactions::row_locks::blocked;
+
 const PRELOAD: &str = "postgres.settings.shared_preload_libraries=pg_cron";
 
 /// Notes which run it is, as far as the table of runs can tell it.
@@ -202,6 +204,37 @@ fn a_scheduler_whose_jobs_would_never_run_is_refused() {
     group.wait_online(&[1, 2, 3]);
     let error = group.superuser(1).fails("CREATE EXTENSION pg_cron", "0A000");
     assert!(error.message.contains("member 3 lacks"), "{error:?}");
+}
+
+#[test]
+fn unscheduling_a_job_and_changing_it_wait_for_each_other() {
+    if is_missing() {
+        return;
+    }
+    let group = start(2);
+    let (remover, changer) = (group.session(1), group.session(2));
+    let schedule = |command| format!("SELECT cron.schedule('a', '@yearly', '{command}')");
+    for by_name in [false, true] {
+        let unschedule = |job| match by_name {
+            true => "SELECT cron.unschedule('a')".to_owned(),
+            false => format!("SELECT cron.unschedule({job})"),
+        };
+        remover.run(&format!("BEGIN; {}", unschedule(remover.number(&schedule("first")))));
+        let change = blocked(&group, &changer, &schedule("second"));
+        remover.run("COMMIT");
+        change.wait().unwrap();
+        assert_eq!(remover.run("SELECT command FROM cron.job"), ["second"]);
+
+        changer.run("BEGIN");
+        let job = changer.number(&schedule("third"));
+        remover.run("BEGIN; SELECT FROM tick");
+        let removal = blocked(&group, &remover, &unschedule(job));
+        changer.run("COMMIT");
+        removal.wait().unwrap();
+        remover.run("COMMIT");
+        assert_eq!(changer.number("SELECT count(*) FROM cron.job"), 0);
+    }
+    group.assert_identical();
 }
 
 /// `cron.unschedule()` finds its row with a newer snapshot than its transaction's.

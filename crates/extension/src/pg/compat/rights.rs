@@ -144,8 +144,11 @@ fn rights_record<'a>(
     plan: &'a pg_sys::PlannedStmt,
     entry: &pg_sys::RangeTblEntry,
 ) -> Option<&'a pg_sys::RTEPermissionInfo> {
-    // An entry counts them from 1.
-    crate::pg::tree::all(plan.permInfos).nth((entry.perminfoindex as usize).checked_sub(1)?)
+    let at = (entry.perminfoindex as usize).checked_sub(1)?;
+    // SAFETY: the list is of such records, and an entry counts them from 1.
+    unsafe {
+        crate::pg::backend::pointers::<pg_sys::RTEPermissionInfo>(plan.permInfos).nth(at)?.as_ref()
+    }
 }
 
 /// The rights that a plan needs for one entry of its range table.
