@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
-use interlock_tests::{Group, SqlError, eventually, wait_until};
+use interlock_tests::{Group, eventually, wait_until};
 
 use crate::transactions::row_locks::blocked;
 

@@ -9,8 +9,7 @@ use interlock_dev::Process;
 use interlock_dev::{Disk, Link, Rig};
 use interlock_replicator::Vote;
 use interlock_tests::{
-    Group, MemberId, Session, SqlError, State, Stopped, eventually, optimistic_groups,
-    read_file_symbol, wait_until,
+    Group, MemberId, Session, SqlError, State, Stopped, eventually, optimistic_groups, wait_until,
 };
 use nix::sys::signal::Signal;
 

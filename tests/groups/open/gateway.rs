@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use interlock_dev::{Disk, Rig};
-use interlock_tests::{Group, Raw, State, Stopped, eventually, expect_open, run, wait_until};
+use interlock_tests::{Group, State, Stopped, eventually, expect_open, run, wait_until};
 use interlock_writeset::MemberId;
 
 use crate::clients::balance::url_of_all;

@@ -1,7 +1,9 @@
 //! Open bugs: hangs.
 
 use interlock_replicator::Vote;
-use interlock_tests::{Group, PATIENCE, Stopped, eventually, expect_open, wait_until};
+use interlock_tests::{
+    Group, PATIENCE, Stopped, eventually, expect_open, optimistic_groups, wait_until,
+};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 

@@ -3,9 +3,7 @@
 use std::os::unix::net::UnixDatagram;
 use std::process::Command;
 
-use interlock_tests::{
-    Group, Machine, PATIENCE, Session, State, executable, run, wait_until,
-};
+use interlock_tests::{Group, Machine, PATIENCE, Session, State, executable, run, wait_until};
 
 #[test]
 fn a_lone_survivor_shows_its_status_and_can_be_backed_up_if_that_is_asked_for() {

@@ -59,7 +59,13 @@ impl Backend {
             16001,
             Startup::new(&[("interlock.optimistic", "on")]).encoded_pairs(),
         );
-        let adoption = Adoption { write_locks: <_>::default(), state: None, lane };
+        let adoption = Adoption {
+            write_locks: <_>::default(),
+            is_another_client: false,
+            state: None,
+            begun: None,
+            lane,
+        };
         put_function_call(&mut out, 16002, &codec::encode(&adoption));
         if lane == Some(Duty::Serve) {
             // PostgreSQL reads this along with the call, and the lane must answer it all the same.

@@ -2,7 +2,7 @@
 
 use interlock_tests::requests::*;
 use interlock_tests::{
-    Group, Mode, Plain, Raw, Session, block_on, force_parallel_mode, postgres_major, wait_until,
+    Group, Mode, Plain, Raw, Session, force_parallel_mode, postgres_major, wait_until,
 };
 use interlock_wire::frontend::NO_VALUES;
 
