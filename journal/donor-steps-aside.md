@@ -1,5 +1,7 @@
 # A donor that steps aside
 
+**This was [left out](set-aside-work.md) when the rest came back.**
+
 **The problem.** A transfer is a base backup, and needs the WAL of its own time. On cold data a sale writes about 6 kB of that, against 320 bytes of log. At 800 GB and 30,000 sales a second
 we estimated 700 GB of WAL, which the recipient must store, and replay on one thread. All of it shared one stream with the files.
 The protocol is described in `crates/member/src/transfer/README.md` at 13201e79.

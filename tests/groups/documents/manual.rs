@@ -12,8 +12,15 @@ use super::{files, read, repository};
 const WORDS_MAX: usize = 40_000;
 
 /// Settings of the extension that only a member sets. Those for tests begin with `rehearse_`.
-const INTERNAL_SETTINGS: [&str; 6] =
-    ["applier", "database", "login_role", "member_id", "replication_connection", "write_set_max"];
+const INTERNAL_SETTINGS: [&str; 7] = [
+    "applier",
+    "database",
+    "login_role",
+    "member_id",
+    "replication_connection",
+    "threshold_halvings",
+    "write_set_max",
+];
 
 type Names = BTreeSet<String>;
 
