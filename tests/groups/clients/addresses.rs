@@ -33,7 +33,7 @@ fn write_rules(group: &Group, rules: &str) {
     std::fs::write(file, rules).unwrap();
 }
 
-/// Restarts the only member with these rules.
+/// Restarts the first member with these rules.
 fn restart_with(group: &Group, rules: &str, settings: &[&str]) {
     group.stop(1);
     write_rules(group, rules);
@@ -42,6 +42,21 @@ fn restart_with(group: &Group, rules: &str, settings: &[&str]) {
     }
     group.restart(1);
     group.wait_for_state(1, interlock_tests::State::Online);
+}
+
+#[test]
+fn a_member_that_is_cut_off_asks_asyncpg_for_no_password_against_its_rules() {
+    let group = Group::start(2);
+    restart_with(&group, "host all ann all reject\nhost all all all scram-sha-256", &[]);
+    group.partition(&[1]);
+    group.wait_for_state(1, interlock_tests::State::Minority);
+    let replies = ["ann", "app"].map(|role| {
+        let (mut client, mut packet) = (Raw::dial(&group.url(1)), Vec::new());
+        Startup::new(&[("client_encoding", "'utf-8'"), ("user", role)]).put(&mut packet);
+        client.write(&packet);
+        client.reply()
+    });
+    assert_eq!(replies, ["E:57P03", ASKS_FOR_PASSWORD]);
 }
 
 #[test]

@@ -249,7 +249,7 @@ fn a_wait_ends_with_a_timeout_or_a_cancel_and_frees_the_waiters_rows() {
 #[test]
 fn a_writer_without_locks_yields_to_a_holder_in_a_lane() {
     let stage = Stage::new();
-    stage.tell(2, |ann, _| {
+    stage.tell(1, |ann, _| {
         let (optimistic, lone) = (stage.group.optimistic(2), stage.group.session(2));
         ann.run(&sell(1, "ann"));
         optimistic.run(&format!("BEGIN; {}", sell(1, "cy")));

@@ -17,6 +17,7 @@ mod hermitage;
 mod hot_rows;
 mod lane;
 mod lane_backend;
+mod lane_bypasses;
 mod lane_locks;
 mod lane_rules;
 mod libraries;

@@ -199,15 +199,12 @@ fn ways_to_run(sql: &str) -> Vec<Vec<Request<'_>>> {
 #[test]
 fn every_way_to_run_a_statement_gets_the_same_bytes() {
     let Stage { group, .. } = Stage::new(true, &[]);
-    // A role with so few connections gets no lane.
-    group
-        .superuser(1)
-        .run("CREATE ROLE ann LOGIN PASSWORD 'one' CONNECTION LIMIT 3; GRANT ALL ON seat TO ann");
-    let urls = [group.url(1), group.url_as(1, "ann", "one")];
-    let mut ordinary = Raw::connect(&urls[1]);
+    // A session that keeps its backend gets no lane.
+    let mut ordinary = Raw::connect(&group.url(1));
+    ordinary.query("PREPARE pin AS SELECT");
     (0..1000).for_each(|_| drop(run(&mut ordinary, READ)));
     assert_eq!(lane_statements(&group), 0);
-    let mut clients = [Raw::connect(&urls[0]), ordinary];
+    let mut clients = [Raw::connect(&group.url(1)), ordinary];
     for sql in [
         "SELECT id, buyer FROM seat WHERE id = $1",
         "SELECT id FROM seat WHERE id = -$1::int",
