@@ -251,7 +251,8 @@ fn a_postgres_that_is_shut_down_during_its_first_start_is_started_again() {
     let bin_dir = group.data_dir(1).with_file_name("bin");
     let program = bin_dir.join("postgres");
     fs::create_dir(&bin_dir).unwrap();
-    let is_first_start = r#"[ "$1" != --version ] && mkdir "$0.ran" 2>/dev/null"#;
+    // The member also runs it to learn its version and its options.
+    let is_first_start = r#"[ "$1" = -D ] && mkdir "$0.ran" 2>/dev/null"#;
     let script = format!("#!/bin/sh\n{is_first_start} || exec {real:?} \"$@\"\n");
     fs::write(&program, script).unwrap();
     for path in [&bin_dir, &program] {
