@@ -36,6 +36,7 @@ mod outcomes;
 mod outside_effects;
 mod pages;
 pub mod plain_locks;
+mod precedence;
 mod procedures;
 pub mod reads;
 mod reruns;

@@ -47,8 +47,8 @@ impl<B, C> Pool<B, C> {
             || now < role.blocked_until;
         let may_connect = self.connecting < CONNECTING_MAX || role.connecting == 0;
         let mut backends = self.backends(role);
-        // It needs one for a moment, and may have half of what its role must leave to others.
-        if purpose == Purpose::Prepare {
+        // The role's other backends may be waiting for it, so it may have half of what its role must leave to others.
+        if matches!(purpose, Purpose::Prepare | Purpose::Holder) {
             backends.own /= 2;
         }
         may_run

@@ -107,6 +107,8 @@ pub enum Purpose {
     /// It only prepares statements while its role is short of backends. Its client may hold the lock
     /// that they all wait for, on another connection.
     Prepare,
+    /// It leaves a lane with row locks, whose waiters may have all of its role's backends.
+    Holder,
     Login,
     /// The whole group waits for a transaction that has the turn at a hot row. One that leaves a lane has queued already.
     Turn,

@@ -88,7 +88,7 @@ impl<C> Queue<C> {
         let first @ (&Position { purpose, number }, _) = self.waiters.first_key_value()?;
         let Some(other) = self.oldest(Purpose::Transaction) else { return Some(first) };
         let goes_first = match purpose {
-            Purpose::Prepare | Purpose::Login | Purpose::Turn => true,
+            Purpose::Prepare | Purpose::Holder | Purpose::Login | Purpose::Turn => true,
             Purpose::Regular if self.favors_regulars(now) => self.may_pass_over(),
             Purpose::Regular | Purpose::Transaction => number < other.0.number,
         };

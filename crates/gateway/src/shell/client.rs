@@ -21,7 +21,7 @@ use super::budget::Share;
 use super::directory::{Listed, LocksOutlastLease};
 use super::event_loop::{EventLoop, Seat};
 use super::lanes::{Holdings, Visit};
-use super::lease::{Lease, PoolRole, Refusal};
+use super::lease::{Lease, PoolRole, Refusal, Standby};
 use super::lock_waits::TableLock;
 use super::login::{self, Admitted, Doubt, Stream};
 use super::meter::{Meter, Reading};
@@ -189,7 +189,6 @@ impl<'a> Client<'a> {
     }
 
     pub fn lease(&mut self, (lease, backend): (Lease, Box<Backend>)) {
-        self.contender.lend_place(&lease);
         self.lease = Some(lease);
         self.doubt.inspect(|it| it.restrain(self.seat));
         self.conversation.lease(backend);
@@ -227,18 +226,7 @@ impl<'a> Client<'a> {
                     {
                         continue;
                     }
-                    let purpose = self.purpose();
-                    match self.during(Need::Backend, pin!(Lease::take(seat, role, purpose))).await {
-                        Some(Ok(leased)) => {
-                            self.lease(leased);
-                            if purpose == Purpose::Prepare || self.contender.has_put_off_turns {
-                                self.conversation.mark_as_spare();
-                            }
-                        }
-                        Some(Err(Refusal::Shed)) => self.shed(),
-                        Some(Err(Refusal::Failed(error))) => self.conversation.close(Some(&error)),
-                        None => {}
-                    }
+                    self.take_backend(role).await;
                 }
                 Need::Verdict => {
                     if let Some(doubt) = doubt {
@@ -254,6 +242,35 @@ impl<'a> Client<'a> {
                     unreachable!("these are dealt with where they arise")
                 }
             }
+        }
+    }
+
+    /// Gets the transaction a backend, and only then the precedence that it is due.
+    async fn take_backend(&mut self, role: &PoolRole) {
+        let mut purpose = self.purpose();
+        let mut precedence = self.contender.precedence.take();
+        loop {
+            let taking = pin!(Lease::take(self.seat, role, purpose));
+            let mut standby = match self.during(Need::Backend, taking).await {
+                Some(Ok(leased)) => Standby::new(leased),
+                Some(Err(Refusal::Shed)) => return self.shed(),
+                Some(Err(Refusal::Failed(error))) => return self.conversation.close(Some(&error)),
+                None => return,
+            };
+            if let Some(precedence) = precedence.take()
+                && !Box::pin(self.take_precedence(*precedence, &mut standby)).await
+            {
+                return;
+            }
+            if standby.is_evicted() {
+                purpose = Purpose::Transaction;
+                continue;
+            }
+            self.lease(standby.begin());
+            if purpose == Purpose::Prepare || self.contender.has_put_off_turns {
+                self.conversation.mark_as_spare();
+            }
+            return;
         }
     }
 
@@ -436,7 +453,9 @@ impl<'a> Client<'a> {
 
     pub(super) fn purpose(&self) -> Purpose {
         let since = self.shed_at.unwrap_or(self.logged_in_at);
-        if self.contender.keeps_others_waiting() || self.conversation.has_run_in_lane() {
+        if self.holdings.has_locks() {
+            Purpose::Holder
+        } else if self.contender.goes_first() || self.conversation.has_run_in_lane() {
             Purpose::Turn
         } else if self.seat.home.pool.borrow().is_short(self.role)
             && self.conversation.can_use_spare()

@@ -14,14 +14,14 @@ use interlock_replicator::{CommitError, KeptLocks, Place, Turn, Undecided, Write
 use interlock_wire::startup::CancelKey;
 use interlock_writeset::{Key, Verdict};
 use tokio::sync::oneshot;
-use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
 use super::client::Client;
 use super::commit::timed_commit;
 use super::event_loop::{EventLoop, Seat};
-use super::lease::{Committing, Lease, PoolRole};
-use super::turns::{claims_of, lend, queue_for};
+use super::lease::{Committing, Lease, PoolRole, Standby};
+use super::precedence::{Outcome, Precedence};
+use super::turns::{claims_of, queue_for};
 use super::{Attachment, now};
 use crate::conversation::{BatchOutcome, BatchedTransaction, Breakdown, Conversation, Need, deal};
 use crate::hot::{Conductor, Fingerprint, Fingerprints, PLACE_PATIENCE};
@@ -31,7 +31,7 @@ use crate::{Cause, Stage};
 
 /// A convoy that has run this long is cut off, and the rider that was running goes alone. It may
 /// have to queue for a row's lock, which passes on with each verdict, so the limit grows with the pace.
-const RUN_TIME_MAX: Duration = Duration::from_millis(250);
+pub const RUN_TIME_MAX: Duration = Duration::from_millis(250);
 
 /// Runs in one turn. Each that breaks down sheds a rider, and those left wait for the next turn.
 const RUNS_MAX: usize = 3;
@@ -126,18 +126,20 @@ impl Convoy {
     async fn conduct(self) {
         let seat = Seat::take(self.home.clone()).await;
         // Out of service there are no turns, and the convoy finds that out like any transaction.
-        let turn = queue_for(&self.attachment, &self.route.keys).await.ok();
-        let place = self.wait_for_place().await;
+        let mut turn = queue_for(&self.attachment, &self.route.keys).await.ok();
+        let mut ready = self.get_ready(&seat, &mut turn).await;
         let (mut riders, next) = self.attachment.hot.lines.lock().depart(&self.route);
         self.send_for(next);
-        let Ok(place) = place else { return dismiss(riders, || BatchOutcome::Alone) };
-        for _ in 0..RUNS_MAX {
-            riders.retain(|rider| !rider.arrival.is_closed());
-            if riders.is_empty() {
-                return;
+        for run in 0..RUNS_MAX {
+            if run > 0 && !riders.is_empty() {
+                ready = self.get_ready(&seat, &mut turn).await;
             }
+            riders.retain(|rider| !rider.arrival.is_closed());
+            let Some((standby, _place)) = ready.take().filter(|_| !riders.is_empty()) else {
+                return dismiss(riders, || BatchOutcome::Alone);
+            };
             let trips: Vec<_> = riders.iter().map(|rider| &rider.trip).collect();
-            match self.run(&seat, &trips, place.as_ref()).await {
+            match self.run(&seat, &trips, standby).await {
                 Ok((handed_off, arrivals)) => {
                     return self.commit(handed_off, turn, riders, arrivals).await;
                 }
@@ -160,15 +162,33 @@ impl Convoy {
         self.put_back(riders);
     }
 
-    /// Takes a place at those of its rows that others lock without a turn. Fails if a holder is idle.
-    async fn wait_for_place(&self) -> Result<Option<Place>, Elapsed> {
-        let Attachment { replicator, hot, .. } = &*self.attachment;
+    /// Takes a backend, and then a place at those of its rows that others lock without a turn. Fails if
+    /// there is no backend, or a holder is idle.
+    async fn get_ready(
+        &self,
+        seat: &Seat,
+        turn: &mut Option<Turn>,
+    ) -> Option<(Standby, Option<Place>)> {
+        let hot = &self.attachment.hot;
+        let mut taking = pin!(Lease::take(seat, &self.role, Purpose::Turn));
+        let leased = match timeout(hot.turn_time_max(), &mut taking).await {
+            Ok(leased) => leased,
+            Err(_) => {
+                *turn = None;
+                taking.await
+            }
+        };
+        let mut standby = Standby::new(leased.ok()?);
         let rows = hot.with(|heat| heat.locked_among(&self.route.keys, now()));
         if rows.is_empty() {
-            return Ok(None);
+            return Some((standby, None));
         }
-        let place = timeout(hot.pace().stretch(PLACE_PATIENCE), replicator.place(&rows)).await;
-        place.inspect_err(|_| hot.with(|heat| heat.missed_place(&rows)))
+        let patience = hot.pace().stretch(PLACE_PATIENCE);
+        match (Precedence::Place { rows, patience }).take(&self.attachment, &mut standby).await {
+            Outcome::Place(place, _) => Some((standby, Some(place))),
+            Outcome::Missed | Outcome::Evicted => None,
+            _ => Some((standby, None)),
+        }
     }
 
     fn put_back(&self, riders: Vec<Rider>) {
@@ -181,14 +201,11 @@ impl Convoy {
         &self,
         seat: &Seat,
         trips: &[&BatchedTransaction],
-        place: Option<&Place>,
+        standby: Standby,
     ) -> Result<(Option<HandedOff>, Vec<BatchOutcome>), Breakdown> {
         let conversation = Conversation::convoy(&self.session, trips, rand::random());
         let mut client = Client::new(seat, &self.attachment, self.role.id, None, conversation);
-        let leased = Lease::take(seat, &self.role, Purpose::Turn).await;
-        let leased = leased.map_err(|_| Breakdown::Whole)?;
-        place.into_iter().for_each(|place| lend(place, &leased.0));
-        client.lease(leased);
+        client.lease(standby.begin());
 
         let time_max = self.attachment.hot.pace().stretch(RUN_TIME_MAX);
         let (mut expiry, mut is_cut_off) = (pin!(tokio::time::sleep(time_max)), false);

@@ -182,6 +182,40 @@ impl Lease {
     }
 }
 
+/// A lease whose transaction has yet to begin. Dropping it gives the backend back.
+pub struct Standby(Option<(Lease, Box<Backend>)>);
+
+impl Standby {
+    pub fn new(leased: (Lease, Box<Backend>)) -> Self {
+        Self(Some(leased))
+    }
+
+    /// Says that it is going to wait, like a transaction whose client is silent.
+    pub fn rest(&mut self) {
+        self.0.iter_mut().for_each(|it| it.0.report(Activity::AwaitingClient, false, now()));
+    }
+
+    pub fn pid(&self) -> Option<i32> {
+        self.0.as_ref()?.0.socket.process.pid.get()
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.0.as_ref().is_some_and(|(lease, _)| lease.place.mailbox.evict.get())
+    }
+
+    pub fn begin(mut self) -> (Lease, Box<Backend>) {
+        self.0.take().expect("it is taken only here and when dropped")
+    }
+}
+
+impl Drop for Standby {
+    fn drop(&mut self) {
+        if let Some((lease, backend)) = self.0.take() {
+            lease.give_back(backend);
+        }
+    }
+}
+
 async fn connect(place: &Place, role: &PoolRole) -> Result<Pooled, Refusal> {
     let mut tries = 1;
     loop {

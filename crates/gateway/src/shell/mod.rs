@@ -27,6 +27,7 @@ mod login;
 mod meter;
 mod patient_commit;
 mod pending_logins;
+mod precedence;
 mod process;
 mod questions;
 mod relay;

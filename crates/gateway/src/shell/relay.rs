@@ -11,17 +11,19 @@ use interlock_writeset::{Verdict, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::client::Client;
 use super::commit::timed_commit;
-use super::convoy::{Convoy, HandedOff, Route};
+use super::convoy::{Convoy, HandedOff, RUN_TIME_MAX, Route};
 use super::event_loop::Seat;
-use super::lease::Committing;
+use super::lease::{Committing, Lease, Standby};
 use super::now;
 use super::turns::decode;
 use crate::conversation::{
     BatchOutcome, BatchedTransaction, Breakdown, Need, Transcript, findings,
 };
+use crate::pool::Purpose;
 
 /// A relay takes nobody on after this time from the start of its turn, or longer at a slow pace.
 const GATHERING_TIME_MAX: Duration = Duration::from_millis(12);
@@ -176,7 +178,11 @@ impl Convoy {
         let mut riders: Vec<_> = runners.iter().map_while(|it| it.trip.as_ref()).collect();
         while riders.len() > 1 {
             let trips: Vec<_> = riders.iter().map(|it| &it.0).collect();
-            let (handed_off, arrivals) = match self.run(&seat, &trips, None).await {
+            // The runners count as commits in flight, and so may be why the pool has no room.
+            let taking = Lease::take(&seat, &self.role, Purpose::Turn);
+            let time_max = self.attachment.hot.pace().stretch(RUN_TIME_MAX);
+            let standby = Standby::new(timeout(time_max, taking).await.ok()?.ok()?);
+            let (handed_off, arrivals) = match self.run(&seat, &trips, standby).await {
                 Ok(result) => result,
                 Err(Breakdown::Rider(at, _)) => {
                     riders.truncate(at);

@@ -9,19 +9,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use interlock_replicator::{ClosedTables, CommitError, Fence, Place, Turn};
-use interlock_writeset::{Claim, FenceId, Key, Mode, Verdict, WriteSet, codec};
+use interlock_writeset::{Claim, Key, Mode, Verdict, WriteSet, codec};
 use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::client::Client;
 use super::convoy::{Rider, Route};
-use super::lease::{Lease, PoolRole};
+use super::lease::{PoolRole, Standby};
+use super::precedence::{Outcome, Precedence};
 use super::relay::{Baton, Entrant, Relayed, Waiters};
 use super::{Attachment, now};
 use crate::conversation::Need;
 use crate::hot::{
-    COOLS_AFTER, Enclosure, FenceEscalation, Fingerprints, Heat, Lines, Pace, Relays, Retry,
-    Starvation,
+    COOLS_AFTER, FenceEscalation, Fingerprints, Heat, Lines, Pace, Relays, Retry, Starvation,
 };
 use crate::{Cause, Stage};
 
@@ -72,7 +72,7 @@ impl HotRows {
 
     /// A holder has the time of two verdicts, and of five like itself. If most holders ran out of
     /// time, they would hold up the next ones at the row, who would then run out of time too.
-    fn turn_time_max(&self) -> Duration {
+    pub fn turn_time_max(&self) -> Duration {
         let holders_pace = Pace(self.holders_pace.load(Relaxed));
         holders_pace.stretch(TURN_TIME_MAX).max(2 * self.pace().verdict_time())
     }
@@ -100,6 +100,8 @@ pub struct Contender {
     pub has_put_off_turns: bool,
     pub escalation: FenceEscalation,
     pub starvation: Starvation,
+    /// What it is to take once it has a backend.
+    pub precedence: Option<Box<Precedence>>,
     advantage: Option<Box<Advantage>>,
     entrant: Option<Box<Entrant>>,
     /// It outlasts the turn, which may be over before the transaction comes to its row.
@@ -135,13 +137,14 @@ impl HeadStart {
 }
 
 impl Contender {
-    pub fn keeps_others_waiting(&self) -> bool {
-        self.advantage.is_some() || self.place.is_some()
+    /// Whether others wait for its turn, or it has been starved.
+    pub fn goes_first(&self) -> bool {
+        self.advantage.is_some() || self.precedence.is_some()
     }
 
-    /// Whether it holds something that gives way only to a backend of its own.
+    /// Whether it is to take something that only a transaction with a backend may have.
     pub fn needs_backend(&self) -> bool {
-        self.place.is_some() || self.advantage.as_ref().is_some_and(|it| it.tables.is_some())
+        self.precedence.is_some()
     }
 
     /// Returns whether a relay goes on without the transaction.
@@ -160,13 +163,6 @@ impl Contender {
     /// Notes bytes that have come from the client, or gone to it.
     pub fn record(&mut self, requests: &[u8], replies: &[u8]) {
         self.entrant.take_if(|it| !it.transcript.add(requests, replies));
-    }
-
-    pub fn lend_place(&self, lease: &Lease) {
-        self.place.iter().for_each(|(place, _)| lend(place, lease));
-        if let Some(tables) = self.advantage.as_ref().and_then(|it| it.tables.as_ref()) {
-            lease.socket.process.pid.get().into_iter().for_each(|pid| tables.lend(pid));
-        }
     }
 
     /// The connection's run of losses is over.
@@ -307,11 +303,6 @@ pub async fn queue_for(attachment: &Attachment, keys: &[Key]) -> Result<Turn, Co
     Ok(turn)
 }
 
-/// Has a place give way to the backend that its transaction runs on.
-pub fn lend(place: &Place, lease: &Lease) {
-    lease.socket.process.pid.get().into_iter().for_each(|pid| place.lend(pid));
-}
-
 pub fn decode(write_set: &[u8]) -> WriteSet<'_> {
     // The replicator refuses one that is malformed.
     codec::decode(write_set).unwrap_or_default()
@@ -344,7 +335,9 @@ impl Client<'_> {
         }
         if let Some(enclosure) = self.contender.escalation.take_enclosure() {
             self.contender.fingerprints = fingerprints;
-            return Box::pin(self.raise_fence(enclosure)).await;
+            let tables = self.contender.escalation.tables();
+            self.contender.precedence = Some(Box::new(Precedence::Fence { enclosure, tables }));
+            return true;
         }
         let was_told = retry != Retry::No && !is_rerun;
         let (keys, crowded, may_ride) = hot.with(|it| {
@@ -391,7 +384,11 @@ impl Client<'_> {
                 rows = hot.with(|heat| heat.locked_among(&keys, super::now()));
             }
         }
-        rows.is_empty() || Box::pin(self.wait_for_place(&rows)).await
+        if !rows.is_empty() {
+            let patience = self.contender.starvation.patience();
+            self.contender.precedence = Some(Box::new(Precedence::Place { rows, patience }));
+        }
+        true
     }
 
     /// Commits a write set as a part of a relay, if its transaction is in one. Otherwise it returns `Some(None)`.
@@ -411,41 +408,7 @@ impl Client<'_> {
         Some(None)
     }
 
-    // If one of these fails, the member is out of service, which the transaction will be
-    // told in the usual way.
-
-    async fn raise_fence(&mut self, enclosure: Enclosure) -> bool {
-        // A fence would stop those who take locks only at their commits, with the batch's rows in hand.
-        let has_lockers = pin!(self.attachment.replicator.has_row_lockers());
-        let Some(has_lockers) = self.during(Need::Backend, has_lockers).await else { return false };
-        let enclosure =
-            if has_lockers { self.contender.escalation.tables() } else { Some(enclosure) };
-        let Some(enclosure) = enclosure else { return true };
-        let keys = match enclosure {
-            Enclosure::Rows(keys) => keys,
-            Enclosure::Tables(tables) => {
-                let lockable = pin!(self.attachment.roles.lockable(tables));
-                let Some(keys) = self.during(Need::Backend, lockable).await else { return false };
-                keys
-            }
-        };
-        if keys.is_empty() {
-            return true;
-        }
-        if has_lockers {
-            let closed = pin!(self.attachment.replicator.close_tables(&keys));
-            let Some(tables) = self.during(Need::Backend, closed).await else { return false };
-            self.contender.hold(FENCE_TIME_MAX).tables = tables;
-            return true;
-        }
-        let fence = self.attachment.replicator.fence(FenceId(rand::random()));
-        let raised = self.during(Need::Backend, pin!(fence.enclose(keys))).await;
-        if matches!(raised, Some(Ok(_))) {
-            self.contender.hold(FENCE_TIME_MAX).fence = Some(fence);
-        }
-        raised.is_some()
-    }
-
+    /// If this fails, the member is out of service, which the transaction will be told in the usual way.
     async fn wait_for_turns(&mut self, keys: &[Key]) -> bool {
         let attachment = self.attachment;
         let route = self.contender.entrant.as_ref().map(|it| it.convoy.route.clone());
@@ -474,18 +437,25 @@ impl Client<'_> {
         true
     }
 
-    async fn wait_for_place(&mut self, rows: &[Key]) -> bool {
-        let Attachment { replicator, hot, .. } = &**self.attachment;
-        let (began, patience) = (now(), self.contender.starvation.patience());
-        let waited =
-            self.during(Need::Backend, pin!(timeout(patience, replicator.place(rows)))).await;
+    /// Returns false if the transaction no longer needs its backend.
+    pub(super) async fn take_precedence(
+        &mut self,
+        precedence: Precedence,
+        standby: &mut Standby,
+    ) -> bool {
+        let (began, taking) = (now(), pin!(precedence.take(self.attachment, standby)));
+        let outcome = self.during(Need::Backend, taking).await;
         self.seat.home.record(Stage::Turn, now() - began);
-        match waited {
-            Some(Ok(Some(place))) => {
+        match outcome {
+            Some(Outcome::Place(place, patience)) => {
                 self.contender.place = Some((place, Box::pin(sleep(FENCE_TIME_MAX.max(patience)))));
             }
-            Some(Ok(None)) => self.contender.starvation.was_refused(),
-            Some(Err(_)) => hot.with(|heat| heat.missed_place(rows)),
+            Some(Outcome::Fence(fence)) => self.contender.hold(FENCE_TIME_MAX).fence = Some(fence),
+            Some(Outcome::Tables(tables)) => {
+                self.contender.hold(FENCE_TIME_MAX).tables = Some(tables)
+            }
+            Some(Outcome::Refused) => self.contender.starvation.was_refused(),
+            Some(Outcome::Missed | Outcome::Nothing | Outcome::Evicted) => {}
             None => return false,
         }
         true

@@ -19,6 +19,10 @@ pub struct Holdings {
 }
 
 impl Holdings {
+    pub fn has_locks(&self) -> bool {
+        self.locks.is_some()
+    }
+
     /// Whether the client may hear that its transaction has ended.
     pub fn are_settled(&mut self, cx: &mut Context) -> bool {
         self.release.take_if(|it| it.as_mut().poll(cx).is_ready());
