@@ -23,6 +23,8 @@ With no fault, most clients got no answer for 120 s. Members logged that a trans
 
 **The cause is not known.** By reading, `9cd345d5` adds no claim or wait, and `99f0bd7c` changes jobs only if a log is short. But neither is ruled out. The test is unchanged.
 
+It was [found later](bugs/unseen-waits-hang-migrations.md), and was no fence.
+
 ## The core
 
 ### Found

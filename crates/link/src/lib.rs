@@ -44,7 +44,8 @@ pub use draw::{Draw, Drawn, ValueBatch, Wish};
 pub use locales::LOCALES_IN_USE_SQL;
 pub use lock::{
     COMMIT_PATIENCE, Grant, LOCK_SOCKET_NAME, LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk,
-    LockListing, LockMode, LockRefusal, LockRelease, LockRequest, LockReturn, LockScope, TableMode, WaitPolicy,
+    LockListing, LockMode, LockRefusal, LockRelease, LockRequest, LockReturn, LockScope, TableMode,
+    WaitPolicy,
 };
 pub use report::{
     Abandoned, Adoption, Begun, Consistency, HAND_OFF_SQLSTATE, HandOff, KeptInBackend,

@@ -69,6 +69,11 @@ impl<M: Message> Channel<M> {
         self.stalled_ticks
     }
 
+    /// Whether a new message would have to wait for an acknowledgement.
+    pub fn is_window_full(&self) -> bool {
+        self.sent_bytes >= WINDOW_BYTES
+    }
+
     /// Returns the packet's messages that are next in order.
     pub fn receive<N: Message>(&mut self, packet: Packet<N>) -> Vec<N> {
         while self.acknowledged < packet.received

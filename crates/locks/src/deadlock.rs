@@ -108,6 +108,12 @@ impl Graph {
                 table.promote(party);
                 continue;
             }
+            // It opens its tables again, and waits for their users with nobody behind it.
+            if let Some((_, closer)) = steps(&cycle).find(|it| table.is_behind_closing(it.0, it.1))
+            {
+                table.refuse(closer, String::new());
+                continue;
+            }
             let can_be_refused = |&at: &usize| at == 0 || self.waits_for_rows(table, cycle[at]);
             let cost =
                 |&at: &usize| (table.is_committing(cycle[at]), !table.is_closed_out(cycle[at]));
@@ -193,4 +199,81 @@ impl Graph {
 /// Each party of a cycle, with the one that it waits for.
 fn steps(cycle: &[Party]) -> impl Iterator<Item = (Party, Party)> {
     cycle.iter().copied().zip(cycle.iter().copied().cycle().skip(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use interlock_link::{
+        LocalTransaction, LockRequest, LockScope, TableMode, TableRequest, WaitPolicy, ticket,
+    };
+
+    use super::*;
+    use crate::channel::Channel;
+    use crate::everywhere::{Duties, Findings};
+    use crate::protocol::{ToManager, ToProxy};
+
+    const MEMBER: MemberId = MemberId(1);
+    const SALE: Key = Key::from_hash(2);
+    const SUBJECT: Lock = Lock { key: Key::from_hash(4), mode: LockMode::AdvisoryExclusive };
+    const CLOSER: i32 = 1;
+    const USER: i32 = 2;
+
+    fn owner(pid: i32) -> LockOwner {
+        LockOwner { pid, serial: 1 }
+    }
+
+    fn ask(table: &mut Table, pid: i32, number: u64, lock: Lock) {
+        let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
+        table.acquire(MEMBER, LockRequest::new(owner(pid), number, scope, policy, vec![lock]));
+    }
+
+    /// The closer takes `earlier`, closes the table and waits for its user, who then asks for `wanted`.
+    /// Returns who is refused.
+    fn refused(earlier: &[Lock], wanted: Lock) -> Vec<i32> {
+        let (mut table, mut duties) = (Table::default(), Duties::default());
+        let (mode, ticket) = (TableMode::AccessExclusive, ticket(owner(CLOSER), 2));
+        earlier.iter().for_each(|&lock| ask(&mut table, CLOSER, 1, lock));
+        ask(&mut table, CLOSER, 2, Lock { key: SALE, mode: LockMode::Table(mode) });
+        let (member, tables) = (MEMBER, vec![(SALE, mode)]);
+        duties.add(TableRequest { ticket, member, owner: owner(CLOSER), is_survey: false, tables });
+
+        let users = [(ticket, vec![LocalTransaction { pid: USER, number: 1 }])].into();
+        let (mut sender, mut receiver) = (Channel::default(), Channel::<ToProxy>::default());
+        duties.report(&Findings { users, ..Findings::default() }, &mut sender);
+        for message in receiver.receive(sender.next_packet().unwrap()) {
+            if let ToManager::Declare(owner, holding) = message {
+                table.declare(Party { member, owner }, holding);
+            }
+        }
+        ask(&mut table, CLOSER, 3, Lock { key: ticket, mode: LockMode::TableHolders(mode) });
+        ask(&mut table, USER, 1, wanted);
+
+        let mut graph = Graph::new(table.waits());
+        duties.waits(owner).into_iter().for_each(|wait| graph.add(&table, MEMBER, wait));
+        graph.break_all_cycles(&mut table);
+        table
+            .decisions
+            .iter()
+            .filter(|it| it.outcome.is_err())
+            .map(|it| it.party.owner.pid)
+            .collect()
+    }
+
+    #[test]
+    fn the_user_of_a_closed_table_is_the_victim_if_it_waits_for_an_earlier_lock_of_the_closer() {
+        assert_eq!(refused(&[SUBJECT], SUBJECT), [USER]);
+        let queue = Lock { key: SALE, mode: LockMode::StrongTable };
+        let weaker = Lock { key: SALE, mode: LockMode::Table(TableMode::ShareUpdateExclusive) };
+        assert_eq!(refused(&[queue, weaker], queue), [USER]);
+    }
+
+    #[test]
+    fn the_closer_gives_way_if_the_cycle_is_only_through_its_closing() {
+        let queue = Lock { key: SALE, mode: LockMode::StrongTable };
+        assert_eq!(refused(&[queue], queue), [CLOSER]);
+        assert_eq!(
+            refused(&[], Lock { key: SALE, mode: LockMode::Table(TableMode::RowShare) }),
+            [CLOSER]
+        );
+    }
 }

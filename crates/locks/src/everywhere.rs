@@ -114,6 +114,8 @@ pub struct Findings {
     pub users: BTreeMap<Key, Vec<LocalTransaction>>,
     /// Those who wait for the deputy, each with the table and the mode that it wants.
     pub waiters: Vec<(LocalTransaction, Key, TableMode)>,
+    /// The users that stand for jobs, each with the key that such a job holds as `Running`.
+    pub jobs: Vec<(LocalTransaction, Key)>,
 }
 
 /// How far a member has got with the manager's list.
@@ -139,6 +141,7 @@ pub struct Duties {
     /// For each ticket and user, the number under which its stand-in holds that.
     users: BTreeMap<(Key, LocalTransaction), u64>,
     waiters: BTreeMap<(LocalTransaction, Key, TableMode), u64>,
+    jobs: Vec<(LocalTransaction, Key)>,
     victims: Vec<LocalTransaction>,
     last_number: u64,
 }
@@ -152,6 +155,13 @@ enum Role {
 /// No backend has a negative process id, and a crowd has no serial.
 fn stand_in(transaction: LocalTransaction, role: Role) -> LockOwner {
     LockOwner { pid: -transaction.pid, serial: u64::from(transaction.number) << 2 | role as u64 }
+}
+
+/// A stand-in for the job that holds `key` as `Running`, and the edge that ties it to that job. It takes a
+/// worker's place in the graph, whether or not the job has a worker on this member.
+pub(crate) fn stand_in_for_job(key: Key) -> (LockOwner, LocalWait<LockOwner>) {
+    let worker = LockOwner { pid: i32::MIN, serial: key.bits() };
+    (worker, LocalWait::Worker { key, worker })
 }
 
 fn declare_user((ticket, user): (Key, LocalTransaction), number: u64) -> ToManager {
@@ -247,6 +257,8 @@ impl Duties {
             channel.send(release(stand_in(user, Role::User), number));
         }
 
+        self.jobs.clone_from(&found.jobs);
+
         let waiters: BTreeSet<_> = found.waiters.iter().copied().collect();
         for ((waiter, ..), number) in self.waiters.extract_if(.., |it, _| !waiters.contains(it)) {
             channel.send(release(stand_in(waiter, Role::Waiter), number));
@@ -280,16 +292,18 @@ impl Duties {
         }
     }
 
-    /// The waits between the stand-ins and their backends, which `owner_of` names by their process ids.
-    /// The wait for the users of a table that is closed is left out, since it is soon given up.
+    /// The waits between the stand-ins and their jobs or backends, which `owner_of` names by their process ids.
     pub(crate) fn waits(&self, owner_of: impl Fn(i32) -> LockOwner) -> Vec<LocalWait<LockOwner>> {
-        let is_surveyed = |ticket| self.requests.get(ticket).is_some_and(|it| it.is_survey);
-        let users = self.users.keys().filter(|it| is_surveyed(&it.0));
-        let users = users.map(|it| (stand_in(it.1, Role::User), owner_of(it.1.pid)));
+        let users = self.users.keys().map(|it| (stand_in(it.1, Role::User), owner_of(it.1.pid)));
         let waiters =
             self.waiters.keys().map(|it| (owner_of(it.0.pid), stand_in(it.0, Role::Waiter)));
         let edges = users.chain(waiters);
-        edges.map(|(waiter, blocker)| LocalWait::Backend { waiter, blocker }).collect()
+        let edges = edges.map(|(waiter, blocker)| LocalWait::Backend { waiter, blocker });
+        let jobs = self.jobs.iter().flat_map(|&(user, key)| {
+            let (blocker, tie) = stand_in_for_job(key);
+            [tie, LocalWait::Backend { waiter: stand_in(user, Role::User), blocker }]
+        });
+        edges.chain(jobs).collect()
     }
 }
 
@@ -318,7 +332,7 @@ mod tests {
     fn report(duties: &mut Duties, users: &[LocalTransaction]) -> Vec<ToManager> {
         let users = duties.requests().map(|it| (it.ticket, users.to_vec())).collect();
         let (mut sender, mut receiver) = (Channel::default(), Channel::<ToProxy>::default());
-        duties.report(&Findings { users, waiters: Vec::new() }, &mut sender);
+        duties.report(&Findings { users, ..Findings::default() }, &mut sender);
         sender.next_packet().map(|it| receiver.receive(it)).unwrap_or_default()
     }
 

@@ -12,7 +12,7 @@ use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registra
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::channel::Channel;
-use crate::everywhere::{Duties, Findings};
+use crate::everywhere::{Duties, Findings, stand_in_for_job};
 use crate::folds::fold_half;
 use crate::lost::Losses;
 use crate::protocol::{Body, Holding, LocalWait, Note, ToManager, ToProxy};
@@ -30,9 +30,6 @@ const LOCKS_PER_LARGE_OWNER_MIN: usize = 32 << 10;
 
 /// An owner's last requests are not folded, since it may yet give back one of them by itself.
 const UNFOLDED_REQUESTS: usize = 2;
-
-/// Waits within a member that it reports for one probe.
-const WAITS_REPORTED_MAX: usize = 16 << 10;
 
 /// What a tick needs to know about the group.
 #[derive(Clone, Copy)]
@@ -589,7 +586,13 @@ impl<W> Proxy<W> {
     }
 
     /// `waits` name backends by their process ids, and must be from after the probe was taken.
-    pub fn report_waits(&mut self, probe: u64, waits: &[LocalWait<i32>]) {
+    ///
+    /// `jobs` has each job that waits for the end of another, both by the keys that they hold as `Running`.
+    pub fn report_waits(&mut self, probe: u64, waits: &[LocalWait<i32>], jobs: &[(Key, Key)]) {
+        // A report is whole however long it is, so it must not pile up behind the last.
+        if self.channel.is_window_full() {
+            return;
+        }
         // An owner that was handed off has left its backend, unless it has locks for the session.
         let stays = |it: &Account<W>| it.holdings.iter().any(|it| it.scope == LockScope::Session);
         let running = self.accounts.iter().filter(|(_, it)| it.keepers == 0 || stays(it));
@@ -606,7 +609,11 @@ impl<W> Proxy<W> {
             LocalWait::Worker { key, worker } => LocalWait::Worker { key, worker: owner(worker) },
             LocalWait::Behind { key, worker } => LocalWait::Behind { key, worker: owner(worker) },
         });
-        let waits: Vec<_> = of_stand_ins.chain(named).take(WAITS_REPORTED_MAX).collect();
+        let of_jobs = jobs.iter().flat_map(|&(key, other)| {
+            let (worker, tie) = stand_in_for_job(other);
+            [tie, LocalWait::Behind { key, worker }]
+        });
+        let waits: Vec<_> = of_stand_ins.chain(named).chain(of_jobs).collect();
         // Even an empty report replaces the last.
         for part in waits.chunks(1024).chain(waits.is_empty().then_some(&waits[..])) {
             self.channel.send(ToManager::Waits(probe, part.to_vec()));
@@ -643,7 +650,6 @@ impl<W> Proxy<W> {
 mod tests {
     use interlock_certifier::Certifier;
     use interlock_link::WaitPolicy;
-    use interlock_writeset::Key;
 
     use super::*;
 

@@ -5,7 +5,7 @@ use std::fmt;
 
 use interlock_link::{
     Lock, LockListing, LockMode, LockRelease, LockRequest, LockReturn, LockScope, TableMode,
-    WaitPolicy,
+    WaitPolicy, ticket,
 };
 use interlock_writeset::{Claim, Key, LockOwner, MemberId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -301,6 +301,24 @@ impl Table {
         self.waiting.get(&party).is_some_and(|Waiting { request, next, .. }| {
             self.folds.closes(request.table, party, request.locks[*next].mode)
         })
+    }
+
+    /// Whether a party waits only for a table that `closer` has closed and not yet got, since it still
+    /// waits for that table's users. In PostgreSQL that would be a place in the queue.
+    pub fn is_behind_closing(&self, party: Party, closer: Party) -> bool {
+        let [Some(wanted), Some(users)] = [party, closer].map(|it| self.wanted(it, u64::MAX))
+        else {
+            return false;
+        };
+        let mode = match wanted.mode {
+            LockMode::StrongTable => LockMode::Table(TableMode::ShareUpdateExclusive),
+            mode => mode,
+        };
+        let held = self.held.get(&closer).into_iter().flatten();
+        let mut in_the_way =
+            held.filter(|it| it.lock.key == wanted.key && conflicts(it.lock.mode, mode)).peekable();
+        in_the_way.peek().is_some()
+            && in_the_way.all(|it| ticket(closer.owner, it.number) == users.key)
     }
 
     pub fn is_committing(&self, party: Party) -> bool {

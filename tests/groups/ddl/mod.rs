@@ -5,6 +5,7 @@ mod autovacuum;
 mod bystanders;
 mod commits;
 mod dated_claims;
+mod deadlocks;
 mod discards;
 mod extensions;
 mod fences;

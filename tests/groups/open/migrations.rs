@@ -21,16 +21,3 @@ fn a_sale_rolls_back_no_change_of_an_index() {
     group.synchronized(1).run("TABLE quiet");
     expect_open("sale-rolls-back-a-change-of-an-index", migration.try_run("COMMIT").is_err());
 }
-
-#[test]
-fn a_table_lock_follows_its_name_to_another_table() {
-    let group = Group::in_mode(Mode::Default, 2);
-    group.run("CREATE TABLE fare (); CREATE TABLE next ()");
-    let (migration, waiter) = (group.session(1), group.session(2));
-    migration.run("BEGIN; DROP TABLE fare; ALTER TABLE next RENAME TO fare");
-    waiter.run("BEGIN");
-    let lock = waiter.send("LOCK TABLE fare");
-    await_answer_or_wait(&group, &lock);
-    migration.run("COMMIT");
-    expect_open("table-lock-behind-a-swap-deadlocks", lock.wait().is_err());
-}

@@ -91,7 +91,8 @@ fn take_on(duties: &mut BTreeMap<Key, Duty>, requests: &[TableRequest]) {
     }
     let known = NAMES.with(Option::take).filter(|it| last_change::of_schema() <= it.as_of);
     let is_fresh = known.is_none();
-    let names = known.unwrap_or_else(Names::read);
+    let names = known
+        .unwrap_or_else(|| Names { as_of: position::visible(), relations: relations_by_key() });
     for request in requests {
         if is_fresh || !duties.contains_key(&request.ticket) {
             duties.entry(request.ticket).or_default().extend(request, &names);
@@ -100,21 +101,19 @@ fn take_on(duties: &mut BTreeMap<Key, Duty>, requests: &[TableRequest]) {
     NAMES.set(Some(names));
 }
 
-impl Names {
-    fn read() -> Self {
-        let sql = c"
-            SELECT concat(c.oid, ' ', octet_length(nspname::text), ' ', nspname, relname)
-              FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-             WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'S') AND relpersistence <> 't'";
-        let parse = |row: &String| {
-            let (oid, rest) = row.split_once(' ')?;
-            let (length, names) = rest.split_once(' ')?;
-            let (schema, name) = names.split_at_checked(length.parse().ok()?)?;
-            Some((keys::table(schema, name), oid.parse::<u32>().ok()?.into()))
-        };
-        let as_of = position::visible();
-        Self { as_of, relations: catalog::query(sql, &[]).iter().filter_map(parse).collect() }
-    }
+/// The relations that the group can lock, by the keys of their names.
+pub fn relations_by_key() -> FxHashMap<Key, Oid> {
+    let sql = c"
+        SELECT concat(c.oid, ' ', octet_length(nspname::text), ' ', nspname, relname)
+          FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+         WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'S') AND relpersistence <> 't'";
+    let parse = |row: &String| {
+        let (oid, rest) = row.split_once(' ')?;
+        let (length, names) = rest.split_once(' ')?;
+        let (schema, name) = names.split_at_checked(length.parse().ok()?)?;
+        Some((keys::table(schema, name), oid.parse::<u32>().ok()?.into()))
+    };
+    catalog::query(sql, &[]).iter().filter_map(parse).collect()
 }
 
 impl Duty {

@@ -42,11 +42,14 @@ unsafe fn waits(_: pg_sys::FunctionCallInfo) -> Datum {
         queues.entry(name(lock)).and_modify(|queue| queue.push(lock));
     }
     // Those who wait for the deputy are in the group's table, and the order of their queue means nothing.
-    let closed: BTreeSet<_> = all.iter().filter(|it| it.pid == deputy::pid()).map(name).collect();
+    let deputys = all.iter().filter(|it| it.pid == deputy::pid());
+    let closed: BTreeMap<_, _> = deputys.map(|it| (name(it), it)).collect();
     let mut edges = Vec::new();
     for (lock, queue) in &queues {
-        (1..=pg_sys::AccessExclusiveLock)
-            .for_each(|mode| add_edges(queue, mode as _, closed.contains(lock), &mut edges));
+        for mode in 1..=pg_sys::AccessExclusiveLock as LOCKMODE {
+            let is_closed = closed.get(lock).is_some_and(|it| holds_against(it, mode));
+            add_edges(queue, mode, is_closed, &mut edges);
+        }
     }
     edges.into_flattened().into_datum().expect("an array is never NULL")
 }

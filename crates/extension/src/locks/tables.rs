@@ -29,11 +29,27 @@ pub struct TableLock {
     pub mode: u32,
     /// It is `EXCLUSIVE`, but passes those who hold only `SHARE UPDATE EXCLUSIVE`.
     pub is_for_rows: bool,
+    /// It is for whichever table has that name when it is granted.
+    follows_name: bool,
 }
 
 impl TableLock {
     pub fn on(table: &Class, mode: u32) -> Self {
-        Self { table: table.0.oid, key: table.name().key(), mode, is_for_rows: false }
+        Self { follows_name: true, ..Self::known_as(table.0.oid, table.name().key(), mode) }
+    }
+
+    /// For a table that the transaction may itself have dropped, or given another name.
+    pub fn known_as(table: Oid, key: Key, mode: u32) -> Self {
+        Self { table, key, mode, is_for_rows: false, follows_name: false }
+    }
+
+    pub fn for_rows(self) -> Self {
+        Self { is_for_rows: true, ..self }
+    }
+
+    /// Whether another transaction has taken the name from its table.
+    fn is_stale(&self) -> bool {
+        self.follows_name && Class::of(self.table).is_none_or(|it| it.name().key() != self.key)
     }
 
     fn in_group(self, kind: fn(TableMode) -> LockMode) -> Lock {
@@ -100,7 +116,7 @@ pub(super) fn table_mode(mode: u32) -> TableMode {
 /// Returns whether it had to wait.
 pub fn lock(locks: &[TableLock], purpose: Purpose, may_wait: bool) -> bool {
     let (mut strong, weak): (Vec<_>, Vec<_>) =
-        locks.iter().partition(|it| it.mode >= pg_sys::ShareLock);
+        follow_names(locks).into_iter().partition(|it| it.mode >= pg_sys::ShareLock);
     strong.retain(|&it| {
         !is_held(it, |held| held.purpose != Purpose::Guess || purpose == held.purpose)
     });
@@ -109,6 +125,20 @@ pub fn lock(locks: &[TableLock], purpose: Purpose, may_wait: bool) -> bool {
             commit_timer::limit(|| lock_everywhere(&strong, purpose, Awaited::All, may_wait))
         });
     take(&weak, LockMode::Table, may_wait) || has_waited
+}
+
+/// The locks on the tables that have these names now. The deputies lock by name, so one who went by an old OID would
+/// not borrow its lock, and would wait for itself.
+fn follow_names(locks: &[TableLock]) -> Vec<TableLock> {
+    if !locks.iter().any(TableLock::is_stale) {
+        return locks.to_vec();
+    }
+    let tables = super::deputy::relations_by_key();
+    let follow = |&lock: &TableLock| match lock.is_stale() {
+        true => Some(TableLock { table: *tables.get(&lock.key)?, ..lock }),
+        false => Some(lock),
+    };
+    locks.iter().filter_map(follow).collect()
 }
 
 fn is_held(lock: TableLock, counts: impl Fn(&Everywhere) -> bool) -> bool {
@@ -129,12 +159,14 @@ fn lock_everywhere(
     let (began, mut patience, mut has_waited) = (Instant::now(), FIRST_PATIENCE, false);
     // After a right guess nobody is in the way.
     let mut is_clear = locks.iter().copied().all(has);
+    let mut locks = locks.to_vec();
     loop {
+        locks = follow_names(&locks);
         has_waited |=
-            !std::mem::take(&mut is_clear) && await_users(&awaited.in_the_way_of(locks), may_wait);
+            !std::mem::take(&mut is_clear) && await_users(&awaited.in_the_way_of(&locks), may_wait);
         let mark = held::mark();
-        has_waited |= queue(locks, may_wait);
-        if hold(locks, purpose, awaited, patience, mark) {
+        has_waited |= queue(&locks, may_wait);
+        if hold(&locks, purpose, awaited, patience, mark) {
             return has_waited;
         }
         if super::timeout().is_some_and(|timeout| began.elapsed() >= timeout) {
@@ -156,7 +188,8 @@ pub fn guess_past_readers(locks: &[TableLock]) {
     super::while_awaiting_table(|| lock_everywhere(locks, Purpose::Guess, Awaited::Writers, true));
 }
 
-/// Has every member hold the locks. If that takes too long, it gives back all that came after `mark`.
+/// Has every member hold the locks. If that takes too long, or a name has gone to another table meanwhile, it gives
+/// back all that came after `mark`.
 fn hold(
     locks: &[TableLock],
     purpose: Purpose,
@@ -164,7 +197,13 @@ fn hold(
     patience: Duration,
     mark: held::Mark,
 ) -> bool {
-    let Some(requests) = close(locks, awaited, patience) else {
+    let names_stand = |_: &Vec<u64>| {
+        // Earlier holders may have worked through other connections.
+        link::ask(&Ask::Synchronize);
+        crate::schema::claims::settled_position();
+        !locks.iter().any(TableLock::is_stale)
+    };
+    let Some(requests) = close(locks, awaited, patience).filter(names_stand) else {
         held::release_since(mark);
         super::release_after(mark.last_ask);
         return false;
@@ -177,8 +216,6 @@ fn hold(
     }
     let tables = held_tables();
     deputy::borrow(|table| tables.contains(&table));
-    // Earlier holders may have worked through other connections.
-    link::ask(&Ask::Synchronize);
     true
 }
 
@@ -228,7 +265,8 @@ fn await_users(locks: &[TableLock], may_wait: bool) -> bool {
 }
 
 /// Has every member keep newcomers out of the tables, and waits for those who were in by then. Returns the
-/// numbers of its requests, unless that takes too long.
+/// numbers of its requests, unless that takes too long or closes a cycle. If the cycle outlasts the closing, the next
+/// survey is in it too.
 fn close(locks: &[TableLock], awaited: Awaited, patience: Duration) -> Option<Vec<u64>> {
     let deadline = Instant::now() + patience;
     let ask_in_time = |locks: &[Lock], deadline: Instant| {

@@ -72,6 +72,9 @@ impl Drop for Wait {
 /// A request that the deputy has been given.
 struct Duty {
     request: TableRequest,
+    /// Names the user that stands for its undecided commits. No two requests share one, or each would seem to
+    /// wait for the other's jobs.
+    number: u32,
     /// For a table that this member has yet to hear of.
     catch_up: Option<Wait>,
     /// For the verdicts on the users whose locks ended with a hand-off.
@@ -85,6 +88,7 @@ struct Duty {
 pub struct Deputy {
     shared: Arc<Shared>,
     duties: BTreeMap<Key, Duty>,
+    last_number: u32,
     newest_came_at: Instant,
     /// Whether PostgreSQL, or the lock manager, may have something that is not among `duties`.
     is_behind: bool,
@@ -92,7 +96,13 @@ pub struct Deputy {
 
 impl Deputy {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, duties: BTreeMap::new(), newest_came_at: Instant::now(), is_behind: false }
+        Self {
+            shared,
+            duties: BTreeMap::new(),
+            last_number: 0,
+            newest_came_at: Instant::now(),
+            is_behind: false,
+        }
     }
 
     /// Waits until [`tend`](Self::tend) is due.
@@ -140,7 +150,6 @@ impl Deputy {
         self.is_behind = has_requests;
 
         let mut findings = Findings { waiters: report.waiters, ..Findings::default() };
-        let deputy = LocalTransaction { pid: connection.pid(), number: 0 };
         let duties = self.duties.iter_mut().zip(report.requests).zip(caught_up);
         for (((&ticket, duty), found), has_caught_up) in duties {
             if found.has_unknown_table && !has_caught_up {
@@ -150,7 +159,10 @@ impl Deputy {
                 // The owner waits only for those who are entered with the answer, so this one is there
                 // from the start.
                 if duty.awaits_verdicts(&users, &report.hand_offs, &self.shared) {
-                    users.push(deputy);
+                    let user = LocalTransaction { pid: connection.pid(), number: duty.number };
+                    let jobs = duty.slow_commits.iter().flat_map(Users::jobs);
+                    findings.jobs.extend(jobs.map(|job| (user, job)));
+                    users.push(user);
                 }
                 findings.users.insert(ticket, users);
             }
@@ -175,8 +187,10 @@ impl Deputy {
                 Some(duty) => duty.release = None,
                 None if must_wait => {}
                 None => {
+                    self.last_number = self.last_number.wrapping_add(1);
                     let duty = Duty {
                         request,
+                        number: self.last_number,
                         catch_up: None,
                         verdicts: None,
                         slow_commits: None,

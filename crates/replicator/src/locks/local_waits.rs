@@ -56,12 +56,13 @@ pub async fn answer_manager(shared: Arc<Shared>) -> Result<(), Failure> {
         if let Some(probe) = probe {
             let waits =
                 lasting_waits(pids.unwrap_or_default().as_chunks().0, shared.locks.worker_waits());
+            let jobs = shared.locks.job_waits();
             shared.locks.with(|proxy| {
                 // A lane holds its transactions' tables as one, so no search finds a cycle through those.
                 if !waits.is_empty() || proxy.duties.requests().next().is_some() {
                     proxy.refuse_waits_in_lanes();
                 }
-                proxy.report_waits(probe, &waits);
+                proxy.report_waits(probe, &waits, &jobs);
             });
         }
     }

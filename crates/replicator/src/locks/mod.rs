@@ -220,7 +220,7 @@ impl Locks {
         self.add_edge((key, Awaited::Worker(pid)))
     }
 
-    /// Likewise, for the worker on this member of the job that holds `other`.
+    /// Likewise, for the job that holds `other`.
     pub fn add_job_wait(self: &Arc<Self>, key: Key, other: Key) -> WorkerEdge {
         self.add_edge((key, Awaited::Job(other)))
     }
@@ -248,21 +248,19 @@ impl Locks {
     }
 
     fn worker_waits(&self) -> Vec<LocalWait<i32>> {
-        let edges = self.workers.lock();
-        let pid_of = |awaited| match awaited {
-            Awaited::Worker(pid) => Some(pid),
+        let of_worker = |&(key, awaited)| match awaited {
+            Awaited::Worker(worker) => Some(LocalWait::Worker { key, worker }),
             Awaited::Job(_) => None,
         };
-        let resolve = |&(key, awaited)| {
-            let of_job = || {
-                edges.iter().filter(|it| Awaited::Job(it.0) == awaited).find_map(|it| pid_of(it.1))
-            };
-            match awaited {
-                Awaited::Worker(worker) => Some(LocalWait::Worker { key, worker }),
-                Awaited::Job(_) => Some(LocalWait::Behind { key, worker: of_job()? }),
-            }
+        self.workers.lock().iter().filter_map(of_worker).collect()
+    }
+
+    fn job_waits(&self) -> Vec<(Key, Key)> {
+        let of_job = |&(key, awaited)| match awaited {
+            Awaited::Worker(_) => None,
+            Awaited::Job(other) => Some((key, other)),
         };
-        edges.iter().filter_map(resolve).collect()
+        self.workers.lock().iter().filter_map(of_job).collect()
     }
 }
 

@@ -3,6 +3,8 @@
 //! Their locks in PostgreSQL have ended with their hand-offs. They still count as users of their tables, so
 //! that a table lock waits for them and does not fail their commits.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use interlock_changes::keys;
@@ -17,8 +19,11 @@ pub struct SlowCommits(Mutex<Vec<Weak<SlowCommit>>>);
 pub struct SlowCommit {
     /// The keys that its write set shares, among which are those of its weak table locks.
     shared_keys: FxHashSet<Key>,
-    /// It changes only rows, and may take longer than a table should be closed for.
-    is_surveyed: bool,
+    /// It may take longer than a table should be closed for: it changes only rows, or a table has been closed
+    /// for it once.
+    is_surveyed: AtomicBool,
+    /// The key that it holds as `Running`, if it is a job.
+    running: Option<Key>,
     /// The ticket of the request by which it closes its own tables.
     own_request: Mutex<Option<Key>>,
 }
@@ -37,7 +42,8 @@ impl SlowCommits {
         let is_large = set.job.as_ref().is_none_or(|job| job.spool.is_some());
         let commit = Arc::new(SlowCommit {
             shared_keys: shared.map(|it| it.1.key()).collect(),
-            is_surveyed: is_large && set.fence.is_none(),
+            is_surveyed: AtomicBool::new(is_large && set.fence.is_none()),
+            running: set.job.as_ref().and_then(|it| it.running),
             own_request: Mutex::default(),
         });
         let mut all = self.0.lock();
@@ -50,9 +56,11 @@ impl SlowCommits {
     pub fn users_of(&self, request: &TableRequest) -> Users {
         let is_user = |it: Arc<SlowCommit>| {
             let mut excluded = request.tables.iter().copied().flat_map(excluded_by);
-            (it.is_surveyed || !request.is_survey)
+            let is_user = (it.is_surveyed.load(Relaxed) || !request.is_survey)
                 && *it.own_request.lock() != Some(request.ticket)
-                && excluded.any(|key| it.shared_keys.contains(&key))
+                && excluded.any(|key| it.shared_keys.contains(&key));
+            it.is_surveyed.fetch_or(is_user, Relaxed);
+            is_user
         };
         Users(
             self.0.lock().iter().filter(|it| it.upgrade().is_some_and(is_user)).cloned().collect(),
@@ -63,6 +71,11 @@ impl SlowCommits {
 pub struct Users(Vec<Weak<SlowCommit>>);
 
 impl Users {
+    /// The `Running` keys of the jobs among them that are not decided.
+    pub fn jobs(&self) -> impl Iterator<Item = Key> {
+        self.0.iter().filter_map(|it| it.upgrade()?.running)
+    }
+
     pub fn are_decided(&self) -> bool {
         self.0.iter().all(|it| it.strong_count() == 0)
     }

@@ -299,7 +299,7 @@ impl Member {
             let blocker = self.local_holder.map(|holder| self.clients[holder].pid());
             let waiters = self.clients.iter().filter(|it| it.wants_local_lock()).map(Client::pid);
             let wait = |waiter| Some(LocalWait::Backend { waiter, blocker: blocker? });
-            self.proxy.report_waits(probe, &waiters.filter_map(wait).collect::<Vec<_>>());
+            self.proxy.report_waits(probe, &waiters.filter_map(wait).collect::<Vec<_>>(), &[]);
         }
         let answers = self.proxy.take_answers();
         let has_granted = answers.iter().any(|it| matches!(it.1, LockAnswer::Granted(_)));

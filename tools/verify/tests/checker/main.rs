@@ -1,7 +1,7 @@
 //! The checker finds each anomaly when it is planted, by its right name, and nothing else.
 
-mod feed;
 mod causes;
+mod feed;
 mod modes;
 mod planted;
 mod sound;

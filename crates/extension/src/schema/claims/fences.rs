@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::holders::await_holders;
 use super::rekeying;
 use crate::capture::transaction;
+use crate::data::last_change;
 use crate::locks::missed_tables;
 use crate::locks::tables::{self, Guesses, Purpose, TableLock};
 pub use crate::locks::while_awaiting_table;
@@ -20,7 +21,7 @@ use crate::pg::backend::{Local, random};
 use crate::pg::catalog::{self, Class};
 use crate::pg::tree::Tree;
 use crate::pg::{compat, link};
-use crate::schema::record::targets::Targets;
+use crate::schema::record::targets::{ExpectedLock, Targets};
 
 /// Any of these lets a role run `LOCK TABLE` in a mode that stops writers.
 const LOCK_RIGHTS: AclMode =
@@ -230,9 +231,8 @@ pub fn confirm_locks(former: &[(Oid, Name)]) {
     let mut tables: FxHashMap<_, _> = locked.map(|it| (it.0.oid, it.name().key())).collect();
     tables.extend(former.iter().rev().map(|(table, name)| (*table, name.key())));
     tables.retain(|&table, _| !super::table_locks::has_created(table));
-    let strongest = |(table, key)| {
-        Some(TableLock { table, key, mode: catalog::strongest_lock(table)?, is_for_rows: false })
-    };
+    let strongest =
+        |(table, key)| Some(TableLock::known_as(table, key, catalog::strongest_lock(table)?));
     let mut locks: Vec<_> = tables.into_iter().filter_map(strongest).collect();
     locks.sort_unstable_by_key(|it| it.key);
     missed_tables::while_taking(&locks, || tables::lock(&locks, Purpose::Change, true));
@@ -265,16 +265,34 @@ pub fn clear_the_way_of_writers(targets: &[Oid], mode: u32) {
     raise(&tables, true);
 }
 
-/// Has every member hold the locks that a statement will probably take, and then fences those tables.
-pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
+/// Has every member hold the locks that a statement will probably take, and then fences those tables. As in
+/// PostgreSQL, it looks its names up again if the schema has changed while it waited.
+pub fn clear_the_way(tree: Tree) -> Foothold {
     let _guesses = Guesses::begin();
     tables::lock(&missed_tables::of(tree), Purpose::Guess, true);
+    let (mut has_waited, mut expected_before) = (false, None);
+    loop {
+        let (seen, targets) = (super::settled_position(), Targets::of(tree));
+        let expected = targets.expected_locks(tree);
+        if expected_before.as_ref() == Some(&expected) {
+            break;
+        }
+        has_waited |= lock_expected(tree, &targets, &expected);
+        if last_change::of_schema() <= seen {
+            break;
+        }
+        expected_before = Some(expected);
+    }
+    Foothold { _guesses, has_waited }
+}
+
+/// Returns whether it had to wait.
+fn lock_expected(tree: Tree, targets: &Targets, expected: &[ExpectedLock]) -> bool {
     guess_sequences(tree, targets);
     fence_sequences_to_drop(tree, targets);
-    let expected = targets.expected_locks(tree);
     let by_name = tree.get::<pg_sys::LockStmt>();
     if expected.is_empty() || is_read_only() && by_name.is_none() {
-        return Foothold { _guesses, has_waited: false };
+        return false;
     }
     let tables = lockable(expected.iter().map(|it| it.table), rights_for(tree, targets));
     let mut modes: FxHashMap<_, _> = expected.iter().map(|it| (it.table, it.mode)).collect();
@@ -296,7 +314,7 @@ pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
     }
     // The statement's own functions and triggers may read rows once it has its locks.
     let _ = transaction::snapshot::advance();
-    Foothold { _guesses, has_waited }
+    has_waited
 }
 
 /// Has every member hold the sequences that the statement names and its user owns. They get no fence yet.

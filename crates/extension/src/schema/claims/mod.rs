@@ -291,8 +291,8 @@ fn claim_all_locked() {
 /// commits. Until now they could draw, as on PostgreSQL.
 fn await_drawers(stopped: &[Stopped]) {
     let lock = |Stopped { table, name, .. }: &Stopped| {
-        let sequence = Class::of(*table).filter(|it| it.is(pg_sys::RELKIND_SEQUENCE))?;
-        Some(TableLock { key: name.key(), ..TableLock::on(&sequence, pg_sys::ShareLock) })
+        Class::of(*table).filter(|it| it.is(pg_sys::RELKIND_SEQUENCE))?;
+        Some(TableLock::known_as(*table, name.key(), pg_sys::ShareLock))
     };
     // The other members know each by its first name.
     let mut seen = FxHashSet::default();

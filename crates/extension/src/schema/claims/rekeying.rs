@@ -24,7 +24,7 @@ pub fn before_new_values(tables: &[Class], former: impl Fn(&Name) -> Option<Name
         |it: &&Class| !it.is(pg_sys::RELKIND_SEQUENCE) && !table_locks::has_created(it.0.oid);
     let lock = |table: &Class| match former(&table.name()) {
         Some(name) => {
-            Some(TableLock { key: name.key(), ..TableLock::on(table, pg_sys::AccessExclusiveLock) })
+            Some(TableLock::known_as(table.0.oid, name.key(), pg_sys::AccessExclusiveLock))
         }
         // A row gets its values before it is routed to a partition.
         None => (!table.is(pg_sys::RELKIND_VIEW)).then(|| TableLock::on(table, ROWS_LOCK)),
@@ -41,7 +41,7 @@ pub fn lock_rows<'a>(tables: impl Iterator<Item = &'a Class>, purpose: Purpose) 
 }
 
 fn lock_on_rows(table: &Class) -> TableLock {
-    TableLock { is_for_rows: true, ..TableLock::on(table, ROWS_LOCK) }
+    TableLock::on(table, ROWS_LOCK).for_rows()
 }
 
 pub fn has_locked_rows(table: &Class) -> bool {

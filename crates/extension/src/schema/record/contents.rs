@@ -61,7 +61,7 @@ pub fn lock(utility: &Utility) {
         }
         return weak_locks::note(&locked_by(tree, mode), mode);
     }
-    let _foothold = fences::clear_the_way(tree, &Targets::of(tree));
+    let _foothold = fences::clear_the_way(tree);
     utility.run();
     fences::after_statement();
     let locked = catalog::locked_against_writers();
@@ -123,7 +123,7 @@ fn run_watched(utility: &Utility) -> Effects {
 
 pub fn truncate(utility: &Utility) {
     let tree = Tree(utility.node());
-    let _foothold = fences::clear_the_way(tree, &Targets::of(tree));
+    let _foothold = fences::clear_the_way(tree);
     let truncated = run_watched(utility).truncated;
     let is_system = refusals::is_system();
     if let Some(own) = truncated.iter().filter(|&&it| is_system(it)).find_map(|&it| Class::of(it)) {

@@ -67,7 +67,7 @@ pub fn define(utility: &Utility) {
     let is_exempt = is_temporary || targets::creates_temporary(original) || login_of.is_some();
     let has_waited = !is_exempt && footprint::wait_for_related(&source, original, &guess.relations);
     sequences::before_change(guess.relations.iter().copied());
-    let foothold = fences::clear_the_way(original, &guess);
+    let foothold = fences::clear_the_way(original);
     if reads_by_snapshot && (has_waited || foothold.has_waited) && !snapshot::advance() {
         // It would lose at its commit, after a rewrite that may take long.
         claims::lose_to_schema_change();

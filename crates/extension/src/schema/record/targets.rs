@@ -19,7 +19,7 @@ pub struct Targets {
 }
 
 /// A lock against writers that a statement will probably take.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct ExpectedLock {
     pub table: Oid,
     pub mode: u32,

@@ -1,0 +1,28 @@
+# Waits that the search for deadlocks does not see hang migrations, and their tables' sales
+
+**State:** mended
+
+**Found by** `ddl::schema_fuzz`, which [hung in 16 of 243 runs](../search-at-c3616d4c.md#a-hang-of-the-schema-fuzzer) with 20 copies at once. An independent review found the causes.
+
+**How it showed.** With no fault, a table took no write on any member until the clients left. The logs named a fence, which was the wrong guess: a stuck migration merely holds one.
+
+**Causes.**
+
+- **A** (11 of 13 hangs). Migration 1 holds a lock on the schema and wants a table. Migration 2 has read that table and wants that lock. The survey found the cycle, but its victim was run again and was back before
+  the table was closed. The wait for a closed table's users was no edge, "since it is soon given up". But it doubles at each try: 0.2, 0.3, 0.7, 1.6, 3.2, 6.4 and 12.8 s were measured.
+- **B** (2 of 13). An index build [did not borrow its own lock](table-lock-behind-a-swap-deadlocks.md) behind a swap, and queued behind writers who waited for that lock. No place in the queue of a closed table was an edge.
+- **C** (by reading, then shown). A table lock waited for a job through a stand-in that had no edge to that job, whose worker waited for the lock's owner.
+
+**Fix.**
+
+- The wait for a closed table's users is an edge.
+- A queue's order is left out only for the modes that the deputy keeps out.
+- Each request has its own stand-in for undecided commits, with an edge to a stand-in for each job among them. A commit that a table has been closed for once is also waited for by later surveys.
+- A cycle that exists only because a table is being closed has no victim. The closer opens the table and surveys again, where a true deadlock is still one.
+
+**Tests.** `ddl::deadlocks`, and `deadlock::tests` in `crates/locks`.
+
+**Cost.** A report has one more edge for each user of a closed table. No message or format changes.
+
+**Tried and rejected.** A trial added the three edges, and had the closer raise any deadlock that it met. With the test's generator that took 13 hangs in 1,592 runs to none in 1,528. But by reading it makes two kinds of false deadlock.
+One stand-in served all requests, so each seemed to wait for the others' jobs. And a seller who waits for a closed table, while a user of that table waits for the seller, would be a victim. PostgreSQL only reorders its queue there.
