@@ -20,9 +20,20 @@
 - Each request has its own stand-in for undecided commits, with an edge to a stand-in for each job among them. A commit that a table has been closed for once is also waited for by later surveys.
 - A cycle that exists only because a table is being closed has no victim. The closer opens the table and surveys again, where a true deadlock is still one.
 
-**Tests.** `ddl::deadlocks`, and `deadlock::tests` in `crates/locks`.
+**The other waits.** The rule is that a wait is an edge, or ends by a constant deadline. [The lock manager's README](../../crates/locks/README.md#every-wait-is-an-edge-or-ends-by-a-constant-deadline) settles each. Three more broke it, by reading. None was seen to hang.
+
+- A job behind another had an edge only while that one had a worker on its member. The other job now has a stand-in.
+- A report was cut off at 16,384 edges. It is now whole, and is left out only while the channel's window is full.
+- A grant or a write set behind a reservation gave up only if that job's own worker waited for a reader. A worker behind an older job that waits for one now votes so too.
+  This has no test: claims keep two trials from meeting in every story that we could think of. An edge from the grant to the job was rejected, since it would race with the vote for who fails.
+
+The wait for a verdict (`AwaitVerdict`) needed nothing, since it is a wait for the log alone.
+
+**Tests.** `ddl::deadlocks`, and `deadlock::tests` and `proxy::tests::a_report_is_whole_and_has_the_jobs_that_have_no_worker_here` in `crates/locks`.
 
 **Cost.** A report has one more edge for each user of a closed table. No message or format changes.
 
 **Tried and rejected.** A trial added the three edges, and had the closer raise any deadlock that it met. With the test's generator that took 13 hangs in 1,592 runs to none in 1,528. But by reading it makes two kinds of false deadlock.
 One stand-in served all requests, so each seemed to wait for the others' jobs. And a seller who waits for a closed table, while a user of that table waits for the seller, would be a victim. PostgreSQL only reorders its queue there.
+
+A net was left out, which would fail the youngest migration once a table had been closed for 10 s. It would hide the next missing edge, and fail a migration that merely waits for a long job.

@@ -668,6 +668,25 @@ mod tests {
     }
 
     #[test]
+    fn a_report_is_whole_and_has_the_jobs_that_have_no_worker_here() {
+        let (mut proxy, mut manager) =
+            (Proxy::<()>::new(MemberId(1), 1), Channel::<ToProxy>::default());
+        let waits = (1..=20_000).map(|waiter| LocalWait::Backend { waiter, blocker: waiter + 1 });
+        let (waits, [job, other]) = (waits.collect::<Vec<_>>(), [2, 4].map(Key::from_hash));
+        proxy.report_waits(1, &waits, &[(job, other)]);
+        let mut heard = Vec::new();
+        while let Some(packet) = proxy.channel.next_packet() {
+            for message in manager.receive(packet) {
+                let ToManager::Waits(1, part) = message else { panic!("{message:?}") };
+                heard.extend(part);
+            }
+            manager.next_packet().map(|it| proxy.channel.receive(it));
+        }
+        let (worker, tie) = stand_in_for_job(other);
+        assert_eq!(heard[waits.len()..], [tie, LocalWait::Behind { key: job, worker }]);
+    }
+
+    #[test]
     fn a_member_that_lags_gives_up_a_lock_on_all_rows_of_a_table() {
         let (mut proxy, ..) = holding(LockMode::TableExclusive);
         proxy.give_up_row_locks();

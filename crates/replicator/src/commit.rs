@@ -9,6 +9,7 @@ use interlock_writeset::{Verdict, WriteSet, codec};
 use crate::command::Command;
 use crate::error::CommitError;
 use crate::history::{self, Listings};
+use crate::job_waits::Bound;
 use crate::locks::KeptLocks;
 use crate::locks::hand_offs::Undecided;
 use crate::locks::missed_locks::NOBODY;
@@ -170,13 +171,14 @@ impl Replicator {
 
     /// Waits a while for the end of the fence or the job that a write set was turned away by.
     async fn hold_back(&self, verdict: Verdict) {
-        let cleared = async {
-            match verdict {
-                Verdict::Fenced { fence, .. } => resubmission::fall_of(&self.shared, fence).await,
-                Verdict::Reserved { job, .. } => self.shared.job_ended(job).await,
-                _ => {}
+        match verdict {
+            Verdict::Fenced { fence, .. } => {
+                resubmission::fall_of(&self.shared, fence, FENCE_PATIENCE).await;
             }
-        };
-        let _ = tokio::time::timeout(FENCE_PATIENCE, cleared).await;
+            Verdict::Reserved { job, .. } => {
+                self.shared.job_ended(job, Bound::Deadline(FENCE_PATIENCE)).await;
+            }
+            _ => {}
+        }
     }
 }

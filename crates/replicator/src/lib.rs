@@ -25,6 +25,7 @@ mod flow;
 mod format;
 mod guards;
 mod history;
+mod job_waits;
 mod jobs;
 mod locks;
 pub mod memory;

@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use interlock_writeset::{FenceId, JobId, Position, Verdict, WriteSet, codec};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use crate::commit::Manner;
 use crate::history::{self, Listings};
+use crate::job_waits::Bound;
 use crate::state::Shared;
 use crate::{CommitError, KeptLocks, Replicator, Undecided, Writes, decode};
 
@@ -21,9 +22,10 @@ pub fn may_follow(verdict: Verdict) -> bool {
     matches!(verdict, Verdict::Fenced { .. } | Verdict::Reserved { .. } | Verdict::SnapshotTooOld)
 }
 
-pub async fn fall_of(shared: &Shared, fence: FenceId) {
+/// Returns whether the fence has fallen in time. The search for deadlocks knows no fences, so it takes a deadline.
+pub async fn fall_of(shared: &Shared, fence: FenceId, patience: Duration) -> bool {
     let mut fences = shared.fences.subscribe();
-    let _ = fences.wait_for(|active| active.iter().all(|it| it.0 != fence)).await;
+    timeout(patience, fences.wait_for(|active| active.iter().all(|it| it.0 != fence))).await.is_ok()
 }
 
 impl Replicator {
@@ -48,7 +50,8 @@ impl Replicator {
             match verdict {
                 Verdict::Fenced { fence, .. } => {
                     let since = if takes_locks { Instant::now() } else { first_refused_at };
-                    if timeout_at(since + FENCE_WAIT_MAX, fall_of(shared, fence)).await.is_err() {
+                    if !fall_of(shared, fence, FENCE_WAIT_MAX.saturating_sub(since.elapsed())).await
+                    {
                         return Ok(verdict);
                     }
                 }
@@ -85,11 +88,8 @@ async fn await_job(shared: &Shared, job: JobId, is_harmless: bool) -> Result<boo
     if !is_harmless && is_escalated.flatten() == Some(false) {
         return Ok(false);
     }
-    let mut jobs = shared.jobs.subscribe();
-    let is_over =
-        jobs.wait_for(|open| open.iter().all(|it| it.id() != job || it.waits_for_reader()));
     tokio::select! {
-        open = is_over => Ok(open.is_ok_and(|open| open.iter().all(|it| it.id() != job))),
+        has_ended = shared.job_ended(job, Bound::ReaderVote) => Ok(has_ended),
         standing = shared.out_of_service() => Err(CommitError::Refused(standing)),
     }
 }

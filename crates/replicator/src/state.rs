@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use interlock_certifier::Fence;
 use interlock_peer::{BusyPoll, Index, Peer, PeerStatus};
-use interlock_writeset::{FenceId, JobId, MemberId, Position, Registration, Timeline, codec};
+use interlock_writeset::{FenceId, MemberId, Position, Registration, Timeline, codec};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -377,10 +377,6 @@ impl Shared {
         if *self.jobs.borrow() != open {
             self.jobs.send_replace(open.to_vec());
         }
-    }
-
-    pub async fn job_ended(&self, job: JobId) {
-        let _ = self.jobs.subscribe().wait_for(|open| open.iter().all(|it| it.id() != job)).await;
     }
 
     /// Which members serve, as far as this one knows. It counts itself as online.

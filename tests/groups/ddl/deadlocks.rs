@@ -120,3 +120,24 @@ fn a_lock_follows_its_name_to_another_table() {
     }
     group.assert_identical();
 }
+
+#[test]
+fn a_sale_waits_for_a_change_of_an_index_or_of_a_composite_type() {
+    let group = start();
+    group.run("CREATE TYPE place AS (coach int); ALTER TABLE train ADD first_seat place");
+    let changes = [
+        "ALTER INDEX by_stop SET (fastupdate = off)",
+        "ALTER INDEX by_stop RESET (fastupdate)",
+        "ALTER TYPE place RENAME ATTRIBUTE coach TO car",
+        "ALTER TYPE place RENAME ATTRIBUTE car TO coach",
+        "ALTER TYPE place RENAME TO spot",
+        "ALTER TYPE spot RENAME TO place",
+    ];
+    for (change, member) in changes.into_iter().zip([1, 2].into_iter().cycle()) {
+        let (migration, seller) = (begun(&group, 1, change), group.synchronized(member));
+        let sale = blocked(&group, &seller, "INSERT INTO train VALUES ('{1}', ROW(1))");
+        migration.run("COMMIT");
+        sale.wait().unwrap_or_else(|error| panic!("behind {change}: {error:?}"));
+    }
+    group.assert_identical();
+}

@@ -5,7 +5,6 @@ mod disks;
 mod gateway;
 mod hangs;
 mod local_numbers;
-mod migrations;
 mod modes;
 mod read_committed;
 mod recovery;

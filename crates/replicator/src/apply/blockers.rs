@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use super::schedule::Batch;
+use crate::jobs::Job;
 use crate::postgres::Connection;
 use crate::state::Shared;
 use crate::{Failure, SlowApplier, end_backend, signal_backend};
@@ -129,6 +130,13 @@ impl Blockers {
         true
     }
 
+    /// Whether `pid` works for a job that goes before this precedence, and waits for a reader on any member.
+    fn is_behind_reader(&self, pid: i32, before: Precedence) -> bool {
+        let its = self.workers.lock().get(&pid).map(|it| it.precedence).filter(|&it| it < before);
+        let is_its = |job: &&Job| its == Some(Precedence::Trial(job.source.prepared_at));
+        self.shared.jobs.borrow().iter().find(is_its).is_some_and(Job::waits_for_reader)
+    }
+
     /// Whether any backend waits for a table that `holder` has locked.
     pub async fn is_waited_for(&self, holder: i32) -> Result<bool, Failure> {
         let query = format!(
@@ -140,7 +148,8 @@ impl Blockers {
     }
 
     /// Looks for backends that `waiter` waits for, and moves against each. One that holds only a
-    /// brief lock, as to extend a table, is left alone. Returns whether it waits for readers.
+    /// brief lock, as to extend a table, is left alone. Returns whether it waits for readers, itself or through
+    /// an older job.
     pub async fn clear_way(
         &self,
         waiter: i32,
@@ -154,12 +163,12 @@ impl Blockers {
             let applier = SlowApplier { pid: waiter, blocked_by: pids.clone() };
             self.shared.slow_appliers.lock().note(self.shared.now(), applier);
         }
+        let mut has_readers = pids.iter().any(|&pid| self.is_behind_reader(pid, precedence));
         pids.retain(|&pid| pid > 0 && pid != waiter && !self.overrule_worker(pid, precedence));
-        let mut has_readers = false;
         if precedence != Precedence::Commit && !pids.is_empty() {
             let writers: Vec<i32> = self.control.lock().await.column(&writers_sql(waiter)).await?;
             pids.retain(|pid| !self.appliers.contains(pid));
-            has_readers = pids.extract_if(.., |pid| !writers.contains(pid)).count() > 0;
+            has_readers |= pids.extract_if(.., |pid| !writers.contains(pid)).count() > 0;
         }
 
         let now = Instant::now();

@@ -13,7 +13,7 @@ use super::vacuum::reclaim;
 use super::{Job, JobCommand, JobError, Prepare, Sender};
 use crate::command::{Command, Reply};
 use crate::history::{self, Listings, REVALIDATIONS_MAX};
-use crate::locks::WorkerEdge;
+use crate::job_waits::Bound;
 use crate::locks::screening::Backoff;
 use crate::locks::slow_commits::SlowCommit;
 use crate::resubmission::{FENCE_WAIT_MAX, fall_of};
@@ -86,18 +86,18 @@ pub async fn run(
             Verdict::SnapshotTooOld if revalidations < REVALIDATIONS_MAX => revalidations += 1,
             Verdict::Unscreened => backoff.wait().await,
             verdict @ Verdict::Fenced { fence, .. } if set.fence.is_none() => {
-                let has_fallen = async {
-                    Ok(tokio::time::timeout(FENCE_WAIT_MAX, fall_of(shared, fence)).await.is_ok())
-                };
+                let has_fallen = async { Ok(fall_of(shared, fence, FENCE_WAIT_MAX).await) };
                 if !unless_canceled(cancel.as_mut(), has_fallen).await? {
                     return Ok(verdict);
                 }
             }
-            Verdict::Reserved { job: other, claim } => {
+            verdict @ Verdict::Reserved { job: other, claim } => {
                 revalidations = 0;
-                let _edge = edge_to(shared, &set, other);
-                unless_canceled(cancel.as_mut(), await_end_of(shared, other, lock_timeout_ms))
-                    .await?;
+                let bound = running.map_or(Bound::ReaderVote, Bound::Edge);
+                let ended = await_end_of(shared, other, bound, lock_timeout_ms);
+                if !unless_canceled(cancel.as_mut(), ended).await? {
+                    return Ok(verdict);
+                }
                 // Nothing has fenced such a claim, so rivals that overlap would never leave a gap.
                 let claim = set.all_claims().nth(claim as usize);
                 if let Some((Position::FUTURE, claim)) = claim.filter(|_| times_turned_away > 0) {
@@ -128,12 +128,10 @@ async fn drain(
     };
     let open = shared.jobs.borrow().clone();
     let rivals: Vec<_> = open.iter().filter(is_rival).map(Job::id).collect();
-    let ended = async {
-        for rival in rivals {
-            shared.job_ended(rival).await;
-        }
-    };
-    let _ = tokio::time::timeout(patience, ended).await;
+    let deadline = shared.now() + patience;
+    for rival in rivals {
+        shared.job_ended(rival, Bound::Deadline(deadline.saturating_sub(shared.now()))).await;
+    }
     Ok(())
 }
 
@@ -184,16 +182,15 @@ async fn trials_time_out(shared: &Shared, id: JobId, timeout: Option<Duration>) 
     }
 }
 
-/// Tells the search for deadlocks that this job waits for the workers of another.
-fn edge_to(shared: &Shared, set: &WriteSet, other: JobId) -> Option<WorkerEdge> {
-    let other = shared.jobs.borrow().iter().find(|it| it.id() == other)?.spec.running?;
-    Some(shared.locks.add_job_wait(set.job.as_ref()?.running?, other))
-}
-
-async fn await_end_of(shared: &Shared, job: JobId, timeout_ms: u32) -> Result<(), CommitError> {
+async fn await_end_of(
+    shared: &Shared,
+    job: JobId,
+    bound: Bound,
+    timeout_ms: u32,
+) -> Result<bool, CommitError> {
     let timeout = tokio::time::sleep(Duration::from_millis(timeout_ms.into()));
     tokio::select! {
-        () = shared.job_ended(job) => Ok(()),
+        has_ended = shared.job_ended(job, bound) => Ok(has_ended),
         () = timeout, if timeout_ms > 0 => Err(JobError::timed_out(job).into()),
         standing = shared.out_of_service() => Err(CommitError::Refused(standing)),
     }

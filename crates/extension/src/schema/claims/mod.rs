@@ -51,6 +51,8 @@ struct Held {
     /// The same for the claims on the schema.
     checked_from: FxHashMap<Claim, Position>,
     covered: Covered,
+    /// The locked relations that [`lock_tables_behind_locks`] has looked behind.
+    looked_behind: FxHashSet<Oid>,
     /// Tables whose writers are stopped although it has not locked them, by every name they have had.
     stopped: Vec<Stopped>,
 }
@@ -100,6 +102,7 @@ pub fn claim_locked_as(created: &[Oid], former: &[(Oid, Name)]) {
     table_locks::note_created(created);
     fences::confirm_locks(former);
     let locked = catalog::locked_against_writers();
+    lock_tables_behind_locks(&locked);
     let locked = catalog::lockable(locked);
     let is_new = |table: &&Class| {
         let key = table.name().key();
@@ -305,13 +308,44 @@ fn await_drawers(stopped: &[Stopped]) {
 /// If it waited for a job's trial, the trial would be lost on every member, perhaps after its vote.
 fn stop_writers_behind_locks() {
     let locked = catalog::locked_against_writers();
-    let row_types = locked.iter().filter_map(|&it| Class::of(it)).map(|it| it.0.reltype);
+    lock_and_stop_writers_of(&tables_behind(&locked, &locked));
+}
+
+/// Has every member hold those tables from the statement on, or a sale's applier would roll the transaction back.
+/// To plan a query takes a lock on each index of its tables, so a table is held as strongly as its index.
+fn lock_tables_behind_locks(locked: &[Oid]) {
+    let is_new =
+        |&it: &Oid| !table_locks::has_created(it) && held(|held| held.looked_behind.insert(it));
+    let new: Vec<_> = locked.iter().copied().filter(is_new).collect();
+    let is_closed = |&&it: &&Oid| catalog::holds_lock(it, pg_sys::AccessExclusiveLock);
+    let indexed: FxHashSet<_> =
+        new.iter().filter(is_closed).map(|&it| catalog::table_of(it)).collect();
+    let mut tables = tables_behind(&new, locked);
+    tables.retain(|it| {
+        !it.is(pg_sys::RELKIND_SEQUENCE)
+            && !it.is(pg_sys::RELKIND_VIEW)
+            && !table_locks::has_created(it.0.oid)
+    });
+    let lock = |table: &Class| match indexed.contains(&table.0.oid) {
+        true => TableLock::on(table, pg_sys::AccessExclusiveLock),
+        false => TableLock::on(table, rekeying::ROWS_LOCK),
+    };
+    let locks: Vec<_> = tables.iter().map(lock).collect();
+    locks::missed_tables::while_taking(&locks, || tables::lock(&locks, Purpose::Guard, true));
+}
+
+/// The tables whose appliers lock one of `relations` too, but for those that are `locked` themselves.
+fn tables_behind(relations: &[Oid], locked: &[Oid]) -> Vec<Class> {
+    if relations.is_empty() {
+        return Vec::new();
+    }
+    let row_types = relations.iter().filter_map(|&it| Class::of(it)).map(|it| it.0.reltype);
     let row_types =
         row_types.filter(|&it| it != Oid::INVALID).map(|it| (pg_sys::TypeRelationId, it));
     let mut tables = targets::tables_depending_on(row_types);
-    tables.extend(locked.iter().map(|&it| catalog::table_of(it)));
+    tables.extend(relations.iter().map(|&it| catalog::table_of(it)));
     tables.retain(|it| !locked.contains(it));
-    lock_and_stop_writers_of(&catalog::replicated(tables));
+    catalog::replicated(tables)
 }
 
 /// Certifies one change apart from the running transaction, and waits until it is applied here.
@@ -339,6 +373,7 @@ pub fn on_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
             held.stopped.retain(|it| it.savepoint < savepoint);
             held.claimed.clear();
             held.checked_from.clear();
+            held.looked_behind.clear();
             held.covered = Covered::default();
         }
     });
