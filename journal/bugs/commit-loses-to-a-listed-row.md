@@ -8,14 +8,15 @@
 
 **Cause.** Such a load only lists its claims. The screen looked at the list only if the load had read tables, and no later grant waited for it, since a lock's key does not show its table.
 
-**Fix.** Every list is screened, so the load yields to an earlier holder. A request names its tables, and is granted only once no job reserves one as a whole.
-A grant that follows a list waits for that entry anyway, so the manager knows of the job by then. Three guards went: two second runs of a whole transaction, and the wait of 5 s for a vacant table.
+**Fix.** A load that takes locks [keeps them at any size](locks-stop-at-a-size.md), so it and the holder wait for each other. The lists of an optimistic load are screened, so it yields to an earlier holder.
+`13201e79` also had each request name its tables, and held its grant back while a job reserved one as a whole. The test shows a later writer waiting without that, so it was left out.
 
 | Other option | Why not |
 |---|---|
 | The load waits until its table has no other writer | One idle transaction fails it, and two loads fail each other. |
 | A Bloom filter of the listed claims | Its false matches would stop sales of other tables for 12 to 25 s. |
 
-**Test.** `ddl::bystanders::a_load_that_reserves_its_whole_table_fails_no_commit_over_one_of_its_own_rows`.
+**Test.** `ddl::bystanders::a_load_that_reserves_its_whole_table_fails_no_commit_over_one_of_its_own_rows`. As first written, it expected a load with locks to pass the holder and fail at its `COMMIT`, and so hung once that load waited.
+It now tells that story with an optimistic load, which committed over the holder until its lists were screened.
 
-**Cost.** Nine bytes for each request. The load itself still fails at its `COMMIT`, as any transaction past 131,072 locks can. On PostgreSQL one of its statements would.
+**Cost.** The leader compares an optimistic load's listed claims with its screen. That load fails at its `COMMIT`.

@@ -4,8 +4,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
-use interlock_tests::{Group, eventually, wait_until};
+use interlock_tests::{Group, Stopped, eventually, wait_until};
 
+use crate::transactions::bulk::SMALL;
 use crate::transactions::row_locks::blocked;
 
 fn start() -> Group {
@@ -176,35 +177,44 @@ fn a_load_that_reserves_its_whole_table_fails_no_commit() {
 
 #[test]
 fn a_load_that_reserves_its_whole_table_fails_no_commit_over_one_of_its_own_rows() {
-    let group = Group::start(2);
+    let group = Group::start_with(2, SMALL);
     let columns: Vec<_> = (0..64).map(|it| format!("c{it} int UNIQUE")).collect();
     group.run(&format!("CREATE TABLE seat (id int PRIMARY KEY, {})", columns.join(", ")));
-    let [loader, before, during, observer] = [1, 2, 2, 1].map(|id| group.session(id));
-    let load = |last: u32| {
-        let values = ["n"; 65].join(", ");
-        loader.run(&format!(
-            "BEGIN; INSERT INTO seat SELECT {values} FROM generate_series(1, {last}) n"
-        ));
-    };
-    before.run("BEGIN; INSERT INTO seat VALUES (66001)");
-    load(66_001);
-    loader.fails("COMMIT", "40001");
-    before.run("COMMIT");
+    group.run("CREATE TABLE till ()");
+    let [before, during, observer] = [2, 1, 1].map(|id| group.session(id));
+    let values = ["n"; 65].join(", ");
+    let load =
+        |last| format!("BEGIN; INSERT INTO seat SELECT {values} FROM generate_series(1, {last}) n");
+    for (loader, takes_locks) in [(group.session(1), true), (group.optimistic(1), false)] {
+        before.run("BEGIN; INSERT INTO seat VALUES (3001)");
+        if takes_locks {
+            loader.run(&load(3000));
+            let duplicate = blocked(&group, &loader, "INSERT INTO seat VALUES (3001)");
+            before.run("COMMIT");
+            assert_eq!(duplicate.wait().unwrap_err().code, "23505");
+            loader.run("ROLLBACK");
+        } else {
+            loader.run(&load(3001));
+            loader.fails("COMMIT", "40001");
+            before.run("COMMIT");
+        }
 
-    during.run("BEGIN; INSERT INTO seat VALUES (0); SAVEPOINT s");
-    load(66_000);
-    let commit = loader.send("COMMIT");
-    let has_job = || observer.number("SELECT count(*) FROM interlock.jobs") > 0;
-    wait_until("the load is prepared", || commit.is_answered() || has_job());
-    // The load yields if it has yet to list that row.
-    let insert = during.try_run("INSERT INTO seat VALUES (20000)");
-    assert_ne!(insert.is_ok(), commit.wait().is_ok());
-    if let Err(error) = insert {
-        assert_eq!(error.code, "23505");
-        during.run("ROLLBACK TO s");
+        during.run("BEGIN; INSERT INTO seat VALUES (0); SAVEPOINT s");
+        loader.run(&load(3000));
+        // The load stays open, since the trial on member 2 cannot begin before this commit is applied there.
+        let appliers = Stopped::appliers(&group, &[2]);
+        observer.run("INSERT INTO till DEFAULT VALUES");
+        let commit = loader.send("COMMIT");
+        let ready = "SELECT count(*) FROM interlock.jobs WHERE state = 'ready'";
+        wait_until("the load has listed all its rows", || observer.number(ready) > 0);
+        let duplicate = blocked(&group, &during, "INSERT INTO seat VALUES (1000)");
+        drop(appliers);
+        commit.wait().unwrap();
+        assert_eq!(duplicate.wait().unwrap_err().code, "23505");
+        during.run("ROLLBACK TO s; COMMIT");
+        assert_eq!(observer.number("SELECT count(*) FROM seat WHERE id IN (0, 1000, 3001)"), 3);
+        observer.run("TRUNCATE seat");
     }
-    during.run("COMMIT");
-    assert_eq!(observer.number("SELECT count(*) FROM seat WHERE id IN (0, 20000, 66001)"), 3);
 }
 
 const SEATS: &str =

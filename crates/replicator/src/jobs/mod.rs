@@ -45,7 +45,7 @@ pub enum JobCommand<'a> {
     Abort(JobError),
     /// Some of its bulk claims, in the order of their keys.
     Reserve(Vec<Claim>),
-    /// Some of its claims in the tables that it reserved as a whole. They bear on no verdict.
+    /// Some of its claims in the tables that it reserved as a whole. Only screening judges them.
     List(Vec<Claim>),
     /// A fragment of its changes. A proposal can be in the log twice, so they are numbered from 0.
     Changes {
@@ -75,7 +75,10 @@ struct Sender {
 
 impl Sender {
     fn address(self, command: JobCommand<'_>) -> Command<'_> {
-        let makes_claims = matches!(command, JobCommand::Prepare(_) | JobCommand::Reserve(_));
+        let makes_claims = matches!(
+            command,
+            JobCommand::Prepare(_) | JobCommand::Reserve(_) | JobCommand::List(_)
+        );
         match self.writes {
             Writes::Unlocked if makes_claims => Command::UnlockedJob(self.job, self.owner, command),
             _ => Command::Job(self.job, command),

@@ -65,7 +65,7 @@ fn unlocked(command: u32, bytes: &[u8]) -> Option<Unlocked> {
     let write_set = match decoded {
         Command::UnlockedWrite(write_set) => write_set,
         Command::UnlockedJob(.., JobCommand::Prepare(prepare)) => prepare.write_set,
-        Command::UnlockedJob(_, owner, JobCommand::Reserve(claims)) => {
+        Command::UnlockedJob(_, owner, JobCommand::Reserve(claims) | JobCommand::List(claims)) => {
             return Some(Unlocked { command, owner, claims });
         }
         _ => return None,
