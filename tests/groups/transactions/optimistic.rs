@@ -201,7 +201,7 @@ fn every_way_to_run_a_statement_gets_the_same_bytes() {
     let Stage { group, .. } = Stage::new(true, &[]);
     // A session that keeps its backend gets no lane.
     let mut ordinary = Raw::connect(&group.url(1));
-    ordinary.query("PREPARE pin AS SELECT");
+    ordinary.query("SELECT pg_advisory_lock(1)");
     (0..1000).for_each(|_| drop(run(&mut ordinary, READ)));
     assert_eq!(lane_statements(&group), 0);
     let mut clients = [Raw::connect(&group.url(1)), ordinary];

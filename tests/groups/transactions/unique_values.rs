@@ -103,12 +103,17 @@ fn an_update_commits_beside_the_open_insert_of_another_value_under_an_unknown_co
 
 #[test]
 fn the_victim_of_a_deadlock_is_a_statement_and_not_the_commit_that_closes_it() {
-    play("id int PRIMARY KEY, code tsvector UNIQUE", |group, ann, bob| {
-        ann.run("UPDATE seat SET n = 1 WHERE id = 1");
-        bob.run("INSERT INTO seat VALUES (3, '3')");
-        let query = send(group, bob, "SELECT FROM seat WHERE id = 1 FOR UPDATE");
+    play(&format!("id int PRIMARY KEY, code int {DEFERRED}"), |group, ann, bob| {
+        // PostgreSQL's victim depends on a timer.
+        let Some(group) = group else {
+            return [ann, bob].iter().for_each(|it| drop(it.run("END")));
+        };
+        bob.run("INSERT INTO seat VALUES (3, 3)");
+        ann.run("UPDATE seat SET n = 1 WHERE id = 1; INSERT INTO seat VALUES (4, 3)");
+        let query = blocked(group, bob, "SELECT FROM seat WHERE id = 1 FOR UPDATE");
         ann.run("COMMIT");
-        assert_eq!(query.wait().is_err_and(|it| it.code == "40P01"), group.is_some());
+        assert_eq!(query.wait().unwrap_err().code, "40P01");
         bob.run("ROLLBACK");
+        assert_eq!(bob.run("SELECT id FROM seat WHERE code = 3"), ["4"]);
     });
 }
