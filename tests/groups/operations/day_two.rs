@@ -34,11 +34,14 @@ fn the_log_has_refused_logins_and_the_servers_warnings_but_not_a_clients() {
     let group = Group::start_with(1, &settings);
     group.run("DO $$BEGIN RAISE WARNING 'card 4111'; END$$");
     assert!(Session::connect(&group.url_as(1, "two%0Alines", "wrong")).is_err());
+    assert!(Session::connect(&format!("{}%0Aother", group.url(1))).is_err());
     group.superuser(1).run("SELECT pg_switch_wal()");
     wait_until("the archiver warns", || group.log(1).contains("failed too many times"));
     let log = group.log(1);
+    let lines = Vec::from_iter(log.lines().filter(|line| line.contains("two\\nlines")));
+    assert!(matches!(lines[..], [line] if line.contains("from 127.0.0.1")), "{lines:?}");
     let line = log.lines().find(|line| line.contains("refused a login")).unwrap();
-    assert!(line.contains("address=127.0.0.1:") && line.contains("two\\nlines"), "{line}");
+    assert!(line.contains("address=127.0.0.1:") && line.contains("\\nother"), "{line}");
     assert!(!log.contains("card 4111"));
 }
 

@@ -8,7 +8,7 @@ use std::process::Command;
 
 use interlock_member::Config;
 use interlock_tests::{
-    Group, Machine, MemberId, Output, State, eventually, interlock, run, scratch_dir,
+    Group, Machine, MemberId, Output, Session, State, eventually, interlock, run, scratch_dir,
 };
 use tempfile::TempDir;
 
@@ -373,6 +373,16 @@ fn a_database_is_migrated_whatever_its_owners_have_changed() {
     assert_eq!(session.run(owners), ["10"]);
     assert_eq!(session.run("SELECT extname FROM pg_extension"), ["interlock"]);
     session.run("SELECT interlock.keys_to_mend(); TABLE interlock.members; TABLE pg_stat_activity");
+}
+
+#[test]
+fn a_maintenance_database_takes_logins_though_the_first_role_is_no_superuser() {
+    let machine = start(
+        "CREATE ROLE dba SUPERUSER LOGIN PASSWORD 'secret';
+         ALTER ROLE CURRENT_USER NOSUPERUSER NOLOGIN",
+    );
+    let url = machine.url("secret").replace("/interlock", "/template1");
+    assert_eq!(Session::connect(&url).unwrap().value("SELECT current_database()"), "template1");
 }
 
 #[test]

@@ -59,8 +59,7 @@ pub fn found_on_archive(
         tracing::info!("replaying the WAL");
         recover(postgres, dir)?;
         apply_rest(postgres, &config.database, &plan)?;
-        let settings = SourceSettings::of_backup(&dir.path(INCOMING));
-        adopt(config, postgres, source, |_| Ok((settings, Vec::new())))
+        adopt(config, postgres, source, |_| Ok((SourceSettings::none(), Vec::new())))
     })?;
     let describe = |it: &RecordedCommit| format!("position {}, at {}", it.position, time_of(it));
     let kept = format!(

@@ -150,9 +150,14 @@ impl SourceSettings {
         settings
     }
 
+    /// For a source that is known to bring no settings, as an archive brings none.
+    pub fn none() -> Self {
+        Self { has_main_file: true, ..Self::default() }
+    }
+
     /// Those that a member has noted in its backup. It never ran by the other files there.
     pub fn of_backup(source: &Path) -> Self {
-        let mut settings = Self { has_main_file: true, ..Self::default() };
+        let mut settings = Self::none();
         settings.read_if_present(&source.join(AUTO_CONF), 0);
         settings
     }
