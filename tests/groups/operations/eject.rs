@@ -298,7 +298,7 @@ fn a_database_that_was_adopted_comes_back_as_it_was() {
     let member = Session::connect(&format!("postgresql://plain:secret@{place}/interlock")).unwrap();
     member.run(SALE);
     member.run("SELECT * FROM locker, drawn, draw(); SELECT * FROM busy");
-    // That gives a maintenance database our objects, which the member's role then owns.
+    // That gives a maintenance database our objects, which the member's role makes.
     Session::connect(&format!("postgresql://plain:secret@{place}/postgres")).unwrap();
     machine.end(nix::sys::signal::Signal::SIGTERM);
 

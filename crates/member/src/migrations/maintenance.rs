@@ -32,6 +32,15 @@ const STATE: &str = "
 
 const BEGIN: &str = "BEGIN; SET LOCAL session_replication_role = replica;\n";
 
+/// In an import the member's role is not role 10, which may be no superuser. That one gets the functions
+/// that stand in for PostgreSQL's, and no record of ownership stays under an OID that has moved.
+const HAND_OVER: &str = "
+    UPDATE pg_proc SET proowner = 10 WHERE pronamespace = 'pg_catalog'::regnamespace AND proowner <> 10
+      AND probin = 'interlock';
+    DELETE FROM pg_shdepend USING pg_database d
+    WHERE (dbid, classid, deptype) = (d.oid, 'pg_proc'::regclass, 'o') AND datname = current_database()
+      AND (objid, refobjid) NOT IN (SELECT oid, proowner FROM pg_proc);";
+
 /// Returns what the gateway asks about logins to other databases than the group's.
 pub fn for_gateway(postgres: &Postgres) -> OtherDatabases {
     let (postgres, runtime) = (Arc::new(Mutex::new(postgres.clone())), Handle::current());
@@ -64,7 +73,7 @@ async fn open(postgres: &Postgres, names: &[&'static str], role: u32) -> Result<
         (true, _) => {}
         (false, true) => return Ok(OtherDatabase::Unfit),
         (false, false) => {
-            let first = [BEGIN, super::EXTENSION_SQL].concat();
+            let first = [BEGIN, super::EXTENSION_SQL, HAND_OVER].concat();
             client.batch_execute(&first).await.map_err(failed(&action))?;
             let format = super::format_of(&client).await?;
             super::migrate(&client, format, FORMAT_ROLLING).await.map_err(failed(&action))?;

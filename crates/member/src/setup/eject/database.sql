@@ -13,10 +13,6 @@ BEGIN
     LOOP
         EXECUTE command;
     END LOOP;
-    -- In an imported cluster, the member's role has replaced the functions of the maintenance databases.
-    IF to_regrole('interlock_system')::oid <> 10 THEN
-        EXECUTE format('REASSIGN OWNED BY interlock_system TO %s', 10::regrole);
-    END IF;
     -- Without pg_cron, a user's table may have that name.
     IF EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass
                AND objid = to_regclass('cron.interlock_firing') AND deptype = 'e') THEN
