@@ -20,6 +20,7 @@ mod new_partitions;
 mod objects;
 pub mod online;
 mod pg_cron;
+mod refills;
 mod rivals;
 mod roles;
 mod sabotage;

@@ -8,15 +8,13 @@ use std::rc::Rc;
 use interlock_writeset::{Claim, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::panic::ErrorReport;
-use pgrx::pg_sys::{self, Oid, SubTransactionId, TransactionId};
+use pgrx::pg_sys::{self, SubTransactionId, TransactionId};
 
 use super::{Unused, held};
-use crate::capture::transaction::{self, snapshot, start};
-use crate::data::last_change;
+use crate::capture::transaction::{self, start};
 use crate::data::table::Table;
 use crate::pg::backend::Local;
 use crate::pg::error::raise;
-use crate::pg::isolation;
 
 /// Claims that are checked by one question to the member.
 const BATCH_CLAIMS_MAX: usize = 4096;
@@ -32,27 +30,6 @@ struct Batch {
 }
 
 static UNCHECKED: Local<Option<Batch>> = Local::new(None);
-
-/// The tables that the transaction has emptied, each with whether it had used it and others had written it since its start.
-static WIPED: Local<Vec<(Oid, SubTransactionId, bool)>> = Local::new(Vec::new());
-
-pub fn note_truncation(table: Oid) {
-    // After the first, it can have seen only its own rows.
-    if WIPED.with(|all| all.iter().any(|it| it.0 == table)) {
-        return;
-    }
-    let has_missed_rows = isolation::first_writer_wins()
-        && snapshot::has_planned(table)
-        && last_change::of_rows(table) > start::position();
-    // SAFETY: a transaction is running.
-    let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
-    WIPED.with(|all| all.push((table, subtransaction, has_missed_rows)));
-}
-
-/// Whether it has emptied the table of rows that it may have read before others wrote them.
-pub fn has_wiped_newer_rows(table: &Table) -> bool {
-    WIPED.with(|all| all.iter().any(|it| it.0 == table.oid && it.2))
-}
 
 /// Raises `40001` if `writer` committed its version of a row after the start.
 pub fn check_writer(table: &Table, writer: TransactionId) {
@@ -133,14 +110,17 @@ pub fn lose(table: &Table) -> ! {
 }
 
 pub fn lose_because(detail: String) -> ! {
+    lose_with_hint(detail, "Retry the transaction.")
+}
+
+pub(super) fn lose_with_hint(detail: String, hint: &str) -> ! {
     super::note_unheard(Unused::Last);
     let message = "could not serialize access due to concurrent update";
     let report = ErrorReport::new(ERRCODE_T_R_SERIALIZATION_FAILURE, message, "interlock");
-    raise(report.set_detail(detail).set_hint("Retry the transaction."))
+    raise(report.set_detail(detail).set_hint(hint))
 }
 
 /// Forgets the claims of a statement that has failed with this subtransaction, or with the transaction if it is 0.
 pub fn roll_back_to(subtransaction: SubTransactionId) {
-    WIPED.with(|all| all.retain(|it| it.1 < subtransaction));
     UNCHECKED.with(|it| it.take_if(|it| it.subtransaction >= subtransaction));
 }

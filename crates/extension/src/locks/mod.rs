@@ -16,6 +16,7 @@ pub mod owed;
 pub mod patience;
 pub mod pings;
 mod queues;
+pub mod refills;
 pub mod subjects;
 pub mod tables;
 pub mod twins;

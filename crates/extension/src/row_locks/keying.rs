@@ -8,24 +8,10 @@ use pgrx::pg_sys::{self, Oid, Relation};
 use crate::capture::transaction::{start, statement};
 use crate::data::last_change;
 use crate::data::table::{Change, Table};
-use crate::locks::first_writer::{self, lose, lose_because};
+use crate::locks::first_writer::{self, lose_because};
 use crate::locks::tables;
 use crate::pg::{catalog, compat, isolation};
 use crate::schema::claims::has_stopped_writers_of;
-use crate::schema::claims::table_locks::renamed_at;
-
-/// Raises `40001` if a new row may be the stale copy of one that the transaction has truncated. A row key would tell whether it is,
-/// unless it has changed since.
-pub fn check_refill(table: &Table) {
-    if first_writer::has_wiped_newer_rows(table)
-        && (table.row_index().is_none()
-            || is_rekeyed_by_another(table)
-            || (has_stopped_writers_of(table.oid) || renamed_at(table.oid) > Position(0))
-                && is_rekeyed_by_itself(table))
-    {
-        lose(table);
-    }
-}
 
 /// The statement has brought in a primary key. Has it fail if claims cannot show that no rival has removed that.
 pub fn note_new_key(table: &Rc<Table>) {

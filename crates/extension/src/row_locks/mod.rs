@@ -33,5 +33,6 @@ pub fn end() {
 
 fn forget_operations(since: SubTransactionId) {
     heap::roll_back_to(since);
+    locks::refills::roll_back_to(since);
     pages::forget();
 }

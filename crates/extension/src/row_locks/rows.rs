@@ -270,7 +270,7 @@ unsafe fn begin_if(
     let table = unsafe { Table::of(relation) };
     let mut needs = NEEDS.with(Option::take).unwrap_or_default();
     if operation.row().is_none() {
-        keying::check_refill(&table);
+        crate::locks::refills::check_insert(table.oid);
         late_barrier::before_insert(&table);
     }
     held::forget_some();

@@ -27,6 +27,7 @@ use self::record::{alter_table, catalog_rebuilds, contents, effects, event_trigg
 pub use self::replay::at_commit::before_commit;
 pub use self::replay::before_function;
 use self::replay::{at_commit, index_storage, order, redefined, type_oids, widened_types};
+use crate::locks::refills;
 use crate::pg::settings::{is_background, is_client, refuse_in_background};
 use crate::pg::tree::Tree;
 use crate::pg::utility::Utility;
@@ -113,16 +114,16 @@ fn run_as(kind: Kind, utility: &Utility) {
         Kind::Lock => fences::while_awaiting_table(|| contents::lock(utility)),
         Kind::Vacuum => maintenance::vacuum(utility),
         Kind::Reindex => online::reindex::run(utility),
-        Kind::Truncate => contents::truncate(utility),
+        Kind::Truncate => refills::around_schema_change(|| contents::truncate(utility)),
         Kind::CreateAs => contents::create_as(utility),
         Kind::Refresh => contents::refresh(utility),
         Kind::ConcurrentIndex => index::create_concurrently(utility),
         Kind::ConcurrentDrop => online::drop_index(utility),
         Kind::ConcurrentDetach => online::detach::run(utility),
         // PostgreSQL does not tell when it waits. No job would outlive its client either.
-        Kind::Definition => {
+        Kind::Definition => refills::around_schema_change(|| {
             fences::while_awaiting_table(|| races::as_conflicts(|| record::define(utility)))
-        }
+        }),
     }
     if locks_unseen {
         named_tables::note_locked();

@@ -152,7 +152,7 @@ pub fn truncate(utility: &Utility) {
     sequences::private::note_changed(&locked);
     claims::claim_locked(&[]);
     discards::check_in_place(&tables);
-    tables.iter().for_each(|table| crate::locks::first_writer::note_truncation(table.0.oid));
+    tables.iter().for_each(|table| crate::locks::refills::note_emptied(table.0.oid));
 }
 
 /// Has the appliers empty these tables, make the changes `between`, and put our rows back.

@@ -218,6 +218,8 @@ fn claim_against_writers(tree: Tree, targets: &Targets, effects: &Effects, trace
     claims::rekeying::claim_new_unique_columns(&effects.created);
     claims::claim_former_names(effects);
     discards::check_statement(tree, targets, effects);
+    let dropped = effects.discarded.iter().copied().filter(|&it| Class::of(it).is_none());
+    dropped.for_each(crate::locks::refills::note_emptied);
     if tree.tag() == NodeTag::T_RenameStmt {
         claims::claim_index_names(&targets.relations);
     }
