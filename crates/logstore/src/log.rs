@@ -145,6 +145,19 @@ impl Log {
         }
     }
 
+    /// Whether a log that nobody is writing goes as far as its receipt says, or nothing if that is unreadable.
+    pub fn reaches_receipt(
+        disk: &dyn Disk,
+        receipt: Box<dyn File>,
+    ) -> Result<Option<bool>, LogError> {
+        let reached = Receipt { file: receipt }.read();
+        let end = match list(disk)?.last() {
+            Some(last) => replay(disk, last.name, None)?.2,
+            None => FileOffset::default(),
+        };
+        Ok((reached != FileOffset::default()).then_some(end >= reached))
+    }
+
     /// Like [`Log::inspect`], and visits in order the entries after `after`, committed or not.
     pub fn inspect_entries(
         disk: &dyn Disk,

@@ -38,7 +38,7 @@ pub use interlock_consensus::{
 };
 pub use net::tls::Tls;
 pub use net::{Stream, caller_in};
-pub use offline::{Recovery, check_size, force_recover, found, inspect_entries};
+pub use offline::{Recovery, check_size, force_recover, found, inspect_entries, reaches_receipt};
 pub use reader::Reader;
 pub use scheduling::{Priority, make_real_time};
 pub use status::{LogFigures, PeerStatus};

@@ -116,6 +116,13 @@ pub fn inspect_entries(
     Ok(result?)
 }
 
+/// Whether the log goes as far as its receipt says, or nothing if there is no receipt to read.
+pub fn reaches_receipt(log_dir: &Path, receipt: &Path) -> Result<Option<bool>, PeerError> {
+    let Ok(receipt) = fs::File::open(receipt) else { return Ok(None) };
+    let disk = log_dir.canonicalize().and_then(|it| Directory::lock(&it)).map_err(LogError::Io)?;
+    Ok(Log::reaches_receipt(&disk, Box::new(receipt))?)
+}
+
 fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     let draft = format!("{name}.new");
     let file = disk.create(&draft)?;

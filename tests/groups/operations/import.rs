@@ -267,6 +267,7 @@ fn a_backup_from_a_build_that_imported_unchecked_is_held_to_the_rules() {
                  CREATE TABLE public.booking (route public.route) PARTITION BY HASH (route)";
     let arguments = ["--single", "-j", "-F", "-c", "exit_on_error=on", "interlock"];
     plain_postgres(&backup, "postgres", &arguments, older);
+    fs::write(backup.join("accept-copy"), "").unwrap();
     machine.init(&["--from", backup_name]).fails_with("table public.booking: cannot partition");
 }
 

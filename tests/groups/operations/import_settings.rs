@@ -382,6 +382,7 @@ fn a_restore_keeps_a_members_settings_without_its_log_and_says_if_it_lacks_them(
     fs::rename(member.join("log"), member.join("unused")).unwrap();
     for (source, note) in [(member, "timezone = 'Europe/Berlin'"), (bare, "its member's settings")]
     {
+        fs::write(source.join("accept-copy"), "").unwrap();
         let said = Machine::bare().init(&["--from", source.to_str().unwrap()]).succeeds();
         assert!(said.contains(note), "{said}");
     }

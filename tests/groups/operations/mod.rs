@@ -13,6 +13,7 @@ mod eject;
 mod haproxy;
 pub mod import;
 mod import_settings;
+mod incomplete_copies;
 mod locales;
 mod needless_losses;
 mod operator;

@@ -102,7 +102,7 @@ pub fn check() {
     }
 }
 
-pub fn lose(table: &Table) -> ! {
+fn lose(table: &Table) -> ! {
     lose_because(format!(
         "Another transaction has committed the same row of table \"{}\" since this one began.",
         table.name

@@ -10,6 +10,7 @@ use super::backup::UNFINISHED;
 use super::found::{Login, found_with};
 use super::source_settings::{AUTO_CONF, PORTABLE_TYPES, SourceSettings};
 use super::stopped_member::StoppedMember;
+use super::wholeness::{self, ACCEPTED, is_untouched_backup};
 use crate::error::{Context, Error, Result};
 use crate::migrations::EXTENSION_SQL;
 use crate::postgres::wal::CONTROL_FILE;
@@ -56,11 +57,8 @@ const LOWER_OIDS: &str = "
 
 const RESTORE_OIDS: &str = "SELECT pg_temp.swap_next_oid(next) FROM pg_temp.former_oid";
 
-/// A file by which an operator says that a copy is whole.
-const ACCEPTED: &str = "accept-copy";
-
 /// Whatever tied the copy to the server it came from.
-const TIES: [&str; 4] = ["standby.signal", AUTO_CONF, "backup_manifest", ACCEPTED];
+const TIES: [&str; 3] = ["standby.signal", AUTO_CONF, "backup_manifest"];
 
 /// Nothing if a superuser can log in. Otherwise the one that `initdb` made or, in a group's backup,
 /// a name that is free.
@@ -112,44 +110,25 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
             // A crash recovery would keep to one timeline, and so end where its primary last failed over.
             files::replace(&incoming.join("recovery.signal"), b"")?;
         }
+        files::remove(&incoming.join(ACCEPTED))?;
         dir.make_private(INCOMING)?;
         if is_untouched_backup(&incoming) {
             postgres.verify_backup().map_err(|why| refuse(&format!("it is damaged: {why}")))?;
         }
-        adopt(config, postgres, source, |is_ours| {
-            let is_backup = source.join("backup_label").exists();
-            let doubt = match &member {
-                Some(member) => (!member.is_sealed()?).then_some(
-                    "its files' sizes or times are not as its member left them, or that distrusted them",
-                ),
-                None => (is_ours && is_backup && !is_untouched_backup(source))
-                    .then_some("it has no backup_manifest"),
-            };
-            if let Some(doubt) = doubt.filter(|_| !word.exists()) {
-                return Err(refuse(&format!(
-                    "it may not be whole, since {doubt}; if you have nothing better, or know that it is, \
-                     create the file \"{}\"",
-                    word.display()
-                )));
-            }
-            let mut findings = Vec::new();
-            let settings = match &member {
-                _ if !is_ours => settings,
-                None => {
-                    let lack = "it is neither a backup nor in its data directory, so it lacks its member's \
-                                settings, such as the time zone, and any commits that were only in the log";
-                    findings.extend((!is_backup).then(|| lack.to_owned()));
-                    SourceSettings::of_backup(source)
-                }
+        adopt(config, postgres, source, |format| {
+            let (doubts, settings) = match &member {
                 Some(member) => {
-                    let applied = postgres
-                        .run_script(&config.database, "SELECT position FROM interlock.applied")?
-                        .pop();
+                    let sql = "SELECT position FROM interlock.applied";
+                    let applied = postgres.run_script(&config.database, sql)?.pop();
                     let applied = Position(applied.and_then(|it| it.parse().ok()).unwrap_or(0));
-                    findings.extend(member.compare_log(applied).map_err(refuse)?);
-                    member.settings()
+                    (member.doubts(applied)?, member.settings())
                 }
+                None => (
+                    wholeness::doubts_of_database(source, format),
+                    if format.is_some() { SourceSettings::of_backup(source) } else { settings },
+                ),
             };
+            let mut findings = wholeness::settle(&doubts, &word).map_err(|why| refuse(&why))?;
             if is_standby {
                 findings.push("it is a standby's, and holds only what that had received".into());
             }
@@ -158,13 +137,13 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
     })
 }
 
-/// Makes the copy of `source` in `incoming` a new group's database. `examine` is told whether that was
+/// Makes the copy of `source` in `incoming` a new group's database. `examine` is told its format, if it was
 /// a group's before. It may refuse it, and otherwise gives its settings, and findings about it.
 pub(super) fn adopt(
     config: &Config,
     postgres: &Postgres,
     source: &Path,
-    examine: impl FnOnce(bool) -> Result<(SourceSettings, Vec<Finding>)>,
+    examine: impl FnOnce(Option<u32>) -> Result<(SourceSettings, Vec<Finding>)>,
 ) -> Result<Report> {
     let refuse = |why: &str| refusal(source, why);
     let incoming = postgres.dir.path(INCOMING);
@@ -182,7 +161,7 @@ pub(super) fn adopt(
     let version = run(migrations::FORMAT_SQL)?.pop();
     let format = version.as_deref().map(migrations::known_format).transpose();
     let format = format.map_err(|why| refuse(&why.to_string()))?;
-    let (settings, of_source) = examine(format.is_some())?;
+    let (settings, of_source) = examine(format)?;
     let mut findings = [survey(SURVEY)?, of_source].concat();
     settings.obstacle().map_or(Ok(()), |why| Err(refuse(&why)))?;
     // Our scripts need it, and its owner may have dropped it.
@@ -241,7 +220,7 @@ pub(super) fn require_major(config: &Config, major: Option<u32>, source: &Path) 
     Err(refusal(source, &why))
 }
 
-fn refusal(source: &Path, why: &str) -> Error {
+pub(super) fn refusal(source: &Path, why: &str) -> Error {
     Error::Refused(format!("cannot found a group on \"{}\": {why}", source.display()))
 }
 
@@ -260,12 +239,6 @@ pub(super) fn require_outside(source: &Path, data_dir: &Path) -> Result<()> {
 /// Differs from the moment at which a server starts on the directory, and after it has stopped again.
 fn server_state(dir: &Path) -> [Option<Vec<u8>>; 2] {
     ["postmaster.pid", CONTROL_FILE].map(|name| fs::read(dir.join(name)).ok())
-}
-
-/// A server that has run on a backup renames its label, and leaves a manifest that no longer fits.
-fn is_untouched_backup(dir: &Path) -> bool {
-    let has = |name| dir.join(name).exists();
-    has("backup_manifest") && (has("backup_label") || !has("backup_label.old"))
 }
 
 fn was_shut_down(dir: &Path) -> bool {

@@ -12,6 +12,7 @@ mod restore;
 mod source_settings;
 mod stopped_member;
 mod unfinished;
+mod wholeness;
 
 use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};

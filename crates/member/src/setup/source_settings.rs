@@ -165,11 +165,11 @@ impl SourceSettings {
     /// Those that a backup would have noted, by the `file` that a member has written for its PostgreSQL.
     pub fn of_member(file: &Path) -> Self {
         let mut all = Self::default();
-        let absent = Vec::from_iter((!all.read_if_present(file, 0)).then(|| file.to_owned()));
+        all.read_if_present(file, 0);
         let own = all.carried().filter(|(name, value)| !settings::is_built_in(name, value));
         let own = own.chain(all.get(PORTABLE_TYPES).map(|types| (PORTABLE_TYPES, types)));
         let values = own.map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
-        Self { values, has_main_file: true, absent, ..all }
+        Self { values, has_main_file: true, ..all }
     }
 
     pub fn get(&self, name: &str) -> Option<&str> {
