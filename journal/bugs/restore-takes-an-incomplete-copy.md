@@ -18,7 +18,9 @@
 | A backup, also of a plain server | Its manifest, and `postgresql.auto.conf` if it had one. `pg_verifybackup` passes over that file. |
 | A group's database by itself | None |
 
-**Test.** `operations::incomplete_copies`.
+A restore from an archive has pgBackRest's checksums, and checks its position. But its backups had no settings at all, so the time zone changed there too. Each now has them in an annotation.
+
+**Test.** `operations::incomplete_copies`, and `operations::archive::a_restore_keeps_the_time_zone_that_its_group_had`.
 
 **Cost.** A member whose `log` was renamed on purpose, a bare `pg`, and a backup on which a server has run now take `accept-copy`, where they got a note. Three tests that make such copies now create that file.
 

@@ -498,3 +498,15 @@ fn a_stanza_that_cannot_be_read_harms_no_other_and_an_unfinished_index_is_named(
     assert_eq!(restored.bookings().len(), 3);
     assert_eq!(status(&group, 3).backup_error, None);
 }
+
+#[test]
+fn a_restore_keeps_the_time_zone_that_its_group_had() {
+    let repository = Repository::new();
+    let group = Group::start_with(1, &["postgres.settings.timezone=Asia/Tokyo"]);
+    repository.archive(&group, 1, |_| {});
+    group.run(SCHEMA);
+    archived(&group, 1);
+    let restored = repository.restore(&group, &[]);
+    assert_eq!(restored.session.value("SHOW timezone"), "Asia/Tokyo");
+    assert!(restored.printed.contains("timezone = 'Asia/Tokyo'"), "{}", restored.printed);
+}

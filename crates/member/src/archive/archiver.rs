@@ -13,13 +13,15 @@ use jiff::Timestamp;
 use tokio::time::{sleep, timeout};
 
 use super::ArchiveStatus;
-use super::pgbackrest::{PgBackRest, StanzaInfo, control_annotation, option, outcome};
+use super::pgbackrest::{
+    PgBackRest, StanzaInfo, control_annotation, option, outcome, settings_annotation,
+};
 use super::queue::{Segments, WalQueue};
 use crate::State;
 use crate::config::{ArchiveConfig, Size};
 use crate::error::{Context, Error, Result, failed};
 use crate::member::Member;
-use crate::postgres::{PORT, SYSTEM_OPTIONS};
+use crate::postgres::{PORT, SYSTEM_OPTIONS, carried};
 use crate::storage::data_dir::PG;
 use crate::storage::files::{self, in_background};
 
@@ -265,6 +267,7 @@ impl Archiver<'_> {
         let database = self.member.dir.path(PG);
         backup.arg(format!("--type={kind}"));
         backup.arg(in_background(move || control_annotation(&database)).await?);
+        backup.arg(settings_annotation(&carried::lines_of(&self.member.config)));
         outcome(&run(backup).await?)?;
         let ended = Timestamp::now().as_second();
         while self.flush().await.is_err() {

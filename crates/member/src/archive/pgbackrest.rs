@@ -17,6 +17,9 @@ const STATUS_UNREADABLE: u32 = 99;
 /// before anything is restored, each backup has the start of that file in an annotation of this name.
 const CONTROL_ANNOTATION: &str = "pg_control";
 
+/// Each backup has its member's settings in an annotation of this name, since they lie outside the database.
+const SETTINGS_ANNOTATION: &str = "settings";
+
 /// The size of `pg_control`, and of the part of it that can be other than zeros.
 const CONTROL_BYTES: usize = 8192;
 const CONTROL_BYTES_USED: usize = 512;
@@ -56,6 +59,13 @@ pub struct BackupInfo {
     /// Only `info --set` lists these.
     #[serde(default, rename = "database-ref")]
     pub databases: Vec<Named>,
+}
+
+impl BackupInfo {
+    /// The lines of its [`settings_annotation`], unless it was taken by hand.
+    pub fn settings(&self) -> Option<Vec<u8>> {
+        hex::decode(self.annotation.get(SETTINGS_ANNOTATION)?).ok()
+    }
 }
 
 /// Where or when a backup ended.
@@ -155,6 +165,12 @@ pub fn control_annotation(database: &Path) -> Result<String> {
             return Ok(format!("--annotation={CONTROL_ANNOTATION}={}", hex::encode(control)));
         }
     }
+}
+
+/// The option that annotates a backup with these lines of a settings file.
+pub fn settings_annotation(lines: &str) -> String {
+    // The last line keeps the value from being empty, which pgBackRest does not store.
+    format!("--annotation={SETTINGS_ANNOTATION}={}", hex::encode(format!("{lines}\n")))
 }
 
 /// What a command printed if it succeeded, and otherwise its complaint, on one line.

@@ -1,6 +1,7 @@
 //! The stock PostgreSQL that a member runs: finding it, configuring it, starting its programs.
 
 mod account;
+pub mod carried;
 pub mod gaps;
 mod hangs;
 mod high_water;

@@ -8,11 +8,12 @@ use interlock_writeset::Position;
 
 use super::backup::UNFINISHED;
 use super::found::{Login, found_with};
-use super::source_settings::{AUTO_CONF, PORTABLE_TYPES, SourceSettings};
+use super::source_settings::{AUTO_CONF, SourceSettings};
 use super::stopped_member::StoppedMember;
 use super::wholeness::{self, ACCEPTED, is_untouched_backup};
 use crate::error::{Context, Error, Result};
 use crate::migrations::EXTENSION_SQL;
+use crate::postgres::carried::PORTABLE_TYPES;
 use crate::postgres::wal::CONTROL_FILE;
 use crate::postgres::{
     Installation, Postgres, locales, major_of_database, quote_literal, quote_name,

@@ -14,12 +14,13 @@ use tokio_postgres::types::PgLsn;
 
 use super::existing::{Report, adopt, require_major};
 use super::found::found_with;
-use super::source_settings::SourceSettings;
+use super::source_settings::{AUTO_CONF, SourceSettings};
 use crate::Config;
 use crate::archive::{Archive, PgBackRest, RecordedCommit, RecoveryTarget, RestorePlan, time_of};
 use crate::error::{Context, Error, Result, failed};
 use crate::postgres::{Postgres, SYSTEM_OPTIONS, is_ready, run_to_end};
 use crate::storage::data_dir::{DataDir, INCOMING, RUN};
+use crate::storage::files;
 
 /// Nothing but recovery may run on the copy, and it is flushed as a whole afterwards.
 const RECOVERY_SETTINGS: [&str; 4] =
@@ -59,7 +60,15 @@ pub fn found_on_archive(
         tracing::info!("replaying the WAL");
         recover(postgres, dir)?;
         apply_rest(postgres, &config.database, &plan)?;
-        adopt(config, postgres, source, |_| Ok((SourceSettings::none(), Vec::new())))
+        let (incoming, lines) = (dir.path(INCOMING), backup.settings());
+        let lack = lines.is_none().then(|| {
+            "its backup was not taken by a member, and lacks settings such as the time zone; add them \
+             under [postgres.settings] before the first start"
+                .to_owned()
+        });
+        files::replace(&incoming.join(AUTO_CONF), &lines.unwrap_or_default())?;
+        let settings = SourceSettings::of_backup(&incoming);
+        adopt(config, postgres, source, |_| Ok((settings, Vec::from_iter(lack))))
     })?;
     let describe = |it: &RecordedCommit| format!("position {}, at {}", it.position, time_of(it));
     let kept = format!(
@@ -92,7 +101,7 @@ fn recover(postgres: &Postgres, dir: &DataDir) -> Result<()> {
         std::thread::sleep(POLL);
     }
     let said = fs::read_to_string(&log).unwrap_or_default();
-    crate::storage::files::remove(&log)?;
+    files::remove(&log)?;
     if has_recovered && server.wait().is_ok_and(|status| status.success()) {
         return Ok(());
     }

@@ -7,54 +7,15 @@ use std::{fs, io};
 
 use crate::Config;
 use crate::error::Result;
+use crate::postgres::carried::{self, PORTABLE_TYPES, is_carried};
 use crate::postgres::{quote_literal, settings};
 use crate::storage::files;
 
 /// What `ALTER SYSTEM` writes. A group's backup has its member's settings there.
 pub const AUTO_CONF: &str = "postgresql.auto.conf";
 
-/// No database can have this setting, so a restore puts it among its founder's.
-pub const PORTABLE_TYPES: &str = "interlock.portable_types";
-
 /// As in PostgreSQL.
 const INCLUDE_DEPTH_MAX: u32 = 10;
-
-/// The settings on which a statement's result, or whether it has one, can depend.
-const CARRIED: &[&str] = &[
-    "array_nulls",
-    "backslash_quote",
-    "bytea_output",
-    "client_encoding",
-    "datestyle",
-    "default_text_search_config",
-    "default_transaction_isolation",
-    "extra_float_digits",
-    "gin_fuzzy_search_limit",
-    "idle_in_transaction_session_timeout",
-    "idle_session_timeout",
-    "interlock.consistency",
-    "interlock.local_ids",
-    "interlock.locking",
-    "interlock.optimistic",
-    "interlock.retries",
-    "interlock.trial_patience",
-    "interlock.yield_to_locks",
-    "intervalstyle",
-    "lc_monetary",
-    "lc_numeric",
-    "lc_time",
-    "lock_timeout",
-    "quote_all_identifiers",
-    "row_security",
-    "search_path",
-    "standard_conforming_strings",
-    "statement_timeout",
-    "timezone",
-    "timezone_abbreviations",
-    "transform_null_equals",
-    "xmlbinary",
-    "xmloption",
-];
 
 /// Makes `value` the database's setting `name`, unless that is the value already or the database has its
 /// own. `FROM CURRENT` quotes a list as PostgreSQL wants it.
@@ -280,23 +241,7 @@ fn settings_files(dir: &Path) -> io::Result<BTreeSet<PathBuf>> {
 
 /// Writes those of the member's own settings into its backup that a restore must carry over.
 pub fn note_in_backup(config: &Config, backup: &Path) -> Result<()> {
-    let own = settings::overrides(config);
-    let libraries = own.get("shared_preload_libraries").map(String::as_str);
-    let carried =
-        own.iter().filter(|(name, _)| is_carried(name, libraries) || *name == PORTABLE_TYPES);
-    let text: String = carried.map(|(name, value)| settings::line(name, value)).collect();
-    files::replace(&backup.join(AUTO_CONF), text.as_bytes())
-}
-
-/// Whether a setting is one of [`CARRIED`], or an application's own. That has a dot in its name, as
-/// have those of `libraries`, which a database cannot set.
-fn is_carried(name: &str, libraries: Option<&str>) -> bool {
-    let is_of_library = |prefix| {
-        let mut libraries = libraries.unwrap_or_default().split([',', '/', '"', ' ']);
-        prefix == "interlock" || libraries.any(|it| it.trim_start_matches("pg_") == prefix)
-    };
-    let prefix = name.split_once('.').map(|(prefix, _)| prefix.trim_start_matches("pg_"));
-    CARRIED.contains(&name) || prefix.is_some_and(|it| !is_of_library(it))
+    files::replace(&backup.join(AUTO_CONF), carried::lines_of(config).as_bytes())
 }
 
 /// The settings on the server's last command line.
