@@ -15,4 +15,8 @@ for the table that has the name now. A statement then works out its locks again 
 
 **Cost.** A look-up in the catalog cache for each table, and one more try behind a swap.
 
+**A first fix made a new stall.** It dropped the lock on a name whose table had gone, but its caller still queued for that name and fenced it. When a new table took the name, its writers were turned away for 3 s each,
+and the lock waited for them. The schema fuzzer hung in 1 of 200 runs, with a fence in its logs. Its generator with twelve migrating clients stalled for over 8 s in 3 of 25 courses, each in that state.
+Now a table is fenced only if it is held under that name: `ddl::deadlocks::a_lock_lets_go_of_a_name_whose_table_was_dropped_while_it_waited`.
+
 **Rejected.** Borrowing the new table's lock without asking again. The deputy finds that table only at its next look, and a lock that it takes after the borrowing is not borrowed.

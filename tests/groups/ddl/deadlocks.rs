@@ -121,6 +121,22 @@ fn a_lock_follows_its_name_to_another_table() {
     group.assert_identical();
 }
 
+/// It would otherwise queue for that name, and then fence its next table without holding it.
+#[test]
+fn a_lock_lets_go_of_a_name_whose_table_was_dropped_while_it_waited() {
+    let group = start();
+    group.run("CREATE TABLE next (seat int)");
+    let (reader, dropper) = (begun(&group, 1, "TABLE train"), begun(&group, 1, "DROP TABLE sale"));
+    let waiter = begun(&group, 2, "");
+    let lock = blocked(&group, &waiter, "LOCK sale, train");
+    dropper.run("COMMIT");
+    group.synchronized(2).run("TABLE next");
+    let renamer = begun(&group, 1, "ALTER TABLE next RENAME TO sale");
+    reader.run("COMMIT");
+    assert_eq!(lock.wait().unwrap_err().code, "42P01");
+    renamer.run("COMMIT");
+}
+
 #[test]
 fn a_sale_waits_for_a_change_of_an_index_or_of_a_composite_type() {
     let group = start();

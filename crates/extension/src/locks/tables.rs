@@ -15,6 +15,7 @@ use crate::pg::backend::{Local, pointers};
 use crate::pg::catalog::Class;
 use crate::pg::error::fail;
 use crate::pg::{commit_timer, deputy, isolation, link};
+use crate::schema::claims::settled_position;
 
 /// How long a lock's first try may keep newcomers waiting for the sake of a transaction that has not
 /// ended, or of a slow member. Each further try takes twice as long, so that the lock does not starve.
@@ -150,6 +151,11 @@ pub fn has(lock: TableLock) -> bool {
     is_held(lock, |_| true)
 }
 
+/// Like [`has`], if its table still has the name that it had.
+pub fn has_by_name(lock: TableLock) -> bool {
+    has(lock) && !lock.is_stale()
+}
+
 fn lock_everywhere(
     locks: &[TableLock],
     purpose: Purpose,
@@ -161,9 +167,10 @@ fn lock_everywhere(
     let mut is_clear = locks.iter().copied().all(has);
     let mut locks = locks.to_vec();
     loop {
-        locks = follow_names(&locks);
         has_waited |=
             !std::mem::take(&mut is_clear) && await_users(&awaited.in_the_way_of(&locks), may_wait);
+        settled_position();
+        locks = follow_names(&locks);
         let mark = held::mark();
         has_waited |= queue(&locks, may_wait);
         if hold(&locks, purpose, awaited, patience, mark) {
@@ -200,7 +207,7 @@ fn hold(
     let names_stand = |_: &Vec<u64>| {
         // Earlier holders may have worked through other connections.
         link::ask(&Ask::Synchronize);
-        crate::schema::claims::settled_position();
+        settled_position();
         !locks.iter().any(TableLock::is_stale)
     };
     let Some(requests) = close(locks, awaited, patience).filter(names_stand) else {

@@ -77,7 +77,13 @@ pub fn around_keys(keys: Vec<(Key, Oid)>) {
 fn raise(tables: &[Class], may_wait: bool) -> bool {
     let mut missing = locks_on(tables, pg_sys::ShareLock);
     missing.retain(|&it| !tables::has(it));
-    let has_waited = tables::lock(&missing, Purpose::Change, may_wait) | queue(tables, may_wait);
+    let has_waited = tables::lock(&missing, Purpose::Change, may_wait);
+    // One that has lost its name meanwhile is not held. A fence there would turn away the writers of the name's next table.
+    let is_held = |it: &&Class| {
+        locks_on(std::slice::from_ref(it), pg_sys::ShareLock).into_iter().all(tables::has_by_name)
+    };
+    let tables: Vec<_> = tables.iter().filter(is_held).copied().collect();
+    let has_waited = queue(&tables, may_wait) | has_waited;
     // A materialized view has no writers.
     let written = tables.iter().filter(|table| !table.is(pg_sys::RELKIND_MATVIEW));
     enclose(written.map(|table| (table.name().key(), Some(table.0.oid))));
