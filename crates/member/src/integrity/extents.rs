@@ -109,8 +109,7 @@ mod tests {
         for number in 0..17_000 {
             fs::hard_link(&page, database.join(format!("base/5/{number}"))).unwrap();
         }
-        let mut control = Control::default();
-        control.redo = u64::MAX;
+        let control = Control { redo: u64::MAX, ..Control::default() };
         let files = crate::integrity::inventory::watched(&database).unwrap();
         note(root.path(), &control, &files).unwrap();
         fs::write(&page, []).unwrap();
