@@ -1,6 +1,6 @@
 # A function that is falsely `IMMUTABLE` breaks its index
 
-**State:** open
+**State:** a limit
 
 **Scripts:** none
 

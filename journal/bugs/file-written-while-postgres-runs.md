@@ -1,6 +1,6 @@
 # A table's file that is written over while PostgreSQL runs is not always noticed
 
-**State:** open
+**State:** a limit
 
 **Scripts:** none.
 

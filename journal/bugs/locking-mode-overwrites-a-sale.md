@@ -1,6 +1,6 @@
 # With `interlock.locking`, a stale save overwrites a sale
 
-**State:** open
+**State:** a limit
 
 **Scripts:** none (K19, K20)
 

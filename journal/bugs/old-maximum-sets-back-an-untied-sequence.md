@@ -1,6 +1,6 @@
 # An old maximum sets back a sequence that nothing ties to its table
 
-**State:** open
+**State:** a limit
 
 **Found by** reading [the fix of K18](optimistic-setval-sells-numbers-again.md). `de37ec2` has it too, and so has PostgreSQL at REPEATABLE READ.
 

@@ -1,6 +1,6 @@
 # An optimistic write keeps nobody from its row
 
-**State:** open
+**State:** a limit
 
 **Scripts:** `optimistic-write-guards-nothing-and-a-number-is-sold-twice.py` (K21)
 

@@ -1,6 +1,6 @@
 # An operator's order gives up acknowledged commits
 
-**State:** open
+**State:** a limit
 
 **Scripts:** none (K13, K14, K69)
 

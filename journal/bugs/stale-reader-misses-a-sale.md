@@ -1,6 +1,6 @@
 # A client that accepts stale reads misses a sale
 
-**State:** open
+**State:** a limit
 
 **Scripts:** `table-lock-passes-a-cut-off-member-and-a-number-is-sold-twice.py` (K26, and parts of K15 and K21)
 

@@ -20,6 +20,15 @@ pub fn expect_open(bug: &str, shows: bool) {
     );
 }
 
+/// Ends a test that shows a limit of the design, as [`expect_open`] ends one of a bug.
+#[track_caller]
+pub fn expect_limit(limit: &str, shows: bool) {
+    assert!(
+        shows,
+        "the limit {limit} did not show. If it has gone, take it out of docs/limits.md."
+    );
+}
+
 /// Runs a script of `tests/scripts`, which starts a group of its own. It exits 1 if it meets its
 /// bug and 0 if not. Anything else means that it could not do its work, which fails the test.
 #[track_caller]

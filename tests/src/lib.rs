@@ -37,7 +37,7 @@ use std::fmt::Debug;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-pub use defects::{expect_open, script_shows_bug};
+pub use defects::{expect_limit, expect_open, script_shows_bug};
 pub use disks::{LeftBehind, WAL_LANDMARK, copy, find_in_files};
 pub use group::{Death, Group, Mode, optimistic_groups, untimed_checkpoints};
 pub use interlock_dev::MemberId;

@@ -1,6 +1,6 @@
 //! What is lost by a mode that gives up a promise, and by a fault at a `COMMIT`.
 
-use interlock_tests::{Group, Session, State, eventually, expect_open};
+use interlock_tests::{Group, Session, State, eventually, expect_limit, expect_open};
 
 use crate::transactions::snapshots::{PATIENT, set_locking};
 
@@ -29,7 +29,7 @@ fn an_optimistic_write_keeps_others_from_its_row() {
     let ann = group.optimistic(1);
     ann.run(&format!("BEGIN; {COUNT}"));
     let free = group.session(2).run("SELECT id FROM train FOR UPDATE SKIP LOCKED");
-    expect_open("optimistic-write-guards-nothing", free == ["1"]);
+    expect_limit("optimistic-write-guards-nothing", free == ["1"]);
 }
 
 #[test]
@@ -40,7 +40,7 @@ fn with_locking_on_a_stale_save_overwrites_no_sale() {
     let sold = ann.number("BEGIN; SELECT sold FROM train");
     bob.run(COUNT);
     let saved = ann.try_run(&format!("UPDATE train SET sold = {}; COMMIT", sold + 1));
-    expect_open("locking-mode-overwrites-a-sale", saved.is_ok());
+    expect_limit("locking-mode-overwrites-a-sale", saved.is_ok());
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn a_local_reader_does_not_go_back_in_time_when_it_fails_over() {
     group.partition(&[3]);
     group.wait_for_state(3, State::Minority);
     eventually(|| group.try_session(1)?.try_run(COUNT));
-    expect_open("stale-reader-misses-a-sale", elsewhere.number("SELECT sold FROM train") == 0);
+    expect_limit("stale-reader-misses-a-sale", elsewhere.number("SELECT sold FROM train") == 0);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Schema changes, indexes and sequences.
 
-use interlock_tests::{Group, PATIENCE, expect_open, wait_until};
+use interlock_tests::{Group, PATIENCE, expect_limit, expect_open, wait_until};
 
 use crate::data::unfit_entries::with_a_constraint_set_aside;
 use crate::ddl::lock_scope::{self, reindex_beside_readers_that_overlap};
@@ -21,7 +21,7 @@ fn an_old_maximum_sets_back_a_sequence_that_nothing_ties_to_its_table() {
     let highest = operator.number("SELECT max(n) FROM ticket");
     let sold = sell();
     let _ = operator.try_run(&format!("SELECT setval('number', {highest}); COMMIT"));
-    expect_open("old-maximum-sets-back-an-untied-sequence", sell() == sold);
+    expect_limit("old-maximum-sets-back-an-untied-sequence", sell() == sold);
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn a_unique_index_holds_although_its_function_reads_a_table() {
     owner.run(sale);
     owner.fails(sale, "23505");
     owner.run("UPDATE coach SET first_seat = 200");
-    expect_open("falsely-immutable-function-breaks-its-index", owner.try_run(sale).is_ok());
+    expect_limit("falsely-immutable-function-breaks-its-index", owner.try_run(sale).is_ok());
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use interlock_tests::{Group, MemberId, Stopped, eventually, expect_open, wait_until};
+use interlock_tests::{
+    Group, MemberId, Stopped, eventually, expect_limit, expect_open, wait_until,
+};
 
 use crate::faults::damaged_databases::{serves_after_losing, serves_an_old_idle_page, shorten};
 use crate::faults::state_transfer::set;
@@ -65,7 +67,7 @@ fn a_disk_that_is_rolled_back_against_its_setting_loses_a_sale() {
         fs::write(path, generations).unwrap();
         set(group, 2, "replication.disk_never_rolled_back=true");
     });
-    expect_open("order-gives-up-commits", resumes_without_the_sale(&group));
+    expect_limit("order-gives-up-commits", resumes_without_the_sale(&group));
 }
 
 #[test]
@@ -97,7 +99,7 @@ fn a_commit_that_a_wrong_vouch_lost_is_not_called_aborted() {
         session.value(&format!("SELECT interlock.outcome('{name}')")) == "aborted"
     });
     let is_lost = session.run("SELECT FROM booking WHERE seat = 1").is_empty();
-    expect_open("order-gives-up-commits", is_lost);
+    expect_limit("order-gives-up-commits", is_lost);
 }
 
 /// PostgreSQL changes the old page, and writes it, before the member has looked.
@@ -110,7 +112,7 @@ fn a_file_that_is_written_over_while_postgres_runs_is_served() {
         session.run("VACUUM (FREEZE) booking");
         session.run("CHECKPOINT");
     });
-    expect_open("file-written-while-postgres-runs", is_served);
+    expect_limit("file-written-while-postgres-runs", is_served);
 }
 
 #[test]
