@@ -69,7 +69,7 @@ audit: build
 	@scripts/install-packages audit
 	scripts/with-postgres $(PG) tools/audit/run $(RELEASE)/interlock
 
-## Sells seats through five members, and kills the leader midway.
+## Sells seats through five members in the default mode, and kills the leader midway.
 demo: build
 	@$(RELEASE)/interlock bench demo --chart $(RELEASE)/demo.svg
 

@@ -231,6 +231,14 @@ fn sales_are_optimistic_unless_the_default_mode_is_asked_for() {
     }
 }
 
+#[test]
+fn the_demo_sells_in_the_default_mode() {
+    let group = Group::in_mode(Mode::Default, 3);
+    let probe = "SELECT 1 / (current_setting('transaction_isolation') = 'read committed')::int";
+    let mut demo = bench_command(&group, "demo --seconds=6 --rate=50 --any-speed");
+    run(demo.args(["--damage", probe])).succeeds();
+}
+
 /// Each audit must notice the damage that its workload could suffer.
 #[test]
 fn every_workload_passes_its_audit_at_read_committed_unless_its_tables_are_damaged() {

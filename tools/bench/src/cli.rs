@@ -102,6 +102,9 @@ pub fn run(mut args: BenchArgs) -> Result<()> {
         is_seat || scenario != Scenario::LongHaul,
         "long-haul needs the workload seat or two-round-trips"
     );
+    if scenario == Scenario::Demo {
+        args.options.prefer_default_mode();
+    }
     let identity = args.tls.then(tls::Identity::new).transpose()?;
     if let Some(identity) = &identity {
         args.settings.extend(identity.settings()?);

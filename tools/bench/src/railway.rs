@@ -70,6 +70,13 @@ pub struct Options {
     pub threads: Option<NonZeroUsize>,
 }
 
+impl Options {
+    /// Sells as a program that sets nothing would, unless locking was asked for.
+    pub fn prefer_default_mode(&mut self) {
+        self.default_mode = !self.locking;
+    }
+}
+
 pub struct Railway {
     pub options: Options,
     /// Known once the tables are loaded.
