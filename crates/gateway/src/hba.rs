@@ -52,9 +52,9 @@ impl HbaRules {
     /// Reads the rules. An error names its line.
     pub fn parse(text: &str) -> Result<Self, String> {
         let mut parsed = Self::default();
-        for (line, text) in (1..).zip(text.lines()) {
+        for (line, text) in joined_lines(text) {
             let in_line = |error| format!("line {line}: {error}");
-            let fields = split(text).map_err(in_line)?;
+            let fields = split(&text).map_err(in_line)?;
             if !fields.is_empty() {
                 parsed.rules.extend(HbaRule::parse(fields).map_err(in_line)?);
             }
@@ -167,6 +167,24 @@ fn single(field: Vec<HbaToken>) -> Result<String, String> {
     Ok(token.text)
 }
 
+/// Joins each line that ends in a backslash to the next, as PostgreSQL does even in a comment or within
+/// quotes. Each result has the number of its first line.
+fn joined_lines(text: &str) -> Vec<(usize, String)> {
+    let mut joined: Vec<(usize, String)> = Vec::new();
+    let mut is_continued = false;
+    for (number, line) in (1..).zip(text.lines()) {
+        let line = line.trim_end_matches('\r');
+        let start = line.strip_suffix('\\');
+        let piece = start.unwrap_or(line);
+        match joined.last_mut() {
+            Some((_, whole)) if is_continued => whole.push_str(piece),
+            _ => joined.push((number, piece.to_owned())),
+        }
+        is_continued = start.is_some();
+    }
+    joined
+}
+
 /// Splits a line into fields, and those into the tokens between their commas.
 fn split(line: &str) -> Result<Vec<Vec<HbaToken>>, String> {
     let mut fields: Vec<Vec<HbaToken>> = Vec::new();
@@ -235,6 +253,19 @@ mod tests {
         }
         assert!(HbaRules::parse("# none\nlocal all all peer").is_err());
         assert_eq!(decide("host all all 0.0.0.0/0 md5", "ann", "::1", false), NoMatch);
+    }
+
+    #[test]
+    fn a_backslash_continues_a_rule_or_a_comment() {
+        for newline in ["\n", "\r\n"] {
+            let rules = ["# retired: \\", "host all eve all md5", "host all ann,\\", "bob all md5"];
+            let rules = rules.join(newline);
+            assert_eq!(decide(&rules, "eve", "::1", false), NoMatch);
+            assert_eq!(decide(&rules, "bob", "::1", false), Allowed);
+            let error =
+                HbaRules::parse(&format!("{rules}{newline}host \\{newline}all")).unwrap_err();
+            assert!(error.starts_with("line 5: "), "{error}");
+        }
     }
 
     #[test]
