@@ -510,3 +510,29 @@ fn a_restore_keeps_the_time_zone_that_its_group_had() {
     assert_eq!(restored.session.value("SHOW timezone"), "Asia/Tokyo");
     assert!(restored.printed.contains("timezone = 'Asia/Tokyo'"), "{}", restored.printed);
 }
+
+/// Archives a booking in a repository whose settings file is `config`, and restores it.
+fn assert_restores_with(repository: &Repository, config: &str) {
+    fs::write(repository.config(), config).unwrap();
+    let group = Group::start(1);
+    repository.archive(&group, 1, |_| {});
+    group.run("CREATE TABLE booking AS SELECT 7");
+    archived(&group, 1);
+    assert_eq!(repository.restore(&group, &[]).session.number("TABLE booking"), 7);
+}
+
+#[test]
+fn a_restore_needs_no_spool_directory_although_archiving_is_asynchronous() {
+    let repository = Repository::new();
+    let path = repository.path().display().to_string();
+    let config = format!("[global]\nrepo1-path={path}\narchive-async=y\nspool-path=/proc/spool\n");
+    assert_restores_with(&repository, &config);
+}
+
+#[test]
+fn a_repository_that_is_named_in_the_environment_takes_backups_and_is_restored() {
+    let repository = Repository::new();
+    // SAFETY: each test has a process of its own, and this one has started no thread yet.
+    unsafe { std::env::set_var("PGBACKREST_REPO1_PATH", repository.path()) };
+    assert_restores_with(&repository, "[global]\n");
+}

@@ -1,6 +1,7 @@
 //! The `pgbackrest` program: its command lines, and what its `info` prints.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
@@ -121,10 +122,16 @@ impl PgBackRest {
     pub fn beside(&self, postgres: &Postgres, verb: &str, stanza: Option<&str>) -> Command {
         let program = postgres.program(&self.program.to_string_lossy(), Signal::SIGKILL);
         let mut command = self.with_options(program, verb, stanza);
+        command.envs(Self::environment());
         if verb != "info" {
             command.arg(option("lock-path", &postgres.socket_dir().join("pgbackrest")));
         }
         command
+    }
+
+    /// The operator's settings for pgBackRest in our own environment, which PostgreSQL's user does not inherit.
+    pub fn environment() -> impl Iterator<Item = (OsString, OsString)> {
+        std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"PGBACKREST_"))
     }
 
     fn with_options(&self, mut command: Command, verb: &str, stanza: Option<&str>) -> Command {

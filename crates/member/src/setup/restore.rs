@@ -89,6 +89,8 @@ fn recover(postgres: &Postgres, dir: &DataDir) -> Result<()> {
     let log = dir.path(RUN).join("recovery.log");
     let mut command = postgres.server_program(&[], INCOMING);
     command.args(RECOVERY_SETTINGS.iter().flat_map(|setting| ["-c", setting]));
+    // These are for `restore_command`. It must not need a spool directory, which may be another user's.
+    command.envs(PgBackRest::environment()).env("PGBACKREST_ARCHIVE_ASYNC", "n");
     command.stdout(Stdio::null()).stderr(File::create(&log).on("create", &log)?);
     let mut server = command.spawn().doing("start PostgreSQL")?;
     let mut has_recovered = false;
