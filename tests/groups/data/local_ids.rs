@@ -1,6 +1,6 @@
 //! Transaction ids and row addresses are refused where they would come back meaning something else.
 
-use interlock_tests::{Group, Session, block_on};
+use interlock_tests::{Group, Session, block_on, force_parallel_mode};
 
 fn start(members: u64) -> (Group, Session) {
     let group = Group::start(members);
@@ -386,7 +386,7 @@ fn a_procedure_is_refused_the_address_of_a_row_that_it_wrote_before_its_commit()
 #[test]
 fn a_wal_position_is_refused_although_a_parallel_worker_could_read_it() {
     let (_group, session) = start(1);
-    session.run("SET force_parallel_mode = on; SET max_parallel_workers_per_gather = 2");
+    session.run(&format!("{}; SET max_parallel_workers_per_gather = 2", force_parallel_mode()));
     session.run("BEGIN; SELECT pg_current_wal_lsn() FROM fare");
     refused(&session, "INSERT INTO fare VALUES (10, 0); COMMIT");
 }

@@ -128,7 +128,7 @@ fn setting_a_password_or_a_setting_makes_no_migration_fail() {
         late.run("BEGIN; ALTER ROLE bob SET work_mem = 999");
         admin.run(rival);
         late.fails("COMMIT", "40001");
-        admin.run("DROP ROLE IF EXISTS bob; CREATE ROLE bob");
+        admin.run("DROP ROLE IF EXISTS bob; SET LOCAL ROLE app; CREATE ROLE bob");
     }
     group.assert_identical();
 }

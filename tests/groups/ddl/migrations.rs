@@ -1,6 +1,8 @@
 //! What a lone migration was told has happened, and it loses to nothing of its own.
 
-use interlock_tests::{Group, Raw, requests, wait_until};
+use std::path::Path;
+
+use interlock_tests::{Group, Raw, pg_config, postgres_major, requests, wait_until};
 
 const SEAT_KEY: &str =
     "CREATE OR REPLACE FUNCTION seat_key(seat text) RETURNS text IMMUTABLE LANGUAGE sql";
@@ -214,6 +216,11 @@ fn a_gist_index_takes_a_long_array_of_paths_but_no_long_path() {
 
 #[test]
 fn indexes_that_keep_a_bounding_box_take_a_shape_of_many_points() {
+    // Only Debian's own PostgreSQL has a package of PostGIS.
+    let control = Path::new(&pg_config("--sharedir")).join("extension/postgis.control");
+    if postgres_major() > 15 && !control.exists() {
+        return;
+    }
     let group = Group::start(2);
     group.superuser(1).run("CREATE EXTENSION postgis");
     group.run("CREATE TABLE zone (flat geometry, round geography)");
