@@ -11,11 +11,11 @@ use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, Oid, RowMarkType, SubTransactionId};
 
 use super::held;
+use crate::capture::transaction::replay_lock::settled_position;
 use crate::pg::backend::{Local, pointers};
 use crate::pg::catalog::Class;
 use crate::pg::error::fail;
 use crate::pg::{commit_timer, deputy, isolation, link};
-use crate::schema::claims::settled_position;
 
 /// How long a lock's first try may keep newcomers waiting for the sake of a transaction that has not
 /// ended, or of a slow member. Each further try takes twice as long, so that the lock does not starve.

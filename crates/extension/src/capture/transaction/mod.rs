@@ -8,6 +8,7 @@ pub mod guard;
 pub mod local_values;
 pub mod overtaken;
 pub mod read_committed;
+pub mod replay_lock;
 pub mod seal;
 pub mod snapshot;
 mod spool;

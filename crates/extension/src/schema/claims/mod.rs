@@ -31,6 +31,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::footprint::{Covered, Trace};
 use super::record::effects::Effects;
 use super::record::targets;
+pub use crate::capture::transaction::replay_lock::{lock_replay, settled_position};
 use crate::capture::{convoy, transaction};
 use crate::data::table::LockKeys;
 use crate::locks::subjects::GaveUp;
@@ -69,25 +70,6 @@ static HELD: Local<Option<Held>> = Local::new(None);
 
 fn held<R>(use_it: impl FnOnce(&mut Held) -> R) -> R {
     HELD.with(|held| use_it(held.get_or_insert_default()))
-}
-
-/// An applier holds this lock exclusively while it commits a schema change.
-pub fn lock_replay(mode: u32) {
-    // SAFETY: an advisory tag needs no object behind it.
-    unsafe { pg_sys::LockDatabaseObject(pg_sys::ExtensionRelationId, Oid::INVALID, 0, mode as _) };
-}
-
-/// A position whose schema this backend's caches have caught up with. A commit is visible a
-/// moment before it invalidates them, and locks are released only after that.
-pub fn settled_position() -> Position {
-    let position = transaction::visible_position();
-    lock_replay(pg_sys::ShareLock);
-    // SAFETY: the lock was just taken.
-    unsafe {
-        let mode = pg_sys::ShareLock as _;
-        pg_sys::UnlockDatabaseObject(pg_sys::ExtensionRelationId, Oid::INVALID, 0, mode);
-    }
-    position
 }
 
 /// Claims every table that the transaction has locked against writers. The statement checked
