@@ -1,6 +1,6 @@
 # Waits that the search for deadlocks does not see hang migrations, and their tables' sales
 
-**State:** mended
+**State:** mended for the causes below. [A rarer hang remains](#what-remains).
 
 **Found by** `ddl::schema_fuzz`, which [hung in 16 of 243 runs](../search-at-c3616d4c.md#a-hang-of-the-schema-fuzzer) with 20 copies at once. An independent review found the causes.
 
@@ -37,3 +37,16 @@ The wait for a verdict (`AwaitVerdict`) needed nothing, since it is a wait for t
 One stand-in served all requests, so each seemed to wait for the others' jobs. And a seller who waits for a closed table, while a user of that table waits for the seller, would be a victim. PostgreSQL only reorders its queue there.
 
 A net was left out, which would fail the youngest migration once a table had been closed for 10 s. It would hide the next missing edge, and fail a migration that merely waits for a long job.
+
+## What remains
+
+| Code | Load | Runs | Hung |
+|---|---|--:|--:|
+| With the fixes above | 20 copies of the fuzzer | 200 | 1 |
+| And [no fence on a dropped name](table-lock-behind-a-swap-deadlocks.md) | Its generator, with twelve migrating clients for 25 s | 60 | 0 |
+| The same | 6 copies of the fuzzer, on a busy machine | 200 | 1 |
+
+In the last hang all nine clients waited for 120 s, and transactions on two members held fences. Its waits were not recorded, so **the cause is not known,** and some wait still breaks the rule.
+The first hang's were not recorded either, so it may be of this kind. The next step is to dump `interlock.locks`, `interlock.waits()` and `pg_locks` of a group that has stalled.
+
+One more of those 200 runs failed without a hang. An `UPDATE` in a block got `XX000`, "Shared(...) in "t4" has no lock". That has not been looked into.
