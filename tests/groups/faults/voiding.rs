@@ -471,6 +471,7 @@ fn a_large_schema_change_that_fails_only_at_its_commit_is_voided_and_saved_whole
     let group = start(1, &[]);
     group.run("CREATE TABLE other (n int); ALTER TABLE poison ADD pad text");
     group.run("CREATE TABLE gate (id int PRIMARY KEY)");
+    group.lose_table_locks();
     let (migrator, reader) = (group.session(1), group.session(1));
     let fillers: Vec<_> = (0..130).map(|_| group.local(1)).collect();
     let name = migrator.value(
@@ -479,8 +480,8 @@ fn a_large_schema_change_that_fails_only_at_its_commit_is_voided_and_saved_whole
          ALTER TABLE poison ADD price int; ALTER INDEX gate_pkey SET TABLESPACE pg_default",
     );
     let stats = || group.status(1).replication.unwrap();
-    // It gets its lock once the migrator has rolled back, and then keeps the trial waiting. A table's
-    // lock would be passed on to the trial, but an index's is not.
+    // It gets its lock once the migrator has rolled back, and then keeps the trial waiting. The
+    // group's table lock, which would be passed on to the trial, is lost.
     let reading = reader.send("BEGIN; SELECT FROM gate");
     let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
     wait_until("the reader waits", || fillers[0].number(waiting) == 1);
