@@ -43,3 +43,23 @@ A sale at no hot row pays one test of a pointer for each read and write of its s
 - Its `COMMIT` waits for up to 12 ms of followers, and for 40 ms if one of their clients stalls.
 - A program whose replies depend on the row gets five `40001` in its first minute on each member, and then one a minute.
 - The default mode gains nothing, since a second run that differs could be told only at `COMMIT`.
+
+## An independent attack, and why they are off
+
+An independent test read the code and built two stories. Both broke relays, so `clients.relays` is off by default, and the rates under "Turns" above are the default's.
+Each story had twelve optimistic clients of one member of three, for 8 s, in a debug build on a busy machine. `interlock.retries = 0` keeps a client out of relays, and was the control.
+
+| Story | With relays | Control, and `a630f14d` |
+|---|---|---|
+| [Write the hot row, then read the next seat on another connection](bugs/relay-commits-concurrent-writers.md) | 835 tickets for 301 seats | No seat twice |
+| [Copy a row, then clear it on another connection, then commit](bugs/relay-stores-a-later-snapshot.md) | 84 of 303 copies were empty | None |
+
+**The wrong guess** was that equal replies make the second run as good as the first. That shows that some serial order explains one connection's replies. But a program also knows *when* it got them,
+and has other connections. The option that was turned down above, because two clients would both be told that they had updated the row, differs from a relay only in that the first one's `COMMIT` has been sent.
+
+**What held.** A stress of places, fences and closed tables ran twice for 40 s, once with all modes mixed and once with only optimistic clients, and with relays on. It had 20 clients, six backends on each member,
+batches of 200 rows beside a hot row, and a cancel every 150 ms. Of 7,778 commits none was lost, made twice, denied to its client or given another's setting. No try took a second, and no lock was left.
+It did not count how often each kind of precedence was taken.
+
+**Only read, and not run,** with no fault found: outside effects, `setval`, notifications, settings and roles, `currval`, a statement's name that is used again in a pipeline, a `COMMIT` hidden in a query string, and an unknown outcome.
+No member was killed or cut off.

@@ -14,10 +14,19 @@ use parking_lot::Mutex;
 const CLIENTS: u64 = 18;
 
 fn start(schema: &str) -> Group {
-    let group = Group::start(3);
+    start_with(&[], schema)
+}
+
+fn start_with(settings: &[&str], schema: &str) -> Group {
+    let group = Group::start_with(3, settings);
     group.run("CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0)");
     group.run(schema);
     group
+}
+
+fn start_with_relays(schema: &str) -> Group {
+    optimistic_groups();
+    start_with(&["clients.relays=true"], schema)
 }
 
 /// Only optimistic transactions ride in convoys.
@@ -1030,11 +1039,60 @@ fn a_block_that_rides_dates_from_its_begin() {
     crowd(client, || wait_for_followers(&group, 20));
 }
 
+/// Has a crowd send `steps` in optimistic blocks, under default settings. They are given the block's session,
+/// another with synchronized reads, the client's number and a name for the sale.
+fn sell_beside_another_connection(
+    schema: &str,
+    steps: impl Fn(&Session, &Session, u64, &str) -> Option<Vec<String>> + Sync,
+) -> Group {
+    optimistic_groups();
+    let group = start(schema);
+    let client = |number, member, goes_on: &dyn Fn() -> bool| {
+        let (session, other) = (group.session(member), group.synchronized(member));
+        for attempt in (0..).take_while(|_| goes_on()) {
+            session.run("BEGIN");
+            let sold = steps(&session, &other, number, &format!("{number} {attempt}"));
+            unless_lost(session.try_run(if sold.is_some() { "COMMIT" } else { "ROLLBACK" }));
+        }
+        vec![()]
+    };
+    crowd(client, || wait_for_sales(&group, 1, 300));
+    group
+}
+
+#[test]
+fn of_two_blocks_that_have_both_written_a_hot_row_only_one_commits() {
+    let schema = "CREATE TABLE ticket (buyer text PRIMARY KEY, seat int)";
+    let group = sell_beside_another_connection(schema, |session, other, _, name| {
+        unless_lost(session.try_run("UPDATE train SET sold = sold + 1 WHERE id = 1"))?;
+        let seat = other.number("SELECT sold FROM train");
+        unless_lost(session.try_run(&format!("INSERT INTO ticket VALUES ('{name}', {seat})")))
+    });
+    let sold_twice = "SELECT count(*) - count(DISTINCT seat) FROM ticket";
+    assert_eq!(group.synchronized(1).number(sold_twice), 0);
+}
+
+#[test]
+fn a_block_at_a_hot_row_stores_nothing_that_committed_after_its_statements() {
+    let schema = "CREATE TABLE archive (name text PRIMARY KEY, body text);
+        CREATE TABLE draft (id int PRIMARY KEY, body text);
+        INSERT INTO draft SELECT generate_series(0, 99)";
+    let group = sell_beside_another_connection(schema, |session, other, number, name| {
+        other.run(&format!("UPDATE draft SET body = '{name}' WHERE id = {number}"));
+        unless_lost(session.try_run("UPDATE train SET sold = sold + 1 WHERE id = 1"))?;
+        let copy =
+            format!("INSERT INTO archive SELECT '{name}', body FROM draft WHERE id = {number}");
+        unless_lost(session.try_run(&copy))?;
+        Some(other.run(&format!("UPDATE draft SET body = NULL WHERE id = {number}")))
+    });
+    let lost = "SELECT count(*) FROM archive WHERE body IS DISTINCT FROM name";
+    assert_eq!(group.synchronized(1).number(lost), 0);
+}
+
 #[test]
 fn steps_that_share_a_turn_commit_once_each_and_keep_their_own_sequences() {
     const SELL: &str = "UPDATE train SET sold = sold + 1 WHERE id = 1";
-    optimistic_groups();
-    let group = start("CREATE TABLE sale (id serial PRIMARY KEY, buyer text UNIQUE)");
+    let group = start_with_relays("CREATE TABLE sale (id serial PRIMARY KEY, buyer text UNIQUE)");
     let mut sales = Vec::new();
     for manner in ["simple", "string", "extended", "pipeline"] {
         let client = |number, member, goes_on: &dyn Fn() -> bool| {
@@ -1074,8 +1132,7 @@ fn steps_that_share_a_turn_commit_once_each_and_keep_their_own_sequences() {
 
 #[test]
 fn steps_that_share_a_turn_commit_only_if_all_that_they_were_told_still_holds() {
-    optimistic_groups();
-    let group = start("SELECT");
+    let group = start_with_relays("SELECT");
     let client = |_, member, goes_on: &dyn Fn() -> bool| {
         let session = group.session(member);
         let sell = |_| {
@@ -1098,8 +1155,7 @@ fn steps_that_share_a_turn_commit_only_if_all_that_they_were_told_still_holds() 
 
 #[test]
 fn steps_that_share_a_turn_still_lose_to_a_concurrent_writer_of_another_row() {
-    optimistic_groups();
-    let group = start(
+    let group = start_with_relays(
         "CREATE TABLE seat (id int PRIMARY KEY, sales int);
          INSERT INTO seat SELECT generate_series(0, 99), 0",
     );

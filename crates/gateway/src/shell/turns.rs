@@ -368,6 +368,7 @@ impl Client<'_> {
             self.contender.starvation.rows_for(fingerprints.iter().next(), is_rerun).to_vec();
         // A place is lent to one backend only.
         if takes_turns
+            && self.seat.home.shared.config.relays
             && rows.is_empty()
             && hot.with(|heat| heat.locked_among(&keys, now).is_empty())
             && let Some(transcript) = self.conversation.begin_transcript()
