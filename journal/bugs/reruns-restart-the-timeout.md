@@ -21,6 +21,12 @@
 **Batches.** A batch again has its timeout once for each statement, over all its attempts, which is the most that it could take on PostgreSQL. The backend now reports a statement that has raised it, in whatever way
 (`clients::clocks::all_attempts_at_a_batch_share_its_timeouts`).
 
-**What remains.** One statement can use up the time of the others. A batch that raises its timeout has it anew in each attempt, and `lock_timeout` is for each wait.
+**A batch that raised its timeout** had that anew in each attempt. The report now carries the new value, and the longest counts for each statement. The batch could take that long on PostgreSQL, so no `57014` is false
+(`clients::clocks::all_attempts_at_a_batch_share_the_timeouts_that_it_has_raised`).
+
+**What remains.** One statement can use up the time of the others. A batch that lifts its timeout, or sets one in a session that has none, has no bound over all attempts but `interlock.retries`. `lock_timeout` is for each wait.
+
+**Rejected.** One deadline for the whole batch would fail two statements of 2 s under a timeout of 3 s, which PostgreSQL runs. An exact account needs each statement's time from the backend, and a shorter timer for it in the next attempt. That is not built.
+Timing the gateway's own barrier was built and undone in `3972d20b`, since it could fail a `COMMIT`. Nothing here times a wait that was not timed before.
 
 **A rerun also timed its commit's deferred checks,** which PostgreSQL does not (`rerun-times-out-a-batchs-commit.py`, from an independent test). The backend now reports that they begin. The test is `clients::clocks::no_attempt_times_the_deferred_checks_of_its_commit`.

@@ -70,8 +70,8 @@ pub enum Report<'a> {
     AwaitsTable(bool),
     /// SQL has prepared a statement of this name, or has deallocated one that it had prepared.
     SqlStatement { name: Vec<u8>, exists: bool },
-    /// The next statement has more time than the session's `statement_timeout`.
-    RaisedTimeout,
+    /// The next statement has more time than the session's `statement_timeout`: so many milliseconds, or 0 for no limit.
+    RaisedTimeout(u32),
     /// The deferred checks of a commit have begun, which no `statement_timeout` covers.
     DeferredChecks,
 }

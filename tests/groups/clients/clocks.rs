@@ -26,6 +26,17 @@ fn a_block_dates_from_its_begin() {
 
 #[test]
 fn all_attempts_at_a_batch_share_its_timeouts() {
+    assert_eq!(error_of_a_batch_that_always_loses("SELECT"), "57014");
+}
+
+#[test]
+fn all_attempts_at_a_batch_share_the_timeouts_that_it_has_raised() {
+    let raise = "SELECT set_config('statement_timeout', '2s', true)";
+    assert_eq!(error_of_a_batch_that_always_loses(raise), "57014");
+}
+
+/// Each attempt takes at least 0.2 s, and the session's timeout is 1 s.
+fn error_of_a_batch_that_always_loses(first_statement: &str) -> String {
     let group = Group::start(1);
     let (ann, rival) = (group.session(1), group.session(1));
     ann.run("CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0)");
@@ -35,12 +46,13 @@ fn all_attempts_at_a_batch_share_its_timeouts() {
                 PERFORM pg_sleep(0.2); RETURN true; END'",
     );
     ann.run("SET interlock.retries = 30; SET statement_timeout = '1s'");
-    let sale = ann.send("SELECT; UPDATE train SET sold = 0 WHERE await_rival(sold)");
+    let sale =
+        ann.send(&format!("{first_statement}; UPDATE train SET sold = 0 WHERE await_rival(sold)"));
     interlock_tests::wait_until("it ends", || {
         rival.run("UPDATE train SET sold = sold + 1");
         sale.is_answered()
     });
-    assert_eq!(sale.wait().unwrap_err().code, "57014");
+    sale.wait().unwrap_err().code
 }
 
 /// One attempt fits into the timeout, and two do not.

@@ -53,7 +53,7 @@ pub fn after_answer() {
     // SAFETY: a plain global.
     let (present, known) = (unsafe { pg_sys::StatementTimeout } as u32, SESSION_MS.get());
     if known > 0 && !(1..=known).contains(&present) {
-        super::tell_gateway(&interlock_link::Report::RaisedTimeout);
+        super::tell_gateway(&interlock_link::Report::RaisedTimeout(present));
         crate::pg::link::flush();
     }
 }

@@ -66,9 +66,7 @@ impl Conversation {
                     running.reported.is_checking = true;
                 }
             }
-            Report::RaisedTimeout => {
-                self.unit.iter_mut().for_each(|it| it.has_raised_timeout = true)
-            }
+            Report::RaisedTimeout(ms) => self.note_raised_timeout(ms),
             Report::Unrepeatable => {
                 self.block.is_unrepeatable = true;
                 self.show();

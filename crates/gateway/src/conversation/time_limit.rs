@@ -2,7 +2,7 @@
 //!
 //! A backend starts that timer anew for each attempt. The gateway cannot tell how long each statement of a
 //! batch has taken, so a unit has the timeout once for each, which is the most that it could take on PostgreSQL.
-//! One that raises its timeout is left to its backend.
+//! If it raises its timeout, the longest counts.
 
 use std::time::Duration;
 
@@ -20,12 +20,17 @@ impl Conversation {
         let is_timed = !timeout.is_zero()
             && matches!(self.phase, Phase::Serving)
             && !matches!(&self.transaction, Transaction::Running(it) if it.reported.is_checking);
-        let unit =
-            self.unit.as_ref().filter(|it| it.retries > 0 && is_timed && !it.has_raised_timeout)?;
-        let began = unit.began?;
+        let unit = self.unit.as_ref().filter(|it| it.retries > 0 && is_timed)?;
+        let (began, timeout) = (unit.began?, timeout.max(unit.raised_timeout));
         let count = unit.timed_statements.or_else(|| self.count_timed_statements())?;
         self.unit.as_mut()?.timed_statements = Some(count);
-        (count > 0).then(|| began + timeout * count)
+        began.checked_add(timeout.checked_mul(count).filter(|_| count > 0)?)
+    }
+
+    /// The unit's next statement has so many milliseconds, or with 0 no limit.
+    pub(super) fn note_raised_timeout(&mut self, ms: u32) {
+        let raised = if ms == 0 { Duration::MAX } else { Duration::from_millis(ms.into()) };
+        self.unit.iter_mut().for_each(|it| it.raised_timeout = it.raised_timeout.max(raised));
     }
 
     /// Fails the unit whose [`Self::rerun_deadline`] has passed.

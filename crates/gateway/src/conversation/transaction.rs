@@ -132,7 +132,8 @@ pub struct Unit {
     pub began: Option<Duration>,
     /// How many statements it has besides BEGIN and COMMIT, once that has been worked out.
     pub timed_statements: Option<u32>,
-    pub has_raised_timeout: bool,
+    /// The longest `statement_timeout` that an attempt has set beyond the session's.
+    pub raised_timeout: Duration,
     /// It has been put off a convoy.
     pub runs_alone: bool,
     /// A long statement's notices report its progress, so they are not held back.
