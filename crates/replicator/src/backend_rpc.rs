@@ -165,7 +165,7 @@ async fn converse_about_locks(
         }
         let answer = tokio::select! {
             biased;
-            answer = locks::requests::answer(shared, ask) => answer,
+            answer = locks::stopped_waiters::answer(shared, ask) => answer,
             // The backend has gone on to another ask, or has hung up.
             _ = socket.fill_buf() => continue,
         };

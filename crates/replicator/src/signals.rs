@@ -4,6 +4,7 @@
 //! machine. So an id counts only while it names a child of this member's postmaster.
 
 use std::io;
+use std::str::FromStr;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -33,10 +34,20 @@ fn is_backend(pid: i32) -> io::Result<bool> {
     Ok(false)
 }
 
+/// Whether a signal or a debugger has stopped the process.
+pub fn is_stopped(pid: i32) -> bool {
+    matches!(stat_field(pid, 0), Ok('T' | 't'))
+}
+
 fn parent_of(pid: i32) -> io::Result<i32> {
+    stat_field(pid, 1)
+}
+
+/// Fields count from the one after the command's name.
+fn stat_field<T: FromStr>(pid: i32, field: usize) -> io::Result<T> {
     let stat = std::fs::read(format!("/proc/{pid}/stat"))?;
     // The command's name comes first, and may itself hold spaces and brackets.
-    let parse = |stat: &str| stat.rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok();
+    let parse = |stat: &str| stat.rsplit_once(") ")?.1.split(' ').nth(field)?.parse().ok();
     parse(&String::from_utf8_lossy(&stat)).ok_or_else(|| io::ErrorKind::InvalidData.into())
 }
 

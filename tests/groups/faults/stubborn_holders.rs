@@ -79,3 +79,36 @@ fn sales_go_on_while_holders_that_have_lost_their_locks_hold_up_a_majority() {
     group.assert_identical();
     assert_eq!(group.run("SELECT sold FROM train ORDER BY id"), ["0", "10", "10"]);
 }
+
+#[test]
+fn a_waiter_that_is_stopped_keeps_nobody_from_the_row_that_it_waits_for() {
+    for (ending, sold) in [("ROLLBACK", "110"), ("COMMIT", "11")] {
+        let group = start(&[]);
+        let [holder, buyer, waiter] = [1, 2, 3].map(|id| group.session(id));
+        holder.run(&format!("BEGIN; {}", sell(1, 1)));
+        let pid = waiter.process_id(&format!("BEGIN; {} RETURNING pg_backend_pid()", sell(3, 1)));
+        let stalled = blocked(&group, &waiter, &sell(1, 100));
+        let stopped = Stopped::new([pid]);
+        let stat = || std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+        wait_until("it has stopped", || stat().contains(") T "));
+        holder.run(ending);
+
+        buyer.run("BEGIN; SELECT FROM train WHERE id = 1 FOR UPDATE");
+        buyer.fails("SELECT FROM train WHERE id = 3 FOR UPDATE NOWAIT", "55P03");
+        buyer.run("ROLLBACK");
+        if ending == "COMMIT" {
+            buyer.run(&sell(1, 10));
+        }
+        drop(stopped);
+        assert_eq!(
+            stalled.wait().err().map(|it| it.code),
+            (ending == "COMMIT").then(|| "40001".into())
+        );
+        if ending == "ROLLBACK" {
+            buyer.fails("SELECT FROM train WHERE id = 1 FOR UPDATE NOWAIT", "55P03");
+            waiter.run("COMMIT");
+            buyer.run(&sell(1, 10));
+        }
+        assert_eq!(buyer.value("SELECT sold FROM train WHERE id = 1"), sold);
+    }
+}

@@ -14,6 +14,7 @@ pub mod requests;
 pub mod screening;
 pub mod service;
 pub mod slow_commits;
+pub mod stopped_waiters;
 pub mod turn;
 
 use std::sync::atomic::AtomicBool;
