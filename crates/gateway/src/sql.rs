@@ -208,7 +208,27 @@ pub fn deallocated_names(text: &[u8]) -> impl Iterator<Item = Vec<u8>> {
 /// The kind of each statement of a string. One in a literal or in the body of a `DO` block does not count.
 /// With `has_escapes`, a backslash escapes in every literal, as when `standard_conforming_strings` is off.
 pub fn kinds(text: &[u8], has_escapes: bool) -> impl Iterator<Item = Kind> {
-    let starts = std::iter::successors(Some(Words(text)), move |&(mut words)| {
+    starts(Words(text), has_escapes).map(|words| Head::of(words.0).kind)
+}
+
+/// Where the statement after the first `count` begins, if it is a COMMIT, or a ROLLBACK that ends the string. It errs
+/// towards no. Nothing behind that place would be run, since this is for a transaction whose COMMIT is to fail.
+pub fn ending_after(text: &[u8], count: usize) -> Option<usize> {
+    let mut first = Words(text);
+    first.skip_empty_statements();
+    let [rest, escaped] = [false, true].map(|it| Some(starts(first, it).nth(count)?.0.len()));
+    let (done, rest) = text.split_at(text.len() - rest.filter(|_| rest == escaped)?);
+    // Rules and the bodies of functions can hold semicolons that are not quoted.
+    let may_nest = mentions(done, &["create"]) && mentions(done, &["atomic", "rule"]);
+    let head = Head::of(rest);
+    let is_ending =
+        matches!(head.kind, Kind::Control(Control::Commit { .. })) || head.alone().ends_block();
+    (is_ending && !may_nest).then_some(done.len())
+}
+
+/// The text from each of its statements on.
+fn starts(first: Words<'_>, has_escapes: bool) -> impl Iterator<Item = Words<'_>> {
+    std::iter::successors(Some(first), move |&(mut words)| {
         if words.is_last() {
             return None;
         }
@@ -217,8 +237,7 @@ pub fn kinds(text: &[u8], has_escapes: bool) -> impl Iterator<Item = Kind> {
         }
         words.skip_empty_statements();
         Some(words)
-    });
-    starts.map(|words| Head::of(words.0).kind)
+    })
 }
 
 /// The text that is still to be read.
@@ -563,6 +582,23 @@ mod tests {
         ];
         resets.iter().for_each(|it| assert!(only_resets(it.as_bytes()), "{it}"));
         others.iter().for_each(|it| assert!(!only_resets(it.as_bytes()), "{it}"));
+    }
+
+    #[test]
+    fn an_ending_is_found_behind_other_statements_only_if_their_bounds_are_sure() {
+        let cases = [
+            ("; BEGIN;; SELECT ';'; END", 2, Some("END")),
+            ("SELECT; COMMIT; SELECT", 1, Some("COMMIT; SELECT")),
+            ("SELECT; ROLLBACK;", 1, Some("ROLLBACK;")),
+            ("SELECT; ROLLBACK; SELECT", 1, None),
+            ("SELECT; SELECT; COMMIT", 1, None),
+            ("SELECT; COMMIT", 2, None),
+            (r"SELECT '\'; COMMIT; --'; SELECT", 1, None),
+            ("CREATE PROCEDURE p() BEGIN ATOMIC SELECT; END; SELECT", 1, None),
+        ];
+        for (text, count, rest) in cases {
+            assert_eq!(ending_after(text.as_bytes(), count).map(|at| &text[at..]), rest, "{text}");
+        }
     }
 
     #[test]

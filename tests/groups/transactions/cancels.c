@@ -1,6 +1,7 @@
 /* Cancels or stops a statement at a moment that no client can hit at will. */
 #include "postgres.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include "catalog/objectaccess.h"
@@ -8,6 +9,7 @@
 #include "fmgr.h"
 #include "miscadmin.h"
 #include "utils/inval.h"
+#include "utils/memutils.h"
 #include "utils/relmapper.h"
 
 PG_MODULE_MAGIC;
@@ -50,5 +52,20 @@ Datum wait_at_the_swap(PG_FUNCTION_ARGS) {
     gated_table = PG_GETARG_OID(0);
     next_hook = object_access_hook;
     object_access_hook = on_access;
+    PG_RETURN_VOID();
+}
+
+static void linger(void *argument) {
+    close(creat("lingering", 0600));
+    while (!QueryCancelPending && !ProcDiePending) pg_usleep(1000);
+    unlink("lingering");
+}
+
+/* The statement waits for a cancel when it is past heeding one. The data directory has a file named "lingering" meanwhile. */
+PG_FUNCTION_INFO_V1(linger_at_the_end);
+Datum linger_at_the_end(PG_FUNCTION_ARGS) {
+    MemoryContextCallback *callback = MemoryContextAllocZero(PortalContext, sizeof *callback);
+    callback->func = linger;
+    MemoryContextRegisterResetCallback(PortalContext, callback);
     PG_RETURN_VOID();
 }

@@ -1,6 +1,7 @@
 //! A statement that is canceled leaves its backend fit for the next.
 
-use interlock_tests::{Group, wait_until};
+use interlock_tests::requests::query;
+use interlock_tests::{Group, Raw, wait_until};
 
 use super::lock_queues::compile;
 
@@ -77,4 +78,32 @@ fn a_concurrent_reindex_of_the_database_waits_as_long_as_its_client_allows() {
          CREATE INDEX ON booking (patiently(id))",
     );
     operator.run("REINDEX DATABASE CONCURRENTLY interlock");
+}
+
+/// The `ROLLBACK TO` keeps the string from being run again unseen.
+#[test]
+fn a_string_that_is_preempted_just_before_its_ending_leaves_no_block_open() {
+    let group = Group::start(2);
+    let library = compile(&group, "cancels");
+    group.superuser(1).run(&format!(
+        "CREATE FUNCTION linger_at_the_end() RETURNS void AS '{library}' LANGUAGE c"
+    ));
+    group.run("CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0)");
+    let (mut ann, rival) = (Raw::connect(&group.url(1)), group.optimistic(2));
+    ann.query("SET interlock.optimistic = on");
+    for (rest, answer) in [
+        ("COMMIT", "E:40001, Z:I"),
+        ("COMMIT; UPDATE train SET sold = 100", "E:40001, Z:I"),
+        ("ROLLBACK", "C:ROLLBACK, Z:I"),
+        ("TABLE train; COMMIT", "E:40001, Z:E"),
+    ] {
+        ann.send(&[query(&format!(
+            "BEGIN; UPDATE train SET sold = 100; SAVEPOINT s; ROLLBACK TO s; SELECT linger_at_the_end(); {rest}"
+        ))]);
+        wait_until("it lingers", || group.data_dir(1).join("pg/lingering").exists());
+        rival.run("UPDATE train SET sold = sold + 1");
+        let replies = ann.replies_through("Z");
+        assert!(replies.ends_with(&format!("C:SELECT 1, {answer}")), "{rest}: {replies}");
+    }
+    assert_eq!(group.run("SELECT sold FROM train"), ["4"]);
 }

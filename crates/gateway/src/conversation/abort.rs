@@ -261,7 +261,8 @@ impl Conversation {
 
     /// The message at `at` has lost its transaction. It fails, or is served again without a backend.
     fn lose(&mut self, at: u64, query: Option<QueryProgress>, error: Diagnostic, in_block: bool) {
-        match self.place_to_go_on(at, query, in_block) {
+        let place = self.place_to_go_on(at, query, in_block);
+        match place.or_else(|| self.next_ending(at, query.filter(|_| in_block)?)) {
             Some(place) => {
                 self.rewind(place);
                 self.doom(error, in_block);

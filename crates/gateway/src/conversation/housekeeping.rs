@@ -204,6 +204,16 @@ impl Conversation {
         (in_block && cannot_fail || self.is_part_of_ending(request)).then_some(place)
     }
 
+    /// The COMMIT or ROLLBACK that the Query at `at` had got to. A backend that is interrupted between two
+    /// statements stays in its block, and the client would take that error for the COMMIT's.
+    pub(super) fn next_ending(&self, at: u64, progress: QueryProgress) -> Option<Cursor> {
+        let (request, _) = Request::first(self.input.from(at), self.message_bytes_max).ok()??;
+        let Request::Query { text } = request else { return None };
+        let mut place = Some(progress.start).filter(|it| it.at == at)?;
+        place.skip += sql::ending_after(text.get(place.skip..)?, progress.completed)?;
+        Some(place)
+    }
+
     /// Whether the backend was at housekeeping when it failed the message at `at`.
     pub(super) fn was_keeping_house(&mut self, at: u64) -> bool {
         let progress = self.running().query;
