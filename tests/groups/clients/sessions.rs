@@ -117,6 +117,41 @@ fn defaults_and_roles_are_those_of_each_connection() {
 }
 
 #[test]
+fn a_setting_outlasts_the_right_by_which_it_was_made() {
+    let group = Group::start(1);
+    let admin = group.superuser(1);
+    let names = ["deadlock_timeout", "temp_file_limit"];
+    admin.run("GRANT SET ON PARAMETER deadlock_timeout, temp_file_limit TO PUBLIC");
+    let ann = Session::connect(&format!("{}?options=-c%20temp_file_limit%3D7MB", group.url(1)));
+    let ann = ann.unwrap();
+    ann.run("SET deadlock_timeout = '3s'");
+    admin.run("REVOKE SET ON PARAMETER deadlock_timeout, temp_file_limit FROM PUBLIC");
+
+    let strangers = take_backend_of(&group, &ann);
+    assert_eq!(show(&strangers[0], &names), show(&admin, &names));
+    assert_eq!(show(&ann, &names), "3s|7MB");
+    ann.fails("SET deadlock_timeout = '4s'", "42501");
+    ann.fails("RESET deadlock_timeout", "42501");
+}
+
+/// Until its library is loaded, anybody can give such a setting a value.
+#[test]
+fn a_setting_that_no_right_was_checked_for_gains_none_on_another_backend() {
+    let group = Group::start(1);
+    let ann = group.session(1);
+    ann.run("SET auto_explain.log_analyze = on");
+    let _strangers = take_backend_of(&group, &ann);
+    group.superuser(1).run(
+        "CREATE FUNCTION explain_all() RETURNS void SECURITY DEFINER LANGUAGE plpgsql
+             AS $$ BEGIN LOAD 'auto_explain'; END $$",
+    );
+    assert_eq!(
+        ann.run("SELECT explain_all(); SHOW auto_explain.log_analyze").pop().unwrap(),
+        "off"
+    );
+}
+
+#[test]
 fn sequence_memory_follows_its_client() {
     let group = Group::start(3);
     group.run("CREATE TABLE ticket (id int GENERATED ALWAYS AS IDENTITY); CREATE SEQUENCE s");

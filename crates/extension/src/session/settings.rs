@@ -211,7 +211,13 @@ fn entry(variable: &config_generic, value: Option<Value>) -> Option<(CString, Va
     let name = name_of(variable);
     let movable =
         matches!(variable.context, PGC_USERSET | PGC_SUSET) && !NOT_OF_THE_SESSION.contains(&name);
-    value.filter(|_| movable).map(|value| (name.to_owned(), value))
+    let mut value = value.filter(|_| movable)?;
+    // PostgreSQL has checked the right to make it, and a session keeps it if that right is revoked. A setting
+    // whose library is not loaded counts as anybody's, and so is still checked wherever it meets that library.
+    if variable.context == PGC_SUSET {
+        value.context = PGC_SUSET;
+    }
+    Some((name.to_owned(), value))
 }
 
 fn reset_value(variable: &config_generic) -> Option<Value> {
