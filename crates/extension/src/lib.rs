@@ -68,6 +68,7 @@ pub extern "C-unwind" fn _PG_init() {
     values::dropped::install();
     pg::compat::extend_bitmap_scans();
     session::query_text::install();
+    session::last_value::install();
     sequences::bypass::install();
     session::libraries::install();
     feed::install();

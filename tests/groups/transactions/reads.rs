@@ -244,6 +244,19 @@ fn a_later_insert_gets_a_value_that_has_been_given_up() {
     run_behind(schema, "DELETE FROM booking", "INSERT INTO booking VALUES (2, 7)").unwrap();
 }
 
+#[test]
+fn a_later_statement_sees_the_last_value_of_a_sequence() {
+    const LAST: &str = "pg_sequence_last_value('number')";
+    let (schema, change) = ("CREATE SEQUENCE number", "SELECT setval('number', 42)");
+    let mut rows = run_behind(schema, change, &format!("SELECT {LAST}")).unwrap();
+    assert_eq!(rows.pop().unwrap(), "42");
+    // The block has passed its own barrier before it waits, and its expression is no query.
+    let block = format!(
+        "DO $$ BEGIN PERFORM pg_relation_size('pg_publication'); ASSERT {LAST} = 42; END $$"
+    );
+    run_past_gate(schema, change, &block).unwrap();
+}
+
 /// The value is given up after the statement's barrier, and before it asks for its lock.
 fn take_value_behind(seat: &str, constraint: &str, release: &str, write: &str) {
     let schema = format!(

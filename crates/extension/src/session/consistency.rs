@@ -222,6 +222,21 @@ pub fn before_statement(reads: impl FnOnce() -> Reads) {
     locks::before_statement(is_each_statement_synchronized() && barriers::has_just_passed());
 }
 
+/// A function is about to read shared data without a query. Its statement may name no table, and so have
+/// left its barrier to the first that reads with its snapshot.
+pub fn before_direct_read() {
+    let is_synchronized = isolation::is_read_committed() && is_each_statement_synchronized();
+    if is_client() && is_synchronized && barriers::is_due(|| Reads::Tables) {
+        pass_barrier();
+        // It stands for the rest of this statement, and for no later one.
+        barriers::note_work();
+        locks::doubt();
+        let _ = snapshot::advance();
+        // SAFETY: a barrier is due only if a snapshot is active.
+        unsafe { snapshot::note_read_with(pg_sys::GetActiveSnapshot()) };
+    }
+}
+
 /// Spares the later statements of a block their barriers, if they will take no snapshot.
 fn tell_of_one_snapshot() {
     // SAFETY: these only read the transaction's state.

@@ -14,6 +14,7 @@ pub mod effects;
 mod functions;
 mod identity;
 pub mod inlined;
+pub mod last_value;
 pub mod libraries;
 pub mod local_ids;
 pub mod notify;
