@@ -23,6 +23,12 @@
 A monitor subtracts `relfrozenxid` or `backend_xmin` from the answer, or passes it to `pg_xact_status`, so it must be the member's real id. A group's count in the upper half alone would keep casts to `xid`, but not those uses.
 What is left is to move each member's real counter past the group's last answer. One call could then age all tables by as much as another member has drifted, up to a stop for wraparound. A second reader found that this holds for the default settings.
 
+**The manual of `a630f14d` leaves no fix either,** by a third reading. It has the same sentence, for every role. The script's first transaction is that allowed call, and its second inserts an ordinary number.
+- To refuse the call to roles without `pg_monitor` would refuse what the manual allows.
+- To refuse a later write on a connection that has read an id would stop a monitor that stores its samples, and miss an id that is stored through another connection.
+- To refuse only a stored number that equals such an id has both faults, and would also refuse a sale whose key is that number by chance.
+- With a group's count in the upper half, the difference of two answers would no longer be the member's number of transactions, which is what monitors chart.
+
 **Test.** `open::local_numbers`.
 
 **A procedure meets it too.** After its `COMMIT`, its variables and loops keep the former OIDs of what it had just created. An independent test so stored `9999` for a table's name (`procedure-stores-a-wrong-name-after-its-commit.py`).
