@@ -13,7 +13,7 @@
 **Fix.** Such a member [sheds the job](../../crates/replicator/src/jobs/README.md#shedding): it trims the fragments like any other entries, and fetches the database only if the job commits.
 That needs a majority of votes, and each voter has all fragments. A full log also brings on a checkpoint.
 
-So a member can now acknowledge a commit that it cannot apply. It used to trim its log to the donor's checkpoint as a transfer began, and the donor's loss would then have lost that commit. It now waits for a majority with databases, unless its disk is full.
+So a member can now acknowledge a commit that it cannot apply. It used to trim its log to the donor's checkpoint as a transfer began, and the donor's loss would then have lost that commit. It now waits for a majority with databases, [even if its disk is full](full-recipient-trims-a-commit.md).
 
 **Options.** Letting small entries into the reserve does not help, since a log has no holes. Aborting unless a member is to spare would fail every such load in a group of three again.
 

@@ -299,11 +299,25 @@ fn sales_go_on_if_a_member_dies_while_an_open_load_fills_anothers_log() {
     });
 }
 
-/// Member 3 is like one whose log has not kept a job: it has acknowledged what it cannot apply.
 #[test]
 fn a_member_that_fetches_a_database_keeps_the_entries_that_only_its_donor_has_too() {
+    only_the_donor_has_them_too(|_| {});
+}
+
+#[test]
+fn a_member_that_fetches_a_database_keeps_such_entries_though_its_log_is_full() {
+    only_the_donor_has_them_too(|disk| disk.leave(4 << 20));
+}
+
+/// Member 3 is like one whose log has not kept a job: it has acknowledged what it cannot apply.
+/// `before_the_transfer` gets the volume of its log.
+fn only_the_donor_has_them_too(before_the_transfer: fn(&SmallDisk)) {
+    let volume = interlock_tests::scratch_dir();
+    let disk = SmallDisk::mount(volume.path());
     let group = Group::start_with(3, &["replication.log_retention=1MB"]);
     group.run(MAP);
+    group.wipe(3);
+    move_the_log_of_member_3(&group, volume.path());
     group.assert_identical();
     eventually(|| group.admin(1).hand_over(Some(MemberId(1))));
     [2, 3].into_iter().for_each(|id| group.stop(id));
@@ -318,6 +332,7 @@ fn a_member_that_fetches_a_database_keeps_the_entries_that_only_its_donor_has_to
     fs::remove_dir_all(group.data_dir(3).join("pg")).unwrap();
     set("database=interlock");
     set("replication.transfer_rate=64kB");
+    before_the_transfer(&disk);
     group.restart(3);
     wait_until("it receives", || {
         group.admin(3).status().is_ok_and(|it| it.transfer.is_some_and(|it| it.bytes_done > 0))
@@ -325,6 +340,7 @@ fn a_member_that_fetches_a_database_keeps_the_entries_that_only_its_donor_has_to
     group.wipe(1);
     group.stop(3);
     set("replication.transfer_rate=1GB");
+    disk.resize("400m");
     [3, 2].into_iter().for_each(|id| group.restart(id));
     assert_eq!(
         eventually(|| group.try_session(2)?.try_run("SELECT count(*) >= 6 FROM map")),

@@ -274,7 +274,9 @@ async fn fetch(
     // The checkpoint may need the log's room. After a crash the old one lies before the log.
     if peer.status().borrow().is_full {
         restart_log(offer.base.clone()).await?;
-        peer.release(index);
+        if is_spared(member, peer, index).await {
+            peer.release(index);
+        }
     }
     // From here on a crash leaves no database, so the next start comes back here.
     let (dir, lock) = (member.dir.clone(), member.incoming.clone().lock_owned().await);
@@ -304,20 +306,24 @@ async fn fetch(
     Ok(true)
 }
 
-/// Lets the log be trimmed to `index` once a majority with databases has it that far, or the disk is full.
-/// Until then only the donor may have some commits too, and it may lose them before the copy is whole.
 async fn release_once_spared(member: &Member, peer: &Peer, index: Index) -> Infallible {
-    while member.dir.has_room_for_database() && peer.room().bytes > 0 {
-        let voters = peer.status().borrow().voters.clone();
-        let statuses = member.group().await.into_iter().filter_map(|it| it.status);
-        let holders = statuses.filter(|it| it.replication.is_some() && it.log.readable >= index);
-        if 2 * holders.filter(|it| voters.contains(&it.id)).count() > voters.len() {
-            break;
-        }
+    while !is_spared(member, peer, index).await {
         sleep(ASK_AGAIN).await;
     }
     peer.release(index);
     std::future::pending().await
+}
+
+/// Whether more voters than any minority have a database, and the log as far as `index`. Until then only
+/// the donor may have some commits too, and it may lose them before the copy is whole.
+async fn is_spared(member: &Member, peer: &Peer, index: Index) -> bool {
+    let voters = peer.status().borrow().voters.clone();
+    let statuses = member.group().await.into_iter().filter_map(|it| it.status);
+    let holders = statuses.filter(|it| it.replication.is_some() && it.log.readable >= index);
+    let holders = holders.filter(|it| voters.contains(&it.id)).count();
+    // Half will do, but those who can afford it wait for a majority.
+    let is_short = !member.dir.has_room_for_database() || peer.room().bytes == 0;
+    2 * holders + usize::from(is_short) > voters.len()
 }
 
 async fn show_progress(member: &Member, donor: MemberId, figures: &Mutex<Figures>) {
