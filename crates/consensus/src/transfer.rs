@@ -76,7 +76,7 @@ pub enum Activity {
     Online,
     /// It applies the log and has got to this index, but takes no writes.
     Applying(Index),
-    /// PostgreSQL is starting or shutting down.
+    /// PostgreSQL is starting or shutting down, or the log lacks the changes of an open job.
     Changing,
     /// It works, but applies nothing more until the group has committed something: it is stuck at
     /// a commit, or must learn what became of its report on one.

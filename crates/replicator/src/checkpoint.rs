@@ -156,6 +156,11 @@ pub fn checkpoint_index(dir: &Path) -> Option<Index> {
     }
 }
 
+/// Whether the member that made this checkpoint had shed a job that is open in it.
+pub fn checkpoint_sheds(bytes: &[u8]) -> bool {
+    decode(bytes).is_ok_and(|it| it.jobs.open().iter().any(|job| job.source.is_shed()))
+}
+
 /// The last checkpoint, or the state machine of an empty log if none was ever taken.
 pub async fn load(dir: &Path, group: u128) -> Result<StateMachine, Failure> {
     let dir = dir.to_owned();

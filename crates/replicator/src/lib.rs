@@ -49,7 +49,7 @@ use std::time::Duration;
 
 pub use apply::{BatchRecord, CommitContent, RecordedCommit};
 use bytes::Bytes;
-pub use checkpoint::{checkpoint_index, install_checkpoint, last_logged_commit};
+pub use checkpoint::{checkpoint_index, checkpoint_sheds, install_checkpoint, last_logged_commit};
 pub use config::{AskHook, Hooks, MarkHook, PreemptHook, ReplicatorConfig, SessionsHook};
 pub use error::{CommitError, Failure, Unavailable};
 pub use flow::Standing;

@@ -300,6 +300,32 @@ fn sales_go_on_if_a_member_dies_while_an_open_load_fills_anothers_log() {
 }
 
 #[test]
+fn a_member_that_fetches_a_database_keeps_a_load_that_another_has_shed() {
+    let volume = interlock_tests::scratch_dir();
+    let _disk = SmallDisk::mount_with("size=60m", volume.path());
+    let group = Group::start_with(5, &["replication.log_retention=1MB"]);
+    group.run(MAP);
+    group.wipe(3);
+    move_the_log_of_member_3(&group, volume.path());
+    eventually(|| group.admin(1).hand_over(Some(MemberId(1))));
+    group.wipe(5);
+    // These two neither try the load nor give a database, which leaves member 3 and the leader as donors.
+    let (loader, stopped) = (group.session(1), Stopped::appliers(&group, &[2, 4]));
+    loader.run("INSERT INTO map VALUES ('')");
+    let load = loader.send(&load_of(60));
+    const SHED: &str = "no room to keep job";
+    wait_until("member 3 has shed the load", || group.log(3).contains(SHED));
+    let logged_before = group.log(5).len();
+    let log = || group.log(5).split_off(logged_before);
+    group.restart(5);
+    wait_until("it has chosen a donor", || log().contains("receiving the database"));
+    drop(stopped);
+    load.wait().unwrap();
+    assert_eq!(eventually(|| group.try_session(5)?.try_run("SELECT count(*) FROM map")), ["601"]);
+    assert!(!log().contains(SHED), "{}", log());
+}
+
+#[test]
 fn a_member_that_fetches_a_database_keeps_the_entries_that_only_its_donor_has_too() {
     only_the_donor_has_them_too(|_| {});
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use interlock_peer::Stream;
 use interlock_peer::transfer::{Activity, Willingness};
+use interlock_replicator::checkpoint_sheds;
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -100,6 +101,8 @@ fn activity(member: &Member) -> Activity {
     // One that is leaving is spared while the group commits. Otherwise that may take its database.
     let state = if member.could_commit() { member.state() } else { member.state_of_parts() };
     match (state, member.replicator()) {
+        (State::Transferring | State::Stopped, _) => Activity::Down,
+        (_, Ok(replicator)) if replicator.is_shedding() => Activity::Changing,
         (State::Online, _) => Activity::Online,
         (State::Recovering | State::Lagging | State::Minority | State::Stuck, Ok(replicator)) => {
             match replicator.is_halted() {
@@ -107,7 +110,6 @@ fn activity(member: &Member) -> Activity {
                 false => Activity::Applying(replicator.applied_index()),
             }
         }
-        (State::Transferring | State::Stopped, _) => Activity::Down,
         _ => Activity::Changing,
     }
 }
@@ -142,6 +144,11 @@ pub async fn donate(
         () = stuck, if !is_halted => return send(&mut stream, &None::<Offer>).await,
         // The recipient says nothing before the offer, so this is the end of its patience.
         left = receive::<()>(&mut stream) => return left,
+    };
+    // Its recipient would lack that job too, even one that has voted for it.
+    let examine = move || Ok((!checkpoint_sheds(&checkpoint)).then_some(checkpoint));
+    let Some(checkpoint) = in_background(examine).await? else {
+        return send(&mut stream, &None::<Offer>).await;
     };
     let base = peer.base_at(index).await.map_err(failed("describe the log"))?;
     let offer =
