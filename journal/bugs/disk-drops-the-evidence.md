@@ -15,9 +15,17 @@
 **Mended in part,** after a second reader had pointed to the indexes. A vacuum takes rows out of those before it shortens the table. So either an index has pages from after the WAL's end, which was noticed already, or it points past the table's end.
 A member that lacks the note after a power cut now reads one B-tree of each table that was written since the checkpoint (`index_reach.rs`). That costs the read, and only then.
 
-**What stays.** A table without a B-tree, and one that was emptied together with its indexes.
+A table with only partial B-trees is judged by the largest of them. A vacuum cleans those too, so the same argument holds.
+
+**What stays.** A table without a B-tree, one whose partial index has none of the lost rows, and one that was emptied together with its indexes.
 
 **Rejected.** Fetching the database whenever the note is missing would cost a sound member a whole transfer, whenever the power fails just after a checkpoint. To compare with a peer takes a commit, and after a power cut on all that may need this member.
 
+Three other witnesses were thought through, and not built:
+
+- `relpages` can exceed the file on a sound disk: a vacuum records it only after it has shortened the table, and may be cancelled between. That would condemn sound databases.
+- The visibility map knows only pages that a vacuum has found all visible, and the delete that precedes a truncation clears their bits.
+- A comparison with a peer once the group serves comes after the member has answered, and a lone member has none. It would shorten the time until `interlock check` finds the loss, and is the next thing to build.
+
 **Test.** `open::unnoticed::a_disk_that_loses_the_note_and_the_truncation_of_a_table_without_an_index_is_noticed`. In `faults::damaged_databases` are the former open test,
-`a_disk_that_loses_the_wal_of_a_truncation_and_the_note_…`, and against false alarms `a_power_cut_that_loses_only_the_note_…`.
+`a_disk_that_loses_the_wal_of_a_truncation_and_the_note_…`, the same for a table `…_with_only_a_partial_index_…`, and against false alarms `a_power_cut_that_loses_only_the_note_…`.

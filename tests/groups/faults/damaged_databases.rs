@@ -773,15 +773,19 @@ pub fn shorten(session: &Session, table: &Path) {
 
 /// `shrink` is lost from the WAL, and all that the disk keeps of it is that the table's file is shorter.
 fn a_wal_has_lost_what_shrank_a_file(shrink: fn(&Session, &Path)) {
-    assert!(!serves_after_losing(shrink, &[], true));
+    assert!(!serves_after_losing(shrink, &[], None));
 }
 
-/// The disk also loses these `files` of the data directory.
-pub fn serves_after_losing(shrink: fn(&Session, &Path), files: &[&str], has_key: bool) -> bool {
+/// The disk also loses these `files` of the data directory. A `change` of the schema comes first.
+pub fn serves_after_losing(
+    shrink: fn(&Session, &Path),
+    files: &[&str],
+    change: Option<&str>,
+) -> bool {
     untimed_checkpoints();
     let group = lone_railway();
-    if !has_key {
-        group.run("ALTER TABLE booking DROP CONSTRAINT booking_pkey");
+    if let Some(change) = change {
+        group.run(change);
     }
     let (table, session) = (group.table_file(1, "booking"), group.backdoor(1));
     await_extents(&group, &session);
@@ -801,7 +805,15 @@ fn a_wal_that_has_lost_a_truncation_is_noticed() {
 
 #[test]
 fn a_disk_that_loses_the_wal_of_a_truncation_and_the_note_of_the_files_is_noticed() {
-    assert!(!serves_after_losing(shorten, &["extents"], true));
+    assert!(!serves_after_losing(shorten, &["extents"], None));
+}
+
+pub const DROP_KEY: &str = "ALTER TABLE booking DROP CONSTRAINT booking_pkey";
+
+#[test]
+fn a_disk_that_loses_the_note_and_the_truncation_of_a_table_with_only_a_partial_index_is_noticed() {
+    let change = format!("{DROP_KEY}; CREATE INDEX ON booking (seat) WHERE seat % 2 = 0");
+    assert!(!serves_after_losing(shorten, &["extents"], Some(&change)));
 }
 
 #[test]

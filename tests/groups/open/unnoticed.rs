@@ -6,7 +6,9 @@ use interlock_tests::{
     Group, MemberId, Stopped, eventually, expect_limit, expect_open, wait_until,
 };
 
-use crate::faults::damaged_databases::{serves_after_losing, serves_an_old_idle_page, shorten};
+use crate::faults::damaged_databases::{
+    DROP_KEY, serves_after_losing, serves_an_old_idle_page, shorten,
+};
 use crate::faults::state_transfer::set;
 
 fn railway(members: u64) -> Group {
@@ -117,5 +119,6 @@ fn a_file_that_is_written_over_while_postgres_runs_is_served() {
 
 #[test]
 fn a_disk_that_loses_the_note_and_the_truncation_of_a_table_without_an_index_is_noticed() {
-    expect_open("disk-drops-the-evidence", serves_after_losing(shorten, &["extents"], false));
+    let is_served = serves_after_losing(shorten, &["extents"], Some(DROP_KEY));
+    expect_open("disk-drops-the-evidence", is_served);
 }

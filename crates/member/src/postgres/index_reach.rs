@@ -24,16 +24,17 @@ const IS_DELETED_OR_HALF_DEAD: usize = 4 | 16;
 const HAS_LIST: usize = 0x2000;
 const LIST_LENGTH_MASK: usize = 0x0fff;
 
-/// Looks at the tables whose files have these `names`, each by the smallest B-tree that has all its rows.
+/// Looks at the tables whose files have these `names`, each by the smallest B-tree that has all its rows,
+/// or else by the largest partial one.
 pub async fn shortened_table(postgres: &Postgres, names: &[String]) -> Result<Option<String>> {
     const INDEXED: &str = "
         SELECT DISTINCT ON (indrelid)
             indrelid::regclass::text, pg_relation_filepath(indrelid), pg_relation_filepath(indexrelid)
         FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid JOIN pg_am ON pg_am.oid = relam
-        WHERE indisvalid AND indisready AND indpred IS NULL AND amname = 'btree'
+        WHERE indisvalid AND indisready AND amname = 'btree'
           AND relkind = 'i' AND relpersistence = 'p'
           AND replace(pg_relation_filepath(indrelid), '/', '_') = ANY ($1)
-        ORDER BY indrelid, relpages";
+        ORDER BY indrelid, indpred IS NOT NULL, -relpages * (indpred IS NOT NULL)::int, relpages";
     if names.is_empty() {
         return Ok(None);
     }
