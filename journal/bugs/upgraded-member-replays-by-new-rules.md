@@ -18,3 +18,11 @@ An applier gives a function that needs a path the one that format 5 did: the tab
 **Test.** `operations::upgrades::a_member_that_was_down_for_the_upgrade_ends_like_the_others`, on a group that de37ec2 stored.
 
 **Cost.** Some 20 bytes in each logged statement. Formats 5 to 7 cannot be told apart in a log. So a member that stayed down through two upgrades may still end with other rights on two functions, which `interlock check` shows and a repeated `GRANT` or `REVOKE` ends.
+
+**Looked at again, and left.** It takes a database of format 5, and a log that still holds a `GRANT` or `REVOKE ... ON ALL FUNCTIONS IN SCHEMA interlock` of format 6 or 7.
+
+- Such a statement has the same encoding and the same settings at `de37ec2`, `3ffc079` and `4a285c3`. Format 6 added commands to the log, but need not write one before it.
+- A migration that resets both functions, as format 9 does for the retired ones, would undo rights that users have set since. Members also run it at different positions, so a `GRANT` by name in the rest of the log would then set them apart after a single upgrade.
+- To fetch the database at such a statement would cost a transfer after a single upgrade too, where the guess is right.
+
+What would work is one logged statement, after the upgrade, that gives every member its proposer's rights on the two. It was not built. Its test needs a group stored by two old builds in turn.
