@@ -22,7 +22,16 @@
 One that waits before its hand-off keeps its backend too, is not ended by a drain, and gets `57014` for a cancel.
 Table locks wait for it on a member that lags. Other users of libpq's pipelines must connect again after such a Sync.
 
-**What remains.** knex still confirms a `COMMIT` that fails because its member dies or restarts PostgreSQL, as on PostgreSQL. So it does if the fault lasts over a minute, or a rival has used one of its locks meanwhile,
+**Mended in the client, for those who load [`examples/knex_commit.cjs`](../../examples/knex_commit.cjs).** No server can do it: a member that dies closes its sockets, and knex confirms after that too.
+That file makes `commit()` wait for `executionPromise`, the one promise that knex rejects. Lucid calls the same method.
+
+- `clients::knex_commit` loads that very file, and tries five forms of knex 3.1.0 and Lucid 21.8.0. All throw after a `40001`, and after a member is killed before or during the `COMMIT`.
+  Without the file, three of the five confirm after that error and after the earlier kill. The tests assert that too.
+- The first draft was an `async` function. By reading, a callback that does not await its `trx.commit()` would then end the program with an unhandled rejection, though it handles the error rightly. So the promise is marked as handled.
+- It does not look at the tag. A program that catches a statement's error and commits gets `ROLLBACK` and no error, as with node-postgres alone.
+- **Not built:** a setting that refuses the writes of a knex without the file. It would stop programs that use the callback form rightly. So the bug stays open.
+
+**What remains.** Without that file, knex still confirms a `COMMIT` that fails because its member dies or restarts PostgreSQL, as on PostgreSQL. So it does if the fault lasts over a minute, or a rival has used one of its locks meanwhile,
 or any table was locked or changed meanwhile, or the lock manager has moved since, or it had an advisory lock, a table lock or over 256 locks.
 So it does if a full pool evicts its backend meanwhile, or a deferred trigger cannot draw from a sequence.
 And any rival can fail an optimistic one. Prisma 6 and pg-cursor are as before.

@@ -8,7 +8,7 @@ use interlock_tests::{Group, run, wait_until};
 /// Debian's, which is the one that sees Debian's packages.
 const PYTHON: &str = "/usr/bin/python3";
 
-fn repository(path: &str) -> PathBuf {
+pub fn repository(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(path)
 }
 

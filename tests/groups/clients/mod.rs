@@ -7,6 +7,7 @@ mod caches;
 mod clocks;
 mod fairness;
 mod faulty_commits;
+mod knex_commit;
 mod leftovers;
 mod limits;
 mod logins;
