@@ -285,3 +285,34 @@ fn a_temporary_row_cannot_keep_a_privilege_of_a_role_of_the_same_transaction() {
     ann.run("BEGIN; CREATE ROLE clerk; CREATE TEMP TABLE note AS SELECT '{=r/clerk}'::aclitem[]");
     ann.fails("COMMIT", "0A000");
 }
+
+#[test]
+fn a_temporary_object_may_use_a_permanent_one_that_its_transaction_has_altered() {
+    let group = Group::start(2);
+    let owner = group.session(1);
+    owner.run(
+        "CREATE TYPE kind AS ENUM ('first'); CREATE DOMAIN price int;
+         CREATE FUNCTION fare() RETURNS int RETURN 1",
+    );
+    owner.run(
+        "BEGIN; ALTER TYPE kind RENAME TO class; ALTER DOMAIN price SET NOT NULL;
+         CREATE OR REPLACE FUNCTION fare() RETURNS int RETURN 2;
+         CREATE TEMP TABLE cart (class class, price price DEFAULT fare());
+         CREATE TEMP VIEW total AS SELECT sum(price + fare()) FROM cart;
+         INSERT INTO cart VALUES ('first')",
+    );
+    owner.run("COMMIT");
+    owner.run("INSERT INTO cart VALUES ('first')");
+    owner.fails("INSERT INTO cart VALUES ('first', NULL)", "23502");
+    assert_eq!(owner.run("SELECT class FROM cart"), ["first", "first"]);
+    assert_eq!(owner.number("TABLE total"), 8);
+    assert_eq!(group.synchronized(2).number("SELECT fare()"), 2);
+
+    // Whatever it does to a new one afterwards, that gets another OID.
+    owner.run(
+        "BEGIN; CREATE FUNCTION fee() RETURNS int RETURN 1;
+         CREATE OR REPLACE FUNCTION fee() RETURNS int RETURN 2; CREATE TEMP VIEW fees AS SELECT fee()",
+    );
+    owner.fails("COMMIT", "0A000");
+    group.assert_identical();
+}

@@ -10,6 +10,7 @@ use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Oid};
 
 use super::catalog_copy::{Image, Object, PG_CLASS, PG_DEPEND, PG_INHERITS, PG_SHDEPEND, PG_TYPE};
+use super::values;
 use crate::pg::error::{fail, refuse};
 use crate::pg::{catalog, compat};
 
@@ -112,8 +113,8 @@ impl References {
 fn refuse_dependency() -> ! {
     refuse(
         "cannot keep a temporary object that depends on a permanent one in this way",
-        "It inherits from a permanent table, or uses an object that this transaction has created \
-         or altered. Change the temporary objects in a transaction of their own.",
+        "It inherits from a permanent table, or uses an object that this transaction has created. \
+         Change the temporary objects in a transaction of their own.",
     )
 }
 
@@ -124,7 +125,7 @@ fn is_tentative(object: Object) -> bool {
             object.id.into(),
             pg_sys::AccessShareLock,
         )),
-        _ => object.row().is_none_or(|row| row.is_new),
+        _ => object.row().is_none() || values::is_created(object),
     }
 }
 

@@ -38,6 +38,11 @@ fn is_replaced(object: Object) -> bool {
     }
 }
 
+/// Whether the running transaction has created it. [`check`] forgets that.
+pub fn is_created(object: Object) -> bool {
+    CREATED.with(|created| created.contains_key(&object.id))
+}
+
 pub fn forget() {
     CREATED.with(BTreeMap::clear);
 }
