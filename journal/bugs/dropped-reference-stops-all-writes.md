@@ -16,6 +16,7 @@ We suspected the same of unique keys, but those may not have such a type.
 
 **Rejected.** Sending `9999` only in the last cut would also fail transactions that never touch the row again. Refusing every such reference fails the `COMMIT` of a sale that only writes an audit row.
 
-**Cost.** That `40001` can come at the `COMMIT`.
+**Cost.** That `40001` at first came at the `COMMIT`. Now the statement that updates or deletes the row gets it (`data::early_refusals`).
+By reading, it still comes at the `COMMIT` if the drop follows the last statement, and the transaction has both stored the reference and changed an older row that is known by it.
 
 **Test.** `ddl::commits::no_row_is_known_by_an_object_that_was_dropped_before_the_row_was_sent`.

@@ -64,6 +64,7 @@ pub extern "C-unwind" fn _PG_init() {
     locks::pings::install(when_ready, session::after_answer);
     pg::compiled::BEFORE_HANDLED_BLOCK.set(locks::owed::end_streak);
     rows::CHECK_NEW_VERSION.set(write_set::encoder::rehearsal::check);
+    rows::CHECK_DELETED_VERSION.set(write_set::encoder::rehearsal::check_deleted);
     capture::disk_reserve::install();
     values::dropped::install();
     pg::compat::extend_bitmap_scans();

@@ -41,3 +41,46 @@ fn a_value_that_cannot_travel_fails_its_statement() {
         is_refused_at_once(&seller, sale, code);
     }
 }
+
+#[test]
+fn a_second_change_of_a_row_whose_object_another_has_dropped_fails_its_statement() {
+    let group = Group::in_mode(Mode::Default, 1);
+    let owner = group.session(1);
+    owner.run("CREATE TABLE audit (source regclass, note text)");
+    for change in ["UPDATE audit SET note = 'seen'", "DELETE FROM audit"] {
+        group.run("CREATE TABLE fare ()");
+        owner.run("BEGIN; INSERT INTO audit VALUES ('fare')");
+        group.run("DROP TABLE fare");
+        owner.run("CREATE TABLE coach ()");
+        owner.fails(change, "40001");
+        owner.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_transaction_commits_a_reference_to_an_object_that_it_drops_later() {
+    let group = Group::in_mode(Mode::Default, 2);
+    let owner = group.session(1);
+    let objects = [
+        ("regclass", "CREATE TABLE x ()", "DROP TABLE x"),
+        ("regtype", "CREATE DOMAIN x int", "DROP DOMAIN x"),
+        ("regproc", "CREATE FUNCTION x() RETURNS int RETURN 1", "DROP FUNCTION x"),
+        ("regnamespace", "CREATE SCHEMA x", "DROP SCHEMA x"),
+        ("regrole", "CREATE ROLE x", "DROP ROLE x"),
+    ];
+    for (of_type, create, drop) in objects {
+        for key in ["", ", PRIMARY KEY (id)"] {
+            owner.run(&format!("CREATE TABLE audit (id int, source {of_type}, note text{key})"));
+            for (then, left) in
+                [("", 1), ("UPDATE audit SET note = ''", 1), ("DELETE FROM audit", 0)]
+            {
+                owner.run(&format!("DELETE FROM audit; {create}"));
+                owner.run(&format!("BEGIN; INSERT INTO audit VALUES (1, 'x'); {drop}; {then}"));
+                owner.run("COMMIT");
+                assert_eq!(group.synchronized(2).number("SELECT count(*) FROM audit"), left);
+            }
+            owner.run("DROP TABLE audit");
+        }
+    }
+    group.assert_identical();
+}

@@ -15,7 +15,7 @@ use crate::data::keys::Strength;
 use crate::data::values::is_founding;
 use interlock_changes::net::{Place, Run, Write};
 use pgrx::pg_sys::{self, Oid, Relation};
-pub use trigger::{CHECK_NEW_VERSION, attach};
+pub use trigger::{CHECK_DELETED_VERSION, CHECK_NEW_VERSION, attach};
 
 /// Whether a relation is a table whose rows are captured.
 ///

@@ -21,6 +21,9 @@ type Slot = *mut pg_sys::TupleTableSlot;
 pub static CHECK_NEW_VERSION: Local<unsafe fn(pg_sys::Relation, Option<Slot>, Slot)> =
     Local::new(|_, _, _| ());
 
+/// Is shown each captured version that is deleted.
+pub static CHECK_DELETED_VERSION: Local<unsafe fn(pg_sys::Relation, Slot)> = Local::new(|_, _| ());
+
 unsafe fn capture(call: pg_sys::FunctionCallInfo) -> Datum {
     // SAFETY: the context is checked to be a trigger's, whose slots hold the rows of its event.
     unsafe {
@@ -47,6 +50,8 @@ unsafe fn capture(call: pg_sys::FunctionCallInfo) -> Datum {
             let old = write.old.map(|_| (*data).tg_trigslot);
             let new = if old.is_some() { (*data).tg_newslot } else { (*data).tg_trigslot };
             CHECK_NEW_VERSION.get()((*data).tg_relation, old, new);
+        } else if transaction::is_capturing() {
+            CHECK_DELETED_VERSION.get()((*data).tg_relation, (*data).tg_trigslot);
         }
     }
     Datum::null()

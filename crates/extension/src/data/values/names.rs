@@ -37,6 +37,11 @@ enum StandIn {
     Placeholder,
 }
 
+/// Whether an earlier cut has spelled a dropped object.
+pub fn has_stand_ins() -> bool {
+    STAND_INS.with(|all| !all.is_empty())
+}
+
 pub fn on_transaction_end() {
     STAND_INS.with(BTreeMap::clear);
 }
@@ -138,12 +143,13 @@ impl Kind {
     }
 
     /// An applier stores [`DROPPED`] where the transaction's own row keeps the OID. So one write set cannot also
-    /// know a row by that object's epitaph.
+    /// know a row by that object's epitaph. A statement that writes such a row finds that out before the commit.
     fn note_stand_in(self, object: Oid, stand_in: StandIn) {
         let key = (self.catalog.to_u32(), object.to_u32());
-        let is_for_write_set = BEFORE_SPELLING.get().is_some();
-        if is_for_write_set && STAND_INS.with(|all| *all.entry(key).or_insert(stand_in)) != stand_in
-        {
+        if BEFORE_SPELLING.get().is_some() {
+            STAND_INS.with(|all| _ = all.entry(key).or_insert(stand_in));
+        }
+        if STAND_INS.with(|all| all.get(&key).is_some_and(|&it| it != stand_in)) {
             fail(
                 ERRCODE_T_R_SERIALIZATION_FAILURE,
                 "could not serialize access due to a concurrent drop of an object that a row names",

@@ -4,6 +4,7 @@ use pgrx::pg_sys::{self, Relation, TupleTableSlot};
 
 use super::RowWriter;
 use crate::data::table::{Coverage, Index, OpenIndexes, PartitionKeys, Table, Tuple};
+use crate::data::values::names;
 use crate::pg::backend::Scratch;
 
 /// Raises the error that the commit would for this new version.
@@ -45,6 +46,23 @@ pub unsafe fn check(
         memory.run(|| table.as_writer(relation, encode));
         memory.free();
     }
+}
+
+/// Raises the error that the commit would for deleting this version.
+///
+/// # Safety
+/// `relation` is open, and the slot holds a row of it.
+pub unsafe fn check_deleted(relation: Relation, old: *mut TupleTableSlot) {
+    if !names::has_stand_ins() {
+        return;
+    }
+    let (memory, mut rows) = (Scratch::new(), RowWriter::default());
+    // SAFETY: as the caller promises.
+    unsafe {
+        rows.old.load(old);
+        memory.run(|| rows.identify(&Table::of(relation)));
+    }
+    memory.free();
 }
 
 /// # Safety
