@@ -21,6 +21,13 @@ It is a refusal, where PostgreSQL commits. Only a function that is wrongly decla
 **Cost.** Under an index on a user's function, a look at each new row's header, and an entry for each command. The earlier roles' keys are computed twice more. None of that was measured.
 An earlier role that has only updated other columns now needs the right to call the function, as the last one always did.
 
+**At the statement.** That refusal came only at the `COMMIT`, which knex confirms. In a block, the statement of a later role now makes the same comparison, for the rows that it has not replaced (`write_set/encoder/rehearsal.rs`, tested in `data::early_refusals`).
+The commit still makes its own, and nothing rests on the earlier one. A role is shown only what it would be shown if it committed there.
+
+- Each role remembers how far it has compared, or two that take turns would need the square of their rows. So an earlier row's keys are computed twice more for each other role. That was not measured.
+- A block is now refused even if it would have deleted the row later, or let the first role write last.
+- By reading, the `COMMIT` still fails if the last writer stored no row, as with `ON CONFLICT DO NOTHING`, or was rolled back to a savepoint. To compare before the write would catch both, but refuse an update that replaces the doubtful row.
+
 **Limit.** By reading: a statement that changes its role between two of its own rows, by `set_config`, counts as the later role's. Rows that the transaction has replaced or deleted again are not compared.
 
 **Tried first.** Such a clause no longer counts as a fixed path. That refuses the transaction if the definer's own path has its schema (`a_path_that_names_the_role_…`), and missed it if that path is only `public`.

@@ -18,7 +18,7 @@ So it went with `54000` for a compressed value in a `STORAGE PLAIN` column, and 
 **Cost.** Such rows are encoded twice: those under an index or a partition key with a user's function, or an index with a limit on its values, and those with a composite, a `reg*` value or a compressed one. That was not measured.
 A row is now refused even if its transaction would have deleted it again.
 
-**Left.** These still come at the `COMMIT`: [keys that depend on the role](key-depends-on-the-role.md), and [a temporary object that uses a new one](temporary-object-fails-its-migration.md).
+**Left.** These still come at the `COMMIT`: some [keys that depend on the role](key-depends-on-the-role.md), and [a temporary object that uses a new one](temporary-object-fails-its-migration.md).
 We also listed a value whose object the same transaction drops later. That was a wrong guess: the cut before the `DROP` has sent it by name, and it commits. A test now shows that for five kinds of object.
 
 **Test.** `data::early_refusals`.

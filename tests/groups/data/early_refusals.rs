@@ -43,6 +43,30 @@ fn a_value_that_cannot_travel_fails_its_statement() {
 }
 
 #[test]
+fn a_key_that_depends_on_the_role_fails_the_second_roles_statement() {
+    let group = Group::in_mode(Mode::Default, 1);
+    group.run(
+        "CREATE ROLE kiosk; CREATE ROLE clerk; CREATE TABLE booking (seat text);
+         CREATE FUNCTION key(v text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN CASE current_user WHEN 'kiosk' THEN lower(v) ELSE v END; END $$;
+         CREATE UNIQUE INDEX ON booking (key(seat)); GRANT ALL ON booking TO kiosk, clerk",
+    );
+    let seller = group.superuser(1);
+    let sale = |role, seat| format!("SET LOCAL ROLE {role}; INSERT INTO booking VALUES ('{seat}')");
+    let agreed = [sale("kiosk", "a"), sale("clerk", "b")].join(";");
+    let undone = format!("SAVEPOINT s; {agreed}; ROLLBACK TO s");
+    for before in ["", &agreed, &undone] {
+        seller.run(&format!("BEGIN; {before}; {}", sale("kiosk", "C")));
+        seller.fails(&sale("clerk", "d"), "0A000");
+        seller.run("ROLLBACK");
+    }
+    // A row that is gone has no key.
+    seller.run(&format!("BEGIN; {}; SET LOCAL ROLE clerk", sale("kiosk", "C")));
+    seller.run(&format!("UPDATE booking SET seat = 'c'; {agreed}; COMMIT"));
+    assert_eq!(seller.run("TABLE booking ORDER BY 1"), ["a", "b", "c"]);
+}
+
+#[test]
 fn a_second_change_of_a_row_whose_object_another_has_dropped_fails_its_statement() {
     let group = Group::in_mode(Mode::Default, 1);
     let owner = group.session(1);

@@ -878,7 +878,10 @@ fn a_row_is_not_stored_under_the_key_that_a_later_role_would_give_it() {
         "INSERT INTO booking SELECT 'z' FROM api.sell()".into(),
     ] {
         clerk.fails(&format!("BEGIN; {sql}; COMMIT"), "0A000");
+        clerk.run("ROLLBACK");
     }
+    // Outside a block, only the commit compares.
+    clerk.fails("INSERT INTO booking SELECT 'z' FROM api.sell()", "0A000");
     // The roles agree on the key of this earlier row, and need not on the later one's.
     clerk.run(&format!("{other}; {sale}"));
     clerk.fails(sale, "23505");

@@ -48,6 +48,14 @@ impl Event {
         Self { table, action, count: 1 }
     }
 
+    pub fn new_versions(&self) -> impl Iterator<Item = Place> {
+        let first = match self.action {
+            Action::Wrote(write) => write.new,
+            Action::Locked(..) => None,
+        };
+        first.into_iter().flat_map(|first| (0..self.count).map(move |it| first.plus(it)))
+    }
+
     /// Takes in an event that sorts after this one, if it continues or repeats it.
     fn absorb(&mut self, next: &Self) -> bool {
         let distance = match (self.action, next.action) {

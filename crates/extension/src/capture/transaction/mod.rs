@@ -16,6 +16,7 @@ pub mod start;
 pub mod statement;
 pub mod workers;
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use self::spool::SpoolFile;
@@ -28,6 +29,7 @@ use crate::pg::error::{fail, raise};
 use crate::pg::link;
 use crate::pg::settings::{WRITE_SET_KB_MAX, is_client, threshold};
 use guard::{Occasion, WriteCounts};
+use interlock_changes::net::Place;
 use interlock_changes::{Change, Rows};
 use interlock_link::{Answer, Ask};
 use interlock_writeset::{
@@ -71,6 +73,8 @@ struct Transaction {
     ran_ddl: bool,
     /// How many events the last compaction left.
     compacted: usize,
+    /// By a table and a role, how many of the events [`show_new_versions`] is done with.
+    shown: BTreeMap<(u32, u32), usize>,
     /// Those that follow the spool's.
     changes: Vec<u8>,
     spool: Option<SpoolFile>,
@@ -112,6 +116,11 @@ impl Transaction {
         let kept = self.savepoints.last().map_or(0, |it| it.events).max(self.cut_at);
         rows::compact(&mut self.events, kept);
         self.compacted = self.events.len();
+        self.show_again_from(kept);
+    }
+
+    fn show_again_from(&mut self, event: usize) {
+        self.shown.values_mut().for_each(|it| *it = event.min(*it));
     }
 
     fn add_change(&mut self, change: &Change) {
@@ -217,6 +226,19 @@ pub fn is_known_to_claim(claim: Claim) -> bool {
 /// Whether it has written or locked rows of this table since the last cut.
 pub fn has_uncut_rows(table: pg_sys::Oid) -> bool {
     with(|it| it.events[it.cut_at..].iter().any(|event| event.table == table))
+}
+
+/// Shows `check` the versions that were written to a table since the last cut, but for most of those
+/// that it has passed for this role.
+pub fn show_new_versions(table: pg_sys::Oid, role: u32, check: impl FnOnce(Vec<Place>)) {
+    let key = (table.to_u32(), role);
+    let (places, end) = with(|it| {
+        let from = it.shown.get(&key).map_or(it.cut_at, |&shown| shown.max(it.cut_at));
+        let events = it.events[from..].iter().filter(|event| event.table == table);
+        (events.flat_map(Event::new_versions).collect(), it.events.len())
+    });
+    check(places);
+    with(|it| it.shown.insert(key, end));
 }
 
 /// Whether the transaction has anything that must be certified.
@@ -359,6 +381,7 @@ pub fn take_uncut_events() -> Option<Vec<Event>> {
             it.events[it.cut_at..].to_vec()
         };
         it.cut_at = it.events.len();
+        it.shown.clear();
         it.encoded_at = it.encoded_at.or(crate::data::position::announcing_after());
         Some(events)
     })
@@ -504,6 +527,7 @@ pub fn roll_back_to_savepoint() {
     with(|it| {
         let Some(savepoint) = it.savepoints.pop() else { return };
         it.events.truncate(savepoint.events);
+        it.show_again_from(savepoint.events);
         it.cut_at = savepoint.cut_at;
         it.write_counts = savepoint.write_counts;
         let buffered = it.spool.as_mut().map(|it| it.roll_back(savepoint.spool, savepoint.changes));

@@ -24,6 +24,8 @@ static WRITERS: Local<FxHashMap<Oid, Writers>> = Local::new(FxHashMap::with_hash
 
 struct Writers {
     last: Writer,
+    /// Whether any other role has been the last.
+    are_several: bool,
     /// The role that wrote each command's first row.
     roles: FxHashMap<CommandId, u32>,
     /// The rows that a command wrote after it had changed its role.
@@ -32,7 +34,7 @@ struct Writers {
 
 impl Writers {
     fn of(last: Writer) -> Self {
-        Self { last, roles: FxHashMap::default(), strays: FxHashMap::default() }
+        Self { last, are_several: false, roles: FxHashMap::default(), strays: FxHashMap::default() }
     }
 
     fn note(&mut self, command: CommandId, places: impl Iterator<Item = Place>) {
@@ -40,10 +42,6 @@ impl Writers {
         if *self.roles.entry(command).or_insert(role) != role {
             self.strays.extend(places.map(|place| ((command, place), role)));
         }
-    }
-
-    fn are_several(&self) -> bool {
-        self.roles.values().chain(self.strays.values()).any(|&it| it != self.last.role)
     }
 
     /// The role that wrote a version, unless it is the last writer's.
@@ -97,7 +95,8 @@ pub unsafe fn note_writer(relation: Relation) {
     if table.runs_user_code() {
         let now = Writer::current();
         WRITERS.with(|all| {
-            let Writers { last, .. } = all.entry(oid).or_insert(Writers::of(now));
+            let Writers { last, are_several, .. } = all.entry(oid).or_insert(Writers::of(now));
+            *are_several |= last.role != now.role;
             *last = if *last == now { now } else { Writer::apart(now.role) };
         });
     }
@@ -106,6 +105,11 @@ pub unsafe fn note_writer(relation: Relation) {
 /// Whether the running transaction has written any table with users' functions.
 pub fn has_writers() -> bool {
     WRITERS.with(|all| !all.is_empty())
+}
+
+/// The role that has last written a table with users' functions, if another has before it.
+pub fn last_of_several_writers(table: Oid) -> Option<u32> {
+    WRITERS.with(|all| all.get(&table).filter(|it| it.are_several).map(|it| it.last.role))
 }
 
 /// The table's last writer has just stored these rows.
@@ -150,7 +154,7 @@ pub unsafe fn rows_of_earlier_writers(
     }
     // SAFETY: as the caller promises.
     let oid = unsafe { (*relation).rd_id };
-    let are_several = WRITERS.with(|all| all.get(&oid).is_some_and(Writers::are_several));
+    let are_several = last_of_several_writers(oid).is_some();
     for place in places.take_while(|_| are_several) {
         // SAFETY: as the caller promises.
         let command = unsafe { command_of(relation, place) };

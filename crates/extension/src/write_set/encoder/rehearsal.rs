@@ -1,9 +1,14 @@
 //! Encodes a row at its statement too, if that may refuse it. Some clients take a failed `COMMIT` for a success.
 
+use interlock_changes::net::Place;
 use pgrx::pg_sys::{self, Relation, TupleTableSlot};
 
 use super::RowWriter;
-use crate::data::table::{Coverage, Index, OpenIndexes, PartitionKeys, Table, Tuple};
+use crate::capture::transaction;
+use crate::data::table::{
+    Coverage, Index, OpenIndexes, PartitionKeys, Table, Tuple, Version, last_of_several_writers,
+    two_roles,
+};
 use crate::data::values::names;
 use crate::pg::backend::Scratch;
 
@@ -45,7 +50,26 @@ pub unsafe fn check(
         };
         memory.run(|| table.as_writer(relation, encode));
         memory.free();
+        compare_roles(&table, relation);
     }
+}
+
+/// Compares the keys of other roles' rows, as the commit would if this writer stayed the last.
+///
+/// # Safety
+/// `relation` is the table, and is open.
+unsafe fn compare_roles(table: &Table, relation: Relation) {
+    let Some(role) = last_of_several_writers(table.oid) else { return };
+    // SAFETY: as the caller promises, and the transaction has written each of these versions.
+    transaction::show_new_versions(table.oid, role, |places| unsafe {
+        let is_newest = |&place: &Place| {
+            let version = Version::pin(relation, place);
+            let is_replaced = version.is_replaced_by_own();
+            version.release();
+            !is_replaced
+        };
+        two_roles::check(table, relation, places.into_iter().filter(is_newest));
+    });
 }
 
 /// Raises the error that the commit would for deleting this version.
