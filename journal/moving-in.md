@@ -48,6 +48,6 @@ Three members, the old server, pgbench and a debug build of the command shared f
 | The first copy, of a million rows, under 1,000 transactions a second | 11.4 s |
 | Behind at that rate, afterwards | 15 kB of WAL |
 | pgbench at its full 2,753 a second, which is 11,000 changes | Caught up 0.5 s after it ended. The limit was not found. |
-| `--finish` | 0.74 s, of which 0.5 s is the watch for writers |
+| `--finish`, before it [compared the rows](bugs/move-is-complete-without-looking.md) | 0.74 s, of which 0.5 s is the watch for writers |
 
 `interlock verify` has no workload for it. Its test kills each member and the command under pgbench, and compares every table. One of those has no key, so a change that was applied twice would show.

@@ -14,26 +14,38 @@ use crate::replication::{Replication, drop_slot};
 /// Rows are committed in chunks of about this size. One is kept in memory until it has committed.
 const CHUNK_BYTES: usize = 8 << 20;
 
+/// Whether a table is one of pg_cron's. Were those moved, each job would run on both sides.
+pub fn is_of_scheduler(schema: &str, table: &str) -> bool {
+    schema == "cron" && ["job", "job_run_details", "interlock_firing"].contains(&table)
+}
+
 /// A published table. All its parts are SQL.
 pub struct Table {
     pub name: String,
     /// With `ONLY`, unless it is partitioned.
     pub alone: String,
-    columns: String,
-    filter: String,
+    pub columns: String,
+    pub filter: String,
 }
 
 pub async fn published_tables(old: &Client, publication: &str) -> Result<Vec<Table>> {
+    let sql = "SELECT FROM pg_publication
+               WHERE pubname = $1 AND NOT (pubinsert AND pubupdate AND pubdelete AND pubtruncate)";
+    ensure!(
+        old.execute(sql, &[&publication]).await? == 0,
+        "the publication \"{publication}\" must publish insert, update, delete and truncate"
+    );
     // Before version 15, the view has no lists of columns and no filters.
     let sql = "
         SELECT name, CASE relkind WHEN 'p' THEN name ELSE 'ONLY ' || name END,
             (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
              WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
                AND (to_jsonb(t)->'attnames' ? attname::text) IS NOT FALSE),
-            coalesce(to_jsonb(t)->>'rowfilter', 'true')
+            coalesce(to_jsonb(t)->>'rowfilter', 'true'), schemaname::text, tablename::text
         FROM pg_publication_tables t, format('%I.%I', schemaname, tablename) name, pg_class c, pg_namespace n
         WHERE (pubname, schemaname, tablename, n.oid) = ($1, nspname, relname, relnamespace) ORDER BY name";
-    let rows = old.query(sql, &[&publication]).await?;
+    let mut rows = old.query(sql, &[&publication]).await?;
+    rows.retain(|row| !is_of_scheduler(row.get(4), row.get(5)));
     ensure!(
         !rows.is_empty(),
         "the old server has no publication \"{publication}\" with a table in it"

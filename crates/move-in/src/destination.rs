@@ -226,14 +226,29 @@ impl Destination {
 
     /// Runs something that does no harm if it is run twice.
     pub async fn repeatably<T>(&mut self, run: impl AsyncFn(&Client) -> Result<T>) -> Result<T> {
+        self.repeat(STEP_TIME_MAX, run).await
+    }
+
+    /// Likewise, for something that takes as long as a table is large.
+    pub async fn at_length<T>(&mut self, run: impl AsyncFn(&Client) -> Result<T>) -> Result<T> {
+        self.repeat(Duration::MAX, run).await
+    }
+
+    async fn repeat<T>(
+        &mut self,
+        patience: Duration,
+        run: impl AsyncFn(&Client) -> Result<T>,
+    ) -> Result<T> {
         loop {
             let tried = async {
-                match &self.client {
-                    Some(client) => run(client).await,
-                    None => run(&self.server.connect().await?).await,
+                if let Some(client) = &self.client {
+                    return run(client).await;
                 }
+                let client = timeout(2 * CONNECT_TIME_MAX, self.server.connect()).await??;
+                client.batch_execute(SETTINGS).await?;
+                run(&client).await
             };
-            match timeout(STEP_TIME_MAX, tried).await.map_err(Error::from).flatten() {
+            match timeout(patience, tried).await.map_err(Error::from).flatten() {
                 Ok(result) => return Ok(result),
                 Err(error) => survive(error).await?,
             }

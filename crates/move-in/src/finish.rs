@@ -1,4 +1,4 @@
-//! The end of a move: sees that the old server is no longer written, sets the sequences, and cleans up.
+//! The end of a move: sees that the old server is no longer written, compares, sets the sequences, and cleans up.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use postgres_protocol::escape::escape_literal;
 use tokio_postgres::Client;
 
+use crate::compare;
 use crate::connect::Server;
 use crate::copy::Table;
 use crate::destination::{Destination, Stage, Statement, Work};
@@ -43,8 +44,9 @@ impl Standstill {
     }
 
     /// Every change must have been applied.
-    pub async fn end(self, destination: &mut Destination) -> Result<()> {
+    pub async fn end(self, tables: &[Table], destination: &mut Destination) -> Result<()> {
         if destination.stage != Stage::Ended {
+            compare::rows(&self.0, tables, destination).await?;
             let sequences =
                 self.sequences().await.context("could not read the old server's sequences")?;
             self.check().await?;
@@ -58,7 +60,8 @@ impl Standstill {
     /// For each sequence, a statement that sets its namesake in the group, if there is one.
     async fn sequences(&self) -> Result<Vec<Statement>> {
         let sql = "SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
-                   WHERE relkind = 'S' AND relpersistence <> 't'";
+                   WHERE relkind = 'S' AND relpersistence <> 't'
+                     AND (relnamespace::regnamespace::text, relname) NOT IN (('cron', 'jobid_seq'), ('cron', 'runid_seq'))";
         let mut statements = Vec::new();
         for row in self.0.query(sql, &[]).await? {
             let name: &str = row.get(0);

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use interlock_wire::Fields;
 use interlock_wire::backend::COPY_DATA;
 use interlock_wire::frontend::Request;
 use postgres_protocol::escape::escape_identifier;
 use tokio::time::{Instant, timeout_at};
+use tokio_postgres::Client;
+use tokio_postgres::types::PgLsn;
 
 use crate::connect::Server;
 use crate::destination::{Destination, Stage, Statement, Work};
@@ -20,6 +22,9 @@ const GATHER_TIME: Duration = Duration::from_millis(50);
 const STATEMENTS_MAX: usize = 2000;
 const BYTES_MAX: usize = 8 << 20;
 
+/// Progress that changes no row is stored this often. The old server keeps its WAL until then.
+const IDLE_STEP_TIME: Duration = Duration::from_secs(1);
+
 /// Follows for ever or, with `ends`, until all that the old server has committed by now is applied.
 pub async fn changes(
     old: &Server,
@@ -28,12 +33,15 @@ pub async fn changes(
     ends: bool,
 ) -> Result<()> {
     let Stage::Following { lsn, changes: skipped } = destination.stage else { return Ok(()) };
-    free_slot(&old.connect().await?, &destination.slot).await?;
+    let client = old.connect().await?;
+    free_slot(&client, &destination.slot).await?;
+    check_slot(&client, &destination.slot, lsn).await?;
+    drop(client);
     let mut replication = Replication::connect(old).await?;
     let goal = if ends { flush(&mut replication).await? } else { u64::MAX };
     // The replication commands know no escapes but doubled quotes.
     let publication = escape_identifier(publication).replace('\'', "''");
-    let (slot, start) = (&destination.slot, tokio_postgres::types::PgLsn::from(lsn));
+    let (slot, start) = (&destination.slot, PgLsn::from(lsn));
     let command = format!(
         "START_REPLICATION SLOT {slot} LOGICAL {start} (proto_version '1', publication_names '{publication}')"
     );
@@ -41,6 +49,7 @@ pub async fn changes(
     println!("Following the old server's changes.");
 
     let mut stream = Stream { lsn, skipped, ..Stream::default() };
+    let (mut stored, mut stored_at) = (lsn, Instant::now());
     while stream.lsn < goal {
         let deadline = Instant::now() + GATHER_TIME;
         while stream.has_room() {
@@ -51,14 +60,37 @@ pub async fn changes(
             let Ok(message) = message else { break };
             stream.take(&message?, destination).await?;
         }
-        if !stream.statements.is_empty() {
-            let stage = Stage::Following { lsn: stream.lsn, changes: stream.changes };
+        if !stream.statements.is_empty()
+            || stream.lsn > stored && stored_at.elapsed() >= IDLE_STEP_TIME
+        {
+            let changes = stream.changes.max(stream.skipped);
+            let stage = Stage::Following { lsn: stream.lsn, changes };
             destination.commit(Work::Statements(&stream.statements), stage).await?;
             (stream.statements, stream.bytes) = Default::default();
+            (stored, stored_at) = (stream.lsn, Instant::now());
         }
-        replication.confirm(stream.lsn).await?;
+        // The next run starts at the later of the two, and counts the changes to skip from there.
+        replication.confirm(stored).await?;
     }
     Ok(())
+}
+
+/// Fails unless the slot has all changes after `lsn`. No run confirms more than it has stored, so a
+/// slot that is further on has been made anew, or read by somebody else.
+async fn check_slot(old: &Client, slot: &str, lsn: u64) -> Result<()> {
+    let sql =
+        "SELECT confirmed_flush_lsn <= $2 AND to_jsonb(s)->>'wal_status' IS DISTINCT FROM 'lost'
+               FROM pg_replication_slots s WHERE slot_name = $1";
+    let row = old.query_opt(sql, &[&slot, &PgLsn::from(lsn)]).await?;
+    let fault = match row.map(|it| it.get(0)) {
+        Some(Some(true)) => return Ok(()),
+        Some(_) => "has lost changes that the group lacks",
+        None => "is gone",
+    };
+    bail!(
+        "the old server's slot {slot} {fault}\n\
+         To empty the group's tables and copy them again, run the command with --start-over."
+    )
 }
 
 /// Has the old server flush its WAL, and returns an address after all its commits so far.
@@ -107,8 +139,9 @@ impl Stream {
             b'O' | b'Y' => {}
             kind => {
                 self.changes += 1;
-                if self.changes > self.skipped {
-                    let statement = self.tables.statement(kind, fields)?;
+                if self.changes > self.skipped
+                    && let Some(statement) = self.tables.statement(kind, fields)?
+                {
                     self.bytes += statement.sql.len();
                     self.statements.push(statement);
                 }

@@ -3,11 +3,13 @@
 //! It is an ordinary client of both, and keeps nothing itself. Each of its commits in the group also
 //! notes how far it has got. So each change is applied once, whichever process or member dies.
 
+mod compare;
 mod connect;
 mod copy;
 mod destination;
 mod finish;
 mod follow;
+mod left_behind;
 mod replication;
 mod statements;
 
@@ -17,8 +19,10 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 
 use self::connect::Server;
-use self::destination::{Destination, Stage};
+use self::destination::{Destination, Stage, Work};
 use self::finish::Standstill;
+
+const IS_ENDING: &str = "this move is ending; run the command with --finish";
 
 #[derive(Args)]
 pub struct MoveIn {
@@ -34,6 +38,12 @@ pub struct MoveIn {
     /// End the move, once writes to the old server have stopped: apply the rest, and set the sequences
     #[arg(long)]
     finish: bool,
+    /// Empty the tables that this move has filled in the group, and copy them again
+    #[arg(long, conflicts_with = "finish")]
+    start_over: bool,
+    /// Go on although some data or settings would not arrive, which the command names
+    #[arg(long)]
+    leave_behind: bool,
     /// Use TLS unless a URL says sslmode=disable, and trust the certificates in this file
     #[arg(long, value_name = "FILE")]
     tls_root: Option<PathBuf>,
@@ -57,21 +67,34 @@ impl MoveIn {
             true => Some(Standstill::begin(&old, &tables).await?),
             false => None,
         };
+        let left = left_behind::list(&old, &group, &tables).await?;
+        let left: String = left.iter().flat_map(|it| ["\n  ", it]).collect();
+        ensure!(
+            left.is_empty() || self.leave_behind,
+            "the move would leave behind:{left}\nSee to these, or accept it with --leave-behind."
+        );
+        if !left.is_empty() && !self.finish {
+            println!("The move leaves behind:{left}");
+        }
         let mut destination = Destination::take_over(group).await?;
         let moved = async {
+            if self.start_over {
+                ensure!(destination.stage != Stage::Ended, IS_ENDING);
+                destination.commit(Work::Statements(&[]), Stage::Copying).await?;
+            }
             if destination.stage == Stage::Copying {
                 copy::all(&old, &tables, &mut destination)
                     .await
                     .context("could not copy the tables")?;
             }
             follow::changes(&old, &self.publication, &mut destination, self.finish).await?;
-            standstill
-                .context("this move is ending; run the command with --finish")?
-                .end(&mut destination)
-                .await
+            standstill.context(IS_ENDING)?.end(&tables, &mut destination).await
         };
         match moved.await {
-            Ok(()) => println!("The move is complete. Send the application to the group."),
+            Ok(()) if left.is_empty() => {
+                println!("The move is complete. Send the application to the group.");
+            }
+            Ok(()) => println!("The move has ended, and has left behind:{left}"),
             Err(_) if !self.finish && destination.is_taken_over().await => {
                 println!("Another run has taken over.");
             }

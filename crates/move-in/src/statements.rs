@@ -7,6 +7,7 @@ use interlock_wire::Fields;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use tokio_postgres::Client;
 
+use crate::copy::is_of_scheduler;
 use crate::destination::{Destination, Statement, check_inert};
 
 /// Whether the group's table is partitioned, its primary key, and the columns that no update may set.
@@ -17,9 +18,9 @@ const LAYOUT: &str = "
         ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attidentity = 'a')
     FROM pg_class c WHERE oid = $1::text::regclass";
 
-/// The tables that the old server has described, by their OIDs there.
+/// The tables that the old server has described, by their OIDs there. `None` is one that is not moved.
 #[derive(Default)]
-pub struct Tables(HashMap<u32, Table>);
+pub struct Tables(HashMap<u32, Option<Table>>);
 
 struct Table {
     name: String,
@@ -79,7 +80,12 @@ impl Tables {
         destination: &mut Destination,
     ) -> Result<()> {
         let oid = fields.u32()?;
-        let name = [text(&mut fields)?, text(&mut fields)?].map(escape_identifier).join(".");
+        let (schema, table) = (text(&mut fields)?, text(&mut fields)?);
+        if is_of_scheduler(schema, table) {
+            self.0.insert(oid, None);
+            return Ok(());
+        }
+        let name = [schema, table].map(escape_identifier).join(".");
         let has_whole_rows = fields.byte()? == b'f';
         let layout = destination
             .repeatably(async |group: &Client| Ok(group.query_one(LAYOUT, &[&name]).await?));
@@ -100,23 +106,25 @@ impl Tables {
         };
         let columns = (0..count).map(column).collect::<Result<_>>()?;
         let alone = if layout.get(0) { name.clone() } else { format!("ONLY {name}") };
-        self.0.insert(oid, Table { name, alone, columns, is_keyless });
+        self.0.insert(oid, Some(Table { name, alone, columns, is_keyless }));
         Ok(())
     }
 
-    fn get(&self, fields: &mut Fields) -> Result<&Table> {
-        self.0.get(&fields.u32()?).context("the old server has not described a table")
+    fn get(&self, fields: &mut Fields) -> Result<Option<&Table>> {
+        let table = self.0.get(&fields.u32()?).context("the old server has not described a table");
+        Ok(table?.as_ref())
     }
 
-    /// The statement for a message of this kind.
-    pub fn statement(&self, kind: u8, mut fields: Fields) -> Result<Statement> {
+    /// The statement for a message of this kind, unless its table is not moved.
+    pub fn statement(&self, kind: u8, mut fields: Fields) -> Result<Option<Statement>> {
         if kind == b'T' {
             let (count, _options) = (fields.u32()?, fields.byte()?);
-            let names: Result<Vec<_>> =
-                (0..count).map(|_| Ok(&*self.get(&mut fields)?.alone)).collect();
-            return Ok(Statement::new(format!("TRUNCATE {}", names?.join(", "))));
+            let tables: Result<Vec<_>> = (0..count).map(|_| self.get(&mut fields)).collect();
+            let names = list(tables?.into_iter().flatten().map(|it| it.alone.clone()), ", ");
+            return Ok((!names.is_empty()).then(|| Statement::new(format!("TRUNCATE {names}"))));
         }
-        let (table, first) = (self.get(&mut fields)?, row(&mut fields)?);
+        let Some(table) = self.get(&mut fields)? else { return Ok(None) };
+        let first = row(&mut fields)?;
         let sql = match kind {
             b'I' => table.insert(&first),
             b'U' if fields.0.is_empty() => table.update(&first, &first),
@@ -124,7 +132,7 @@ impl Tables {
             b'D' => format!("DELETE FROM {} WHERE {}", table.alone, table.condition(&first)),
             _ => bail!("the old server has sent a message of the unknown kind {kind}"),
         };
-        Ok(Statement { sql, finds_in: Some(table.name.clone()) })
+        Ok(Some(Statement { sql, finds_in: Some(table.name.clone()) }))
     }
 }
 
