@@ -6,6 +6,7 @@
 mod compare;
 mod connect;
 mod copy;
+mod definitions;
 mod destination;
 mod finish;
 mod follow;
@@ -67,7 +68,13 @@ impl MoveIn {
             true => Some(Standstill::begin(&old, &tables).await?),
             false => None,
         };
-        let left = left_behind::list(&old, &group, &tables).await?;
+        let mut left = left_behind::list(&old, &group, &tables).await?;
+        // In between, the group may lack constraints that the first copy has set aside.
+        if !has_begun || self.finish {
+            left.extend(
+                definitions::missing(&old.connect().await?, &group.connect().await?).await?,
+            );
+        }
         let left: String = left.iter().flat_map(|it| ["\n  ", it]).collect();
         ensure!(
             left.is_empty() || self.leave_behind,

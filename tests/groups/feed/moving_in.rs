@@ -420,3 +420,40 @@ fn scheduled_jobs_do_not_reach_the_group_while_it_follows() {
     moving.wait_for_rows(1, "fee");
     assert_eq!(moving.group.superuser(1).number("SELECT count(*) FROM cron.job"), 0);
 }
+
+#[test]
+fn it_does_not_finish_while_the_group_lacks_a_schema_change() {
+    let moving = Move::new(1);
+    let root = moving.group.superuser(1);
+    root.run("CREATE ROLE clerk");
+    moving.old.run(
+        "CREATE TYPE class AS ENUM ('first'); CREATE TABLE seat (id int PRIMARY KEY, buyer text);
+         CREATE FUNCTION fare() RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE ROLE clerk",
+    );
+    moving.prepare();
+    let _running = moving.follow();
+    moving.wait_until_following();
+    let changes = [
+        ("CREATE UNIQUE INDEX once ON seat (buyer)", "index public.once"),
+        ("ALTER TABLE seat ADD CONSTRAINT positive CHECK (id > 0)", "positive on public.seat"),
+        ("ALTER TABLE seat ALTER buyer SET NOT NULL", "public.seat.buyer"),
+        (
+            "CREATE OR REPLACE FUNCTION fare() RETURNS int LANGUAGE sql AS 'SELECT 2'",
+            "public.fare()",
+        ),
+        ("CREATE SEQUENCE receipt", "sequence public.receipt"),
+        ("ALTER TYPE class ADD VALUE 'second'", "type public.class"),
+        ("ALTER ROLE clerk SET timezone = 'Europe/Berlin'", "of the role clerk"),
+    ];
+    for (change, _) in changes {
+        moving.old.run(change);
+    }
+    let refused = moving.finish();
+    for (change, name) in changes {
+        assert!(refused.stderr.contains(name), "{name}: {}", refused.stderr);
+        root.run(change);
+    }
+    refused.fails_with("would leave behind");
+    moving.finish().succeeds();
+    moving.assert_complete();
+}
