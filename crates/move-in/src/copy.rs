@@ -7,6 +7,7 @@ use futures_util::TryStreamExt;
 use tokio_postgres::Client;
 use tokio_postgres::types::PgLsn;
 
+use crate::checks;
 use crate::connect::Server;
 use crate::destination::{Destination, Stage, Statement, Work, check_inert};
 use crate::replication::{Replication, drop_slot};
@@ -59,16 +60,24 @@ pub async fn published_tables(old: &Client, publication: &str) -> Result<Vec<Tab
     tables.collect()
 }
 
-pub async fn check_ready(group: &Client, tables: &[Table]) -> Result<()> {
-    for Table { name, alone, columns, .. } in tables {
+/// Returns the tables that an extension has filled. The old server's rows replace theirs.
+pub async fn check_ready<'a>(group: &Client, tables: &'a [Table]) -> Result<Vec<&'a Table>> {
+    let is_of_extension = "SELECT FROM pg_depend
+        WHERE (classid, objid, deptype) = ('pg_class'::regclass::oid, $1::text::regclass::oid, 'e')";
+    let mut filled = Vec::new();
+    for table @ Table { name, alone, columns, .. } in tables {
         let rows = group
             .execute(&format!("SELECT FROM (SELECT {columns} FROM {alone} LIMIT 1) _"), &[])
             .await;
         let rows = rows.with_context(|| format!("the group must have the table {name} first"))?;
-        ensure!(rows == 0, "cannot move into {name}, which has rows already");
+        if rows > 0 {
+            let may = group.execute(is_of_extension, &[name]).await? > 0;
+            ensure!(may, "cannot move into {name}, which has rows already");
+            filled.push(table);
+        }
         check_inert(group, name).await?;
     }
-    Ok(())
+    Ok(filled)
 }
 
 /// Copies all tables from the start. The snapshot of any earlier try has gone with its process.
@@ -87,14 +96,15 @@ pub async fn all(old: &Server, tables: &[Table], destination: &mut Destination) 
         let statement = Statement::new(format!("TRUNCATE interlock_move.tables, {names}"));
         destination.commit(Work::Statements(&[statement]), Stage::Copying).await?;
     }
-    destination.repeatably(async |group| check_ready(group, tables).await).await?;
+    let filled = destination.repeatably(async |group| check_ready(group, tables).await).await?;
     let note = |it: &Table| {
         let name = postgres_protocol::escape::escape_literal(&it.alone);
         Statement::new(format!("INSERT INTO interlock_move.tables VALUES ({name})"))
     };
-    destination
-        .commit(Work::Statements(&Vec::from_iter(tables.iter().map(note))), Stage::Copying)
-        .await?;
+    let mut statements = checks::set_aside(&reader, destination).await?;
+    statements.extend(filled.iter().map(|it| Statement::new(format!("DELETE FROM {}", it.alone))));
+    statements.extend(tables.iter().map(note));
+    destination.commit(Work::Statements(&statements), Stage::Copying).await?;
 
     let mut replication = Replication::connect(old).await?;
     let create = format!("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput", destination.slot);
@@ -109,8 +119,9 @@ pub async fn all(old: &Server, tables: &[Table], destination: &mut Destination) 
     }
     let start: PgLsn =
         start.parse().map_err(|_| anyhow!("the old server gave no starting point"))?;
+    let checks = checks::put_back(destination).await?;
     destination
-        .commit(Work::Statements(&[]), Stage::Following { lsn: start.into(), changes: 0 })
+        .commit(Work::Statements(&checks), Stage::Following { lsn: start.into(), changes: 0 })
         .await
 }
 

@@ -28,6 +28,7 @@ const CREATE: &str = "
     CREATE TABLE interlock_move.progress (
         slot text PRIMARY KEY, run int8, connections int8, steps int8, lsn int8, changes int8, has_ended bool);
     CREATE TABLE interlock_move.tables (name text);
+    CREATE TABLE interlock_move.checks (statement text);
     INSERT INTO interlock_move.progress
     VALUES ('interlock_move_' || left(md5(random()::text), 16), 0, 0, 0, NULL, NULL, false)";
 

@@ -3,6 +3,7 @@
 //! It is an ordinary client of both, and keeps nothing itself. Each of its commits in the group also
 //! notes how far it has got. So each change is applied once, whichever process or member dies.
 
+mod checks;
 mod compare;
 mod connect;
 mod copy;

@@ -10,13 +10,22 @@ use tokio_postgres::Client;
 use crate::copy::is_of_scheduler;
 use crate::destination::{Destination, Statement, check_inert};
 
-/// Whether the group's table is partitioned, its primary key, and the columns that no update may set.
+/// Whether the group's table is partitioned, its primary key, the columns that no update may set, and those
+/// that it computes. Then each column of a unique index, and the schema of its equality.
 const LAYOUT: &str = "
     SELECT relkind = 'p',
         ARRAY(SELECT attname::text FROM pg_attribute JOIN pg_constraint ON conrelid = attrelid
               WHERE attrelid = c.oid AND contype = 'p' AND NOT condeferrable AND attnum = ANY (conkey)),
-        ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attidentity = 'a')
-    FROM pg_class c WHERE oid = $1::text::regclass";
+        ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attidentity = 'a'),
+        ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''), keys, schemas
+    FROM pg_class c, LATERAL (
+        SELECT coalesce(array_agg(attname::text), '{}'), coalesce(array_agg(oprnamespace::regnamespace::text), '{}')
+        FROM pg_index, unnest(indkey::int2[], indclass::oid[]) key(number, class), pg_attribute,
+            pg_opclass, pg_amop, pg_operator
+        WHERE indrelid = c.oid AND indisunique AND (attrelid, attnum) = (c.oid, number) AND pg_opclass.oid = class
+          AND (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype)
+          AND pg_operator.oid = amopopr AND oprname = '=') _(keys, schemas)
+    WHERE oid = $1::text::regclass";
 
 /// The tables that the old server has described, by their OIDs there. `None` is one that is not moved.
 #[derive(Default)]
@@ -35,6 +44,10 @@ struct Column {
     name: String,
     identifies: bool,
     is_fixed: bool,
+    /// From version 18 on, a publication can send such a column.
+    is_computed: bool,
+    /// The type's own, which may be outside the search path.
+    equality: String,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -93,15 +106,20 @@ impl Tables {
             layout.await.with_context(|| format!("the group must have the table {name}"))?;
         destination.repeatably(async |group| check_inert(group, &name).await).await?;
         let (key, fixed): (Vec<&str>, Vec<&str>) = (layout.get(1), layout.get(2));
+        let (computed, indexed, schemas): (Vec<&str>, Vec<&str>, Vec<&str>) =
+            (layout.get(3), layout.get(4), layout.get(5));
         let (is_keyless, count) = (has_whole_rows && key.is_empty(), fields.u16()?);
         let column = |_| {
             let (is_sent, name, _type) = (fields.byte()? == 1, text(&mut fields)?, fields.take(8)?);
             let identifies =
                 if has_whole_rows { is_keyless || key.contains(&name) } else { is_sent };
+            let schema = indexed.iter().zip(&schemas).find(|it| *it.0 == name);
             Ok(Column {
                 name: escape_identifier(name),
                 identifies,
                 is_fixed: fixed.contains(&name),
+                is_computed: computed.contains(&name),
+                equality: schema.map_or("=".into(), |(_, schema)| format!("OPERATOR({schema}.=)")),
             })
         };
         let columns = (0..count).map(column).collect::<Result<_>>()?;
@@ -138,13 +156,18 @@ impl Tables {
 
 impl Table {
     fn insert(&self, new: &[Value]) -> String {
-        let names = list(self.columns.iter().map(|it| it.name.clone()), ", ");
-        let values = list(new.iter().map(|it| it.literal()), ", ");
+        let sent = self.columns.iter().zip(new).filter(|it| !it.0.is_computed);
+        let names = list(sent.clone().map(|it| it.0.name.clone()), ", ");
+        let values = list(sent.map(|it| it.1.literal()), ", ");
         format!("INSERT INTO {} ({names}) OVERRIDING SYSTEM VALUE VALUES ({values})", self.name)
     }
 
     fn update(&self, old: &[Value], new: &[Value]) -> String {
-        let sent = self.columns.iter().zip(new).filter(|it| *it.1 != Value::Unchanged);
+        let sent = self
+            .columns
+            .iter()
+            .zip(new)
+            .filter(|it| *it.1 != Value::Unchanged && !it.0.is_computed);
         let (fixed, settable): (Vec<_>, Vec<_>) = sent.partition(|it| it.0.is_fixed);
         let equal =
             |(column, value): (&Column, &Value)| format!("{} = {}", column.name, value.literal());
@@ -160,14 +183,14 @@ impl Table {
     /// Finds the one row that had these values.
     fn condition(&self, old: &[Value]) -> String {
         let tests = self.columns.iter().zip(old).filter(|it| it.0.identifies);
-        let tests = tests.map(|(Column { name, .. }, value)| match value {
+        let tests = tests.map(|(Column { name, equality, .. }, value)| match value {
             Value::Null => format!("num_nulls({name}) = 1"),
             // Some types have no equality, and others hold different values equal.
             _ if self.is_keyless => format!(
                 "(num_nulls({name}), concat({name}) COLLATE \"C\") = (0, {})",
                 value.literal()
             ),
-            _ => format!("{name} = {}", value.literal()),
+            _ => format!("{name} {equality} {}", value.literal()),
         });
         let (tests, alone) = (list(tests, " AND "), &self.alone);
         match self.is_keyless {

@@ -457,3 +457,46 @@ fn it_does_not_finish_while_the_group_lacks_a_schema_change() {
     moving.finish().succeeds();
     moving.assert_complete();
 }
+
+#[test]
+fn rows_that_break_a_constraint_which_is_not_valid_arrive() {
+    let moving = Move::new(1);
+    moving.old.run(
+        "CREATE DOMAIN code AS text; CREATE TABLE fare (id int PRIMARY KEY, price int, code code);
+         CREATE TABLE child () INHERITS (fare); INSERT INTO fare VALUES (1, 0, ''); INSERT INTO child TABLE fare;
+         ALTER TABLE fare ADD CONSTRAINT paid CHECK (price > 0) NOT VALID;
+         COMMENT ON CONSTRAINT paid ON fare IS 'since May'; ALTER DOMAIN code ADD CHECK (VALUE <> '') NOT VALID",
+    );
+    moving.prepare();
+    let root = moving.group.superuser(1);
+    root.run("ALTER TABLE fare ADD CONSTRAINT obstacle CHECK (id <> 1) NOT VALID");
+    run(&mut moving.step(2)).fails_with("obstacle");
+    root.run("ALTER TABLE fare DROP CONSTRAINT obstacle");
+    let _running = moving.follow();
+    moving.wait_until_following();
+    moving.finish().succeeds();
+    let sql = "SELECT concat_ws(' ', conname, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint'))
+               FROM pg_constraint WHERE NOT convalidated ORDER BY 1";
+    assert_eq!(root.run(sql), moving.old.run(sql));
+    moving.assert_complete();
+}
+
+/// `CREATE EXTENSION postgis` fills a table in this way.
+#[test]
+fn extensions_bring_their_tables_and_their_types_of_keys() {
+    let moving = Move::new(1);
+    moving.old.run(
+        "CREATE SCHEMA extensions; CREATE EXTENSION ltree SCHEMA extensions;
+         CREATE TABLE line (path extensions.ltree PRIMARY KEY, stops int); INSERT INTO line VALUES ('a.b', 1), ('c', 1);
+         CREATE TABLE reference (id int PRIMARY KEY); INSERT INTO reference VALUES (1), (2)",
+    );
+    moving.prepare();
+    let adopt = "ALTER EXTENSION ltree ADD TABLE reference";
+    moving.old.run(adopt);
+    moving.group.superuser(1).run(&format!("{adopt}; INSERT INTO reference VALUES (1), (3)"));
+    let _running = moving.follow();
+    moving.wait_until_following();
+    moving.old.run("UPDATE line SET stops = 2; DELETE FROM line WHERE path::text = 'c'");
+    moving.finish().succeeds();
+    moving.assert_complete();
+}
