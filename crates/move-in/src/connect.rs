@@ -4,12 +4,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
-use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
+
+use crate::tls;
+use crate::url::Url;
 
 /// Under these, both sides write a value as the same text, and read that back exactly. No policy may hide a row.
 const SETTINGS: &str = "-c datestyle=ISO -c intervalstyle=postgres -c extra_float_digits=3 -c timezone=UTC \
@@ -19,45 +18,95 @@ const SETTINGS: &str = "-c datestyle=ISO -c intervalstyle=postgres -c extra_floa
 /// The next host is tried after this long.
 pub const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
 
+/// Turns off the timeouts that only some versions have. The others would refuse them at the login.
+pub const NO_TIMEOUTS: &str = "SELECT count(set_config(name, '0', false)) FROM pg_settings
+    WHERE name IN ('transaction_timeout', 'idle_session_timeout')";
+
+/// Keywords of libpq that make no difference here.
+const IGNORED: [&str; 4] =
+    ["client_encoding", "fallback_application_name", "sslcompression", "sslsni"];
+
+/// Variables that stand in for what a URL does not say.
+const VARIABLES: [(&str, &str); 4] = [
+    ("PGUSER", "user"),
+    ("PGPASSWORD", "password"),
+    ("PGSSLMODE", "sslmode"),
+    ("PGSSLROOTCERT", "sslrootcert"),
+];
+
 pub struct Server {
     /// For errors, since a URL may hold a password.
     name: &'static str,
+    url: Url,
     pub config: Config,
-    /// Without our settings.
-    unchanged: Config,
     pub tls: MakeRustlsConnect,
 }
 
 impl Server {
     pub fn new(name: &'static str, url: &str, tls_root: Option<&Path>) -> Result<Self> {
-        let mut config: Config =
-            url.parse().with_context(|| format!("the URL of {name} is not valid"))?;
-        config.connect_timeout(CONNECT_TIME_MAX).keepalives_idle(CONNECT_TIME_MAX);
-        if config.get_ssl_mode() == SslMode::Prefer {
-            config.ssl_mode(tls_root.map_or(SslMode::Disable, |_| SslMode::Require));
-        }
-        let unchanged = config.clone();
+        let read = || {
+            let mut url = Url::parse(url)?;
+            for (variable, keyword) in VARIABLES {
+                if let Some(value) = std::env::var(variable).ok().filter(|it| !it.is_empty()) {
+                    url.set_default(keyword, &value);
+                }
+            }
+            for keyword in IGNORED {
+                url.take(keyword);
+            }
+            let encryption = url.take("gssencmode").filter(|it| it == "require");
+            url.set("gssencmode", &encryption.unwrap_or_default());
+            let count = url.take("keepalives_count");
+            url.set("keepalives_retries", &count.unwrap_or_default());
+            for keyword in ["connect_timeout", "keepalives_idle"] {
+                url.set_default(keyword, &CONNECT_TIME_MAX.as_secs().to_string());
+            }
+            let tls = tls::connector(&mut url, tls_root)?;
+            Self::of(name, url, tls)
+        };
+        read().with_context(|| format!("could not use the URL of {name}"))
+    }
+
+    fn of(name: &'static str, url: Url, tls: MakeRustlsConnect) -> Result<Self> {
+        let mut config = url.config()?;
         config.options(format!("{} {SETTINGS}", config.get_options().unwrap_or_default()));
-        let mut roots = RootCertStore::empty();
-        if let Some(path) = tls_root {
-            let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
-            let certificates: Vec<_> = read.with_context(|| format!("could not read {path:?}"))?;
-            roots.add_parsable_certificates(certificates);
+        Ok(Self { name, url, config, tls })
+    }
+
+    /// Keeps the first host that takes writes, since a snapshot serves only where it was made.
+    pub async fn narrowed_to_one_host(self) -> Result<Self> {
+        let (hosts, mut failure) = (self.url.each_host(), None);
+        for mut url in hosts.iter().cloned() {
+            if hosts.len() > 1 {
+                url.set("target_session_attrs", "read-write");
+            }
+            match Self::of(self.name, url.clone(), self.tls.clone())?.connect().await {
+                Ok(client) => {
+                    let user = client.query_one("SELECT session_user::text", &[]).await?;
+                    url.set_default("user", user.get(0));
+                    return Self::of(self.name, url, self.tls);
+                }
+                Err(error) => failure = Some(error),
+            }
         }
-        #[allow(deprecated, reason = "ring has no post-quantum exchange, but builds everywhere")]
-        let builder =
-            ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
-        let tls = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots);
-        Ok(Self { name, config, unchanged, tls: MakeRustlsConnect::new(tls.with_no_client_auth()) })
+        Err(failure.expect("a URL has at least one host"))
+    }
+
+    /// Whether this is itself a group.
+    pub async fn is_group(&self) -> Result<bool> {
+        let sql = "SELECT FROM pg_extension WHERE extname = 'interlock'";
+        Ok(self.connect().await?.execute(sql, &[]).await? > 0)
     }
 
     pub async fn connect(&self) -> Result<Client> {
-        self.connect_with(&self.config).await
+        let client = self.connect_with(&self.config).await?;
+        client.batch_execute(NO_TIMEOUTS).await?;
+        Ok(client)
     }
 
     /// A session with the settings that an application would get.
     pub async fn connect_unchanged(&self) -> Result<Client> {
-        self.connect_with(&self.unchanged).await
+        self.connect_with(&self.url.config()?).await
     }
 
     async fn connect_with(&self, config: &Config) -> Result<Client> {

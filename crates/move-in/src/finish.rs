@@ -19,17 +19,27 @@ const STILL_WRITTEN: &str =
     "cannot finish while the old server is being written; stop its writers first";
 
 /// Keeps writers off the old server's tables, so that none can commit behind the last change that is read.
-pub struct Standstill(Client);
+pub struct Standstill {
+    client: Client,
+    is_group: bool,
+}
 
 impl Standstill {
     pub async fn begin(old: &Server, tables: &[Table]) -> Result<Self> {
-        let (this, names) =
-            (Self(old.connect().await?), Vec::from_iter(tables.iter().map(|it| &*it.alone)));
+        let this = Self { client: old.connect().await?, is_group: old.is_group().await? };
+        if this.is_group {
+            this.client
+                .batch_execute(
+                    "SET interlock.consistency = synchronized; SET interlock.optimistic = off",
+                )
+                .await?;
+        }
+        let names = Vec::from_iter(tables.iter().map(|it| &*it.alone));
         let lock = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED; SET lock_timeout = '3s'; LOCK {} IN SHARE MODE",
             names.join(", ")
         );
-        let locked = this.0.batch_execute(&lock).await;
+        let locked = this.client.batch_execute(&lock).await;
         locked.context("could not keep writers off the old server's tables")?;
         tokio::time::sleep(WATCH_TIME).await;
         this.check().await.map(|()| this)
@@ -39,34 +49,41 @@ impl Standstill {
     async fn check(&self) -> Result<()> {
         let sql = "SELECT FROM pg_locks WHERE NOT granted AND mode <> 'ShareUpdateExclusiveLock'
                    AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
-        ensure!(self.0.execute(sql, &[]).await? == 0, STILL_WRITTEN);
+        ensure!(self.client.execute(sql, &[]).await? == 0, STILL_WRITTEN);
+        if self.is_group {
+            // A writer may be waiting on another member.
+            let sql = "SELECT FROM interlock.locks WHERE NOT granted AND pg_backend_pid() = ANY (blocking_pids)";
+            ensure!(self.client.execute(sql, &[]).await? == 0, STILL_WRITTEN);
+        }
         Ok(())
     }
 
     /// Every change must have been applied.
     pub async fn end(self, tables: &[Table], destination: &mut Destination) -> Result<()> {
         if destination.stage != Stage::Ended {
-            compare::rows(&self.0, tables, destination).await?;
+            compare::rows(&self.client, tables, destination).await?;
             let sequences =
                 self.sequences().await.context("could not read the old server's sequences")?;
             self.check().await?;
             destination.commit(Work::Statements(&sequences), Stage::Ended).await?;
         }
-        self.0.batch_execute("COMMIT").await?;
-        drop_slot(&self.0, &destination.slot).await?;
+        self.client.batch_execute("COMMIT").await?;
+        drop_slot(&self.client, &destination.slot).await?;
         destination.forget().await
     }
 
     /// For each sequence, a statement that sets its namesake in the group, if there is one.
     async fn sequences(&self) -> Result<Vec<Statement>> {
         let sql = "SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
-                   WHERE relkind = 'S' AND relpersistence <> 't'
+                   WHERE relkind = 'S' AND relpersistence <> 't' AND relnamespace::regnamespace::text <> 'interlock'
                      AND (relnamespace::regnamespace::text, relname) NOT IN (('cron', 'jobid_seq'), ('cron', 'runid_seq'))";
         let mut statements = Vec::new();
-        for row in self.0.query(sql, &[]).await? {
+        for row in self.client.query(sql, &[]).await? {
             let name: &str = row.get(0);
-            let state =
-                self.0.query_one(&format!("SELECT last_value, is_called FROM {name}"), &[]).await?;
+            let state = self
+                .client
+                .query_one(&format!("SELECT last_value, is_called FROM {name}"), &[])
+                .await?;
             let (name, last, is_called): (_, i64, bool) =
                 (escape_literal(name), state.get(0), state.get(1));
             statements.push(Statement::new(format!(

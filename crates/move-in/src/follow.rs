@@ -38,7 +38,7 @@ pub async fn changes(
     check_slot(&client, &destination.slot, lsn).await?;
     drop(client);
     let mut replication = Replication::connect(old).await?;
-    let goal = if ends { flush(&mut replication).await? } else { u64::MAX };
+    let goal = if ends { end_of_commits(old).await? } else { u64::MAX };
     // The replication commands know no escapes but doubled quotes.
     let publication = escape_identifier(publication).replace('\'', "''");
     let (slot, start) = (&destination.slot, PgLsn::from(lsn));
@@ -93,11 +93,19 @@ async fn check_slot(old: &Client, slot: &str, lsn: u64) -> Result<()> {
     )
 }
 
-/// Has the old server flush its WAL, and returns an address after all its commits so far.
-async fn flush(replication: &mut Replication) -> Result<u64> {
-    let sql = "SET synchronous_commit = local; SELECT pg_logical_emit_message(true, 'interlock', '') - '0/0'";
-    let [end] = replication.row(sql).await?;
-    Ok(end.parse()?)
+/// Returns an address after all the old server's commits so far, up to which it will send.
+async fn end_of_commits(old: &Server) -> Result<u64> {
+    let (setting, sql) = match old.is_group().await? {
+        true => ("SET interlock.consistency = synchronized", "SELECT pg_current_wal_lsn()"),
+        // This has it flush its WAL.
+        false => (
+            "SET synchronous_commit = local",
+            "SELECT pg_logical_emit_message(true, 'interlock', '')",
+        ),
+    };
+    let client = old.connect().await?;
+    client.batch_execute(setting).await?;
+    Ok(client.query_one(sql, &[]).await?.get::<_, PgLsn>(0).into())
 }
 
 #[derive(Default)]

@@ -14,6 +14,8 @@ mod follow;
 mod left_behind;
 mod replication;
 mod statements;
+mod tls;
+mod url;
 
 use std::path::PathBuf;
 
@@ -58,6 +60,7 @@ impl MoveIn {
 
     async fn move_in(self) -> Result<()> {
         let old = Server::new("the old server", &self.from, self.tls_root.as_deref())?;
+        let old = old.narrowed_to_one_host().await?;
         let group = Server::new("the group", &self.to, self.tls_root.as_deref())?;
         let tables = copy::published_tables(&old.connect().await?, &self.publication).await?;
         let has_begun = destination::has_begun(&group.connect().await?).await?;

@@ -9,12 +9,12 @@ use interlock_wire::{Diagnostic, Fields, Frame, backend, put_message};
 use postgres_protocol::authentication::md5_hash;
 use postgres_protocol::authentication::sasl::{ChannelBinding, ScramSha256};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixStream};
 use tokio_postgres::Client;
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::tls::{MakeTlsConnect, TlsConnect};
 
-use crate::connect::Server;
+use crate::connect::{NO_TIMEOUTS, Server};
 
 const READ_BYTES: usize = 64 << 10;
 
@@ -44,24 +44,37 @@ pub async fn drop_slot(old: &Client, slot: &str) -> Result<()> {
     Ok(old.execute(sql, &[&slot]).await.map(drop)?)
 }
 
+/// Opens a stream to the server's one host.
+async fn open(Server { config, tls, .. }: &Server) -> Result<Box<dyn Duplex>> {
+    let port = *config.get_ports().first().unwrap_or(&5432);
+    let address = config.get_hostaddrs().first().map(ToString::to_string);
+    let host = match (config.get_hosts(), &address) {
+        ([Host::Tcp(host)], _) | (_, Some(host)) => host,
+        ([Host::Unix(dir)], None) => {
+            return Ok(Box::new(UnixStream::connect(dir.join(format!(".s.PGSQL.{port}"))).await?));
+        }
+        _ => bail!("the URL of the old server must name a host"),
+    };
+    let mut socket = TcpStream::connect((&**address.as_ref().unwrap_or(host), port)).await?;
+    socket.set_nodelay(true)?;
+    if config.get_ssl_mode() == SslMode::Disable {
+        return Ok(Box::new(socket));
+    }
+    let mut request = Default::default();
+    postgres_protocol::message::frontend::ssl_request(&mut request);
+    socket.write_all(&request).await?;
+    if socket.read_u8().await? != b'S' {
+        ensure!(config.get_ssl_mode() == SslMode::Prefer, "the old server does not offer TLS");
+        return Ok(Box::new(socket));
+    }
+    let connector = MakeTlsConnect::<TcpStream>::make_tls_connect(&mut tls.clone(), host)?;
+    Ok(Box::new(connector.connect(socket).await?))
+}
+
 impl Replication {
-    pub async fn connect(Server { config, tls, .. }: &Server) -> Result<Self> {
-        let ([Host::Tcp(host)], Some(user)) = (config.get_hosts(), config.get_user()) else {
-            bail!("the URL of the old server must name a user and one host");
-        };
-        let mut socket =
-            TcpStream::connect((&**host, *config.get_ports().first().unwrap_or(&5432))).await?;
-        socket.set_nodelay(true)?;
-        let stream: Box<dyn Duplex> = if config.get_ssl_mode() == SslMode::Disable {
-            Box::new(socket)
-        } else {
-            let mut request = Default::default();
-            postgres_protocol::message::frontend::ssl_request(&mut request);
-            socket.write_all(&request).await?;
-            ensure!(socket.read_u8().await? == b'S', "the old server does not offer TLS");
-            let connector = MakeTlsConnect::<TcpStream>::make_tls_connect(&mut tls.clone(), host)?;
-            Box::new(connector.connect(socket).await?)
-        };
+    pub async fn connect(server: &Server) -> Result<Self> {
+        let (config, stream) = (&server.config, open(server).await?);
+        let user = config.get_user().unwrap_or_default();
         let (mut this, mut packet) = (Self { stream, received: Vec::new(), taken: 0 }, Vec::new());
         Startup::new(&[
             ("user", user),
@@ -72,7 +85,8 @@ impl Replication {
         ])
         .put(&mut packet);
         this.write(&packet).await?;
-        this.log_in(user, config.get_password().unwrap_or_default()).await.map(|()| this)
+        this.log_in(user, config.get_password().unwrap_or_default()).await?;
+        this.row::<0>(NO_TIMEOUTS).await.map(|_| this)
     }
 
     async fn log_in(&mut self, user: &str, password: &[u8]) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::process::{Child, Command, Stdio};
 
-use interlock_tests::{Group, Output, Plain, Session, executable, run, wait_until};
+use interlock_tests::{Group, Output, Plain, Session, executable, interlock, run, wait_until};
 
 /// A program in the background, which ends with this.
 struct Running(Child);
@@ -248,6 +248,27 @@ fn it_logs_in_to_the_old_server_by_password_and_tls() {
         command.args(["move-in", "--from", &old, "--to", &group, "--tls-root"]).arg(&root);
         command
     };
+    let with_url = |host: &str, parameters: &str| {
+        let old = moving.server.url.replace("plain@127.0.0.1", &format!("owner:s%65cret@{host}"));
+        let (old, group) = (format!("{old}?{parameters}"), moving.group.superuser_url(1));
+        interlock(&["move-in", "--finish", "--from", &old, "--to", &group])
+    };
+    let other = moving.group.dir().join("other.pem");
+    let stranger = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    std::fs::write(&other, stranger.cert.pem()).unwrap();
+    let connected = "no move is under way";
+    for (host, mode, root, outcome) in [
+        ("127.0.0.1", "verify-full", &root, connected),
+        ("localhost", "verify-ca", &root, connected),
+        ("localhost", "verify-full", &root, "not valid for name"),
+        ("127.0.0.1", "verify-ca", &other, "invalid peer certificate"),
+        ("127.0.0.1", "require", &other, "invalid peer certificate"),
+    ] {
+        with_url(host, &format!("sslmode={mode}&sslrootcert={}", root.display()))
+            .fails_with(outcome);
+    }
+    with_url("127.0.0.1", "sslmode=require").fails_with(connected);
+    with_url("127.0.0.1", "sslmode=verify-full").fails_with("needs sslrootcert");
     run(&mut move_in("wrong")).fails_with("password authentication failed");
     let _running = Running(move_in("secret").spawn().unwrap());
     moving.wait_until_following();
@@ -499,4 +520,53 @@ fn extensions_bring_their_tables_and_their_types_of_keys() {
     moving.old.run("UPDATE line SET stops = 2; DELETE FROM line WHERE path::text = 'c'");
     moving.finish().succeeds();
     moving.assert_complete();
+}
+
+#[test]
+fn it_finds_the_old_server_among_several_hosts() {
+    let (mut moving, standby) = (Move::new(1), Plain::publisher());
+    let other = Session::connect(&standby.url).unwrap();
+    other.run("CREATE DATABASE shop");
+    other.run("ALTER DATABASE shop SET default_transaction_read_only = on");
+    moving.old.run("CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1)");
+    moving.prepare();
+    let port = |url: &str| url.rsplit([':', '/']).nth(1).unwrap().to_owned();
+    let ports = [port(&standby.url), port(&moving.server.url)].join(",");
+    moving.server.url = format!(
+        "host=127.0.0.1,127.0.0.1 port = {ports} user=plain dbname='shop' gssencmode=disable \
+         application_name='it\\'s a move'"
+    );
+    let _running = moving.follow();
+    moving.wait_until_following();
+    moving.finish().succeeds();
+    moving.assert_complete();
+}
+
+#[test]
+fn one_group_moves_into_another() {
+    let (old, new) = (Group::start(2), Group::start(1));
+    let (writer, root) = (old.superuser(2), new.superuser(1));
+    let create = "CREATE TABLE booking (id serial PRIMARY KEY)";
+    root.run(create);
+    writer.run(create);
+    writer.run("CREATE PUBLICATION moving FOR ALL TABLES");
+    let book = "INSERT INTO booking DEFAULT VALUES";
+    writer.run(book);
+    let (from, to) = (old.superuser_url_of_all(), new.superuser_url(1));
+    let arguments = ["move-in", "--from", &from, "--to", &to];
+    let running = Running(Command::new(executable()).args(arguments).spawn().unwrap());
+    wait_until("it has copied", || {
+        root.try_run("SELECT lsn IS NOT NULL FROM interlock_move.progress")
+            .is_ok_and(|it| it == ["t"])
+    });
+    drop(running);
+    writer.run(book);
+    interlock(&[&arguments[..], &["--finish"]].concat()).succeeds();
+    let all = "SELECT id FROM booking ORDER BY id";
+    assert_eq!(root.run(all), writer.run(all));
+    assert!(
+        root.number("SELECT nextval('booking_id_seq')")
+            > writer.number("SELECT max(id) FROM booking")
+    );
+    assert_eq!(writer.number("SELECT count(*) FROM pg_replication_slots"), 0);
 }
