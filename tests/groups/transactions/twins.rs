@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use interlock_tests::{Group, Session, wait_until};
+use interlock_tests::{Group, Mode, Session, wait_until};
 
 use super::row_locks::blocked;
 
@@ -254,4 +254,23 @@ fn the_last_free_ticket_is_found_behind_more_held_ones_than_fit_a_request() {
     let [holder, buyer] = [1, 2].map(|id| group.session(id));
     holder.run("BEGIN; SELECT FROM ticket LIMIT 1100 FOR UPDATE");
     assert_eq!(buyer.run("TABLE ticket FOR UPDATE SKIP LOCKED"), ["1"]);
+}
+
+/// The second time, another removes an equal row between the insert and the update.
+#[test]
+fn a_new_row_that_is_given_its_key_claims_it_from_its_lock() {
+    let group = Group::in_mode(Mode::Default, 2);
+    group.run("CREATE TABLE token (n int, code int UNIQUE)");
+    let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
+    ann.run("SET interlock.retries = 0");
+    for has_rival in [false, true] {
+        ann.run("BEGIN; INSERT INTO token VALUES (1, NULL)");
+        if has_rival {
+            bob.run("DELETE FROM token");
+        }
+        ann.run("UPDATE token SET code = 7 WHERE code IS NULL");
+        ann.run("COMMIT");
+        assert_eq!(bob.number("SELECT count(*) FROM token WHERE code = 7"), 1);
+    }
+    group.assert_identical();
 }

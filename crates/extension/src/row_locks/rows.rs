@@ -1004,7 +1004,9 @@ impl Needs {
         // Whoever wants a value that is going away waits to see whether it does.
         match operation {
             Operation::Update(..) if is_current => {
-                claimant.appear(new, Some(changed), row.is_numbered);
+                // The cut may take the transaction's own row for an insert, and locks no set for one that has a key by then.
+                let is_left_to_cut = row.is_numbered && (!self.is_own || table.may_have_twins(new));
+                claimant.appear(new, Some(changed), is_left_to_cut);
                 claimant.vacate(old, Some(changed));
                 if table.row_index().is_some_and(|at| table.indexes[at].reads_any(changed)) {
                     written.push(claimant.row_key(new));
