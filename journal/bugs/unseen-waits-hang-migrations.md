@@ -1,6 +1,6 @@
 # Waits that the search for deadlocks does not see hang migrations, and their tables' sales
 
-**State:** mended for the causes below. [A rarer hang remains](#what-remains).
+**State:** mended for the causes below. [It is not shown that they were the last](#what-remains).
 
 **Found by** `ddl::schema_fuzz`, which [hung in 16 of 243 runs](../search-at-c3616d4c.md#a-hang-of-the-schema-fuzzer) with 20 copies at once. An independent review found the causes.
 
@@ -46,7 +46,22 @@ A net was left out, which would fail the youngest migration once a table had bee
 | And [no fence on a dropped name](table-lock-behind-a-swap-deadlocks.md) | Its generator, with twelve migrating clients for 25 s | 60 | 0 |
 | The same | 6 copies of the fuzzer, on a busy machine | 200 | 1 |
 
-In the last hang all nine clients waited for 120 s, and transactions on two members held fences. Its waits were not recorded, so **the cause is not known,** and some wait still breaks the rule.
-The first hang's were not recorded either, so it may be of this kind. The next step is to dump `interlock.locks`, `interlock.waits()` and `pg_locks` of a group that has stalled.
+In the last hang all nine clients waited for 120 s, and transactions on two members held fences. Neither hang's waits were recorded.
+Two more causes have been found since, and each has a test in `ddl::deadlocks` that hangs without its fix.
 
-One more of those 200 runs failed without a hang. An `UPDATE` in a block got `XX000`, "Shared(...) in "t4" has no lock". That has not been looked into.
+- **D. Maintenance waited unseen for a closed table.** Each member repeats an `ANALYZE` in the background, which holds a parent while it asks for the children. If a child was closed, that wait was no edge,
+  since only clients get stand-ins. The deputy let it pass only if it held that very table. So a migration that held the child, and waited for the parent itself or through another, never went on.
+  The deputy now lets such a process pass once anybody waits for one of its locks, that on its transaction included.
+  It was found by reading, and then caught: with `ANALYZE` thirteen times as likely and more inheritance and `LOCK`, the generator hung in 1 of 25 courses. There `BEGIN; LOCK t1; ANALYZE t2` waited for its member's
+  maintenance, which held `t2` and waited for `t3`, which the deputy held for that very client. The fuzzer itself, cut to 130 transactions a client, did not hang in about 210 runs without the fix.
+- **E. A lock on all rows kept out a mode that it does not conflict with.** In the group's table it passes `SHARE UPDATE EXCLUSIVE`, but the deputy holds it as `EXCLUSIVE`. So an `ANALYZE` waited with no edge,
+  and a `LOCK` in that mode got a false `40P01`. The deputy now lets that mode in. Only a change of the schema epoch takes such a lock, and the fuzzer makes none.
+
+A stand-in for maintenance was rejected. It would make a client the victim of a deadlock with background work, and show each wait of an index build in `interlock.locks`.
+
+With both fixes, none of 52 such courses hung, and 38 runs of the fuzzer passed. **Not shown:** that the two hangs in the table were of kind D. At that rate it takes about a thousand clean runs to show that none is left.
+If the owner holds the child in its own PostgreSQL, and waits for the parent on that same member, PostgreSQL finds the cycle. The client may then get `40P01` for the sake of maintenance. That was seen once, and is no hang.
+
+One more of those 200 runs failed without a hang, for [a cause of its own](new-row-is-claimed-from-before-its-key.md).
+
+`ddl::bystanders::a_batch_that_keeps_losing_gets_through_and_fails_no_commit` is unsteady on a busy machine, with and without the fixes of D and E: in 1 of 56 and 1 of 55 runs both sellers got `40P01`. Its cause is not known.

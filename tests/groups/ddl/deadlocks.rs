@@ -157,3 +157,46 @@ fn a_sale_waits_for_a_change_of_an_index_or_of_a_composite_type() {
     }
     group.assert_identical();
 }
+
+/// Each member repeats an `ANALYZE` in the background, where it holds the parent while it asks for the child.
+#[test]
+fn nobody_waits_behind_maintenance_that_waits_for_a_closed_table() {
+    let group = start();
+    group.run("CREATE TABLE refund () INHERITS (sale); INSERT INTO refund VALUES (1)");
+    let observer = group.superuser(1).with_local_ids();
+    let await_maintenance_at = |table: &str| {
+        let sql = format!(
+            "SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid)
+              WHERE backend_type = 'interlock maintenance' AND relation = '{table}'::regclass AND NOT granted"
+        );
+        wait_until("maintenance waits", || observer.number(&sql) > 0);
+    };
+    let gate = begun(&group, 1, "LOCK ONLY sale IN SHARE UPDATE EXCLUSIVE MODE");
+    group.synchronized(2).run("ANALYZE sale");
+    await_maintenance_at("sale");
+    let (first, second) = (begun(&group, 1, "LOCK train"), begun(&group, 2, "LOCK refund"));
+    gate.run("COMMIT");
+    await_maintenance_at("refund");
+    let lock = blocked(&group, &second, "LOCK train");
+    first.run("LOCK ONLY sale; COMMIT");
+    lock.wait().unwrap();
+    second.run("COMMIT");
+}
+
+/// A change of the schema epoch locks the rows of each table that it writes, which passes `SHARE UPDATE EXCLUSIVE`.
+#[test]
+fn a_lock_on_all_rows_lets_in_the_mode_that_it_passes() {
+    let group = start();
+    let migration = group.superuser(1);
+    migration.run("CREATE OPERATOR FAMILY seats USING btree");
+    migration.run(
+        "BEGIN; ALTER OPERATOR FAMILY seats USING btree ADD OPERATOR 1 < (int, int);
+         INSERT INTO sale VALUES (1)",
+    );
+    let other = begun(&group, 2, "SELECT pg_advisory_xact_lock(1)");
+    let lock = blocked(&group, &migration, "SELECT pg_advisory_xact_lock(1)");
+    other.run("ANALYZE sale; ROLLBACK");
+    lock.wait().unwrap();
+    migration.run("COMMIT");
+    group.assert_identical();
+}

@@ -40,7 +40,7 @@ struct Duty {
     /// The key and the mode of each relation that it has found. It holds them, unless it surveys.
     tables: FxHashMap<Oid, (Key, LOCKMODE)>,
     is_survey: bool,
-    /// The mask of the modes whose holders it does not wait for.
+    /// The mask of the modes that it neither waits for nor keeps out.
     passed_modes: i32,
     has_unknown_table: bool,
     /// PostgreSQL's lock table had no room for one of its locks.
@@ -243,13 +243,18 @@ fn attend(
     let mut blockers: Vec<_> =
         orders.requests.iter().filter(|it| duty_of(it).blocks(waiter)).collect();
     let Some(key) = blockers.first().map(|it| duty_of(it).tables[&table].0) else { return };
+    // The group's table has no conflict with such a mode, and so would have no edge.
+    blockers.retain(|it| duty_of(it).passed_modes & (1 << waiter.waitLockMode) == 0);
     blockers.retain(|it| !duty_of(it).has_user(pid) && !orders.guests.contains(&(pid, it.ticket)));
     if blockers.is_empty() || deputy::is_rehearsing(compat::owner_of_lock(waiter).0, waiter.pid) {
         return deputy::let_pass(pid, |it| it == table);
     }
     if !is_clients(pid) {
         // Maintenance gives way to the lock's owner. If it waited here with the table in hand, the owner would deadlock with it.
-        if waiter.holdMask != 0 && !orders.workers.contains(&pid) {
+        // Its wait is no edge, so nobody else may wait behind it either.
+        if !orders.workers.contains(&pid)
+            && (waiter.holdMask != 0 || lock_queue::is_waited_for(pid))
+        {
             deputy::let_pass(pid, |it| it == table);
         }
         return;

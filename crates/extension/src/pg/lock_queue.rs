@@ -74,6 +74,18 @@ pub fn on_users_relations() -> Vec<LockInstanceData> {
     all_locks().iter().filter(is_chosen).copied().collect()
 }
 
+/// Whether another process waits for any lock that this one holds, such as that on its transaction.
+pub fn is_waited_for(pid: i32) -> bool {
+    let all = all_locks();
+    let is_in_the_way_of = |waiter: &LockInstanceData| {
+        let mut held = all.iter().filter(|it| it.leaderPid == pid);
+        held.any(|it| {
+            is_same(&it.locktag, &waiter.locktag) && holds_against(it, waiter.waitLockMode)
+        })
+    };
+    all.iter().filter(|it| it.waitLockMode != 0 && it.leaderPid != pid).any(is_in_the_way_of)
+}
+
 /// The other processes that hold this lock in a mode that conflicts with `mode`.
 pub fn holders(tag: &LOCKTAG, mode: LOCKMODE) -> Vec<i32> {
     let me = std::process::id().cast_signed();
