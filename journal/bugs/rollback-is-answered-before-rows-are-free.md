@@ -14,17 +14,11 @@
 
 **Cost.** Behind such a cut, a holder's `ROLLBACK` or error comes that much later.
 
-**Mended for a plain `ROLLBACK`.** When a member gives up on the manager's word, it tells the backend so, and that tells the gateway. The session then ends with `57P01` in place of the tag.
-That promises no more than a lost connection does on PostgreSQL, and the client can fail over. A transaction without locks is answered as before
-(`clients::losers::a_member_that_is_cut_off_from_all_confirms_no_rollback_that_frees_a_row`).
-
-**What remains,** since ending the session would do more harm:
-
-- `ROLLBACK TO SAVEPOINT`. Its `COMMIT` can still outlast the cut, and knex would take a closed connection there for a sale.
-- An error, and the `ROLLBACK` after it. Drivers would raise the end of the session in place of the error. On such a member that error is nearly always about the cut itself.
-- By reading: a procedure's own `ROLLBACK`, a block that the member had rolled back for its client, a wait for the manager that a cancel ends, and a transaction in a shared lane.
-
 **Tried and failed.** We built the wait for the manager's word without a limit. The test's `ROLLBACK` then got no answer in two minutes, and `a_member_that_is_cut_off_fails_neither_a_savepoint_nor_a_reset_and_confirms_no_write` hung too.
 Such clients could not fail over. A longer timer would delay them all, and prove nothing.
 
-**Test.** `open::gateway::a_row_is_free_once_a_member_that_is_cut_off_has_rolled_back_to_a_savepoint`, in which the others' disks hold up the eviction.
+**Test.** `open::gateway::a_row_is_free_once_a_member_that_is_cut_off_has_rolled_back`, in which the others' disks hold up the eviction.
+
+**Tried and taken out.** `8f0bcd2b` had a member that is cut off end the session with `57P01` in place of confirming a plain `ROLLBACK`. It left savepoints and failed blocks as they are.
+The first whole run with it failed `transactions::procedures::a_procedure_that_has_committed_is_never_told_that_nothing_has`, whose gatekeeper rolls back on such a member and expects an answer, as programs may.
+Before `git cherry-pick 8f0bcd2b`, settle whether users gain by that, and go through the tests that roll back on a member which is cut off.

@@ -709,9 +709,6 @@ unsafe extern "C-unwind" fn resources_released(
             schema::after_locks_released();
         }
         locks::confirm_releases();
-        if is_top_level {
-            locks::report_unconfirmed_release(has_committed);
-        }
     }
 }
 

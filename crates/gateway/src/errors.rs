@@ -300,12 +300,6 @@ pub fn backend_lost() -> Diagnostic {
     Diagnostic::new("08006", "terminating connection because contact with its backend was lost")
 }
 
-pub fn unconfirmed_release() -> Diagnostic {
-    Diagnostic::new("57P01", "terminating connection because this member lost touch with its group")
-        .detail("The transaction has been rolled back. Other members may keep its locks for a little longer.")
-        .hint("Connect to another member.")
-}
-
 pub fn pinged_without_locks() -> Diagnostic {
     Diagnostic::new("57P01", "terminating connection because its locks were lost")
         .detail("Its transaction has been rolled back.")

@@ -318,8 +318,6 @@ pub enum LockAnswer {
     /// If the locks had to be taken again: their registration, and the last commit before their loss.
     Outlasted(Option<(Registration, Position)>),
     Inherited(Vec<Lock>),
-    /// In place of `Released` if no word can come from the lock manager, which may keep those locks for a while.
-    Unconfirmed,
 }
 
 /// A lock that is held or wanted somewhere in the group.

@@ -74,8 +74,6 @@ pub enum Report<'a> {
     RaisedTimeout(u32),
     /// The deferred checks of a commit have begun, which no `statement_timeout` covers.
     DeferredChecks,
-    /// The transaction has been rolled back, and the group may not know that its locks are free.
-    UnconfirmedRelease,
 }
 
 /// The settings by which the bytes of a statement become its tokens.

@@ -450,36 +450,6 @@ fn a_row_is_free_once_a_member_that_is_cut_off_from_the_leader_alone_has_rolled_
 }
 
 #[test]
-fn a_member_that_is_cut_off_from_all_confirms_no_rollback_that_frees_a_row() {
-    let group = box_office();
-    group.run("INSERT INTO seat VALUES (2), (3), (4)");
-    let member = group.follower();
-    let begin = |sql: &str| {
-        eventually(|| {
-            let mut client = Raw::try_connect(&group.url(member), &[])?;
-            let answer = client.query(&format!("BEGIN; {sql}"));
-            if answer.ends_with("Z:T") { Ok(client) } else { Err(answer) }
-        })
-    };
-    let lock = |id| format!("SELECT FROM seat WHERE id = {id} FOR UPDATE");
-    let [mut early, mut late, mut told] = [1, 2, 3].map(|id| begin(&lock(id)));
-    let (mut nested, mut reader) =
-        (begin(&format!("SAVEPOINT s; {}", lock(4))), begin("TABLE seat"));
-    group.partition(&[member]);
-    early.send(&[query("ROLLBACK")]);
-    assert_eq!(early.reply(), "E:57P01");
-
-    group.wait_for_state(member, State::Minority);
-    late.send(&[parse("", "ROLLBACK"), bind(""), EXECUTE, Sync]);
-    assert_eq!(late.replies_through("E"), "1, 2, E:57P01");
-    nested.send(&[query("ROLLBACK")]);
-    assert_eq!(nested.reply(), "E:57P01");
-    assert_eq!(reader.query("ROLLBACK"), "C:ROLLBACK, Z:I", "it has no lock");
-    assert!(told.query("TABLE seat").ends_with("Z:E"));
-    assert_eq!(told.query("ROLLBACK"), "C:ROLLBACK, Z:I", "its error must not be hidden");
-}
-
-#[test]
 fn a_member_that_is_cut_off_fails_no_reset_that_brings_back_synchronized_reads() {
     let group = box_office();
     let resets =

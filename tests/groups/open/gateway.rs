@@ -48,20 +48,20 @@ fn a_member_that_is_cut_off_takes_local_readers_beside_asyncpg() {
 
 /// The others' disks are slow, so they take long to log its eviction.
 #[test]
-fn a_row_is_free_once_a_member_that_is_cut_off_has_rolled_back_to_a_savepoint() {
+fn a_row_is_free_once_a_member_that_is_cut_off_has_rolled_back() {
     let group = Group::start_rigged(3, &[Rig::Disks]);
     group.run("CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1)");
     let (member, leader) = (group.follower(), group.leader());
     let (term, observer) = (group.status(leader).term, group.operator(leader));
     let holder = eventually(|| {
         let holder = group.try_session(member)?;
-        holder.try_run("BEGIN; SAVEPOINT s; SELECT FROM seat FOR UPDATE").map(|_| holder)
+        holder.try_run("BEGIN; SELECT FROM seat FOR UPDATE").map(|_| holder)
     });
     for other in group.others(&[member]) {
         group.dev().set_disk(MemberId(other), Disk::HUNG).unwrap();
     }
     group.partition(&[member]);
-    holder.run("ROLLBACK TO s");
+    holder.run("ROLLBACK");
     observer.run("SET statement_timeout = '10s'");
     let is_free = observer.try_run("TABLE interlock.locks").is_ok_and(|it| it.is_empty());
     expect_open(

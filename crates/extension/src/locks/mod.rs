@@ -80,8 +80,6 @@ struct State {
     due: Vec<LockRelease>,
     /// The last release, until it is known to be done.
     unconfirmed: Option<u64>,
-    /// The member could not reach the lock manager with the transaction's last release.
-    is_release_in_doubt: bool,
 }
 
 static STATE: Local<State> = Local::new(State {
@@ -99,7 +97,6 @@ static STATE: Local<State> = Local::new(State {
     session_requests: 0,
     due: Vec::new(),
     unconfirmed: None,
-    is_release_in_doubt: false,
 });
 
 /// Takes locks for the transaction, at the cost of a round trip even if it has them already. It
@@ -616,23 +613,10 @@ pub fn confirm_releases() {
         let flags = [&raw const pg_sys::QueryCancelPending, &raw const pg_sys::ProcDiePending];
         flags.iter().any(|it| it.read_volatile() != 0)
     };
-    let answer = loop {
-        match STATE.with(|state| state.receive(number)) {
-            Ok(Ok(answer)) => break answer,
-            Ok(Err(socket)) if now() < deadline || !is_interrupted() => {
-                poll(socket, libc::POLLIN, RELEASE_PATIENCE);
-            }
-            _ => return,
-        }
-    };
-    STATE.with(|state| state.is_release_in_doubt = answer == LockAnswer::Unconfirmed);
-}
-
-/// Follows [`confirm_releases`] at the end of a transaction. The gateway must not let a `ROLLBACK` say that
-/// locks are free if the group may not know that.
-pub fn report_unconfirmed_release(has_committed: bool) {
-    if STATE.with(|state| std::mem::take(&mut state.is_release_in_doubt)) && !has_committed {
-        crate::pg::link::tell_gateway(&Report::UnconfirmedRelease);
+    while let Ok(Err(socket)) = STATE.with(|state| state.receive(number))
+        && (now() < deadline || !is_interrupted())
+    {
+        poll(socket, libc::POLLIN, RELEASE_PATIENCE);
     }
 }
 

@@ -157,7 +157,6 @@ impl Conversation {
                 READY_FOR_QUERY => self.on_ready(frame)?,
                 COMMAND_COMPLETE | PORTAL_SUSPENDED | FUNCTION_CALL_RESPONSE
                     if self.refuse_pin() => {}
-                COMMAND_COMPLETE if self.refuse_rollback(frame.body()) => {}
                 _ => self.on_result(frame)?,
             }
         }

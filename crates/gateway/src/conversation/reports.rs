@@ -71,11 +71,6 @@ impl Conversation {
                 self.block.is_unrepeatable = true;
                 self.show();
             }
-            Report::UnconfirmedRelease => {
-                if let Transaction::Running(running) = &mut self.transaction {
-                    running.reported.has_unconfirmed_release = true;
-                }
-            }
             Report::Private => self.backend().is_private = true,
             Report::Locked => self.block.has_locked |= self.is_serving(),
             Report::RolledBack { begin, has_own_parsing } => {
@@ -99,21 +94,6 @@ impl Conversation {
             Report::Blocked { .. } | Report::Committed => {}
         }
         Ok(())
-    }
-
-    /// A statement is about to succeed with this tag. A `ROLLBACK` would say that its rows are free, so if the group
-    /// may not know that, this ends the session and returns true. After an error it does not: drivers would raise
-    /// the end of the session in place of that error.
-    pub(super) fn refuse_rollback(&mut self, tag: &[u8]) -> bool {
-        let Transaction::Running(running) = &mut self.transaction else { return false };
-        let is_refused = std::mem::take(&mut running.reported.has_unconfirmed_release)
-            && tag == b"ROLLBACK\0"
-            && !running.is_in_failed_block
-            && self.is_serving();
-        if is_refused {
-            self.terminate(&errors::unconfirmed_release());
-        }
-        is_refused
     }
 
     /// A statement is about to succeed. If it needs the backend kept, this either claims that or

@@ -204,6 +204,4 @@ pub struct Reported {
     pub is_pinning: bool,
     /// It is a CONCURRENTLY statement whose first step has taken effect.
     pub index_logged: bool,
-    /// It has been rolled back, and the group may not know that its locks are free.
-    pub has_unconfirmed_release: bool,
 }

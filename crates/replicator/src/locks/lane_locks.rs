@@ -157,7 +157,7 @@ impl LaneLocks {
         let had_any = shared.locks.with(|proxy| proxy.knows(self.owner));
         self.release_requests(self.last_heard_of.get() + 1..=u64::MAX, false);
         self.release_requests(0..=u64::MAX, true);
-        had_any.then_some(async move { _ = confirm(&shared).await })
+        had_any.then_some(async move { confirm(&shared).await })
     }
 
     fn release_requests(&self, requests: RangeInclusive<u64>, is_barrier: bool) {

@@ -19,10 +19,14 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
         LockAsk::Registration { owner, is_exact } => {
             return LockAnswer::Registration(registration(shared, owner, is_exact).await);
         }
-        LockAsk::Release(release) => return release_and_confirm(shared, release).await,
+        LockAsk::Release(release) => {
+            release_and_confirm(shared, release).await;
+            return LockAnswer::Released;
+        }
         LockAsk::Return(unused) => {
             shared.locks.with(|proxy| proxy.give_back(unused));
-            return confirm(shared).await;
+            confirm(shared).await;
+            return LockAnswer::Released;
         }
         LockAsk::Inherit { from, to, number } => {
             let locks = shared.locks.with(|proxy| proxy.pass_on(&from, to, number));
@@ -75,19 +79,19 @@ pub async fn release_decided(shared: &Shared, held: Option<HeldLocks>, has_commi
     }
 }
 
-async fn release_and_confirm(shared: &Shared, release: LockRelease) -> LockAnswer {
+async fn release_and_confirm(shared: &Shared, release: LockRelease) {
     shared.locks.with(|proxy| proxy.release(release));
-    confirm(shared).await
+    confirm(shared).await;
 }
 
 /// Waits for the manager's word on a release, since the client may next tell another that those locks are free.
 /// None can come to a member that is cut off from all, whose locks end with its eviction.
-pub async fn confirm(shared: &Shared) -> LockAnswer {
+pub async fn confirm(shared: &Shared) {
     tokio::select! {
         biased;
-        () = beyond_reach(shared) => LockAnswer::Unconfirmed,
+        () = beyond_reach(shared) => {}
         // Asked only now, or with no manager in reach these would pile up in the proxy.
-        _ = async { shared.locks.ask(Proxy::confirm).await } => LockAnswer::Released,
+        _ = async { shared.locks.ask(Proxy::confirm).await } => {}
     }
 }
 
