@@ -138,3 +138,14 @@ That first setting found little more, so we went on with 50 ms before every seco
 | `all_members_count_as_one_and_no_reading_is_behind` | The test. Its optimistic group has `interlock.consistency = auto`, under which a read does not wait for its member. It failed 10 of 24. | That half reads synchronized. The default half asks for nothing, as before. |
 | `maintenance_beside_steady_sales_fails_no_commit` | By reading: a `VACUUM FULL` of the whole database held a catalog that an applier needed, and the applier wins by design. Seen once. | That one statement is sent again after that one error, so the test asks less of it than before. Still no sale's `COMMIT` may fail. |
 | `a_replayed_statement_cannot_become_the_superuser` | The system, by reading. A `TRUNCATE` got `40P01` just after a concurrent index build. The maintenance worker had the table and waited for the deputy, whose lock the job then borrowed. Seen once, and not forced. | The deputy lets such a waiter pass, and the job can then cancel it. |
+
+## After the merge
+
+**`ddl::bystanders::a_batch_that_keeps_losing_gets_through_and_fails_no_commit` is still unsteady, and unchanged.** Both sellers got `40P01` where it allows only `40001`, in 4 of about 390 runs on an overloaded machine. No whole run has shown it.
+
+The cycle is true: each seller holds the table and waits for one of the batch's rows, and the batch's `LOCK` waits for them. Forcing that order gives the same error, and PostgreSQL has that cycle too.
+The question is how the sellers got into a table that the member had closed for the batch.
+
+- The first guess was that the batch had won a try by luck, and so never had the table. That was wrong: with both losses forced, it failed in 1 of 119 and 1 of 53 runs.
+- A trace showed the third try taking 2.3 s, where it takes 0.1 s. Either the closing expired after its two seconds, or the sellers slipped in when the member gave its lock up for the batch's own (`Guests::host_in_the_way_of`), and the time went on finding the deadlock.
+  The second is likelier, since both sellers get in at once. The next step is to hold the deputy at that hand-over. `a630f14d` was not run.

@@ -1,6 +1,6 @@
 # A holder lost its commit to a load that reserved its whole table
 
-**State:** mended
+**State:** mended for an earlier holder. [A later writer can still lose](#what-remains).
 
 **Scripts:** none. We found it by reading.
 
@@ -9,7 +9,7 @@
 **Cause.** Such a load only lists its claims. The screen looked at the list only if the load had read tables, and no later grant waited for it, since a lock's key does not show its table.
 
 **Fix.** A load that takes locks [keeps them at any size](locks-stop-at-a-size.md), so it and the holder wait for each other. The lists of an optimistic load are screened, so it yields to an earlier holder.
-`13201e79` also had each request name its tables, and held its grant back while a job reserved one as a whole. The test shows a later writer waiting without that, so it was left out.
+`13201e79` also had each request name its tables, and held its grant back while a job reserved one as a whole. That was left out, since the test shows a later writer waiting without it. That was a mistake: see below.
 
 | Other option | Why not |
 |---|---|
@@ -20,3 +20,12 @@
 It now tells that story with an optimistic load, which committed over the holder until its lists were screened.
 
 **Cost.** The leader compares an optimistic load's listed claims with its screen. That load fails at its `COMMIT`.
+
+## What remains
+
+A second reader saw that the rewritten test has its later writer only on the load's own member, and only once all rows are listed. So we tried the rest, with two members and halved thresholds.
+A writer on member 2 has inserted another row. An optimistic load of 3,000 rows with 65 keys each commits through member 1. As soon as `interlock.jobs` lists it, the writer inserts row 2,900.
+
+In 20 of 40 runs that insert succeeded, and so did the load. In the two such runs that we followed further, the writer's `COMMIT` then got `40001`, the row existed once, and the members agreed. `a630f14d` lists this among its known defects.
+
+The fix to try is the held-back grant, which `LockRequest::table` now allows. Its test must hold member 2 between the load's `Prepare` and its `List`.
