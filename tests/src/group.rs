@@ -139,6 +139,11 @@ impl Group {
         let dev = DevGroup::up(&plan).unwrap_or_else(|error| panic!("{error:#}"));
         let group = Self { dev, dir };
         group.wait_until_acquainted();
+        // A new group raises its format by itself, which must not fall into the middle of a story.
+        wait_until("it uses the newest format", || {
+            let is_raised = |id| group.status(id).format >= Some(interlock_writeset::FORMAT);
+            !is_this_build || group.members().into_iter().all(is_raised)
+        });
         if mode == Mode::Locking {
             group.run("ALTER DATABASE interlock SET interlock.locking = on");
         }

@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 pub mod footprint;
+pub mod history;
 pub mod keys;
 pub mod net;
 pub mod overlap;
@@ -53,6 +54,8 @@ pub enum Change<'a> {
     /// Begins or ends a stretch in which a schema change empties tables and puts their rows back.
     /// The change feed leaves that out.
     Reloading(bool),
+    #[serde(borrow)]
+    History(history::History<'a>),
 }
 
 /// An order to end a role's sessions on every member.
@@ -106,6 +109,7 @@ mod format_tests {
         interlock_golden::stored::<Change>("change");
         interlock_golden::stored::<Row>("row");
         interlock_golden::stored::<Field>("field");
+        interlock_golden::stored::<history::Step>("history-step");
 
         let table = keys::table("public", "seat");
         let keys = [
@@ -128,6 +132,7 @@ mod format_tests {
             ("ADVISORY", keys::ADVISORY),
             ("ROLES", keys::ROLES),
             ("ROLE_ORDER", keys::ROLE_ORDER),
+            ("UNTOLD", keys::UNTOLD),
         ];
         interlock_golden::values("keys", keys.map(|(name, key)| (name, key.bits().to_be_bytes())));
     }

@@ -20,6 +20,7 @@ pub struct Recorder {
     /// They follow the other changes to their table, which may free the keys that they take.
     inserts: Records,
     pieces: Pieces,
+    spare_positions: Option<u32>,
 }
 
 #[derive(Default)]
@@ -53,6 +54,18 @@ impl Recorder {
         self.tables.insert_full(encoded.to_vec()).0 as u32
     }
 
+    /// Adds a step of a history.
+    pub fn push_in_order(&mut self, record: &Record) {
+        stream::write(record, &mut self.current.rest);
+        self.pieces.cut(&mut self.current, PIECE_BYTES_MIN);
+    }
+
+    /// The present commit has the addresses of this many positions before its own.
+    pub fn set_spare_positions(&mut self, count: u32) {
+        self.spare_positions = Some(count);
+    }
+
+    /// Adds a net effect.
     pub fn push(&mut self, record: &Record) {
         let is_insert = matches!(record, Record::Row(row) if row.action == Action::Insert);
         let records = if is_insert { &mut self.inserts } else { &mut self.current };
@@ -73,7 +86,14 @@ impl Recorder {
     /// Gives the records since the last call their position. Commits may come in any order.
     pub fn end_commit(&mut self, position: Position) {
         self.end_table();
+        let spare_positions = self.spare_positions.take();
         if !(self.current.pieces.is_empty() && self.current.rest.is_empty()) {
+            if let Some(count) = spare_positions {
+                let mut first = Records::default();
+                stream::write(&Record::SparePositions(count), &mut first.rest);
+                self.pieces.cut(&mut first, 1);
+                self.current.pieces.splice(..0, first.pieces);
+            }
             self.commits.push((position, take(&mut self.current)));
         }
     }

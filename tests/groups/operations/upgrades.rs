@@ -3,7 +3,7 @@
 //! The archives in `tests/stored` were made by `record`, beside them.
 
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::process::Command;
 
@@ -11,7 +11,7 @@ use interlock_member::Config;
 use interlock_tests::{
     Group, Machine, MemberId, Session, State, eventually, interlock, processes_in, run, wait_until,
 };
-use interlock_writeset::FORMAT;
+use interlock_writeset::{FORMAT, FORMAT_ROLLING};
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
@@ -64,6 +64,32 @@ fn a_group_of_format_9_that_was_killed_opens_in_place_with_the_commits_in_its_lo
     group.assert_whole_and_working();
 }
 
+/// Until it is finalized, an opened group is in format 10, whose feed has only net effects.
+#[test]
+fn a_slot_has_the_commits_from_before_and_after_format_11() {
+    let mut group = OldGroup::unpack("group-9");
+    let (mut settings, token) = (config(&group.machines[0]), group.machines[0].path("token"));
+    fs::write(&token, "a secret of the operator, for orders").unwrap();
+    fs::set_permissions(&token, fs::Permissions::from_mode(0o600)).unwrap();
+    settings.http.admin_token_file = Some(token);
+    settings.save(&group.machines[0].path("interlock.toml")).unwrap();
+    group.start();
+    let root = session_as(&group.machines[0], "admin");
+    root.run("CREATE TABLE place (id int PRIMARY KEY, seat int UNIQUE); INSERT INTO place VALUES (1, 1), (2, 2)");
+    root.run("SELECT pg_create_logical_replication_slot('warehouse', 'test_decoding')");
+    let swap = "UPDATE place SET seat = -seat; UPDATE place SET seat = 3 + seat";
+    root.run(swap);
+    root.run("TRUNCATE place CASCADE");
+    group.machines[0].interlock(&["upgrade", "finalize"]).succeeds();
+    root.run("INSERT INTO place VALUES (3, 3); DELETE FROM place");
+    let actions = "SELECT substring(data, ': (\\w+):') FROM pg_logical_slot_get_changes('warehouse', NULL, NULL)
+                   WHERE data ~ '^table'";
+    assert_eq!(
+        session_as(&group.machines[1], "admin").run(actions),
+        ["DELETE", "UPDATE", "INSERT", "TRUNCATE", "INSERT", "DELETE"]
+    );
+}
+
 /// `missed.sql` has what it was down for.
 #[test]
 fn a_member_that_was_down_for_the_upgrade_ends_like_the_others() {
@@ -110,7 +136,7 @@ fn a_migration_that_is_interrupted_at_each_step_runs_again() {
         // The label is raised, and PostgreSQL has not started.
         set_in_postgres(machine, "shared_buffers", Some("none"));
         machine.interlock(&["run"]).fails_with("shared_buffers");
-        assert!(label(machine).starts_with(&format!("format = {FORMAT}\n")));
+        assert!(label(machine).starts_with(&format!("format = {FORMAT_ROLLING}\n")));
         set_in_postgres(machine, "shared_buffers", None);
 
         // Every script has run, and the transaction has not committed.
@@ -122,7 +148,9 @@ fn a_migration_that_is_interrupted_at_each_step_runs_again() {
         // It has committed, and the log has not been replayed: that takes the other members.
         let holder = start_and_hold_the_migration(machine);
         holder.run("COMMIT");
-        wait_until("it has committed", || holder.value(DATABASE_FORMAT) == FORMAT.to_string());
+        wait_until("it has committed", || {
+            holder.value(DATABASE_FORMAT) == FORMAT_ROLLING.to_string()
+        });
         kill(machine);
         set_in_postgres(machine, "post_auth_delay", None);
     }
@@ -130,7 +158,7 @@ fn a_migration_that_is_interrupted_at_each_step_runs_again() {
     // The log has been replayed, and the checkpoint is still the old one.
     group.start();
     group.machines.iter_mut().for_each(kill);
-    assert!(group.machines.iter().all(|it| checkpoint_format(it) != FORMAT));
+    assert!(group.machines.iter().all(|it| checkpoint_format(it) != FORMAT_ROLLING));
     group.start();
     group.assert_advises_on_keys();
     group.assert_whole_and_working();
@@ -139,7 +167,7 @@ fn a_migration_that_is_interrupted_at_each_step_runs_again() {
     let (writer, sessions) = (session(&group.machines[0]), group.sessions());
     wait_until("every member has saved a checkpoint", || {
         writer.run("UPDATE customer SET photo = repeat(random()::text, 1000)::bytea WHERE id = 1");
-        group.machines.iter().all(|it| checkpoint_format(it) == FORMAT)
+        group.machines.iter().all(|it| checkpoint_format(it) == FORMAT_ROLLING)
     });
     let contents = sessions[0].run(CONTENTS);
     group.machines.iter_mut().for_each(kill);
@@ -402,9 +430,13 @@ fn kill(machine: &mut Machine) {
 }
 
 fn session(machine: &Machine) -> Session {
+    session_as(machine, "app")
+}
+
+fn session_as(machine: &Machine, role: &str) -> Session {
     let (address, options) =
         (config(machine).clients.listen, "-c%20interlock.consistency%3Dsynchronized");
-    let url = format!("postgresql://app:secret@{address}/interlock?options={options}");
+    let url = format!("postgresql://{role}:secret@{address}/interlock?options={options}");
     eventually(|| Session::connect(&url))
 }
 

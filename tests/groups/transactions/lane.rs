@@ -220,3 +220,22 @@ fn the_loss_of_a_transaction_that_leaves_its_lane_to_prepare_waits_for_its_next_
     client.query("ROLLBACK");
     assert_eq!(client.exchange(&[bind("late"), EXECUTE, Sync]), "2, D:, C:SELECT 1, Z:I");
 }
+
+/// A lane knows only net effects.
+#[test]
+fn no_write_of_a_lane_commits_once_the_group_has_a_slot() {
+    const EVENT: [&str; 2] =
+        ["INSERT INTO seat VALUES (0, 'paid')", "DELETE FROM seat WHERE id = 0"];
+    let (group, mut client) = start();
+    let root = group.superuser(1);
+    begin_in_lane(&group, &mut client, EVENT[0]);
+    root.run("SELECT pg_create_logical_replication_slot('warehouse', 'test_decoding')");
+    assert!(run(&mut client, "COMMIT").contains("E:40001"));
+
+    begin_in_lane(&group, &mut client, READ);
+    for sql in EVENT.into_iter().chain(["COMMIT"]) {
+        assert!(!run(&mut client, sql).contains("E:"), "{sql}");
+    }
+    let changes = "SELECT count(*) FROM pg_logical_slot_get_changes('warehouse', NULL, NULL) WHERE data ~ '^table'";
+    assert_eq!(root.number(changes), 2);
+}

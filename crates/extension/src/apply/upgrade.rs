@@ -12,5 +12,7 @@ pub fn run(sql: &str) {
         pg_sys::SPI_connect();
         pg_sys::SPI_execute(sql.as_ptr(), false, 0);
         pg_sys::SPI_finish();
+        // What a backend has worked out may depend on the format.
+        pg_sys::CacheInvalidateRelcacheAll();
     }
 }

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use interlock_changes::history::History;
 use interlock_changes::schema::Schema;
 use interlock_changes::slot::Stage;
 use interlock_feed::Recorder;
@@ -24,6 +25,8 @@ struct Recording {
     transaction: pg_sys::LocalTransactionId,
     is_on: bool,
     is_reloading: bool,
+    /// A history stands for the changes that are being applied.
+    is_told: bool,
     /// It has written rows without recording them.
     has_gap: bool,
     /// Its position must be in the feed, even if it changes no table.
@@ -61,6 +64,27 @@ pub fn is_on() -> bool {
     with(|it| it.is_on && !it.is_reloading)
 }
 
+pub fn is_told() -> bool {
+    with(|it| it.is_told)
+}
+
+/// Takes in any part of a history but the steps that are recorded.
+pub fn note_history(history: &History) {
+    match history {
+        _ if !is_on() => with(|it| it.has_gap |= !it.is_on),
+        &History::Told(is_told) => {
+            end_step();
+            with(|it| it.is_told = is_told);
+        }
+        &History::Truncation { ref tables, cascades, restarts_identity } => {
+            let tables = tables.iter().filter_map(catalog::find).map(|it| table(it).1).collect();
+            push(&Record::Truncation { tables, cascades, restarts_identity });
+        }
+        &History::SparePositions(count) => with(|it| it.recorder.set_spare_positions(count)),
+        History::Writes { .. } => unreachable!("they need their table"),
+    }
+}
+
 pub fn set_reloading(is_reloading: bool) {
     end_step();
     with(|it| it.is_reloading = is_reloading);
@@ -78,7 +102,9 @@ pub(super) fn table(oid: Oid) -> (Rc<(Table, Vec<u8>)>, u32) {
 }
 
 pub(super) fn push(record: &Record) {
-    with(|it| it.recorder.push(record));
+    with(
+        |it| if it.is_told { it.recorder.push_in_order(record) } else { it.recorder.push(record) },
+    );
     store_pieces();
 }
 
@@ -104,6 +130,7 @@ pub fn before_rows(continues: bool) {
 pub fn before_schema_change(change: &Schema) {
     match change {
         Schema::Truncate(_) if !is_on() => with(|it| it.has_gap |= !it.is_on),
+        Schema::Truncate(_) if is_told() => {}
         Schema::Truncate(name) => {
             let table = catalog::find(name).and_then(Class::of);
             let table = table.filter(|it| it.is(pg_sys::RELKIND_RELATION));

@@ -1,12 +1,14 @@
-//! Turns the rows that an applier writes into records, with their values as text.
+//! Turns the steps of a history, or else the rows that an applier writes, into records with values as text.
 
 use interlock_changes::Rows;
+use interlock_changes::history::Step;
 use interlock_feed::record::{Action, Record, Row, Value};
 use pgrx::pg_sys::{self, Datum, Relation};
 
 use super::collisions::Collisions;
 use super::record;
-use crate::data::table::Tuple;
+use crate::data::table::{Table, Tuple};
+use crate::data::values::fields;
 use crate::pg::subtransaction::Subtransaction;
 use crate::pg::sys;
 
@@ -94,6 +96,26 @@ impl RowRecorder {
         self.has_full_identity || self.columns.iter().any(|it| it.is_identity)
     }
 
+    /// Records a step of a history. Its values are read into the current memory context.
+    pub fn told(&mut self, table: &Table, step: Step) {
+        let read = |fields| {
+            let mut row = Tuple::default();
+            row.clear(table.columns.len());
+            table.read(fields, &mut row);
+            row
+        };
+        match step {
+            Step::Insert(new) => self.inserted(&read(new)),
+            Step::Delete { old } => self.deleted(&read(old)),
+            Step::Update { old, new } => {
+                let old = (self.has_full_identity || !old.is_empty()).then(|| read(old));
+                let sent: Vec<_> = fields(new).map(|it| it.0).collect();
+                let is_unchanged = |it: &Column| sent.binary_search(&it.at).is_err();
+                self.record(Action::Update, old.as_ref(), Some(&read(new)), is_unchanged);
+            }
+        }
+    }
+
     /// `tuple` is the row that is left or, after a delete, the one that was there.
     pub fn written(&mut self, row: interlock_changes::Row, tuple: &Tuple, changed: &[usize]) {
         match row {
@@ -104,11 +126,11 @@ impl RowRecorder {
     }
 
     pub fn inserted(&mut self, new: &Tuple) {
-        self.record(Action::Insert, None, Some(new), None);
+        self.record(Action::Insert, None, Some(new), |_| false);
     }
 
     fn deleted(&mut self, old: &Tuple) {
-        self.record(Action::Delete, Some(old).filter(|_| self.has_identity()), None, None);
+        self.record(Action::Delete, Some(old).filter(|_| self.has_identity()), None, |_| false);
     }
 
     /// The values of `old` must last until [`Self::written`].
@@ -126,7 +148,8 @@ impl RowRecorder {
         let mut key = self.columns.iter().filter(|it| it.is_identity);
         let needs_old =
             self.has_full_identity || key.any(|it| changed.contains(&it.at) || it.is_toasted(&old));
-        self.record(Action::Update, needs_old.then_some(&old), Some(new), Some(changed));
+        let is_unchanged = |it: &Column| it.is_toasted(new) && !changed.contains(&it.at);
+        self.record(Action::Update, needs_old.then_some(&old), Some(new), is_unchanged);
     }
 
     fn record(
@@ -134,7 +157,7 @@ impl RowRecorder {
         action: Action,
         old: Option<&Tuple>,
         new: Option<&Tuple>,
-        changed: Option<&[usize]>,
+        is_unchanged: impl Fn(&Column) -> bool,
     ) {
         let mut row = Row { table: self.number, action, old: None, new: None };
         let columns = &mut self.columns;
@@ -145,11 +168,8 @@ impl RowRecorder {
                 columns.iter_mut().map(value).collect()
             });
             row.new = new.map(|new| {
-                let value = |it: &mut Column| match changed {
-                    Some(changed) if it.is_toasted(new) && !changed.contains(&it.at) => {
-                        Value::Unchanged
-                    }
-                    _ => it.value(new),
+                let value = |it: &mut Column| {
+                    if is_unchanged(it) { Value::Unchanged } else { it.value(new) }
                 };
                 columns.iter_mut().map(value).collect()
             });

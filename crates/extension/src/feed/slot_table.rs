@@ -14,9 +14,14 @@ use crate::data::table::Tuple;
 use crate::data::values::well_formed;
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Memo};
+use crate::pg::tree::word;
 
 static TABLE: Local<Oid> = Local::new(Oid::INVALID);
 static NEEDS_COMMITS: Memo<bool> = Memo::new();
+static NEEDS_HISTORIES: Memo<Option<bool>> = Memo::new();
+
+/// The first format in which write sets have histories.
+const FORMAT_OF_HISTORIES: u32 = 11;
 
 pub(super) fn read(view: &View) -> BTreeMap<String, Slot> {
     let rows = scan(&open_own("slots", pg_sys::AccessShareLock), view);
@@ -52,8 +57,10 @@ fn scan(table: &PgRelation, view: &View) -> Vec<(ItemPointerData, String, Slot)>
 pub fn needs_commits() -> bool {
     #[pg_guard]
     unsafe extern "C-unwind" fn relation_changed(_argument: Datum, relation: Oid) {
-        if [Oid::INVALID, TABLE.get()].contains(&relation) {
+        // The first look takes its snapshot before it knows the table.
+        if [Oid::INVALID, TABLE.get()].contains(&relation) || TABLE.get() == Oid::INVALID {
             NEEDS_COMMITS.clear();
+            NEEDS_HISTORIES.clear();
         }
     }
     static WATCH: Once = Once::new();
@@ -61,7 +68,42 @@ pub fn needs_commits() -> bool {
     WATCH.call_once(|| unsafe {
         pg_sys::CacheRegisterRelcacheCallback(Some(relation_changed), Datum::null());
     });
-    NEEDS_COMMITS.get(Oid::INVALID, || read(&View::newest()).values().any(Slot::needs_commits))
+    NEEDS_COMMITS.get(Oid::INVALID, || {
+        let slots = read(&View::newest());
+        // A client's transaction would claim each table that it still holds.
+        // SAFETY: that has just taken this lock.
+        unsafe { pg_sys::UnlockRelationOid(TABLE.get(), pg_sys::AccessShareLock as _) };
+        slots.values().any(Slot::needs_commits)
+    })
+}
+
+/// The same for a writer, who gets `None` while the group's format has no histories.
+pub(super) fn needs_histories() -> Option<bool> {
+    NEEDS_HISTORIES.get(Oid::INVALID, || {
+        let needs_commits = needs_commits();
+        (database_format() >= FORMAT_OF_HISTORIES).then_some(needs_commits)
+    })
+}
+
+/// Runs no query, since a writer may ask in the middle of one.
+fn database_format() -> u32 {
+    let catalog = catalog::open(pg_sys::ExtensionRelationId, pg_sys::AccessShareLock);
+    let (view, mut tuple, mut version) = (View::newest(), Tuple::default(), None);
+    // SAFETY: the catalog is open during the scan, and those columns are a `name` and a `text`.
+    unsafe {
+        let (none, keys) = (Oid::INVALID, catalog::null());
+        let scan = pg_sys::systable_beginscan(catalog.as_ptr(), none, false, view.0, 0, keys);
+        while let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
+            tuple.deform(row, catalog.rd_att);
+            let column = |number: u32| tuple.get(number as usize - 1).expect("NOT NULL");
+            if word(column(pg_sys::Anum_pg_extension_extname).cast_mut_ptr()) == "interlock" {
+                version = String::from_datum(column(pg_sys::Anum_pg_extension_extversion), false);
+            }
+        }
+        pg_sys::systable_endscan(scan);
+        pg_sys::UnlockRelationOid(catalog.oid(), pg_sys::AccessShareLock as _);
+    }
+    version.and_then(|it| it.parse().ok()).unwrap_or(0)
 }
 
 /// Whether such a change to one slot may change the answer of [`needs_commits`].

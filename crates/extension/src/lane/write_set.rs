@@ -1,5 +1,6 @@
 //! Turns a transaction's log into the parts of its write set, one for each relation.
 
+use interlock_changes::keys::UNTOLD;
 use interlock_changes::net::{Place, Write};
 use interlock_link::lane::{Locking, Part, Reason, Run};
 use interlock_writeset::Claim;
@@ -8,6 +9,7 @@ use pgrx::pg_sys::{self, Oid};
 use super::attempt::stop;
 use super::heap;
 use super::log::{self, Action, Entry};
+use crate::capture::transaction::order::{self, Need};
 use crate::data::keys::Strength;
 use crate::data::table::{LockKeys, Tuple, Version, tid_of};
 use crate::pg::catalog::{self, Class};
@@ -75,6 +77,14 @@ impl Parts {
                 }));
             } else {
                 claims.extend(log::uses_among(entries).map(|(_, mode)| mode).max().map(claim_for));
+            }
+            if entries.iter().any(|it| it.write().is_some()) {
+                match order::need_now() {
+                    // Parts are by relation, so they cannot tell the order of writes.
+                    Need::History => stop(Reason::NotAdmitted),
+                    Need::NothingAt(seen) => late_claims.push((seen, Claim::shared(UNTOLD))),
+                    Need::NetEffects => {}
+                }
             }
             if entries.iter().any(|it| !matches!(it.action, Action::Used(..))) {
                 let table = catalog::open(relation, pg_sys::NoLock);

@@ -585,6 +585,7 @@ pub fn capture_all(table: Oid) {
         let own = pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot());
         let scan =
             pg_sys::table_beginscan_strat(relation, own, 0, std::ptr::null_mut(), true, false);
+        let mut count = 0;
         let read_all = || {
             let mut indexes = OpenIndexes::new(relation, pg_sys::AccessShareLock);
             while let Some(row) =
@@ -596,6 +597,7 @@ pub fn capture_all(table: Oid) {
                     rows.insert(&table, &mut indexes);
                 });
                 rows.flush_if_full(&table, no_claims);
+                count += 1;
             }
             indexes.close();
         };
@@ -604,6 +606,7 @@ pub fn capture_all(table: Oid) {
         pg_sys::UnregisterSnapshot(own);
         pg_sys::relation_close(relation, pg_sys::NoLock as _);
         rows.flush(&table, no_claims);
+        super::history::note_filling(count);
     }
     memory.free();
 }

@@ -5,6 +5,7 @@
 
 pub mod claimant;
 pub mod encoder;
+pub mod history;
 mod lookalikes;
 
 use pgrx::pg_sys;
@@ -39,10 +40,12 @@ pub fn encode_events() {
     events.sort_unstable_by_key(|event| event.table.to_u32());
     // SAFETY: a transaction is running. Fetching a TOASTed value needs a snapshot to be active.
     unsafe { pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot()) };
-    for events in events.chunk_by(|one, other| one.table == other.table) {
-        encoder.encode(events);
-        transaction::note_bloat(events);
-    }
+    history::around_cut(&events, || {
+        for events in events.chunk_by(|one, other| one.table == other.table) {
+            encoder.encode(events);
+            transaction::note_bloat(events);
+        }
+    });
     // SAFETY: it was pushed above.
     unsafe { pg_sys::PopActiveSnapshot() };
     twins::end_cut();

@@ -132,7 +132,7 @@ pub fn truncate(utility: &Utility) {
             "It would be emptied on this member only.",
         );
     }
-    let tables = catalog::replicated(truncated);
+    let tables = catalog::replicated(truncated.iter().copied());
     fences::after_statement();
     // A partitioned table has its sequences even while it has no partition.
     let locked = catalog::locked_against_writers();
@@ -146,7 +146,8 @@ pub fn truncate(utility: &Utility) {
             "Write those rows in a statement of their own.",
         );
     }
-    push_truncations(&tables);
+    let statement = tree.get().expect("it is a TRUNCATE");
+    write_set::history::around_truncation(statement, &truncated, || push_truncations(&tables));
     // Rows that a trigger put back can have been cut already, ahead of the truncation.
     tables.iter().for_each(|table| encoder::capture_all(table.0.oid));
     sequences::private::note_changed(&locked);
