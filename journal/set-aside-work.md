@@ -45,3 +45,19 @@ The third, `a_large_schema_change_that_fails_only_at_its_commit_is_voided_and_sa
 The lane is in, and off. A trial showed that it bypassed five fixes, which are now mended in it too, and it has [bugs of its own](../docs/known-defects.md#shared-lanes).
 
 Entries of this journal that came with `13201e79` describe its builds, with those parts. The commits that they name are not in the history.
+
+## Parked after the merge
+
+Both were finished too late for two whole runs. Each is kept in the history as one commit.
+
+| Work | Brings it back | Before it is merged |
+|---|---|---|
+| `move-in` also compares expressions, privileges, sequences' options, the isolation level and timeouts | `git cherry-pick 928934d926940a96ea9f6a35c1c5d9d2014dfc59` | Its tests passed 30 times. No whole run has had it. |
+| The feed sends every write of a commit in its order, with an LSN for each row; Debezium's default statements; `SERIALIZABLE READ ONLY` | `git cherry-pick fe6d510e080a10d915571d52323deee2899635d6` | It begins format 11, so make format 10 final and store a group of it, or fold it into format 10. One run of the fuzzer stopped a member on a table's digest, which is unexplained: see that commit's `change-feed.md`. It replaces a test that a replication connection changes no data, which needs a second reader. Its cost is not measured. |
+
+## Not done at the merge
+
+- The schema fuzzer has not had 200 runs in 20 copies since its [last two causes](bugs/unseen-waits-hang-migrations.md#what-remains) were mended.
+- No independent test has had the new rule for refills, the refusal of incomplete copies, the mends of hangs or those of `move-in`.
+- The whole suite has not run on PostgreSQL 18, only its tests of transactions, schema changes and data. No speed was measured.
+- By reading: `eject` uses `DO` blocks, so it should fail where PL/pgSQL was dropped. A rolling upgrade's script names the first role as it was at the rehearsal, so a rename in between would fail it on every member.
