@@ -33,7 +33,7 @@ const COLUMNS: &str = "
 const SETTINGS: &str = "
     SELECT unnest('{timezone, timezone_abbreviations, datestyle, intervalstyle, lc_monetary, lc_numeric, lc_time,
         default_text_search_config, search_path, standard_conforming_strings, array_nulls, transform_null_equals,
-        bytea_output, xmlbinary, xmloption}'::text[])
+        bytea_output, xmlbinary, xmloption, default_transaction_isolation, statement_timeout, lock_timeout}'::text[])
     UNION SELECT name FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) name
     WHERE setrole = 0 AND setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database())
       AND name LIKE '%.%' AND lower(name) NOT IN (SELECT lower(name) FROM pg_settings)

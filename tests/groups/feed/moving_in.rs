@@ -250,7 +250,8 @@ fn it_logs_in_to_the_old_server_by_password_and_tls() {
     };
     let with_url = |host: &str, parameters: &str| {
         let old = moving.server.url.replace("plain@127.0.0.1", &format!("owner:s%65cret@{host}"));
-        let (old, group) = (format!("{old}?{parameters}"), moving.group.superuser_url(1));
+        let (old, group) =
+            (format!("{old}?hostaddr=127.0.0.1&{parameters}"), moving.group.superuser_url(1));
         interlock(&["move-in", "--finish", "--from", &old, "--to", &group])
     };
     let other = moving.group.dir().join("other.pem");
@@ -397,7 +398,8 @@ fn its_advice_gives_the_group_the_old_servers_settings() {
     moving.old.run(
         "CREATE TABLE trip (id int); ALTER DATABASE shop SET timezone = 'Europe/Berlin';
          ALTER DATABASE shop SET datestyle = 'ISO, DMY'; ALTER DATABASE shop SET shop.currency = 'EUR';
-         ALTER DATABASE shop SET search_path = shop, public",
+         ALTER DATABASE shop SET search_path = shop, public;
+         ALTER DATABASE shop SET default_transaction_isolation = 'repeatable read'",
     );
     moving.prepare();
     let refused = run(&mut moving.step(2));
@@ -410,7 +412,7 @@ fn its_advice_gives_the_group_the_old_servers_settings() {
     moving.finish().succeeds();
     let question =
         "SELECT concat_ws(' ', '01/02/2027 08:00'::timestamptz, current_setting('shop.currency'),
-                                     current_setting('search_path'))";
+                                     current_setting('search_path'), current_setting('transaction_isolation'))";
     let old = Session::connect(&moving.server.url).unwrap();
     assert_eq!(moving.group.superuser(1).value(question), old.value(question));
 }
@@ -569,4 +571,76 @@ fn one_group_moves_into_another() {
             > writer.number("SELECT max(id) FROM booking")
     );
     assert_eq!(writer.number("SELECT count(*) FROM pg_replication_slots"), 0);
+}
+
+#[test]
+fn it_tells_a_changed_expression_from_one_that_a_dump_has_rewritten() {
+    let moving = Move::new(1);
+    let root = moving.group.superuser(1);
+    root.run("CREATE ROLE clerk");
+    moving.old.run(
+        "CREATE TABLE seat (id serial PRIMARY KEY, class varchar(9) CHECK (class IN ('first', 'second')),
+             price int DEFAULT 5 CHECK (price BETWEEN 1 AND 9 AND id > 0));
+         CREATE INDEX ON seat (price) WHERE class IN ('first', 'second');
+         CREATE VIEW cheap AS SELECT id, 'low' AS kind FROM seat WHERE price < 3 UNION SELECT 0, 'none';
+         CREATE POLICY own ON seat USING (id > 0); CREATE ROLE clerk; GRANT SELECT, DELETE ON seat TO clerk",
+    );
+    moving.prepare();
+    let _running = moving.follow();
+    moving.wait_until_following();
+    let changes = [
+        ("ALTER TABLE seat ALTER price SET DEFAULT 6", "public.seat.price"),
+        ("CREATE OR REPLACE VIEW cheap AS SELECT id, 'low' AS kind FROM seat", "view public.cheap"),
+        ("ALTER POLICY own ON seat USING (id > 1)", "policy own"),
+        ("REVOKE DELETE ON seat FROM clerk", "table public.seat,"),
+        ("ALTER SEQUENCE seat_id_seq INCREMENT 2", "sequence public.seat_id_seq"),
+    ];
+    for (change, _) in changes {
+        moving.old.run(change);
+    }
+    let refused = moving.finish();
+    for (change, name) in changes {
+        assert!(refused.stderr.contains(name), "{name}: {}", refused.stderr);
+        root.run(change);
+    }
+    refused.fails_with("would leave behind");
+    moving.finish().succeeds();
+    moving.assert_complete();
+}
+
+#[test]
+fn a_writer_that_waits_on_another_member_of_the_old_group_stops_the_finish() {
+    let (old, new) = (Group::start(2), Group::start(1));
+    let (watcher, root) = (old.superuser(1), new.superuser(1));
+    let create = "CREATE TABLE booking (id int PRIMARY KEY)";
+    root.run(create);
+    watcher.run(create);
+    watcher.run("CREATE PUBLICATION moving FOR ALL TABLES");
+    let (from, to) = (old.superuser_url(1), new.superuser_url(1));
+    let arguments = ["move-in", "--from", &from, "--to", &to];
+    let running = Running(Command::new(executable()).args(arguments).spawn().unwrap());
+    wait_until("it has copied", || {
+        let sql = "SELECT lsn IS NOT NULL FROM interlock_move.progress";
+        root.try_run(sql).is_ok_and(|it| it == ["t"])
+    });
+    drop(running);
+
+    // This holds the finish up at its comparison, when it has locked the old tables.
+    root.run("BEGIN; LOCK booking");
+    let (writer, observer) = (old.superuser(2), new.superuser(1));
+    let has_waiter = |side: &Session| {
+        let sql = "SELECT FROM interlock.locks WHERE NOT granted UNION ALL SELECT FROM pg_locks WHERE NOT granted";
+        !side.run(sql).is_empty()
+    };
+    std::thread::scope(|scope| {
+        let finish = scope.spawn(|| interlock(&[&arguments[..], &["--finish"]].concat()));
+        wait_until("the finish is held up", || has_waiter(&observer));
+        let other = old.superuser(2);
+        scope.spawn(move || writer.run("INSERT INTO booking VALUES (1)"));
+        wait_until("the writer waits", || has_waiter(&other));
+        root.run("COMMIT");
+        finish.join().unwrap().fails_with("is being written");
+    });
+    interlock(&[&arguments[..], &["--finish"]].concat()).succeeds();
+    assert_eq!(root.run("TABLE booking"), ["1"]);
 }
