@@ -1,5 +1,7 @@
 # Relays: a turn passes on at COMMIT
 
+**Relays are deleted.** They [sold seats twice](#an-independent-attack-and-why-they-are-off), no sound form is known, and no release had them. `498a427d` is the last commit of the main line that has their code.
+
 ## The problem, and its floor
 
 The customer's seat map gets 500 transactions a second from every member. Sent step by step, about 800 committed in all. A row's rate is one over the time for which it is held,

@@ -1,6 +1,6 @@
 # A relay committed two concurrent writers of a row
 
-**State:** mended under default settings, by turning relays off
+**State:** mended, by deleting relays
 
 **Scripts:** `relay-commits-two-concurrent-writers`.
 
@@ -11,7 +11,7 @@
 **Cause.** A follower starts when its predecessor's `COMMIT` has come, and before that has committed. So both are told that they have written the row while neither is visible, and then both commit. That breaks promise 2, and D71.
 The comparison of replies does not see what a client learns on another connection.
 
-**Fix.** Relays are off, unless `clients.relays` is set. With it the fault remains, and is in [known-defects.md](../../docs/known-defects.md#relays).
+**Fix.** Relays were turned off, and then [deleted](../relays.md).
 No sound form is known: the gain comes from answering the follower before its predecessor commits.
 
 **Test.** `transactions::hot_rows::of_two_blocks_that_have_both_written_a_hot_row_only_one_commits`.

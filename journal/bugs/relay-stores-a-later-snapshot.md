@@ -1,6 +1,6 @@
 # A relay stored what a later snapshot showed
 
-**State:** mended under default settings, by turning relays off
+**State:** mended, by deleting relays
 
 **Scripts:** `relay-stores-what-a-later-snapshot-shows`.
 
@@ -10,7 +10,7 @@
 
 **Cause.** A relay commits a second run, whose snapshot is taken after the `COMMIT` has come. Only its replies are compared with the first run's, and those do not show what a statement has stored.
 
-**Fix.** Relays are off, unless `clients.relays` is set. With it the fault remains, and is in [known-defects.md](../../docs/known-defects.md#relays).
+**Fix.** Relays were turned off, and then [deleted](../relays.md).
 
 **Not built.** The first rider's reads could be checked as a follower's are, and all of them from the earliest first run's snapshot. That should mend this, but not [the other fault](relay-commits-concurrent-writers.md).
 

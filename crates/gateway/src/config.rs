@@ -24,8 +24,6 @@ pub struct GatewayConfig {
     pub load_balance: bool,
     /// Whether simple transactions begin in a lane.
     pub shared_lane: bool,
-    /// Whether optimistic blocks that are sent step by step share a commit at a hot row.
-    pub relays: bool,
     /// A `pg_hba.conf`. Without one, every role may log in from anywhere.
     pub hba_file: Option<PathBuf>,
     /// Connections from these ranges begin with a PROXY header.

@@ -14,19 +14,10 @@ use parking_lot::Mutex;
 const CLIENTS: u64 = 18;
 
 fn start(schema: &str) -> Group {
-    start_with(&[], schema)
-}
-
-fn start_with(settings: &[&str], schema: &str) -> Group {
-    let group = Group::start_with(3, settings);
+    let group = Group::start(3);
     group.run("CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0)");
     group.run(schema);
     group
-}
-
-fn start_with_relays(schema: &str) -> Group {
-    optimistic_groups();
-    start_with(&["clients.relays=true"], schema)
 }
 
 /// Only optimistic transactions ride in convoys.
@@ -1087,103 +1078,6 @@ fn a_block_at_a_hot_row_stores_nothing_that_committed_after_its_statements() {
     });
     let lost = "SELECT count(*) FROM archive WHERE body IS DISTINCT FROM name";
     assert_eq!(group.synchronized(1).number(lost), 0);
-}
-
-#[test]
-fn steps_that_share_a_turn_commit_once_each_and_keep_their_own_sequences() {
-    const SELL: &str = "UPDATE train SET sold = sold + 1 WHERE id = 1";
-    let group = start_with_relays("CREATE TABLE sale (id serial PRIMARY KEY, buyer text UNIQUE)");
-    let mut sales = Vec::new();
-    for manner in ["simple", "string", "extended", "pipeline"] {
-        let client = |number, member, goes_on: &dyn Fn() -> bool| {
-            let mut raw = Raw::connect(&group.url(member));
-            let mut send = |statements: &[&str]| match manner {
-                "simple" | "string" => raw.query(&statements.join("; ")),
-                _ => raw.exchange(&[pipeline(statements), vec![requests::Sync]].concat()),
-            };
-            let sell = |attempt| {
-                let buyer = format!("{manner} {number} {attempt}");
-                let note = format!("INSERT INTO sale (buyer) VALUES ('{buyer}') RETURNING buyer");
-                let mut replies = send(&["BEGIN"]) + &send(&[SELL]);
-                replies += &match manner {
-                    "simple" | "extended" => send(&[&note]) + &send(&["COMMIT"]),
-                    _ => send(&[&note, "COMMIT"]),
-                };
-                if !replies.ends_with("C:COMMIT, Z:I") {
-                    assert!(replies.contains("40001"), "{replies}");
-                    send(&["ROLLBACK"]);
-                    return None;
-                }
-                let drawn = send(&["SELECT currval('sale_id_seq')"]);
-                Some(format!("{buyer}|{}", drawn.split_once("D:")?.1.split_once(',')?.0))
-            };
-            (0..).take_while(|_| goes_on()).filter_map(sell).collect()
-        };
-        sales.extend(crowd(client, || wait_for_followers(&group, 20)));
-    }
-    let session = group.synchronized(1);
-    let mut stored = session.run("SELECT buyer || '|' || id FROM sale");
-    sales.sort();
-    stored.sort();
-    assert_eq!(sales, stored);
-    assert_eq!(session.number("SELECT sold FROM train"), sales.len() as i64);
-    group.assert_identical();
-}
-
-#[test]
-fn steps_that_share_a_turn_commit_only_if_all_that_they_were_told_still_holds() {
-    let group = start_with_relays("SELECT");
-    let client = |_, member, goes_on: &dyn Fn() -> bool| {
-        let session = group.session(member);
-        let sell = |_| {
-            session.run("BEGIN");
-            let sale = "UPDATE train SET sold = sold + 1 WHERE id = 1 RETURNING (sold - 1) / 20";
-            let coach = unless_lost(session.try_run(sale));
-            unless_lost(session.try_run(if coach.is_some() { "COMMIT" } else { "ROLLBACK" }))?;
-            coach?[0].parse::<i64>().ok()
-        };
-        (0..).take_while(|_| goes_on()).filter_map(sell).collect()
-    };
-    let mut coaches = crowd(client, || {
-        wait_for_followers(&group, 20);
-        wait_for_sales(&group, 1, 200);
-    });
-    coaches.sort_unstable();
-    let sold = group.synchronized(1).number("SELECT sold FROM train");
-    assert_eq!(coaches, Vec::from_iter((0..sold).map(|seat| seat / 20)));
-}
-
-#[test]
-fn steps_that_share_a_turn_still_lose_to_a_concurrent_writer_of_another_row() {
-    let group = start_with_relays(
-        "CREATE TABLE seat (id int PRIMARY KEY, sales int);
-         INSERT INTO seat SELECT generate_series(0, 99), 0",
-    );
-    let (began, losses) = (std::time::Instant::now(), AtomicU64::new(0));
-    let client = |number, member, goes_on: &dyn Fn() -> bool| {
-        let (session, rival) = (group.session(member), group.session(1 + member % 3));
-        let book = format!("UPDATE seat SET sales = sales + 1 WHERE id = {number}");
-        for attempt in (number..).take_while(|_| goes_on()) {
-            session.run("BEGIN");
-            // The losses that we cause can stop a shape's relays for a minute, so the shape changes now and then.
-            let alias = "t".repeat(1 + began.elapsed().as_secs() as usize / 4);
-            let steps = [&format!("UPDATE train {alias} SET sold = sold + 1 WHERE id = 1"), &book];
-            if !steps.iter().all(|it| unless_lost(session.try_run(it)).is_some()) {
-                session.run("ROLLBACK");
-            } else if attempt % 10 == 0 && unless_lost(rival.try_run(&book)).is_some() {
-                session.fails("COMMIT", "40001");
-                losses.fetch_add(1, Relaxed);
-            } else {
-                unless_lost(session.try_run("COMMIT"));
-            }
-        }
-        vec![()]
-    };
-    crowd(client, || {
-        wait_for_followers(&group, 125);
-        wait_until("many have lost", || losses.load(Relaxed) >= 30);
-    });
-    group.assert_identical();
 }
 
 #[test]

@@ -168,11 +168,6 @@ impl Outbox {
         self.release();
     }
 
-    /// All that is yet to be written, shown or not.
-    pub fn unwritten(&self) -> &[u8] {
-        &self.bytes[self.written..]
-    }
-
     pub fn writable(&self) -> &[u8] {
         &self.bytes[self.written..self.shown]
     }

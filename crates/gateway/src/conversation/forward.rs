@@ -338,7 +338,6 @@ impl Conversation {
     }
 
     fn note_statement(&mut self, kind: Kind, now: Duration) {
-        self.block.may_have_written |= matches!(kind, Kind::Modify | Kind::Copy | Kind::Other);
         let closing = kind.ends_block();
         let alone = closing && !self.is_executing();
         let running = self.running();

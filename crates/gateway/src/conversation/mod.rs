@@ -9,7 +9,7 @@
 //! - `abort` rolls a transaction back under its client, and runs a unit again. `postponing` and
 //!   `housekeeping` choose when its client is told, and `closing` ends the conversation.
 //! - `lane` runs a transaction without a backend of its own, for as long as that works.
-//! - `preview`, `rider`, `transcript` and `convoy` are for transactions that want a hot row.
+//! - `preview`, `rider` and `convoy` are for transactions that want a hot row.
 
 mod abort;
 mod backend;
@@ -46,7 +46,6 @@ mod step_limit;
 mod tests;
 mod time_limit;
 mod transaction;
-mod transcript;
 mod unwind;
 mod verdict;
 
@@ -62,7 +61,6 @@ use interlock_wire::Diagnostic;
 use interlock_wire::backend::{Status, put_ready_for_query};
 use interlock_writeset::{FenceId, HeldLocks, Key};
 pub use rider::{BatchOutcome, BatchedTransaction};
-pub use transcript::{Transcript, findings};
 
 use self::buffers::{Cursor, Outbox, ReplayBuffer};
 use self::hand_off::HandedOff;

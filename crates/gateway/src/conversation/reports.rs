@@ -67,10 +67,7 @@ impl Conversation {
                 }
             }
             Report::RaisedTimeout(ms) => self.note_raised_timeout(ms),
-            Report::Unrepeatable => {
-                self.block.is_unrepeatable = true;
-                self.show();
-            }
+            Report::Unrepeatable => self.show(),
             Report::Private => self.backend().is_private = true,
             Report::Locked => self.block.has_locked |= self.is_serving(),
             Report::RolledBack { begin, has_own_parsing } => {

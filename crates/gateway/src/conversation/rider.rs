@@ -21,7 +21,7 @@ use crate::sql::{self, Control, Head, Kind};
 use crate::{Cause, errors};
 
 /// A longer transaction runs alone.
-pub const TRIP_BYTES_MAX: usize = 16 << 10;
+const TRIP_BYTES_MAX: usize = 16 << 10;
 
 /// A transaction that has lost this often runs alone, where only its own writes can lose.
 const RIDES_MAX: u32 = 3;
@@ -73,8 +73,8 @@ pub(super) fn name_of(form: &Form) -> Vec<u8> {
 }
 
 /// The messages that run one statement.
-pub struct Leg<'a> {
-    pub statement: Rc<Statement>,
+struct Leg<'a> {
+    statement: Rc<Statement>,
     parse: Option<Request<'a>>,
     values: &'a [u8],
     is_described: bool,
@@ -114,7 +114,7 @@ impl Conversation {
         Some(trip)
     }
 
-    pub(super) fn simple_trip(&self, text: &[u8]) -> Option<(BatchedTransaction, Ride)> {
+    fn simple_trip(&self, text: &[u8]) -> Option<(BatchedTransaction, Ride)> {
         let is_query = matches!(Head::of(text).kind, Kind::Select | Kind::Modify);
         if !is_query || text.len() > TRIP_BYTES_MAX || !sql::is_one_statement(text) {
             return None;
@@ -166,7 +166,7 @@ impl Conversation {
     }
 
     /// Only this order of messages is sure to use no statement or portal of another rider.
-    pub(super) fn leg<'a>(&self, rest: &mut &[Request<'a>]) -> Option<Leg<'a>> {
+    fn leg<'a>(&self, rest: &mut &[Request<'a>]) -> Option<Leg<'a>> {
         let mut take = |wanted: fn(&Request) -> bool| {
             rest.first().copied().filter(wanted).inspect(|_| *rest = &rest[1..])
         };
@@ -243,7 +243,7 @@ impl Conversation {
 }
 
 impl BatchedTransaction {
-    pub(super) fn add(&mut self, leg: &Leg) -> Option<()> {
+    fn add(&mut self, leg: &Leg) -> Option<()> {
         let mut name = Vec::new();
         if let Some(parse) = leg.parse {
             parse.put(&mut self.messages);

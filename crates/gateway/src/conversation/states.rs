@@ -34,10 +34,6 @@ pub struct Block {
     pub has_savepoint: bool,
     /// The client's block has taken a lock in the group.
     pub has_locked: bool,
-    /// It has sent a statement that is no query.
-    pub may_have_written: bool,
-    /// It has done something that a rollback does not undo.
-    pub is_unrepeatable: bool,
     /// Its block has failed in a lane with a statement's own error, and ends as it would in a backend.
     pub has_failed_by_itself: bool,
     /// The block that was rolled back had changed a setting by which statements are parsed.

@@ -120,29 +120,6 @@ impl Script {
         self.need()
     }
 
-    fn backend_reports(&mut self, report: &Report) {
-        let mut bytes = Vec::new();
-        put_message(&mut bytes, REPORT_MESSAGE_TYPE, &[&codec::encode(report)]);
-        self.conversation.receive_from_backend(&bytes);
-    }
-
-    /// Begins a block, and a second later runs its first statement. Returns its transcript, if it has one.
-    fn run_step(&mut self, begin: &str, sql: &str, report: Option<Report>) -> Option<Transcript> {
-        self.query(begin);
-        self.client_gets();
-        self.conditions.now += Duration::from_secs(1);
-        let mut bytes = Vec::new();
-        Request::Query { text: sql.as_bytes() }.put(&mut bytes);
-        self.conversation.receive_from_client(&bytes);
-        assert_eq!(self.conversation.advance(&self.conditions), Need::Backend);
-        let transcript = self.conversation.begin_transcript();
-        self.backend_gets();
-        self.backend_says("V ZI 2 CBEGIN 3");
-        report.inspect(|it| self.backend_reports(it));
-        self.backend_says(&format!("C{sql} ZT"));
-        transcript
-    }
-
     fn decide(&mut self, outcome: Result<Verdict, CommitError>) {
         self.conversation.decided(outcome, self.conditions.now);
     }
@@ -877,39 +854,4 @@ fn the_wait_for_a_barrier_does_not_count_as_idle_time() {
     assert_eq!([it.backend_gets(), it.backend_gets()], ["H", ""]);
     it.pass_barrier();
     assert_eq!(it.backend_gets(), "Q");
-}
-
-#[test]
-fn a_relay_runs_a_block_again_as_of_its_begin_unless_that_could_mislead_its_client() {
-    for (begin, report, is_run_again) in [
-        ("BEGIN", None, true),
-        ("BEGIN;", None, false),
-        ("BEGIN", Some(Report::Unrepeatable), false),
-    ] {
-        let mut it = Script::local();
-        let begun_at = it.conditions.now;
-        let transcript = it.run_step(begin, "UPDATE", report);
-        it.query("COMMIT");
-        it.backend_gets();
-        assert_eq!(it.backend_says("iu ZI"), Need::Verdict);
-        let trip = transcript.and_then(|mut transcript| {
-            let mut commit = Vec::new();
-            Request::Query { text: b"COMMIT" }.put(&mut commit);
-            transcript.add(&commit, &[]);
-            it.conversation.trip_of(transcript)
-        });
-        assert_eq!(trip.map(|it| it.0.begun_at), is_run_again.then_some(Some(begun_at)));
-    }
-}
-
-#[test]
-fn a_relay_rolls_back_no_slow_follower_that_only_reads_or_holds_a_lock() {
-    for (sql, report, to_backend) in
-        [("UPDATE", None, "Q"), ("SELECT", None, ""), ("UPDATE", Some(Report::Locked), "")]
-    {
-        let mut it = Script::local();
-        it.run_step("BEGIN", sql, report);
-        it.conversation.make_way_for_relay(it.conditions.now);
-        assert_eq!(it.backend_gets(), to_backend);
-    }
 }

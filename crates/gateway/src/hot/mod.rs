@@ -6,7 +6,6 @@ mod escalation;
 mod fingerprints;
 mod heat;
 mod pace;
-mod relays;
 mod starvation;
 
 pub use convoy_queues::{Conductor, Lines};
@@ -14,5 +13,4 @@ pub use escalation::{Enclosure, FenceEscalation};
 pub use fingerprints::{Fingerprint, Fingerprints};
 pub use heat::{COOLS_AFTER, Heat, Retry};
 pub use pace::Pace;
-pub use relays::Relays;
 pub use starvation::{PLACE_PATIENCE, Starvation};

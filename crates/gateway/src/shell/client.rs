@@ -373,10 +373,7 @@ impl<'a> Client<'a> {
             lease.report(self.conversation.activity(), progressed, conditions.now);
         }
         self.count_losses();
-        if self.contender.poll_expiry(cx, self.conversation.is_retrying()) {
-            self.conversation.make_way_for_relay(conditions.now);
-            cx.waker().wake_by_ref();
-        }
+        self.contender.poll_expiry(cx, self.conversation.is_retrying());
         if need == current { Poll::Pending } else { Poll::Ready(need) }
     }
 
@@ -637,7 +634,6 @@ impl<'a> Client<'a> {
         let mut buffer = ReadBuf::new(&mut scratch);
         match Pin::new(stream).poll_read(cx, &mut buffer) {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
-                self.contender.record(buffer.filled(), &[]);
                 self.conversation.receive_from_client(buffer.filled());
             }
             Poll::Ready(Ok(())) => {
@@ -674,7 +670,6 @@ impl<'a> Client<'a> {
                 }
                 Poll::Pending => 0,
             };
-            self.contender.record(&[], &outbox.writable()[..written]);
             outbox.wrote(written);
             self.unflushed = self.writing;
         }

@@ -29,25 +29,22 @@ impl Client<'_> {
     async fn await_verdict(&mut self) -> Option<Result<Verdict, CommitError>> {
         let attachment = self.attachment;
         let mut write_set = self.conversation.write_set();
-        // Unless a row is hot, there is no head start and no relay.
+        // Unless a row is hot, there is no head start.
         let mut head_start = self.contender.before_commit(&attachment.hot, &mut write_set);
-        let outcome =
-            if let Some(outcome) = self.commit_in_relay(&mut head_start, &write_set).await? {
-                outcome
-            } else if self.conversation.is_job() {
-                head_start.leave_queues();
-                match attachment.replicator.lose_to_missed_lock(&write_set, self.began()) {
-                    Some(verdict) => Ok(verdict),
-                    None => Box::pin(self.commit_job(&write_set)).await?,
-                }
-            } else if self.conversation.is_deaf_to_failed_commit() {
-                Box::pin(self.commit_patiently(write_set.clone(), head_start.turn.take())).await?
-            } else {
-                let (writes, rows) = (self.conversation.writes(), self.rows.take());
-                let (began, turn) = (self.began(), head_start.turn.take());
-                let commit = timed_commit(attachment, write_set.clone(), writes, began, turn, rows);
-                self.during(Need::Verdict, pin!(commit)).await?
-            };
+        let outcome = if self.conversation.is_job() {
+            head_start.leave_queues();
+            match attachment.replicator.lose_to_missed_lock(&write_set, self.began()) {
+                Some(verdict) => Ok(verdict),
+                None => Box::pin(self.commit_job(&write_set)).await?,
+            }
+        } else if self.conversation.is_deaf_to_failed_commit() {
+            Box::pin(self.commit_patiently(write_set.clone(), head_start.turn.take())).await?
+        } else {
+            let (writes, rows) = (self.conversation.writes(), self.rows.take());
+            let (began, turn) = (self.began(), head_start.turn.take());
+            let commit = timed_commit(attachment, write_set.clone(), writes, began, turn, rows);
+            self.during(Need::Verdict, pin!(commit)).await?
+        };
         self.contender.after_commit(&attachment.hot, head_start, &write_set, &outcome);
         Some(outcome)
     }

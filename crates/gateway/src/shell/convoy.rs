@@ -31,7 +31,7 @@ use crate::{Cause, Stage};
 
 /// A convoy that has run this long is cut off, and the rider that was running goes alone. It may
 /// have to queue for a row's lock, which passes on with each verdict, so the limit grows with the pace.
-pub const RUN_TIME_MAX: Duration = Duration::from_millis(250);
+const RUN_TIME_MAX: Duration = Duration::from_millis(250);
 
 /// Runs in one turn. Each that breaks down sheds a rider, and those left wait for the next turn.
 const RUNS_MAX: usize = 3;
@@ -39,11 +39,11 @@ const RUNS_MAX: usize = 3;
 /// What the riders of a convoy have in common.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Route {
-    pub keys: Vec<Key>,
+    keys: Vec<Key>,
     role: RoleKey,
     settings: Vec<u8>,
     /// Of the first statement, so that one which keeps losing takes only its like with it.
-    pub shape: Option<Fingerprint>,
+    shape: Option<Fingerprint>,
 }
 
 pub struct Rider {
@@ -54,31 +54,26 @@ pub struct Rider {
 }
 
 /// What a convoy has handed off.
-pub struct HandedOff {
-    pub write_set: Bytes,
-    pub writes: Writes,
-    pub began: std::time::Instant,
-    pub _locks: Option<KeptLocks>,
-    pub rows: Option<Undecided>,
+struct HandedOff {
+    write_set: Bytes,
+    writes: Writes,
+    began: std::time::Instant,
+    _locks: Option<KeptLocks>,
+    rows: Option<Undecided>,
 }
 
 #[derive(Clone)]
-pub struct Convoy {
-    pub home: Rc<EventLoop>,
-    pub attachment: Arc<Attachment>,
-    pub route: Route,
-    pub role: PoolRole,
+struct Convoy {
+    home: Rc<EventLoop>,
+    attachment: Arc<Attachment>,
+    route: Route,
+    role: PoolRole,
     session: Session,
 }
 
 impl Client<'_> {
     /// The convoy that the transaction with these fingerprints would join, to these rows.
-    pub(super) fn convoy(
-        &self,
-        fingerprints: &Fingerprints,
-        keys: Vec<Key>,
-        role: &PoolRole,
-    ) -> Convoy {
+    fn convoy(&self, fingerprints: &Fingerprints, keys: Vec<Key>, role: &PoolRole) -> Convoy {
         let session = self.conversation.session().clone();
         let (settings, shape) = (session.settings().to_vec(), fingerprints.iter().next());
         let route = Route { keys, role: role.key, settings, shape };
@@ -197,7 +192,7 @@ impl Convoy {
     }
 
     /// Returns the write set, unless nobody wrote anything, and what the riders get on a commit.
-    pub async fn run(
+    async fn run(
         &self,
         seat: &Seat,
         trips: &[&BatchedTransaction],

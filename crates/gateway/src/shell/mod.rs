@@ -30,7 +30,6 @@ mod pending_logins;
 mod precedence;
 mod process;
 mod questions;
-mod relay;
 mod replication;
 mod roles;
 mod sessions;

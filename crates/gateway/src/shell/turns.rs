@@ -17,11 +17,10 @@ use super::client::Client;
 use super::convoy::{Rider, Route};
 use super::lease::{PoolRole, Standby};
 use super::precedence::{Outcome, Precedence};
-use super::relay::{Baton, Entrant, Relayed, Waiters};
 use super::{Attachment, now};
 use crate::conversation::Need;
 use crate::hot::{
-    COOLS_AFTER, FenceEscalation, Fingerprints, Heat, Lines, Pace, Relays, Retry, Starvation,
+    COOLS_AFTER, FenceEscalation, Fingerprints, Heat, Lines, Pace, Retry, Starvation,
 };
 use crate::{Cause, Stage};
 
@@ -46,8 +45,6 @@ pub struct HotRows {
     /// The [`Pace`] of transactions from the start of their turns to their commits.
     holders_pace: AtomicU8,
     pub lines: Mutex<Lines<Route, Rider>>,
-    pub waiters: Waiters,
-    pub relays: Mutex<Relays>,
 }
 
 impl HotRows {
@@ -103,7 +100,6 @@ pub struct Contender {
     /// What it is to take once it has a backend.
     pub precedence: Option<Box<Precedence>>,
     advantage: Option<Box<Advantage>>,
-    entrant: Option<Box<Entrant>>,
     /// It outlasts the turn, which may be over before the transaction comes to its row.
     place: Option<(Place, Pin<Box<Sleep>>)>,
 }
@@ -111,7 +107,6 @@ pub struct Contender {
 /// What the running transaction keeps others waiting with. Dropping it lets them go.
 struct Advantage {
     turn: Option<Turn>,
-    baton: Option<Baton>,
     fence: Option<Fence>,
     tables: Option<ClosedTables>,
     expiry: Pin<Box<Sleep>>,
@@ -122,7 +117,6 @@ pub struct HeadStart {
     place: Option<(Place, Pin<Box<Sleep>>)>,
     _tables: Option<ClosedTables>,
     _fence: Option<Fence>,
-    baton: Option<Baton>,
     /// It passes on right behind the write set.
     pub turn: Option<Turn>,
     turn_began: Option<Duration>,
@@ -147,22 +141,14 @@ impl Contender {
         self.precedence.is_some()
     }
 
-    /// Returns whether a relay goes on without the transaction.
-    ///
     /// A place has more than [`FENCE_TIME_MAX`] only while the gateway runs again what has asked for its row.
-    pub fn poll_expiry(&mut self, cx: &mut Context, is_rerun: bool) -> bool {
+    pub fn poll_expiry(&mut self, cx: &mut Context, is_rerun: bool) {
         if let Some((_, expiry)) = self.place.as_mut().filter(|_| !is_rerun) {
             let deadline = expiry.deadline().min(Instant::now() + FENCE_TIME_MAX);
             expiry.as_mut().reset(deadline);
         }
-        let expired = self.advantage.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
+        self.advantage.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
         self.place.take_if(|(_, expiry)| expiry.as_mut().poll(cx).is_ready());
-        expired.is_some_and(|it| it.baton.is_some())
-    }
-
-    /// Notes bytes that have come from the client, or gone to it.
-    pub fn record(&mut self, requests: &[u8], replies: &[u8]) {
-        self.entrant.take_if(|it| !it.transcript.add(requests, replies));
     }
 
     /// The connection's run of losses is over.
@@ -172,7 +158,7 @@ impl Contender {
 
     fn hold(&mut self, time_max: Duration) -> &mut Advantage {
         let expiry = Box::pin(sleep(time_max));
-        let nothing = Advantage { turn: None, baton: None, fence: None, tables: None, expiry };
+        let nothing = Advantage { turn: None, fence: None, tables: None, expiry };
         self.advantage.insert(Box::new(nothing))
     }
 
@@ -218,11 +204,8 @@ impl Contender {
         if let Some(began) = turn_began {
             note_time(&hot.holders_pace, now() - began);
         }
-        let (turn, baton, mut fence, tables) = self
-            .advantage
-            .take()
-            .map(|it| (it.turn, it.baton, it.fence, it.tables))
-            .unwrap_or_default();
+        let (turn, mut fence, tables) =
+            self.advantage.take().map(|it| (it.turn, it.fence, it.tables)).unwrap_or_default();
         if let Some(id) = fence.as_ref().map(Fence::id)
             && let Ok(set) = codec::decode::<WriteSet>(write_set)
         {
@@ -232,14 +215,7 @@ impl Contender {
                 None => *write_set = codec::encode(&WriteSet { fence: Some(id), ..set }).into(),
             }
         }
-        HeadStart {
-            place: self.place.take(),
-            _tables: tables,
-            _fence: fence,
-            baton,
-            turn,
-            turn_began,
-        }
+        HeadStart { place: self.place.take(), _tables: tables, _fence: fence, turn, turn_began }
     }
 
     /// Notes the row that a write set has lost at, so that its next attempt can queue there.
@@ -274,7 +250,7 @@ impl Contender {
 
     /// The transaction has ended without a write set.
     pub fn ended(&mut self, hot: &HotRows) {
-        (self.advantage, self.place, self.entrant) = (None, None, None);
+        (self.advantage, self.place) = (None, None);
         if self.retry == Retry::No {
             self.forget_losses();
         }
@@ -320,7 +296,7 @@ impl Client<'_> {
         let hot = &self.attachment.hot;
         (self.contender.advantage, self.contender.awaited) = (None, None);
         (self.contender.turn_began, self.contender.place) = (None, None);
-        (self.contender.has_put_off_turns, self.contender.entrant) = (false, None);
+        self.contender.has_put_off_turns = false;
         if !hot.any.load(Relaxed) && !self.contender.escalation.has_begun() {
             return true;
         }
@@ -366,22 +342,12 @@ impl Client<'_> {
         }
         let mut rows =
             self.contender.starvation.rows_for(fingerprints.iter().next(), is_rerun).to_vec();
-        // A place is lent to one backend only.
-        if takes_turns
-            && self.seat.home.shared.config.relays
-            && rows.is_empty()
-            && hot.with(|heat| heat.locked_among(&keys, now).is_empty())
-            && let Some(transcript) = self.conversation.begin_transcript()
-        {
-            let convoy = self.convoy(&fingerprints, keys.clone(), role);
-            self.contender.entrant = Some(Box::new(Entrant { transcript, convoy }));
-        }
         self.contender.fingerprints = fingerprints;
         if takes_turns {
             if !Box::pin(self.wait_for_turns(&keys)).await {
                 return false;
             }
-            if rows.is_empty() && !is_rerun && self.contender.entrant.is_none() {
+            if rows.is_empty() && !is_rerun {
                 rows = hot.with(|heat| heat.locked_among(&keys, super::now()));
             }
         }
@@ -392,44 +358,17 @@ impl Client<'_> {
         true
     }
 
-    /// Commits a write set as a part of a relay, if its transaction is in one. Otherwise it returns `Some(None)`.
-    pub(super) async fn commit_in_relay(
-        &mut self,
-        head_start: &mut HeadStart,
-        write_set: &Bytes,
-    ) -> Option<Option<Result<Verdict, CommitError>>> {
-        let baton = head_start.baton.take();
-        if let Some((entrant, began)) = self.contender.entrant.take().zip(head_start.turn_began) {
-            let held = (head_start.turn.take(), baton);
-            match Box::pin(self.relay(*entrant, write_set.clone(), held, began)).await? {
-                Relayed::Decided(outcome) => return Some(Some(outcome)),
-                Relayed::No(turn) => head_start.turn = turn,
-            }
-        }
-        Some(None)
-    }
-
     /// If this fails, the member is out of service, which the transaction will be told in the usual way.
     async fn wait_for_turns(&mut self, keys: &[Key]) -> bool {
         let attachment = self.attachment;
-        let route = self.contender.entrant.as_ref().map(|it| it.convoy.route.clone());
-        let baton = async { attachment.hot.waiters.await_baton(&route?).await };
-        let queued = async {
-            tokio::select! {
-                biased;
-                Some(baton) = baton => Ok((None, Some(baton))),
-                turn = queue_for(attachment, keys) => turn.map(|turn| (Some(turn), None)),
-            }
-        };
-        let (began, queued) = (now(), timeout(TURN_WAIT_MAX, queued));
+        let (began, queued) = (now(), timeout(TURN_WAIT_MAX, queue_for(attachment, keys)));
         let waited = self.during(Need::Backend, pin!(queued)).await;
         self.seat.home.record(Stage::Turn, now() - began);
         match waited {
-            Some(Ok(Ok((turn, baton)))) => {
-                turn.iter().for_each(|it| it.hurry(&self.seat.home.busy_poll));
+            Some(Ok(Ok(turn))) => {
+                turn.hurry(&self.seat.home.busy_poll);
                 self.contender.turn_began = Some(now());
-                let advantage = self.contender.hold(attachment.hot.turn_time_max());
-                (advantage.turn, advantage.baton) = (turn, baton);
+                self.contender.hold(attachment.hot.turn_time_max()).turn = Some(turn);
             }
             Some(Ok(Err(_))) => {}
             Some(Err(_)) => return !self.conversation.shed(),

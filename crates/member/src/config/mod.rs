@@ -95,12 +95,6 @@ pub struct Clients {
     /// It more than halves a sale's processor time. It is off because lanes have the faults that
     /// `docs/known-defects.md` lists, so turn it on only to measure. See `journal/lane.md`.
     pub shared_lane: bool,
-    /// Let optimistic blocks that are sent step by step share a commit at a hot row.
-    ///
-    /// It more than doubles such a row's rate. It is off because a relay runs each block again on a
-    /// later snapshot, which can lose data and sell a seat twice, so turn it on only to measure.
-    /// See `journal/relays.md`.
-    pub relays: bool,
 }
 
 impl Clients {
@@ -126,7 +120,6 @@ impl Default for Clients {
             queue_wait_max_ms: None,
             load_balance: true,
             shared_lane: false,
-            relays: false,
         }
     }
 }
