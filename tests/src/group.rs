@@ -1,6 +1,8 @@
 //! A small group that belongs to one test. Members are named by plain numbers, from 1.
 
 use std::cell::Cell;
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::thread;
 
@@ -432,8 +434,22 @@ const TABLES: &str = "
     WHERE relkind IN ('r', 'm') AND relispopulated
         AND nspname !~ '^(pg_|information_schema$|interlock$)' ORDER BY 1";
 
+impl Group {
+    /// Adds a line to `tally`: how many statements the running members' lanes have answered, and for which test.
+    fn tally_lane_statements(&self, tally: &Path) -> io::Result<()> {
+        let answers = self.dev.status().unwrap_or_default().into_iter().filter_map(|it| it.answer);
+        let count: u64 = answers.map(|it| it.gateway.lane_statements).sum();
+        let line = format!("{count} {}\n", thread::current().name().unwrap_or_default());
+        File::options().create(true).append(true).open(tally)?.write_all(line.as_bytes())
+    }
+}
+
 impl Drop for Group {
     fn drop(&mut self) {
+        if let Some(tally) = std::env::var_os("INTERLOCK_LANE_TALLY") {
+            let tallied = self.tally_lane_statements(tally.as_ref());
+            assert!(tallied.is_ok() || thread::panicking(), "{tallied:?}");
+        }
         if thread::panicking() {
             for member in self.dev.status().unwrap_or_default() {
                 let reason = member.answer.and_then(|status| status.reason).unwrap_or_default();

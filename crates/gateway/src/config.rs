@@ -24,6 +24,8 @@ pub struct GatewayConfig {
     pub load_balance: bool,
     /// Whether simple transactions begin in a lane.
     pub shared_lane: bool,
+    /// Whether they do so even where that is unlikely to pay.
+    pub force_lanes: bool,
     /// A `pg_hba.conf`. Without one, every role may log in from anywhere.
     pub hba_file: Option<PathBuf>,
     /// Connections from these ranges begin with a PROXY header.

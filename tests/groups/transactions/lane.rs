@@ -61,6 +61,26 @@ fn lane_process(group: &Group) -> i64 {
 }
 
 #[test]
+fn lanes_are_on_by_default_and_take_a_text_that_is_seen_once_only_if_forced() {
+    for is_forced in [false, true] {
+        let group = start_with(&[&format!("clients.force_lanes={is_forced}")]);
+        let (mut client, mut id) = (Raw::connect(&group.url(1)), 0);
+        let before = lane_statements(&group);
+        let mut read_another = || {
+            id += 1;
+            client.query(&format!("SELECT buyer FROM seat WHERE id = {id}"));
+            lane_statements(&group) > before
+        };
+        if is_forced {
+            wait_until("a new text runs in the lane", read_another);
+        } else {
+            assert!(!(0..20).any(|_| read_another()));
+            begin_in_lane(&group, &mut client, READ);
+        }
+    }
+}
+
+#[test]
 fn a_buffered_write_takes_effect_only_at_its_commit() {
     let (group, mut client) = start();
     for (ending, expected) in [("ROLLBACK", ""), ("COMMIT", "ann")] {

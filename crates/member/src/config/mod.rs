@@ -92,9 +92,10 @@ pub struct Clients {
     pub load_balance: bool,
     /// Run simple transactions in a backend that they share.
     ///
-    /// It more than halves a sale's processor time. It is off because lanes have the faults that
-    /// `docs/known-defects.md` lists, so turn it on only to measure. See `journal/lane.md`.
+    /// It more than halves a sale's processor time. See `journal/lane.md`.
     pub shared_lane: bool,
+    /// For tests: begin every transaction in a lane that can, even where that is unlikely to pay.
+    pub force_lanes: bool,
 }
 
 impl Clients {
@@ -119,7 +120,8 @@ impl Default for Clients {
             running_max: None,
             queue_wait_max_ms: None,
             load_balance: true,
-            shared_lane: false,
+            shared_lane: true,
+            force_lanes: false,
         }
     }
 }

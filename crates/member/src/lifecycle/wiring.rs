@@ -134,6 +134,7 @@ pub fn gateway(config: &Config, postgres: &Postgres) -> Result<GatewayConfig> {
         member: config.id,
         load_balance: clients.load_balance,
         shared_lane: clients.shared_lane,
+        force_lanes: clients.force_lanes,
         listen: clients.listen,
         hba_file: clients.hba_file.clone(),
         proxies: clients.proxies.clone(),

@@ -59,10 +59,10 @@ impl Client<'_> {
         let (text, is_reusable) = may_enter.then(|| self.conversation.lane_opening())??;
         let opening = Opening::of((role.key, session.settings(), text));
         let mut predictor = home.lanes.predictor.borrow_mut();
-        let is_promising = (is_reusable || predictor.is_repeated(opening))
-            && predictor.admits(opening)
-            && self.conversation.fits_lane();
-        is_promising.then(|| Lanes::find(home, role, session, now()))?.map(|it| (it, opening))
+        let is_promising = home.shared.config.force_lanes
+            || (is_reusable || predictor.is_repeated(opening)) && predictor.admits(opening);
+        let enters = is_promising && self.conversation.fits_lane();
+        enters.then(|| Lanes::find(home, role, session, now()))?.map(|it| (it, opening))
     }
 
     pub(in crate::shell) async fn ask_lane(&mut self) {
