@@ -5,14 +5,14 @@ use interlock_tests::{Group, Mode, Raw, Session, eventually, wait_until};
 
 use super::row_locks::blocked;
 
-fn start(members: u64, settings: &[&str]) -> Group {
+pub fn start(members: u64, settings: &[&str]) -> Group {
     let settings = [&["clients.loops=1", "clients.shared_lane=true"], settings].concat();
     Group::found_in(Mode::Default, members, &settings, &[])
 }
 
 /// Tells a story, which must always hold, until it says that a lane took part. A lane may turn any
 /// statement away, and then stays away from its like. So each round has a table with a new name.
-fn tell(group: &Group, rows: u32, story: impl Fn(&str) -> bool) {
+pub fn tell(group: &Group, rows: u32, story: impl Fn(&str) -> bool) {
     let mut round = 0;
     wait_until("it has happened in a lane", || {
         round += 1;
@@ -28,7 +28,7 @@ fn tell(group: &Group, rows: u32, story: impl Fn(&str) -> bool) {
 }
 
 /// Begins a block with this statement, and returns whether a lane has run it.
-fn begin(group: &Group, member: u64, session: &Session, begin: &str, sql: &str) -> bool {
+pub fn begin(group: &Group, member: u64, session: &Session, begin: &str, sql: &str) -> bool {
     // A text enters a lane only if it has just been seen.
     ["BEGIN", sql, "ROLLBACK", begin].into_iter().for_each(|it| drop(session.run(it)));
     let before = lane_statements(group, member);
@@ -36,11 +36,11 @@ fn begin(group: &Group, member: u64, session: &Session, begin: &str, sql: &str) 
     lane_statements(group, member) > before
 }
 
-fn lane_statements(group: &Group, member: u64) -> u64 {
+pub fn lane_statements(group: &Group, member: u64) -> u64 {
     group.status(member).gateway.lane_statements
 }
 
-fn fallbacks(group: &Group, member: u64) -> u64 {
+pub fn fallbacks(group: &Group, member: u64) -> u64 {
     group.status(member).gateway.lane_fallbacks.values().sum()
 }
 

@@ -16,6 +16,7 @@ mod gone_holders;
 mod hermitage;
 mod hot_rows;
 mod lane;
+mod lane_answers;
 mod lane_backend;
 mod lane_bypasses;
 mod lane_locks;

@@ -247,6 +247,11 @@ impl Merge {
                 ((*scan).heapRelation, (*scan).indexRelation, (*scan).xs_snapshot);
             while pg_guard_ffi_boundary(|| next(scan, direction)) {
                 let (hit, mut tid) = (((*scan).xs_heaptid, (*scan).xs_itup), (*scan).xs_heaptid);
+                // Such a scan asks for entries, in any order. A chain may begin with a dead version from
+                // before the index was built, which says nothing of its entry.
+                if snapshot == &raw mut pg_sys::SnapshotAnyData {
+                    return Some((hit, 0));
+                }
                 if !pg_sys::table_index_fetch_tuple_check(table, &mut tid, snapshot, null_mut())
                     || is_replaced(table, snapshot, place_of(tid))
                 {
