@@ -1,6 +1,7 @@
 //! Cases in which a lane could easily answer otherwise than PostgreSQL.
 
 use super::lane_bypasses::{begin, start, tell};
+use super::row_locks::blocked;
 
 #[test]
 fn a_duplicate_is_found_under_a_partial_index_that_was_built_after_its_rows_update() {
@@ -13,6 +14,31 @@ fn a_duplicate_is_found_under_a_partial_index_that_was_built_after_its_rows_upda
             begin(&group, 2, &buyer, "BEGIN", &format!("INSERT INTO {seat} VALUES (6, 6)"));
         buyer.fails(&format!("INSERT INTO {seat} VALUES (7, 1)"), "23505");
         buyer.run("ROLLBACK");
+        entered
+    });
+}
+
+#[test]
+fn a_deferred_reference_locks_its_parent_only_at_the_commit() {
+    let group = start(2, &[]);
+    let (ann, bob) = (group.session(1), group.session(2));
+    tell(&group, 1, |train| {
+        let booking = format!("booking_{train}");
+        ann.run(&format!(
+            "CREATE TABLE {booking} (id int PRIMARY KEY, train int REFERENCES {train} INITIALLY DEFERRED)"
+        ));
+        let (read, lock) =
+            (format!("SELECT id FROM {train}"), format!("SELECT id FROM {train} FOR UPDATE"));
+        let entered =
+            begin(&group, 1, &ann, "BEGIN", &read) & begin(&group, 2, &bob, "BEGIN", &read);
+        ann.run(&format!("INSERT INTO {booking} VALUES (1, 1)"));
+        bob.run(&format!("INSERT INTO {booking} VALUES (2, 1)"));
+        assert_eq!(group.session(1).run(&format!("BEGIN; {lock} SKIP LOCKED; ROLLBACK")), ["1"]);
+        ann.run(&lock);
+        let waiting = blocked(&group, &bob, &lock);
+        ann.run("COMMIT");
+        waiting.wait().unwrap();
+        bob.run("COMMIT");
         entered
     });
 }

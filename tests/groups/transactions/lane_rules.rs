@@ -88,12 +88,14 @@ fn a_deferred_check_is_still_pending_after_a_fallback() {
         "CREATE TABLE ticket (id int PRIMARY KEY, seat int REFERENCES seat INITIALLY DEFERRED)",
     );
     group.run("INSERT INTO ticket VALUES (1, 1)");
-    for (write, table) in [
+    let writes = [
         ("INSERT INTO ticket VALUES (2, 2)", "ticket"),
         ("UPDATE ticket SET seat = 2 WHERE id = 1", "ticket"),
         ("DELETE FROM seat WHERE id = 3", "seat"),
-    ] {
-        begin_in_lane(&group, &mut client, write);
+    ];
+    for (round, (write, table)) in writes.into_iter().enumerate() {
+        begin_in_lane(&group, &mut client, &format!("SELECT FROM seat AS before_{round} LIMIT 1"));
+        assert!(!run(&mut client, write).contains("E:"), "{write}");
         let replies = run(&mut client, &format!("ALTER TABLE {table} ADD note text"));
         assert!(replies.contains("55006"), "{write}: {replies}");
         run(&mut client, "ROLLBACK");

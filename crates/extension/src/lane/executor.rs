@@ -76,6 +76,15 @@ pub unsafe fn start(query: *mut QueryDesc, build: impl FnOnce()) {
     }
 }
 
+/// Whether the statement that has run leaves a trigger for the commit, as a deferred foreign key does.
+pub(super) fn has_deferred_any() -> bool {
+    log::with(|log| {
+        let mut written = log.new_entries().iter().filter(|it| it.write().is_some());
+        // SAFETY: it only reads the transaction's queue of events.
+        written.any(|it| unsafe { pg_sys::AfterTriggerPendingOnRel(it.relation) })
+    })
+}
+
 /// Gives a nested query its statement's snapshot, in place of that of the lane's own transaction. One
 /// that looks for the newest rows keeps its own.
 unsafe fn lend_snapshot(query: &mut QueryDesc) {
@@ -94,7 +103,7 @@ unsafe fn lend_snapshot(query: &mut QueryDesc) {
     }
 }
 
-/// Has the executor take a written table for one without indexes, capture nothing, and defer no trigger.
+/// Has the executor take a written table for one without indexes, and capture nothing.
 unsafe fn confine(target: &mut pg_sys::ResultRelInfo) {
     (target.ri_IndexRelationDescs, target.ri_NumIndices) = (NonNull::dangling().as_ptr(), 0);
     // SAFETY: an executor has its own copy of the triggers.
@@ -103,7 +112,6 @@ unsafe fn confine(target: &mut pg_sys::ResultRelInfo) {
     let triggers =
         unsafe { std::slice::from_raw_parts_mut(described.triggers, described.numtriggers as _) };
     for trigger in &mut *triggers {
-        trigger.tginitdeferred = false;
         if trigger.tgisinternal && trigger.tgconstraint == pg_sys::Oid::INVALID {
             trigger.tgenabled = pg_sys::TRIGGER_DISABLED as _;
         }

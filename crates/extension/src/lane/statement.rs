@@ -219,6 +219,7 @@ impl Prepared {
                 pg_sys::ExecutorFinish(query);
             });
             require(!connection::take_has_notified(), Reason::NotAdmitted)?;
+            require(!executor::has_deferred_any(), Reason::NotAdmitted)?;
             conclude()?;
             put_completion(out, (*query).operation, (*(*query).estate).es_processed);
             pg_sys::ExecutorEnd(query);

@@ -15,7 +15,7 @@ use crate::capture::rows::{self, Event};
 use crate::capture::transaction::{self, overtaken, snapshot};
 use crate::data::last_change;
 use crate::data::table::{OpenIndexes, Table, Tuple, place_of, tid_of};
-use crate::pg::backend::{self, Local, triggers};
+use crate::pg::backend::{self, Local};
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
 use crate::pg::sys::unguarded::index_insert;
@@ -174,7 +174,7 @@ unsafe fn lock(
     }
 }
 
-/// Writes a row as the executor would, but fires no trigger that the lane has fired for good. Returns the place of the new version.
+/// Writes a row as the executor would, but fires no trigger: the lane has done that. Returns the place of the new version.
 unsafe fn write(
     table: Relation,
     old: Option<ItemPointerData>,
@@ -205,54 +205,10 @@ unsafe fn write(
         if old.is_none() || compat::reaches_all_indexes(reindex) {
             add_entries(table, slot);
         }
-        queue_deferred_checks(table, old, new);
         let (old, new) = (old.map(place_of), new.map(|it| place_of((*it).tts_tid)));
         let write = interlock_changes::net::Write { old, new };
         transaction::note(Event::new((*table).rd_id, rows::Action::Wrote(write)));
         new
-    }
-}
-
-/// The lane has made these checks early. But `ALTER TABLE` and `TRUNCATE` must find them pending.
-unsafe fn queue_deferred_checks(
-    table: Relation,
-    old: Option<ItemPointerData>,
-    new: Option<*mut TupleTableSlot>,
-) {
-    // SAFETY: these are the executor's steps after such a write. The target has its own copy of the triggers.
-    unsafe {
-        if !triggers((*table).trigdesc).iter().any(|it| it.tginitdeferred) {
-            return;
-        }
-        let (state, target) =
-            (pg_sys::CreateExecutorState(), &mut pg_sys::ResultRelInfo::default());
-        pg_sys::InitResultRelInfo(target, table, 0, null_mut(), 0);
-        let described = &*target.ri_TrigDesc;
-        for trigger in
-            std::slice::from_raw_parts_mut(described.triggers, described.numtriggers as _)
-        {
-            // A user's has not been due, or the lane would have stopped.
-            if !(trigger.tginitdeferred && trigger.tgisinternal) {
-                trigger.tgenabled = pg_sys::TRIGGER_DISABLED as _;
-            }
-        }
-        pg_sys::AfterTriggerBeginQuery();
-        let (slot, whole) = (new.unwrap_or_default(), null_mut());
-        match old {
-            None => pg_sys::ExecARInsertTriggers(state, target, slot, null_mut(), null_mut()),
-            Some(mut tid) if new.is_none() => {
-                pg_sys::ExecARDeleteTriggers(state, target, &mut tid, whole, null_mut(), false);
-            }
-            Some(mut tid) => {
-                let (from, to, recheck, capture) = Default::default();
-                pg_sys::ExecARUpdateTriggers(
-                    state, target, from, to, &mut tid, whole, slot, recheck, capture, false,
-                );
-            }
-        }
-        pg_sys::AfterTriggerEndQuery(state);
-        pg_sys::ExecResetTupleTable((*state).es_tupleTable, false);
-        pg_sys::FreeExecutorState(state);
     }
 }
 
