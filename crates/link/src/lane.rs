@@ -4,6 +4,7 @@
 //! protocol message of type [`MESSAGE_TYPE`] holds a [`Ticket`], and one [`Request`] or one [`Reply`].
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use interlock_changes::keys;
 use interlock_writeset::{Claim, HeldLocks, Position, WriteSet, codec};
@@ -74,8 +75,10 @@ pub struct Run<'a> {
     pub statement: u32,
     /// Without one, the statement sees all that is visible now.
     pub snapshot: Option<SnapshotId>,
-    /// Without one, the transaction begins now.
+    /// Without one, the transaction begins now, or with its block.
     pub began: Option<Timestamp>,
+    /// When the gateway answered its `BEGIN`, on `CLOCK_MONOTONIC`.
+    pub block_begun_at: Option<Duration>,
     /// The body of the client's Bind, after its two names.
     #[serde(serialize_with = "codec::as_bytes")]
     pub bind: &'a [u8],

@@ -1,6 +1,6 @@
 //! Cases in which a lane could easily answer otherwise than PostgreSQL.
 
-use super::lane_bypasses::{begin, start, tell};
+use super::lane_bypasses::{begin, lane_statements, start, tell};
 use super::row_locks::blocked;
 
 #[test]
@@ -39,6 +39,29 @@ fn a_deferred_reference_locks_its_parent_only_at_the_commit() {
         ann.run("COMMIT");
         waiting.wait().unwrap();
         bob.run("COMMIT");
+        entered
+    });
+}
+
+#[test]
+fn a_block_dates_from_its_begin_in_a_lane_and_after_it() {
+    let group = start(1, &[]);
+    let (ann, clock) = (group.session(1), group.session(1));
+    tell(&group, 1, |seat| {
+        let ask = format!("SELECT now() FROM {seat}");
+        let mut entered = begin(&group, 1, &ann, "BEGIN", &ask);
+        for opening in [&["COMMIT AND CHAIN"][..], &["COMMIT", "BEGIN"]] {
+            let before = clock.value("SELECT now()");
+            opening.iter().for_each(|it| drop(ann.run(it)));
+            let (after, count) = (clock.value("SELECT now()"), lane_statements(&group, 1));
+            let now = ann.value(&ask);
+            entered &= lane_statements(&group, 1) > count;
+            let is_between =
+                format!("SELECT '{now}'::timestamptz BETWEEN '{before}' AND '{after}'");
+            assert_eq!(clock.value(&is_between), "t");
+        }
+        let now = ann.value(&ask);
+        assert_eq!(ann.value(&format!("SAVEPOINT leaves; {ask}; COMMIT")), now);
         entered
     });
 }

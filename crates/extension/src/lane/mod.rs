@@ -35,7 +35,7 @@ use self::transactions::Transactions;
 use self::write_set::Parts;
 use crate::capture::transaction;
 use crate::data::{last_change, position};
-use crate::pg::backend::{Local, now};
+use crate::pg::backend::{Local, now, timestamp_of};
 use crate::pg::compat;
 
 /// A statement that has been put aside this often falls back, since each time it starts again.
@@ -176,7 +176,7 @@ impl Lane {
         statement.check_not_refused(run.locking)?;
         // SAFETY: it only reads the clock.
         let started = unsafe { pg_sys::GetCurrentTimestamp() };
-        let began = run.began.unwrap_or(started);
+        let began = run.began.or_else(|| run.block_begun_at.map(timestamp_of)).unwrap_or(started);
         compat::set_start_times(began, started);
         let reopenings = last_change::reopenings();
         let (id, mut start) = transactions.find_or_begin(run.snapshot).ok_or(Reason::Error)?;

@@ -199,6 +199,13 @@ pub fn now() -> Duration {
     Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
 }
 
+/// The time of day at which the monotonic clock showed `at`. It errs on the early side.
+pub fn timestamp_of(at: Duration) -> pg_sys::TimestampTz {
+    // SAFETY: it only reads the clock.
+    let time_of_day = unsafe { pg_sys::GetCurrentTimestamp() };
+    time_of_day - now().saturating_sub(at).as_micros() as i64
+}
+
 /// A number that no other member will draw, nor this one with an old disk.
 pub fn random() -> u64 {
     let mut number = 0u64;

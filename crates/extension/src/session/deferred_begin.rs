@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use interlock_link::Begun;
-use pgrx::pg_sys;
 
-use crate::pg::backend::{Local, now};
+use crate::pg::backend::{Local, timestamp_of};
 use crate::pg::compat;
 
 /// What the last adoption has said of the next block.
@@ -19,9 +18,7 @@ pub fn after_transaction_statement(chains: bool) {
 }
 
 pub fn date_transaction(begun_at: Duration) {
-    let age_us = now().saturating_sub(begun_at).as_micros() as i64;
-    // SAFETY: it only reads the clock.
-    let at = unsafe { pg_sys::GetCurrentTimestamp() } - age_us;
+    let at = timestamp_of(begun_at);
     // A chained transaction takes its start from the statement's.
     compat::set_start_times(at, at);
 }

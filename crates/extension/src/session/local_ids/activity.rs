@@ -11,7 +11,8 @@ use pgrx::{IntoDatum, pg_getarg, pg_guard};
 use rustc_hash::FxHashMap;
 
 use super::Builtin;
-use super::holders::{self, Holders, Served, timestamp_of};
+use super::holders::{self, Holders, Served};
+use crate::pg::backend::timestamp_of;
 use crate::pg::result_rows::{ResultRows, Row};
 
 pub(super) const WRAPPERS: &[(u32, Builtin)] = &[

@@ -12,7 +12,7 @@ use interlock_writeset::MemberId;
 use pgrx::pg_sys::{self, Oid};
 use rustc_hash::FxHashMap;
 
-use crate::pg::backend::now;
+use crate::pg::backend::timestamp_of;
 use crate::pg::link;
 use crate::pg::tree::c_text;
 
@@ -40,13 +40,6 @@ pub fn oid_of(role: &LoginRole) -> Oid {
         LoginRole::Name(name) => unsafe { pg_sys::get_role_oid(c_text(name), true) },
         LoginRole::Unknown => Oid::INVALID,
     }
-}
-
-/// The time of day at which the monotonic clock showed `at`. It errs on the early side.
-pub fn timestamp_of(at: Duration) -> pg_sys::TimestampTz {
-    // SAFETY: it only reads the clock.
-    let time_of_day = unsafe { pg_sys::GetCurrentTimestamp() };
-    time_of_day - now().saturating_sub(at).as_micros() as i64
 }
 
 /// Whose work a process was doing.

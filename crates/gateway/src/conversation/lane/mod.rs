@@ -178,6 +178,7 @@ impl Conversation {
             statement: 0,
             snapshot: None,
             began: buffer.began,
+            block_begun_at: self.is_in_lane_block().then_some(self.begun_at),
             bind: &asked.values,
             describes: true,
             locking: locks.mode,
