@@ -451,6 +451,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
                 (*query).plannedstmt.as_ref(),
                 running::is_for_foreign_key(&*query, flags),
             );
+            lane::take_over::before_query(&*query);
             transaction::read_committed::before_statement();
             schema::replay::widened_types::before_plan(&*(*query).plannedstmt);
             rerun::before_start(query);
@@ -645,6 +646,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             transaction::end();
             locks::last_holders::end();
             sequences::on_transaction_end();
+            lane::take_over::on_transaction_end();
             if !schema::claims::fences::outlasts_commit() {
                 row_locks::end();
             }
@@ -663,6 +665,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             transaction::end();
             locks::last_holders::end();
             sequences::on_transaction_end();
+            lane::take_over::on_transaction_end();
             row_locks::end();
             schema::on_transaction_end();
             session::after_transaction(false);

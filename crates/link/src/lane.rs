@@ -38,6 +38,8 @@ pub struct Continuation<'a> {
     #[serde(serialize_with = "codec::as_bytes")]
     pub written: &'a [u8],
     pub locks: Option<HeldLocks>,
+    /// The [`Done::statement_snapshot`] of its next statement, if that has asked for locks in the lane.
+    pub statement_snapshot: &'a [u8],
 }
 
 /// Numbers a request. Its reply has the same number.
@@ -111,6 +113,9 @@ pub struct Done<'a> {
     /// The snapshot in the form that a [`Continuation`] takes. It is empty if an earlier reply had the same.
     #[serde(serialize_with = "codec::as_bytes")]
     pub exported: &'a [u8],
+    /// Likewise the statement's own, if it is at READ COMMITTED and needs locks.
+    #[serde(serialize_with = "codec::as_bytes")]
+    pub statement_snapshot: &'a [u8],
     /// The position that the snapshot sees, at which the transaction counts as having begun.
     pub position: Position,
     pub began: Timestamp,

@@ -1,6 +1,6 @@
 //! Cases in which a lane could easily answer otherwise than PostgreSQL.
 
-use super::lane_bypasses::{begin, lane_statements, start, tell};
+use super::lane_bypasses::{begin, fallbacks, lane_statements, start, tell};
 use super::row_locks::blocked;
 
 #[test]
@@ -64,4 +64,42 @@ fn a_block_dates_from_its_begin_in_a_lane_and_after_it() {
         assert_eq!(ann.value(&format!("SAVEPOINT leaves; {ask}; COMMIT")), now);
         entered
     });
+}
+
+#[test]
+fn a_locking_query_that_has_waited_picks_the_row_that_postgresql_would() {
+    let group = start(2, &[]);
+    group.run("CREATE TABLE train (id int PRIMARY KEY)");
+    let (clerk, buyer) = (group.session(1), group.session(2));
+    // The query comes first, after one of a table that stays as it is, and after one of its own table.
+    for earlier in [None, Some("train AS for_"), Some("")] {
+        // Seat 1 is freed while it waits for seat 2, which is perhaps sold.
+        for (change, picked) in [("id = 1", "2"), ("id < 3", "3")] {
+            tell(&group, 3, |seat| {
+                clerk.run(&format!("UPDATE {seat} SET n = 1 WHERE id = 1"));
+                let first_free =
+                    format!("SELECT id FROM {seat} WHERE n = 0 ORDER BY id LIMIT 1 FOR UPDATE");
+                let entered = match earlier {
+                    Some(table) => {
+                        begin(&group, 2, &buyer, "BEGIN", &format!("SELECT FROM {table}{seat}"))
+                    }
+                    None => {
+                        let entered = begin(&group, 2, &buyer, "BEGIN", &first_free);
+                        ["ROLLBACK", "BEGIN"].into_iter().for_each(|it| drop(buyer.run(it)));
+                        entered
+                    }
+                };
+                clerk.run(&format!("BEGIN; SELECT FROM {seat} WHERE id = 2 FOR UPDATE"));
+                clerk.run(&format!("UPDATE {seat} SET n = 1 - n WHERE {change}"));
+                let before = fallbacks(&group, 2);
+                let waiting = blocked(&group, &buyer, &first_free);
+                let has_waited_in_lane = entered && fallbacks(&group, 2) == before;
+                clerk.run("COMMIT");
+                assert_eq!(waiting.wait().unwrap(), [picked], "{earlier:?}");
+                assert_eq!(clerk.run(&format!("BEGIN; {first_free} SKIP LOCKED; ROLLBACK")), ["1"]);
+                buyer.run("COMMIT");
+                has_waited_in_lane
+            });
+        }
+    }
 }

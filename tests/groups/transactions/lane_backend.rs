@@ -192,8 +192,14 @@ impl Backend {
     /// An ordinary backend that takes this lane's transaction over at its next BEGIN.
     fn successor(&self, group: &Group) -> Self {
         let (began, written) = (self.buffer.began.unwrap(), self.buffer.written());
-        let transaction =
-            Continuation { snapshot: &self.exported, began, drawn: b"", written, locks: None };
+        let transaction = Continuation {
+            snapshot: &self.exported,
+            began,
+            drawn: b"",
+            written,
+            locks: None,
+            statement_snapshot: b"",
+        };
         Self::open(group, Some(Duty::Continue(transaction)))
     }
 

@@ -1,5 +1,7 @@
 //! Stories of mended bugs, told one statement to a message so that a lane takes them.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use interlock_tests::requests::{Sync, pipeline};
 use interlock_tests::{Group, Mode, Raw, Session, eventually, wait_until};
 
@@ -13,10 +15,9 @@ pub fn start(members: u64, settings: &[&str]) -> Group {
 /// Tells a story, which must always hold, until it says that a lane took part. A lane may turn any
 /// statement away, and then stays away from its like. So each round has a table with a new name.
 pub fn tell(group: &Group, rows: u32, story: impl Fn(&str) -> bool) {
-    let mut round = 0;
+    static ROUNDS: AtomicU32 = AtomicU32::new(0);
     wait_until("it has happened in a lane", || {
-        round += 1;
-        let table = format!("seat_{round}");
+        let table = format!("seat_{}", ROUNDS.fetch_add(1, Relaxed));
         eventually(|| {
             group.try_session(group.leader())?.try_run(&format!(
                 "CREATE TABLE {table} (id int PRIMARY KEY, n int);

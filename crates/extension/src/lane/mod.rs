@@ -218,11 +218,13 @@ impl Lane {
             needs.drawn = supply.export();
             needs.may_move_start &= needs.drawn.is_empty();
         }
+        let may_wait = run.locking == Locking::StepByStep && !needs.locks.is_empty();
         let sequences = supply.memory();
         log::with(|log| {
             let done = Done {
                 snapshot: id,
                 exported: if has_new_start { &start.exported } else { &[] },
+                statement_snapshot: if may_wait { &snapshot.exported } else { &[] },
                 position: start.position,
                 needs,
                 began,

@@ -13,8 +13,8 @@ use rustc_hash::FxHashMap;
 use super::log::{self, Action, Entry, Log};
 use crate::capture::rows::{self, Event};
 use crate::capture::transaction::{self, overtaken, snapshot};
-use crate::data::last_change;
 use crate::data::table::{OpenIndexes, Table, Tuple, place_of, tid_of};
+use crate::data::{last_change, position};
 use crate::pg::backend::{self, Local};
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
@@ -29,9 +29,13 @@ struct Expected {
     began: Timestamp,
     log: Log,
     locks: Option<HeldLocks>,
+    statement_snapshot: Option<Vec<u8>>,
 }
 
 static EXPECTED: Local<Option<Expected>> = Local::new(None);
+
+/// The snapshot with which the transaction's next statement began in the lane, until that starts here.
+static STATEMENT_SNAPSHOT: Local<Option<Vec<u8>>> = Local::new(None);
 
 /// Says what the next transaction goes on from, if anything.
 pub(super) fn expect(transaction: Option<Continuation>) {
@@ -40,14 +44,25 @@ pub(super) fn expect(transaction: Option<Continuation>) {
     EXPECTED.set(transaction.filter(|it| !it.snapshot.is_empty()).map(|it| {
         let mut log = Log::EMPTY;
         log.load(it.written);
-        let snapshot = codec::decode(it.snapshot).expect("a lane has exported it");
-        Expected { snapshot, began: it.began, log, locks: it.locks }
+        let decode =
+            |bytes| codec::decode::<(i32, Vec<u8>)>(bytes).expect("a lane has exported it");
+        let statement_snapshot =
+            (!it.statement_snapshot.is_empty()).then(|| decode(it.statement_snapshot).1);
+        Expected {
+            snapshot: decode(it.snapshot),
+            began: it.began,
+            log,
+            locks: it.locks,
+            statement_snapshot,
+        }
     }));
 }
 
 /// A utility statement has run. If it has begun the transaction that was expected, that is taken over.
 pub fn after_utility() {
-    let Some(Expected { snapshot, began, log, locks }) = EXPECTED.with(Option::take) else {
+    let Some(Expected { snapshot, began, log, locks, statement_snapshot }) =
+        EXPECTED.with(Option::take)
+    else {
         return;
     };
     for (relation, mode) in log::uses_among(&log.entries) {
@@ -73,8 +88,38 @@ pub fn after_utility() {
             pg_sys::PopActiveSnapshot();
             pg_sys::CommandCounterIncrement();
         }
+        if statement_snapshot.is_some() {
+            transaction::read_committed::keep_horizon(pg_sys::GetActiveSnapshot());
+        }
         pg_sys::PopActiveSnapshot();
     }
+    STATEMENT_SNAPSHOT.set(statement_snapshot);
+}
+
+/// Gives a statement that has waited in the lane the snapshot that it had there. PostgreSQL then goes on as
+/// after any wait, and chooses no other rows. After a schema change the plan needs the new snapshot.
+///
+/// # Safety
+/// The executor is about to start `query`.
+pub unsafe fn before_query(query: &pg_sys::QueryDesc) {
+    use pg_sys::CommandDest::{DestSPI, DestSQLFunction};
+    // SAFETY: a query has a destination, and its snapshot is a copy. The horizon is kept from the start on.
+    unsafe {
+        let is_clients = |_: &mut _| ![DestSPI, DestSQLFunction].contains(&(*query.dest).mydest);
+        let Some(mut bytes) = STATEMENT_SNAPSHOT.with(|it| it.take_if(is_clients)) else { return };
+        let earlier = pg_sys::RestoreSnapshot(bytes.as_mut_ptr().cast());
+        pg_sys::PushActiveSnapshot(earlier);
+        let is_current = last_change::of_schema() <= position::of_snapshot(earlier);
+        if is_current {
+            compat::move_snapshot(query.snapshot, earlier);
+            (*query.snapshot).xmin = (*earlier).xmin;
+        }
+        pg_sys::PopActiveSnapshot();
+    }
+}
+
+pub fn on_transaction_end() {
+    STATEMENT_SNAPSHOT.set(None);
 }
 
 /// Has the transaction begin with this snapshot, which it leaves active.

@@ -23,9 +23,11 @@ const QUEUE_CHECK_PERIOD: Duration = Duration::from_millis(1);
 type Lock = (Oid, u32);
 
 struct Transaction {
+    /// That of its start, which may move.
     snapshot: Rc<Snapshot>,
+    /// That of its first statement. It keeps all that later ones see, so a backend can go on with any.
+    first: Rc<Snapshot>,
     locks: Vec<Lock>,
-    began: Duration,
 }
 
 pub struct Transactions {
@@ -77,7 +79,7 @@ impl Transactions {
         let new = || Transaction {
             snapshot: snapshot.clone(),
             locks: Vec::with_capacity(8),
-            began: snapshot.taken_at,
+            first: snapshot.clone(),
         };
         let Transaction { snapshot: start, locks, .. } = self.open.entry(id).or_insert_with(new);
         start.clone_from(snapshot);
@@ -121,7 +123,10 @@ impl Transactions {
     }
 
     pub fn tend(&mut self) {
-        let holds = self.open.values().flat_map(|it| it.locks.iter().map(|&lock| (lock, it.began)));
+        let holds = self
+            .open
+            .values()
+            .flat_map(|it| it.locks.iter().map(|&lock| (lock, it.first.taken_at)));
         self.snapshots.tend(|| lasting::publish(holds));
     }
 }

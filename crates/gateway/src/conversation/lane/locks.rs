@@ -8,14 +8,12 @@ use interlock_link::{Consistency, Lock, LockMode, LockRefusal, Writes};
 use interlock_wire::Diagnostic;
 use interlock_writeset::{HeldLocks, Key, Position};
 
+use super::results::Results;
 use super::{Asked, State};
 use crate::conversation::{Conversation, Need, Transaction};
 use crate::lane::Answer;
 use crate::stats::Fallback;
 use crate::{Cause, errors};
-
-/// Runs of one `SELECT ... FOR`. Each keeps the rows that it has locked, so the second is mostly the last.
-const RUNS_MAX: u8 = 3;
 
 /// What a transaction in a lane has locked.
 #[derive(Default)]
@@ -27,13 +25,25 @@ pub struct Locks {
     /// The [`Done::exported`] of its start, if that has moved.
     pub moved_start: Option<Box<[u8]>>,
     granted: Vec<Lock>,
-    /// How often the running statement has been run again.
-    reruns: u8,
+    /// What the running statement came to before it waited, if that does not count.
+    pub first_run: Option<Answer>,
 }
 
 impl Locks {
     pub fn new(mode: Locking) -> Self {
         Self { mode, ..Self::default() }
+    }
+
+    /// Whether this is a second run that wants other rows than the first, or returns another number of them.
+    pub fn differs_from_first_run(&self, second: &Done) -> bool {
+        let count = |it: &Done| Results::read(it.messages).map(|it| it.row_count);
+        let first = self.first_run.as_ref().and_then(Answer::done);
+        first.is_some_and(|it| it.needs.locks != second.needs.locks || count(&it) != count(second))
+    }
+
+    /// For [`Continuation::statement_snapshot`](interlock_link::lane::Continuation::statement_snapshot).
+    pub fn statement_snapshot(&self) -> &[u8] {
+        self.first_run.as_ref().and_then(Answer::done).map_or(&[], |it| it.statement_snapshot)
     }
 
     pub fn writes(&self) -> Writes {
@@ -151,7 +161,7 @@ impl Conversation {
         let locked = match outcome {
             Ok(locked) => locked,
             Err(refusal) => {
-                self.heed_refusal(refusal, &answer, &done);
+                self.heed_refusal(refusal, answer);
                 return false;
             }
         };
@@ -160,7 +170,6 @@ impl Conversation {
             let writes = [LockMode::WriteNoKey, LockMode::WriteKey].map(|mode| Lock { key, mode });
             needs.locks.iter().any(|it| writes.contains(&it.1))
         };
-        let reruns = std::mem::take(&mut self.lane().locks.reruns) + 1;
         let is_late = needs.selects && locked.released > needs.seen;
         if is_late && self.lane().locks.mode == Locking::Optimistic {
             // A backend would inherit the lock, and not know that the snapshot is older than its grant.
@@ -168,12 +177,13 @@ impl Conversation {
         } else if locked.rival.is_none() && !is_late {
             let outcome = self.complete(asked, &done, answer.snapshot.clone());
             return outcome.inspect_err(|&reason| self.fall_back(reason)).is_ok();
-        } else if needs.may_move_start && reruns < RUNS_MAX {
-            (self.lane().locks.reruns, self.lane().state) = (reruns, State::Running(asked));
+        } else if needs.may_move_start && self.lane().locks.first_run.is_none() {
+            self.set_aside(answer);
+            self.lane().state = State::Running(asked);
         } else if locked.rival.is_some_and(is_replaced) {
             self.fail_in_lane(Some(Cause::LocalConflict), errors::second_writer(&needs.table));
         } else {
-            self.fall_back_after_wait(&answer, &done);
+            self.fall_back_after_wait(answer);
         }
         false
     }
@@ -192,13 +202,13 @@ impl Conversation {
         }
     }
 
-    fn heed_refusal(&mut self, refusal: LockRefusal, answer: &Answer, done: &Done) {
+    fn heed_refusal(&mut self, refusal: LockRefusal, answer: Answer) {
         let error = match refusal {
-            LockRefusal::LeaveLane => return self.fall_back_after_wait(answer, done),
+            LockRefusal::LeaveLane => return self.fall_back_after_wait(answer),
             LockRefusal::Lost => {
                 return self.fail_in_lane(Some(Cause::LocalConflict), errors::locks_found_lost());
             }
-            LockRefusal::TimedOut => match timeout_of(&done.needs) {
+            LockRefusal::TimedOut => match answer.done().and_then(|it| timeout_of(&it.needs)) {
                 Some((_, true)) => errors::lock_timed_out(),
                 _ => errors::timed_out(),
             },
@@ -208,12 +218,17 @@ impl Conversation {
         self.fail_in_lane(None, error);
     }
 
-    /// Leaves the statement to a backend. If it was the first, its transaction has still begun with it.
-    fn fall_back_after_wait(&mut self, answer: &Answer, done: &Done) {
-        let lane = self.lane();
-        (lane.snapshot, lane.buffer.began) = (answer.snapshot.clone(), Some(done.began));
-        lane.drawn = done.needs.drawn.as_slice().into();
+    fn fall_back_after_wait(&mut self, answer: Answer) {
+        self.set_aside(answer);
         self.fall_back(Fallback::Refused(Reason::Rival));
+    }
+
+    /// The statement is to be run again. If it was the first, its transaction has still begun with this run.
+    fn set_aside(&mut self, answer: Answer) {
+        let (lane, done) = (self.lane(), answer.done().expect("only a result is held back"));
+        (lane.snapshot, lane.buffer.began) = (answer.snapshot.clone(), Some(done.began));
+        lane.drawn = done.needs.drawn.into();
+        lane.locks.first_run.get_or_insert(answer);
     }
 
     /// Fails the statement at the cursor as a backend would have.

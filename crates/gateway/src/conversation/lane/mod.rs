@@ -84,6 +84,7 @@ impl LaneTransaction {
             drawn: &self.drawn,
             written,
             locks: self.locks.held,
+            statement_snapshot: self.locks.statement_snapshot(),
         })
     }
 }
@@ -199,6 +200,10 @@ impl Conversation {
         let Some(State::Running(asked)) = state.map(std::mem::take) else { return false };
         self.need = Need::Nothing;
         let outcome = answer.and_then(|answer| match answer.reply() {
+            lane::Reply::Done(done) if self.lane().locks.differs_from_first_run(&done) => {
+                self.lane().drawn = done.needs.drawn.into();
+                Err(Fallback::Refused(Reason::Rival))
+            }
             lane::Reply::Done(done)
                 if let Some(question) = self.lock_question_for(&asked, &done) =>
             {
@@ -228,6 +233,7 @@ impl Conversation {
         let results = self.check_results(&asked, done)?;
         let mut lane = self.lane.take().expect("it has just answered");
         lane.buffer.add(done);
+        lane.locks.first_run = None;
         if let Some(sequences) = done.sequences {
             let state = [self.session.settings(), sequences].concat();
             Rc::make_mut(&mut self.session).state = state;

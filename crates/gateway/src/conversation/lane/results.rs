@@ -17,7 +17,7 @@ pub struct Results<'a> {
     /// A RowDescription or NoData.
     columns: Frame<'a>,
     rows: &'a [u8],
-    row_count: u32,
+    pub row_count: u32,
     completion: Frame<'a>,
 }
 
