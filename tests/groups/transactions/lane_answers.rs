@@ -1,5 +1,7 @@
 //! Cases in which a lane could easily answer otherwise than PostgreSQL.
 
+use interlock_tests::{Group, Mode};
+
 use super::lane_bypasses::{begin, fallbacks, lane_statements, start, tell};
 use super::row_locks::blocked;
 
@@ -102,4 +104,39 @@ fn a_locking_query_that_has_waited_picks_the_row_that_postgresql_would() {
             });
         }
     }
+}
+
+#[test]
+fn with_locking_on_a_lane_serves_and_the_second_writer_commits_too() {
+    let settings = ["clients.loops=1", "clients.shared_lane=true"];
+    let group = Group::found_in(Mode::Locking, 2, &settings, &[]);
+    let (ann, bob) = (group.session(1), group.session(2));
+    for (ending, expected) in [("COMMIT", ["11", "1"]), ("ROLLBACK", ["10", "0"])] {
+        tell(&group, 2, |seat| {
+            let sale = format!("UPDATE {seat} SET n = n + 1");
+            let entered = begin(&group, 2, &bob, "BEGIN", &format!("SELECT FROM {seat}"))
+                & begin(&group, 1, &ann, "BEGIN", &sale);
+            let before = fallbacks(&group, 1) + fallbacks(&group, 2);
+            // Its subquery must not see what is committed during its wait.
+            let second = format!(
+                "UPDATE {seat} SET n = n + 10 + (SELECT n FROM {seat} WHERE id = 2) WHERE id = 1"
+            );
+            let waiting = blocked(&group, &bob, &second);
+            ann.run(ending);
+            waiting.wait().unwrap();
+            bob.run("COMMIT");
+            assert_eq!(ann.run(&format!("SELECT n FROM {seat} ORDER BY id; COMMIT")), expected);
+            let left = fallbacks(&group, 1) + fallbacks(&group, 2) - before;
+            entered && left == u64::from(ending == "COMMIT")
+        });
+    }
+    // The rival has committed since the start, but before the statement.
+    tell(&group, 1, |seat| {
+        let sale = format!("UPDATE {seat} SET n = n + 1 RETURNING n");
+        let entered = begin(&group, 2, &bob, "BEGIN", &format!("SELECT FROM {seat}"));
+        ann.run(&sale);
+        assert_eq!(bob.value(&sale), "2");
+        bob.run("COMMIT");
+        entered
+    });
 }

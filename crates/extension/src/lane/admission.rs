@@ -67,7 +67,7 @@ pub(super) fn review_settings() {
 pub(super) fn admits_session(locking: Locking) -> bool {
     let has_that_mode = match locking {
         Locking::Optimistic => isolation::is_optimistic(),
-        Locking::StepByStep => isolation::first_writer_wins(),
+        Locking::StepByStep => isolation::is_read_committed(),
     };
     FITS_SETTINGS.get() && has_that_mode
 }

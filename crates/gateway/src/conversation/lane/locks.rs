@@ -170,13 +170,17 @@ impl Conversation {
             let writes = [LockMode::WriteNoKey, LockMode::WriteKey].map(|mode| Lock { key, mode });
             needs.locks.iter().any(|it| writes.contains(&it.1))
         };
-        let is_late = needs.selects && locked.released > needs.seen;
+        // With `interlock.locking` the statement has one snapshot, and only a backend can go past a rival.
+        let first_writer_wins = !self.session.locking;
+        let is_late = first_writer_wins && needs.selects && locked.released > needs.seen;
         if is_late && self.lane().locks.mode == Locking::Optimistic {
             // A backend would inherit the lock, and not know that the snapshot is older than its grant.
             self.fail_in_lane(Some(Cause::LocalConflict), errors::late_holder());
         } else if locked.rival.is_none() && !is_late {
             let outcome = self.complete(asked, &done, answer.snapshot.clone());
             return outcome.inspect_err(|&reason| self.fall_back(reason)).is_ok();
+        } else if !first_writer_wins {
+            self.fall_back_after_wait(answer);
         } else if needs.may_move_start && self.lane().locks.first_run.is_none() {
             self.set_aside(answer);
             self.lane().state = State::Running(asked);

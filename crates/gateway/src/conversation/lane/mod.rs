@@ -93,7 +93,7 @@ impl Conversation {
     /// Whether the message at the cursor begins a transaction of a kind that lanes serve.
     fn may_enter_lane(&self) -> bool {
         let session = &self.session;
-        !(session.pinned || session.locking || (self.has_yielded && session.optimistic))
+        !(session.pinned || (self.has_yielded && session.optimistic))
             && matches!(self.transaction, Transaction::None | Transaction::Deferred)
             && self.lane.is_none()
             && self.begin.is_none()
