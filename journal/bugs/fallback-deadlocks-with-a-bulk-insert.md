@@ -17,6 +17,6 @@ while the holder stays in its lane or on another member: it goes on after a roll
 We also thought of a filter in shared memory, of the keys that lanes hold, by which a bulk statement would lock such a row first. That costs every sale, and leaves a race between the look and the write.
 It would have covered what remains: past 8,192 rows a statement also changes and refers to existing rows before it locks them, and the heap lets nobody pass there.
 
-**Also left,** as an independent check found: only the takeover passes such a row. If the holder then updates an indexed column of its own row, the ordinary check waits, and there is still a `40P01`.
+**At first only the takeover passed such a row,** as an independent check found. If the holder then updated an indexed column of its own row, the ordinary check waited, and there was still a `40P01`. Now every check of a transaction that has inherited locks passes them, in the B-tree's wrapper.
 
 **Test.** `transactions::lane_locks::a_holder_leaves_its_lane_past_a_bulk_insert_that_has_written_its_key`.

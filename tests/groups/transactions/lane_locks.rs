@@ -307,7 +307,7 @@ fn the_rows_of_a_client_that_has_gone_are_freed() {
 #[test]
 fn a_holder_leaves_its_lane_past_a_bulk_insert_that_has_written_its_key() {
     let stage = Stage::new();
-    stage.group.run("CREATE TABLE sale (id serial PRIMARY KEY)");
+    stage.group.run("CREATE TABLE sale (id serial PRIMARY KEY, n int); CREATE INDEX ON sale (n)");
     let loader = stage.group.session(1);
     for (ending, rows) in [("ROLLBACK", "5"), ("COMMIT", "6")] {
         stage.tell(1, |ann, _| {
@@ -318,6 +318,7 @@ fn a_holder_leaves_its_lane_past_a_bulk_insert_that_has_written_its_key() {
             let load = "INSERT INTO sale SELECT FROM generate_series(1, 5)";
             let load = blocked(&stage.group, &loader, load);
             ann.run("SAVEPOINT leaves");
+            ann.run("UPDATE sale SET n = 1");
             ann.run(ending);
             // If it loses, it is run again with other numbers.
             load.wait().unwrap();

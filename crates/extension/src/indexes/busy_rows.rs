@@ -383,9 +383,10 @@ unsafe extern "C-unwind" fn insert(
     seems_unchanged: bool,
     info: *mut pg_sys::IndexInfo,
 ) -> bool {
+    use pg_sys::IndexUniqueCheck::{UNIQUE_CHECK_EXISTING, UNIQUE_CHECK_PARTIAL, UNIQUE_CHECK_YES};
     // SAFETY: these are the caller's arguments, with a value for each of the index's columns.
     unsafe {
-        if check == pg_sys::IndexUniqueCheck::UNIQUE_CHECK_YES
+        if check == UNIQUE_CHECK_YES
             && seems_unchanged
             && may_have_hints(index)
             && (0..(*(*index).rd_index).indnkeyatts as usize).all(|at| !*nulls.add(at))
@@ -398,8 +399,19 @@ unsafe extern "C-unwind" fn insert(
             && guarded(|| {
                 crate::locks::values::before_check((table, index), (values, nulls), check)
             });
-        let is_unique =
-            btree!(aminsert)(index, values, nulls, tid, table, check, seems_unchanged, info);
+        let add = |check| {
+            btree!(aminsert)(index, values, nulls, tid, table, check, seems_unchanged, info)
+        };
+        let is_unique = if check == UNIQUE_CHECK_YES && crate::locks::values::may_meet_debtors() {
+            // Only the last of these waits.
+            add(UNIQUE_CHECK_PARTIAL)
+                || guarded(|| {
+                    crate::locks::values::has_only_debtors((table, index), (values, nulls), *tid)
+                })
+                || add(UNIQUE_CHECK_EXISTING)
+        } else {
+            add(check)
+        };
         if !(*(*index).rd_index).indimmediate && is_client() && !isolation::is_locking() {
             let check = || {
                 crate::locks::values::after_unlocked_check(

@@ -258,8 +258,7 @@ unsafe fn write(
 }
 
 unsafe fn add_entries(relation: Relation, slot: *mut TupleTableSlot) {
-    use pg_sys::IndexUniqueCheck::{UNIQUE_CHECK_EXISTING, UNIQUE_CHECK_NO, UNIQUE_CHECK_PARTIAL};
-    let holds_values = isolation::is_locking();
+    use pg_sys::IndexUniqueCheck::{UNIQUE_CHECK_NO, UNIQUE_CHECK_YES};
     // SAFETY: the slot holds the version that was just written, and a lane writes only tables with B-trees.
     unsafe {
         let (table, mut row) = (Table::of(relation), Tuple::default());
@@ -268,20 +267,11 @@ unsafe fn add_entries(relation: Relation, slot: *mut TupleTableSlot) {
         for at in 0..table.indexes.len() {
             let Some(mut entry) = indexes.entry(&table, at, &row) else { continue };
             let ((index, info), tid) = (indexes.open(&table, at), &raw mut (*slot).tts_tid);
-            let insert = |entry: &mut crate::data::table::Entry, check| {
-                let (values, nulls) = (entry.datums.as_mut_ptr(), entry.nulls.as_mut_ptr());
-                // The error for a duplicate must keep the name of its table.
-                rethrow::call(|| {
-                    index_insert(index, values, nulls, tid, relation, check, false, info)
-                })
-            };
-            if !table.indexes[at].is_unique {
-                insert(&mut entry, UNIQUE_CHECK_NO);
-            } else if !(insert(&mut entry, UNIQUE_CHECK_PARTIAL)
-                || holds_values && locks::values::has_only_debtors(relation, index, &entry, *tid))
-            {
-                insert(&mut entry, UNIQUE_CHECK_EXISTING);
-            }
+            let (values, nulls) = (entry.datums.as_mut_ptr(), entry.nulls.as_mut_ptr());
+            let check =
+                if table.indexes[at].is_unique { UNIQUE_CHECK_YES } else { UNIQUE_CHECK_NO };
+            // The error for a duplicate must keep the name of its table.
+            rethrow::call(|| index_insert(index, values, nulls, tid, relation, check, false, info));
         }
         indexes.close();
     }

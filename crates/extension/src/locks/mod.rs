@@ -143,6 +143,9 @@ pub fn inherit(from: HeldLocks) {
         state.first_requests.push((subtransaction, number));
         state.registration = Some(from.registration);
     });
+    if crate::pg::isolation::is_locking() {
+        values::note_inherited();
+    }
     match ask(&LockAsk::Inherit { from, to, number }) {
         LockAnswer::Inherited(locks) => held::add_inherited(&locks),
         answer => unreachable!("asked for a lane's locks and got {answer:?}"),

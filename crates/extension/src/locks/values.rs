@@ -30,6 +30,8 @@ static UNCHECKED: Local<FxHashSet<Key>> = Local::new(FxHashSet::with_hasher(FxBu
 /// When the client's message began in which such a value was last checked.
 static BARRIER_PASSED_IN: Local<pg_sys::TimestampTz> = Local::new(0);
 
+static HAS_INHERITED: Local<bool> = Local::new(false);
+
 fn lock_on(key: Key) -> Lock {
     Lock { key, mode: LockMode::UniqueValue }
 }
@@ -141,14 +143,24 @@ unsafe fn deferrable_key(
         if (*(*index).rd_index).indimmediate || !crate::capture::rows::is_replicated(relation) {
             return None;
         }
-        let (table, mut entry) = (Table::of(relation), Entry::NULLS);
-        for at in 0..(*(*index).rd_index).indnkeyatts as usize {
-            (entry.datums[at], entry.nulls[at]) = (*values.add(at), *nulls.add(at));
-        }
+        let (table, entry) = (Table::of(relation), keys_of(index, (values, nulls)));
         let known = table.indexes.iter().find(|it| it.oid == (*index).rd_id && it.has_exact_keys());
         let key = known?.constraint.as_ref()?.key(&entry, &mut Vec::new())?;
         Some((table, key))
     }
+}
+
+/// # Safety
+/// The index is open, and there is a value for each of its columns.
+unsafe fn keys_of(index: Relation, (values, nulls): (*const Datum, *const bool)) -> Entry {
+    let mut entry = Entry::NULLS;
+    // SAFETY: as the caller promises.
+    unsafe {
+        for at in 0..(*(*index).rd_index).indnkeyatts as usize {
+            (entry.datums[at], entry.nulls[at]) = (*values.add(at), *nulls.add(at));
+        }
+    }
+    entry
 }
 
 /// What a delete or an update shares in place of the lock on a value that cannot be told from others.
@@ -184,15 +196,24 @@ pub unsafe fn exists(relation: Relation, index: Relation, entry: &Entry) -> bool
     }
 }
 
+/// The transaction has taken over locks on values, which it got in a lane and so without a row in the heap.
+pub fn note_inherited() {
+    HAS_INHERITED.set(true);
+}
+
+/// Whether a bulk statement on this member may have written a value whose lock this transaction had already.
+pub fn may_meet_debtors() -> bool {
+    HAS_INHERITED.get()
+}
+
 /// Whether all rows with this entry, but the one at `own`, are uncommitted ones of transactions that
 /// [owe](super::owed) locks. Those will wait for the value's holder, who must therefore not wait for them.
 ///
 /// # Safety
-/// As for [`exists`].
+/// These are arguments of `aminsert`.
 pub unsafe fn has_only_debtors(
-    relation: Relation,
-    index: Relation,
-    entry: &Entry,
+    (relation, index): (Relation, Relation),
+    entry: (*const Datum, *const bool),
     own: pg_sys::ItemPointerData,
 ) -> bool {
     let snapshot_type = pg_sys::SnapshotType::SNAPSHOT_DIRTY;
@@ -200,7 +221,7 @@ pub unsafe fn has_only_debtors(
     let dirty = &raw mut dirty;
     // SAFETY: as the caller promises. Such a snapshot names the running writer of the row that it found last.
     unsafe {
-        !finds(relation, index, entry, dirty, |tid| {
+        !finds(relation, index, &keys_of(index, entry), dirty, |tid| {
             place_of(tid) != place_of(own) && !super::owed::is_debtor((*dirty).xmin)
         })
     }
@@ -241,4 +262,5 @@ pub fn end() {
     PUT_OFF.set(FxHashSet::default());
     UNCHECKED.set(FxHashSet::default());
     BARRIER_PASSED_IN.set(0);
+    HAS_INHERITED.set(false);
 }
