@@ -140,3 +140,33 @@ fn with_locking_on_a_lane_serves_and_the_second_writer_commits_too() {
         entered
     });
 }
+
+#[test]
+fn an_optimistic_loser_is_told_at_its_next_statement() {
+    let group = start(1, &[]);
+    let (loser, winner) = (group.optimistic(1), group.session(1));
+    for (own, rival) in [
+        ("UPDATE seat SET n = 1", "UPDATE seat SET n = 2"),
+        ("DELETE FROM seat", "DELETE FROM seat"),
+        ("INSERT INTO seat VALUES (2, 1)", "INSERT INTO seat VALUES (2, 2)"),
+        ("INSERT INTO seat VALUES (2, 1)", "INSERT INTO seat VALUES (3, 1)"),
+    ] {
+        tell(&group, 1, |seat| {
+            winner.run(&format!("CREATE UNIQUE INDEX ON {seat} (n)"));
+            let entered = begin(&group, 1, &loser, "BEGIN", &own.replace("seat", seat));
+            let before = fallbacks(&group, 1);
+            // It loses nothing to a commit of another row.
+            winner.run(&format!("INSERT INTO {seat} VALUES (9, 9)"));
+            loser.run("SELECT 1");
+            // In a backend it would hold the rival up.
+            let has_stayed = entered && fallbacks(&group, 1) == before;
+            if has_stayed {
+                winner.run(&format!("DELETE FROM {seat} WHERE id = 9"));
+                winner.run(&rival.replace("seat", seat));
+                loser.fails("SELECT 1", "40001");
+            }
+            loser.run("ROLLBACK");
+            has_stayed
+        });
+    }
+}

@@ -3,10 +3,12 @@
 use std::ptr::{NonNull, null_mut};
 
 use interlock_link::lane::Reason;
+use interlock_writeset::Position;
 use pgrx::pg_sys::{self, CmdType, QueryDesc, RangeTblEntry, Snapshot};
 
 use super::attempt::stop;
 use super::{admission, heap, locks, log, scans};
+use crate::data::last_change;
 use crate::data::table::Table;
 use crate::pg::backend::{Local, pointers};
 use crate::pg::{catalog, isolation};
@@ -63,6 +65,7 @@ pub unsafe fn start(query: *mut QueryDesc, build: impl FnOnce()) {
             let table = Table::of(relation.as_ptr());
             let is_read = planned.commandType != CmdType::CMD_INSERT
                 || written.rellockmode == pg_sys::AccessShareLock as i32;
+            // A new snapshot would show the rival's row beside its own.
             if is_read && isolation::is_read_committed() {
                 heap::check_not_overtaken(relation.as_ptr(), &table);
             }
@@ -73,6 +76,24 @@ pub unsafe fn start(query: *mut QueryDesc, build: impl FnOnce()) {
         if planned.commandType != CmdType::CMD_SELECT {
             confine(&mut *(*(*query).planstate.cast::<pg_sys::ModifyTableState>()).resultRelInfo);
         }
+    }
+}
+
+/// Stops the statement of an optimistic transaction that has already lost, as an applier would have in a backend.
+pub(super) fn check_has_not_lost(start: Position) {
+    let mut written: Vec<_> = log::with(|log| {
+        log.earlier_entries()
+            .iter()
+            .filter(|it| it.write().is_some())
+            .map(|it| it.relation)
+            .collect()
+    });
+    written.sort_unstable_by_key(|it| it.to_u32());
+    written.dedup();
+    for oid in written.into_iter().filter(|&it| last_change::of_rows(it) > start) {
+        let relation = catalog::open(oid, pg_sys::NoLock);
+        // SAFETY: it is open, and the lane holds it for the transaction.
+        unsafe { heap::check_not_overtaken(relation.as_ptr(), &Table::of(relation.as_ptr())) };
     }
 }
 

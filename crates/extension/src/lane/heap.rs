@@ -144,32 +144,65 @@ unsafe fn check_keys(
     }
 }
 
-/// Stops if another has committed a key that the transaction has written, as one can who passes its lock.
-/// A new snapshot would show both rows.
+/// Stops if another has committed a row or a unique value that earlier statements have written in this table.
+/// Nothing keeps that from an optimistic transaction, or from one whose lock is passed.
 ///
 /// # Safety
 /// The relation is open.
 pub unsafe fn check_not_overtaken(relation: Relation, table: &Table) {
     let writes: Vec<_> = log::with(|log| {
-        log.entries
-            .iter()
-            .filter(|it| it.relation == table.oid)
-            .filter_map(|it| it.write())
-            .collect()
+        let entries = log.earlier_entries().iter().filter(|it| it.relation == table.oid);
+        let has_new_keys = |it: &log::Entry| {
+            matches!(
+                it.action,
+                Action::Wrote { changes_key: true, .. } | Action::Wrote { old: None, .. }
+            )
+        };
+        entries.filter_map(|it| Some((it.write()?, has_new_keys(it)))).collect()
     });
-    let is_live = |&place: &_| writes.iter().all(|it| it.old != Some(place));
-    let (Some(at), mut row) = (table.row_index(), Tuple::default()) else { return };
-    // SAFETY: as the caller promises, and those versions lie in the log.
+    let mut row = Tuple::default();
+    // SAFETY: as the caller promises. New versions lie in the log, and the transaction's snapshot keeps the old.
     unsafe {
         let mut indexes = OpenIndexes::new(relation, pg_sys::AccessShareLock);
-        for place in writes.iter().filter_map(|it| it.new).filter(is_live) {
-            read(relation, tid_of(place), &mut row);
-            let is_taken = |key| scans::is_taken(relation, &table.indexes[at], &key, Some(place));
-            if indexes.entry(table, at, &row).is_some_and(is_taken) {
+        for &(write, has_new_keys) in &writes {
+            let replaced = write.old.map(tid_of).filter(|&it| !log::is_own(it));
+            let verdict =
+                replaced.and_then(|it| examine(relation, it, &raw mut pg_sys::SnapshotAnyData));
+            if matches!(verdict, Some((TM_Result::TM_Updated | TM_Result::TM_Deleted, _))) {
                 stop(Reason::Rival);
+            }
+            let Some(new) = write.new.filter(|_| has_new_keys) else { continue };
+            let Some(place) = log::with(|log| log.last_version(new)) else { continue };
+            read(relation, tid_of(place), &mut row);
+            for (at, index) in table.indexes.iter().enumerate().filter(|it| it.1.is_unique) {
+                let is_taken = |key| scans::is_taken(relation, index, &key, Some(place));
+                if indexes.entry(table, at, &row).is_some_and(is_taken) {
+                    stop(Reason::Rival);
+                }
             }
         }
         indexes.close();
+    }
+}
+
+/// What an update would make of a version in the heap, and its flags, if the snapshot sees it.
+unsafe fn examine(
+    relation: Relation,
+    tid: ItemPointerData,
+    snapshot: Snapshot,
+) -> Option<(TM_Result::Type, [u32; 2])> {
+    let mut version = pg_sys::HeapTupleData { t_self: tid, ..Default::default() };
+    let mut buffer = 0;
+    // SAFETY: the caller passes an open table and a live snapshot, and the page is pinned while it is read.
+    unsafe {
+        pg_sys::heap_fetch(relation, snapshot, &mut version, &mut buffer, false).then(|| {
+            pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_SHARE as _);
+            let verdict = pg_sys::HeapTupleSatisfiesUpdate(&mut version, 0, buffer);
+            let masks =
+                [(*version.t_data).t_infomask, (*version.t_data).t_infomask2].map(u32::from);
+            pg_sys::UnlockReleaseBuffer(buffer);
+            (verdict, masks)
+        })
     }
 }
 
@@ -186,16 +219,9 @@ unsafe fn check_free(relation: Relation, tid: ItemPointerData, strength: Strengt
         if log::is_own(tid) {
             return;
         }
-        let mut version = pg_sys::HeapTupleData { t_self: tid, ..Default::default() };
-        let mut buffer = 0;
-        if !pg_sys::heap_fetch(relation, executor::snapshot(), &mut version, &mut buffer, false) {
-            stop(Reason::Rival);
-        }
-        pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_SHARE as _);
-        let verdict = pg_sys::HeapTupleSatisfiesUpdate(&mut version, 0, buffer);
-        let masks = [(*version.t_data).t_infomask, (*version.t_data).t_infomask2].map(u32::from);
-        pg_sys::UnlockReleaseBuffer(buffer);
-        if verdict != TM_Result::TM_Ok && !is_compatible(masks, strength) {
+        let is_free =
+            |(verdict, masks)| verdict == TM_Result::TM_Ok || is_compatible(masks, strength);
+        if !examine(relation, tid, executor::snapshot()).is_some_and(is_free) {
             stop(Reason::Rival);
         }
     }

@@ -152,6 +152,12 @@ impl Log {
         seen.filter_map(Entry::write)
     }
 
+    /// The version that has come of an own one, unless the row has been deleted.
+    pub fn last_version(&self, place: Place) -> Option<Place> {
+        let mut writes = self.entries.iter().filter_map(Entry::write);
+        writes.try_fold(place, |last, it| if it.old == Some(last) { it.new } else { Some(last) })
+    }
+
     /// A copy of the version at an [own](is_own) place, in PostgreSQL's current memory.
     pub fn version(&self, place: Place) -> pg_sys::HeapTuple {
         let t_self = tid_of(place);

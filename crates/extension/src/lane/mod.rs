@@ -196,6 +196,9 @@ impl Lane {
                     transactions.check_queues()?;
                     // Its snapshot must be newer than the commit of whoever had its tables.
                     require(last_change::reopenings() == reopenings, Reason::SchemaChange)?;
+                    if run.locking == Locking::Optimistic {
+                        executor::check_has_not_lost(start.position);
+                    }
                     parts.encode(run);
                     locks.find(run.locking, &mut needs);
                     check_catalog(&start)

@@ -383,9 +383,14 @@ pub unsafe fn is_taken(
             pg_sys::index_rescan(scan, keys.as_mut_ptr(), keys.len() as _, null_mut(), 0);
             let next = || pg_sys::index_getnext_tid(scan, FORWARD).as_ref().copied();
             let is_found = std::iter::from_fn(next).any(|mut tid| {
-                view.is_none()
-                    || pg_sys::table_index_fetch_tuple_check(table, &mut tid, snapshot, null_mut())
-                        && Some(place_of(tid)) != replaced
+                let is_other = |tid| Some(place_of(tid)) != replaced;
+                match view {
+                    None => !log::is_own(tid) || is_other(tid),
+                    Some(_) => {
+                        pg_sys::table_index_fetch_tuple_check(table, &mut tid, snapshot, null_mut())
+                            && is_other(tid)
+                    }
+                }
             });
             pg_sys::index_endscan(scan);
             is_found
