@@ -149,3 +149,7 @@ The question is how the sellers got into a table that the member had closed for 
 - The first guess was that the batch had won a try by luck, and so never had the table. That was wrong: with both losses forced, it failed in 1 of 119 and 1 of 53 runs.
 - A trace showed the third try taking 2.3 s, where it takes 0.1 s. Either the closing expired after its two seconds, or the sellers slipped in when the member gave its lock up for the batch's own (`Guests::host_in_the_way_of`), and the time went on finding the deadlock.
   The second is likelier, since both sellers get in at once. The next step is to hold the deputy at that hand-over. `a630f14d` was not run.
+
+**`operations::container::the_entry_script_forms_a_group_once_and_then_restarts_it` failed in CI at `498a427d`.** The test assumed an order. It stopped the group as soon as all three members had served a client, but a member serves while it is
+still a learner. The third had been online for 170 ms, and was not yet a voter. So the group was [short of its size](../docs/operations.md#the-groups-size) when all restarted without their witnesses, and rightly waited for `interlock vouch`.
+The test now waits until each member has logged three voters. Its assertions are unchanged.

@@ -6,7 +6,9 @@ use std::path::Path;
 use std::process::{Child, Command};
 
 use interlock_dev::Reservation;
-use interlock_tests::{PATIENCE, Session, eventually, executable, processes_in, scratch_dir};
+use interlock_tests::{
+    PATIENCE, Session, eventually, executable, processes_in, scratch_dir, wait_until,
+};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -91,6 +93,9 @@ fn the_entry_script_forms_a_group_once_and_then_restarts_it() {
         printed.map(|it| it.0.to_owned()).ok_or("no password was printed")
     });
     let sessions: Vec<_> = (1..=MEMBERS).map(|id| group.session(id, &password)).collect();
+    // A member serves before it votes, and a group that stops short of its size waits for an operator.
+    let is_complete = |id| group.log(id).contains("voters are [1, 2, 3]");
+    wait_until("each member knows that all vote", || (1..=MEMBERS).all(is_complete));
     eventually(|| sessions[0].try_run("CREATE TABLE IF NOT EXISTS seat AS SELECT 7 AS id"));
     drop(sessions);
 
