@@ -141,7 +141,7 @@ That first setting found little more, so we went on with 50 ms before every seco
 
 ## After the merge
 
-**`ddl::bystanders::a_batch_that_keeps_losing_gets_through_and_fails_no_commit` is still unsteady, and unchanged.** Both sellers got `40P01` where it allows only `40001`, in 4 of about 390 runs on an overloaded machine. No whole run has shown it.
+**`ddl::bystanders::a_batch_that_keeps_losing_gets_through_and_fails_no_commit` was unsteady, and [is mended](bugs/writers-slip-into-a-closed-table.md).** Both sellers got `40P01` where it allows only `40001`, in 4 of about 390 runs on an overloaded machine. No whole run has shown it.
 
 The cycle is true: each seller holds the table and waits for one of the batch's rows, and the batch's `LOCK` waits for them. Forcing that order gives the same error, and PostgreSQL has that cycle too.
 The question is how the sellers got into a table that the member had closed for the batch.

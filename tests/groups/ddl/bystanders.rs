@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use interlock_tests::{Group, Stopped, eventually, wait_until};
 
@@ -230,16 +231,61 @@ fn a_batch_that_keeps_losing_gets_through_and_fails_no_commit() {
     let update = "UPDATE seat SET n = 0 WHERE id < 100; UPDATE seat SET n = 0";
     beside_sales(&group, sale, || {
         for batch in [group.session(1), group.optimistic(1)] {
-            for last in ["SELECT", "LOCK seat; TABLE seat"] {
-                wait_until("the batch has got through", || {
-                    batch.run("BEGIN; SELECT pg_sleep(0.2)");
-                    let done = batch.try_run(&format!("{update}; {last}"));
-                    done.inspect_err(|_| drop(batch.run("ROLLBACK"))).is_ok()
-                        && batch.try_run("COMMIT").is_ok()
-                });
-            }
+            wait_until("the batch has got through", || {
+                batch.run("BEGIN; SELECT pg_sleep(0.2)");
+                let done = batch.try_run(update);
+                done.inspect_err(|_| drop(batch.run("ROLLBACK"))).is_ok()
+                    && batch.try_run("COMMIT").is_ok()
+            });
         }
     });
+}
+
+/// A `LOCK` also lets go by itself, if a member or a reader keeps it waiting for a moment.
+#[test]
+fn a_table_stays_closed_for_a_batch_whose_own_lock_comes_and_goes() {
+    const CLOSING_TIME: Duration = Duration::from_secs(2);
+    let group = Group::start(2);
+    group.run(SEATS);
+    let (rival, sellers) = (group.session(1), [1, 2].map(|id| group.session(id)));
+    let is_closed = || {
+        let refusal = rival.try_run("BEGIN; LOCK seat IN ROW EXCLUSIVE MODE NOWAIT").err();
+        rival.run("ROLLBACK");
+        refusal.inspect(|it| assert_eq!(it.code, "55P03")).is_some()
+    };
+    let begin = "BEGIN; UPDATE seat SET n = 0 WHERE id < 100";
+    for batch in [group.session(1), group.optimistic(1)] {
+        // A member may give up closing a table, and opens it by the clock. Such a round shows nothing.
+        wait_until("a round has ended while the table was due to be closed", || {
+            for _ in 0..2 {
+                batch.run(begin);
+                rival.run("UPDATE seat SET n = n + 1 WHERE id = 300");
+                batch.fails("UPDATE seat SET n = 0", "40001");
+                batch.run("ROLLBACK");
+            }
+            let began = Instant::now();
+            batch.run(begin);
+            if !is_closed() {
+                batch.run("COMMIT");
+                return false;
+            }
+            let sales = sellers.each_ref().map(|it| it.send("UPDATE seat SET n = 1 WHERE id = 7"));
+            let locked = batch.try_run("SAVEPOINT first; LOCK seat; ROLLBACK TO first");
+            let has_stayed_closed = is_closed();
+            let locked = locked.and_then(|_| batch.try_run("LOCK seat; TABLE seat"));
+            let is_in_time = began.elapsed() < CLOSING_TIME;
+            let committed = locked.and(batch.try_run("COMMIT"));
+            let errors = sales.map(|it| it.wait().err().filter(|it| it.code != "40001"));
+            if is_in_time {
+                assert_eq!(
+                    (has_stayed_closed, committed.err(), errors),
+                    (true, None, [None, None])
+                );
+            }
+            is_in_time
+        });
+    }
+    group.assert_identical();
 }
 
 #[test]

@@ -172,13 +172,14 @@ impl Deputy {
     }
 
     fn follow(&mut self, wanted: Vec<TableRequest>) {
-        for (ticket, duty) in &mut self.duties {
-            if duty.release.is_none() && wanted.iter().all(|it| it.ticket != *ticket) {
-                duty.release = Some(Wait::for_barrier(&self.shared));
+        // A duty goes no sooner than the call after its release, however quick that barrier is. The deputy lets go before
+        // it takes anything on, so a lock that is passed on would otherwise leave a gap.
+        self.duties.retain(|ticket, duty| {
+            if duty.release.is_some() || wanted.iter().any(|it| it.ticket == *ticket) {
+                return duty.release.as_ref().is_none_or(|it| !it.is_over());
             }
-        }
-        self.duties.retain(|_, duty| {
-            duty.release.as_ref().is_none_or(|it| !it.is_over() && !duty.request.is_survey)
+            duty.release = (!duty.request.is_survey).then(|| Wait::for_barrier(&self.shared));
+            duty.release.is_some()
         });
         for request in wanted {
             // Those who have waited for a table's last owner go before its next.
@@ -224,9 +225,8 @@ impl Duty {
     /// Whether it is about to let go of one of the tables of another request.
     fn is_leaving(&self, other: &TableRequest) -> bool {
         let is_shared = |&(key, _): &(Key, _)| other.tables.iter().any(|it| it.0 == key);
-        // A member's own lock may be passing to its guest, and nobody must get in between.
-        let is_passed_on = self.request.owner.pid == 0
-            && other.owner.pid != 0
+        // A member's own lock may be passing to its guest or back, and nobody must get in between.
+        let is_passed_on = (self.request.owner.pid == 0) != (other.owner.pid == 0)
             && self.request.member == other.member;
         self.release.as_ref().is_some_and(Wait::is_worth_awaiting)
             && !is_passed_on

@@ -80,6 +80,9 @@ pub async fn release_decided(shared: &Shared, held: Option<HeldLocks>, has_commi
 }
 
 async fn release_and_confirm(shared: &Shared, release: LockRelease) {
+    shared.locks.guests.before_release(&release, |host| {
+        drop(shared.locks.ask(|proxy, waiter| proxy.acquire(host, waiter)));
+    });
     shared.locks.with(|proxy| proxy.release(release));
     confirm(shared).await;
 }
