@@ -381,3 +381,30 @@ fn nothing_commits_that_was_sent_behind_a_refused_begin() {
     assert_eq!(raw.query(PAY), "C:INSERT 0 1, Z:I");
     assert_eq!(group.session(1).number("SELECT count(*) FROM payment"), 1);
 }
+
+#[test]
+fn a_transaction_that_only_reads_can_be_serializable() {
+    let group = Group::start(2);
+    group.run("CREATE TABLE payment (pence int)");
+    let (session, count) = (group.session(1), "SELECT count(*) FROM payment");
+    for begin in [
+        "BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY",
+        "BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY, DEFERRABLE",
+        "BEGIN READ ONLY; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+        "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY; SELECT; COMMIT AND CHAIN",
+    ] {
+        let start = || begin.split("; ").for_each(|statement| _ = session.run(statement));
+        start();
+        let before = session.number(count);
+        group.session(2).run("INSERT INTO payment VALUES (1)");
+        assert_eq!(session.number(count), before, "{begin}");
+        assert_eq!(session.value("SHOW transaction_isolation"), "serializable", "{begin}");
+        session.fails("INSERT INTO payment VALUES (2)", "25006");
+        session.run("ROLLBACK");
+
+        start();
+        session.fails("SET TRANSACTION READ WRITE; INSERT INTO payment VALUES (2)", "0A000");
+        session.run("ROLLBACK");
+        assert_eq!(session.value("SHOW transaction_isolation"), "read committed");
+    }
+}

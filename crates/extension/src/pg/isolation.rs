@@ -7,6 +7,9 @@
 //! | `interlock.optimistic` | One | Takes no lock | Gets `40001`, perhaps at `COMMIT` |
 //! | `interlock.locking` | As its level says | Locks | At READ COMMITTED waits, and commits too |
 //!
+//! A transaction that only reads may ask for SERIALIZABLE, and gets one snapshot. That level orders only those
+//! who have it, and none of them writes.
+//!
 //! All ways to choose a level, from `BEGIN` to a startup packet, end in one of two settings. So
 //! the rules sit in their hooks, which may change a value or turn it down.
 
@@ -18,11 +21,13 @@ use pgrx::pg_sys::{self, GucSource};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_guard};
 
 use crate::pg::backend::Local;
-use crate::pg::error::fail;
+use crate::pg::error::{fail, refuse};
 use crate::pg::settings::{builtin, is_client, reject};
+use crate::pg::tree;
 
 const SNAPSHOT_ISOLATION: c_int = pg_sys::XACT_REPEATABLE_READ as c_int;
 const READ_COMMITTED: c_int = pg_sys::XACT_READ_COMMITTED as c_int;
+const SERIALIZABLE: c_int = pg_sys::XACT_SERIALIZABLE as c_int;
 
 /// The value of `default_transaction_isolation` while nobody has named a level.
 const UNNAMED: c_int = -1;
@@ -69,6 +74,9 @@ static CURRENT: Local<*mut pg_sys::config_enum> = Local::new(std::ptr::null_mut(
 /// The level that the running transaction has named, or that it had when the default changed.
 static ASKED: Local<Option<c_int>> = Local::new(None);
 
+/// Whether the running statement, which sets a transaction's modes, has READ ONLY among them.
+static SAYS_READ_ONLY: Local<bool> = Local::new(false);
+
 /// The level that `AND CHAIN` passes on, which counts as named.
 #[derive(Clone, Copy)]
 struct Chain {
@@ -106,6 +114,7 @@ pub fn enforce() {
         default.check_hook = Some(check_default);
         default.show_hook = Some(show_default);
         current.assign_hook = Some(assign_current);
+        current.show_hook = Some(show_current);
         CURRENT.set(current);
         CHECK_TIMING.set(current.check_hook.replace(check_current));
         for setting in [&mut *default, current] {
@@ -182,6 +191,7 @@ fn granted_if(asked: c_int, is_optimistic: bool) -> c_int {
         _ if !is_client() => SNAPSHOT_ISOLATION,
         UNNAMED if is_optimistic => SNAPSHOT_ISOLATION,
         UNNAMED => READ_COMMITTED,
+        SERIALIZABLE => SNAPSHOT_ISOLATION,
         level => level,
     }
 }
@@ -202,8 +212,33 @@ pub fn begin_session() {
     set_default(OPTIMISTIC.get() && !LOCKING.get());
 }
 
+/// Runs a `BEGIN` or a `SET TRANSACTION` with these modes, of which PostgreSQL sets one at a time.
+pub fn around_modes(modes: *mut pg_sys::List, run: impl FnOnce()) {
+    let says_read_only = tree::all::<pg_sys::DefElem>(modes).any(|mode| {
+        // SAFETY: the grammar gives that mode an integer constant.
+        tree::word(mode.defname) == "transaction_read_only"
+            && unsafe { (*mode.arg.cast::<pg_sys::A_Const>()).val.ival.ival != 0 }
+    });
+    SAYS_READ_ONLY.during(says_read_only, run);
+}
+
+/// Whether this transaction has asked for SERIALIZABLE.
+pub fn is_serializable() -> bool {
+    is_client() && asked() == SERIALIZABLE
+}
+
+/// The level as it was asked for, where that is granted under another name.
+fn named_level() -> c_int {
+    if is_serializable() { SERIALIZABLE } else { level() }
+}
+
 /// Fails a statement for which `interlock.optimistic` was set locally, but too late to take effect.
+/// Likewise in a SERIALIZABLE transaction that has become free to write.
 pub fn before_statement() {
+    // SAFETY: a plain global.
+    if is_serializable() && unsafe { !pg_sys::XactReadOnly } {
+        refuse(NO_SERIALIZABLE.to_string_lossy(), STRONGEST_LEVEL.to_str().expect("it is ASCII"));
+    }
     // SAFETY: the record lives as long as the process, and its stack as long as the transaction.
     let is_local = || unsafe {
         let last = (*builtin(OPTIMISTIC_NAME)).stack.as_ref();
@@ -231,7 +266,7 @@ pub fn around_chain(is_commit: bool, run: impl FnOnce()) {
     // SAFETY: these only read the transaction's state.
     let (has_failed, is_nested) =
         unsafe { (pg_sys::IsAbortedTransactionBlockState(), pg_sys::IsSubTransaction()) };
-    let level = level();
+    let level = named_level();
     run();
     CHAIN.with(|chain| match has_failed && !is_nested {
         // It has ended already, and has forgotten the level that it named.
@@ -244,7 +279,7 @@ pub fn around_chain(is_commit: bool, run: impl FnOnce()) {
 pub fn on_chain_in_procedure(is_done: bool) {
     static LEVEL: Local<c_int> = Local::new(UNNAMED);
     match is_done {
-        false => LEVEL.set(level()),
+        false => LEVEL.set(named_level()),
         true => CHAIN.with(|chain| chain.running = Some(LEVEL.get())),
     }
 }
@@ -279,13 +314,11 @@ unsafe extern "C-unwind" fn check_default(
 }
 
 fn is_allowed(level: c_int, source: GucSource::Type) -> bool {
-    is_own_choice(source)
-        || level != pg_sys::XACT_SERIALIZABLE as c_int
-        || reject(
-            c"cannot use isolation level SERIALIZABLE in a group",
-            c"The strongest level is snapshot isolation. Use SELECT ... FOR UPDATE or a constraint against write skew.",
-        )
+    is_own_choice(source) || level != SERIALIZABLE || reject(NO_SERIALIZABLE, STRONGEST_LEVEL)
 }
+
+const NO_SERIALIZABLE: &CStr = c"cannot use isolation level SERIALIZABLE in a group";
+const STRONGEST_LEVEL: &CStr = c"Unless a transaction is READ ONLY, the strongest level is snapshot isolation. Use SELECT ... FOR UPDATE or a constraint against write skew.";
 
 /// It gives up promise 2, so only the database's owner may choose it.
 #[pg_guard]
@@ -367,6 +400,12 @@ unsafe extern "C-unwind" fn show_default() -> *const c_char {
 }
 
 #[pg_guard]
+unsafe extern "C-unwind" fn show_current() -> *const c_char {
+    // SAFETY: the record lives as long as the process, and the level is one of its values.
+    unsafe { pg_sys::config_enum_lookup_by_value(CURRENT.get(), named_level()) }
+}
+
+#[pg_guard]
 unsafe extern "C-unwind" fn check_current(
     level: *mut c_int,
     extra: *mut *mut c_void,
@@ -375,7 +414,9 @@ unsafe extern "C-unwind" fn check_current(
     // SAFETY: these are the arguments that the hook was called with.
     unsafe {
         let asked = *level;
-        if !is_allowed(asked, source) {
+        let only_reads = SAYS_READ_ONLY.get() || pg_sys::XactReadOnly;
+        let is_named = source == GucSource::PGC_S_SESSION;
+        if !(is_named && only_reads || is_allowed(asked, source)) {
             return false;
         }
         if !is_own_choice(source) {
@@ -385,7 +426,6 @@ unsafe extern "C-unwind" fn check_current(
         if source == GucSource::PGC_S_TEST {
             return true;
         }
-        let is_named = source == GucSource::PGC_S_SESSION;
         let is_in_time = (CHECK_TIMING.get())
             .is_none_or(|check| pg_guard_ffi_boundary(|| check(level, extra, source)));
         if is_named && is_in_time {

@@ -25,7 +25,7 @@ pub struct Statement {
 /// The modes that `COMMIT AND CHAIN` passes on.
 #[derive(Clone, Copy)]
 pub struct Chain {
-    is_repeatable_read: bool,
+    level: &'static str,
     is_read_only: bool,
     is_deferrable: bool,
 }
@@ -35,12 +35,17 @@ impl Chain {
         // SAFETY: plain globals.
         let (is_read_only, is_deferrable) =
             unsafe { (pg_sys::XactReadOnly, pg_sys::XactDeferrable) };
-        Self { is_repeatable_read: !isolation::is_read_committed(), is_read_only, is_deferrable }
+        let level = match (isolation::is_serializable(), isolation::is_read_committed()) {
+            (true, _) => "SERIALIZABLE",
+            (false, true) => "READ COMMITTED",
+            (false, false) => "REPEATABLE READ",
+        };
+        Self { level, is_read_only, is_deferrable }
     }
 
     /// The statement that begins the next transaction.
     pub fn begin(self) -> String {
-        let level = if self.is_repeatable_read { "REPEATABLE READ" } else { "READ COMMITTED" };
+        let level = self.level;
         let access = if self.is_read_only { "ONLY" } else { "WRITE" };
         let not = if self.is_deferrable { "" } else { "NOT " };
         format!("BEGIN ISOLATION LEVEL {level}, READ {access}, {not}DEFERRABLE")
