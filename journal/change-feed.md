@@ -60,6 +60,30 @@ At first any member freed a slot after 2 s of silence. Reading the faults of `ve
 - *Our own tables are no business of publications.* Those that a migration adds have ordinary OIDs. `FOR ALL TABLES` would have listed them, and forbidden the member's own deletes.
 - An update that changes nothing is in no write set, and so not in the feed. The comparison with PostgreSQL found that, and the manual says it.
 
+## Histories
+
+The guess that net effects would do was wrong three times over: for outboxes, for publications that leave out an action, and for subscribers whose keys differ from ours.
+Patches for each (filter a split update by its first action; order deletes across partitions) would have left the outbox, and a subscriber's own columns and triggers. So a write set now says what happened.
+
+- **Apply the history, in place of net effects.** It needs no second copy, but every argument about appliers rests on a row coming once. Not built.
+- **Always send it.** No race with a new slot, but a group without one would pay, and a transaction that fits `write_set_max` today might not. Not built.
+- **Send it while there is a slot.** Chosen. A write set that was encoded just before the first slot is the hard case. Recording its net effects would lose an event now and then,
+  so it loses to the slot instead, by a claim.
+- **Take the order from the capture's trigger.** A user's `AFTER` trigger that sorts first has its own writes reported before the write that fired it, and large transactions sort their events.
+  The heap's wrappers see the true order.
+- **Have the origin make the text.** It would be made once and not on each member, but under the client's settings. Not built.
+
+Histories were first built as a format 11, beside the recording of net effects, and kept writes out of lanes. They were folded into format 10 before its release.
+So appliers no longer record the rows that they write, and the search for colliding unique values is gone. A lane encodes its log with the same writer as a backend.
+
+The figures below are from before histories. Their cost has not been measured.
+
+### A replay that failed once
+
+In one round of `interlock fuzz --seed 1` on a group with a slot, the member that had been killed failed a schema change as it caught up: the digest of a default partition was not the origin's.
+The two others had passed it. By its position it was probably `ADD c658 int NOT NULL DEFAULT f(7)`, where `f` is volatile, swallows the error of an insert, and returns its argument.
+The group was not kept, so it is unknown whether the rows differed, and whether histories had any part. Twenty-three further rounds with a slot passed, and twenty-one without one. Thirty-one of those replayed the same statements.
+
 ## Checks
 
 Besides the tests and `interlock verify`, six rounds of `interlock fuzz` ran with two slots, for up to 70 s each. Every member that was up at the end gave the same feed, of 5,000 to 77,000 messages.

@@ -48,12 +48,12 @@ Entries of this journal that came with `13201e79` describe its builds, with thos
 
 ## Parked after the merge
 
-Both were finished too late for two whole runs. Each is kept in the history as one commit.
+Two pieces were finished too late for two whole runs, and were kept in the history as one commit each. Both have been brought back since.
 
-| Work | Brings it back | Before it is merged |
+| Work | Kept as | What became of it |
 |---|---|---|
-| `move-in` also compares expressions, privileges, sequences' options, the isolation level and timeouts | `git cherry-pick 928934d926940a96ea9f6a35c1c5d9d2014dfc59` | Its tests passed 30 times. No whole run has had it. |
-| The feed sends every write of a commit in its order, with an LSN for each row; Debezium's default statements; `SERIALIZABLE READ ONLY` | `git cherry-pick fe6d510e080a10d915571d52323deee2899635d6` | It begins format 11, so make format 10 final and store a group of it, or fold it into format 10. One run of the fuzzer stopped a member on a table's digest, which is unexplained: see that commit's `change-feed.md`. It replaces a test that a replication connection changes no data, which needs a second reader. Its cost is not measured. |
+| `move-in` also compares expressions, privileges, sequences' options, the isolation level and timeouts | `928934d9` | It is in, unchanged. |
+| The feed sends every write of a commit in its order, with an LSN for each row; Debezium's default statements; `SERIALIZABLE READ ONLY` | `fe6d510e` | It is in, [folded into format 10](change-feed.md#histories), and serves lanes too. The [member that once stopped](change-feed.md#a-replay-that-failed-once) on a digest is still unexplained. |
 
 ## Not done at the merge
 

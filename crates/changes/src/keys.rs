@@ -17,6 +17,10 @@ pub(crate) const DDL: Key = Key::from_hash(0xc2b2_ae3d_27d4_eb4e);
 /// The scope of advisory locks. A write set claims each that its transaction held, and shares this.
 pub const ADVISORY: Key = Key::from_hash(0x85eb_ca77_c2b2_ae60);
 
+/// Shared by a write set that has rows without their history, since it knew of no slot; exclusive for the step
+/// of a new slot after which no such write set may commit.
+pub const UNTOLD: Key = Key::from_hash(0x1656_67b1_9e37_79fa);
+
 /// Shared by every writer of a table or sequence; exclusive for a change to its definition.
 pub fn table(schema: &str, name: &str) -> Key {
     within(within(Key::from_hash(0), schema.as_bytes()), name.as_bytes())

@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 pub mod footprint;
+pub mod history;
 pub mod keys;
 pub mod net;
 pub mod overlap;
@@ -50,9 +51,9 @@ pub enum Change<'a> {
     Upgrade(&'a str),
     /// The replication slot of this name is now so, or gone.
     Slot(&'a str, Option<slot::Slot>),
-    /// Begins or ends a stretch in which a schema change empties tables and puts their rows back.
-    /// The change feed leaves that out.
-    Reloading(bool),
+    /// What the change feed records, in place of the net effects.
+    #[serde(borrow)]
+    History(history::History<'a>),
 }
 
 /// An order to end a role's sessions on every member.
@@ -106,6 +107,7 @@ mod format_tests {
         interlock_golden::stored::<Change>("change");
         interlock_golden::stored::<Row>("row");
         interlock_golden::stored::<Field>("field");
+        interlock_golden::stored::<history::Step>("history-step");
 
         let table = keys::table("public", "seat");
         let keys = [
@@ -128,6 +130,7 @@ mod format_tests {
             ("ADVISORY", keys::ADVISORY),
             ("ROLES", keys::ROLES),
             ("ROLE_ORDER", keys::ROLE_ORDER),
+            ("UNTOLD", keys::UNTOLD),
         ];
         interlock_golden::values("keys", keys.map(|(name, key)| (name, key.bits().to_be_bytes())));
     }

@@ -38,7 +38,7 @@ impl Summary {
                 Ok(Change::Schema(_)) => "schema change",
                 Ok(Change::Sequence(_) | Change::LockedSequence(_)) => "sequence change",
                 Ok(Change::Notify(_)) => "notification",
-                Ok(Change::NotifiedBy(_) | Change::Reloading(_)) => continue,
+                Ok(Change::NotifiedBy(_) | Change::History(_)) => continue,
                 Ok(Change::Terminate(_)) => "termination",
                 _ => "other change",
             };

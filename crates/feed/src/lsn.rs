@@ -23,9 +23,10 @@ impl Lsn {
         Self(Self::end_of(position).0 - 1)
     }
 
-    /// The address of a commit's change with this number, from 0. The last ones of a large commit share one.
-    pub fn change_of(position: Position, number: u64) -> Self {
-        let first = Self::end_of(Position(position.0 - 1)).0 + 1;
+    /// The address of a commit's change with this number, from 0. A large commit also has those of the
+    /// `spare` positions before it.
+    pub fn change_of(position: Position, spare: u32, number: u64) -> Self {
+        let first = Self::end_of(Position(position.0 - 1 - u64::from(spare))).0 + 1;
         Self((first + number).min(Self::commit_of(position).0 - 1))
     }
 
@@ -49,15 +50,23 @@ impl fmt::Display for Lsn {
 
 #[cfg(test)]
 mod tests {
+    use interlock_changes::history::{CHANGES_PER_POSITION, spare_positions_for};
     use proptest::prelude::*;
 
     use super::*;
 
     proptest! {
         #[test]
+        fn the_last_change_of_any_commit_has_an_address_of_its_own(full in 1..9u64, more in 0..3u64) {
+            let count = full * CHANGES_PER_POSITION - 1 + more;
+            let address = |number| Lsn::change_of(Position(99), spare_positions_for(count), number);
+            prop_assert!(address(count - 2) < address(count - 1));
+        }
+
+        #[test]
         fn only_the_end_of_a_commit_confirms_it(at in 1..1u64 << 47, number in 0..1u64 << 20) {
             let (position, before) = (Position(at), Position(at - 1));
-            let change = Lsn::change_of(position, number);
+            let change = Lsn::change_of(position, 0, number);
             prop_assert!(Lsn::end_of(before) < change && change < Lsn::commit_of(position));
             prop_assert_eq!(Lsn::commit_of(position).position(), before);
             prop_assert_eq!(Lsn::end_of(position).position(), position);

@@ -7,7 +7,7 @@ use interlock_changes::stream;
 use interlock_writeset::{Position, codec};
 use rustc_hash::FxHashMap;
 
-use crate::plugins::{self, Options, Output, Plugin, Transaction};
+use crate::plugins::{self, Options, Output, Plugin, Transaction, Truncation};
 use crate::record::{Batch, Record, Value};
 use crate::table::{Table, TypeNames};
 use crate::{Error, Result};
@@ -96,6 +96,13 @@ impl Reader {
         match step {
             Step::Begin(transaction) => {
                 *out.transaction = transaction;
+                if let Some(first @ &mut Step::Piece(id, number)) = self.steps.front_mut() {
+                    let records = out.database.piece(id, number);
+                    if let Some(Ok(Record::SparePositions(count))) = stream::read(&records).next() {
+                        out.transaction.spare_positions = count;
+                    }
+                    *first = Step::Records(records);
+                }
                 self.plugin.begin(&mut out);
             }
             Step::Piece(id, number) => {
@@ -158,10 +165,11 @@ fn write_records(
     for record in stream::read(records) {
         match record? {
             Record::Row(row) => plugin.row(&tables[row.table as usize], row, out)?,
-            Record::Truncate(numbers) => {
-                let emptied: Vec<_> = numbers.iter().map(|&it| &tables[it as usize]).collect();
-                plugin.truncate(&emptied, out)?;
+            Record::Truncation { tables: numbers, cascades, restarts_identity } => {
+                let tables = numbers.iter().map(|&it| &tables[it as usize]).collect();
+                plugin.truncate(&Truncation { tables, cascades, restarts_identity }, out)?;
             }
+            Record::SparePositions(_) => continue,
             Record::Unreadable(why) => {
                 let end = out.transaction.end();
                 let message = format!("cannot send the transaction that ends at {end}: {why}");

@@ -33,9 +33,15 @@ pub struct Commit<'a> {
 pub enum Record<'a> {
     #[serde(borrow)]
     Row(Row<'a>),
-    Truncate(Vec<u32>),
     /// Stands for a row whose values could not be turned into text, and says why.
     Unreadable(&'a str),
+    Truncation {
+        tables: Vec<u32>,
+        cascades: bool,
+        restarts_identity: bool,
+    },
+    /// The commit also has the addresses of this many positions before its own. It comes first, in a piece.
+    SparePositions(u32),
 }
 
 /// A change to one row. Each list has a value for every column that is not dropped.

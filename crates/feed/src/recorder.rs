@@ -7,7 +7,7 @@ use interlock_changes::stream;
 use interlock_writeset::{Position, codec};
 use rustc_hash::FxBuildHasher;
 
-use crate::record::{Action, Batch, Commit, Encoded, Record};
+use crate::record::{Batch, Commit, Encoded, Record};
 
 /// A commit's records are stored apart from their batch whenever they have reached this size.
 const PIECE_BYTES_MIN: usize = 128 << 10;
@@ -17,9 +17,8 @@ pub struct Recorder {
     tables: IndexSet<Vec<u8>, FxBuildHasher>,
     commits: Vec<(Position, Records)>,
     current: Records,
-    /// They follow the other changes to their table, which may free the keys that they take.
-    inserts: Records,
     pieces: Pieces,
+    spare_positions: Option<u32>,
 }
 
 #[derive(Default)]
@@ -54,26 +53,25 @@ impl Recorder {
     }
 
     pub fn push(&mut self, record: &Record) {
-        let is_insert = matches!(record, Record::Row(row) if row.action == Action::Insert);
-        let records = if is_insert { &mut self.inserts } else { &mut self.current };
-        stream::write(record, &mut records.rest);
-        self.pieces.cut(records, PIECE_BYTES_MIN);
+        stream::write(record, &mut self.current.rest);
+        self.pieces.cut(&mut self.current, PIECE_BYTES_MIN);
     }
 
-    /// Ends the changes to one table.
-    pub fn end_table(&mut self) {
-        if !self.inserts.pieces.is_empty() {
-            self.pieces.cut(&mut self.current, 1);
-            self.current.pieces.append(&mut self.inserts.pieces);
-        }
-        self.current.rest.append(&mut self.inserts.rest);
-        self.pieces.cut(&mut self.current, PIECE_BYTES_MIN);
+    /// The present commit has the addresses of this many positions before its own.
+    pub fn set_spare_positions(&mut self, count: u32) {
+        self.spare_positions = Some(count);
     }
 
     /// Gives the records since the last call their position. Commits may come in any order.
     pub fn end_commit(&mut self, position: Position) {
-        self.end_table();
+        let spare_positions = self.spare_positions.take();
         if !(self.current.pieces.is_empty() && self.current.rest.is_empty()) {
+            if let Some(count) = spare_positions {
+                let mut first = Records::default();
+                stream::write(&Record::SparePositions(count), &mut first.rest);
+                self.pieces.cut(&mut first, 1);
+                self.current.pieces.splice(..0, first.pieces);
+            }
             self.commits.push((position, take(&mut self.current)));
         }
     }
@@ -109,33 +107,26 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::record::{Row, Value};
+    use crate::record::{Action, Row, Value};
 
-    /// Whether each row of each table of a commit is an insert, and how large.
-    fn commit() -> impl Strategy<Value = Vec<Vec<(bool, usize)>>> {
-        let row = (any::<bool>(), prop_oneof![0..9usize, Just(PIECE_BYTES_MIN / 2)]);
-        prop::collection::vec(prop::collection::vec(row, 1..6), 1..4)
+    /// How large each row of a commit is.
+    fn commit() -> impl Strategy<Value = Vec<usize>> {
+        prop::collection::vec(prop_oneof![0..9usize, Just(PIECE_BYTES_MIN / 2)], 1..16)
     }
 
     proptest! {
         #[test]
-        fn commits_come_back_in_order_with_each_tables_inserts_last(
+        fn commits_and_their_rows_come_back_in_order(
             commits in prop::collection::vec(commit(), 1..4),
         ) {
             let (mut recorder, mut expected) = (Recorder::default(), Vec::new());
             let (filler, mut numbers) = ("x".repeat(PIECE_BYTES_MIN), 0..);
-            for (at, tables) in commits.iter().enumerate().rev() {
+            for (at, rows) in commits.iter().enumerate().rev() {
                 let mut order = Vec::new();
-                for rows in tables {
-                    let mut rows: Vec<_> = rows.iter().zip(&mut numbers).collect();
-                    for &(&(is_insert, bytes), table) in &rows {
-                        let action = if is_insert { Action::Insert } else { Action::Update };
-                        let new = Some(vec![Value::Text(&filler[..bytes])]);
-                        recorder.push(&Record::Row(Row { table, action, old: None, new }));
-                    }
-                    recorder.end_table();
-                    rows.sort_by_key(|((is_insert, _), _)| *is_insert);
-                    order.extend(rows.iter().map(|it| it.1));
+                for (&bytes, table) in rows.iter().zip(&mut numbers) {
+                    let (action, new) = (Action::Insert, Some(vec![Value::Text(&filler[..bytes])]));
+                    recorder.push(&Record::Row(Row { table, action, old: None, new }));
+                    order.push(table);
                 }
                 recorder.end_commit(Position(at as u64));
                 expected.insert(0, order);

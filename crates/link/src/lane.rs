@@ -135,7 +135,7 @@ pub struct Done<'a> {
     pub sequences: Option<&'a [u8]>,
 }
 
-/// All that a write set holds about one table or sequence.
+/// All that a write set holds about one table or sequence. That of relation 0 is for the change feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part<'a> {
     pub relation: u32,

@@ -84,9 +84,6 @@ pub fn parse_gaps(text: &str) -> Vec<std::ops::RangeInclusive<u64>> {
 /// In a backend's startup packet: the OID, as an `i32`, of the role that its user name must mean.
 pub const LOGIN_ROLE_SETTING: &str = "interlock.login_role";
 
-/// The setting by which the gateway marks the backend that runs a replication connection's SQL.
-pub const REPLICATION_SETTING: &std::ffi::CStr = c"interlock.replication_connection";
-
 /// A transaction that writes this many rows is a batch, and gets a fence if it loses.
 pub const BATCH_ROWS_MIN: usize = 64;
 

@@ -125,6 +125,7 @@ impl StateMachine {
             let caller = Caller { incarnation: proposal.incarnation, ticket };
             // No snapshot is the worse for missing a pulse, and no database.
             let is_pulse = command == Command::Pulse;
+            let before = self.certifier.position();
             let mut effect = self.decide(proposal.member, caller, command, bytes, objection)?;
             if self.raised_to > FORMAT_NEWEST {
                 break;
@@ -141,7 +142,11 @@ impl StateMachine {
                 }
                 work.digest = self.digest;
             }
-            each(Step { position, caller, member: proposal.member, proposed_at, effect });
+            let member = proposal.member;
+            let step = |position, effect| Step { position, caller, member, proposed_at, effect };
+            // A job's commit may have left spare positions.
+            (before.0 + 1..position.0).for_each(|it| each(step(Position(it), Effect::default())));
+            each(step(position, effect));
         }
         Ok(())
     }

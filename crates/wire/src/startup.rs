@@ -78,11 +78,11 @@ impl Startup {
         Self { minor: 0, pairs: strings.flat_map(|string| string.bytes().chain([0])).collect() }
     }
 
-    /// A packet for version 3.0 with the same settings, but for `old`, and then a new one.
+    /// A packet for version 3.0 with the same settings, but for this one.
     #[must_use]
-    pub fn replacing(&self, old: &[u8], new: (&[u8], &[u8])) -> Self {
-        let kept = self.pairs().filter(|it| it.0 != old && !it.0.starts_with(EXTENSION_PREFIX));
-        let pairs = kept.chain([new]).flat_map(|it| [it.0, b"\0", it.1, b"\0"].concat());
+    pub fn without(&self, name: &[u8]) -> Self {
+        let kept = self.pairs().filter(|it| it.0 != name && !it.0.starts_with(EXTENSION_PREFIX));
+        let pairs = kept.flat_map(|it| [it.0, b"\0", it.1, b"\0"].concat());
         Self { minor: 0, pairs: pairs.collect() }
     }
 

@@ -60,6 +60,12 @@ const CHANGES: &[&str] = &[
     "UPDATE trip SET day = 11 WHERE day = 1",
     "TRUNCATE early",
     "TRUNCATE trip",
+    "INSERT INTO trip VALUES (12, 'c'); UPDATE trip SET day = 2; UPDATE trip SET note = note",
+    "TRUNCATE late, early RESTART IDENTITY CASCADE",
+    "INSERT INTO whole VALUES (4, 'x_'); INSERT INTO coded VALUES (4, 4); DELETE FROM whole WHERE a = 4; DELETE FROM coded",
+    "INSERT INTO coded VALUES (1, 1, repeat('y', 3000)), (2, 2, ''); UPDATE coded SET code = 3 WHERE id = 1;
+     UPDATE coded SET code = 1 WHERE id = 2; UPDATE coded SET code = 2 WHERE id = 1",
+    "BEGIN; INSERT INTO keyless VALUES (1); SAVEPOINT s; INSERT INTO keyless VALUES (2); ROLLBACK TO s; DELETE FROM keyless; COMMIT",
     "INSERT INTO coded VALUES (5, 5); TRUNCATE whole, coded; INSERT INTO coded VALUES (6, 6)",
     "INSERT INTO coded VALUES (7, 7); ALTER TABLE coded ADD more int DEFAULT 3, DROP big; UPDATE coded SET id = 8 WHERE id = 6",
     "ALTER TYPE mood RENAME VALUE 'calm' TO 'quiet'; INSERT INTO kinds (id, m) VALUES (9, 'quiet')",

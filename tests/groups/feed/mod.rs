@@ -2,9 +2,11 @@
 
 mod failover;
 mod formats;
+mod histories;
 mod manual;
 mod moving_in;
 mod protocol;
+mod random;
 mod slots;
 mod subscriptions;
 

@@ -37,22 +37,75 @@ fn only_roles_with_replication_read_the_feed() {
 }
 
 #[test]
-fn a_replication_connection_changes_no_data() {
+fn a_replication_connection_changes_data_only_through_the_group() {
     let group = Group::start(2);
     group.run(&format!("{BOOKING}; CREATE SEQUENCE ticket"));
     let Consumer(mut raw) = Consumer::connect(&group, 1);
-    for write in [
-        "INSERT INTO booking VALUES (1)",
-        "DROP TABLE booking",
-        "COPY booking FROM STDIN",
-        "SELECT setval('ticket', 7)",
-    ] {
-        assert!(raw.query(write).contains("E:"), "{write}");
-    }
+    assert_eq!(raw.query("INSERT INTO booking VALUES (1)"), "C:INSERT 0 1, Z:I");
+    assert!(!raw.query("SELECT setval('ticket', 7)").contains("E:"));
+    assert_eq!(raw.query("COPY booking FROM STDIN"), "E:57014, Z:I");
     let as_applier = [REPLICATION, ("options", "-c interlock.applier=on")];
     assert!(Raw::try_connect(&group.superuser_url(1), &as_applier).is_err());
-    assert_eq!(raw.query("SELECT count(*) FROM booking"), "T:count, D:0, C:SELECT 1, Z:I");
+    assert_eq!(group.superuser(2).value("SELECT id, nextval('ticket') > 7 FROM booking"), "1|t");
+
+    group.superuser(1).run("CREATE ROLE loader REPLICATION LOGIN PASSWORD 'secret'");
+    let mut loader =
+        Raw::try_connect(&group.url_as(1, "loader", "secret"), &[REPLICATION]).unwrap();
+    for write in
+        ["INSERT INTO booking VALUES (2)", "DROP TABLE booking", "SELECT setval('ticket', 1)"]
+    {
+        assert!(loader.query(write).contains("E:42501"), "{write}");
+    }
+    assert_eq!(raw.query("DROP TABLE booking"), "C:DROP TABLE, Z:I");
+    group.superuser(2).fails("TABLE booking", "42P01");
     group.assert_identical();
+}
+
+/// These are Debezium's, with its default settings.
+#[test]
+fn a_consumer_makes_its_publication_and_advances_its_slot_on_its_replication_connection() {
+    let group = Group::start(2);
+    let root = group.superuser(2);
+    root.run(&format!("{BOOKING}; CREATE ROLE loader SUPERUSER LOGIN PASSWORD 'secret'"));
+    let mut raw = Raw::try_connect(&group.url_as(1, "loader", "secret"), &[REPLICATION]).unwrap();
+    for sql in [
+        "BEGIN",
+        "SELECT pg_is_in_recovery()",
+        "SELECT puballtables FROM pg_publication WHERE pubname = 'dbz_publication'",
+        "SET statement_timeout = 90000",
+        "CREATE PUBLICATION dbz_publication FOR ALL TABLES",
+        "COMMIT",
+        "CREATE_REPLICATION_SLOT \"debezium\" LOGICAL pgoutput",
+        "INSERT INTO booking VALUES (1)",
+        "SELECT pg_replication_slot_advance('debezium', pg_current_wal_lsn())",
+    ] {
+        let replies = raw.query(sql);
+        assert!(!replies.contains("E:"), "{sql}: {replies}");
+    }
+    assert_eq!(root.value("SELECT tablename FROM pg_publication_tables"), "booking");
+    wait_for_slot(&root, "confirmed_flush_lsn = pg_current_wal_lsn()");
+}
+
+#[test]
+fn a_replication_connection_counts_once_against_its_roles_limit() {
+    let group = Group::start(1);
+    group
+        .superuser(1)
+        .run("CREATE ROLE loader REPLICATION LOGIN PASSWORD 'secret' CONNECTION LIMIT 1");
+    let mut raw = Raw::try_connect(&group.url_as(1, "loader", "secret"), &[REPLICATION]).unwrap();
+    assert_eq!(raw.query("SELECT 1 AS one"), "T:one, D:1, C:SELECT 1, Z:I");
+}
+
+#[test]
+fn a_copy_stays_at_the_snapshot_of_its_slot() {
+    let group = Group::start(2);
+    group.run(&format!("{BOOKING}; INSERT INTO booking VALUES (1)"));
+    let Consumer(mut raw) = Consumer::connect(&group, 1);
+    raw.query("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    raw.query("CREATE_REPLICATION_SLOT warehouse LOGICAL test_decoding (SNAPSHOT 'use')");
+    group.run("INSERT INTO booking VALUES (2)");
+    raw.query("LOCK booking IN ACCESS SHARE MODE");
+    assert_eq!(raw.query("SELECT count(*) FROM booking"), "T:count, D:1, C:SELECT 1, Z:T");
 }
 
 #[test]
@@ -77,6 +130,10 @@ fn a_command_that_fails_leaves_the_connection_and_the_slot_usable() {
         (
             "START_REPLICATION SLOT copy LOGICAL 0/0 (proto_version '1', publication_names 'p')",
             "42704",
+        ),
+        (
+            "START_REPLICATION SLOT copy LOGICAL 0/0 (proto_version '1', publication_names 'p', binary 'perhaps')",
+            "22023",
         ),
     ] {
         assert_eq!(consumer.0.query(command), format!("E:{code}, Z:I"), "{command}");

@@ -15,7 +15,7 @@ mod first_writer;
 mod gone_holders;
 mod hermitage;
 mod hot_rows;
-mod lane;
+pub mod lane;
 mod lane_answers;
 mod lane_backend;
 mod lane_bypasses;

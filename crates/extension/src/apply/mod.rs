@@ -21,6 +21,7 @@ use crate::pg::catalog;
 use crate::pg::settings::require_applier;
 use crate::tuning::wal_writer;
 use crate::{feed, schema, sequences, session, sql_function};
+use interlock_changes::history::History;
 use interlock_changes::schema::Name;
 use interlock_changes::{Change, Row, Rows, stream};
 use interlock_link::{Attempt, Batch, Changes, Fragment, Phase};
@@ -203,13 +204,22 @@ impl<'a> Applier<'a> {
                 Change::NotifiedBy(pid) => session::notify::apply_sender(pid),
                 Change::Upgrade(script) => upgrade::run(script),
                 Change::Slot(name, slot) => feed::slot_table::apply(name, slot.as_ref()),
-                Change::Reloading(is_on) => {
-                    self.prepare_for_schema_change();
-                    feed::record::set_reloading(is_on);
-                }
+                Change::History(history) => self.record_history(history),
                 Change::Void(commit) => voided::record(&commit),
                 Change::ConfirmVoid { at, commits } => voided::confirm(at, commits),
             }
+        }
+    }
+
+    fn record_history(&mut self, history: History<'a>) {
+        if let History::Writes { schema, table, steps } = history
+            && feed::record::is_on()
+        {
+            let (target, _, memory) =
+                self.target(Rows { schema, table, continues: false, rows: &[] });
+            target.record(steps, memory);
+        } else {
+            feed::record::note_history(&history);
         }
     }
 
@@ -217,9 +227,7 @@ impl<'a> Applier<'a> {
         let (is_job, prefetches) = (self.is_job, self.windows_after == Some(0));
         let may_prefetch = self.attempt != Attempt::Retry;
         self.windows_after = self.windows_after.map(|changes| changes.saturating_sub(1));
-        feed::record::before_rows(rows.continues);
         let (target, snapshot, memory) = self.target(rows);
-        target.recorder.iter_mut().for_each(|it| it.before_rows(rows, is_job));
         target.is_bulk = is_job || is_bulk(rows);
         target.prefetches = prefetches || target.is_bulk && may_prefetch;
         // SAFETY: the snapshot is a copy, and is kept until the finders are closed.
@@ -229,7 +237,8 @@ impl<'a> Applier<'a> {
     /// Stops at the first change that is neither to rows nor to a sequence, as tables may be different after it.
     fn prefetch(&mut self, batch: &Batch<'a>, walk: Walk) {
         let changes = batch.write_sets.iter().flat_map(|(it, _)| Change::read_all(it.0));
-        let changes = changes.filter(|change| !matches!(change, Ok(Change::Sequence(_))));
+        let changes = changes
+            .filter(|change| !matches!(change, Ok(Change::Sequence(_) | Change::History(_))));
         let tables = changes.map_while(|change| match change {
             Ok(Change::Rows(rows)) => Some(rows),
             _ => None,

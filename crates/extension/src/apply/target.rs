@@ -50,8 +50,8 @@ pub struct Target {
     pub is_bulk: bool,
     /// Room for the rows of one such run.
     run_tuples: Vec<Tuple>,
-    /// Set while the change feed needs its rows.
-    pub recorder: Option<RowRecorder>,
+    /// Set once the change feed has needed its rows.
+    recorder: Option<RowRecorder>,
 }
 
 impl Target {
@@ -84,8 +84,17 @@ impl Target {
                 prefetches: false,
                 is_bulk: false,
                 run_tuples: Vec::new(),
-                recorder: RowRecorder::open(relation, is_wary),
+                recorder: None,
             }
+        }
+    }
+
+    /// Records steps of a history for the change feed.
+    pub fn record(&mut self, steps: &[u8], memory: &Scratch) {
+        let open = || RowRecorder::open(self.table.oid, self.is_wary);
+        let recorder = self.recorder.get_or_insert_with(open);
+        for step in stream::read(steps) {
+            memory.run(|| recorder.record_step(&self.table, well_formed(step)));
         }
     }
 
@@ -223,7 +232,6 @@ impl Target {
             {
                 std::mem::swap(&mut self.tuple, tuple);
                 self.add_entries(tid, None, &[]);
-                self.recorder.iter_mut().for_each(|it| it.inserted(&self.tuple));
             }
         });
         self.run_tuples = tuples;
@@ -251,7 +259,6 @@ impl Target {
                     self.add_entries((*new).t_self, None, entries);
                 }
                 (Row::Update { changed, .. }, Some((tid, version))) => {
-                    self.recorder.iter_mut().for_each(|it| it.before_update(&self.tuple));
                     self.changed.clear();
                     for (column, bytes) in fields(changed) {
                         self.tuple.set(column, table.read_value(column, bytes));
@@ -279,7 +286,6 @@ impl Target {
                     "a row with an identity comes with its place, and entries never come here"
                 ),
             }
-            self.recorder.iter_mut().for_each(|it| it.written(row, &self.tuple, &self.changed));
             if let Some((_, version)) = old {
                 version.release();
                 self.note_removal(row);
@@ -358,17 +364,6 @@ impl Target {
         let (relation, info) = self.indexes.open(&self.table, at);
         // SAFETY: the entry was made for this index, from the version at `tid`.
         unsafe {
-            if let Some(recorder) =
-                self.recorder.as_mut().filter(|_| !is_unchanged && index.is_valid)
-            {
-                let table = (&*self.table, self.relation);
-                recorder.collisions.check(
-                    table,
-                    relation,
-                    &entry,
-                    crate::data::keys::scan::scan_keys,
-                );
-            }
             let values = (&mut entry.datums[..], &mut entry.nulls[..]);
             compat::insert_entry(self.relation, (relation, info), values, tid, is_unchanged);
             let is_single = index.can_find && index.is_unique && index.is_immediate;

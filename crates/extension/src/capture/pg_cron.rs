@@ -91,6 +91,7 @@ unsafe extern "C-unwind" fn unschedule(call: FunctionCallInfo) -> Datum {
             }
             for place in deleted {
                 let write = Write { old: Some(place), new: None };
+                transaction::order::note(jobs.0.oid, write);
                 transaction::note(Event::new(jobs.0.oid, Action::Wrote(write)));
             }
             result

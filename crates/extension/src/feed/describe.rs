@@ -41,14 +41,3 @@ pub fn type_names(oid: Oid, modifier: i32) -> TypeNames {
         }
     })
 }
-
-/// The partitioned tables that have no partition but these.
-pub fn covered_by(partitions: &[Oid]) -> Vec<Oid> {
-    let sql = c"
-        SELECT DISTINCT relid::oid FROM unnest($1) leaf, pg_partition_ancestors(leaf) WHERE relid <> leaf";
-    let is_covered = |&ancestor: &Oid| {
-        let leaves = catalog::replicated(catalog::family(ancestor));
-        leaves.iter().all(|it| partitions.contains(&it.0.oid))
-    };
-    catalog::query_oids(sql, partitions).into_iter().filter(is_covered).collect()
-}

@@ -11,7 +11,10 @@ WITH line AS (
         'actions', array_remove(ARRAY[
             CASE WHEN pubinsert THEN 'Insert' END, CASE WHEN pubupdate THEN 'Update' END,
             CASE WHEN pubdelete THEN 'Delete' END, CASE WHEN pubtruncate THEN 'Truncate' END], NULL),
-        'columns', prattrs::int2[],
+        -- A generated column is sent only if it is listed, which PostgreSQL allows from 18 on.
+        'columns', coalesce(prattrs::int2[], CASE to_json(p)->>'pubgencols' WHEN 's' THEN ARRAY(
+            SELECT attnum FROM pg_attribute
+            WHERE attrelid = target.oid AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v') END),
         -- A filter may use only built-in types, collations and functions, so it outlives its table.
         'filter', CASE WHEN prqual IS NOT NULL AND NOT target.relnamespace = ANY (schemas) THEN (
             SELECT format('SELECT (%s) IS TRUE FROM (SELECT %s) _', pg_get_expr(prqual, prrelid), string_agg(

@@ -5,11 +5,11 @@ use std::ffi::c_char;
 use interlock_changes::slot::{Holder, Stage};
 use interlock_changes::stream;
 use interlock_feed::{Lsn, Message, Options, Reader};
-use interlock_link::{Ask, ClientPid, REPLICATION_SETTING};
+use interlock_link::{Ask, ClientPid};
 use interlock_writeset::Position;
 use pgrx::PgSqlErrorCode::*;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
-use pgrx::{FromDatum, GucContext, GucFlags, GucRegistry, GucSetting, IntoDatum, pg_guard};
+use pgrx::{FromDatum, IntoDatum, pg_guard};
 
 use super::read::Reading;
 use super::store::View;
@@ -42,18 +42,8 @@ const WRAPPERS: &[(u32, Builtin)] = &[
     (pg_sys::F_PG_GET_PUBLICATION_TABLES, publication_tables),
 ];
 
-/// Only the gateway turns it on, to mark a backend. It is no choice of a user's.
-static IS_REPLICATION_CONNECTION: GucSetting<bool> = GucSetting::<bool>::new(false);
-
 pub fn install() {
-    GucRegistry::define_bool_guc(
-        REPLICATION_SETTING,
-        c"Marks the backend that runs a replication connection's SQL.",
-        c"",
-        &IS_REPLICATION_CONNECTION,
-        GucContext::Backend,
-        GucFlags::DISALLOW_IN_FILE | GucFlags::NO_SHOW_ALL,
-    );
+    transaction::order::HAS_SLOT.set(slot_table::needs_commits);
     for &(function, wrapper) in WRAPPERS {
         // SAFETY: each wrapper takes and returns the same as its function.
         if let Err(error) = unsafe { compat::replace_builtin(function, wrapper) } {
@@ -135,7 +125,7 @@ fn before_using_slots() {
 
 /// The member's own connections, and backup tools on its private socket, get PostgreSQL's own answers.
 fn serves_client() -> bool {
-    settings::is_from_gateway() || IS_REPLICATION_CONNECTION.get()
+    settings::is_from_gateway()
 }
 
 fn caller() -> Holder {
@@ -299,7 +289,7 @@ unsafe extern "C-unwind" fn current_lsn(call: FunctionCallInfo) -> Datum {
         if local_ids::are_hidden() {
             crate::pg::databases::refuse_in_maintenance(name);
         }
-        if (local_ids::are_hidden() || IS_REPLICATION_CONNECTION.get())
+        if local_ids::are_hidden()
             && let view = View::newest()
             && !slot_table::read(&view).is_empty()
         {

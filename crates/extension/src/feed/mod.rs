@@ -1,6 +1,5 @@
 //! The change feed's part in PostgreSQL. `crates/feed/README.md` has the argument.
 
-mod collisions;
 mod describe;
 mod functions;
 mod holders;

@@ -1,7 +1,8 @@
-//! Records what an applier's transaction does to tables, while any slot needs that.
+//! Records the histories that an applier's transaction meets, while any slot needs them.
 
 use std::rc::Rc;
 
+use interlock_changes::history::History;
 use interlock_changes::schema::Schema;
 use interlock_changes::slot::Stage;
 use interlock_feed::Recorder;
@@ -15,7 +16,7 @@ use super::store::{self, View};
 use super::{describe, slot_table};
 use crate::data::position;
 use crate::pg::backend::Local;
-use crate::pg::catalog::{self, Class, Memo};
+use crate::pg::catalog::{self, Memo};
 use crate::pg::compat::local_transaction_id;
 use crate::pg::error::fail;
 
@@ -23,13 +24,10 @@ use crate::pg::error::fail;
 struct Recording {
     transaction: pg_sys::LocalTransactionId,
     is_on: bool,
-    is_reloading: bool,
-    /// It has written rows without recording them.
+    /// It has passed a history without recording it.
     has_gap: bool,
     /// Its position must be in the feed, even if it changes no table.
     is_marked: bool,
-    /// The tables that it has just emptied. One record must name them all, or foreign keys would stop a subscriber.
-    emptied: Vec<Oid>,
     recorder: Recorder,
 }
 
@@ -58,12 +56,20 @@ pub fn begin(is_job: bool) {
 }
 
 pub fn is_on() -> bool {
-    with(|it| it.is_on && !it.is_reloading)
+    with(|it| it.is_on)
 }
 
-pub fn set_reloading(is_reloading: bool) {
-    end_step();
-    with(|it| it.is_reloading = is_reloading);
+/// Takes in any part of a history but the steps that are recorded.
+pub fn note_history(history: &History) {
+    match history {
+        _ if !is_on() => with(|it| it.has_gap = true),
+        &History::Truncation { ref tables, cascades, restarts_identity } => {
+            let tables = tables.iter().filter_map(catalog::find).map(|it| table(it).1).collect();
+            push(&Record::Truncation { tables, cascades, restarts_identity });
+        }
+        &History::SparePositions(count) => with(|it| it.recorder.set_spare_positions(count)),
+        History::Writes { .. } => unreachable!("they need their table"),
+    }
 }
 
 /// A table's description, and the number by which records refer to it.
@@ -92,46 +98,15 @@ pub(super) fn mark_position() {
     with(|it| it.is_marked = true);
 }
 
-/// `continues` says that these rows go on from the last ones.
-pub fn before_rows(continues: bool) {
-    if !is_on() {
-        with(|it| it.has_gap |= !it.is_on);
-    } else if !continues {
-        end_step();
-    }
-}
-
 pub fn before_schema_change(change: &Schema) {
-    match change {
-        Schema::Truncate(_) if !is_on() => with(|it| it.has_gap |= !it.is_on),
-        Schema::Truncate(name) => {
-            let table = catalog::find(name).and_then(Class::of);
-            let table = table.filter(|it| it.is(pg_sys::RELKIND_RELATION));
-            with(|it| it.emptied.extend(table.map(|table| table.0.oid)));
-        }
-        Schema::Lock(_) => {}
-        _ => {
-            end_step();
-            DESCRIPTIONS.clear();
-        }
-    }
-}
-
-/// Ends the changes to one table, and any truncations that have followed them.
-fn end_step() {
-    with(|it| it.recorder.end_table());
-    let emptied = with(|it| std::mem::take(&mut it.emptied));
-    if !emptied.is_empty() {
-        let tables = describe::covered_by(&emptied).into_iter().chain(emptied);
-        let tables: indexmap::IndexSet<_> = tables.map(|it| table(it).1).collect();
-        push(&Record::Truncate(tables.into_iter().collect()));
+    if !matches!(change, Schema::Truncate(_) | Schema::Lock(_)) {
+        DESCRIPTIONS.clear();
     }
 }
 
 /// All that has been applied since the last call is the commit at this position.
 pub fn end_commit(position: Position) {
     if is_on() {
-        end_step();
         with(|it| it.recorder.end_commit(position));
         store_pieces();
     }

@@ -1,12 +1,12 @@
-//! Turns the rows that an applier writes into records, with their values as text.
+//! Turns the steps of a history into records with values as text.
 
-use interlock_changes::Rows;
+use interlock_changes::history::Step;
 use interlock_feed::record::{Action, Record, Row, Value};
-use pgrx::pg_sys::{self, Datum, Relation};
+use pgrx::pg_sys::{self, Oid};
 
-use super::collisions::Collisions;
 use super::record;
-use crate::data::table::Tuple;
+use crate::data::table::{Table, Tuple};
+use crate::data::values::fields;
 use crate::pg::subtransaction::Subtransaction;
 use crate::pg::sys;
 
@@ -20,26 +20,16 @@ pub struct RowRecorder {
     has_full_identity: bool,
     /// Whether to expect that a value has no text, which costs a subtransaction for each row.
     is_wary: bool,
-    /// The row that is being updated, as it was.
-    old: Tuple,
-    pub collisions: Collisions,
 }
 
 struct Column {
     /// Its place in a row, dropped columns included.
     at: usize,
     output: pg_sys::FmgrInfo,
-    varies_in_length: bool,
     is_identity: bool,
 }
 
 impl Column {
-    fn is_toasted(&self, row: &Tuple) -> bool {
-        // SAFETY: such a value points to its header.
-        let is_external = |it: Datum| unsafe { pgrx::varatt_is_1b_e(it.cast_mut_ptr()) };
-        self.varies_in_length && row.get(self.at).is_some_and(is_external)
-    }
-
     /// The text lasts as long as the current memory context.
     fn value<'a>(&mut self, row: &Tuple) -> Value<'a> {
         let Some(datum) = row.get(self.at) else { return Value::Null };
@@ -53,80 +43,49 @@ impl Column {
 }
 
 impl RowRecorder {
-    /// There is none unless the table's rows are to be recorded.
-    ///
-    /// # Safety
-    /// The table is open, and the current memory context outlives the result.
-    pub unsafe fn open(relation: Relation, is_wary: bool) -> Option<Self> {
-        // SAFETY: as the caller promises.
-        let class = unsafe { &*(*relation).rd_rel };
-        if !record::is_on() || class.relkind as u8 != pg_sys::RELKIND_RELATION {
-            return None;
-        }
-        let (described, number) = record::table(class.oid);
+    /// The current memory context must outlive the result.
+    pub fn open(table: Oid, is_wary: bool) -> Self {
+        let (described, number) = record::table(table);
         let described = &described.0.relation;
         let columns = described.columns.iter().map(|column| {
-            let (mut function, mut varies_in_length, mut output) = Default::default();
+            let (mut function, mut output) = Default::default();
             // SAFETY: these fill in their last arguments.
             unsafe {
-                pg_sys::getTypeOutputInfo(
-                    column.type_oid.into(),
-                    &mut function,
-                    &mut varies_in_length,
-                );
+                pg_sys::getTypeOutputInfo(column.type_oid.into(), &mut function, &mut false);
                 pg_sys::fmgr_info(function, &mut output);
             }
             let (at, is_identity) = (usize::from(column.number) - 1, column.is_identity);
-            Column { at, output, varies_in_length, is_identity }
+            Column { at, output, is_identity }
         });
         let (columns, has_full_identity) = (columns.collect(), described.has_full_identity());
-        let (old, collisions) = Default::default();
-        Some(Self { number, columns, has_full_identity, is_wary, old, collisions })
-    }
-
-    pub fn before_rows(&mut self, rows: Rows, is_job: bool) {
-        if self.has_identity() {
-            self.collisions.before_rows(rows, is_job);
-        }
+        Self { number, columns, has_full_identity, is_wary }
     }
 
     fn has_identity(&self) -> bool {
         self.has_full_identity || self.columns.iter().any(|it| it.is_identity)
     }
 
-    /// `tuple` is the row that is left or, after a delete, the one that was there.
-    pub fn written(&mut self, row: interlock_changes::Row, tuple: &Tuple, changed: &[usize]) {
-        match row {
-            interlock_changes::Row::Update { .. } => self.updated(tuple, changed),
-            interlock_changes::Row::Delete { .. } => self.deleted(tuple),
-            _ => self.inserted(tuple),
+    /// The values are read into the current memory context.
+    pub fn record_step(&mut self, table: &Table, step: Step) {
+        let read = |fields| {
+            let mut row = Tuple::default();
+            row.clear(table.columns.len());
+            table.read(fields, &mut row);
+            row
+        };
+        match step {
+            Step::Insert(new) => self.record(Action::Insert, None, Some(&read(new)), |_| false),
+            Step::Delete { old } => {
+                let old = self.has_identity().then(|| read(old));
+                self.record(Action::Delete, old.as_ref(), None, |_| false);
+            }
+            Step::Update { old, new } => {
+                let old = (self.has_full_identity || !old.is_empty()).then(|| read(old));
+                let sent: Vec<_> = fields(new).map(|it| it.0).collect();
+                let is_unchanged = |it: &Column| sent.binary_search(&it.at).is_err();
+                self.record(Action::Update, old.as_ref(), Some(&read(new)), is_unchanged);
+            }
         }
-    }
-
-    pub fn inserted(&mut self, new: &Tuple) {
-        self.record(Action::Insert, None, Some(new), None);
-    }
-
-    fn deleted(&mut self, old: &Tuple) {
-        self.record(Action::Delete, Some(old).filter(|_| self.has_identity()), None, None);
-    }
-
-    /// The values of `old` must last until [`Self::written`].
-    pub fn before_update(&mut self, old: &Tuple) {
-        self.old.clone_from(old);
-        self.collisions.begin_update();
-    }
-
-    fn updated(&mut self, new: &Tuple, changed: &[usize]) {
-        let old = std::mem::take(&mut self.old);
-        if self.collisions.end_update() {
-            self.deleted(&old);
-            return self.inserted(new);
-        }
-        let mut key = self.columns.iter().filter(|it| it.is_identity);
-        let needs_old =
-            self.has_full_identity || key.any(|it| changed.contains(&it.at) || it.is_toasted(&old));
-        self.record(Action::Update, needs_old.then_some(&old), Some(new), Some(changed));
     }
 
     fn record(
@@ -134,7 +93,7 @@ impl RowRecorder {
         action: Action,
         old: Option<&Tuple>,
         new: Option<&Tuple>,
-        changed: Option<&[usize]>,
+        is_unchanged: impl Fn(&Column) -> bool,
     ) {
         let mut row = Row { table: self.number, action, old: None, new: None };
         let columns = &mut self.columns;
@@ -145,11 +104,8 @@ impl RowRecorder {
                 columns.iter_mut().map(value).collect()
             });
             row.new = new.map(|new| {
-                let value = |it: &mut Column| match changed {
-                    Some(changed) if it.is_toasted(new) && !changed.contains(&it.at) => {
-                        Value::Unchanged
-                    }
-                    _ => it.value(new),
+                let value = |it: &mut Column| {
+                    if is_unchanged(it) { Value::Unchanged } else { it.value(new) }
                 };
                 columns.iter_mut().map(value).collect()
             });

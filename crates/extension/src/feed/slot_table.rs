@@ -52,7 +52,8 @@ fn scan(table: &PgRelation, view: &View) -> Vec<(ItemPointerData, String, Slot)>
 pub fn needs_commits() -> bool {
     #[pg_guard]
     unsafe extern "C-unwind" fn relation_changed(_argument: Datum, relation: Oid) {
-        if [Oid::INVALID, TABLE.get()].contains(&relation) {
+        // The first look takes its snapshot before it knows the table.
+        if [Oid::INVALID, TABLE.get()].contains(&relation) || TABLE.get() == Oid::INVALID {
             NEEDS_COMMITS.clear();
         }
     }
@@ -61,7 +62,13 @@ pub fn needs_commits() -> bool {
     WATCH.call_once(|| unsafe {
         pg_sys::CacheRegisterRelcacheCallback(Some(relation_changed), Datum::null());
     });
-    NEEDS_COMMITS.get(Oid::INVALID, || read(&View::newest()).values().any(Slot::needs_commits))
+    NEEDS_COMMITS.get(Oid::INVALID, || {
+        let slots = read(&View::newest());
+        // A client's transaction would claim each table that it still holds.
+        // SAFETY: that has just taken this lock.
+        unsafe { pg_sys::UnlockRelationOid(TABLE.get(), pg_sys::AccessShareLock as _) };
+        slots.values().any(Slot::needs_commits)
+    })
 }
 
 /// Whether such a change to one slot may change the answer of [`needs_commits`].

@@ -29,6 +29,9 @@ const UNWANTED_SILENCE_MAX: Duration = Duration::from_secs(15);
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
+/// For how many of those the first slot lets commits that are on their way arrive. A later one gets `40001`.
+const QUIET_PERIODS: usize = 10;
+
 fn pause() {
     std::thread::sleep(POLL_PERIOD);
     pgrx::check_for_interrupts!();
@@ -50,8 +53,7 @@ fn change(name: &str, mut decide: impl FnMut(Option<Slot>) -> Option<Slot>) -> O
         let changes = &codec::encode(&Change::Slot(name, new.clone()));
         let (claims, newest) = (vec![Claim::exclusive(keys::slot(name))], position::newest());
         let set = WriteSet { snapshot, newest, claims, alone, changes, ..WriteSet::default() };
-        let answer = link::ask_for_commit(&Ask::Commit(&codec::encode(&set)));
-        if answer == Answer::Verdict(Verdict::Commit) {
+        if commits(&set) {
             return new;
         }
         pause();
@@ -144,7 +146,27 @@ pub fn create(name: &str, plugin: &str, is_temporary: bool, holder: Holder) {
         let (plugin, stage, confirmed) = (plugin.into(), Stage::Creating, position::visible());
         Some(Slot { plugin, stage, confirmed, is_temporary, holder: Some(holder) })
     });
+    await_untold_commits();
     await_open_jobs();
+}
+
+/// After this, every write set that commits has its history. One that was encoded before its backend knew of
+/// a slot loses to this one, which gives way to them until none has come for a while.
+fn await_untold_commits() {
+    let is_first = !slot_table::read(&View::newest()).values().any(|it| it.stage == Stage::Ready);
+    loop {
+        let snapshot = position::visible();
+        (0..if is_first { QUIET_PERIODS } else { 0 }).for_each(|_| pause());
+        let (claims, newest) = (vec![Claim::exclusive(keys::UNTOLD)], position::newest());
+        if commits(&WriteSet { snapshot, newest, claims, ..WriteSet::default() }) {
+            return;
+        }
+        pause();
+    }
+}
+
+fn commits(set: &WriteSet) -> bool {
+    link::ask_for_commit(&Ask::Commit(&codec::encode(set))) == Answer::Verdict(Verdict::Commit)
 }
 
 /// Waits for the jobs that are open now, whose workers may have begun without recording.

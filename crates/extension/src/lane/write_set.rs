@@ -1,6 +1,7 @@
-//! Turns a transaction's log into the parts of its write set, one for each relation.
+//! Turns a transaction's log into the parts of its write set, one for each relation and one for the change feed.
 
-use interlock_changes::net::{Place, Write};
+use interlock_changes::keys::UNTOLD;
+use interlock_changes::net::{self, Place, Write};
 use interlock_link::lane::{Locking, Part, Reason, Run};
 use interlock_writeset::Claim;
 use pgrx::pg_sys::{self, Oid};
@@ -8,10 +9,12 @@ use pgrx::pg_sys::{self, Oid};
 use super::attempt::stop;
 use super::heap;
 use super::log::{self, Action, Entry};
+use crate::capture::transaction::order::{self, Need};
 use crate::data::keys::Strength;
 use crate::data::table::{LockKeys, Tuple, Version, tid_of};
 use crate::pg::catalog::{self, Class};
 use crate::write_set::encoder::{Buffered, Encoder};
+use crate::write_set::history;
 
 #[derive(Default)]
 pub struct Parts {
@@ -46,6 +49,31 @@ impl Parts {
             });
             self.encode_part(relation, locking);
         }
+        if log::with(|log| log.new_entries().iter().any(|it| it.write().is_some())) {
+            self.encode_history();
+        }
+    }
+
+    /// Makes the part that belongs to no relation: all the writes so far in their order, if the group has a slot.
+    fn encode_history(&mut self) {
+        let (changes, mut late_claims) = (&mut self.changes, Vec::new());
+        changes.clear();
+        if let Need::NothingAt(seen) = order::need_now() {
+            late_claims.push((seen, Claim::shared(UNTOLD)));
+        } else {
+            let run_of =
+                |it: &Entry| Some((it.relation, net::Run { first: it.write()?, count: 1 }));
+            let runs: Vec<_> = log::with(|log| log.entries.iter().filter_map(run_of).collect());
+            // SAFETY: the transaction has locked the tables, and its snapshot keeps their versions.
+            unsafe {
+                let read: history::ReadVersion =
+                    |relation, place, row| heap::read(relation, tid_of(place), row);
+                history::encode(&runs, read, |change, _| change.write(changes));
+            }
+        }
+        let (relation, name) = (Oid::INVALID.to_u32(), history::BLAMED_TABLE);
+        Part { relation, name, claims: Vec::new(), late_claims, drawn_at: None, changes }
+            .put(&mut self.bytes);
     }
 
     fn encode_part(&mut self, relation: Oid, locking: Locking) {

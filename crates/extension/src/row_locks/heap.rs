@@ -6,6 +6,7 @@
 
 use std::ffi::c_int;
 
+use interlock_changes::net::Write;
 use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::XLTW_Oper::{XLTW_Delete, XLTW_Lock, XLTW_Update};
 use pgrx::pg_sys::panic::pgrx_extern_c_guard as guarded;
@@ -71,10 +72,38 @@ unsafe fn is_captured(relation: Relation) -> bool {
 }
 
 /// # Safety
-/// `relation` is open, the slots hold its new rows, and the caller owns nothing.
-unsafe fn note_rows(relation: Relation, slots: &[*mut TupleTableSlot]) {
+/// `relation` is open, and the caller owns nothing.
+unsafe fn note_order(
+    relation: Relation,
+    old: Option<ItemPointerData>,
+    new: Option<ItemPointerData>,
+) {
     // SAFETY: as the caller promises.
     unsafe {
+        // A table that a schema change is filling has no trigger yet, and is captured as a whole.
+        if is_captured(relation) && !(*relation).trigdesc.is_null() {
+            guarded(|| {
+                let write = Write { old: old.map(place_of), new: new.map(place_of) };
+                transaction::order::note((*relation).rd_id, write);
+            });
+        }
+    }
+}
+
+/// `old` is the version that an update has replaced.
+///
+/// # Safety
+/// `relation` is open, the slots hold its new rows, and the caller owns nothing.
+unsafe fn note_rows(
+    relation: Relation,
+    old: Option<ItemPointerData>,
+    slots: &[*mut TupleTableSlot],
+) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        for &slot in slots {
+            note_order(relation, old, Some((*slot).tts_tid));
+        }
         if table::has_writers() && is_captured(relation) {
             guarded(|| table::note_rows(relation, slots));
         }
@@ -155,7 +184,7 @@ unsafe extern "C-unwind" fn tuple_insert(
             heap!(tuple_insert)(relation, slot, command, options, bulk);
             TM_Result::TM_Ok
         });
-        note_rows(relation, &[slot]);
+        note_rows(relation, None, &[slot]);
     }
 }
 
@@ -174,7 +203,7 @@ unsafe extern "C-unwind" fn multi_insert(
             heap!(multi_insert)(relation, slots, count, command, options, bulk);
             TM_Result::TM_Ok
         });
-        note_rows(relation, rows);
+        note_rows(relation, None, rows);
     }
 }
 
@@ -225,7 +254,7 @@ unsafe extern "C-unwind" fn tuple_complete_speculative(
             }
         });
         if has_succeeded {
-            note_rows(relation, &[slot]);
+            note_rows(relation, None, &[slot]);
         }
     }
 }
@@ -291,7 +320,7 @@ unsafe extern "C-unwind" fn tuple_update(
             guarded(|| kept_values::note_update(relation, old, (*slot).tts_tid));
         }
         if result == TM_Result::TM_Ok {
-            note_rows(relation, &[slot]);
+            note_rows(relation, Some(old), &[slot]);
         }
         result
     }
@@ -310,10 +339,15 @@ unsafe extern "C-unwind" fn tuple_delete(
 ) -> TM_Result::Type {
     // SAFETY: these are the caller's arguments.
     unsafe {
-        locked(relation, Operation::Delete(*tid), || {
+        let old = *tid;
+        let result = locked(relation, Operation::Delete(old), || {
             let delete = heap!(tuple_delete);
             delete(relation, tid, command, snapshot, crosscheck, wait, failure, is_moving)
-        })
+        });
+        if result == TM_Result::TM_Ok {
+            note_order(relation, Some(old), None);
+        }
+        result
     }
 }
 

@@ -574,8 +574,9 @@ impl RowWriter {
 
 /// Captures every row that a table or materialized view holds now as an insert. For one that this
 /// transaction filled inside [`super::excused`]; push its creation first. No row is
-/// claimed, since the schema change claims the whole table.
-pub fn capture_all(table: Oid) {
+/// claimed, since the schema change claims the whole table. Returns those inserts.
+pub fn capture_all(table: Oid) -> Vec<(Oid, Run)> {
+    let mut inserts = Vec::new();
     let (memory, mut rows, no_claims) = (Scratch::new(), RowWriter::default(), &mut Vec::new());
     // SAFETY: the table is open and locked while it is scanned, and each row is used before the next.
     unsafe {
@@ -596,6 +597,10 @@ pub fn capture_all(table: Oid) {
                     rows.insert(&table, &mut indexes);
                 });
                 rows.flush_if_full(&table, no_claims);
+                let first = Write { old: None, new: Some(place_of(row.t_self)) };
+                if !transaction::order::extend(&mut inserts, table.oid, first) {
+                    inserts.push((table.oid, Run { first, count: 1 }));
+                }
             }
             indexes.close();
         };
@@ -606,4 +611,5 @@ pub fn capture_all(table: Oid) {
         rows.flush(&table, no_claims);
     }
     memory.free();
+    inserts
 }

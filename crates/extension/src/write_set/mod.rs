@@ -5,6 +5,7 @@
 
 pub mod claimant;
 pub mod encoder;
+pub mod history;
 mod lookalikes;
 
 use pgrx::pg_sys;
@@ -43,6 +44,7 @@ pub fn encode_events() {
         encoder.encode(events);
         transaction::note_bloat(events);
     }
+    history::tell_cut(&events);
     // SAFETY: it was pushed above.
     unsafe { pg_sys::PopActiveSnapshot() };
     twins::end_cut();

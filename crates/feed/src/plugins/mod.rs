@@ -47,7 +47,7 @@ pub fn start(name: &str, mut options: Options) -> Result<Box<dyn Plugin>> {
 pub trait Plugin {
     fn begin(&mut self, out: &mut Output);
     fn row(&mut self, table: &Rc<Table>, row: Row, out: &mut Output) -> Result<()>;
-    fn truncate(&mut self, tables: &[&Rc<Table>], out: &mut Output) -> Result<()>;
+    fn truncate(&mut self, truncation: &Truncation, out: &mut Output) -> Result<()>;
     fn commit(&mut self, out: &mut Output);
 
     fn is_binary(&self) -> bool {
@@ -57,6 +57,13 @@ pub trait Plugin {
     fn check(&self, _: &mut dyn Database) -> Result<()> {
         Ok(())
     }
+}
+
+/// One `TRUNCATE`.
+pub struct Truncation<'a> {
+    pub tables: Vec<&'a Rc<Table>>,
+    pub cascades: bool,
+    pub restarts_identity: bool,
 }
 
 /// What a consumer gets at a time.
@@ -72,6 +79,8 @@ pub struct Message<'a> {
 #[derive(Default)]
 pub struct Transaction {
     pub position: Position,
+    /// It also has the addresses of this many positions before its own.
+    pub spare_positions: u32,
     pub time: i64,
     /// How many of its changes have been dealt with.
     pub changes: u64,
@@ -93,7 +102,11 @@ impl Transaction {
     }
 
     pub fn current(&self) -> Lsn {
-        if self.has_ended { self.end() } else { Lsn::change_of(self.position, self.changes) }
+        if self.has_ended {
+            self.end()
+        } else {
+            Lsn::change_of(self.position, self.spare_positions, self.changes)
+        }
     }
 }
 

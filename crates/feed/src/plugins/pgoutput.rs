@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 
-use super::{Options, Output, Plugin};
+use super::{Options, Output, Plugin, Truncation};
 use crate::command::parse_names;
 use crate::record::{Action, Row, Value};
 use crate::table::{Column, Publication, Relation, Table};
@@ -26,13 +26,25 @@ struct PgOutput {
 }
 
 pub fn start(options: &mut Options) -> Result<Box<dyn Plugin>> {
-    options.ignore(&["binary", "messages", "streaming", "two_phase", "origin"]);
+    // These change nothing here, but a wrong value is an error.
+    for name in ["binary", "messages", "two_phase"] {
+        options.flag(name, false)?;
+    }
+    options.0.retain(|(name, value)| !(name == "streaming" && is_word(value, "parallel")));
+    options.flag("streaming", false)?;
+    options.take("origin", |it| {
+        ["any", "none"].into_iter().find(|word| word.eq_ignore_ascii_case(it))
+    })?;
     let missing = |name| Error::new("22023", format!("option \"{name}\" is missing"));
     let version = |text: &str| text.parse().ok().filter(|it| (1..=VERSION_MAX).contains(it));
     options.take("proto_version", version)?.ok_or_else(|| missing("proto_version"))?;
     let publications = options.take("publication_names", parse_names)?;
     let publications = publications.ok_or_else(|| missing("publication_names"))?;
     Ok(Box::new(PgOutput { publications, ..PgOutput::default() }))
+}
+
+fn is_word(value: &Option<String>, word: &str) -> bool {
+    value.as_deref().is_some_and(|it| it.eq_ignore_ascii_case(word))
 }
 
 /// How the consumer's publications, taken together, publish a table.
@@ -60,8 +72,9 @@ impl Route {
         let relation = table.at_level(level);
         let mut lists = deciding.iter().map(|publication| {
             let listed = publication.columns.as_ref();
-            let is_listed = |it: &&Column| listed.is_none_or(|all| all.contains(&it.number));
-            relation.columns.iter().filter(|it| !it.is_generated).filter(is_listed).collect()
+            let is_listed =
+                |it: &&Column| listed.map_or(!it.is_generated, |all| all.contains(&it.number));
+            relation.columns.iter().filter(is_listed).collect()
         });
         let columns: Vec<&Column> = lists.next().unwrap_or_default();
         if lists.any(|other| other != columns) {
@@ -205,9 +218,9 @@ impl Plugin for PgOutput {
         Ok(())
     }
 
-    fn truncate(&mut self, tables: &[&Rc<Table>], out: &mut Output) -> Result<()> {
+    fn truncate(&mut self, truncation: &Truncation, out: &mut Output) -> Result<()> {
         let mut oids = Vec::new();
-        for table in tables {
+        for table in &truncation.tables {
             let route = self.route(table)?;
             if route.level == 0 && route.actions.contains(&Action::Truncate) {
                 self.introduce(&route, out);
@@ -216,7 +229,8 @@ impl Plugin for PgOutput {
         }
         if !oids.is_empty() {
             let count = (oids.len() as u32).to_be_bytes();
-            out.send([b"T", &count[..], b"\0", oids.as_flattened()].concat());
+            let flags = u8::from(truncation.cascades) | u8::from(truncation.restarts_identity) << 1;
+            out.send([b"T", &count[..], &[flags], oids.as_flattened()].concat());
         }
         Ok(())
     }

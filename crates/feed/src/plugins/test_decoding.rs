@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 
-use super::{Options, Output, Plugin};
+use super::{Options, Output, Plugin, Truncation};
 use crate::record::{Action, Row, Value};
 use crate::table::{Notation, Table};
 use crate::{Database, Result};
@@ -70,10 +70,16 @@ impl Plugin for TestDecoding {
         Ok(())
     }
 
-    fn truncate(&mut self, tables: &[&Rc<Table>], out: &mut Output) -> Result<()> {
-        let names = tables.iter().map(|it| self.labels(it, out.database).name.clone());
+    fn truncate(&mut self, truncation: &Truncation, out: &mut Output) -> Result<()> {
+        let names = truncation.tables.iter().map(|it| self.labels(it, out.database).name.clone());
         let names = names.collect::<Vec<_>>().join(", ");
-        out.send(format!("table {names}: TRUNCATE: (no-flags)"));
+        let flags = match (truncation.restarts_identity, truncation.cascades) {
+            (false, false) => "(no-flags)",
+            (true, false) => "restart_seqs",
+            (false, true) => "cascade",
+            (true, true) => "restart_seqs cascade",
+        };
+        out.send(format!("table {names}: TRUNCATE: {flags}"));
         Ok(())
     }
 

@@ -59,12 +59,14 @@ pub async fn serve(home: &Rc<EventLoop>, arrival: login::Arrival) {
         opened,
         mut placement,
         greeting,
-        places: _places,
+        places,
         listed,
         doubt,
         permit,
     } = admitted;
     if let Some(permit) = permit {
+        // The session that runs its SQL takes these.
+        drop(places);
         let login = (role.oid, permit);
         return Box::pin(super::replication::serve(&seat, &attachment, login, stream, greeting))
             .await;

@@ -198,14 +198,7 @@ impl Gateway {
     /// Opens a connection that speaks PostgreSQL's protocol, and may log in as any role without a
     /// password. In all else it is a client's. It must not be passed on to anyone outside the member.
     pub async fn connect_trusted(&self) -> tokio::io::DuplexStream {
-        let (ours, theirs) = tokio::io::duplex(TRUSTED_BUFFER_BYTES);
-        let least_busy = self.shared.loops.iter().min_by_key(|it| it.connections.load(Relaxed));
-        let handle = least_busy.expect("there is at least one loop");
-        if let Ok(place) = handle.commands.reserve().await {
-            handle.connections.fetch_add(1, Relaxed);
-            place.send(Command::Serve(login::Arrival::Trusted(ours)));
-        }
-        theirs
+        self.shared.connect_trusted().await
     }
 
     /// Freezes the first event loop for good. This is a rehearsal of a fault.
@@ -302,6 +295,17 @@ impl Gateway {
 }
 
 impl Shared {
+    async fn connect_trusted(&self) -> tokio::io::DuplexStream {
+        let (ours, theirs) = tokio::io::duplex(TRUSTED_BUFFER_BYTES);
+        let least_busy = self.loops.iter().min_by_key(|it| it.connections.load(Relaxed));
+        let handle = least_busy.expect("there is at least one loop");
+        if let Ok(place) = handle.commands.reserve().await {
+            handle.connections.fetch_add(1, Relaxed);
+            place.send(Command::Serve(login::Arrival::Trusted(ours)));
+        }
+        theirs
+    }
+
     fn drain(&self) -> Drain {
         [Drain::No, Drain::Refusing, Drain::Closing][usize::from(self.drain.load(SeqCst))]
     }

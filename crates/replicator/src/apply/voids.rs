@@ -148,9 +148,8 @@ impl Record {
             "voiding the commit at position {position} ({summary}): {}",
             void.reason(position)
         );
-        let is_whole = !decode(&write_set)?.changes.is_empty();
-        let pieces =
-            work.job.as_ref().filter(|_| !is_whole).map(|job| Pieces::of(&shared.peer, job));
+        let in_pieces = work.job.as_ref().filter(|job| job.fragments.is_some());
+        let pieces = in_pieces.map(|job| Pieces::of(&shared.peer, job));
         Ok(Self { void, position, summary, write_set: Some(write_set), pieces, part: 0 })
     }
 

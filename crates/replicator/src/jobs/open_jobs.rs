@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use interlock_certifier::Certifier;
+use interlock_changes::history;
 use interlock_peer::Index;
 use interlock_writeset::{
     JobId, JobSpec, MemberId, Position, Registration, Verdict, WriteSet, codec,
@@ -136,7 +137,8 @@ impl Board {
 
     /// Consumes one command, and one of the certifier's positions. Commands about a job that has
     /// ended change nothing, so the first decision in the log stands. Returns the jobs that it ends.
-    /// `objection` is what screening has against the command's claims.
+    /// `objection` is what screening has against the command's claims. A commit also consumes the
+    /// [spare positions](history::History::SparePositions) that its job has asked for.
     pub fn decide(
         &mut self,
         certifier: &mut Certifier,
@@ -197,6 +199,8 @@ impl Board {
             certifier.advance();
             return Ok(Vec::new());
         };
+        let set: WriteSet = codec::decode(&source.write_set)?;
+        (0..history::spare_positions_in(set.changes)).for_each(|_| _ = certifier.advance());
         let mut endings =
             vec![Ending { job, waiter, outcome: Ok(Verdict::Commit), source: Some(source) }];
         for (loser, verdict) in certifier.commit(job, listed_in) {

@@ -6,6 +6,7 @@ pub mod bloat;
 pub mod caught_conflicts;
 pub mod guard;
 pub mod local_values;
+pub mod order;
 pub mod overtaken;
 pub mod read_committed;
 pub mod replay_lock;
@@ -29,6 +30,7 @@ use crate::pg::error::{fail, raise};
 use crate::pg::link;
 use crate::pg::settings::{WRITE_SET_KB_MAX, is_client, threshold};
 use guard::{Occasion, WriteCounts};
+use interlock_changes::history::{self, History};
 use interlock_changes::net::Place;
 use interlock_changes::{Change, Rows};
 use interlock_link::{Answer, Ask};
@@ -69,6 +71,7 @@ struct Transaction {
     /// a savepoint could undo that cut.
     events: Vec<Event>,
     cut_at: usize,
+    order: order::Order,
     write_counts: WriteCounts,
     ran_ddl: bool,
     /// How many events the last compaction left.
@@ -100,6 +103,7 @@ struct Transaction {
 struct Savepoint {
     events: usize,
     cut_at: usize,
+    order: order::Mark,
     write_counts: WriteCounts,
     changes: usize,
     spool: spool::Mark,
@@ -152,10 +156,15 @@ impl Transaction {
     /// Says how it commits in two phases, if it must. Its spool then belongs to the member.
     fn take_job_spec(&mut self) -> Option<JobSpec> {
         self.spool.take_if(|spool| spool.is_empty());
+        let label = self.job_label()?;
+        let spare = Some(history::spare_positions_for(self.order.changes)).filter(|&it| it > 0);
+        let spare = spare.map(|count| Change::History(History::SparePositions(count)));
+        spare.iter().for_each(|it| self.add_change(it));
         if self.spool.is_some() {
             self.spill_changes();
+            // Appliers read the pieces, and the log reads only the write set.
+            spare.iter().for_each(|it| self.add_change(it));
         }
-        let label = self.job_label()?;
         Some(JobSpec { spool: self.spool.take().map(SpoolFile::hand_off), ..job_spec(label) })
     }
 }
@@ -315,8 +324,13 @@ pub fn push(change: &Change) {
 
 /// Adds a stream of rows, which have this weight.
 pub fn add_rows(rows: Rows, weight: usize) {
+    push_weighing(&Change::Rows(rows), weight);
+}
+
+/// Like [`push`], for a change that is this much work for an applier.
+pub fn push_weighing(change: &Change, weight: usize) {
     with(|transaction| transaction.weight += weight);
-    push(&Change::Rows(rows));
+    push(change);
 }
 
 /// Adds claims on rows of a table. The table itself must be claimed too.
@@ -503,6 +517,7 @@ pub fn savepoint() {
         let savepoint = Savepoint {
             events: it.events.len(),
             cut_at: it.cut_at,
+            order: it.order.mark(),
             write_counts: it.write_counts.clone(),
             changes: it.changes.len(),
             spool: it.spool.as_ref().map(SpoolFile::mark).unwrap_or_default(),
@@ -529,6 +544,7 @@ pub fn roll_back_to_savepoint() {
         it.events.truncate(savepoint.events);
         it.show_again_from(savepoint.events);
         it.cut_at = savepoint.cut_at;
+        it.order.roll_back(savepoint.order);
         it.write_counts = savepoint.write_counts;
         let buffered = it.spool.as_mut().map(|it| it.roll_back(savepoint.spool, savepoint.changes));
         it.changes.truncate(buffered.unwrap_or(savepoint.changes));
@@ -561,6 +577,7 @@ pub fn end() {
             old.write_counts.clear();
             Transaction {
                 events: emptied(old.events),
+                order: old.order.recycled(),
                 write_counts: old.write_counts,
                 changes: emptied(old.changes),
                 claims: emptied(old.claims),

@@ -37,6 +37,8 @@ pub enum Purpose {
     Compare,
     /// To be compared on this member, where dropped objects can still be told apart.
     CompareHere,
+    /// To be shown in the change feed. An object that other members cannot name reads back as 0.
+    Show,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -184,6 +184,7 @@ impl Kind {
                 }
                 _ => NAMELESS.into(),
             },
+            Purpose::Show => NAMELESS.into(),
             Purpose::CompareHere => name.into_owned().into(),
             Purpose::Store if is_gone && self.is_newly_dropped(object) => {
                 self.note_stand_in(object, StandIn::Placeholder);

@@ -24,7 +24,7 @@ use crate::schema::online::index;
 use crate::schema::record;
 use crate::schema::replay::resend;
 use crate::sequences;
-use crate::write_set::{self, encoder};
+use crate::write_set::{self, encoder, history};
 
 /// A statement is filling a relation, and will be logged only when it has.
 static FILLING: Local<bool> = Local::new(false);
@@ -132,7 +132,7 @@ pub fn truncate(utility: &Utility) {
             "It would be emptied on this member only.",
         );
     }
-    let tables = catalog::replicated(truncated);
+    let tables = catalog::replicated(truncated.iter().copied());
     fences::after_statement();
     // A partitioned table has its sequences even while it has no partition.
     let locked = catalog::locked_against_writers();
@@ -147,8 +147,9 @@ pub fn truncate(utility: &Utility) {
         );
     }
     push_truncations(&tables);
+    history::tell_truncation(tree.get().expect("it is a TRUNCATE"), &truncated);
     // Rows that a trigger put back can have been cut already, ahead of the truncation.
-    tables.iter().for_each(|table| encoder::capture_all(table.0.oid));
+    tables.iter().for_each(|table| history::tell_filling(&encoder::capture_all(table.0.oid)));
     sequences::private::note_changed(&locked);
     claims::claim_locked(&[]);
     discards::check_in_place(&tables);
@@ -156,13 +157,11 @@ pub fn truncate(utility: &Utility) {
 }
 
 /// Has the appliers empty these tables, make the changes `between`, and put our rows back.
+/// The change feed is not told, as PostgreSQL does not tell it of a rewrite.
 pub fn push_reload(tables: &[Class], between: impl IntoIterator<Item = Schema>) {
-    let mark = |is_on| tables.first().inspect(|_| transaction::push(&Change::Reloading(is_on)));
-    mark(true);
     push_truncations(tables);
     between.into_iter().for_each(push);
-    tables.iter().for_each(|table| encoder::capture_all(table.0.oid));
-    mark(false);
+    tables.iter().for_each(|table| _ = encoder::capture_all(table.0.oid));
 }
 
 /// Appliers check no rights. So these must be tables that PostgreSQL has let the user lock, and not
@@ -215,7 +214,10 @@ pub fn create_as(utility: &Utility) {
     if is_view {
         push(Schema::Refresh { view: class.name(), populated: class.0.relispopulated });
     }
-    encoder::capture_all(table);
+    let inserts = encoder::capture_all(table);
+    if !is_view {
+        history::tell_filling(&inserts);
+    }
     claims::claim_footprint(&mut trace);
     claims::claim_locked(&created);
 }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use super::{Fields, Settings, default_of, fields, identity, primary_key, quoted, quoted_type};
 use crate::Result;
-use crate::plugins::{Output, Plugin};
+use crate::plugins::{Output, Plugin, Truncation};
 use crate::record::{Action, Row};
 use crate::table::{Relation, Table};
 
@@ -114,8 +114,10 @@ impl Plugin for ByRow {
         Ok(())
     }
 
-    fn truncate(&mut self, tables: &[&Rc<Table>], out: &mut Output) -> Result<()> {
-        for table in tables.iter().filter(|it| self.0.wants(&it.relation, Action::Truncate)) {
+    fn truncate(&mut self, truncation: &Truncation, out: &mut Output) -> Result<()> {
+        for table in
+            truncation.tables.iter().filter(|it| self.0.wants(&it.relation, Action::Truncate))
+        {
             let object = self.open_change(Action::Truncate, &table.relation, out);
             out.send(object + "}");
         }

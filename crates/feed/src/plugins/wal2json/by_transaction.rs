@@ -4,7 +4,7 @@ use std::mem::take;
 use std::rc::Rc;
 
 use super::{Fields, Settings, default_of, fields, identity, primary_key, quoted, quoted_type};
-use crate::plugins::{Output, Plugin};
+use crate::plugins::{Output, Plugin, Truncation};
 use crate::record::Row;
 use crate::table::{Column, Relation, Table};
 use crate::{Error, Result};
@@ -129,7 +129,7 @@ impl Plugin for ByTransaction {
     }
 
     /// This format has no way to say it.
-    fn truncate(&mut self, _: &[&Rc<Table>], _: &mut Output) -> Result<()> {
+    fn truncate(&mut self, _: &Truncation, _: &mut Output) -> Result<()> {
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Serves a connection with `replication=database`: PostgreSQL's logical replication protocol.
 //!
-//! It has two backends of its own, outside the pools. One runs the client's SQL, and can only read. The
-//! other manages slots and reads the feed. `crates/feed/README.md` has the argument.
+//! An ordinary session runs the client's SQL. A backend of its own, outside the pools,
+//! manages slots and reads the feed. `crates/feed/README.md` has the argument.
 
 mod commands;
 mod consumer;
@@ -16,19 +16,17 @@ use interlock_feed::command::Command;
 use interlock_replicator::{Standing, Unavailable};
 use interlock_wire::backend::{Status, put_ready_for_query};
 use interlock_wire::frontend::Request;
-use interlock_wire::startup::Startup;
+use interlock_wire::startup::{CancelKey, Startup};
 use interlock_wire::{Diagnostic, Severity};
 use interlock_writeset::Position;
-use nix::sys::signal::Signal;
 use tokio::time::{sleep, timeout};
 
 use self::consumer::Consumer;
 use self::control::Control;
-use self::sql::SqlBackend;
+use self::sql::SqlSession;
 use super::event_loop::Seat;
 use super::login::Stream;
-use super::process::Process;
-use super::{Attachment, Counted, now};
+use super::{Attachment, Counted, directory, now};
 use crate::conversation::Drain;
 use crate::errors;
 
@@ -69,7 +67,7 @@ struct Session<'a> {
     attachment: &'a Attachment,
     control: &'a Control,
     client: &'a mut Consumer,
-    sql: SqlBackend,
+    sql: SqlSession,
     pid: i32,
     /// The transaction that is open in `sql` is ours, and keeps an exported snapshot alive.
     is_exporting: bool,
@@ -87,17 +85,16 @@ pub async fn serve(
     let mut client = Consumer::new(stream, greeting);
     let served = async {
         let control = &Control::connect(&seat.home.shared.config).await?;
-        let sql = SqlBackend::open(&seat.home, &permit.startup, role, &mut client).await?;
-        let (process, pid) = (sql.process(), seat.cancel_key().pid.cast_signed());
+        let sql = SqlSession::open(&seat.home.shared, &permit.startup, role, &mut client).await?;
+        let (sql_key, pid) = (sql.cancel_key, seat.cancel_key().pid.cast_signed());
         let (client, is_exporting, confirmed) = (&mut client, false, Position(0));
         let mut session =
             Session { attachment, control, client, sql, pid, is_exporting, confirmed };
         let ended = tokio::select! {
             ended = session.run() => ended,
-            error = watch(seat, attachment, control, &process) => Err(Failure::Fatal(error)),
+            error = watch(seat, attachment, control, sql_key) => Err(Failure::Fatal(error)),
         };
         let _ = timeout(CLOSE_TIME_MAX, session.stop_reading()).await;
-        tokio::task::spawn_local(async move { process.end().await });
         ended
     };
     if let Err(Failure::Error(error) | Failure::Fatal(error)) = served.await {
@@ -111,7 +108,7 @@ async fn watch(
     seat: &Seat,
     attachment: &Attachment,
     control: &Control,
-    sql: &Process,
+    sql_key: Option<CancelKey>,
 ) -> Diagnostic {
     let mut online_at = now();
     let reason = loop {
@@ -128,7 +125,9 @@ async fn watch(
             _ => {}
         }
         if seat.mailbox.cancel.take() {
-            sql.signal(Signal::SIGINT);
+            if let Some(key) = sql_key {
+                directory::cancel(&seat.home.shared, key).await;
+            }
             control.cancel().await;
         }
     };

@@ -1,30 +1,23 @@
-//! The backend that runs a replication connection's SQL, as the client's role.
-//!
-//! It is not told that it serves the gateway, so the extension refuses any write, as it does for
-//! `interlock inspect`.
+//! The session that runs a replication connection's SQL. It is an ordinary client of this gateway, with the
+//! consumer's role and settings.
 
-use std::future::poll_fn;
-use std::rc::Rc;
-
-use interlock_link::{REPLICATION_SETTING, REPORT_MESSAGE_TYPE};
 use interlock_wire::backend::{self, Status};
 use interlock_wire::frontend::Request;
-use interlock_wire::startup::Startup;
+use interlock_wire::startup::{CancelKey, Startup};
 use interlock_wire::{Diagnostic, Frame, Violation};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
 use super::consumer::Consumer;
 use super::{Failure, Result};
 use crate::errors;
-use crate::shell::backend_socket::BackendSocket;
-use crate::shell::event_loop::EventLoop;
-use crate::shell::process::Process;
+use crate::shell::Shared;
 
 const READ_BYTES: usize = 64 << 10;
 
-pub struct SqlBackend {
-    socket: BackendSocket,
+pub struct SqlSession {
+    stream: DuplexStream,
     received: Vec<u8>,
-    chunk: Vec<u8>,
+    pub cancel_key: Option<CancelKey>,
     pub status: Status,
 }
 
@@ -32,35 +25,33 @@ fn lost<E>(_: E) -> Failure {
     Failure::Fatal(errors::backend_lost())
 }
 
-impl SqlBackend {
+impl SqlSession {
     /// Logs in with the client's own settings, and tells the client what they have come to.
     pub async fn open(
-        home: &EventLoop,
+        shared: &Shared,
         startup: &Startup,
         role: u32,
         client: &mut Consumer,
     ) -> Result<Self> {
-        let socket = BackendSocket::connect(home).await.map_err(Failure::Fatal)?;
-        let (process, mut packet) = (socket.process.clone(), Vec::new());
-        let mut this =
-            Self { socket, received: Vec::new(), chunk: vec![0; READ_BYTES], status: Status::Idle };
-        startup.replacing(b"replication", (REPLICATION_SETTING.to_bytes(), b"on")).put(&mut packet);
+        let (stream, mut packet, mut cancel_key) =
+            (shared.connect_trusted().await, Vec::new(), None);
+        let mut this = Self { stream, received: Vec::new(), cancel_key, status: Status::Idle };
+        startup.without(b"replication").put(&mut packet);
         this.ask(&packet, |frame| match frame.tag() {
             backend::PARAMETER_STATUS => client.out.extend_from_slice(frame.bytes()),
             backend::BACKEND_KEY_DATA => {
-                process.pid.set(frame.fields().u32().ok().map(u32::cast_signed));
+                let mut fields = frame.fields();
+                let key = fields.u32().ok().zip(fields.u32().ok());
+                cancel_key = key.map(|(pid, secret)| CancelKey { pid, secret });
             }
             _ => {}
         })
         .await?;
+        this.cancel_key = cancel_key;
         // The name may have passed to another role since the password was checked.
         let sql = "SELECT pg_catalog.quote_ident(session_user)::pg_catalog.regrole::pg_catalog.oid";
         let is_same = this.row(sql).await? == [role.to_string()];
         is_same.then_some(this).ok_or_else(|| Failure::Fatal(errors::terminated()))
-    }
-
-    pub fn process(&self) -> Rc<Process> {
-        self.socket.process.clone()
     }
 
     /// Runs SQL of our own, and returns its last row.
@@ -85,7 +76,6 @@ impl SqlBackend {
             }
             let mut wants_data = false;
             let is_ready = self.take_frames(|frame| match frame.tag() {
-                REPORT_MESSAGE_TYPE => {}
                 backend::COPY_IN_RESPONSE => wants_data = true,
                 _ => client.out.extend_from_slice(frame.bytes()),
             })?;
@@ -93,7 +83,7 @@ impl SqlBackend {
                 return Ok(());
             }
             if wants_data {
-                let reason = b"a replication connection can only read";
+                let reason = b"a replication connection takes no COPY data";
                 self.send(&encode(Request::CopyFail { reason })).await?;
             }
         }
@@ -115,18 +105,14 @@ impl SqlBackend {
         }
     }
 
-    async fn send(&mut self, mut bytes: &[u8]) -> Result<()> {
-        while !bytes.is_empty() {
-            bytes =
-                &bytes[poll_fn(|cx| self.socket.poll_write(cx, bytes)).await.map_err(lost)?..];
-        }
-        Ok(())
+    async fn send(&mut self, bytes: &[u8]) -> Result<()> {
+        self.stream.write_all(bytes).await.map_err(lost)
     }
 
     async fn read(&mut self) -> Result<()> {
-        let count = poll_fn(|cx| self.socket.process.poll_read(cx, &mut self.chunk)).await;
-        self.received.extend_from_slice(&self.chunk[..count.map_err(lost)?]);
-        Ok(())
+        self.received.reserve(READ_BYTES);
+        let count = self.stream.read_buf(&mut self.received).await.map_err(lost)?;
+        if count == 0 { Err(lost(())) } else { Ok(()) }
     }
 
     /// Takes the whole messages that have come. Returns whether a ReadyForQuery has ended them.
