@@ -222,6 +222,11 @@ impl Buffer {
         &self.written
     }
 
+    /// The position at which it counts as having begun.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
     /// Whether its commit must be certified.
     pub fn has_written(&self) -> bool {
         self.has_written

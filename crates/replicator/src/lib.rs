@@ -286,9 +286,9 @@ impl Replicator {
         Stats::gather(&self.shared)
     }
 
-    /// A number that grows whenever a replication slot is made, lost or dropped.
-    pub fn slot_changes(&self) -> u64 {
-        self.shared.tally.lock().slot_changes
+    /// The last position at which this run has seen a replication slot made, lost or dropped. It may not be visible yet.
+    pub fn slots_changed_at(&self) -> Position {
+        Position(self.shared.slots_changed_at.load(Relaxed))
     }
 
     /// The last log entry that is wholly applied.

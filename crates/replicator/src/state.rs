@@ -102,6 +102,8 @@ pub struct Shared {
     /// The state machine's. Nothing of a later format may be proposed, sent or stored.
     pub format: AtomicU32,
     pub is_unresponsive: AtomicBool,
+    /// See [`crate::Replicator::slots_changed_at`].
+    pub slots_changed_at: AtomicU64,
     pub cuts: Mutex<Cuts>,
     /// Copies of what the hot path asks, which take no lock to read.
     standing: AtomicU8,
@@ -154,6 +156,7 @@ impl Shared {
             burst_after: AtomicU64::new(0),
             format: AtomicU32::new(0),
             is_unresponsive: AtomicBool::new(false),
+            slots_changed_at: AtomicU64::new(0),
             standing: AtomicU8::new(Standing::Recovering as u8),
             has_leader: AtomicBool::new(false),
             fresh_until_micros: AtomicU64::new(0),

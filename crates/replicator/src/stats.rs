@@ -60,9 +60,6 @@ pub struct Tally {
     /// Commits that were voided afterwards.
     pub voided: u64,
     pub batches: u64,
-    /// Replication slots that were made, lost or dropped.
-    #[serde(default)]
-    pub slot_changes: u64,
     pub log_bytes: u64,
     /// Claims and outcomes that the certifier remembers now.
     pub history: u64,

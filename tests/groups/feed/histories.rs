@@ -159,11 +159,15 @@ fn a_lane_tells_its_writes_in_their_order_across_tables() {
 }
 
 #[test]
-fn a_lanes_writes_without_their_history_lose_to_the_first_slot() {
+fn a_transaction_that_was_open_in_a_lane_when_the_first_slot_was_made_comes_whole() {
     let group = start_with(&["clients.shared_lane=true", "clients.force_lanes=true"]);
-    let (root, mut client) = (group.superuser(1), Raw::connect(&group.url(1)));
-    begin_in_lane(&group, &mut client, &["INSERT INTO seat VALUES (0)"]);
+    group.run(BOOKING);
+    let [mut simple, mut extended] = [(); 2].map(|()| Raw::connect(&group.url(1)));
+    begin_in_lane(&group, &mut simple, &["INSERT INTO booking VALUES (1)"]);
+    begin_in_lane(&group, &mut extended, &["INSERT INTO booking VALUES (2)"]);
+    let root = group.superuser(1);
     create_slot(&root, "warehouse", "test_decoding");
-    let has_lost = client.query("COMMIT").contains("E:40001");
-    assert_eq!((has_lost, take_changes(&root).len()), (true, 0));
+    assert_eq!(simple.query("COMMIT"), "C:COMMIT, Z:I");
+    assert!(run(&mut extended, "COMMIT").ends_with("C:COMMIT, Z:I"));
+    assert_eq!(take_changes(&root), [1, 2].map(insert_of));
 }

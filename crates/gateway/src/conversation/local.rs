@@ -98,6 +98,9 @@ impl Conversation {
     }
 
     fn control(&mut self, control: Control, message: Message) -> Option<Step> {
+        if matches!(control, Control::Commit { .. }) && self.has_lane_written_before_slot() {
+            return None;
+        }
         match message.request {
             Request::Parse { name, text, types: NO_TYPES } => {
                 self.parse_locally(message.at, name, text)?;

@@ -59,7 +59,7 @@ use interlock_link::{Abandoned, ClientState, Session};
 use interlock_replicator::Standing;
 use interlock_wire::Diagnostic;
 use interlock_wire::backend::{Status, put_ready_for_query};
-use interlock_writeset::{FenceId, HeldLocks, Key};
+use interlock_writeset::{FenceId, HeldLocks, Key, Position};
 pub use rider::{BatchOutcome, BatchedTransaction};
 
 use self::buffers::{Cursor, Outbox, ReplayBuffer};
@@ -117,6 +117,8 @@ pub struct Conditions {
     /// Whether a snapshot taken now is within the staleness bound.
     pub fresh: bool,
     pub drain: Drain,
+    /// When a replication slot was last made or dropped.
+    pub slots_changed_at: Position,
 }
 
 /// How far the member has got with sending its clients away.
@@ -169,6 +171,7 @@ pub struct Conversation {
     begun_at: Duration,
     /// As of the last [`Self::advance`].
     now: Duration,
+    slots_changed_at: Position,
     /// What the last ReadyForQuery has said.
     is_in_block: bool,
     /// Those that wait for the end of that block.
@@ -248,6 +251,7 @@ impl Conversation {
             begin: None,
             begun_at: Duration::ZERO,
             now: Duration::ZERO,
+            slots_changed_at: Position(0),
             is_in_block: false,
             notifications: Vec::new(),
             has_yielded: false,
@@ -291,7 +295,7 @@ impl Conversation {
     /// Does all that can be done without the shell. Call it after every input.
     pub fn advance(&mut self, conditions: &Conditions) -> Need {
         let mut steps = StepLimit::default();
-        self.now = conditions.now;
+        (self.now, self.slots_changed_at) = (conditions.now, conditions.slots_changed_at);
         if self.cycle.may_have_committed {
             self.committed_at = Some(conditions.now);
         }

@@ -54,7 +54,14 @@ impl Script {
         let (now, standing) = (Duration::from_secs(100), Standing::Online);
         let mut script = Self {
             conversation: Conversation::new(Vec::new(), session, Parameters::default(), 1 << 20, 0),
-            conditions: Conditions { now, standing, readable: true, fresh: true, drain: Drain::No },
+            conditions: Conditions {
+                now,
+                standing,
+                readable: true,
+                fresh: true,
+                drain: Drain::No,
+                slots_changed_at: <_>::default(),
+            },
             idle: Some(backend),
         };
         assert_eq!(script.client_gets(), "ZI");

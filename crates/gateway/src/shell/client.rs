@@ -324,6 +324,7 @@ impl<'a> Client<'a> {
             readable: replicator.readable(),
             fresh: replicator.fresh(),
             drain: self.seat.home.shared.drain(),
+            slots_changed_at: replicator.slots_changed_at(),
         };
         if let Some(Reading { elapsed, work }) =
             self.meter.as_mut().map(|it| it.read(conditions.now))

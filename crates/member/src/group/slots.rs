@@ -63,7 +63,7 @@ impl Slots {
 pub async fn tend(member: &Member) -> Infallible {
     let mut looked_at = None;
     loop {
-        let changes = member.replicator().ok().map(|it| it.slot_changes());
+        let changes = member.replicator().ok().map(|it| it.slots_changed_at());
         if changes != looked_at {
             match tend_while_any(member).await {
                 Ok(()) => looked_at = changes,

@@ -392,7 +392,9 @@ impl ApplyLoop {
         self.tally.batches += 1;
         let lone = self.schedule.last_handed_out().filter(|work| work.alone);
         let first = lone.and_then(|work| Change::read_all(&work.changes).next());
-        self.tally.slot_changes += u64::from(matches!(first, Some(Ok(Change::Slot(..)))));
+        if matches!(first, Some(Ok(Change::Slot(..)))) {
+            self.shared.slots_changed_at.store(batch.upto.0, Relaxed);
+        }
         if let cap @ 1.. = self.cap {
             self.spent_until += Duration::from_secs_f64(batch.commits as f64 / cap as f64);
         }

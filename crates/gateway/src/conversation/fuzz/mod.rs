@@ -125,8 +125,14 @@ impl Client {
     /// Advances the conversation as the shell does after every input. A free backend is lent at once.
     fn settle(&mut self, world: &mut World) {
         let standing = Standing::Online;
-        let conditions =
-            Conditions { now: NOW, standing, readable: true, fresh: true, drain: Drain::No };
+        let conditions = Conditions {
+            now: NOW,
+            standing,
+            readable: true,
+            fresh: true,
+            drain: Drain::No,
+            slots_changed_at: <_>::default(),
+        };
         self.conversation.quantum.renew();
         for _ in 0..LEASES_MAX {
             match self.conversation.advance(&conditions) {

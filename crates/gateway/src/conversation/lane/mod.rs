@@ -137,6 +137,12 @@ impl Conversation {
         self.lane.as_ref().is_some_and(|it| it.snapshot.is_some())
     }
 
+    /// Whether its write set may lack the history that a new replication slot needs. A backend can still tell that.
+    pub(super) fn has_lane_written_before_slot(&self) -> bool {
+        let buffer = self.lane.as_ref().map(|it| &it.buffer);
+        buffer.is_some_and(|it| it.has_written() && it.position() < self.slots_changed_at)
+    }
+
     /// What the message at the cursor waits for, when there is no backend.
     pub(super) fn wait_for_lane_or_backend(&mut self, message: Message) -> Step {
         let Some(lane) = &self.lane else { return Step::Wait(Need::Backend) };
