@@ -25,6 +25,18 @@ pub enum History<'a> {
     /// The log leaves this many positions unused just before the job's commit, so that each of its changes
     /// has an address of its own. A job whose changes follow in pieces has this in its write set too.
     SparePositions(u32),
+    #[serde(borrow)]
+    Message(LogicalMessage<'a>),
+}
+
+/// The arguments of a `pg_logical_emit_message`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogicalMessage<'a> {
+    /// Otherwise it is all of its commit.
+    pub is_transactional: bool,
+    pub prefix: &'a str,
+    #[serde(serialize_with = "as_bytes")]
+    pub content: &'a [u8],
 }
 
 /// One write of one row. Every slice is a [`stream`](crate::stream) of [`Field`](crate::Field)s.

@@ -267,7 +267,7 @@ unsafe extern "C-unwind" fn object_access(
         }
         schema::before_function(object);
         sandbox::before_function(object);
-        crate::apply::record::before_function(object);
+        crate::feed::messages::before_function(object);
     }
     schema::on_object_access(access, catalog, object, part);
 }

@@ -97,13 +97,24 @@ impl Reader {
             Step::Begin(transaction) => {
                 *out.transaction = transaction;
                 if let Some(first @ &mut Step::Piece(id, number)) = self.steps.front_mut() {
-                    let records = out.database.piece(id, number);
-                    if let Some(Ok(Record::SparePositions(count))) = stream::read(&records).next() {
-                        out.transaction.spare_positions = count;
-                    }
-                    *first = Step::Records(records);
+                    *first = Step::Records(out.database.piece(id, number));
                 }
-                self.plugin.begin(&mut out);
+                let Some(Step::Records(first)) = self.steps.front() else {
+                    unreachable!("each commit has records");
+                };
+                match stream::read(first).next() {
+                    Some(Ok(Record::SparePositions(count))) => {
+                        out.transaction.spare_positions = count
+                    }
+                    // It comes with no bounds, and has the address that confirms it.
+                    Some(Ok(Record::Message(it))) => {
+                        out.transaction.has_ended = !it.is_transactional
+                    }
+                    _ => {}
+                }
+                if !out.transaction.has_ended {
+                    self.plugin.begin(&mut out);
+                }
             }
             Step::Piece(id, number) => {
                 let records = out.database.piece(id, number);
@@ -113,8 +124,9 @@ impl Reader {
                 write_records(&records, &self.tables, &mut *self.plugin, &mut out)?;
             }
             Step::Commit => {
-                out.transaction.has_ended = true;
-                self.plugin.commit(&mut out);
+                if !std::mem::replace(&mut out.transaction.has_ended, true) {
+                    self.plugin.commit(&mut out);
+                }
                 self.position = self.transaction.position;
             }
             Step::Reach(position) => self.position = position,
@@ -169,6 +181,7 @@ fn write_records(
                 let tables = numbers.iter().map(|&it| &tables[it as usize]).collect();
                 plugin.truncate(&Truncation { tables, cascades, restarts_identity }, out)?;
             }
+            Record::Message(message) => plugin.message(message, out)?,
             Record::SparePositions(_) => continue,
             Record::Unreadable(why) => {
                 let end = out.transaction.end();

@@ -1,5 +1,6 @@
 //! The stored form of the feed.
 
+use interlock_changes::history::LogicalMessage;
 use interlock_writeset::Position;
 use interlock_writeset::codec::as_bytes;
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,8 @@ pub enum Record<'a> {
     },
     /// The commit also has the addresses of this many positions before its own. It comes first, in a piece.
     SparePositions(u32),
+    #[serde(borrow)]
+    Message(LogicalMessage<'a>),
 }
 
 /// A change to one row. Each list has a value for every column that is not dropped.

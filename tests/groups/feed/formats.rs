@@ -66,6 +66,13 @@ const CHANGES: &[&str] = &[
     "INSERT INTO coded VALUES (1, 1, repeat('y', 3000)), (2, 2, ''); UPDATE coded SET code = 3 WHERE id = 1;
      UPDATE coded SET code = 1 WHERE id = 2; UPDATE coded SET code = 2 WHERE id = 1",
     "BEGIN; INSERT INTO keyless VALUES (1); SAVEPOINT s; INSERT INTO keyless VALUES (2); ROLLBACK TO s; DELETE FROM keyless; COMMIT",
+    "INSERT INTO whole VALUES (5, 'x_'); SELECT pg_logical_emit_message(true, 'outbox', 'a \"sale\"'); DELETE FROM whole WHERE a = 5",
+    // After a commit of several changes, wal2json 2.5 would put a stray comma before the next message.
+    "SELECT pg_logical_emit_message(true, 'outbox', 'alone')",
+    "BEGIN; SELECT pg_logical_emit_message(false, 'beat', 'now'::bytea); SELECT pg_logical_emit_message(true, 'outbox', 'never'); ROLLBACK",
+    "BEGIN; INSERT INTO whole VALUES (6, 'x_'); SAVEPOINT s; SELECT pg_logical_emit_message(true, 'outbox', 'undone');
+     ROLLBACK TO s; SELECT pg_logical_emit_message(true, 'beat', ''); COMMIT",
+    "WITH sold AS (INSERT INTO whole VALUES (7, 'x_'), (8, 'x_') RETURNING pg_logical_emit_message(true, 'outbox', a::text)) SELECT",
     "INSERT INTO coded VALUES (5, 5); TRUNCATE whole, coded; INSERT INTO coded VALUES (6, 6)",
     "INSERT INTO coded VALUES (7, 7); ALTER TABLE coded ADD more int DEFAULT 3, DROP big; UPDATE coded SET id = 8 WHERE id = 6",
     "ALTER TYPE mood RENAME VALUE 'calm' TO 'quiet'; INSERT INTO kinds (id, m) VALUES (9, 'quiet')",
@@ -166,6 +173,8 @@ fn wal2json_reads_as_on_postgres() {
         &["write-in-chunks", "include-typmod=0", "include-schemas=0"],
         &["include-types=0", "include-pk", "actions=update, delete", "filter-tables=*.coded"],
         &[by_row],
+        &[by_row, "add-msg-prefixes=beat, other"],
+        &["filter-msg-prefixes=beat"],
         &[&all[..], &[by_row]].concat(),
         &[
             by_row,
@@ -182,7 +191,8 @@ fn wal2json_reads_as_on_postgres() {
 fn pgoutput_reads_as_on_postgres() {
     // Positions, times and OIDs differ.
     let shown = "chr(get_byte(data, 0)) || encode(CASE chr(get_byte(data, 0))
-        WHEN 'B' THEN '' WHEN 'C' THEN '' WHEN 'T' THEN substr(data, 2, 5) ELSE substr(data, 6) END, 'escape')
+        WHEN 'B' THEN '' WHEN 'C' THEN '' WHEN 'T' THEN substr(data, 2, 5)
+        WHEN 'M' THEN substr(data, 2, 1) || substr(data, 11) ELSE substr(data, 6) END, 'escape')
         || length(data)";
     let lists = [
         "plain",
@@ -194,6 +204,7 @@ fn pgoutput_reads_as_on_postgres() {
         "rooted,inserts",
     ];
     let lists = lists.map(|list| format!("publication_names={list}"));
-    let option_sets = lists.each_ref().map(|list| ["proto_version=1", list]);
+    let mut option_sets = lists.each_ref().map(|list| ["proto_version=1", list, "messages=off"]);
+    option_sets[0][2] = "messages=on";
     assert_same_output("pgoutput", shown, &option_sets.each_ref().map(|it| &it[..]));
 }

@@ -4,6 +4,7 @@ mod failover;
 mod formats;
 mod histories;
 mod manual;
+mod messages;
 mod moving_in;
 mod protocol;
 mod random;

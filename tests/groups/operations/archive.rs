@@ -443,12 +443,6 @@ fn a_restore_that_is_refused_or_killed_can_be_repeated() {
     repository.init(&machine, &[]).fails_with("no such stanza");
     group.run(&format!("{SCHEMA}; {BOOK}"));
     let stanza = repository.archive(&group, 1, |_| {});
-    // A forged record would be applied by a superuser.
-    for kind in ["text", "bytea"] {
-        let forge =
-            format!("SELECT pg_logical_emit_message(false, 'interlock.batch.1', 'x'::{kind})");
-        group.session(1).fails(&forge, "0A000");
-    }
     assert!(interlock(&["archive", "list", &repository.config()]).succeeds().contains(&stanza));
     for time in ["2001-01-01 00:00:00+00", "2999-01-01 00:00:00+00"] {
         repository.init(&machine, &["--before-time", time]).fails_with("it reaches from position");

@@ -6,7 +6,7 @@ mod inserts;
 mod nearby;
 mod patience;
 mod prefetch;
-pub mod record;
+mod record;
 mod target;
 mod upgrade;
 mod voided;

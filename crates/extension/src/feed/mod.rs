@@ -3,6 +3,7 @@
 mod describe;
 mod functions;
 mod holders;
+pub mod messages;
 mod read;
 pub mod record;
 mod requests;

@@ -68,6 +68,7 @@ pub fn note_history(history: &History) {
             push(&Record::Truncation { tables, cascades, restarts_identity });
         }
         &History::SparePositions(count) => with(|it| it.recorder.set_spare_positions(count)),
+        &History::Message(message) => push(&Record::Message(message)),
         History::Writes { .. } => unreachable!("they need their table"),
     }
 }

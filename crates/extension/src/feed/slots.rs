@@ -165,7 +165,7 @@ fn await_untold_commits() {
     }
 }
 
-fn commits(set: &WriteSet) -> bool {
+pub(super) fn commits(set: &WriteSet) -> bool {
     link::ask_for_commit(&Ask::Commit(&codec::encode(set))) == Answer::Verdict(Verdict::Commit)
 }
 

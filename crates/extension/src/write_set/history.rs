@@ -1,6 +1,6 @@
 //! Tells the change feed what the transaction did, write by write. `crates/feed/README.md` has the argument.
 
-use interlock_changes::history::{History, Step};
+use interlock_changes::history::{History, LogicalMessage, Step};
 use interlock_changes::net::{Place, Run, Write};
 use interlock_changes::{Change, keys};
 use interlock_writeset::Claim;
@@ -36,21 +36,33 @@ pub(super) fn tell_cut(events: &[Event]) {
     let writes = events.iter().filter(|it| matches!(it.action, Action::Wrote(_)));
     let count: u64 = writes.map(|it| u64::from(it.count)).sum();
     let is_needed = count > 0 && is_needed();
-    let runs = order::take_uncut(is_needed);
+    let (runs, told_ahead) = (order::take_uncut(is_needed), order::take_told_ahead());
     if is_needed {
-        assert_eq!(count_of(&runs), count, "the heap has made other writes than were captured");
+        assert_eq!(
+            told_ahead + count_of(&runs),
+            count,
+            "the heap has made other writes than were captured"
+        );
         tell(&runs);
+    }
+}
+
+/// Tells a message, after the writes that have gone before it. A trigger may emit one where no cut is possible.
+pub fn tell_message(message: LogicalMessage) {
+    transaction::local_values::before_write();
+    if is_needed() {
+        let runs = order::take_uncut(true);
+        order::count_told_ahead(count_of(&runs));
+        tell(&runs);
+        order::count_changes(1);
+        transaction::push_weighing(&Change::History(History::Message(message)), 1);
     }
 }
 
 /// Tells the inserts that have filled a table unseen by its trigger.
 pub fn tell_filling(runs: &[(Oid, Run)]) {
     if !runs.is_empty() && is_needed() {
-        // SAFETY: a transaction is running. Fetching a TOASTed value needs a snapshot to be active.
-        unsafe { pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot()) };
         tell(runs);
-        // SAFETY: it was pushed above.
-        unsafe { pg_sys::PopActiveSnapshot() };
     }
 }
 
@@ -78,10 +90,13 @@ fn count_of(runs: &[(Oid, Run)]) -> u64 {
 fn tell(runs: &[(Oid, Run)]) {
     order::count_changes(count_of(runs));
     // SAFETY: the transaction has written these versions, and still holds their tables.
-    let read: ReadVersion =
-        |relation, place, row| Some(unsafe { Version::read(relation, place, row) });
-    // SAFETY: as above.
-    claim_spelled_by(|| unsafe { encode(runs, read, transaction::push_weighing) });
+    // Fetching a TOASTed value needs a snapshot to be active.
+    unsafe {
+        let read: ReadVersion = |relation, place, row| Some(Version::read(relation, place, row));
+        pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+        claim_spelled_by(|| encode(runs, read, transaction::push_weighing));
+        pg_sys::PopActiveSnapshot();
+    }
 }
 
 /// Passes on the changes that tell these writes, each with its number of steps.

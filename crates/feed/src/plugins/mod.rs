@@ -7,6 +7,7 @@ mod wal2json;
 
 use std::rc::Rc;
 
+use interlock_changes::history::LogicalMessage;
 use interlock_changes::stream;
 use interlock_writeset::Position;
 use interlock_writeset::codec::as_bytes;
@@ -48,6 +49,7 @@ pub trait Plugin {
     fn begin(&mut self, out: &mut Output);
     fn row(&mut self, table: &Rc<Table>, row: Row, out: &mut Output) -> Result<()>;
     fn truncate(&mut self, truncation: &Truncation, out: &mut Output) -> Result<()>;
+    fn message(&mut self, message: LogicalMessage, out: &mut Output) -> Result<()>;
     fn commit(&mut self, out: &mut Output);
 
     fn is_binary(&self) -> bool {

@@ -5,6 +5,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use interlock_changes::history::LogicalMessage;
 use rustc_hash::FxHashMap;
 
 use super::{Options, Output, Plugin, Truncation};
@@ -18,6 +19,7 @@ const VERSION_MAX: u32 = 4;
 #[derive(Default)]
 struct PgOutput {
     publications: Vec<String>,
+    sends_messages: bool,
     routes: FxHashMap<u32, Rc<Route>>,
     /// The messages that last described each relation.
     described: FxHashMap<u32, Vec<Vec<u8>>>,
@@ -27,7 +29,7 @@ struct PgOutput {
 
 pub fn start(options: &mut Options) -> Result<Box<dyn Plugin>> {
     // These change nothing here, but a wrong value is an error.
-    for name in ["binary", "messages", "two_phase"] {
+    for name in ["binary", "two_phase"] {
         options.flag(name, false)?;
     }
     options.0.retain(|(name, value)| !(name == "streaming" && is_word(value, "parallel")));
@@ -40,7 +42,8 @@ pub fn start(options: &mut Options) -> Result<Box<dyn Plugin>> {
     options.take("proto_version", version)?.ok_or_else(|| missing("proto_version"))?;
     let publications = options.take("publication_names", parse_names)?;
     let publications = publications.ok_or_else(|| missing("publication_names"))?;
-    Ok(Box::new(PgOutput { publications, ..PgOutput::default() }))
+    let sends_messages = options.flag("messages", false)?;
+    Ok(Box::new(PgOutput { publications, sends_messages, ..PgOutput::default() }))
 }
 
 fn is_word(value: &Option<String>, word: &str) -> bool {
@@ -181,13 +184,17 @@ impl PgOutput {
         Ok(self.routes[&oid].clone())
     }
 
-    /// Sends what must come before a change to this table.
-    fn introduce(&mut self, route: &Route, out: &mut Output) {
+    fn begin_once(&mut self, out: &mut Output) {
         if !std::mem::replace(&mut self.has_begun, true) {
             let it = &*out.transaction;
             let (commit, time) = (it.commit().0.to_be_bytes(), it.time.to_be_bytes());
             out.send([b"B", &commit[..], &time, &it.xid().to_be_bytes()].concat());
         }
+    }
+
+    /// Sends what must come before a change to this table.
+    fn introduce(&mut self, route: &Route, out: &mut Output) {
+        self.begin_once(out);
         let described = self.described.entry(route.relation().oid).or_default();
         if !route.is_described.replace(true) || *described != route.description {
             described.clone_from(&route.description);
@@ -231,6 +238,20 @@ impl Plugin for PgOutput {
             let count = (oids.len() as u32).to_be_bytes();
             let flags = u8::from(truncation.cascades) | u8::from(truncation.restarts_identity) << 1;
             out.send([b"T", &count[..], &[flags], oids.as_flattened()].concat());
+        }
+        Ok(())
+    }
+
+    fn message(&mut self, message: LogicalMessage, out: &mut Output) -> Result<()> {
+        let LogicalMessage { is_transactional, prefix, content } = message;
+        if self.sends_messages {
+            if is_transactional {
+                self.begin_once(out);
+            }
+            let (flags, lsn) =
+                ([is_transactional.into()], out.transaction.current().0.to_be_bytes());
+            let length = (content.len() as u32).to_be_bytes();
+            out.send([b"M", &flags[..], &lsn, prefix.as_bytes(), b"\0", &length, content].concat());
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use interlock_changes::history::LogicalMessage;
 use rustc_hash::FxHashMap;
 
 use super::{Options, Output, Plugin, Truncation};
@@ -80,6 +81,14 @@ impl Plugin for TestDecoding {
             (true, true) => "restart_seqs cascade",
         };
         out.send(format!("table {names}: TRUNCATE: {flags}"));
+        Ok(())
+    }
+
+    fn message(&mut self, message: LogicalMessage, out: &mut Output) -> Result<()> {
+        let LogicalMessage { is_transactional, prefix, content } = message;
+        let (flag, size) = (u8::from(is_transactional), content.len());
+        let head = format!("message: transactional: {flag} prefix: {prefix}, sz: {size} content:");
+        out.send([head.as_bytes(), content].concat());
         Ok(())
     }
 

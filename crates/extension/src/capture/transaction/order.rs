@@ -26,6 +26,8 @@ pub(super) struct Order {
     /// Those before `cut_at` stay while a rollback to a savepoint could undo their cut.
     runs: Vec<(Oid, Run)>,
     cut_at: usize,
+    /// How many writes since the capture's last cut have been told ahead of its next.
+    told_ahead: u64,
     /// What the feed needed when it stopped noting, if it has.
     given_up: Option<Need>,
     /// No fewer than the changes that the feed will have of it.
@@ -37,19 +39,20 @@ pub(super) struct Mark {
     runs: usize,
     last_count: u32,
     cut_at: usize,
+    told_ahead: u64,
 }
 
 impl Order {
     pub(super) fn mark(&self) -> Mark {
         let last_count = self.runs.last().map_or(0, |it| it.1.count);
-        Mark { runs: self.runs.len(), last_count, cut_at: self.cut_at }
+        Mark { runs: self.runs.len(), last_count, cut_at: self.cut_at, told_ahead: self.told_ahead }
     }
 
     pub(super) fn roll_back(&mut self, mark: Mark) {
         if self.given_up.is_none() {
             self.runs.truncate(mark.runs);
             self.runs.last_mut().into_iter().for_each(|it| it.1.count = mark.last_count);
-            self.cut_at = mark.cut_at;
+            (self.cut_at, self.told_ahead) = (mark.cut_at, mark.told_ahead);
         }
     }
 
@@ -113,6 +116,16 @@ pub fn take_uncut(is_wanted: bool) -> Vec<(Oid, Run)> {
         order.cut_at = order.runs.len();
         uncut
     })
+}
+
+/// These many writes have been told ahead of their cut.
+pub fn count_told_ahead(count: u64) {
+    with(|it| it.order.told_ahead += count);
+}
+
+/// Returns how many have been since the last call.
+pub fn take_told_ahead() -> u64 {
+    with(|it| std::mem::take(&mut it.order.told_ahead))
 }
 
 /// The feed will have this many more changes of the transaction.

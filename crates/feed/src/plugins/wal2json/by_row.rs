@@ -2,6 +2,8 @@
 
 use std::rc::Rc;
 
+use interlock_changes::history::LogicalMessage;
+
 use super::{Fields, Settings, default_of, fields, identity, primary_key, quoted, quoted_type};
 use crate::Result;
 use crate::plugins::{Output, Plugin, Truncation};
@@ -26,24 +28,32 @@ fn put(object: &mut String, name: &str, value: &str) {
 impl ByRow {
     /// An object with the members that every message has, and without its closing brace.
     fn open(&self, action: &str, out: &mut Output) -> String {
+        // A message outside any transaction has none of them.
+        let is_lone = action == "M" && out.transaction.has_ended;
+        let known = |value: String| if is_lone { "null".into() } else { value };
         let mut object = ["{\"action\":\"", action, "\""].concat();
         if self.0.xids {
-            put(&mut object, "xid", &out.transaction.xid().to_string());
+            put(&mut object, "xid", &known(out.transaction.xid().to_string()));
         }
         if self.0.timestamp {
-            put(&mut object, "timestamp", &quoted(&out.timestamp()));
+            put(&mut object, "timestamp", &known(quoted(&out.timestamp())));
         }
         if self.0.origin {
-            put(&mut object, "origin", "0");
+            put(&mut object, "origin", &known("0".into()));
+        }
+        object
+    }
+
+    fn open_with_lsn(&self, action: &str, out: &mut Output) -> String {
+        let mut object = self.open(action, out);
+        if self.0.lsn {
+            put(&mut object, "lsn", &format!("\"{}\"", out.transaction.current()));
         }
         object
     }
 
     fn open_change(&self, action: Action, relation: &Relation, out: &mut Output) -> String {
-        let mut object = self.open(action.initial(), out);
-        if self.0.lsn {
-            put(&mut object, "lsn", &format!("\"{}\"", out.transaction.current()));
-        }
+        let mut object = self.open_with_lsn(action.initial(), out);
         if self.0.schemas {
             put(&mut object, "schema", &quoted(&relation.schema));
         }
@@ -119,6 +129,15 @@ impl Plugin for ByRow {
             truncation.tables.iter().filter(|it| self.0.wants(&it.relation, Action::Truncate))
         {
             let object = self.open_change(Action::Truncate, &table.relation, out);
+            out.send(object + "}");
+        }
+        Ok(())
+    }
+
+    fn message(&mut self, message: LogicalMessage, out: &mut Output) -> Result<()> {
+        if let Some(members) = self.0.message(message) {
+            let mut object = self.open_with_lsn("M", out);
+            members.iter().for_each(|(name, value)| put(&mut object, name, value));
             out.send(object + "}");
         }
         Ok(())

@@ -3,6 +3,8 @@
 use std::mem::take;
 use std::rc::Rc;
 
+use interlock_changes::history::LogicalMessage;
+
 use super::{Fields, Settings, default_of, fields, identity, primary_key, quoted, quoted_type};
 use crate::plugins::{Output, Plugin, Truncation};
 use crate::record::Row;
@@ -90,6 +92,17 @@ impl ByTransaction {
         self.object(2, &members)
     }
 
+    fn add_change(&mut self, change: &str, out: &mut Output) -> Result<()> {
+        let comma = if std::mem::replace(&mut self.has_changes, true) { "," } else { "" };
+        self.add(&[self.white("\t\t"), comma, change].concat(), out);
+        if self.unsent.len() > OBJECT_BYTES_MAX {
+            let message = "cannot send so large a transaction as one object; \
+                           use write-in-chunks or format-version 2";
+            return Err(Error::new("54000", message));
+        }
+        Ok(())
+    }
+
     /// Adds a part of the object on a new line, or sends it as a chunk.
     fn add(&mut self, part: &str, out: &mut Output) {
         if self.settings.writes_in_chunks {
@@ -115,16 +128,21 @@ impl Plugin for ByTransaction {
     }
 
     fn row(&mut self, table: &Rc<Table>, row: Row, out: &mut Output) -> Result<()> {
-        if self.settings.wants(&table.relation, row.action) {
-            let comma = if std::mem::replace(&mut self.has_changes, true) { "," } else { "" };
-            let change = self.change(&table.relation, &row);
-            self.add(&[self.white("\t\t"), comma, &change].concat(), out);
+        if !self.settings.wants(&table.relation, row.action) {
+            return Ok(());
         }
-        if self.unsent.len() > OBJECT_BYTES_MAX {
-            let message = "cannot send so large a transaction as one object; \
-                           use write-in-chunks or format-version 2";
-            return Err(Error::new("54000", message));
+        self.add_change(&self.change(&table.relation, &row), out)
+    }
+
+    fn message(&mut self, message: LogicalMessage, out: &mut Output) -> Result<()> {
+        let Some(rest) = self.settings.message(message) else { return Ok(()) };
+        let members = [("kind", quoted("message"))].into_iter().chain(rest);
+        let change = self.object(2, &Vec::from_iter(members.map(|it| self.member(it.0, &it.1))));
+        if message.is_transactional {
+            return self.add_change(&change, out);
         }
+        let list = ["[", &self.line(2), &change, &self.line(1), "]"].concat();
+        out.send(self.object(0, &[self.member("change", &list)]));
         Ok(())
     }
 

@@ -3,6 +3,8 @@
 mod by_row;
 mod by_transaction;
 
+use interlock_changes::history::LogicalMessage;
+
 use super::{Options, Plugin};
 use crate::record::{Action, Row, Value};
 use crate::table::{Column, Notation, Relation};
@@ -29,13 +31,15 @@ struct Settings {
     actions: Vec<Action>,
     added: Vec<Pattern>,
     filtered: Vec<Pattern>,
+    added_prefixes: Vec<String>,
+    filtered_prefixes: Vec<String>,
 }
 
 /// A schema's name and a table's. `None` matches any.
 type Pattern = [Option<String>; 2];
 
 pub fn start(options: &mut Options) -> Result<Box<dyn Plugin>> {
-    options.ignore(&["filter-origins", "filter-msg-prefixes", "add-msg-prefixes"]);
+    options.ignore(&["filter-origins"]);
     if options.flag("include-domain-data-type", false)? {
         return Err(Error::new("0A000", "cannot use option \"include-domain-data-type\""));
     }
@@ -59,6 +63,8 @@ pub fn start(options: &mut Options) -> Result<Box<dyn Plugin>> {
         actions: options.take("actions", parse_actions)?.unwrap_or(Action::ALL.into()),
         added: options.take("add-tables", parse_patterns)?.unwrap_or(vec![[None, None]]),
         filtered: options.take("filter-tables", parse_patterns)?.unwrap_or_default(),
+        added_prefixes: options.take("add-msg-prefixes", parse_prefixes)?.unwrap_or_default(),
+        filtered_prefixes: options.take("filter-msg-prefixes", parse_prefixes)?.unwrap_or_default(),
     };
     let version = |text: &str| text.parse().ok().filter(|it| [1, 2].contains(it));
     Ok(match options.take("format-version", version)? {
@@ -70,6 +76,11 @@ pub fn start(options: &mut Options) -> Result<Box<dyn Plugin>> {
 fn parse_actions(list: &str) -> Option<Vec<Action>> {
     let named = |name: &str| Action::ALL.into_iter().find(|it| it.name().to_lowercase() == name);
     list.split_terminator(',').map(str::trim).map(named).collect()
+}
+
+fn parse_prefixes(list: &str) -> Option<Vec<String>> {
+    let prefixes = list.trim().split_terminator(unescaped(',')).map(str::trim);
+    prefixes.map(|it| (!it.is_empty()).then(|| it.to_owned())).collect()
 }
 
 /// Reads a list such as `public.seat, audit.*`, in which a backslash makes the next character ordinary.
@@ -130,6 +141,20 @@ fn quoted_type(name: &str) -> String {
 }
 
 impl Settings {
+    /// The members that describe a message, if it is wanted. Its content ends at any NUL.
+    fn message(&self, message: LogicalMessage) -> Option<[(&'static str, String); 3]> {
+        let is_in = |list: &[String]| list.iter().any(|it| it == message.prefix);
+        let is_added = self.added_prefixes.is_empty() || is_in(&self.added_prefixes);
+        let content = message.content.split(|&it| it == 0).next()?;
+        (is_added && !is_in(&self.filtered_prefixes)).then(|| {
+            [
+                ("transactional", message.is_transactional.to_string()),
+                ("prefix", quoted(message.prefix)),
+                ("content", quoted(&String::from_utf8_lossy(content))),
+            ]
+        })
+    }
+
     fn wants(&self, relation: &Relation, action: Action) -> bool {
         let matches = |[schema, name]: &Pattern| {
             schema.as_ref().is_none_or(|it| *it == relation.schema)
