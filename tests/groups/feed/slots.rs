@@ -116,3 +116,23 @@ fn a_row_filter_that_fails_stops_only_its_consumer() {
     root.run("SELECT pg_drop_replication_slot('copy')");
     group.assert_identical();
 }
+
+#[test]
+fn a_copy_of_a_slot_has_what_its_source_had_yet_to_confirm() {
+    let group = Group::start(2);
+    let (root, other) = (group.superuser(1), group.superuser(2));
+    root.run(BOOKING);
+    create_slot(&root, "first", "pgoutput");
+    root.run("INSERT INTO booking VALUES (1)");
+    let lsn = root
+        .value("SELECT end_lsn FROM pg_replication_slot_advance('first', pg_current_wal_lsn())");
+    root.run("INSERT INTO booking VALUES (2)");
+    let copy = |arguments| format!("SELECT * FROM pg_copy_logical_replication_slot({arguments})");
+    assert_eq!(other.value(&copy("'first', 'second'")), format!("second|{lsn}"));
+    other.fails(&copy("'first', 'second'"), "42710");
+    other.fails(&copy("'none', 'third'"), "42704");
+    other.fails(&copy("'first', 'third', true"), "0A000");
+    other.run(&copy("'second', 'warehouse', false, 'test_decoding'"));
+    root.run("SELECT pg_drop_replication_slot('first'), pg_drop_replication_slot('second')");
+    assert_eq!(take_changes(&root), [insert_of(2)]);
+}

@@ -30,6 +30,9 @@ type Builtin = unsafe extern "C-unwind" fn(FunctionCallInfo) -> Datum;
 const WRAPPERS: &[(u32, Builtin)] = &[
     (pg_sys::F_PG_GET_REPLICATION_SLOTS, list_slots),
     (pg_sys::F_PG_CREATE_LOGICAL_REPLICATION_SLOT, create_slot),
+    (pg_sys::F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME, copy_slot),
+    (pg_sys::F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL, copy_slot),
+    (pg_sys::F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME_BOOL_NAME, copy_slot),
     (pg_sys::F_PG_DROP_REPLICATION_SLOT, drop_slot),
     (pg_sys::F_PG_REPLICATION_SLOT_ADVANCE, advance_slot),
     (pg_sys::F_PG_LOGICAL_SLOT_GET_CHANGES, changes),
@@ -70,6 +73,11 @@ impl Arguments {
     fn get(&self, number: usize) -> Option<Datum> {
         // SAFETY: PostgreSQL made the call record.
         unsafe { pgrx::pg_getarg_datum(self.0, number) }
+    }
+
+    fn count(&self) -> usize {
+        // SAFETY: PostgreSQL made the call record.
+        unsafe { (*self.0).nargs as usize }
     }
 
     fn name(&self, number: usize) -> &'static str {
@@ -166,12 +174,7 @@ unsafe extern "C-unwind" fn list_slots(call: FunctionCallInfo) -> Datum {
 unsafe extern "C-unwind" fn create_slot(call: FunctionCallInfo) -> Datum {
     let arguments = Arguments(call);
     before_using_slots();
-    if arguments.get(2).is_some_and(|it| it.value() != 0) {
-        refuse(
-            "cannot create a temporary replication slot by SQL",
-            "Use a replication connection.",
-        );
-    }
+    refuse_if_temporary(arguments.get(2).is_some_and(|it| it.value() != 0));
     if transaction::has_changes() {
         let message =
             "cannot create logical replication slot in transaction that has performed writes";
@@ -180,13 +183,39 @@ unsafe extern "C-unwind" fn create_slot(call: FunctionCallInfo) -> Datum {
     slots::create(arguments.name(0), arguments.name(1), false, caller());
     let start = slots::establish(arguments.name(0), position::visible());
     // SAFETY: the function returns such a row.
-    unsafe { slot_and_position(&arguments, start) }
+    unsafe { slot_and_position(&arguments, 0, start) }
 }
 
+#[pg_guard]
+unsafe extern "C-unwind" fn copy_slot(call: FunctionCallInfo) -> Datum {
+    let arguments = Arguments(call);
+    before_using_slots();
+    let source = arguments.name(0);
+    refuse_if_temporary(match arguments.count() {
+        2 => slots::find(source).is_some_and(|it| it.is_temporary),
+        _ => arguments.get(2).is_some_and(|it| it.value() != 0),
+    });
+    let plugin = (arguments.count() > 3).then(|| arguments.name(3));
+    let confirmed = slots::copy(source, arguments.name(1), plugin);
+    // SAFETY: the function returns such a row.
+    unsafe { slot_and_position(&arguments, 1, confirmed) }
+}
+
+fn refuse_if_temporary(is_temporary: bool) {
+    if is_temporary {
+        refuse(
+            "cannot create a temporary replication slot by SQL",
+            "Use a replication connection.",
+        );
+    }
+}
+
+/// The slot's name is the argument with that number.
+///
 /// # Safety
 /// The function that is being called returns a row of a name and an LSN.
-unsafe fn slot_and_position(arguments: &Arguments, position: Position) -> Datum {
-    let mut values = [arguments.get(0), lsn_datum(position)].map(|it| it.expect("it is strict"));
+unsafe fn slot_and_position(arguments: &Arguments, name: usize, position: Position) -> Datum {
+    let mut values = [arguments.get(name), lsn_datum(position)].map(|it| it.expect("it is strict"));
     let mut layout = std::ptr::null_mut();
     // SAFETY: as the caller promises.
     unsafe {
@@ -231,7 +260,7 @@ unsafe extern "C-unwind" fn advance_slot(call: FunctionCallInfo) -> Datum {
         fail(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE, message);
     }
     // SAFETY: the function returns such a row.
-    unsafe { slot_and_position(&arguments, reached) }
+    unsafe { slot_and_position(&arguments, 0, reached) }
 }
 
 #[pg_guard]

@@ -39,7 +39,16 @@ fn pause() {
 
 /// Gives a slot the state that `decide` makes of its present one. If another change comes between,
 /// the write set loses, and `decide` is asked again.
-fn change(name: &str, mut decide: impl FnMut(Option<Slot>) -> Option<Slot>) -> Option<Slot> {
+fn change(name: &str, decide: impl FnMut(Option<Slot>) -> Option<Slot>) -> Option<Slot> {
+    change_from(name, None, decide)
+}
+
+/// Like [`change`], where `decide` also reads the slot `source`.
+fn change_from(
+    name: &str,
+    source: Option<&str>,
+    mut decide: impl FnMut(Option<Slot>) -> Option<Slot>,
+) -> Option<Slot> {
     loop {
         let snapshot = position::visible();
         let old = find(name);
@@ -51,7 +60,8 @@ fn change(name: &str, mut decide: impl FnMut(Option<Slot>) -> Option<Slot>) -> O
         let alone = slot_table::affects_recording(old.as_ref(), new.as_ref())
             || new.as_ref().is_some_and(|it| it.stage == Stage::Creating);
         let changes = &codec::encode(&Change::Slot(name, new.clone()));
-        let (claims, newest) = (vec![Claim::exclusive(keys::slot(name))], position::newest());
+        let (mut claims, newest) = (vec![Claim::exclusive(keys::slot(name))], position::newest());
+        claims.extend(source.map(|it| Claim::shared(keys::slot(it))));
         let set = WriteSet { snapshot, newest, claims, alone, changes, ..WriteSet::default() };
         if commits(&set) {
             return new;
@@ -128,21 +138,43 @@ pub fn held(name: &str, slot: Option<Slot>) -> Slot {
     slot
 }
 
-/// Makes a slot without a starting point. Every commit that a later snapshot misses will be recorded.
-pub fn create(name: &str, plugin: &str, is_temporary: bool, holder: Holder) {
+/// Fails unless a slot may be made under this name, which `old` has now.
+fn check_new(name: &str, old: Option<Slot>) {
     let is_plain = |it: u8| it.is_ascii_lowercase() || it.is_ascii_digit() || it == b'_';
     if name.is_empty() || !name.bytes().all(is_plain) {
         let rule = "must consist of lower case letters, numbers and underscores";
         fail(ERRCODE_INVALID_NAME, format!("replication slot name \"{name}\" {rule}"));
     }
+    if without_dead_holder(old, SILENCE_MAX).is_some() {
+        fail(ERRCODE_DUPLICATE_OBJECT, format!("replication slot \"{name}\" already exists"));
+    }
+    if slot_table::read(&View::newest()).len() >= SLOTS_MAX {
+        fail(ERRCODE_CONFIGURATION_LIMIT_EXCEEDED, "all replication slots are in use");
+    }
+}
+
+/// Makes a slot that has confirmed what `source` has, and returns that position. The claim on the source keeps
+/// it from advancing first, so no member has trimmed what the copy needs.
+pub fn copy(source: &str, name: &str, plugin: Option<&str>) -> Position {
+    plugin.into_iter().for_each(|it| or_fail(interlock_feed::check_plugin(it)));
+    let copy = change_from(name, Some(source), |old| {
+        let slot = usable(source, find(source));
+        if slot.stage == Stage::Creating {
+            let message = format!("cannot copy unfinished logical replication slot \"{source}\"");
+            fail(ERRCODE_FEATURE_NOT_SUPPORTED, message);
+        }
+        check_new(name, old);
+        let plugin = plugin.map_or(slot.plugin, Into::into);
+        Some(Slot { plugin, is_temporary: false, holder: None, ..slot })
+    });
+    copy.expect("it was just made").confirmed
+}
+
+/// Makes a slot without a starting point. Every commit that a later snapshot misses will be recorded.
+pub fn create(name: &str, plugin: &str, is_temporary: bool, holder: Holder) {
     or_fail(interlock_feed::check_plugin(plugin));
     change(name, |old| {
-        if without_dead_holder(old, SILENCE_MAX).is_some() {
-            fail(ERRCODE_DUPLICATE_OBJECT, format!("replication slot \"{name}\" already exists"));
-        }
-        if slot_table::read(&View::newest()).len() >= SLOTS_MAX {
-            fail(ERRCODE_CONFIGURATION_LIMIT_EXCEEDED, "all replication slots are in use");
-        }
+        check_new(name, old);
         let (plugin, stage, confirmed) = (plugin.into(), Stage::Creating, position::visible());
         Some(Slot { plugin, stage, confirmed, is_temporary, holder: Some(holder) })
     });
