@@ -10,7 +10,7 @@
 
 **Cause.** The command moved whatever was published, `cron.job` too, and looked at nothing else.
 
-**Fix.** A publication must have all four actions. pg_cron's tables are not followed. Each run first lists the data, settings and locale that would stay behind, and refuses them unless `--leave-behind` accepts that. `--finish` compares a count and a sum of row hashes of each table, under its locks. The first run and `--finish` also look for each of the old server's objects in the group, and compare its form, its privileges and, within one major version, its expressions.
+**Fix.** A publication must have all four actions. pg_cron's tables are not followed. Each run first lists the data, settings and locale that would stay behind, among them an application's own in the server's files, and refuses them unless `--leave-behind` accepts that. `--finish` compares a count and a sum of row hashes of each table, under its locks. The first run and `--finish` also look for each of the old server's objects in the group, and compare its form, its privileges and, within one major version, its expressions.
 
 **Test.** `feed::moving_in::it_tells_a_changed_expression_from_one_that_a_dump_has_rewritten`, `feed::moving_in::it_does_not_finish_while_the_group_lacks_a_schema_change`, `feed::moving_in::it_is_not_complete_while_the_two_sides_differ`, `feed::moving_in::it_names_what_it_would_leave_behind_before_it_starts`, `feed::moving_in::its_advice_gives_the_group_the_old_servers_settings`, `feed::moving_in::it_refuses_a_database_that_sorts_otherwise`, `feed::moving_in::scheduled_jobs_do_not_reach_the_group_while_it_follows`.
 

@@ -1,8 +1,11 @@
 //! Finds what the old server has, and the group would not have after the move.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
 
 use crate::connect::Server;
 use crate::copy::Table;
@@ -36,8 +39,12 @@ const SETTINGS: &str = "
         bytea_output, xmlbinary, xmloption, default_transaction_isolation, statement_timeout, lock_timeout}'::text[])
     UNION SELECT name FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) name
     WHERE setrole = 0 AND setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database())
-      AND name LIKE '%.%' AND lower(name) NOT IN (SELECT lower(name) FROM pg_settings)
-    ORDER BY 1";
+      AND name LIKE '%.%' AND lower(name) NOT IN (SELECT lower(name) FROM pg_settings)";
+
+/// Those that an application keeps in the server's files. Usually only a superuser may list them.
+const FILE_SETTINGS: &str = "
+    SELECT DISTINCT name FROM pg_file_settings
+    WHERE name LIKE '%.%' AND name NOT LIKE 'interlock.%' AND lower(name) NOT IN (SELECT lower(name) FROM pg_settings)";
 
 /// The database's order of text, and its classes of characters. The columns differ between versions.
 const LOCALE: &str = "
@@ -109,8 +116,13 @@ fn meaning(name: &str, value: &str) -> String {
 async fn settings(old: &Client, group: &Client) -> Result<Vec<String>> {
     let database = group.query_one("SELECT current_database()::text", &[]).await?;
     let (database, mut list) = (escape_identifier(database.get(0)), Vec::new());
-    for row in old.query(SETTINGS, &[]).await? {
-        let (name, sql): (&str, _) = (row.get(0), "SELECT coalesce(current_setting($1, true), '')");
+    let mut rows = old.query(SETTINGS, &[]).await?;
+    match old.query(FILE_SETTINGS, &[]).await {
+        Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {}
+        in_files => rows.extend(in_files?),
+    }
+    for name in BTreeSet::<&str>::from_iter(rows.iter().map(|it| it.get(0))) {
+        let sql = "SELECT coalesce(current_setting($1, true), '')";
         let there: String = old.query_one(sql, &[&name]).await?.get(0);
         let here: String = group.query_one(sql, &[&name]).await?.get(0);
         if meaning(name, &there) != meaning(name, &here) {

@@ -401,6 +401,13 @@ fn its_advice_gives_the_group_the_old_servers_settings() {
          ALTER DATABASE shop SET search_path = shop, public;
          ALTER DATABASE shop SET default_transaction_isolation = 'repeatable read'",
     );
+    for sql in ["SET shop.tax = 0", "ALTER SYSTEM SET shop.tax = 19", "SELECT pg_reload_conf()"] {
+        moving.old.run(sql);
+    }
+    wait_until("the old server has read its files", || {
+        let session = Session::connect(&moving.server.url).unwrap();
+        session.value("SELECT current_setting('shop.tax', true) IS NOT NULL") == "t"
+    });
     moving.prepare();
     let refused = run(&mut moving.step(2));
     for advice in refused.stderr.lines().filter_map(|it| it.split_once("in the group, run ")) {
@@ -411,7 +418,7 @@ fn its_advice_gives_the_group_the_old_servers_settings() {
     moving.wait_until_following();
     moving.finish().succeeds();
     let question =
-        "SELECT concat_ws(' ', '01/02/2027 08:00'::timestamptz, current_setting('shop.currency'),
+        "SELECT concat_ws(' ', '01/02/2027 08:00'::timestamptz, current_setting('shop.currency'), current_setting('shop.tax'),
                                      current_setting('search_path'), current_setting('transaction_isolation'))";
     let old = Session::connect(&moving.server.url).unwrap();
     assert_eq!(moving.group.superuser(1).value(question), old.value(question));
