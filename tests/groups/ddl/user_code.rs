@@ -1,6 +1,6 @@
 //! Functions that behave otherwise in a replay, and values that come out otherwise on each member.
 
-use interlock_tests::{Group, Session, SqlError, eventually, wait_until};
+use interlock_tests::{Group, Mode, Session, SqlError, eventually, wait_until};
 
 fn sessions(group: &Group) -> Vec<Session> {
     group.members().into_iter().map(|id| group.synchronized(id)).collect()
@@ -491,5 +491,24 @@ fn a_default_travels_even_if_its_table_got_its_name_while_the_statement_waited()
     reader.run("COMMIT");
     rename.wait().expect("the rename commits");
     change.wait().expect("the statement finds the table");
+    group.assert_identical();
+}
+
+/// A member without a trial would take the digest after the rename, and stop.
+#[test]
+fn an_object_keeps_its_name_while_a_rewrite_of_rows_that_name_it_is_open() {
+    let group = Group::in_mode(Mode::Default, 2);
+    group.run("CREATE TABLE watch (level int, target regclass); CREATE TABLE seat ()");
+    group.run("INSERT INTO watch VALUES (1, 'seat')");
+    let (rewriter, renamer, observer) = (group.session(1), group.session(2), group.superuser(2));
+    rewriter.run("BEGIN; ALTER TABLE watch ADD twice int GENERATED ALWAYS AS (level * 2) STORED");
+    let rename = renamer.send("ALTER TABLE seat RENAME TO place");
+    wait_until("the rename has ended, or waits", || {
+        rename.is_answered()
+            || !observer.run("SELECT FROM interlock.locks WHERE NOT granted").is_empty()
+    });
+    rewriter.run("COMMIT");
+    rename.wait().unwrap();
+    assert_eq!(group.synchronized(2).value("TABLE watch"), "1|place|2");
     group.assert_identical();
 }

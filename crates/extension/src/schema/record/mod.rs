@@ -167,11 +167,13 @@ fn record_values(
     computed.retain(|&table| stays(table));
     statement.bound = digests::bound_set_by(tree, &effects.created);
     statement.skips_calls = left_sandbox || !reloaded.is_empty();
-    statement.digests = digests::digests(&computed);
-    let columns = effects.new_columns.iter().filter(|(table, _)| stays(*table));
-    statement
-        .digests
-        .extend(columns.filter_map(|&(table, it)| digests::digest_of_column(table, it)));
+    // A replay spells the same names, and a member without a trial does so only at the commit.
+    claims::object_names::claim_spelled_by(|| {
+        statement.digests = digests::digests(&computed);
+        let columns = effects.new_columns.iter().filter(|(table, _)| stays(*table));
+        let of_columns = columns.filter_map(|&(table, it)| digests::digest_of_column(table, it));
+        statement.digests.extend(of_columns);
+    });
     reloaded
 }
 
