@@ -76,13 +76,25 @@ Patches for each (filter a split update by its first action; order deletes acros
 Histories were first built as a format 11, beside the recording of net effects, and kept writes out of lanes. They were folded into format 10 before its release.
 So appliers no longer record the rows that they write, and the search for colliding unique values is gone. A lane encodes its log with the same writer as a backend.
 
-The figures below are from before histories. Their cost has not been measured.
+What they cost in the log, for 500 sales of an update and an insert in a lane, on one member:
+
+| Bytes of log for a sale | No slot | A slot |
+|---|--:|--:|
+| Net effects only, at `498a427d` | 168 | 171 |
+| With histories | 178 | 249 |
+
+So a group without a slot pays 10 bytes, for its claim. The schema epoch could stand in for that claim, but each first slot would then stop all writers. With a slot, 998 of the 1,000 statements ran in the lane.
+The cost in processor time has not been measured. The figures below are from before histories.
 
 ### A replay that failed once
 
 In one round of `interlock fuzz --seed 1` on a group with a slot, the member that had been killed failed a schema change as it caught up: the digest of a default partition was not the origin's.
 The two others had passed it. By its position it was probably `ADD c658 int NOT NULL DEFAULT f(7)`, where `f` is volatile, swallows the error of an insert, and returns its argument.
 The group was not kept, so it is unknown whether the rows differed, and whether histories had any part. Twenty-three further rounds with a slot passed, and twenty-one without one. Thirty-one of those replayed the same statements.
+
+A second reading found that this statement takes no digest: a volatile default sends the rows. So it was probably another. Sixteen more rounds with a slot passed, seven of them with that seed,
+and in each all members gave the same feed. The reading did find [one way](bugs/digest-spells-an-unclaimed-name.md) to the same message on an absent member alone, which needs no slot and is mended.
+Whether the fuzzer had met that one is unknown.
 
 ## Checks
 

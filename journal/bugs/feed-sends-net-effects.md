@@ -16,5 +16,5 @@ on a duplicate key. A row that moved to an earlier partition came as an insert a
 
 **Test.** `feed::random`, `feed::histories`, and the last stories about `trip` and `coded` in `feed::formats`.
 
-**Cost.** A change of format 10, before its release. With a slot, a write set holds each written row once more, whole. Without one, it has one more claim.
+**Cost.** A change of format 10, before its release. With a slot, a write set holds each written row once more, whole. Without one, it has one more claim, of 10 bytes.
 A transaction whose rows were encoded before the group's first slot, and that commits after it, gets `40001`. No speed was measured.
