@@ -11,6 +11,7 @@ use crate::capture::rows::is_replicated;
 use crate::data::table::serial::NEXTVAL;
 use crate::data::table::{Coverage, Index, LockKeys, Table};
 use crate::pg::backend::{Local, now, pointers};
+use crate::pg::settings::YIELD_TO_LOCKS;
 use crate::pg::tree::word;
 use crate::pg::{catalog, compat, isolation};
 use crate::tuning::executors;
@@ -66,7 +67,8 @@ pub(super) fn review_settings() {
 /// The gateway chooses `locking` without knowing which level the session has named.
 pub(super) fn admits_session(locking: Locking) -> bool {
     let has_that_mode = match locking {
-        Locking::Optimistic => isolation::is_optimistic(),
+        // The gateway has every optimistic write set yield.
+        Locking::Optimistic => isolation::is_optimistic() && YIELD_TO_LOCKS.get(),
         Locking::StepByStep => isolation::is_read_committed(),
     };
     FITS_SETTINGS.get() && has_that_mode
