@@ -6,6 +6,7 @@ use interlock_tests::requests::{Sync, pipeline};
 use interlock_tests::{Group, Mode, Raw, Session, eventually, wait_until};
 
 use super::row_locks::blocked;
+use super::yielding::NO_YIELDING;
 
 pub fn start(members: u64, settings: &[&str]) -> Group {
     let settings = [&["clients.loops=1", "clients.shared_lane=true"], settings].concat();
@@ -178,4 +179,40 @@ fn a_later_statement_of_a_pipeline_is_synchronized() {
         }
         lane_statements(&group, slow) > before
     });
+}
+
+/// No commit can be placed between the two, since a lane that is held up loses its statements.
+#[test]
+fn each_statement_of_a_pipeline_passes_a_barrier_of_its_own() {
+    let group = start(1, &["clients.force_lanes=true"]);
+    let barriers = || -> u64 {
+        let stages = group.status(1).gateway.latency.into_iter();
+        stages.filter(|it| it.0.name() == "barrier").flat_map(|it| it.1.counts).sum()
+    };
+    tell(&group, 1, |seat| {
+        let mut reader = Raw::connect(&group.url(1));
+        let read = format!("SELECT n FROM {seat} WHERE id = 1");
+        let before = (lane_statements(&group, 1), barriers());
+        reader.exchange(&[pipeline(&[&read, &read, &read]), vec![Sync]].concat());
+        let has_run_in_lane = lane_statements(&group, 1) == before.0 + 3;
+        assert!(!has_run_in_lane || barriers() == before.1 + 3);
+        has_run_in_lane
+    });
+}
+
+#[test]
+fn a_session_that_does_not_yield_to_locks_overtakes_their_holder() {
+    let group = start(1, &["clients.force_lanes=true", NO_YIELDING]);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY, n int); INSERT INTO seat VALUES (1, 0)");
+    let (holder, writer) = (group.session(1), group.optimistic(1));
+    let other = group.session(1);
+    wait_until("lanes serve", || {
+        other.run("SELECT n FROM seat WHERE id = 1");
+        lane_statements(&group, 1) > 0
+    });
+    holder.run("BEGIN");
+    holder.run("SELECT FROM seat WHERE id = 1 FOR UPDATE");
+    writer.run("BEGIN");
+    writer.run("UPDATE seat SET n = 1 WHERE id = 1");
+    writer.run("COMMIT");
 }

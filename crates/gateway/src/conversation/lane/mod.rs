@@ -258,7 +258,8 @@ impl Conversation {
         } else {
             self.cursor = Cursor::start_of(at + messages.length as u64);
         }
-        self.needs_first_barrier = false;
+        // A lane passes no barrier itself, so the next statement of a pipeline needs the gateway's.
+        (self.needs_first_barrier, self.synchronized_before) = (false, 0);
         self.block.has_begin_portal = false;
         let served = &self.input.from(at)[..messages.length];
         self.messages_in(served).for_each(|(request, _)| self.habits.observe(request));
