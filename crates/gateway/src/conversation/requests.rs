@@ -348,8 +348,9 @@ impl Conversation {
             || self.keeps_lane_snapshot()
                 && !matches!(message.request, Query { text } if sql::may_hold_several(text))
             || kind.ends_block();
-        let has_one = matches!(&self.transaction, Transaction::Running(it)
-            if it.snapshots.is_used() && !it.end.is_sent && !it.bound.has_other_ending);
+        let has_one = self.has_run_in_lane()
+            || matches!(&self.transaction, Transaction::Running(it)
+                if it.snapshots.is_used() && !it.end.is_sent && !it.bound.has_other_ending);
         let consistency = match &self.transaction {
             Transaction::Running(it) if it.reported.is_synchronized => {
                 Some(Consistency::Synchronized)
