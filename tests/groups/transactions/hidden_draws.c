@@ -3,6 +3,7 @@
 
 #include "access/table.h"
 #include "catalog/namespace.h"
+#include "commands/async.h"
 #include "commands/copy.h"
 #include "commands/sequence.h"
 #include "executor/executor.h"
@@ -14,6 +15,7 @@ static ExecutorEnd_hook_type next;
 
 static void audit(QueryDesc *query) {
     if (strstr(query->sourceText, "'audited'")) nextval_internal(RelnameGetRelid("numbers"), true);
+    if (strstr(query->sourceText, "'announced'")) Async_Notify("audit", "");
     (next ? next : standard_ExecutorEnd)(query);
 }
 

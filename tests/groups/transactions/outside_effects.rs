@@ -1,6 +1,6 @@
 //! A statement is run again only if it cannot have acted outside the database.
 
-use interlock_tests::{Group, Mode, Session, postgres_major};
+use interlock_tests::{Group, Mode, Session, postgres_major, wait_until};
 
 use super::lock_queues::{compile, compile_with};
 use super::row_locks::blocked;
@@ -101,6 +101,25 @@ fn a_library_is_refused_a_draw_in_a_hook_or_for_another_library() {
     let preloading = Group::start_with(1, &[&preload]);
     preloading.run("CREATE SEQUENCE numbers");
     preloading.session(1).fails("SELECT 'audited'", "0A000");
+}
+
+#[test]
+fn a_statement_leaves_its_lane_if_a_librarys_hook_draws_or_notifies() {
+    let builder = Group::start(1);
+    let hidden = compile(&builder, "hidden_draws");
+    let preload = format!("postgres.settings.shared_preload_libraries={hidden}");
+    let group = Group::start_with(1, &[&preload, "clients.force_lanes=true"]);
+    group.run("CREATE SEQUENCE numbers");
+    let (session, listener) = (group.session(1), group.session(1));
+    listener.run("LISTEN audit");
+    let stops = || group.status(1).gateway.lane_fallbacks.get("error").copied().unwrap_or(0);
+    wait_until("a lane has tried both", || {
+        let (before, heard) = (stops(), listener.notifications().len());
+        session.fails("SELECT 'audited'", "0A000");
+        session.run("SELECT 'announced'");
+        wait_until("the listener has heard", || listener.notifications().len() > heard);
+        stops() == before + 2
+    });
 }
 
 #[test]

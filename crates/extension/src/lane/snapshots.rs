@@ -198,6 +198,7 @@ fn between_transactions() {
 /// Begins a transaction that holds no snapshot of its own.
 fn begin_transaction() {
     admission::review_settings();
+    crate::session::libraries::redirect_for_lane();
     // SAFETY: at READ COMMITTED, PostgreSQL takes a snapshot and does not hold on to it.
     unsafe {
         pg_sys::SetCurrentStatementStartTimestamp();

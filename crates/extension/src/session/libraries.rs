@@ -23,6 +23,8 @@ static KNOWN: Local<FxHashSet<String>> = Local::new(FxHashSet::with_hasher(FxBui
 /// What [`load_count`] was at the last search.
 static SEARCHED_AT: Local<Option<u64>> = Local::new(None);
 
+static IS_IN_LANE: Local<bool> = Local::new(false);
+
 /// A library may act as it starts, and PostgreSQL has no hook between loading it and that. But it looks up
 /// `_PG_init` in between, so its own link to `dlsym` is pointed at [`find_symbol`].
 pub fn install() {
@@ -76,6 +78,12 @@ pub fn redirect_if_loaded() {
     if SEARCHED_AT.get() != Some(load_count()) {
         redirect_links();
     }
+}
+
+/// This backend is a lane from now on. It loads no library, but runs the hooks of those that it has.
+pub fn redirect_for_lane() {
+    IS_IN_LANE.set(true);
+    redirect_if_loaded();
 }
 
 /// How many libraries this process has ever loaded.
@@ -176,6 +184,10 @@ fn links_from(address: usize, target: usize) -> Vec<*const usize> {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn notify_group(channel: *const c_char, payload: *const c_char) {
+    if IS_IN_LANE.get() {
+        // Its client never hears of this, since the statement falls back.
+        pgrx::error!("a lane cannot send notifications");
+    }
     // SAFETY: each is a C string, or null.
     let [channel, payload] = [channel, payload].map(|it| unsafe { it.as_ref().map(|_| text(it)) });
     notify::record(channel.unwrap_or_default(), payload.unwrap_or_default());
