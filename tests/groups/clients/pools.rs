@@ -30,7 +30,8 @@ fn wait_for_all_backends_taken(group: &Group, count: u64) {
 
 #[test]
 fn sessions_that_sit_on_backends_cannot_keep_others_out() {
-    let group = group_with_backends(4);
+    // In a lane, the inserters would sit on none.
+    let group = group_with(&["clients.backends_max=4", "clients.shared_lane=false"]);
     let (mut sitters, mut other) = (clients(&group, 4), Raw::connect(&group.url(1)));
     let endless = "SELECT repeat('x', 1000), generate_series(1, 1000000000)";
     for sql in ["INSERT INTO t DEFAULT VALUES", endless, "SELECT pg_sleep(1000)"] {
