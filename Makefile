@@ -14,7 +14,7 @@ RELEASE = $(TARGET)/release
 # The extension for another version than 15 is compiled apart, by scripts/build-extension.
 PRODUCT = -p interlock $(if $(filter 15,$(PG)),-p interlock-extension)
 
-.PHONY: build test check lints deny advisories test-debug test-release record-formats audit demo package
+.PHONY: build test check lints deny advisories test-debug test-lanes test-release record-formats audit demo package
 
 ## Leaves target/release/interlock, and the extension beside it, ready to run.
 build:
@@ -30,7 +30,7 @@ test:
 	@scripts/install-node-packages
 	@scripts/install-nextest
 	@[ $(PG) = 15 ] || scripts/install-pgbackrest "$$($$(scripts/install-postgres $(PG)) --bindir)"
-	@$(MAKE) --no-print-directory --jobs=3 --keep-going lints test-release test-debug
+	@$(MAKE) --no-print-directory --jobs=3 --keep-going lints test-release test-lanes
 
 ## Format, lints, the unit tests and a few stories of real groups: under a minute once it is built.
 check:
@@ -53,6 +53,10 @@ advisories:
 
 test-debug:
 	scripts/test
+
+# It comes after the others, since two runs at once would overload the machine.
+test-lanes: test-debug
+	scripts/test-lanes
 
 # Link-time optimization can break what the extension does with PostgreSQL's symbols.
 test-release:

@@ -186,7 +186,8 @@ fn lanes_take_a_quarter_of_the_pool_at_most_and_their_transactions_none() {
 
 #[test]
 fn work_that_always_falls_back_stops_asking_the_lane() {
-    let (group, mut client) = start();
+    let group = start_with(&["clients.force_lanes=false"]);
+    let mut client = Raw::connect(&group.url(1));
     begin_in_lane(&group, &mut client, READ);
     client.query("COMMIT");
     let before = lane_statements(&group);
