@@ -153,3 +153,9 @@ The question is how the sellers got into a table that the member had closed for 
 **`operations::container::the_entry_script_forms_a_group_once_and_then_restarts_it` failed in CI at `498a427d`.** The test assumed an order. It stopped the group as soon as all three members had served a client, but a member serves while it is
 still a learner. The third had been online for 170 ms, and was not yet a voter. So the group was [short of its size](../docs/operations.md#the-groups-size) when all restarted without their witnesses, and rightly waited for `interlock vouch`.
 The test now waits until each member has logged three voters. Its assertions are unchanged.
+
+## With lanes on
+
+`sales_go_on_if_a_member_dies_while_an_open_load_fills_anothers_log` failed in the first whole run, at a load average of about 140. Lanes had no part in it. It stops member 2's appliers, and waits until 100 MB of a load are logged.
+That took over five seconds. Member 2 began to lag, the leader resigned, and the log stopped growing. Either ends a load by design, though the test did not show the load's error.
+Member 2 may now be ten minutes behind, and a load that fails before it is logged is staged again. What follows the staging is unchanged.
