@@ -1,6 +1,6 @@
 # A holder lost its commit to a load that reserved its whole table
 
-**State:** mended for an earlier holder. [A later writer can still lose](#what-remains).
+**State:** mended
 
 **Scripts:** none. We found it by reading.
 
@@ -21,11 +21,19 @@ It now tells that story with an optimistic load, which committed over the holder
 
 **Cost.** The leader compares an optimistic load's listed claims with its screen. That load fails at its `COMMIT`.
 
-## What remains
+## A later writer
 
 A second reader saw that the rewritten test has its later writer only on the load's own member, and only once all rows are listed. So we tried the rest, with two members and halved thresholds.
 A writer on member 2 has inserted another row. An optimistic load of 3,000 rows with 65 keys each commits through member 1. As soon as `interlock.jobs` lists it, the writer inserts row 2,900.
 
 In 20 of 40 runs that insert succeeded, and so did the load. In the two such runs that we followed further, the writer's `COMMIT` then got `40001`, the row existed once, and the members agreed. `a630f14d` lists this among its known defects.
 
-The fix to try is the held-back grant, which `LockRequest::table` now allows. Its test must hold member 2 between the load's `Prepare` and its `List`.
+**Cause.** The load had listed the row, so it no longer yielded. The writer had the table open, so the table's lock did not keep it out. Only the trial's own copy of the row could stop it, and the trial had not come that far.
+
+**Fix.** A grant of rows waits while an open job reserves their table as a whole (`locks/src/screener.rs`), as it does for a row that is reserved by itself.
+`SKIP LOCKED` and `NOWAIT` wait too, as for a coarse fold. To skip would call every row of the table taken.
+
+**Test.** `faults::open_jobs::a_writer_waits_for_a_listed_row_that_the_trial_has_yet_to_write`. It holds the trial before its first row, so one member is enough.
+
+**Cost.** A transaction that had such a table open now waits for the load at its next row there, whichever that is. Its `COMMIT` waited already. Each grant looks through the open jobs, of which there are usually none.
+Like any grant, it passes a job that waits for a reader.

@@ -255,6 +255,11 @@ impl Certifier {
         self.reservations.in_the_way(claim)
     }
 
+    /// The open job that reserves this table as a whole, and so may have written any of its rows.
+    pub fn table_reserved_by(&self, table: Key) -> Option<JobId> {
+        self.reservations.of_table(table)
+    }
+
     pub fn roster(&self) -> &Roster {
         &self.roster
     }

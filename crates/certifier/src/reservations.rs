@@ -114,6 +114,11 @@ impl Reservations {
         self.0.iter().find(|it| it.turns_away(claim)).map(|it| it.job)
     }
 
+    /// The job that reserves this table as a whole.
+    pub fn of_table(&self, table: Key) -> Option<JobId> {
+        self.0.iter().find(|it| it.bulk.tables.contains(&table)).map(|it| it.job)
+    }
+
     /// The jobs that lose to the commit of this one, each with a key on which it does.
     pub fn losers_to(&self, winner: &Reservation) -> Vec<(JobId, Key)> {
         let lost_key = |loser: &Reservation| {

@@ -6,7 +6,7 @@ use std::ops::DerefMut;
 use interlock_certifier::ScreeningState::{self, Off, On};
 use interlock_certifier::{Certifier, Screening, ScreeningSwitch};
 use interlock_link::{LockMode, WaitPolicy};
-use interlock_writeset::{Claim, JobId, Position};
+use interlock_writeset::{Claim, JobId, Key, Position};
 
 use crate::modes::claims_of;
 use crate::screen::{EntryId, Screen};
@@ -37,7 +37,15 @@ pub struct Log<'a> {
 
 impl Log<'_> {
     fn is_reserved(&self, claim: Claim) -> bool {
-        self.certifier.reserved_by(claim).is_some_and(|it| !self.jobs_behind_readers.contains(&it))
+        self.is_awaited(self.certifier.reserved_by(claim))
+    }
+
+    fn is_table_reserved(&self, table: Key) -> bool {
+        self.is_awaited(self.certifier.table_reserved_by(table))
+    }
+
+    fn is_awaited(&self, job: Option<JobId>) -> bool {
+        job.is_some_and(|it| !self.jobs_behind_readers.contains(&it))
     }
 }
 
@@ -109,7 +117,10 @@ impl Screener {
             // A rival that comes later is marked, so a claim that is clear stays so.
             let is_clear =
                 |claim: &mut _| !screen.has_pending_rival(*claim) && !log.is_reserved(*claim);
-            for claims in table.decisions.iter_mut().filter_map(|it| it.unscreened.as_mut()) {
+            // Nobody can tell which rows of such a table are taken, so even those who would skip them wait.
+            let decisions = (table.decisions.iter_mut())
+                .filter(|it| !it.request.table.is_some_and(|table| log.is_table_reserved(table)));
+            for claims in decisions.filter_map(|it| it.unscreened.as_mut()) {
                 while claims.pop_if(is_clear).is_some() {}
             }
         }

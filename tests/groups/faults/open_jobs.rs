@@ -208,6 +208,35 @@ fn an_advisory_lock_that_was_released_fails_no_commit_beside_a_job() {
 }
 
 #[test]
+fn a_writer_waits_for_a_listed_row_that_the_trial_has_yet_to_write() {
+    let group = Group::start_with(1, crate::transactions::bulk::SMALL);
+    create_gated_fares(&group);
+    // Each row has a claim for each column. Together they are too many to be reserved one by one.
+    let columns: Vec<_> = (0..64).map(|it| format!("c{it} int UNIQUE")).collect();
+    group.run(&format!("CREATE TABLE seat (id int PRIMARY KEY, {})", columns.join(", ")));
+    let (loader, writer, operator) = (group.optimistic(1), group.session(1), group.operator(1));
+    writer.run("BEGIN; INSERT INTO seat VALUES (0); SAVEPOINT s");
+    let values = ["n"; 65].join(", ");
+    loader.run(&format!(
+        "BEGIN; {REWRITE}; INSERT INTO seat SELECT {values} FROM generate_series(1, 3000) n"
+    ));
+    close_gates(&group, &[1]);
+    let load = loader.send("COMMIT");
+    let sleepers = "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    wait_until("the trial is at the gate", || !operator.run(sleepers).is_empty());
+
+    let values =
+        || operator.number("SELECT count(*) FROM interlock.locks WHERE mode = 'unique value'");
+    let (before, duplicate) = (values(), writer.send("INSERT INTO seat VALUES (2900)"));
+    wait_until("the writer has asked for its row", || duplicate.is_answered() || values() > before);
+    open_gates(&group, &[1]);
+    load.wait().unwrap();
+    assert_eq!(duplicate.wait().unwrap_err().code, "23505");
+    writer.run("ROLLBACK TO s; COMMIT");
+    assert_eq!(writer.number("SELECT count(*) FROM seat"), 3001);
+}
+
+#[test]
 fn a_missed_job_gets_past_readers_that_come_back_at_once() {
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
     let group = Group::start(3);
