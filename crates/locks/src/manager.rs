@@ -96,8 +96,8 @@ pub struct Manager {
     absences: Absences,
     table: Table,
     screener: Screener,
-    /// Requests that wait for the last declaration, for the certifier, or for commits that their owners have seen. Each
-    /// owner has one at most.
+    /// Requests that wait for the last declaration, for the certifier, for commits that their owners have seen, or for
+    /// an eviction. Each owner has one at most.
     deferred: Vec<(MemberId, LockRequest)>,
     /// How far the log had been read at the last flush.
     certified: Position,
@@ -253,7 +253,11 @@ impl Manager {
             if !std::mem::replace(&mut self.has_opened, true) {
                 self.table.releases.record_all();
             }
-            let is_due = |(_, request): &mut (_, LockRequest)| match request.policy {
+            let behind_eviction = self.parties_behind_eviction();
+            let is_due = |(member, request): &mut (_, LockRequest)| match request.policy {
+                _ if behind_eviction.contains(&Party { member: *member, owner: request.owner }) => {
+                    false
+                }
                 WaitPolicy::FirstFree { seen } => seen <= self.certified,
                 WaitPolicy::SkipUnseen { .. } => certifier.is_some(),
                 _ => true,
@@ -269,6 +273,23 @@ impl Manager {
                 }
             }
         }
+    }
+
+    /// Those whose deferred requests would not wait for a lock of a member that is lost. That member may have told
+    /// its client that the lock is free, so they wait for its eviction.
+    fn parties_behind_eviction(&self) -> Vec<Party> {
+        let lost = self.links.iter().filter(|(_, link)| link.is_evicting || link.lost_ticks > 0);
+        let behind = lost.flat_map(|(&lost, _)| {
+            self.deferred.iter().filter_map(move |(member, request)| {
+                let party = Party { member: *member, owner: request.owner };
+                let waits = matches!(
+                    request.policy,
+                    WaitPolicy::Block | WaitPolicy::WhileFree { waited_for: 1.. }
+                );
+                (!waits && self.table.is_kept_out_by(lost, party, request)).then_some(party)
+            })
+        });
+        behind.collect()
     }
 
     /// Whether to take a read index now. [`date_releases`](Self::date_releases) must then follow.
@@ -635,6 +656,44 @@ mod tests {
         let (owner, scope) = (owner(pid), LockScope::Transaction);
         let request = LockRequest::new(owner, 1, scope, policy, locks);
         manager.take(MEMBER, ToManager::Acquire(request));
+    }
+
+    #[test]
+    fn a_request_that_would_skip_the_lock_of_a_lost_member_waits_for_its_eviction() {
+        const LOST: MemberId = MemberId(2);
+        let (_, mut certifier) = start();
+        let registration = certifier.roster().registration_of(MEMBER, 1).unwrap();
+        certifier.change_roster(MEMBER, RosterCommand::TakeOver { registration, from: None });
+        let mut manager = Manager::new(certifier.position(), certifier.roster());
+        certifier.change_roster(LOST, RosterCommand::Register { life: 1 });
+        manager.follow(certifier.roster());
+        manager.take(MEMBER, ToManager::Declared);
+        let skip = |manager: &mut Manager, member, pid, row| {
+            let locks = vec![Lock { key: Key::from_hash(row), mode: LockMode::Update }];
+            let (scope, policy) = (LockScope::Transaction, WaitPolicy::Skip { granted_max: 1 });
+            manager.take(
+                member,
+                ToManager::Acquire(LockRequest::new(owner(pid), 1, scope, policy, locks)),
+            );
+        };
+        let granted = |manager: &mut Manager| -> Vec<_> {
+            manager.table.decisions.drain(..).map(|it| it.granted().count()).collect()
+        };
+        skip(&mut manager, LOST, 1, 2);
+        skip(&mut manager, MEMBER, 2, 2);
+        assert_eq!(granted(&mut manager), [1, 0]);
+
+        let evictions = manager.tick(|it| if it == LOST { Health::Down } else { Health::Up }, true);
+        skip(&mut manager, MEMBER, 3, 2);
+        skip(&mut manager, MEMBER, 4, 4);
+        skip(&mut manager, MEMBER, 5, 4);
+        assert_eq!(granted(&mut manager), [1, 0], "other rows are answered for at once");
+
+        for eviction in evictions {
+            certifier.change_roster(MEMBER, eviction);
+        }
+        manager.follow(certifier.roster());
+        assert_eq!(granted(&mut manager), [1]);
     }
 
     #[test]

@@ -570,6 +570,16 @@ impl Table {
         members
     }
 
+    /// Whether a lock that `member` holds is in the way of one that `party` asks for.
+    pub fn is_kept_out_by(&self, member: MemberId, party: Party, request: &LockRequest) -> bool {
+        request.locks.iter().any(|&lock| {
+            let folds = self.folds.in_the_way(request.table, party, lock);
+            let mut members =
+                self.foreign_holders(party, lock).chain(folds.map(|it| it.party.member));
+            members.any(|it| it == member)
+        })
+    }
+
     fn foreign_holders(&self, party: Party, lock: Lock) -> impl Iterator<Item = MemberId> {
         let entry = self.entries.get(&resource(lock)).into_iter();
         let holders = entry.flat_map(move |it| it.conflicting_holders(party, lock.mode));

@@ -5,9 +5,13 @@ use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use interlock_dev::{Disk, Rig};
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Plain, Raw, State, eventually, optimistic_groups, wait_until};
+use interlock_tests::{
+    Group, Plain, Raw, Session, State, eventually, optimistic_groups, wait_until,
+};
 use interlock_wire::frontend::Target;
+use interlock_writeset::MemberId;
 use tokio_postgres::config::Host;
 
 pub const TAKE_SEAT: &str = "UPDATE seat SET buyer = 'ann'";
@@ -407,6 +411,48 @@ fn a_lost_block_prepares_nothing_by_another_search_path_than_its_own() {
     assert_eq!(client.exchange(&prepare), "1, Z:T");
 }
 
+/// Two rows are locked and rolled back on a member that is cut off, and a hung disk holds up its eviction.
+/// Fails if the lead has moved by chance, so that no eviction is under way.
+fn roll_back_before_eviction() -> Result<(Group, u64, Session), String> {
+    let group = Group::start_rigged(3, &[Rig::Disks]);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1), (2)");
+    let leader = group.leader();
+    let [member, slow] = group.others(&[leader])[..] else { unreachable!() };
+    let begin = |id, sql: &str| {
+        eventually(|| group.try_session(id).and_then(|it| it.try_run(sql).map(|_| it)))
+    };
+    let [first, second] = [1, 2].map(|id| {
+        begin(member, &format!("BEGIN; SAVEPOINT s; SELECT FROM seat WHERE id = {id} FOR UPDATE"))
+    });
+    let rival = begin(leader, "SET statement_timeout = '1s'");
+    group.dev().set_disk(MemberId(slow), Disk::HUNG).unwrap();
+    let evictions = || group.log(leader).matches(&format!("evicting member {member}")).count();
+    let before = evictions();
+    group.partition(&[member]);
+    for (holder, sql) in [(first, "ROLLBACK"), (second, "ROLLBACK TO s")] {
+        holder.try_run(sql).map_err(|error| format!("{error:?}"))?;
+    }
+    if evictions() == before {
+        return Err("the leader is evicting nobody".into());
+    }
+    Ok((group, slow, rival))
+}
+
+#[test]
+fn no_row_is_found_locked_once_a_member_that_is_cut_off_from_all_has_rolled_back() {
+    let (group, slow, rival) = eventually(roll_back_before_eviction);
+    let take = |id, policy| format!("SELECT id FROM seat WHERE id = {id} FOR UPDATE {policy}");
+    for (id, policy) in [(1, "NOWAIT"), (2, "SKIP LOCKED")] {
+        match rival.try_run(&take(id, policy)) {
+            Ok(rows) => assert_eq!(rows, [id.to_string()]),
+            Err(error) => assert_ne!(error.code, "55P03"),
+        }
+    }
+    group.dev().set_disk(MemberId(slow), Disk::default()).unwrap();
+    let rows = eventually(|| group.try_session(slow)?.try_run("TABLE seat FOR UPDATE NOWAIT"));
+    assert_eq!(rows.len(), 2);
+}
+
 #[test]
 fn a_member_that_is_cut_off_fails_no_reset_that_comes_by_the_extended_protocol() {
     let group = box_office();
@@ -444,7 +490,7 @@ fn a_row_is_free_once_a_member_that_is_cut_off_from_the_leader_alone_has_rolled_
         let holder = group.try_session(member)?;
         holder.try_run(&format!("BEGIN; {TAKE_SEAT}")).map(|_| holder)
     });
-    group.dev().cut(&[[member, leader].map(interlock_writeset::MemberId).into()]).unwrap();
+    group.dev().cut(&[[member, leader].map(MemberId).into()]).unwrap();
     holder.run("ROLLBACK");
     assert_eq!(eventually(|| observer.try_run("TABLE interlock.locks")), [""; 0]);
 }

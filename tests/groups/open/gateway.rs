@@ -2,9 +2,7 @@
 
 use std::process::Command;
 
-use interlock_dev::{Disk, Rig};
-use interlock_tests::{Group, State, Stopped, eventually, expect_open, run, wait_until};
-use interlock_writeset::MemberId;
+use interlock_tests::{Group, State, Stopped, expect_open, run, wait_until};
 
 use crate::clients::balance::url_of_all;
 use crate::transactions::snapshots::PATIENT;
@@ -44,30 +42,6 @@ fn a_member_that_is_cut_off_takes_local_readers_beside_asyncpg() {
         std::net::TcpStream::connect(address).is_err()
     };
     expect_open("old-drivers-stop-at-a-refusal", (0..20).any(is_shut));
-}
-
-/// The others' disks are slow, so they take long to log its eviction.
-#[test]
-fn a_row_is_free_once_a_member_that_is_cut_off_has_rolled_back() {
-    let group = Group::start_rigged(3, &[Rig::Disks]);
-    group.run("CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1)");
-    let (member, leader) = (group.follower(), group.leader());
-    let (term, observer) = (group.status(leader).term, group.operator(leader));
-    let holder = eventually(|| {
-        let holder = group.try_session(member)?;
-        holder.try_run("BEGIN; SELECT FROM seat FOR UPDATE").map(|_| holder)
-    });
-    for other in group.others(&[member]) {
-        group.dev().set_disk(MemberId(other), Disk::HUNG).unwrap();
-    }
-    group.partition(&[member]);
-    holder.run("ROLLBACK");
-    observer.run("SET statement_timeout = '10s'");
-    let is_free = observer.try_run("TABLE interlock.locks").is_ok_and(|it| it.is_empty());
-    expect_open(
-        "rollback-is-answered-before-rows-are-free",
-        !is_free || group.status(leader).term != term,
-    );
 }
 
 #[test]
