@@ -1,4 +1,4 @@
-# A later statement of a query string misses a table that has just been created
+# A later statement can miss a name that has just been created
 
 **State:** open
 
@@ -19,8 +19,21 @@ A later reading found no fault in it either. But it leaves pipelines, functions,
 
 **Considered, on paper.**
 - PostgreSQL calls a hook when it works out the search path, so a path that is marked stale after each statement would bring us in before the next one's names. That hook cannot tell a table's name from a function's. Every pool's reset and every assignment in PL/pgSQL would wait for the group.
-- When a name is missing, pass the barrier then, and give `40001` if the schema has changed. That covers all three kinds, and the gateway would run again what its client has not seen. It must wait while an error is reported, with the transaction's locks held, and an `EXCEPTION` block could catch the error first. It is the one to try next.
 
-**Test.** `open::schema::a_later_statement_of_a_query_string_finds_a_table_that_has_just_been_created`.
+**Mended for every error that reaches the client** (`session/new_names.rs`). If such a statement's analysis finds no table, column, function, type or schema, the backend passes a barrier while it reports that.
+If the barrier brings a schema change, or fails, the error becomes `40001`, and the gateway runs again what its client has not seen. That covers query strings, pipelines and functions, and costs a statement that succeeds nothing.
 
-**Cost.** None.
+The count of schema changes is read at the error, and not at the statement's start. Otherwise one that had waited for a `DROP TABLE` would get `40001` for its true error.
+The price is a gap: a change that this member applies between the look-up and the report goes unnoticed.
+
+**What remains,** and why a second reader left it:
+
+- A test that raises no error, as `to_regclass()`, and an error that an `EXCEPTION` block catches. Both can be intercepted. But programs use them to look for their temporary tables, often for each row, and each miss would cost a round trip.
+- A new name that hides an older one on the search path, and a trigger's `INSERT`. Only a barrier before every analysis would mend those, a pool's reset and each assignment in PL/pgSQL included.
+
+All need a schema change that is acknowledged while the same message, or pipeline, is running.
+
+**Test.** `open::schema::a_later_statement_that_tests_for_a_table_finds_one_that_has_just_been_created`. In `transactions::reads` are `a_query_string_is_run_again_for_a_table_that_has_just_been_created`,
+`a_function_does_not_report_that_a_new_function_is_missing` and, against false alarms, `a_later_statement_reports_a_name_that_no_member_has`.
+
+**Cost.** Such an error comes one barrier later. A true one becomes `40001` if any schema change is applied during that barrier, and its detail has the original.

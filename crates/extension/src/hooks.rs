@@ -347,6 +347,7 @@ unsafe extern "C-unwind" fn log(report: *mut pg_sys::ErrorData) {
     unsafe {
         if (*report).elevel == pgrx::PgLogLevel::ERROR as c_int {
             transaction::overtaken::on_uncaught_error(&mut *report);
+            session::new_names::on_uncaught_error(&mut *report);
             transaction::caught_conflicts::on_uncaught_error();
             session::on_uncaught_error((*report).sqlerrcode);
             schema::record::interrupted::on_uncaught_error((*report).sqlerrcode);

@@ -51,9 +51,10 @@ fn a_new_key_loses_to_the_delete_of_another_that_came_before_a_rename() {
 }
 
 #[test]
-fn a_later_statement_of_a_query_string_finds_a_table_that_has_just_been_created() {
-    let answer = crate::transactions::reads::run_behind("", "CREATE TABLE fare ()", "TABLE fare");
-    expect_open("later-statement-misses-a-new-name", answer.is_err_and(|it| it.code == "42P01"));
+fn a_later_statement_that_tests_for_a_table_finds_one_that_has_just_been_created() {
+    let test = "SELECT to_regclass('fare') IS NULL";
+    let rows = crate::transactions::reads::run_behind("", "CREATE TABLE fare ()", test).unwrap();
+    expect_open("later-statement-misses-a-new-name", rows.last().unwrap() == "t");
 }
 
 #[test]

@@ -219,12 +219,21 @@ pub fn run_behind(schema: &str, change: &str, later: &str) -> Result<Vec<String>
 
 /// Likewise for any query that first waits for a lock on `pg_publication`.
 fn run_past_gate(schema: &str, change: &str, sql: &str) -> Result<Vec<String>, SqlError> {
+    run_past_gate_with(0, schema, change, sql)
+}
+
+fn run_past_gate_with(
+    retries: u32,
+    schema: &str,
+    change: &str,
+    sql: &str,
+) -> Result<Vec<String>, SqlError> {
     let group = Group::start_with(3, &[super::snapshots::PATIENT]);
     group.run(&format!("CREATE TABLE backlog (); {schema}"));
     let behind = group.follower();
     let (writer, gate, client) =
         (group.session(group.leader()), group.backdoor(behind), group.session(behind));
-    client.run("SET interlock.retries = 0; TABLE backlog");
+    client.run(&format!("SET interlock.retries = {retries}; TABLE backlog"));
     gate.run("BEGIN; LOCK pg_publication");
     let answer = client.send(&format!("/* gated */ {sql}"));
     wait_until("it waits", || !gate.run("SELECT FROM pg_locks WHERE NOT granted").is_empty());
@@ -236,6 +245,26 @@ fn run_past_gate(schema: &str, change: &str, sql: &str) -> Result<Vec<String>, S
     wait_until("it ends or waits", || answer.is_answered() || !gate.run(at_barrier).is_empty());
     group.slow(behind, 0);
     answer.wait()
+}
+
+#[test]
+fn a_query_string_is_run_again_for_a_table_that_has_just_been_created() {
+    let sql = "SELECT FROM pg_relation_size('pg_publication'); TABLE fare";
+    let rows = run_past_gate_with(20, "", "CREATE TABLE fare AS SELECT 7", sql).unwrap();
+    assert_eq!(rows.last().unwrap(), "7");
+}
+
+#[test]
+fn a_function_does_not_report_that_a_new_function_is_missing() {
+    let sql = "DO $$ BEGIN PERFORM pg_relation_size('pg_publication'); PERFORM price(); END $$";
+    let error = run_past_gate("", "CREATE FUNCTION price() RETURNS int RETURN 7", sql).unwrap_err();
+    assert_eq!(error.code, "40001");
+}
+
+#[test]
+fn a_later_statement_reports_a_name_that_no_member_has() {
+    let error = run_behind("", "INSERT INTO backlog DEFAULT VALUES", "TABLE fare").unwrap_err();
+    assert_eq!(error.code, "42P01");
 }
 
 #[test]

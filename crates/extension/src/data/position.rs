@@ -297,6 +297,12 @@ pub fn schema_changes() -> u64 {
     shared().schema_changes.load(SeqCst)
 }
 
+/// How many of those every backend can see in its catalogs.
+pub fn announced_schema_changes() -> u64 {
+    let begun = schema_changes();
+    begun.saturating_sub(announcing_after().is_some().into())
+}
+
 /// Holds snapshots at the current position until this applier's transaction has sent its invalidations.
 pub fn expect_schema_change() {
     IS_ANNOUNCING.set(true);

@@ -64,8 +64,8 @@ enum Stale {
     Snapshot,
 }
 
-/// The longest wait between two transactions.
-const BARRIER_PATIENCE: Duration = Duration::from_secs(30);
+/// The longest wait where no error may be raised, as between two transactions.
+pub(super) const BARRIER_PATIENCE: Duration = Duration::from_secs(30);
 
 /// While a `COPY` from the client runs: how many bytes it had read at its last barrier, or -1, and
 /// whether it was checking its foreign keys. Those come after the end of its data, which adds no bytes.

@@ -17,6 +17,7 @@ pub mod inlined;
 pub mod last_value;
 pub mod libraries;
 pub mod local_ids;
+pub mod new_names;
 pub mod notify;
 mod pins;
 mod placeholders;

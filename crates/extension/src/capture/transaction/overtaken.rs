@@ -41,9 +41,13 @@ pub fn forget() {
 /// An error is ending the client's statement. It may well be true, so the detail tells it.
 pub fn on_uncaught_error(error: &mut pg_sys::ErrorData) {
     let is_overtaken = is_of_schema(error.sqlerrcode) && has_inserted_beside_a_migration();
-    if !is_overtaken && !has_met_rival_in_catalog(error) {
-        return;
+    if is_overtaken || has_met_rival_in_catalog(error) {
+        recode_as_conflict(error);
     }
+}
+
+/// Blames an error that is being reported on a concurrent schema change.
+pub fn recode_as_conflict(error: &mut pg_sys::ErrorData) {
     // SAFETY: an error's texts are null or terminated, and stay while it is reported.
     let [function, message, detail] = [error.funcname, error.message, error.detail]
         .map(|text| (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_bytes()));
