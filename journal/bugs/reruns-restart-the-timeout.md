@@ -24,9 +24,14 @@
 **A batch that raised its timeout** had that anew in each attempt. The report now carries the new value, and the longest counts for each statement. The batch could take that long on PostgreSQL, so no `57014` is false
 (`clients::clocks::all_attempts_at_a_batch_share_the_timeouts_that_it_has_raised`).
 
-**What remains.** One statement can use up the time of the others. A batch that lifts its timeout, or sets one in a session that has none, has no bound over all attempts but `interlock.retries`. `lock_timeout` is for each wait.
+**A batch that set a timeout in a session without one,** as by `SET LOCAL`, had that anew in each attempt. Each attempt is now timed from its `SET` on, and those times add up
+(`clients::clocks::all_attempts_at_a_batch_share_a_timeout_that_its_session_lacks`). That costs such a transaction one early write to the gateway.
+
+**What remains.** One statement can use up the time of the others. A batch that lifts its timeout has no bound over all attempts but `interlock.retries`. `lock_timeout` is for each wait.
 
 **Rejected.** One deadline for the whole batch would fail two statements of 2 s under a timeout of 3 s, which PostgreSQL runs. An exact account needs each statement's time from the backend, and a shorter timer for it in the next attempt. That is not built.
+A second reader would not build it: each statement of each batch would need a write of its own to the gateway, in every session with a timeout. What is left gives no wrong data, the batch ends within the time that PostgreSQL allows it, and `interlock.retries = 0` is exact.
+No steady test can show it, since a slow machine makes one attempt meet the timeout by itself.
 Timing the gateway's own barrier was built and undone in `3972d20b`, since it could fail a `COMMIT`. Nothing here times a wait that was not timed before.
 
 **A rerun also timed its commit's deferred checks,** which PostgreSQL does not (`rerun-times-out-a-batchs-commit.py`, from an independent test). The backend now reports that they begin. The test is `clients::clocks::no_attempt_times_the_deferred_checks_of_its_commit`.

@@ -70,7 +70,7 @@ pub enum Report<'a> {
     AwaitsTable(bool),
     /// SQL has prepared a statement of this name, or has deallocated one that it had prepared.
     SqlStatement { name: Vec<u8>, exists: bool },
-    /// The next statement has more time than the session's `statement_timeout`: so many milliseconds, or 0 for no limit.
+    /// The next statement has more time than the session's `statement_timeout`, or the session has none: so many milliseconds, or 0 for no limit.
     RaisedTimeout(u32),
     /// The deferred checks of a commit have begun, which no `statement_timeout` covers.
     DeferredChecks,

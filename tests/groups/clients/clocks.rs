@@ -26,17 +26,23 @@ fn a_block_dates_from_its_begin() {
 
 #[test]
 fn all_attempts_at_a_batch_share_its_timeouts() {
-    assert_eq!(error_of_a_batch_that_always_loses("SELECT"), "57014");
+    assert_eq!(error_of_a_batch_that_always_loses("1s", "SELECT"), "57014");
 }
 
 #[test]
 fn all_attempts_at_a_batch_share_the_timeouts_that_it_has_raised() {
     let raise = "SELECT set_config('statement_timeout', '2s', true)";
-    assert_eq!(error_of_a_batch_that_always_loses(raise), "57014");
+    assert_eq!(error_of_a_batch_that_always_loses("1s", raise), "57014");
 }
 
-/// Each attempt takes at least 0.2 s, and the session's timeout is 1 s.
-fn error_of_a_batch_that_always_loses(first_statement: &str) -> String {
+#[test]
+fn all_attempts_at_a_batch_share_a_timeout_that_its_session_lacks() {
+    let set = "SET LOCAL statement_timeout = '1s'";
+    assert_eq!(error_of_a_batch_that_always_loses("0", set), "57014");
+}
+
+/// Each attempt takes at least 0.2 s.
+fn error_of_a_batch_that_always_loses(session_timeout: &str, first_statement: &str) -> String {
     let group = Group::start(1);
     let (ann, rival) = (group.session(1), group.session(1));
     ann.run("CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0)");
@@ -45,7 +51,7 @@ fn error_of_a_batch_that_always_loses(first_statement: &str) -> String {
          'BEGIN WHILE (SELECT sold FROM train) = seen LOOP PERFORM pg_sleep(0.2); END LOOP;
                 PERFORM pg_sleep(0.2); RETURN true; END'",
     );
-    ann.run("SET interlock.retries = 30; SET statement_timeout = '1s'");
+    ann.run(&format!("SET interlock.retries = 30; SET statement_timeout = '{session_timeout}'"));
     let sale =
         ann.send(&format!("{first_statement}; UPDATE train SET sold = 0 WHERE await_rival(sold)"));
     interlock_tests::wait_until("it ends", || {

@@ -43,16 +43,23 @@ pub fn leave_idle_sessions_to_gateway() {
 /// The `statement_timeout` that the gateway knows of.
 static SESSION_MS: Local<u32> = Local::new(0);
 
+/// In a session without one, the timeout that this transaction has last told the gateway of.
+static TOLD_MS: Local<u32> = Local::new(0);
+
 pub fn settle(settings: &Settings) {
     SESSION_MS.set(statement_ms_of(settings));
 }
 
 /// A client's statement has been answered. The gateway times the reruns of a batch, and must hear at once
-/// if its next statement has more time.
+/// if its next statement has more time, or has a limit that the session lacks.
 pub fn after_answer() {
     // SAFETY: a plain global.
     let (present, known) = (unsafe { pg_sys::StatementTimeout } as u32, SESSION_MS.get());
-    if known > 0 && !(1..=known).contains(&present) {
+    let is_news = match known {
+        0 => TOLD_MS.with(|it| std::mem::replace(it, present)) != present,
+        _ => !(1..=known).contains(&present),
+    };
+    if is_news {
         super::tell_gateway(&interlock_link::Report::RaisedTimeout(present));
         crate::pg::link::flush();
     }
@@ -63,7 +70,8 @@ pub fn before_deferred_check() {
     static TOLD_IN: Local<pg_sys::TimestampTz> = Local::new(0);
     // SAFETY: it only reads a global.
     let message = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };
-    if SESSION_MS.get() > 0 && TOLD_IN.with(|it| std::mem::replace(it, message)) != message {
+    let is_timed = SESSION_MS.get() > 0 || TOLD_MS.get() > 0;
+    if is_timed && TOLD_IN.with(|it| std::mem::replace(it, message)) != message {
         super::tell_gateway(&interlock_link::Report::DeferredChecks);
         crate::pg::link::flush();
     }
@@ -140,6 +148,7 @@ pub fn drop_unserved() {
 
 pub fn after_transaction() {
     HAS_CALLED_ANOTHER.store(false, Relaxed);
+    TOLD_MS.set(0);
     // SAFETY: a plain global. A statement that commits on its way, as a procedure may, has a portal.
     if unsafe { pg_sys::ActivePortal.is_null() } && crate::pg::link::is_pooled() {
         drop_unserved();

@@ -200,4 +200,6 @@ pub struct Reported {
     pub is_pinning: bool,
     /// It is a CONCURRENTLY statement whose first step has taken effect.
     pub index_logged: bool,
+    /// It has set a `statement_timeout`, in a session without one.
+    pub has_set_timeout: bool,
 }

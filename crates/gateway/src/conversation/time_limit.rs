@@ -2,7 +2,7 @@
 //!
 //! A backend starts that timer anew for each attempt. The gateway cannot tell how long each statement of a
 //! batch has taken, so a unit has the timeout once for each, which is the most that it could take on PostgreSQL.
-//! If it raises its timeout, the longest counts.
+//! If it raises its timeout, the longest counts. In a session without one, an attempt is timed from where it sets one.
 
 use std::time::Duration;
 
@@ -17,7 +17,9 @@ impl Conversation {
     /// When the unit has run out of time, if it is being run again.
     pub fn rerun_deadline(&mut self) -> Option<Duration> {
         let timeout = Duration::from_millis(self.session.statement_timeout_ms.into());
-        let is_timed = !timeout.is_zero()
+        let has_set_one =
+            matches!(&self.transaction, Transaction::Running(it) if it.reported.has_set_timeout);
+        let is_timed = (!timeout.is_zero() || has_set_one)
             && matches!(self.phase, Phase::Serving)
             && !matches!(&self.transaction, Transaction::Running(it) if it.reported.is_checking);
         let unit = self.unit.as_ref().filter(|it| it.retries > 0 && is_timed)?;
@@ -30,7 +32,15 @@ impl Conversation {
     /// The unit's next statement has so many milliseconds, or with 0 no limit.
     pub(super) fn note_raised_timeout(&mut self, ms: u32) {
         let raised = if ms == 0 { Duration::MAX } else { Duration::from_millis(ms.into()) };
-        self.unit.iter_mut().for_each(|it| it.raised_timeout = it.raised_timeout.max(raised));
+        let Some(unit) = &mut self.unit else { return };
+        unit.raised_timeout = unit.raised_timeout.max(raised);
+        if self.session.statement_timeout_ms == 0
+            && let Transaction::Running(running) = &mut self.transaction
+            && !std::mem::replace(&mut running.reported.has_set_timeout, true)
+            && let Some(began) = &mut unit.began
+        {
+            *began += self.now.saturating_sub(running.began.max(*began));
+        }
     }
 
     /// Fails the unit whose [`Self::rerun_deadline`] has passed.
