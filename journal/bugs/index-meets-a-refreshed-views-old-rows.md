@@ -19,3 +19,6 @@
 **Test.** `ddl::commits::an_index_is_not_built_over_the_rows_that_a_refresh_has_discarded`.
 
 **Independent attack.** A `REINDEX` of such an index in the same transaction left the old rows out too, and older snapshots then missed them (`rebuilt-index-hides-a-views-rows.py`). Only a first build does so now, so such a rebuild still meets the old rows. The test is next to the first.
+
+**A rebuild.** So the `COMMIT` still failed after a refresh, a new index and a `REINDEX`. PostgreSQL keeps `indcheckxmin` through a rebuild that says it has left rows out, and only never sets it there.
+So a rebuild now leaves the old rows out if its index is withheld already (`ddl::commits::a_new_index_is_not_rebuilt_over_the_rows_that_a_refresh_has_discarded`).

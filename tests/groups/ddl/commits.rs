@@ -385,6 +385,22 @@ fn an_index_is_not_built_over_the_rows_that_a_refresh_has_discarded() {
 }
 
 #[test]
+fn a_new_index_is_not_rebuilt_over_the_rows_that_a_refresh_has_discarded() {
+    let group = Group::in_mode(Mode::Default, 1);
+    group
+        .run("CREATE TABLE coach AS SELECT 0 seats; CREATE MATERIALIZED VIEW fleet AS TABLE coach");
+    let reader = group.session(1);
+    reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SET enable_seqscan = off; TABLE coach");
+    group.run(
+        "BEGIN; UPDATE coach SET seats = 50; REFRESH MATERIALIZED VIEW fleet; CREATE INDEX by_seats ON fleet (seats);
+         CREATE UNIQUE INDEX share ON fleet ((100 / seats)); REINDEX TABLE fleet; COMMIT",
+    );
+    assert_eq!(reader.run("SELECT * FROM fleet WHERE seats = 0"), ["0"]);
+    reader.run("COMMIT");
+    assert_eq!(reader.run("SELECT * FROM fleet WHERE 100 / seats = 2"), ["50"]);
+}
+
+#[test]
 fn a_new_index_that_is_rebuilt_after_a_refresh_hides_no_row_from_an_older_snapshot() {
     let group = Group::in_mode(Mode::Default, 1);
     group.run(

@@ -101,12 +101,14 @@ unsafe extern "C-unwind" fn build<const METHOD: usize>(
 unsafe fn follows_refresh(table: Relation, index: Relation) -> bool {
     // SAFETY: as the caller promises.
     let (table, index) = unsafe { (PgRelation::from_pg(table), PgRelation::from_pg(index)) };
+    // SAFETY: an open index has this row.
+    let is_withheld = unsafe { (*index.rd_index).indcheckxmin };
     is_applier()
         && table.is_matview()
         && catalog::holds_lock(table.oid(), pg_sys::ExclusiveLock)
         && compat::is_created_by_this_transaction(&index)
-        // PostgreSQL would not withhold a rebuilt index from older snapshots.
-        && !compat::has_replaced_file(&index)
+        // PostgreSQL withholds a rebuilt index from older snapshots only if it did before.
+        && (!compat::has_replaced_file(&index) || is_withheld || compat::is_created_by_this_transaction(&table))
 }
 
 /// Has a build leave out deleted rows. Its index is withheld from the snapshots that may see them.
