@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use interlock_tests::{
-    Death, Group, MemberId, Session, WAL_LANDMARK, copy, eventually, find_in_files, run,
+    Death, Group, MemberId, Session, State, WAL_LANDMARK, copy, eventually, find_in_files, run,
     untimed_checkpoints, wait_until,
 };
 use nix::sys::signal::{Signal, kill};
@@ -762,9 +762,15 @@ fn the_note_of_a_checkpoint_is_written_without_a_draft() {
     assert_eq!(first.metadata().unwrap().ino(), path.metadata().unwrap().ino());
 }
 
-pub fn shorten(session: &Session, table: &Path) {
+const DELETE_MOST: &str = "DELETE FROM booking WHERE seat > 100";
+
+fn shorten(session: &Session, table: &Path) {
     let bytes = table.metadata().unwrap().len();
-    session.run("DELETE FROM booking WHERE seat > 100");
+    session.run(DELETE_MOST);
+    vacuum_below(session, table, bytes);
+}
+
+fn vacuum_below(session: &Session, table: &Path, bytes: u64) {
     wait_until("the table is shorter", || {
         session.run("VACUUM (TRUNCATE) booking");
         table.metadata().unwrap().len() < bytes
@@ -791,11 +797,15 @@ pub fn serves_after_losing(
     await_extents(&group, &session);
     session.run(WAL_LANDMARK);
     shrink(&session, &table);
+    lose_wal_and(&group, files);
+    group.is_online_before_saying(1, TORN)
+}
+
+fn lose_wal_and(group: &Group, files: &[&str]) {
     group.lose_the_wal_from_the_landmark(1);
     files.iter().for_each(|name| fs::remove_file(group.data_dir(1).join(name)).unwrap());
     fs::File::create(group.data_dir(1).join("heartbeat")).unwrap();
     group.restart(1);
-    group.is_online_before_saying(1, TORN)
 }
 
 #[test]
@@ -808,12 +818,63 @@ fn a_disk_that_loses_the_wal_of_a_truncation_and_the_note_of_the_files_is_notice
     assert!(!serves_after_losing(shorten, &["extents"], None));
 }
 
-pub const DROP_KEY: &str = "ALTER TABLE booking DROP CONSTRAINT booking_pkey";
+const DROP_KEY: &str = "ALTER TABLE booking DROP CONSTRAINT booking_pkey";
 
 #[test]
 fn a_disk_that_loses_the_note_and_the_truncation_of_a_table_with_only_a_partial_index_is_noticed() {
     let change = format!("{DROP_KEY}; CREATE INDEX ON booking (seat) WHERE seat % 2 = 0");
     assert!(!serves_after_losing(shorten, &["extents"], Some(&change)));
+}
+
+/// Leaves what a `VACUUM FULL` does on a disk that drops its new files.
+pub fn empty_files(session: &Session, _: &Path) {
+    session.run("TRUNCATE booking");
+}
+
+/// Without its key, the table still has the index of its long values.
+#[test]
+fn a_disk_that_loses_the_note_and_the_commit_of_a_rewrite_is_noticed() {
+    for change in [None, Some(DROP_KEY)] {
+        assert!(!serves_after_losing(empty_files, &["extents"], change), "{change:?}");
+    }
+}
+
+/// The rows that a vacuum takes away were deleted by a commit, which the log then brings again.
+#[test]
+fn a_member_that_has_lost_the_note_and_a_truncation_without_an_index_answers_no_read() {
+    untimed_checkpoints();
+    let group = lone_railway();
+    group.run(DROP_KEY);
+    let (table, session) = (group.table_file(1, "booking"), group.backdoor(1));
+    await_extents(&group, &session);
+    session.run(WAL_LANDMARK);
+    let bytes = table.metadata().unwrap().len();
+    group.run(DELETE_MOST);
+    vacuum_below(&session, &table, bytes);
+    lose_wal_and(&group, &["extents"]);
+    group.wait_for_state(1, State::Stuck);
+    assert_eq!(group.try_session(1).err().unwrap().code, "57P03");
+}
+
+#[test]
+fn a_power_cut_that_loses_only_the_note_after_a_rewrite_makes_no_copy() {
+    untimed_checkpoints();
+    let group = lone_railway();
+    await_extents(&group, &group.backdoor(1));
+    let indexes = [
+        "hash (seat)",
+        "brin (seat)",
+        "spgist (buyer)",
+        "gin ((ARRAY[seat]))",
+        "gist (int4range(seat, seat))",
+    ];
+    group.run(&indexes.map(|it| format!("CREATE INDEX ON booking USING {it}")).join(";"));
+    group.backdoor(1).run("VACUUM FULL booking");
+    group.run("CREATE TABLE fare (id int PRIMARY KEY, note text); TRUNCATE fare");
+    group.cut_power(1);
+    fs::remove_file(group.data_dir(1).join("extents")).unwrap();
+    group.restart(1);
+    assert!(group.is_online_before_saying(1, TORN));
 }
 
 #[test]

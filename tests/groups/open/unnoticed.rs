@@ -6,9 +6,7 @@ use interlock_tests::{
     Group, MemberId, Stopped, eventually, expect_limit, expect_open, wait_until,
 };
 
-use crate::faults::damaged_databases::{
-    DROP_KEY, serves_after_losing, serves_an_old_idle_page, shorten,
-};
+use crate::faults::damaged_databases::{empty_files, serves_after_losing, serves_an_old_idle_page};
 use crate::faults::state_transfer::set;
 
 fn railway(members: u64) -> Group {
@@ -117,8 +115,12 @@ fn a_file_that_is_written_over_while_postgres_runs_is_served() {
     expect_limit("file-written-while-postgres-runs", is_served);
 }
 
+/// Its columns have fixed widths, so it has no index of long values either.
 #[test]
-fn a_disk_that_loses_the_note_and_the_truncation_of_a_table_without_an_index_is_noticed() {
-    let is_served = serves_after_losing(shorten, &["extents"], Some(DROP_KEY));
-    expect_open("disk-drops-the-evidence", is_served);
+fn a_disk_that_loses_the_note_and_the_rewrite_of_a_table_without_an_index_is_noticed() {
+    let change = "DROP TABLE booking; CREATE TABLE booking AS SELECT generate_series(1, 2000) seat";
+    expect_open(
+        "disk-drops-the-evidence",
+        serves_after_losing(empty_files, &["extents"], Some(change)),
+    );
 }

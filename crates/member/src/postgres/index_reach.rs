@@ -2,13 +2,14 @@
 //!
 //! A vacuum takes rows out of every index before it shortens their table. If a disk loses the WAL of both
 //! and keeps the shorter file, the index either points past its end, or has pages from after the WAL's end.
+//! The commit of a rewrite empties the old files of a table and of its indexes, and no index is ever empty.
 
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use super::Postgres;
-use super::wal::{PAGE_BYTES, any_page, u32_at};
+use super::wal::{PAGE_BYTES, any_page, relation_in_use, relation_name, u32_at};
 use crate::error::{Context, Result, failed};
 use crate::storage::data_dir::PG;
 use crate::storage::files::in_background;
@@ -56,6 +57,39 @@ pub async fn shortened_table(postgres: &Postgres, names: &[String]) -> Result<Op
         }
     }
     Ok(None)
+}
+
+/// An index with one of these `names` that lacks its first page, which each of PostgreSQL's own kinds is built with.
+pub async fn emptied_index(postgres: &Postgres, names: &[String]) -> Result<Option<String>> {
+    const INDEXES: &str = "
+        SELECT pg_relation_filepath(oid) FROM pg_index JOIN pg_class ON oid = indexrelid
+        WHERE indisvalid AND relam < 16384 AND relkind = 'i' AND relpersistence = 'p'
+          AND replace(pg_relation_filepath(oid), '/', '_') = ANY ($1)";
+    if names.is_empty() {
+        return Ok(None);
+    }
+    let rows = postgres.connect().await?.query(INDEXES, &[&names]).await;
+    let mut emptied = Vec::new();
+    for row in rows.map_err(failed("read the catalog"))? {
+        let Some(file) = row.get::<_, Option<&str>>(0).map(Path::new) else { continue };
+        let path = postgres.dir.path(PG).join(file);
+        if !in_background(move || has_first_page(&path).on("read", &path)).await? {
+            emptied.push(relation_name(file));
+        }
+    }
+    // One may have been dropped or rebuilt since that query.
+    relation_in_use(postgres, &emptied).await
+}
+
+/// Recovery may have put later pages into an empty file, with zeroes before them.
+fn has_first_page(index: &Path) -> io::Result<bool> {
+    let mut header = [0; POINTERS_AT];
+    match fs::File::open(index).and_then(|mut file| file.read_exact(&mut header)) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
+            Ok(false)
+        }
+        read => read.map(|()| header != [0; POINTERS_AT]),
+    }
 }
 
 fn points_past(index: &Path, table: &Path) -> io::Result<bool> {

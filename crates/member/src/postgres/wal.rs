@@ -256,6 +256,9 @@ pub async fn doubted_relation(postgres: &Postgres) -> Result<Option<String>> {
     if let Some(table) = index_reach::shortened_table(postgres, &unmeasured).await? {
         return Ok(Some(table));
     }
+    if let Some(index) = index_reach::emptied_index(postgres, &unmeasured).await? {
+        return Ok(Some(index));
+    }
     relation_in_use(postgres, &marked(&postgres.dir.path(PG), DOUBT_MARK_PREFIX)?).await
 }
 
