@@ -26,7 +26,7 @@ The commit still makes its own, and nothing rests on the earlier one. A role is 
 
 - Each role remembers how far it has compared, or two that take turns would need the square of their rows. So an earlier row's keys are computed twice more for each other role. That was not measured.
 - A block is now refused even if it would have deleted the row later, or let the first role write last.
-- By reading, the `COMMIT` still fails if the last writer stored no row, as with `ON CONFLICT DO NOTHING`, or was rolled back to a savepoint. To compare before the write would catch both, but refuse an update that replaces the doubtful row.
+- The `COMMIT` [still fails](rare-causes-fail-a-commit.md) if the last writer was rolled back to a savepoint. To compare before the write would catch that, but refuse an update that replaces the doubtful row.
 
 **Limit.** By reading: a statement that changes its role between two of its own rows, by `set_config`, counts as the later role's. Rows that the transaction has replaced or deleted again are not compared.
 

@@ -26,3 +26,6 @@ An applier gives a function that needs a path the one that format 5 did: the tab
 - To fetch the database at such a statement would cost a transfer after a single upgrade too, where the guess is right.
 
 What would work is one logged statement, after the upgrade, that gives every member its proposer's rights on the two. It was not built. Its test needs a group stored by two old builds in turn.
+
+**A second reader would not build it.** Every group that upgrades would run a job of its own making, beside its users' grants and event triggers, for a member that has missed two releases with that statement in its log.
+The rights on `hold_tables` decide nothing, since it refuses all but an applier. `keys_to_mend` only reads. No build of today writes such a log, so no test can tell the story from the stored groups that we have.

@@ -76,3 +76,19 @@ fn an_unknown_prepared_statement_before_a_chain_fails_no_later_statement() {
     client.fails("DEALLOCATE unknown; COMMIT; BEGIN", "26000");
     expect_open("plain-error-passes-for-a-lost-chain", client.try_run("SELECT 1").is_err());
 }
+
+/// There are more clients than backends.
+#[test]
+fn the_first_unnamed_cursor_of_a_connection_has_the_number_one() {
+    let group = Group::start_with(1, &["clients.backends_max=4", "clients.loops=1"]);
+    group.run(
+        "CREATE FUNCTION seats() RETURNS refcursor LANGUAGE plpgsql
+             AS 'DECLARE seats refcursor; BEGIN OPEN seats FOR SELECT 1; RETURN seats; END'",
+    );
+    let first_name = |_| group.session(1).value("SELECT seats()");
+    let names: Vec<_> = (0..5).map(first_name).collect();
+    expect_open(
+        "cursors-are-numbered-by-the-backend",
+        names.iter().any(|it| it != "<unnamed portal 1>"),
+    );
+}

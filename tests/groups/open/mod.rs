@@ -2,6 +2,7 @@
 //! ends in `expect_open`, which fails it once its bug no longer shows. The README lists them.
 //! A test that ends in `expect_limit` shows a limit of the design instead, which `docs/limits.md` states.
 
+mod commits;
 mod disks;
 mod gateway;
 mod hangs;
