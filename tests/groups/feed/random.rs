@@ -98,6 +98,9 @@ const RARE_STATEMENTS: &[&str] = &[
 ];
 
 /// Each line makes publications whose names begin with `$`, and says whether they send every row's whole life.
+///
+/// A filter on `place` goes without its notes. PostgreSQL loses a long value when an update takes its row into a filter,
+/// and a lane that has just inserted that value sends it.
 const PUBLICATIONS: &[(&[&str], bool)] = &[
     (&["FOR ALL TABLES"], true),
     (&["FOR TABLES IN SCHEMA public WITH (publish_via_partition_root)"], true),
@@ -106,7 +109,7 @@ const PUBLICATIONS: &[(&[&str], bool)] = &[
     (&["FOR ALL TABLES WITH (publish = 'insert, delete, truncate')"], false),
     (
         &["FOR TABLE booking WHERE (id % 3 <> 0), tally WHERE (b % 2 = 0), trip WHERE (id % 3 <> 1), outbox,
-           place WHERE (id % 3 <> 0)
+           place (id, seat) WHERE (id % 3 <> 0)
            WITH (publish_via_partition_root)"],
         true,
     ),
