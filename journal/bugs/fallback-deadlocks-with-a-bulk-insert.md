@@ -14,9 +14,14 @@ In a lane it has none. The backend that takes it over writes the row, and waits 
 **Mend.** A transaction that holds its values' locks now passes the uncommitted rows of those who owe locks, when it is taken over. Our first draft passed all uncommitted rows. But one may be an applier's, and the holder would then have seen two rows with one key. The bulk insert then fares as it does
 while the holder stays in its lane or on another member: it goes on after a rollback, and gets `40001` after a commit.
 
-We also thought of a filter in shared memory, of the keys that lanes hold, by which a bulk statement would lock such a row first. That costs every sale, and leaves a race between the look and the write.
-It would have covered what remains: past 8,192 rows a statement also changes and refers to existing rows before it locks them, and the heap lets nobody pass there.
+**Existing rows.** Past 8,192 rows a statement also changes and refers to existing rows before it locks them, and the heap lets nobody pass there. So lanes note each such version in shared memory, and a bulk statement locks a noted one first.
+A note counts while any lane has a snapshot as old as it, so nothing has to remove it. It costs a lane one store for each row.
+
+Notes have a part of their row's hash. Without that none could be lost, but one idle transaction under load would make every row seem taken, and a bulk statement would pay a round trip for each.
+To ask only whether a lane has the table would do so all the time.
+
+**What remains.** A note can be overwritten, or come between the bulk statement's look and its write. Then the deadlock is as before.
 
 **At first only the takeover passed such a row,** as an independent check found. If the holder then updated an indexed column of its own row, the ordinary check waited, and there was still a `40P01`. Now every check of a transaction that has inherited locks passes them, in the B-tree's wrapper.
 
-**Test.** `transactions::lane_locks::a_holder_leaves_its_lane_past_a_bulk_insert_that_has_written_its_key`.
+**Test.** `transactions::lane_locks::a_holder_leaves_its_lane_past_a_bulk_insert_that_has_written_its_key`, and `transactions::lane_answers::a_holder_leaves_its_lane_while_a_bulk_statement_waits_for_its_row`.

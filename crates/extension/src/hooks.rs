@@ -132,6 +132,7 @@ unsafe extern "C-unwind" fn memory_request() {
     crate::data::last_change::request_memory();
     crate::data::lasting_snapshots::request_memory();
     locks::lasting::request_memory();
+    locks::lane_rows::request_memory();
     crate::indexes::busy_rows::request_memory();
     wal_writer::request_memory();
     crate::locks::undecided::request_memory();
@@ -151,6 +152,7 @@ unsafe extern "C-unwind" fn memory_startup() {
     crate::data::last_change::attach_memory();
     crate::data::lasting_snapshots::attach_memory();
     locks::lasting::attach_memory();
+    locks::lane_rows::attach_memory();
     crate::indexes::busy_rows::attach_memory();
     wal_writer::attach_memory();
     crate::locks::undecided::attach_memory();

@@ -170,3 +170,22 @@ fn an_optimistic_loser_is_told_at_its_next_statement() {
         });
     }
 }
+
+#[test]
+fn a_holder_leaves_its_lane_while_a_bulk_statement_waits_for_its_row() {
+    let group = start(1, &["replication.threshold_halvings=8"]);
+    let (holder, loader) = (group.session(1), group.session(1));
+    tell(&group, 40, |seat| {
+        loader.run(&format!("CREATE TABLE booking_{seat} (id int PRIMARY KEY REFERENCES {seat})"));
+        let hold = format!("SELECT FROM {seat} WHERE id = 40 FOR UPDATE");
+        let entered = begin(&group, 1, &holder, "BEGIN", &hold);
+        loader.run("BEGIN READ WRITE");
+        let load = format!("INSERT INTO booking_{seat} SELECT generate_series(1, 40)");
+        let load = blocked(&group, &loader, &load);
+        holder.run("SAVEPOINT leaves");
+        holder.run("ROLLBACK");
+        load.wait().unwrap();
+        loader.run("COMMIT");
+        entered
+    });
+}

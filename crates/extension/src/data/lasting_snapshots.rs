@@ -37,6 +37,12 @@ pub fn publish(taken_at: Option<Duration>) {
     TAKEN_AT.get()[number as usize].store(taken_at.map_or(0, |it| it.as_nanos() as u64), SeqCst);
 }
 
+/// Whether any lane has a snapshot that was taken by this time.
+pub fn is_any_from(time: Duration) -> bool {
+    let by_then = 1..=time.as_nanos() as u64;
+    TAKEN_AT.get().iter().any(|it| by_then.contains(&it.load(SeqCst)))
+}
+
 /// Like `WaitForOlderSnapshots`. Lanes come first, since a transaction may move from one to an ordinary backend.
 pub fn wait_for_older_than(limit: pg_sys::TransactionId) {
     let until_now = 1..=now().as_nanos() as u64;

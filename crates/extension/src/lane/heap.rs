@@ -17,6 +17,7 @@ use super::log::{self, Action};
 use super::scans::{self, scan_begin, scan_getnextslot};
 use crate::data::keys::Strength;
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of, tid_of};
+use crate::locks::lane_rows;
 use crate::pg::backend::Local;
 use crate::pg::{compat, constant};
 
@@ -219,6 +220,7 @@ unsafe fn check_free(relation: Relation, tid: ItemPointerData, strength: Strengt
         if log::is_own(tid) {
             return;
         }
+        lane_rows::note(table, place_of(tid));
         let is_free =
             |(verdict, masks)| verdict == TM_Result::TM_Ok || is_compatible(masks, strength);
         if !examine(relation, tid, executor::snapshot()).is_some_and(is_free) {

@@ -7,6 +7,7 @@ pub mod advisory;
 mod deputy;
 pub mod first_writer;
 pub mod held;
+pub mod lane_rows;
 pub mod last_holders;
 pub mod lasting;
 pub mod late_barrier;

@@ -492,6 +492,7 @@ fn timing_of(table: &Table, operation: Operation) -> Timing {
 
 /// Like [`timing_of`], for a statement that is to be spared a round trip for each row.
 fn timing_in_bulk(table: &Table, operation: Operation) -> Timing {
+    let is_in_lane = |tid| crate::locks::lane_rows::may_be_held(table.oid, place_of(tid));
     match operation {
         _ if has_every_row(table) => Timing::Never,
         _ if !operation.is_for_write() || !owed::may_follow(threshold(FIRST_ROWS)) => Timing::First,
@@ -499,6 +500,7 @@ fn timing_in_bulk(table: &Table, operation: Operation) -> Timing {
         Operation::Insert([_, _, ..], _) => Timing::First,
         // No statement is left that could fail for a rival who gets in first.
         Operation::Lock(.., Strength::KeyShare, _) if statement::is_at_commit() => Timing::First,
+        _ if operation.row().is_some_and(is_in_lane) => Timing::First,
         _ => Timing::Later,
     }
 }
