@@ -111,12 +111,14 @@ fn with_locking_on_a_lane_serves_and_the_second_writer_commits_too() {
     let settings = ["clients.loops=1", "clients.shared_lane=true"];
     let group = Group::found_in(Mode::Locking, 2, &settings, &[]);
     let (ann, bob) = (group.session(1), group.session(2));
+    // The queries that watch for its wait may fall back too, for another reason.
+    let rivals = || group.status(2).gateway.lane_fallbacks.get("rival").copied();
     for (ending, expected) in [("COMMIT", ["11", "1"]), ("ROLLBACK", ["10", "0"])] {
         tell(&group, 2, |seat| {
             let sale = format!("UPDATE {seat} SET n = n + 1");
             let entered = begin(&group, 2, &bob, "BEGIN", &format!("SELECT FROM {seat}"))
                 & begin(&group, 1, &ann, "BEGIN", &sale);
-            let before = fallbacks(&group, 1) + fallbacks(&group, 2);
+            let before = (rivals(), lane_statements(&group, 2));
             // Its subquery must not see what is committed during its wait.
             let second = format!(
                 "UPDATE {seat} SET n = n + 10 + (SELECT n FROM {seat} WHERE id = 2) WHERE id = 1"
@@ -126,8 +128,11 @@ fn with_locking_on_a_lane_serves_and_the_second_writer_commits_too() {
             waiting.wait().unwrap();
             bob.run("COMMIT");
             assert_eq!(ann.run(&format!("SELECT n FROM {seat} ORDER BY id; COMMIT")), expected);
-            let left = fallbacks(&group, 1) + fallbacks(&group, 2) - before;
-            entered && left == u64::from(ending == "COMMIT")
+            let has_waited_in_lane = match ending {
+                "COMMIT" => rivals() > before.0,
+                _ => lane_statements(&group, 2) > before.1,
+            };
+            entered && has_waited_in_lane
         });
     }
     // The rival has committed since the start, but before the statement.
