@@ -276,3 +276,22 @@ fn its_settings_apply() {
     assert_eq!(owner.value("SELECT bool_and(role = current_user) FROM tick"), "t");
     assert_eq!(admin.number("SELECT count(*) FROM cron.job_run_details"), 0);
 }
+
+/// No test can wait for summer, so this gives the scheduler's query its times. It needs no pg_cron.
+#[test]
+fn a_zone_that_is_also_an_abbreviation_has_summer_time() {
+    const QUERY: &str = include_str!("../../../crates/member/src/cron/local_times.sql");
+    // Noon in Greenwich, on the 15th of January and of July 2027.
+    let (winter, summer) = (1_800_014_400, 1_815_652_800);
+    let group = Group::start(1);
+    let session = group.superuser(1);
+    let read = || session.run(&QUERY.replace("$1", &format!("ARRAY[{winter}, {summer}]::int8[]")));
+    let row = |time: i64, hours: i64, both| format!("{time}|{}|{both}", time + hours * 3600);
+    assert_eq!(read(), [row(winter, 0, 'f'), row(summer, 0, 'f')]);
+    session.run("SET cron.match_dom_and_dow = on");
+    // `Europe/Paris` shows what is right.
+    for zone in ["Europe/Paris", "CET"] {
+        session.run(&format!("SET cron.timezone = '{zone}'"));
+        assert_eq!(read(), [row(winter, 1, 't'), row(summer, 2, 't')], "{zone}");
+    }
+}

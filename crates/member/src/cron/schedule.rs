@@ -33,6 +33,15 @@ pub struct Calendar {
     needs_both_days: bool,
 }
 
+/// A minute, as pg_cron's settings have it read.
+#[derive(Clone, Copy)]
+pub struct Minute {
+    /// In `cron.timezone`.
+    pub local: DateTime,
+    /// `cron.match_dom_and_dow` is on, so its day must match both fields of every schedule.
+    pub needs_both_days: bool,
+}
+
 impl Schedule {
     pub fn parse(text: &str) -> Option<Self> {
         let text = text.to_ascii_lowercase();
@@ -65,8 +74,8 @@ impl Schedule {
 }
 
 impl Calendar {
-    /// Whether it fires in this minute of local time.
-    pub fn matches(&self, time: DateTime) -> bool {
+    /// Whether it fires in this minute.
+    pub fn matches(&self, Minute { local: time, needs_both_days }: Minute) -> bool {
         let has = |bits: u64, value: i8| bits >> value & 1 == 1;
         let day =
             has(self.days, time.day()) || self.is_last_day && time.day() == time.days_in_month();
@@ -74,7 +83,7 @@ impl Calendar {
         has(self.minutes, time.minute())
             && has(self.hours, time.hour())
             && has(self.months, time.month())
-            && if self.needs_both_days { day && weekday } else { day || weekday }
+            && if self.needs_both_days || needs_both_days { day && weekday } else { day || weekday }
     }
 }
 
@@ -103,6 +112,11 @@ fn field(text: &str, low: usize, high: usize, names: &[&str]) -> Option<u64> {
 mod tests {
     use super::*;
 
+    fn fires(text: &str, time: &str, needs_both_days: bool) -> bool {
+        let Some(Schedule::Calendar(calendar)) = Schedule::parse(text) else { panic!("{text}") };
+        calendar.matches(Minute { local: time.parse().unwrap(), needs_both_days })
+    }
+
     #[test]
     fn calendars_match_the_minutes_that_pg_cron_would() {
         // The 3rd of January 2027 is a Sunday.
@@ -118,12 +132,16 @@ mod tests {
             ("@weekly", "2027-01-03T00:00", "2027-01-04T00:00"),
             ("# at noon\n0 12 * * *", "2027-01-03T12:00", "2027-01-03T00:00"),
         ] {
-            let Some(Schedule::Calendar(calendar)) = Schedule::parse(text) else {
-                panic!("{text}")
-            };
-            assert!(calendar.matches(hit.parse().unwrap()), "{text}");
-            assert!(!calendar.matches(miss.parse().unwrap()), "{text}");
+            assert!(fires(text, hit, false), "{text}");
+            assert!(!fires(text, miss, false), "{text}");
         }
+    }
+
+    #[test]
+    fn a_setting_makes_a_day_match_both_of_its_fields() {
+        let first_sunday = |time| fires("0 5 1-7 * 0", time, true);
+        let days = ["2027-01-03T05:00", "2027-01-04T05:00", "2027-01-10T05:00"];
+        assert_eq!(days.map(first_sunday), [true, false, false]);
     }
 
     #[test]

@@ -1,17 +1,15 @@
 //! The scheduler's own session, and all that it reads and writes in the schema `cron`.
 
-use interlock_link::SYSTEM_ROLE;
 use jiff::Timestamp;
-use jiff::civil::DateTime;
 use jiff::tz::Offset;
 use tokio_postgres::types::{ToSql, Type};
-use tokio_postgres::{Client, Config, Error, NoTls, Row};
+use tokio_postgres::{Client, Error, Row};
 
+use super::schedule::Minute;
 use super::session::Outcome;
 use super::timetable::Job;
-use super::{RUNS_LOCK, SCHEDULER_LOCK, STAY_OPTION};
+use super::{RUNS_LOCK, SCHEDULER_LOCK};
 use crate::member::Member;
-use crate::postgres::SYSTEM_OPTIONS;
 
 pub const IS_INSTALLED: &str = "SELECT FROM pg_extension WHERE extname = 'pg_cron'";
 
@@ -46,10 +44,7 @@ const ENROL: &str = "
         claimed = CASE WHEN old.claimed > $2 THEN $1 ELSE greatest(old.claimed, $1) END
     WHERE old.schedule <> excluded.schedule OR old.claimed > $2";
 
-const LOCAL_TIMES: &str = "
-    SELECT time, extract(epoch FROM to_timestamp(time) AT TIME ZONE
-                         coalesce(current_setting('cron.timezone', true), 'GMT'))::int8
-    FROM unnest($1) time ORDER BY 1";
+const LOCAL_TIMES: &str = include_str!("local_times.sql");
 
 /// A longer command could make its claim too large to commit, and so stop all other jobs.
 const COMMAND_CHARACTERS_MAX: i32 = 1 << 20;
@@ -158,14 +153,18 @@ impl Tables {
     }
 
     /// Pairs each time with its local time in `cron.timezone`.
-    pub async fn local_times(&self, times: &[i64]) -> Result<Vec<(i64, DateTime)>, Error> {
+    pub async fn local_times(&self, times: &[i64]) -> Result<Vec<(i64, Minute)>, Error> {
         if times.is_empty() {
             return Ok(Vec::new());
         }
         let civil =
             |time| Offset::UTC.to_datetime(Timestamp::from_second(time).unwrap_or_default());
         let rows = self.query(LOCAL_TIMES, &[(&times, Type::INT8_ARRAY)]).await?;
-        rows.iter().map(|row| Ok((row.try_get(0)?, civil(row.try_get(1)?)))).collect()
+        let read = |row: &Row| {
+            let (local, needs_both_days) = (civil(row.try_get(1)?), row.try_get(2)?);
+            Ok((row.try_get(0)?, Minute { local, needs_both_days }))
+        };
+        rows.iter().map(read).collect()
     }
 
     /// What a job would run now, unless pg_cron's settings forbid it.

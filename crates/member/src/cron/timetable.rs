@@ -2,9 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use jiff::civil::DateTime;
-
-use super::schedule::Schedule;
+use super::schedule::{Minute, Schedule};
 
 /// Firings that came due while the group had no scheduler are made up for this far back. pg_cron
 /// does the same after its launcher was held up.
@@ -58,7 +56,7 @@ impl Timetable {
     pub fn advance(
         &mut self,
         now: i64,
-        minutes: &[(i64, DateTime)],
+        minutes: &[(i64, Minute)],
         jobs: &[Job],
     ) -> Vec<(i64, i64)> {
         let firing = |job: &Job| {
@@ -91,7 +89,10 @@ mod tests {
     const NOON: i64 = 20_000 * 86_400 + 12 * 3600;
 
     fn due(timetable: &mut Timetable, now: i64, schedule: &str, claimed: i64) -> Option<i64> {
-        let local = |time| (time, Offset::UTC.to_datetime(Timestamp::from_second(time).unwrap()));
+        let local = |time| {
+            let local = Offset::UTC.to_datetime(Timestamp::from_second(time).unwrap());
+            (time, Minute { local, needs_both_days: false })
+        };
         let minutes: Vec<_> = timetable.new_minutes(now).into_iter().map(local).collect();
         let job = Job { id: 1, schedule: schedule.into(), claimed: Some(claimed) };
         timetable.advance(now, &minutes, &[job]).pop().map(|it| it.1)
