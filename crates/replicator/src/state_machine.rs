@@ -198,10 +198,12 @@ impl StateMachine {
             | Command::PartlyLockedJob(job, _, command) => {
                 effect.reply = command.is_answered().then_some(Reply::Done);
                 let from = Proposer { member, incarnation: caller.incarnation, index: self.index };
+                let open = self.jobs.open().iter().find(|it| it.id() == job);
+                let origin = open.map_or(member, |it| it.origin);
                 effect.endings =
                     self.jobs.decide(&mut self.certifier, from, job, command, objection)?;
-                effect.task =
-                    effect.endings.iter().find_map(|it| it.source.clone()).map(Task::commit_of);
+                let committed = effect.endings.iter().find_map(|it| it.source.clone());
+                effect.task = committed.map(|source| Task::commit_of(source, origin));
             }
             Command::Settle(name) => {
                 if let Some(job) = self.certifier.job_named(name) {

@@ -530,3 +530,23 @@ fn a_repository_that_is_named_in_the_environment_takes_backups_and_is_restored()
     unsafe { std::env::set_var("PGBACKREST_REPO1_PATH", repository.path()) };
     assert_restores_with(&repository, "[global]\n");
 }
+
+#[test]
+fn a_large_commit_and_a_schema_change_are_listed_under_their_clients_member() {
+    let (repository, group) = (Repository::new(), Group::start(3));
+    group.run(SCHEMA);
+    repository.archive(&group, 3, |_| {});
+    let since = Timestamp::now();
+    for id in group.members() {
+        let session = group.session(id);
+        session.run(&format!("CREATE TABLE fare_{id} (pence int)"));
+        session.run(&format!("INSERT INTO fare_{id} SELECT generate_series(1, 20000)"));
+    }
+    archived(&group, 3);
+    let listing = repository.commits(since);
+    for text in ["schema change", "20000 inserts"] {
+        let found = listing.lines().filter(|line| line.contains(text));
+        let members = Vec::from_iter(found.filter_map(|line| line.split_whitespace().nth(2)));
+        assert_eq!(members, ["1", "2", "3"], "{listing}");
+    }
+}

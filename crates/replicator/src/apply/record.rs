@@ -32,7 +32,7 @@ pub struct RecordedCommit {
     /// In microseconds since 1970. It lies between the client's `COMMIT` and the answer to it, and
     /// rises with the position.
     pub time: i64,
-    /// The member that its client was connected to, or that cast the last vote on a job.
+    /// The member that its client was connected to.
     pub member: MemberId,
     pub content: CommitContent,
 }
@@ -100,7 +100,7 @@ impl CommitClock {
             self.0 = proposed_at.min(now_micros() + SKEW_MICROS_MAX).max(self.0);
         }
         let Some(Task::Apply(work)) = task else { return };
-        work.origin = Some((self.0, member));
+        work.origin = Some((self.0, work.job_origin.unwrap_or(member)));
     }
 }
 

@@ -33,11 +33,12 @@ pub enum Task {
 }
 
 impl Task {
-    pub fn commit_of(job: Source) -> Self {
+    pub fn commit_of(job: Source, origin: MemberId) -> Self {
         Self::Apply(Work {
             alone: true,
             write_set: job.write_set.clone(),
             job: Some(job),
+            job_origin: Some(origin),
             ..Work::default()
         })
     }
@@ -54,6 +55,8 @@ pub struct Work {
     pub digest: u64,
     /// Set for a job's commit. Its worker has the changes.
     pub job: Option<Source>,
+    /// The member of that job's client. Its commit is proposed by whoever casts the last vote.
+    pub job_origin: Option<MemberId>,
     /// Its time and its member, if this member writes a [`BatchRecord`] of each batch.
     pub origin: Option<(i64, MemberId)>,
 }
