@@ -550,3 +550,31 @@ fn a_large_commit_and_a_schema_change_are_listed_under_their_clients_member() {
         assert_eq!(members, ["1", "2", "3"], "{listing}");
     }
 }
+
+/// A script in front of the installed pgBackRest acts as 2.59 does.
+#[test]
+fn root_reads_an_archive_with_a_pgbackrest_that_refuses_root_unless_it_is_told() {
+    const NEWER: &str = r#"#!/bin/bash
+        [ "$1" != version ] || exec echo pgBackRest 2.59.1
+        [[ $UID != 0 || " $* " == *" --allow-root "* ]] || { echo must not be run as root >&2; exit 31; }
+        PATH=${PATH#*:}
+        pgbackrest help info allow-root &>/dev/null && exec pgbackrest "$@"
+        for word; do shift; [ "$word" = --allow-root ] || set -- "$@" "$word"; done
+        exec pgbackrest "$@""#;
+    let (repository, group, programs) = (Repository::new(), Group::start(1), scratch_dir());
+    let script = programs.path().join("pgbackrest");
+    fs::write(&script, NEWER).unwrap();
+    fs::set_permissions(&script, Permissions::from_mode(0o755)).unwrap();
+    repository.archive(&group, 1, |_| {});
+    group.run(SCHEMA);
+    let since = Timestamp::now().to_string();
+    group.run(BOOK);
+    archived(&group, 1);
+    let path = format!("{}:{}", programs.path().display(), std::env::var("PATH").unwrap());
+    let archive = |words: &[&str]| {
+        run(Command::new(executable()).env("PATH", &path).arg("archive").args(words)).succeeds()
+    };
+    assert!(archive(&["list", &repository.config()]).contains("backups: 1\n  from"));
+    let listing = archive(&["commits", &repository.config(), "--since", &since]);
+    assert!(listing.contains("in public.booking"), "{listing}");
+}

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
+use std::sync::OnceLock;
 
 use nix::sys::signal::Signal;
+use nix::unistd::geteuid;
 use serde::Deserialize;
 
 use crate::error::{Context, Error, Result, failed};
@@ -25,10 +27,14 @@ const SETTINGS_ANNOTATION: &str = "settings";
 const CONTROL_BYTES: usize = 8192;
 const CONTROL_BYTES_USED: usize = 512;
 
+/// From this version on, root needs `--allow-root`. Earlier ones refuse that option.
+const FIRST_TO_REFUSE_ROOT: [u32; 2] = [2, 59];
+
 /// pgBackRest, with the operator's settings for it.
 pub struct PgBackRest {
     program: PathBuf,
     config: PathBuf,
+    refuses_root: OnceLock<bool>,
 }
 
 /// One stanza, as `info` describes it.
@@ -110,12 +116,24 @@ impl PgBackRest {
         let program = programs.find(|it| it.is_absolute() && it.is_file());
         let missing = || Error::Refused("cannot find pgbackrest on the PATH: install it".into());
         let config = std::path::absolute(config).on("resolve", config)?;
-        Ok(Self { program: program.ok_or_else(missing)?, config })
+        Ok(Self { program: program.ok_or_else(missing)?, config, refuses_root: OnceLock::new() })
     }
 
-    /// A command that only reads the repository.
+    /// A command that only reads the repository. So even as root it leaves no file there that others cannot open.
     pub fn reading(&self, verb: &str, stanza: Option<&str>) -> Command {
-        self.with_options(Command::new(&self.program), verb, stanza)
+        let mut command = self.with_options(Command::new(&self.program), verb, stanza);
+        let refuses_root = || self.version().is_some_and(|it| it[..] >= FIRST_TO_REFUSE_ROOT[..]);
+        if geteuid().is_root() && *self.refuses_root.get_or_init(refuses_root) {
+            command.arg("--allow-root");
+        }
+        command
+    }
+
+    /// The numbers in what it prints, such as "pgBackRest 2.59.1" or "pgBackRest 2.60dev".
+    fn version(&self) -> Option<Vec<u32>> {
+        let printed = outcome(&Command::new(&self.program).arg("version").output().ok()?).ok()?;
+        let line = printed.lines().find_map(|line| line.strip_prefix("pgBackRest "))?;
+        Some(line.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse().ok()).collect())
     }
 
     /// A command that runs as PostgreSQL's user, and ends with the thread that starts it.
