@@ -1,6 +1,7 @@
 //! What an operator is told, and can still do, when something is amiss.
 
-use std::os::unix::net::UnixDatagram;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::process::Command;
 
 use interlock_tests::{Group, Machine, PATIENCE, Session, State, executable, run, wait_until};
@@ -62,14 +63,21 @@ fn a_certificate_can_name_a_load_balancer() {
 fn systemd_hears_when_the_member_has_started() {
     let machine = Machine::bare();
     machine.init(&[]).succeeds();
-    let socket = UnixDatagram::bind(machine.path("notify")).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
-    let mut command = Command::new(executable());
-    command.args(["run", "--config"]).arg(machine.path("interlock.toml"));
-    let mut member = command.env("NOTIFY_SOCKET", machine.path("notify")).spawn().unwrap();
-    let mut message = [0; 64];
-    let heard = socket.recv(&mut message);
-    run(Command::new("kill").arg(member.id().to_string())).succeeds();
-    member.wait().unwrap();
-    assert_eq!(&message[..heard.unwrap()], b"READY=1\n");
+    let path = machine.path("notify").display().to_string();
+    let sockets = [
+        (path.clone(), SocketAddr::from_pathname(&path)),
+        (format!("@{path}"), SocketAddr::from_abstract_name(&path)),
+    ];
+    for (name, address) in sockets {
+        let socket = UnixDatagram::bind_addr(&address.unwrap()).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut command = Command::new(executable());
+        command.args(["run", "--config"]).arg(machine.path("interlock.toml"));
+        let mut member = command.env("NOTIFY_SOCKET", name).spawn().unwrap();
+        let mut message = [0; 64];
+        let heard = socket.recv(&mut message);
+        run(Command::new("kill").arg(member.id().to_string())).succeeds();
+        member.wait().unwrap();
+        assert_eq!(&message[..heard.unwrap()], b"READY=1\n");
+    }
 }

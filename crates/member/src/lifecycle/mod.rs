@@ -8,4 +8,5 @@ pub mod drain;
 pub mod process;
 pub mod restart;
 pub mod supervisor;
+mod systemd;
 pub mod wiring;

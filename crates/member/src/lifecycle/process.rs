@@ -1,7 +1,6 @@
 //! The member's process, from its first checks to its orderly end.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use interlock_gateway::Gateway;
@@ -10,14 +9,14 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use super::restart::Restart;
 use super::supervisor::Supervisor;
-use super::{drain, wiring};
+use super::{drain, systemd, wiring};
 use crate::error::{Context, Result, failed};
 use crate::group::certificates;
 use crate::member::Member;
 use crate::postgres::Postgres;
 use crate::storage::data_dir::DataDir;
 use crate::storage::secret;
-use crate::{Config, Expiries, State, http};
+use crate::{Config, Expiries, http};
 
 /// The gateway, the peer and the applier have threads of their own. These do everything else, and
 /// are two so that a state transfer does not hold up flow control.
@@ -95,7 +94,7 @@ async fn run_until_signalled(config: Config, restart: &Restart) -> Result<Ended>
     tokio::spawn(crate::capacity::watch(member.clone()));
     tokio::spawn(crate::group::enrolment::watch(member.clone()));
     tokio::spawn(certificates::keep_warning(member.clone()));
-    tokio::spawn(notify_systemd(member.clone()));
+    tokio::spawn(systemd::notify_when_started(member.clone()));
     tokio::spawn(reload_on(hang_up, member.clone()));
 
     let frozen = restart.watch(member.clone(), watchdog)?;
@@ -121,14 +120,6 @@ async fn run_until_signalled(config: Config, restart: &Restart) -> Result<Ended>
     let is_signalled = draining.is_some()
         || terminate.recv().now_or_never().or(interrupt.recv().now_or_never()).is_some();
     ended.map(|ended| if is_signalled { Ended::Signalled } else { ended })
-}
-
-/// Tells systemd that the start has succeeded, once all that is left depends on the other members.
-async fn notify_systemd(member: Arc<Member>) {
-    while member.state() == State::Starting {
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
-    let _ = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
 }
 
 async fn reload_on(mut hang_up: Signal, member: Arc<Member>) {
