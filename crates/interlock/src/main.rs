@@ -14,9 +14,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Args, Parser, Subcommand};
-use interlock_member::{Config, Owner, admin};
+use interlock_member::{Config, Error, Owner, admin};
 
 const CONFIG_FILE: &str = "/etc/interlock/interlock.toml";
+
+/// The exit status of `run` if its settings are invalid, as for invalid arguments. The systemd unit then gives up.
+const INVALID_SETTINGS: u8 = 2;
 
 /// The extension, in an executable that `cargo install` has built. Otherwise it is empty.
 static EXTENSION: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/extension.so"));
@@ -113,11 +116,15 @@ fn main() -> ExitCode {
     if let Some(major) = option_env!("EXTENSION_MAJOR").and_then(|it| it.parse().ok()) {
         interlock_member::Installation::embed_extension(major, EXTENSION);
     }
+    let is_run = matches!(cli.command, Command::Run(_));
     match execute(cli.command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            match error.downcast_ref() {
+                Some(Error::Settings(_)) if is_run => ExitCode::from(INVALID_SETTINGS),
+                _ => ExitCode::FAILURE,
+            }
         }
     }
 }

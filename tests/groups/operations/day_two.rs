@@ -81,3 +81,28 @@ fn systemd_hears_when_the_member_has_started() {
         assert_eq!(&message[..heard.unwrap()], b"READY=1\n");
     }
 }
+
+#[test]
+fn systemd_gives_up_on_invalid_settings_and_not_on_a_port_that_is_taken() {
+    let unit = include_str!("../../../deploy/debian/interlock.service");
+    let last =
+        unit.lines().find_map(|it| it.strip_prefix("RestartPreventExitStatus=")?.parse().ok());
+    let machine = Machine::bare();
+    machine.init(&[]).succeeds();
+    let file = machine.path("interlock.toml");
+    let sound = std::fs::read_to_string(&file).unwrap();
+    for line in ["= =", "port = 1", "work_mem = 'much'", "work_memory = 1"] {
+        std::fs::write(&file, format!("{sound}\n{line}\n")).unwrap();
+        let output = machine.interlock(&["run"]);
+        assert_eq!(output.code, Some(last.unwrap()), "{output:?}");
+        output.fails_with("invalid settings");
+    }
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    std::fs::write(&file, sound).unwrap();
+    let mut config = interlock_member::Config::load(&file).unwrap();
+    config.http.listen = taken.local_addr().unwrap();
+    config.save(&file).unwrap();
+    let output = machine.interlock(&["run"]);
+    assert_ne!(output.code, last, "{output:?}");
+    output.fails_with("listen for HTTP");
+}

@@ -364,7 +364,11 @@ impl Supervisor {
         member.set_postgres_pid(Some(server.pid()));
         if let Err(cause) = server.ready().await {
             let blameless = cause.killed || cause.out_of_space;
+            let blames_settings = cause.bad_setting && !self.postgres_has_started;
             return Err(match postgres_trouble("could not start PostgreSQL", cause) {
+                Trouble::Passing(reason) if blames_settings => {
+                    Trouble::Fatal(Error::Settings(reason))
+                }
                 Trouble::Passing(reason) if !blameless => self.undiagnosed(reason),
                 trouble => trouble,
             });

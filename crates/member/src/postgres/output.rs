@@ -53,6 +53,8 @@ pub struct Cause {
     pub killed: bool,
     /// The disk was full, which says nothing about them either.
     pub out_of_space: bool,
+    /// It does not take a setting's name or value.
+    pub bad_setting: bool,
 }
 
 #[derive(Default)]
@@ -180,7 +182,8 @@ impl<'a> Line<'a> {
             || DAMAGE_PHRASES.iter().any(|phrase| message.contains(phrase));
         let out_of_space = self.sqlstate == "53100" || is_out_of_space(message);
         let damage = blames_files && !out_of_space;
-        ends_server.then(|| Cause { message: message.to_owned(), damage, killed, out_of_space })
+        let cause = |message| Cause { message, damage, killed, out_of_space, bad_setting };
+        ends_server.then(|| cause(message.to_owned()))
     }
 
     fn is_routine(&self) -> bool {

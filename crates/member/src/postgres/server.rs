@@ -158,6 +158,7 @@ impl Server {
             let _ = timeout(Duration::from_millis(200), &mut self.following).await;
         }
         self.output.cause().unwrap_or_else(|| Cause {
+            bad_setting: false,
             // It ends with success only on a signal.
             killed: status.as_ref().is_ok_and(|status| status.code().is_none_or(|it| it == 0)),
             message: status.map_or_else(|error| error.to_string(), |status| status.to_string()),
