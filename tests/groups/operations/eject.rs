@@ -311,3 +311,16 @@ fn a_database_that_was_adopted_comes_back_as_it_was() {
     assert_eq!(session.run("SELECT rolname FROM pg_authid ORDER BY 1"), before.1);
     assert_works(&session);
 }
+
+#[test]
+fn a_database_without_plpgsql_is_ejected_and_stays_without() {
+    let group = Group::start(1);
+    group.superuser(1).run(SCHEMA);
+    group.superuser(1).run("DROP EXTENSION plpgsql");
+    let backup = backup_of(&group, "backup");
+    interlock(&["eject", backup.to_str().unwrap()]).succeeds();
+    let ((_ejected, session), (_control, control)) = (serve(&group, &backup), control());
+    control.run("DROP EXTENSION plpgsql");
+    assert_same(&catalogs(&session), &catalogs(&control));
+    assert_works(&session);
+}

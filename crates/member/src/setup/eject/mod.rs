@@ -130,9 +130,9 @@ fn eject(
     };
     for database in &databases {
         save_voided(cluster, database)?;
-        cluster.run(database, &transaction(cluster, options, "COMMIT")?)?;
+        transact(cluster, database, &database_script(cluster, options)?, "COMMIT")?;
     }
-    cluster.run(database, CLUSTER)?;
+    transact(cluster, database, CLUSTER, "COMMIT")?;
 
     let superuser = cluster.value(database, "SELECT rolname FROM pg_authid WHERE oid = 10")?;
     let mut notes = cluster.run(database, NOTES)?;
@@ -156,11 +156,20 @@ fn save_voided(cluster: &PlainCluster, database: &str) -> Result<()> {
     files::sync(&cluster.path.join(VOIDED))
 }
 
-fn transaction(cluster: &PlainCluster, options: EjectOptions, end: &str) -> Result<String> {
+fn database_script(cluster: &PlainCluster, options: EjectOptions) -> Result<String> {
     let behavior = if options.cascade { "CASCADE" } else { "RESTRICT" };
     let originals = cluster.value("template0", ORIGINALS)?;
-    let script = DATABASE.replace("{behavior}", behavior).replace("{originals}", &originals);
-    Ok(format!("BEGIN;\n\n{script}\n{end}"))
+    Ok(DATABASE.replace("{behavior}", behavior).replace("{originals}", &originals))
+}
+
+/// Runs a script in one transaction. A database that has dropped PL/pgSQL gets it for that long.
+fn transact(cluster: &PlainCluster, database: &str, script: &str, end: &str) -> Result<()> {
+    let languages = cluster.run(database, "SELECT lanname FROM pg_language")?;
+    let script = match languages.iter().any(|it| it == "plpgsql") {
+        true => script.to_owned(),
+        false => format!("CREATE EXTENSION plpgsql;\n\n{script}\nDROP EXTENSION plpgsql;\n"),
+    };
+    cluster.run(database, &format!("BEGIN;\n\n{script}\n{end}")).map(drop)
 }
 
 /// Makes the changes to the catalogs and rolls them back. Returns the position of the first database.
@@ -177,9 +186,8 @@ fn rehearse(
         )));
     }
     for database in databases {
-        cluster
-            .run(database, &transaction(cluster, options, "ROLLBACK")?)
-            .map_err(name_dependents)?;
+        let script = database_script(cluster, options)?;
+        transact(cluster, database, &script, "ROLLBACK").map_err(name_dependents)?;
     }
     let first =
         databases.first().ok_or(Error::Refused("Interlock is not installed there".into()))?;
