@@ -313,6 +313,29 @@ fn a_database_that_was_adopted_comes_back_as_it_was() {
 }
 
 #[test]
+fn a_plain_postgres_refuses_to_drop_the_extension_from_a_backup_and_names_eject() {
+    let group = Group::start(1);
+    group.superuser(1).run(SCHEMA);
+    let backup = backup_of(&group, "backup");
+    std::fs::write(backup.join("pg_hba.conf"), "host all all all trust\n").unwrap();
+    run(Command::new("chown")
+        .args(["-R", "--reference"])
+        .args([&group.data_dir(1).join("pg"), &backup]))
+    .succeeds();
+    let (plain, session) = serve(&group, &backup);
+    let psql = |sql| run(Command::new("psql").args(["-X", &plain.url, "-c", sql]));
+    for sql in ["DROP EXTENSION interlock", "DROP EXTENSION interlock CASCADE"] {
+        psql(sql).fails_with("run_the_command_interlock_eject");
+    }
+    session.fails("DROP VIEW interlock.run_the_command_interlock_eject CASCADE", "2BP01");
+    session.fails("DROP SCHEMA interlock CASCADE", "2BP01");
+    drop(session);
+    plain.shut_down();
+    interlock(&["eject", backup.to_str().unwrap()]).succeeds();
+    assert_works(&serve(&group, &backup).1);
+}
+
+#[test]
 fn a_database_without_plpgsql_is_ejected_and_stays_without() {
     let group = Group::start(1);
     group.superuser(1).run(SCHEMA);

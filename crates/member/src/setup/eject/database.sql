@@ -34,6 +34,10 @@ SET relhastriggers = relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgr
     relreplident = CASE WHEN relkind = 'i' THEN 'n' ELSE relreplident END
 WHERE oid >= 16384;
 
+-- See the extension's migrations/10-eject.sql.
+DELETE FROM pg_depend USING pg_extension e
+WHERE (classid, objid, deptype) = (e.tableoid, e.oid, 'i') AND extname = 'interlock';
+
 DROP EXTENSION interlock {behavior};
 
 UPDATE pg_proc
