@@ -26,6 +26,8 @@ pub struct Machine {
     pub locales: Option<PathBuf>,
     /// The major version of PostgreSQL that it prefers, if not that of the tests.
     pub postgres_major: Option<u32>,
+    /// The release that is installed.
+    pub executable: &'static Path,
     _reservation: Reservation,
 }
 
@@ -40,6 +42,7 @@ impl Machine {
             authority_key: OnceLock::new(),
             locales: None,
             postgres_major: None,
+            executable: executable(),
             _reservation: reservation,
         }
     }
@@ -64,7 +67,7 @@ impl Machine {
     }
 
     fn command(&self) -> Command {
-        let mut command = Command::new(executable());
+        let mut command = Command::new(self.executable);
         command.env("INTERLOCK_CONFIG", self.path("interlock.toml")).current_dir(self.dir.path());
         command.envs(self.locales.as_ref().map(|path| ("LOCPATH", path)));
         command.envs(self.postgres_major.map(|it| ("INTERLOCK_POSTGRES_VERSION", it.to_string())));

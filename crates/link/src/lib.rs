@@ -57,6 +57,10 @@ pub use thresholds::Thresholds;
 /// The superuser that the member itself connects as. No client may log in as it.
 pub const SYSTEM_ROLE: &str = "interlock_system";
 
+/// In the script of a rolling upgrade, this stands for the role that `initdb` made. That may be renamed
+/// before the script has its place in the log, so the applier puts in its name.
+pub const FIRST_ROLE: &str = ":first_role";
+
 /// In PostgreSQL's environment: the descriptor of a file that outlives it. Before each commit, an
 /// applier writes its position at the start of that file, as eight bytes with the lowest first.
 pub const COMMITTING_VARIABLE: &str = "INTERLOCK_COMMITTING";

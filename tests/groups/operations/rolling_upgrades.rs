@@ -8,8 +8,8 @@ use std::process::Command;
 use std::time::SystemTime;
 
 use interlock_tests::{
-    Group, Load, MemberId, Output, eventually, executable, interlock, next_executable, run,
-    scratch_dir, wait_until,
+    Group, Load, MemberId, Output, Session, State, eventually, executable, interlock,
+    next_executable, run, scratch_dir, wait_until,
 };
 
 const OLD: u32 = interlock_writeset::FORMAT;
@@ -284,4 +284,27 @@ fn a_group_that_the_new_release_founds_needs_no_finalizing() {
     group.wait_online(&[1]);
     wait_until("it is raised", || group.status(1).format == Some(NEW));
     assert_upgraded(&group);
+}
+
+/// That role may be renamed between the rehearsal and the raise. Nothing can hold an upgrade there, so this reads the log.
+#[test]
+fn the_logged_script_gives_the_first_role_its_objects_without_naming_it() {
+    let (mut machine, imported) =
+        super::import::import("CREATE ROLE dba SUPERUSER LOGIN PASSWORD 'secret'");
+    imported.succeeds();
+    machine.executable = next_executable();
+    machine.start();
+    let url = machine.url("secret").replacen("app:", "dba:", 1);
+    let dba = eventually(|| Session::connect(&url));
+    dba.run(&format!("ALTER ROLE {} RENAME TO \"First Role\"", dba.value("SELECT 10::regrole")));
+    eventually(|| machine.admin().finalize_upgrade());
+    let owner = "SELECT viewowner FROM pg_views WHERE viewname = 'next_release'";
+    assert_eq!(dba.run(owner), ["First Role"]);
+
+    machine.end(nix::sys::signal::Signal::SIGTERM);
+    let is_logged = |text: &str| {
+        run(Command::new("grep").args(["-RqF", text]).arg(machine.data_dir().join("log/"))).code
+            == Some(0)
+    };
+    assert!(is_logged("next_release OWNER TO") && !is_logged("OWNER TO \"First Role\""));
 }

@@ -6,6 +6,7 @@
 mod additions;
 pub mod maintenance;
 
+use interlock_link::FIRST_ROLE;
 use interlock_replicator::FORMAT_NEWEST;
 use interlock_writeset::FORMAT_ROLLING;
 use tokio_postgres::Client;
@@ -81,11 +82,12 @@ async fn migrate(client: &Client, from: u32, to: u32) -> Result<String, tokio_po
     let making = [include_str!("prologue.sql"), &free_names, &due].join("\n");
     client.batch_execute(&making).await?;
 
-    let adoptions = client.query(include_str!("adoption.sql"), &[]).await?;
+    let adoptions = client.query(include_str!("adoption.sql"), &[&FIRST_ROLE]).await?;
     let adoptions = adoptions.iter().map(|row| format!("{};\n", row.get::<_, &str>(0)));
     let epilogue = include_str!("epilogue.sql").replace(":format", &to.to_string());
     let finishing = String::from_iter(adoptions.chain([epilogue]));
-    client.batch_execute(&finishing).await?;
+    let first_role = client.query_one("SELECT 10::regrole::text", &[]).await?;
+    client.batch_execute(&finishing.replace(FIRST_ROLE, first_role.get(0))).await?;
     Ok([making, finishing].join("\n"))
 }
 
