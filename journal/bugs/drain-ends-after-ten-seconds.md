@@ -17,3 +17,5 @@
 **Test.** `operations::changes::a_transaction_outlasts_sigterm_by_more_than_ten_seconds`.
 
 **Cost.** A stop can take 80 s longer.
+
+**Upgrades.** A trial of an older build had counted ten lost connections in each rolling upgrade, and we listed that as a defect. An upgrade's restart is this same drain. `operations::rolling_upgrades::a_member_that_restarts_for_an_upgrade_lets_its_open_transactions_commit` passed without any change, for six kinds of transaction. A connection still ends between two transactions, with `57P01`.

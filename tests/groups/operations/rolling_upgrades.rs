@@ -308,3 +308,40 @@ fn the_logged_script_gives_the_first_role_its_objects_without_naming_it() {
     };
     assert!(is_logged("next_release OWNER TO") && !is_logged("OWNER TO \"First Role\""));
 }
+
+#[test]
+fn a_member_that_restarts_for_an_upgrade_lets_its_open_transactions_commit() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY, buyer int); INSERT INTO seat VALUES (0, 0)");
+    let beginnings = [
+        "BEGIN",
+        "BEGIN; TABLE seat",
+        "BEGIN; UPDATE seat SET buyer = buyer + 1 WHERE id = 0",
+        "BEGIN; SELECT pg_advisory_xact_lock(1)",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE seat",
+        "BEGIN; SET LOCAL interlock.optimistic = on; TABLE seat",
+    ];
+    let mut seats = 1..;
+    for id in [group.leader(), group.follower()] {
+        wait_until("it can stop", || command(&group, id, &["can-stop"]).code == Some(0));
+        let sessions = beginnings.map(|beginning| {
+            let session = group.session(id);
+            beginning.split("; ").for_each(|sql| drop(session.run(sql)));
+            session
+        });
+        install(&group, id, next_executable());
+        let (idle, process) = (group.session(id), group.dev().process(MemberId(id)).unwrap());
+        process.signal(nix::sys::signal::Signal::SIGTERM);
+        group.wait_for_state(id, State::Draining);
+        wait_until("idle clients are sent away", || idle.client().is_closed());
+        for (session, seat) in sessions.iter().zip(&mut seats) {
+            session.run(&format!("INSERT INTO seat VALUES ({seat})"));
+            session.run("COMMIT");
+        }
+        wait_until("it has exited", || !process.is_alive());
+        group.restart(id);
+        group.wait_online(&[id]);
+    }
+    let sold = group.session(1).value("SELECT count(*) - 1, sum(buyer) FROM seat");
+    assert_eq!(sold, format!("{}|2", 2 * beginnings.len()));
+}
