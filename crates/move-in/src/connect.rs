@@ -4,11 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use interlock_conninfo::{Url, tls};
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
-
-use crate::tls;
-use crate::url::Url;
 
 /// Under these, both sides write a value as the same text, and read that back exactly. No policy may hide a row.
 const SETTINGS: &str = "-c datestyle=ISO -c intervalstyle=postgres -c extra_float_digits=3 -c timezone=UTC \

@@ -14,8 +14,6 @@ mod follow;
 mod left_behind;
 mod replication;
 mod statements;
-mod tls;
-mod url;
 
 use std::path::PathBuf;
 

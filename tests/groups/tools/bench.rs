@@ -276,3 +276,26 @@ fn every_workload_passes_its_audit_at_read_committed_unless_its_tables_are_damag
         assert_ne!(finding["violations"], 0, "{workload}");
     }
 }
+
+#[test]
+fn a_url_can_ask_for_tls_as_with_libpq() {
+    let mut machine = interlock_tests::Machine::bare();
+    let printed = machine.init(&["--owner", "app"]).succeeds();
+    let owner = printed.lines().find(|line| line.contains("owner app:")).unwrap();
+    let password = owner.rsplit(' ').next().unwrap();
+    let file = machine.path("interlock.toml");
+    let mut config = interlock_member::Config::load(&file).unwrap();
+    config.clients.require_tls = Some(true);
+    config.save(&file).unwrap();
+    machine.start();
+    machine.wait_for_state(interlock_tests::State::Online);
+    let sell = |query: &str| {
+        let url = format!("{}?{query}", machine.url(password));
+        let sizes = ["--seconds=3", "--services=4", "--clients=2", "--any-speed", "--json"];
+        machine.interlock(&[&["bench", "--urls", &url], &sizes[..]].concat())
+    };
+    sell("sslmode=require").succeeds();
+    sell(&format!("sslmode=verify-full&sslrootcert={}", machine.path("authority.crt").display()))
+        .succeeds();
+    sell("sslmode=verify-full").fails_with("needs sslrootcert");
+}

@@ -157,10 +157,9 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Option<Report>> {
     let long_haul = (scenario == Scenario::LongHaul).then_some(&args.long_haul);
     let services =
         args.services.unwrap_or(long_haul.map_or(scenario.services(), LongHaul::services));
-    let tls = args.tls_root.as_deref().map(tls::connector).transpose()?;
     let railway = |urls: &[String]| {
         let history = long_haul.map(|it| it.history(services)).transpose()?;
-        Railway::new(urls, services, args.options, history, tls.clone())
+        Railway::new(urls, services, args.options, history, args.tls_root.as_deref())
     };
     let railways = match groups {
         [] => vec![railway(&args.urls)?],

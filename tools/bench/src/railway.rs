@@ -1,6 +1,7 @@
 //! One group that is being sold through: where it listens, its tables, and what it has promised.
 
 use std::num::NonZeroUsize;
+use std::path::Path;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{LazyLock, OnceLock};
@@ -14,9 +15,8 @@ use interlock_dev::{Mode, set_locking};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinSet;
-use tokio_postgres::config::SslMode;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Client, Config, NoTls};
+use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::history::{self, History};
@@ -90,7 +90,8 @@ pub struct Railway {
     pub ledger: Mutex<Ledger>,
     /// The old bookings, in a scenario that has any.
     pub history: Option<History>,
-    tls: Option<MakeRustlsConnect>,
+    /// For each of the members.
+    tls: Vec<MakeRustlsConnect>,
     last_id: AtomicI64,
 }
 
@@ -128,14 +129,15 @@ impl Railway {
         services: i32,
         options: Options,
         history: Option<History>,
-        tls: Option<MakeRustlsConnect>,
+        tls_root: Option<&Path>,
     ) -> Result<Self> {
         ensure!(!urls.is_empty(), "there is no URL to connect to");
         // An error names the URL by its place, because the URL holds a password.
         let parse = |(index, url): (usize, &String)| {
-            url.parse().with_context(|| format!("URL {} is not valid", index + 1))
+            crate::tls::read_url(url, tls_root)
+                .with_context(|| format!("URL {} is not valid", index + 1))
         };
-        let members = urls.iter().enumerate().map(parse).collect::<Result<_>>()?;
+        let (members, tls) = urls.iter().enumerate().map(parse).collect::<Result<_>>()?;
         let last_id = history.as_ref().map_or(0, |it| it.last_id).into();
         let (ledger, second_writer_commits, is_optimistic, schema) = Default::default();
         Ok(Self {
@@ -200,13 +202,8 @@ impl Railway {
         config.options(format!(
             "{given} -c search_path={schema} {quiet} {mode} {consistency} {level}"
         ));
-        if let Some(tls) = self.tls.clone() {
-            config.ssl_mode(SslMode::Require);
-            let (client, connection) = aside(async move { config.connect(tls).await }).await?;
-            tokio::spawn(connection);
-            return Ok(client);
-        }
-        let (client, connection) = aside(async move { config.connect(NoTls).await }).await?;
+        let tls = self.tls[member].clone();
+        let (client, connection) = aside(async move { config.connect(tls).await }).await?;
         tokio::spawn(connection);
         Ok(client)
     }

@@ -2,30 +2,23 @@
 
 use std::io::Write;
 use std::path::Path;
-use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use interlock_conninfo::Url;
 use interlock_dev::Setting;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
 use tempfile::NamedTempFile;
+use tokio_postgres::Config;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-/// Returns a connector that trusts the certificates in the file `roots`, and checks the host's name.
-pub fn connector(roots: &Path) -> Result<MakeRustlsConnect> {
-    let mut store = RootCertStore::empty();
-    let certificates = CertificateDer::pem_file_iter(roots);
-    for certificate in
-        certificates.with_context(|| format!("could not read \"{}\"", roots.display()))?
-    {
-        store.add(certificate?)?;
+/// Reads a URL. It gets TLS only if its `sslmode` asks for that, or if `roots` names the certificates to trust.
+pub fn read_url(url: &str, roots: Option<&Path>) -> Result<(Config, MakeRustlsConnect)> {
+    let mut url = Url::parse(url)?;
+    match roots {
+        Some(_) => url.set("sslmode", "verify-full"),
+        None => url.set_default("sslmode", "disable"),
     }
-    #[allow(deprecated, reason = "ring has no post-quantum exchange, but builds everywhere")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let builder =
-        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
-    Ok(MakeRustlsConnect::new(builder.with_root_certificates(store).with_no_client_auth()))
+    let connector = interlock_conninfo::tls::connector(&mut url, roots)?;
+    Ok((url.config()?, connector))
 }
 
 /// A certificate for members on loopback, whose files are removed with it.
