@@ -60,9 +60,11 @@ async fn exchange<'a>(
     let (exchange, challenge) =
         Exchange::begin(account.verifier.clone(), channel, mechanism, fields.0, rand::random())
             .map_err(failed)?;
-    let proof = ask(stream, Authentication::SaslContinue(&challenge), out);
-    let proof = challenges.in_turn(host, proof).await?;
-    let signature = exchange.finish(&proof).map_err(failed)?;
+    let prove = async {
+        let proof = ask(stream, Authentication::SaslContinue(&challenge), out).await?;
+        exchange.finish(&proof).map_err(failed)
+    };
+    let signature = challenges.in_turn(host, prove).await?;
     let role = account.role.as_ref().ok_or_else(|| failed(scram::Failure::WrongPassword))?;
     Authentication::SaslFinal(&signature).put(out);
     Authentication::Ok.put(out);
