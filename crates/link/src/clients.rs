@@ -49,8 +49,10 @@ pub enum ClientScope {
     Backends,
     /// That client, from the members that may have it.
     Client(ClientPid),
-    /// All clients, from every member.
+    /// All clients with their statements, from every member.
     Clients,
+    /// The waits for locks within PostgreSQL, from every member.
+    LockWaits,
 }
 
 /// What `pg_cancel_backend` and `pg_terminate_backend` do to a client.
@@ -68,6 +70,18 @@ pub struct ClientList {
     /// Each by its real process id.
     pub backends: Vec<(i32, Option<Holder>)>,
     pub clients: Vec<ClientListing>,
+    pub lock_waits: Vec<BackendWait>,
+}
+
+/// A wait for one of PostgreSQL's own locks. Processes go by their real ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackendWait {
+    pub backend: i32,
+    /// As in `pg_locks.mode`.
+    pub mode: String,
+    /// With its schema, if the wait is for a table or one of its rows.
+    pub table: Option<String>,
+    pub blockers: Vec<i32>,
 }
 
 /// The client that has leased a backend.
@@ -91,6 +105,16 @@ pub struct ClientListing {
     pub connected_for: Duration,
     pub state: ClientState,
     pub in_state_for: Duration,
+    /// Set if the asker cannot read that in its own PostgreSQL.
+    pub statement: Option<ClientStatement>,
+}
+
+/// The statement that a client is running, or the last one of its open transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientStatement {
+    pub text: String,
+    pub age: Duration,
+    pub transaction_age: Option<Duration>,
 }
 
 /// The role that a client logged in as.

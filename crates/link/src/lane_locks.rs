@@ -33,4 +33,6 @@ pub struct Needs {
     /// The session's `lock_timeout` and `statement_timeout`, or zero.
     pub lock_timeout_ms: u32,
     pub statement_timeout_ms: u32,
+    /// As in [`LockAsk::Acquire`](crate::LockAsk::Acquire).
+    pub log_after: Option<std::time::Duration>,
 }

@@ -34,7 +34,8 @@ pub use backend_rpc::{
 };
 pub use batch::{Attempt, BATCH_RECORD_PREFIX, Batch, Changes, Fragment, Phase};
 pub use clients::{
-    ClientList, ClientListing, ClientPid, ClientScope, ClientSignal, ClientState, Holder, LoginRole,
+    BackendWait, ClientList, ClientListing, ClientPid, ClientScope, ClientSignal, ClientState,
+    ClientStatement, Holder, LoginRole,
 };
 pub use clock::{has_clock_word, may_have_literal, may_read_the_clock};
 pub use deputy::{

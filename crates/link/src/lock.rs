@@ -261,41 +261,28 @@ pub enum LockAsk {
     Acquire {
         request: LockRequest,
         timeout: Option<Duration>,
+        /// The session's `deadlock_timeout`, if it has `log_lock_waits` on.
+        log_after: Option<Duration>,
     },
     /// Answered with [`LockAnswer::Released`] once the lock manager has done it.
     Release(LockRelease),
     /// Answered with [`LockAnswer::Registration`]. If it `is_exact`, the member first reads the log
     /// as far as that reaches now, since it may have been evicted without its knowing.
-    Registration {
-        owner: LockOwner,
-        is_exact: bool,
-    },
+    Registration { owner: LockOwner, is_exact: bool },
     /// Answered with [`LockAnswer::Listing`].
     List,
     /// Answered once the verdict on the hand-off of this transaction of PostgreSQL's is visible.
-    AwaitVerdict {
-        xid: u32,
-        timeout: Option<Duration>,
-    },
+    AwaitVerdict { xid: u32, timeout: Option<Duration> },
     /// Answered at once. Both answers are [`LockAnswer::Decided`], and say whether it was already.
-    IsDecided {
-        xid: u32,
-    },
+    IsDecided { xid: u32 },
     /// Answered with [`LockAnswer::Drawn`].
     Draw(crate::Draw),
     /// Answered with [`LockAnswer::Outlasted`] once the member serves, and the transaction has all its locks.
-    Outlast {
-        held: Option<HeldLocks>,
-        patience: Duration,
-    },
+    Outlast { held: Option<HeldLocks>, patience: Duration },
     /// Answered like `Release`.
     Return(LockReturn),
     /// Gives the locks of a transaction that leaves its lane to its backend, as if request `number` had got them.
-    Inherit {
-        from: HeldLocks,
-        to: LockOwner,
-        number: u64,
-    },
+    Inherit { from: HeldLocks, to: LockOwner, number: u64 },
 }
 
 /// How long a commit waits out a fault, if its client would take an error for success. Meanwhile it keeps a
@@ -326,6 +313,8 @@ pub struct LockListing {
     pub member: MemberId,
     pub pid: i32,
     pub lock: Lock,
+    /// The table that it is on, or whose row or value it is on, if its request has said.
+    pub table: Option<Key>,
     /// Some of those that it waits for, each by its member and process id. Empty if it is held.
     pub blocked_by: Vec<(MemberId, i32)>,
 }

@@ -153,7 +153,7 @@ impl Message for ToProxy {
             Self::Granted { granted, .. } => 2 * granted.len(),
             Self::Deadlock { cycle, .. } => cycle.len(),
             Self::TablesWanted(request) => 10 * request.tables.len(),
-            Self::Listed(rows) => rows.iter().map(|row| 20 + 6 * row.blocked_by.len()).sum(),
+            Self::Listed(rows) => rows.iter().map(|row| 30 + 6 * row.blocked_by.len()).sum(),
             _ => 0,
         }
     }

@@ -607,10 +607,11 @@ impl Table {
     /// Every lock that is wanted, and then every lock that is held. Table locks are listed by
     /// their modes only while they are wanted, since `pg_locks` has those that are held.
     pub fn list(&self) -> impl Iterator<Item = LockListing> {
-        let row = |party: Party, lock, blockers: Vec<Party>| LockListing {
+        let row = |party: Party, lock, table, blockers: Vec<Party>| LockListing {
             member: party.member,
             pid: party.owner.pid.abs(),
             lock,
+            table,
             blocked_by: blockers
                 .iter()
                 .take(BLOCKERS_LISTED_MAX)
@@ -621,15 +622,23 @@ impl Table {
             let lock = waiting.request.locks[waiting.next];
             let (Blockers::Holders(blockers) | Blockers::Queue(blockers)) =
                 self.blockers(party, lock);
-            row(party, lock, blockers)
+            row(party, lock, waiting.request.table.or_else(|| self.table_of(party, lock)), blockers)
         });
         let held = self.held.iter().flat_map(move |(&party, held)| {
             let listed = held
                 .iter()
                 .filter(|it| !matches!(kind(it.lock.mode), Kind::Relation | Kind::Survey));
-            listed.map(move |it| row(party, it.lock, Vec::new()))
+            listed.map(move |it| row(party, it.lock, it.table, Vec::new()))
         });
         wanted.chain(held)
+    }
+
+    /// The key that names the table which a lock is on, if any does. For a ticket, that is the first of its request.
+    fn table_of(&self, party: Party, lock: Lock) -> Option<Key> {
+        let mut held =
+            self.held.get(&party).filter(|_| stands_aside(lock.mode)).into_iter().flatten();
+        let asked = held.find(|it| ticket(party.owner, it.number) == lock.key);
+        (!lock.mode.is_advisory()).then(|| asked.map_or(lock.key, |it| it.lock.key))
     }
 
     fn admits(&self, party: Party, lock: Lock) -> bool {

@@ -68,6 +68,8 @@ pub struct Hooks {
     pub extensions: AskHook,
     /// Answers [`Ask::Sessions`](interlock_link::Ask::Sessions).
     pub sessions: SessionsHook,
+    /// Gets the waits that are to be logged.
+    pub long_waits: tokio::sync::mpsc::Sender<crate::LongWait>,
     /// The same for each replicator of a member.
     pub crashes: Arc<Mutex<Crashes>>,
     /// Likewise.

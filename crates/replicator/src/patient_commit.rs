@@ -111,7 +111,7 @@ async fn ask_again(shared: &Shared, loss: &Loss, registration: Registration) -> 
         return Retaking::TooLate;
     }
     for request in &loss.requests {
-        let ask = LockAsk::Acquire { request: request.clone(), timeout: None };
+        let ask = LockAsk::Acquire { request: request.clone(), timeout: None, log_after: None };
         match locks::requests::answer(shared, ask).await {
             LockAnswer::Granted(grant) if grant.registration == registration => {
                 if grant.granted.len() < request.locks.len() || grant.released > loss.stood_until {

@@ -10,6 +10,7 @@ mod faulty_commits;
 mod knex_commit;
 mod leftovers;
 mod limits;
+mod lock_waits;
 mod logins;
 pub mod losers;
 mod maintenance_databases;

@@ -43,6 +43,7 @@ impl LockFinder {
             }
         }
         needs.selects = SELECTS.get();
+        needs.log_after = crate::locks::log_after();
         // SAFETY: plain globals.
         (needs.statement_timeout_ms, needs.lock_timeout_ms) =
             unsafe { (pg_sys::StatementTimeout as u32, pg_sys::LockTimeout as u32) };

@@ -40,6 +40,7 @@ use pgrx::PgSqlErrorCode::*;
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{ereport, pg_sys};
 
+pub use self::deputy::relations_by_key;
 use crate::pg::backend::{Local, message_start, now};
 use crate::pg::compat::wait_for_socket;
 use crate::pg::error::{fail, fail_with, raise};
@@ -326,7 +327,7 @@ fn request_once(
             state.message = (message_start(), number);
         }
         state.last_request = number;
-        state.send(&LockAsk::Acquire { request, timeout })
+        state.send(&LockAsk::Acquire { request, timeout, log_after: log_after() })
     });
     let number = sent.unwrap_or_else(|error| lose_connection(error));
     let open = Open(scope, number);
@@ -496,6 +497,12 @@ pub fn timeout() -> Option<Duration> {
     // SAFETY: a plain global.
     let millis = unsafe { pg_sys::LockTimeout };
     (millis > 0).then(|| Duration::from_millis(millis as u64))
+}
+
+/// After how long a wait is to be logged, if at all.
+pub fn log_after() -> Option<Duration> {
+    // SAFETY: plain globals.
+    unsafe { pg_sys::log_lock_waits.then(|| Duration::from_millis(pg_sys::DeadlockTimeout as u64)) }
 }
 
 /// What the write set must name. [`handed_off`] must follow once it is sure to be sent.

@@ -20,6 +20,8 @@ sql_function!("interlock_transaction_id", transaction_id);
 sql_function!("interlock_outcome", outcome);
 sql_function!("interlock_status", status);
 sql_function!("interlock_list_locks", list_locks);
+sql_function!("interlock_list_lock_waits", list_lock_waits);
+sql_function!("interlock_awaited_table", awaited_table);
 sql_function!("interlock_cancel_job", cancel_job);
 
 unsafe fn open_session(call: FunctionCallInfo) -> Datum {
@@ -109,7 +111,7 @@ fn list_locks(_: FunctionCallInfo) -> Datum {
     // A key is a hash of a row's values, which could be found by trying.
     // SAFETY: a transaction is running.
     let shows_keys = unsafe { pg_sys::superuser() };
-    let row = |LockListing { member, pid, lock, blocked_by }| {
+    let row = |LockListing { member, pid, lock, blocked_by, .. }| {
         let (members, pids): (Vec<_>, Vec<_>) =
             blocked_by.iter().map(|&(it, pid)| (it.0, pid)).unzip();
         let key = if shows_keys { format!(r#""{:?}""#, lock.key) } else { "null".into() };
@@ -123,6 +125,22 @@ fn list_locks(_: FunctionCallInfo) -> Datum {
         "[{}]",
         super::local_ids::list_group_locks().into_iter().map(row).collect::<Vec<_>>().join(",")
     ))
+}
+
+fn list_lock_waits(_: FunctionCallInfo) -> Datum {
+    let waits = super::local_ids::list_lock_waits();
+    text(&serde_json::to_string(&waits).expect("they hold only numbers and strings"))
+}
+
+unsafe fn awaited_table(call: FunctionCallInfo) -> Datum {
+    // SAFETY: the function is strict and takes an integer. A wish has one of PostgreSQL's modes.
+    unsafe {
+        let wish = pg_getarg(call, 0).and_then(crate::schema::claims::holders::wish_of);
+        let Some((table, mode)) = wish else { return text("{}") };
+        let mode = pg_sys::GetLockmodeName(pg_sys::DEFAULT_LOCKMETHOD as _, mode as _);
+        let mode = std::ffi::CStr::from_ptr(mode).to_string_lossy();
+        text(&format!(r#"{{"relation":{},"mode":"{mode}"}}"#, table.to_u32()))
+    }
 }
 
 unsafe fn cancel_job(call: FunctionCallInfo) -> Datum {

@@ -28,6 +28,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// How long PostgreSQL may take to name the roles in a list.
 const NAMING_TIME_MAX: Duration = Duration::from_secs(1);
 
+/// How long it may take to say what its backends are doing. The list then goes without.
+const ACTIVITY_TIME_MAX: Duration = Duration::from_millis(700);
+
 /// A process starts to count logins from the clock, at this many a second. So after a restart it does
 /// not repeat the pids of the last two days, unless logins came faster than that on average.
 const SERIALS_PER_SECOND: u64 = 100;
@@ -188,11 +191,12 @@ pub async fn list(
     attachment: &Attachment,
     scope: ClientScope,
 ) -> Vec<(MemberId, Option<ClientList>)> {
-    let mut lists = vec![(shared.config.member, Some(list_here(shared, scope)))];
+    let own = list_with_waits(shared, attachment, scope).await;
+    let mut lists = vec![(shared.config.member, Some(own))];
     let others = match scope {
         ClientScope::LocalBackends => Vec::new(),
         ClientScope::Client(pid) => others_that_may_have(attachment, pid),
-        ClientScope::Backends | ClientScope::Clients => {
+        ClientScope::Backends | ClientScope::Clients | ClientScope::LockWaits => {
             shared.balance.balancer.lock().alive().collect()
         }
     };
@@ -211,7 +215,9 @@ fn others_that_may_have(attachment: &Attachment, pid: ClientPid) -> Vec<MemberId
 fn list_here(shared: &Shared, scope: ClientScope) -> ClientList {
     let copy = |(&pid, entry): (&ClientPid, &Arc<Entry>)| (pid, entry.clone());
     let entries: Vec<_> = match (scope, shared.directory.entries.lock()) {
-        (ClientScope::LocalBackends | ClientScope::Backends, _) => Vec::new(),
+        (ClientScope::LocalBackends | ClientScope::Backends | ClientScope::LockWaits, _) => {
+            Vec::new()
+        }
         (ClientScope::Client(pid), all) => all.get_key_value(&pid).map(copy).into_iter().collect(),
         (ClientScope::Clients, all) => all.iter().map(copy).collect(),
     };
@@ -229,6 +235,7 @@ fn list_here(shared: &Shared, scope: ClientScope) -> ClientList {
             connected_for: made_at.saturating_sub(entry.logged_in_at),
             state: activity.state,
             in_state_for: made_at.saturating_sub(activity.since),
+            statement: None,
         }
     };
     ClientList {
@@ -238,16 +245,49 @@ fn list_here(shared: &Shared, scope: ClientScope) -> ClientList {
             .map(|(pid, tenancy)| (pid, tenancy.holder_at(made_at)))
             .collect(),
         clients: entries.into_iter().map(listing).collect(),
+        lock_waits: Vec::new(),
     }
 }
 
-/// This member's list, with the roles by name.
+async fn list_with_waits(
+    shared: &Shared,
+    attachment: &Attachment,
+    scope: ClientScope,
+) -> ClientList {
+    if scope != ClientScope::LockWaits {
+        return list_here(shared, scope);
+    }
+    let lock_waits = timeout(ACTIVITY_TIME_MAX, attachment.roles.lock_waits()).await;
+    ClientList { lock_waits: lock_waits.unwrap_or_default(), ..list_here(shared, scope) }
+}
+
+/// PostgreSQL is read first, so a statement that began within its backend's present lease is that client's.
+async fn list_with_statements(shared: &Shared, attachment: &Attachment) -> ClientList {
+    let read = timeout(ACTIVITY_TIME_MAX, attachment.roles.statements()).await;
+    let (mut read, now) = (read.unwrap_or_default(), SystemTime::now());
+    let mut list = list_here(shared, ClientScope::Clients);
+    let of_holder = |(backend, holder): &(i32, Option<Holder>)| {
+        let (holder, statement) = ((*holder)?, read.remove(backend)?);
+        Some((holder.pid, statement.of_lease(now, holder.held_for)?))
+    };
+    let mut statements: FxHashMap<_, _> = list.backends.iter().filter_map(of_holder).collect();
+    for client in &mut list.clients {
+        client.statement = statements.remove(&client.pid).or(client.statement.take());
+    }
+    list
+}
+
+/// This member's list, with the roles by name, and with what only its own PostgreSQL knows.
 pub async fn list_for_another(
     shared: &Shared,
     attachment: &Attachment,
     scope: ClientScope,
 ) -> ClientList {
-    let (mut list, mut names) = (list_here(shared, scope), FxHashMap::default());
+    let mut list = match scope {
+        ClientScope::Clients => list_with_statements(shared, attachment).await,
+        _ => list_with_waits(shared, attachment, scope).await,
+    };
+    let mut names = FxHashMap::default();
     let name_all = async {
         for client in &list.clients {
             if let LoginRole::Oid(oid) = client.role

@@ -3,6 +3,7 @@
 //! One thread accepts connections and looks up roles. Each event loop is a thread of its own,
 //! which shares nothing on the path of a statement with the others.
 
+mod activity;
 mod affinity;
 mod backend_socket;
 mod backlog;

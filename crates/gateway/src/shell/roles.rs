@@ -1,4 +1,4 @@
-//! Looks up roles in `pg_authid` for logins, and their rights for fences.
+//! Looks up roles in `pg_authid` for logins, and their rights for fences. It lends its connection to [`activity`].
 //!
 //! Nothing is cached, so a changed password or a dropped role counts at once, on every member.
 //! Instead, all logins that wait share one barrier and one query, which makes a stampede cheap.
@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use interlock_link::{Abandoned, SYSTEM_ROLE};
+use interlock_link::{Abandoned, BackendWait, SYSTEM_ROLE};
 use interlock_replicator::Replicator;
 use interlock_wire::scram::Verifier;
 use interlock_writeset::Key;
@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio_postgres::{Client, Error, NoTls, Statement};
 
+use super::activity::{self, Statements};
 use crate::GatewayConfig;
 
 /// Logins in one query, and as many again that wait for the next.
@@ -98,6 +99,8 @@ enum Request {
     Memberships(String, oneshot::Sender<Vec<String>>),
     Name(u32, oneshot::Sender<String>),
     Lockable(Abandoned, oneshot::Sender<Vec<Key>>),
+    Statements(oneshot::Sender<Statements>),
+    LockWaits(oneshot::Sender<Vec<BackendWait>>),
 }
 
 pub struct Roles {
@@ -153,6 +156,20 @@ impl Roles {
         let (reply, keys) = oneshot::channel();
         let _ = self.current.send(Request::Lockable(batch, reply)).await;
         keys.await.unwrap_or_default()
+    }
+
+    /// What the backends are running. It is empty if PostgreSQL could not be asked.
+    pub async fn statements(&self) -> Statements {
+        let (reply, statements) = oneshot::channel();
+        let _ = self.stale.send(Request::Statements(reply)).await;
+        statements.await.unwrap_or_default()
+    }
+
+    /// Likewise, which of them wait for PostgreSQL's locks.
+    pub async fn lock_waits(&self) -> Vec<BackendWait> {
+        let (reply, waits) = oneshot::channel();
+        let _ = self.stale.send(Request::LockWaits(reply)).await;
+        waits.await.unwrap_or_default()
     }
 }
 
@@ -222,7 +239,10 @@ impl Catalog {
             match request {
                 Request::Account(name, _) => names.push(name.as_str()),
                 Request::Name(oid, _) => oids.push(*oid),
-                Request::Lockable(..) | Request::Memberships(..) => {}
+                Request::Lockable(..)
+                | Request::Memberships(..)
+                | Request::Statements(_)
+                | Request::LockWaits(_) => {}
             }
         }
         names.sort_unstable();
@@ -247,6 +267,13 @@ impl Catalog {
                     _ = reply.send(rows.iter().map(|row| row.get(0)).collect());
                 }
                 Request::Lockable(batch, reply) => _ = reply.send(self.lockable(batch).await?),
+                Request::Statements(reply) if !reply.is_closed() => {
+                    _ = reply.send(activity::read_statements(&self.client).await?);
+                }
+                Request::LockWaits(reply) if !reply.is_closed() => {
+                    _ = reply.send(activity::read_lock_waits(&self.client).await?);
+                }
+                Request::Statements(_) | Request::LockWaits(_) => {}
             }
         }
         Ok(())

@@ -35,9 +35,6 @@ const SCHEDULER_LOCK: &str = "1668444014, 1";
 /// the run can commit nothing more, so it cannot overlap those of the next scheduler.
 const RUNS_LOCK: &str = "1668444014, 2";
 
-/// Keeps a session from being sent to another member.
-const STAY_OPTION: &str = "-c interlock.load_balance=off";
-
 /// A scheduler whose statements have failed for this long cancels its runs, and makes way.
 const FAILING_TIME_MAX: Duration = Duration::from_secs(30);
 

@@ -46,7 +46,7 @@ impl JobSession {
             ("database", database),
             ("application_name", "pg_cron"),
             ("client_encoding", "UTF8"),
-            ("options", super::STAY_OPTION),
+            ("options", crate::own_session::STAY_OPTION),
         ])
         .put(&mut bytes);
         let mut session = Self { stream: gateway.connect_trusted().await };

@@ -91,17 +91,7 @@ pub struct Tables(Client);
 
 impl Tables {
     pub async fn connect(member: &Member) -> Result<Self, Error> {
-        let options =
-            format!("{SYSTEM_OPTIONS} {STAY_OPTION} -c interlock.consistency=synchronized");
-        let (client, connection) = Config::new()
-            .user(SYSTEM_ROLE)
-            .dbname(&member.config.database)
-            .application_name("pg_cron scheduler")
-            .options(options.replace("-c interlock.applier=on", ""))
-            .connect_raw(member.gateway.connect_trusted().await, NoTls)
-            .await?;
-        tokio::spawn(connection);
-        Ok(Self(client))
+        member.log_in("pg_cron scheduler", "synchronized").await.map(Self)
     }
 
     pub fn is_closed(&self) -> bool {

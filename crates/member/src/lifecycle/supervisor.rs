@@ -316,6 +316,7 @@ impl Supervisor {
             tokio::select! {
                 failure = replicator.failed() => Ok::<_, Error>(failure),
                 never = crate::cron::keep_scheduling(&member) => match never {},
+                never = crate::lock_waits::keep_logging(&member) => match never {},
                 never = crate::group::slots::tend(&member) => match never {},
             }
         };

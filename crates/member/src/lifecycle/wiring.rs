@@ -107,6 +107,7 @@ pub fn hooks(member: &Arc<Member>) -> Hooks {
         sessions: Box::new(move |ask| Box::pin(sessions.clone().answer(ask))),
         status: Box::new(move || asked.status_json()),
         mark: Box::new(move |token, position| Box::pin(marked.marks.reached(token, position))),
+        long_waits: member.postgres.long_waits.sender.clone(),
         crashes: member.crashes.clone(),
         lives: member.postgres.lives.clone(),
         extensions: Box::new(move || {

@@ -42,6 +42,7 @@ pub use watchdog::watch_for_hang;
 
 use crate::Config;
 use crate::error::{Context, Result, failed};
+use crate::lock_waits::LongWaits;
 use crate::storage::data_dir::{DataDir, ETC, LIB, PG, RUN};
 use crate::storage::files;
 
@@ -61,6 +62,7 @@ pub struct Postgres {
     high_water_file: PathBuf,
     pub dir: Arc<DataDir>,
     pub lives: Arc<Lives>,
+    pub long_waits: Arc<LongWaits>,
 }
 
 impl Postgres {
@@ -75,6 +77,7 @@ impl Postgres {
             database: config.database.clone(),
             high_water_file: config.high_water_file(),
             dir,
+            long_waits: Arc::default(),
             lives: Arc::new(Lives::new().doing("create a file in memory")?),
         })
     }

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
 
 use crate::error::is_out_of_space;
+use crate::lock_waits::LongWaits;
 
 /// The kind of process, and the SQLSTATE.
 pub const LINE_PREFIX: &str = "%b|%e|";
@@ -63,9 +64,14 @@ pub struct Output {
     relay: AtomicBool,
     has_served: AtomicBool,
     cause: Mutex<Option<Cause>>,
+    long_waits: Arc<LongWaits>,
 }
 
 impl Output {
+    pub fn new(long_waits: Arc<LongWaits>) -> Self {
+        Self { long_waits, ..Self::default() }
+    }
+
     pub fn set_serving(&self, is_serving: bool) {
         self.relay.store(is_serving, Ordering::Relaxed);
         self.has_served.fetch_or(is_serving, Ordering::Relaxed);
@@ -95,7 +101,10 @@ impl Output {
             let text = text.replace(|it: char| it.is_control() && it != '\t', " ");
             match is_relayed && allowances[usize::from(is_clients)].take(text.len(), Instant::now())
             {
-                true => tracing::info!("PostgreSQL: {text}"),
+                true => {
+                    tracing::info!("PostgreSQL: {text}");
+                    self.long_waits.note_line(&text);
+                }
                 false => tracing::debug!("PostgreSQL: {text}"),
             }
             is_cut_short = !bytes.ends_with(b"\n");

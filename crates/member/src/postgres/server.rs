@@ -77,7 +77,7 @@ impl Server {
         }
         command.stdout(Stdio::null()).stderr(Stdio::piped());
         let mut child = tokio::process::Command::from(command).spawn().doing("start PostgreSQL")?;
-        let output = Arc::new(Output::default());
+        let output = Arc::new(Output::new(postgres.long_waits.clone()));
         let pipe = child.stderr.take().expect("its errors are piped");
         let following = tokio::spawn(output.clone().follow(pipe));
         let pid = child.id().expect("it has not been waited for");

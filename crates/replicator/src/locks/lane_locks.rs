@@ -52,6 +52,7 @@ impl LaneLocks {
         &self,
         locks: &[(Key, Lock)],
         timeout: Option<Duration>,
+        log_after: Option<Duration>,
     ) -> Result<Grant, LockRefusal> {
         /// The requests from this one on, which end unless all are granted.
         struct Open<'a>(&'a LaneLocks, u64);
@@ -65,7 +66,7 @@ impl LaneLocks {
         let (began, mut all) = (Instant::now(), None::<Grant>);
         for run in locks.chunk_by(|one, other| one.0 == other.0) {
             let timeout = timeout.map(|it| it.saturating_sub(began.elapsed()));
-            let grant = self.acquire_in_table(run, timeout).await?;
+            let grant = self.acquire_in_table(run, timeout, log_after).await?;
             let registration = all.as_ref().map(|it| it.registration).or(self.registration.get());
             if registration.is_some_and(|it| it != grant.registration) {
                 return Err(LockRefusal::Lost);
@@ -93,13 +94,14 @@ impl LaneLocks {
         &self,
         run: &[(Key, Lock)],
         timeout: Option<Duration>,
+        log_after: Option<Duration>,
     ) -> Result<Grant, LockRefusal> {
         self.last_request.update(|it| it + 1);
         let (number, locks) = (self.last_request.get(), run.iter().map(|it| it.1).collect());
         let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
         let request = LockRequest::new(self.owner, number, scope, policy, locks);
         let request = LockRequest { table: Some(run[0].0), ..request };
-        match answer(&self.shared, LockAsk::Acquire { request, timeout }).await {
+        match answer(&self.shared, LockAsk::Acquire { request, timeout, log_after }).await {
             LockAnswer::Granted(grant) => Ok(grant),
             LockAnswer::Refused(refusal) => Err(refusal),
             answer => unreachable!("a request for locks was answered with {answer:?}"),

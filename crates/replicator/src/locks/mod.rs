@@ -7,6 +7,7 @@ pub mod deputy;
 pub mod hand_offs;
 pub mod lane_locks;
 pub mod local_waits;
+pub mod long_waits;
 pub mod missed_locks;
 pub mod own_locks;
 pub mod places;

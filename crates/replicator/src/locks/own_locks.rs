@@ -26,7 +26,7 @@ impl OwnLocks {
         let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
         let request = LockRequest::new(self.owner, number, scope, policy, locks);
         matches!(
-            answer(&self.shared, LockAsk::Acquire { request, timeout }).await,
+            answer(&self.shared, LockAsk::Acquire { request, timeout, log_after: None }).await,
             LockAnswer::Granted(_)
         )
     }

@@ -52,7 +52,17 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
                 unreachable!("it was answered above")
             }
             _ if standing != Standing::Online => refusal(standing),
-            LockAsk::Acquire { request, .. } => acquire(shared, request).await,
+            LockAsk::Acquire { request, log_after: None, .. } => acquire(shared, request).await,
+            LockAsk::Acquire { request, log_after: Some(patience), .. } => {
+                let (process, answer) = (request.owner.pid, acquire(shared, request));
+                Box::pin(super::long_waits::watch(
+                    &shared.hooks.long_waits,
+                    process,
+                    patience,
+                    answer,
+                ))
+                .await
+            }
             LockAsk::Draw(draw) => shared.sequences.draw(draw).await,
             LockAsk::List => locks.ask(Proxy::list).await,
             LockAsk::AwaitVerdict { xid, .. } => {

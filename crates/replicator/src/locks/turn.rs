@@ -32,7 +32,7 @@ impl Turn {
         let request = LockRequest::new(owner, 0, scope, policy, locks);
         // Made before the wait, so that giving that up leaves the queue.
         let mut turn = Self { shared: shared.clone(), owner, grant: None };
-        match answer(shared, LockAsk::Acquire { request, timeout: None }).await {
+        match answer(shared, LockAsk::Acquire { request, timeout: None, log_after: None }).await {
             LockAnswer::Granted(grant) => turn.grant = Some((grant.registration, grant.has_waited)),
             _ => return Err(CommitError::Refused(shared.standing())),
         }

@@ -104,6 +104,12 @@ fn await_release(holder: LockHolder, table: Oid, mode: u32) {
     }
 }
 
+/// The table and the mode for whose sake the backend with this process id waits for another's end, if it does.
+pub fn wish_of(pid: i32) -> Option<(Oid, u32)> {
+    let wish = wishes().iter().find(|it| pid != 0 && it.pid.load(SeqCst).cast_signed() == pid)?;
+    Some((wish.table.load(SeqCst).into(), wish.mode.load(SeqCst)))
+}
+
 /// Lets go those who wait for this transaction only for locks that have just gone with a savepoint.
 pub fn after_locks_released() {
     compat::release_own_waiters(|pid| {

@@ -1,7 +1,7 @@
 //! Makes `pg_stat_activity` and the progress views speak of clients, and not of pooled backends.
 //!
 //! Each client of the group has one row. If it is running on a backend of this member, that is the
-//! backend's row. Otherwise it has only what its gateway knows.
+//! backend's row. Otherwise it has only what its gateway says.
 
 use std::ffi::CString;
 
@@ -117,11 +117,14 @@ fn row_without_backend(
     row.set("usesysid", role.into_datum());
     row.set("application_name", String::from_utf8_lossy(&client.application).as_ref().into_datum());
     if may_see(role) {
-        let changed_at = timestamp_of(list.made_at.saturating_sub(client.in_state_for));
+        let ago = |age| timestamp_of(list.made_at.saturating_sub(age));
+        let statement = client.statement.as_ref();
         row.set("state", client.state.name().into_datum());
-        row.set("state_change", changed_at.into_datum());
+        row.set("state_change", ago(client.in_state_for).into_datum());
         row.set("backend_type", "client backend".into_datum());
-        row.set("query", "".into_datum());
+        row.set("query", statement.map_or("", |it| &it.text).into_datum());
+        row.set("query_start", statement.map(|it| ago(it.age)).into_datum());
+        row.set("xact_start", statement.and_then(|it| it.transaction_age).map(ago).into_datum());
     } else {
         row.set("query", "<insufficient privilege>".into_datum());
     }

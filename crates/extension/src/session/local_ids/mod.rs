@@ -7,6 +7,7 @@ mod activity;
 pub mod addresses;
 mod holders;
 mod lock_views;
+mod lock_waits;
 pub mod pids;
 pub mod snapshots;
 pub mod system_columns;
@@ -17,6 +18,7 @@ use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting};
 
 pub use self::lock_views::list_group_locks;
 use crate::pg::{catalog, compat};
+pub use lock_waits::list_lock_waits;
 
 /// On, a session gets this member's own numbers, as PostgreSQL gives them, and nothing here is refused.
 /// It is off because such a pid names a pooled backend and not a client, and such an `xmin` or transaction

@@ -70,6 +70,7 @@ pub struct LockQuestion {
     pub missing: Vec<(Key, Lock)>,
     pub needed: Vec<(Key, Lock)>,
     pub timeout: Option<Duration>,
+    pub log_after: Option<Duration>,
     /// The transaction's start, after which a commit is a rival.
     pub start: Position,
     pub has_passed_barrier: bool,
@@ -128,6 +129,7 @@ impl Conversation {
             missing: needed.iter().copied().filter(|it| !locks.granted.contains(&it.1)).collect(),
             needed: needed.clone(),
             timeout: timeout_of(&done.needs).map(|it| it.0),
+            log_after: done.needs.log_after,
             start: done.position,
             has_passed_barrier,
         })

@@ -34,7 +34,7 @@ async fn answer(locks: &LaneLocks, question: LockQuestion) -> Result<Locked, Loc
     let LockQuestion { missing, needed, timeout, start, has_passed_barrier, .. } = question;
     let grant = match missing.is_empty() {
         true => None,
-        false => Some(locks.acquire(&missing, timeout).await?),
+        false => Some(locks.acquire(&missing, timeout, question.log_after).await?),
     };
     let held = locks.check(!has_passed_barrier).await?;
     let rival = locks.find_rival(start, &needed).await.map_err(|error| LockRefusal::Failed {
