@@ -3,8 +3,10 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use interlock_writeset::MemberId;
+use interlock_writeset::{Key, MemberId};
 use serde::{Deserialize, Serialize};
+
+use crate::TableMode;
 
 /// The process id that a client has for as long as it is connected.
 ///
@@ -107,6 +109,8 @@ pub struct ClientListing {
     pub in_state_for: Duration,
     /// Set if the asker cannot read that in its own PostgreSQL.
     pub statement: Option<ClientStatement>,
+    /// The tables that a lane holds for its transaction.
+    pub tables_in_lane: Vec<(Key, TableMode)>,
 }
 
 /// The statement that a client is running, or the last one of its open transaction.

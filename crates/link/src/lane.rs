@@ -98,6 +98,7 @@ pub struct Run<'a> {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are `Done`, and none is stored")]
 pub enum Reply<'a> {
     #[serde(borrow)]
     Done(Done<'a>),

@@ -3,7 +3,7 @@
 use interlock_writeset::{Key, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::Lock;
+use crate::{Lock, TableMode};
 
 /// Which of a transaction's operations need locks. Those of `SELECT ... FOR` always do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub enum Locking {
 pub struct Needs {
     /// In the order in which to take them, each with its table's key.
     pub locks: Vec<(Key, Lock)>,
+    /// The tables that the lane has newly locked for its transaction, which only the views of locks need.
+    pub tables: Vec<(Key, TableMode)>,
     /// The position that the statement has seen, which may be after that start.
     pub seen: Position,
     /// It is a `SELECT ... FOR`, which must also have seen all that the rows' last holders did.

@@ -95,6 +95,18 @@ impl TableMode {
         Self::AllRows,
     ];
 
+    pub fn conflicts_with(self, other: Self) -> bool {
+        let stronger = self.max(other);
+        match self.min(other) {
+            Self::AccessShare => stronger == Self::AccessExclusive,
+            Self::RowShare => stronger >= Self::Exclusive,
+            Self::RowExclusive => stronger >= Self::Share,
+            Self::ShareUpdateExclusive => stronger != Self::AllRows,
+            Self::Share => stronger > Self::Share,
+            _ => true,
+        }
+    }
+
     fn name(self) -> &'static str {
         match self {
             Self::AccessShare => "ACCESS SHARE",

@@ -1,8 +1,8 @@
 //! Which lock modes conflict, and which claims they stand for.
 
 use interlock_changes::keys;
+use interlock_link::Lock;
 use interlock_link::LockMode::{self, *};
-use interlock_link::{Lock, TableMode};
 use interlock_writeset::Claim;
 
 /// Modes of different kinds have queues of their own.
@@ -37,7 +37,7 @@ pub fn kind(mode: LockMode) -> Kind {
 /// Whether two owners cannot hold these modes on one key. The row modes follow PostgreSQL's table.
 pub fn conflicts(one: LockMode, other: LockMode) -> bool {
     if let (Some(one), Some(other)) = (one.on_table(), other.on_table()) {
-        return table_modes_conflict(one, other);
+        return one.conflicts_with(other);
     }
     if one == UniqueValue || other == UniqueValue {
         return [one, other].iter().all(|mode| matches!(mode, WriteNoKey | WriteKey | UniqueValue));
@@ -70,18 +70,6 @@ pub fn claims_of(Lock { key, mode }: Lock) -> impl Iterator<Item = Claim> {
     claims.into_iter().flatten()
 }
 
-fn table_modes_conflict(one: TableMode, other: TableMode) -> bool {
-    let stronger = one.max(other);
-    match one.min(other) {
-        TableMode::AccessShare => stronger == TableMode::AccessExclusive,
-        TableMode::RowShare => stronger >= TableMode::Exclusive,
-        TableMode::RowExclusive => stronger >= TableMode::Share,
-        TableMode::ShareUpdateExclusive => stronger != TableMode::AllRows,
-        TableMode::Share => stronger > TableMode::Share,
-        _ => true,
-    }
-}
-
 /// Whether it conflicts with itself.
 fn is_exclusive(mode: LockMode) -> bool {
     matches!(
@@ -92,6 +80,8 @@ fn is_exclusive(mode: LockMode) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use interlock_link::TableMode;
+
     use super::*;
 
     #[test]

@@ -1,6 +1,6 @@
 //! Cases in which a lane could easily answer otherwise than PostgreSQL.
 
-use interlock_tests::{Group, Mode};
+use interlock_tests::{Group, Mode, wait_until};
 
 use super::lane_bypasses::{begin, fallbacks, lane_statements, start, tell};
 use super::row_locks::blocked;
@@ -174,6 +174,33 @@ fn an_optimistic_loser_is_told_at_its_next_statement() {
             has_stayed
         });
     }
+}
+
+#[test]
+fn a_transaction_in_a_lane_is_named_as_the_blocker_of_a_migration_from_any_member() {
+    let group = start(2, &[]);
+    group.run("CREATE TABLE train (id int PRIMARY KEY)");
+    let (kiosk, bystander, owner) = (group.session(1), group.session(1), group.session(2));
+    let [holder, migration] = [&kiosk, &owner].map(|it| it.number("SELECT pg_backend_pid()"));
+    tell(&group, 1, |seat| {
+        let sale = format!("UPDATE {seat} SET n = 1");
+        let entered = begin(&group, 1, &kiosk, "BEGIN", &sale)
+            & begin(&group, 1, &bystander, "BEGIN", &format!("SELECT FROM train AS for_{seat}"));
+        let change = blocked(&group, &owner, &format!("ALTER TABLE {seat} ADD class int"));
+        let blockers = format!(
+            "SELECT pid, query, xact_start <= query_start FROM pg_stat_activity
+              WHERE pid IN (SELECT unnest(pg_blocking_pids({migration})))"
+        );
+        for observer in [group.superuser(1), group.superuser(2)] {
+            wait_until("the holder is named", || {
+                observer.run(&blockers) == [format!("{holder}|{sale}|t")]
+            });
+        }
+        kiosk.run("COMMIT");
+        change.wait().unwrap();
+        bystander.run("ROLLBACK");
+        entered
+    });
 }
 
 #[test]

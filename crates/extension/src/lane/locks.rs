@@ -9,7 +9,8 @@ use super::heap;
 use super::log::{self, Action, Entry};
 use crate::data::keys::{Precision, Strength};
 use crate::data::last_change;
-use crate::data::table::{OpenIndexes, Table, Tuple, Version, tid_of};
+use crate::data::table::{LockKeys, OpenIndexes, Table, Tuple, Version, tid_of};
+use crate::locks::tables::table_mode;
 use crate::pg::backend::Local;
 use crate::pg::catalog;
 use crate::row_locks::buffered::{Buffered, locks_of};
@@ -42,6 +43,9 @@ impl LockFinder {
                 self.add(entry, needs);
             }
         }
+        let used: Vec<_> = log::with(|log| log.new_uses().collect());
+        let by_key = |(table, mode)| Some((LockKeys::of(table)?.writers, table_mode(mode)));
+        needs.tables.extend(used.into_iter().filter_map(by_key));
         needs.selects = SELECTS.get();
         needs.log_after = crate::locks::log_after();
         // SAFETY: plain globals.

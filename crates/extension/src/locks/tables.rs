@@ -108,7 +108,7 @@ struct Everywhere {
 static EVERYWHERE: Local<Vec<Everywhere>> = Local::new(Vec::new());
 
 /// `mode` is one of PostgreSQL's, which count from 1.
-pub(super) fn table_mode(mode: u32) -> TableMode {
+pub fn table_mode(mode: u32) -> TableMode {
     TableMode::ALL[mode as usize - 1]
 }
 

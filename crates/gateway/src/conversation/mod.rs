@@ -67,7 +67,7 @@ use self::hand_off::HandedOff;
 use self::housekeeping::Closures;
 use self::in_place::Wakeup;
 use self::lane::LaneTransaction;
-pub(crate) use self::lane::{LockQuestion, Locked};
+pub(crate) use self::lane::{LaneStatus, LockQuestion, Locked};
 use self::quantum::Quantum;
 use self::replies::{Expected, Reply};
 use self::statements::Statements;

@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::event_loop::{Command, Seat};
+use super::lanes::{LaneActivity, LaneProgress};
 use super::questions::{self, Question, Reply};
 use super::{Attachment, Shared, now};
 use crate::conversation::{Conversation, Parameters};
@@ -56,6 +57,7 @@ struct Activity {
     state: ClientState,
     since: Duration,
     application: Vec<u8>,
+    lane: LaneActivity,
 }
 
 /// Who is using a pooled backend.
@@ -121,6 +123,7 @@ pub struct Listed<'a> {
     /// What the entry was last brought up to date with.
     state: ClientState,
     parameters: Parameters,
+    in_lane: LaneProgress,
 }
 
 impl<'a> Listed<'a> {
@@ -141,7 +144,12 @@ impl<'a> Listed<'a> {
             address,
             is_encrypted,
             logged_in_at,
-            activity: Mutex::new(Activity { state, since: logged_in_at, application: Vec::new() }),
+            activity: Mutex::new(Activity {
+                state,
+                since: logged_in_at,
+                application: Vec::new(),
+                lane: LaneActivity::default(),
+            }),
         });
         let mut entries = directory.entries.lock();
         let pid = loop {
@@ -155,7 +163,14 @@ impl<'a> Listed<'a> {
         };
         entries.insert(pid, entry.clone());
         seat.mailbox.pid.set(Some(pid));
-        Self { directory, pid, entry, state, parameters: Parameters::default() }
+        Self {
+            directory,
+            pid,
+            entry,
+            state,
+            parameters: Parameters::default(),
+            in_lane: LaneProgress::default(),
+        }
     }
 
     /// Notes what the client is doing now. It takes no lock unless that has changed.
@@ -164,6 +179,10 @@ impl<'a> Listed<'a> {
         if std::mem::replace(&mut self.state, state) != state {
             let mut activity = self.entry.activity.lock();
             (activity.state, activity.since) = (state, now);
+        }
+        let lane = conversation.lane_status();
+        if self.in_lane.follow(lane.as_ref()) {
+            self.entry.activity.lock().lane.follow(lane, now);
         }
         if !self.parameters.is(conversation.parameters()) {
             self.parameters = conversation.parameters().clone();
@@ -235,7 +254,8 @@ fn list_here(shared: &Shared, scope: ClientScope) -> ClientList {
             connected_for: made_at.saturating_sub(entry.logged_in_at),
             state: activity.state,
             in_state_for: made_at.saturating_sub(activity.since),
-            statement: None,
+            statement: activity.lane.statement_at(made_at),
+            tables_in_lane: activity.lane.tables().to_vec(),
         }
     };
     ClientList {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use interlock_link::{ClientPid, ClientScope, ClientState, LockListing};
+use interlock_link::{ClientListing, ClientPid, ClientScope, ClientState, LockListing};
 use interlock_writeset::MemberId;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use pgrx::{FromDatum, IntoDatum, pg_getarg, pg_guard};
@@ -156,5 +156,32 @@ pub fn list_group_locks() -> Vec<LockListing> {
         translate(lock.member, &mut lock.pid);
         lock.blocked_by.iter_mut().for_each(|(member, pid)| translate(*member, pid));
     }
+    name_blockers_in_lanes(&mut locks);
     locks
+}
+
+/// A lane holds a table for all its transactions, and is no client. So those who have that table take its place.
+fn name_blockers_in_lanes(locks: &mut [LockListing]) {
+    let mut lists = None;
+    for LockListing { lock, table, blocked_by, .. } in locks {
+        let Some((table, wanted)) = table.zip(lock.mode.on_table()) else { continue };
+        let is_in_the_way = |client: &&ClientListing| {
+            client.tables_in_lane.iter().any(|it| it.0 == table && it.1.conflicts_with(wanted))
+        };
+        let mut named = Vec::<(MemberId, i32)>::new();
+        blocked_by.retain(|&(member, pid)| {
+            if pid != 0 {
+                return true;
+            }
+            let lists = lists.get_or_insert_with(|| holders::ask(ClientScope::Clients));
+            let clients = lists.iter().filter(|it| it.0 == member).flat_map(|it| &it.1.clients);
+            let found: Vec<_> =
+                clients.filter(is_in_the_way).map(|it| (member, it.pid.get())).collect();
+            named.extend(&found);
+            found.is_empty()
+        });
+        blocked_by.extend(named);
+        blocked_by.sort_unstable();
+        blocked_by.dedup();
+    }
 }

@@ -12,8 +12,10 @@ mod results;
 use std::rc::Rc;
 use std::time::Duration;
 
+use interlock_link::TableMode;
 use interlock_link::lane::{self, Buffer, Continuation, Done, Locking, Reason, Run};
 use interlock_wire::Diagnostic;
+use interlock_writeset::Key;
 
 use self::execution::{Execution, Messages, Source};
 use self::locks::{HeldBack, Locks};
@@ -45,11 +47,21 @@ pub struct LaneTransaction {
     /// The values of sequences that the lane had drawn for the statement which falls back.
     drawn: Box<[u8]>,
     pub locks: Locks,
+    /// Those that the lane holds for it.
+    tables: Vec<(Key, TableMode)>,
     statements: usize,
     pub bytes: usize,
     state: State,
     /// That of its last statement, if that returned rows and is still open.
     pub portal: Option<SpentPortal>,
+}
+
+/// What the views of sessions and locks say of a transaction in a lane.
+pub struct LaneStatus<'a> {
+    pub began: Duration,
+    /// The number and the text of the statement that the lane is running.
+    pub running: Option<(u64, &'a [u8])>,
+    pub tables: &'a [(Key, TableMode)],
 }
 
 #[derive(Default)]
@@ -131,6 +143,16 @@ impl Conversation {
     /// Whether the transaction has entered a lane, and has neither ended nor reached a backend.
     pub fn is_in_lane(&self) -> bool {
         self.lane.is_some()
+    }
+
+    pub fn lane_status(&self) -> Option<LaneStatus<'_>> {
+        let lane = self.lane.as_deref()?;
+        let began = if self.is_in_lane_block() { self.begun_at } else { lane.entered_at };
+        let running = match &lane.state {
+            State::Running(asked) => Some((asked.number, &*asked.statement.text)),
+            _ => None,
+        };
+        Some(LaneStatus { began, running, tables: &lane.tables })
     }
 
     pub fn has_run_in_lane(&self) -> bool {
@@ -270,6 +292,7 @@ impl Conversation {
             lane.portal = is_open.then(|| results.portal()).flatten();
             // A portal without rows behaves like that of a BEGIN.
             self.block.has_begin_portal = is_open && lane.portal.is_none();
+            lane.tables.extend(&done.needs.tables);
             lane.statements += 1;
             lane.bytes += done.parts.len() + done.written.len();
             self.lane = Some(lane);

@@ -3,7 +3,9 @@
 //! - `task` holds a lane's backend, and moves its bytes.
 //! - `visit` takes a client's transaction into a lane, and out again.
 //! - `locks` holds its row locks meanwhile.
+//! - `activity` shows it in the views of sessions and locks.
 
+mod activity;
 mod locks;
 mod task;
 mod visit;
@@ -16,6 +18,7 @@ use interlock_link::lane::Duty;
 use interlock_link::{Adoption, Session, WriteLocks};
 use tokio::sync::oneshot;
 
+pub use self::activity::{LaneActivity, LaneProgress};
 pub use self::locks::Holdings;
 pub use self::visit::Visit;
 use super::event_loop::EventLoop;
