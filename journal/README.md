@@ -94,6 +94,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [gateway-pools](gateway-pools.md): how many backends, and who waits.
 - [gateway-statements](gateway-statements.md): prepared statements across pooled backends.
 - [overload](overload.md): who is served when not all can be, and when the others are told.
+- [surge](surge.md): crowds, long queues, kiosks that think and a slow leader cost nobody else a sale.
 - [fair-pool](fair-pool.md): one role cannot take the backends, the queue or the memory of the others.
 - [frozen-loop](frozen-loop.md): a failed `COPY` that froze an event loop, quanta of work, and the watchdog.
 - [what-errors-promise](what-errors-promise.md): `53000`, a failed COMMIT and `interlock.outcome()` each said something untrue.

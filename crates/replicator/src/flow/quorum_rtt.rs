@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 /// How often a leader pings, while there are commits or late answers.
 pub const PING_PERIOD: Duration = Duration::from_millis(200);
 
-/// A shorter reach is not worth a change of leader.
-const REACH_TOLERATED: Duration = Duration::from_millis(20);
+/// A shorter reach is not worth a prompt change of leader. `slow_leader` takes its time over those.
+pub const REACH_TOLERATED: Duration = Duration::from_millis(20);
 
 /// Each commit through a follower takes a round trip to the leader. This one is too long, if it is
 /// also `ADVANTAGE_MIN` times the leader's reach.
@@ -111,16 +111,18 @@ impl QuorumRtt {
         self.recent(now, voters).any(|(_, answer)| answer.round_trip > FAR_ROUND_TRIP)
     }
 
-    /// Whether `member` took far longer to answer than a majority. None if it has not answered after `since`.
-    pub fn was_outrun(
+    /// The round trip to `member` if that was far longer than to a majority, and otherwise zero. None if it
+    /// has not answered after `since`.
+    pub fn lateness(
         &self,
         now: Duration,
         voters: &[MemberId],
         member: MemberId,
         since: Duration,
-    ) -> Option<bool> {
+    ) -> Option<Duration> {
         let answer = self.answers.get(&member).filter(|it| it.heard_at > since)?;
-        Some(answer.round_trip > REACH_TOLERATED.max(self.own(now, voters)? * ADVANTAGE_MIN))
+        let was_outrun = answer.round_trip > self.own(now, voters)? * ADVANTAGE_MIN;
+        Some(if was_outrun { answer.round_trip } else { Duration::ZERO })
     }
 
     fn own(&self, now: Duration, voters: &[MemberId]) -> Option<Duration> {
