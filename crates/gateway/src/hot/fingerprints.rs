@@ -84,6 +84,15 @@ impl Fingerprints {
     pub fn iter(&self) -> impl Iterator<Item = Fingerprint> {
         self.all.iter().copied()
     }
+
+    /// Those that tell it from others with the same first shape: its values, and its later statements.
+    pub fn values(&self) -> impl Iterator<Item = Fingerprint> {
+        self.iter().skip(1).filter(|&it| Some(it) != self.outline)
+    }
+
+    pub fn has(&self, fingerprint: Fingerprint) -> bool {
+        self.all.contains(&fingerprint)
+    }
 }
 
 fn prefix(bytes: &[u8]) -> &[u8] {

@@ -6,6 +6,7 @@ use interlock_link::BATCH_ROWS_MIN;
 use interlock_writeset::{Claim, Key, Mode};
 use rustc_hash::FxHashMap;
 
+use super::writers::Writers;
 use super::{Fingerprint, Fingerprints, Pace};
 
 /// Losses are counted, and weak leads dropped, over periods this long, or longer at a slow [`Pace`].
@@ -97,6 +98,8 @@ struct Hits {
     count: u32,
     /// The fingerprint's sightings since the first of them. The row may not have been hot before that.
     chances: u32,
+    /// Only the shape of a first statement keeps them.
+    writers: Writers,
 }
 
 #[derive(Default)]
@@ -182,7 +185,7 @@ impl Heat {
             && let Some(lead) =
                 fingerprints.iter().next().and_then(|shape| self.leads.get_mut(&shape))
         {
-            lead.clashes.count(&Vec::from_iter(written.take(BATCH_ROWS_MIN)));
+            lead.clashes.count(&Vec::from_iter(written.clone().take(BATCH_ROWS_MIN)));
         }
         for fingerprint in fingerprints.iter().flat_map(|fingerprints| fingerprints.iter()) {
             if !hot.is_empty() && self.leads.len() < LEADS_MAX {
@@ -190,6 +193,14 @@ impl Heat {
             }
             if let Some(lead) = self.leads.get_mut(&fingerprint) {
                 lead.count(&hot);
+            }
+        }
+        let shape = fingerprints.first().and_then(|it| it.iter().next());
+        if let Some(lead) = shape.and_then(|shape| self.leads.get_mut(&shape))
+            && written.count() > 0
+        {
+            for Hits { key, writers, .. } in &mut lead.hits {
+                writers.learn(fingerprints, claimed(*key).min(fingerprints.len()), now);
             }
         }
     }
@@ -207,12 +218,24 @@ impl Heat {
     }
 
     fn likely(&self, fingerprints: &Fingerprints) -> impl Iterator<Item = Key> {
-        fingerprints.iter().filter_map(|fingerprint| self.leads.get(&fingerprint)).flat_map(
-            |lead| {
-                let is_likely = |it: &&Hits| it.count >= HITS_MIN && 4 * it.count >= 3 * it.chances;
-                lead.hits.iter().filter(is_likely).map(|it| it.key)
-            },
-        )
+        let leads = fingerprints.iter().filter_map(|fingerprint| self.leads.get(&fingerprint));
+        let is_stranger =
+            |key| self.writers(fingerprints, key).is_some_and(|it| it.is_stranger(fingerprints));
+        (leads.flat_map(|lead| &lead.hits))
+            .filter(|it| it.count >= HITS_MIN && 4 * it.count >= 3 * it.chances)
+            .map(|it| it.key)
+            .filter(move |&key| !is_stranger(key))
+    }
+
+    /// Whether a transaction's shape is all that speaks for these rows, although others like it do not write
+    /// them. That is no reason to join a long queue.
+    pub fn is_guess(&self, fingerprints: &Fingerprints, keys: &[Key], now: Duration) -> bool {
+        keys.iter().all(|&key| self.writers(fingerprints, key).is_some_and(|it| it.is_guess(now)))
+    }
+
+    fn writers(&self, fingerprints: &Fingerprints, key: Key) -> Option<&Writers> {
+        let lead = self.leads.get(&fingerprints.iter().next()?)?;
+        lead.hits.iter().find(|it| it.key == key).map(|it| &it.writers)
     }
 
     /// The shape of a transaction whose rows cannot be told, if its like so often want the same that they
@@ -292,7 +315,7 @@ impl Lead {
             match self.hits.iter().position(|it| it.key == key) {
                 Some(at) => self.hits[at].count += 1,
                 None if self.hits.len() < KEYS_MAX => {
-                    self.hits.push(Hits { key, count: 1, chances: 0 });
+                    self.hits.push(Hits { key, count: 1, chances: 0, writers: Writers::default() });
                 }
                 None => {}
             }
@@ -402,6 +425,75 @@ mod tests {
         }
         assert_eq!(heat.advise(&fingerprints("SELECT sell(1, 99)"), Retry::No, START), [MAP]);
         assert_eq!(heat.advise(&fingerprints("SELECT sell(2, 7)"), Retry::No, START), []);
+    }
+
+    const PAYMENT: Key = Key::from_hash(77);
+
+    /// All sales share a constant, and four in five a class.
+    fn sale(train: u32, number: u32) -> String {
+        format!("SELECT sell({train}, {}, {number}) LIMIT 1", number % 5 / 4)
+    }
+
+    fn advice(heat: &mut Heat, sql: &str) -> Vec<Key> {
+        heat.advise(&fingerprints(sql), Retry::No, START)
+    }
+
+    #[test]
+    fn a_crowd_for_one_train_draws_no_sale_of_another_into_its_queue() {
+        let mut heat = with_hot(&[MAP]);
+        for number in 0..1000 {
+            run(&mut heat, 1, &sale(0, number), &[MAP, PAYMENT]);
+            if number >= 20 {
+                assert_eq!(advice(&mut heat, &sale(0, number + 1)), [MAP]);
+                assert_eq!(advice(&mut heat, &sale(1 + number, number + 1)), []);
+            }
+        }
+        let retry = Retry::AfterConflict(MAP);
+        assert_eq!(heat.advise(&fingerprints(&sale(7, 0)), retry, START), [MAP]);
+    }
+
+    #[test]
+    fn sales_of_other_trains_get_out_of_a_crowds_convoys() {
+        let mut heat = with_hot(&[MAP]);
+        let riders: Vec<_> =
+            (0..10).map(|it| fingerprints(&sale(if it < 8 { 0 } else { it }, it))).collect();
+        heat.learn(&Vec::from_iter(&riders), &[Claim::exclusive(MAP); 8], START);
+        assert_eq!(advice(&mut heat, &sale(0, 4)), [MAP]);
+        assert_eq!(advice(&mut heat, &sale(8, 8)), []);
+    }
+
+    #[test]
+    fn a_smaller_crowd_waits_only_for_its_own_train() {
+        let mut heat = with_hot(&[MAP, OTHER_MAP]);
+        for number in 0..200 {
+            let (train, map) = if number % 9 == 0 { (1, OTHER_MAP) } else { (0, MAP) };
+            run(&mut heat, 1, &sale(train, number), &[map]);
+        }
+        assert_eq!(advice(&mut heat, &sale(0, 200)), [MAP]);
+        assert_eq!(advice(&mut heat, &sale(1, 200)), [OTHER_MAP]);
+    }
+
+    #[test]
+    fn a_row_that_all_trains_write_is_queued_for_by_all() {
+        let mut heat = with_hot(&[MAP]);
+        for number in 0..200 {
+            run(&mut heat, 1, &sale(if number % 50 == 49 { number } else { 0 }, number), &[MAP]);
+        }
+        assert_eq!(advice(&mut heat, &sale(7, 200)), [MAP]);
+    }
+
+    #[test]
+    fn a_shape_alone_is_a_guess_for_a_while_after_its_like_wrote_only_other_rows() {
+        for (sql, has_value) in [("SELECT now()", false), ("SELECT look(0)", true)] {
+            let mut heat = with_hot(&[MAP]);
+            let is_guess = |heat: &Heat, now| heat.is_guess(&fingerprints(sql), &[MAP], now);
+            run(&mut heat, 20, sql, &[MAP]);
+            run(&mut heat, 1, sql, &[]);
+            assert!(!is_guess(&heat, START));
+            run(&mut heat, 1, sql, &[PAYMENT]);
+            assert_eq!(is_guess(&heat, START), !has_value);
+            assert!(!is_guess(&heat, COOLS_AFTER));
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod fingerprints;
 mod heat;
 mod pace;
 mod starvation;
+mod writers;
 
 pub use convoy_queues::{Conductor, Lines};
 pub use escalation::{Enclosure, FenceEscalation};
