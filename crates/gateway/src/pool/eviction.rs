@@ -1,21 +1,27 @@
 //! Takes backends back for a role that is short of them.
 //!
 //! A role can only evict its own transactions, or slow ones of a role that has more than its share.
+//! It evicts its own only where waiting would not help. If each newcomer took the place of a transaction
+//! that thinks, and then thought as long, none would ever finish.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::{Activity, Lease, Pool, RESERVED_BACKENDS, RoleId, SLOW_AFTER, User};
+use super::{Activity, Lease, Pool, RESERVED_BACKENDS, Role, RoleId, SLOW_AFTER, User};
 
 /// Evictions begin once a role has been short of backends for this long.
 const STARVED_AFTER: Duration = Duration::from_millis(100);
 
 /// A transaction that has waited this long for its client is stalled.
-pub const STALLED_AFTER: Duration = Duration::from_secs(1);
+const STALLED_AFTER: Duration = Duration::from_secs(1);
 
-/// If a role has had nobody admitted for this long, its youngest transaction is evicted whatever
-/// it is doing. It has the least to lose.
+/// One that has waited this long may have been forgotten. Such transactions may keep half of their
+/// role's backends, so the oldest finish however long they think.
+const DORMANT_AFTER: Duration = Duration::from_secs(5);
+
+/// If a role has had nobody admitted for this long, those who have its backends may be waiting for those who
+/// queue. One that is stalled is evicted, or else the youngest whatever it is doing. It has the least to lose.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
 
 /// After lock waiters were displaced, their role is admitted without regard to running statements for
@@ -38,7 +44,7 @@ impl<C> Lease<C> {
     }
 
     fn is_evictable(&self) -> bool {
-        matches!(self.activity, Activity::Executing | Activity::AwaitingClient)
+        matches!(self.activity, Activity::Executing | Activity::AwaitingClient | Activity::Standby)
             && !self.pinned
             && self.leaving_since.is_none()
     }
@@ -47,8 +53,15 @@ impl<C> Lease<C> {
         self.is_evictable() && now.saturating_sub(self.granted) >= SLOW_AFTER
     }
 
-    fn is_stalled(&self, now: Duration) -> bool {
-        self.activity == Activity::AwaitingClient && now.saturating_sub(self.since) >= STALLED_AFTER
+    fn has_idled(&self, time: Duration, now: Duration) -> bool {
+        matches!(self.activity, Activity::AwaitingClient | Activity::Standby)
+            && now.saturating_sub(self.since) >= time
+    }
+}
+
+impl<C> Role<C> {
+    fn stuck_for(&self, now: Duration) -> Duration {
+        self.short_since.map_or(Duration::ZERO, |it| now.saturating_sub(it.max(self.last_progress)))
     }
 }
 
@@ -71,8 +84,19 @@ impl<B, C: Clone> Pool<B, C> {
             let youngest = || self.youngest(greedy, |lease| lease.is_slow(now));
             return self.longest_stalled(greedy, now).or_else(youngest);
         }
-        let is_stuck = short_for.min(now.saturating_sub(role.last_progress)) >= STUCK_AFTER;
-        self.longest_stalled(id, now).or_else(|| self.youngest(id, |_| is_stuck))
+        let has_not_begun =
+            |it: &Lease<C>| it.activity == Activity::Standby && it.has_idled(STALLED_AFTER, now);
+        let is_dormant = |it: &Lease<C>| it.has_idled(DORMANT_AFTER, now);
+        if let Some(standby) = self.youngest(id, has_not_begun) {
+            Some(standby)
+        } else if 2 * self.evictable(id).filter(|it| is_dormant(it.1)).count() > role.backends {
+            self.youngest(id, is_dormant)
+        } else if role.stuck_for(now) >= STUCK_AFTER {
+            let stalled = self.longest_stalled(id, now).or_else(|| self.stalled_lane(now));
+            stalled.or_else(|| self.youngest(id, |_| true))
+        } else {
+            None
+        }
     }
 
     /// The role with the most slow transactions, among those that should give way to `needy`.
@@ -103,8 +127,18 @@ impl<B, C: Clone> Pool<B, C> {
     }
 
     fn longest_stalled(&self, role: RoleId, now: Duration) -> Option<usize> {
-        let stalled = self.evictable(role).filter(|(_, lease)| lease.is_stalled(now));
+        let stalled = self.evictable(role).filter(|(_, lease)| lease.has_idled(STALLED_AFTER, now));
         stalled.min_by_key(|(_, lease)| lease.since).map(|(key, _)| key)
+    }
+
+    /// It takes all of its transactions with it, so nothing short of a stuck role is worth that.
+    fn stalled_lane(&self, now: Duration) -> Option<usize> {
+        let is_stalled = |(_, it): &(_, &Lease<C>)| {
+            it.activity == Activity::SilentLane
+                && it.leaving_since.is_none()
+                && now.saturating_sub(it.since) >= STALLED_AFTER
+        };
+        self.leases.iter().find(is_stalled).map(|(key, _)| key)
     }
 
     fn youngest(&self, role: RoleId, qualifies: impl Fn(&Lease<C>) -> bool) -> Option<usize> {

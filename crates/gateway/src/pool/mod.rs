@@ -26,7 +26,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 pub use self::admission::RESERVED_BACKENDS;
-pub use self::eviction::{Displaced, STALLED_AFTER};
+pub use self::eviction::Displaced;
 use self::load::Load;
 pub use self::login_throttle::Entry;
 use self::queue::{Position, Queue, Waiter};
@@ -85,8 +85,12 @@ pub enum Activity {
     Executing,
     /// In a transaction, waiting for the client to send or to read.
     AwaitingClient,
+    /// Its transaction has yet to begin, and waits for something else first. An eviction costs it nothing.
+    Standby,
     /// Kept by its session between transactions, or by a lane.
     Pinned,
+    /// Kept by a lane whose transactions are all waiting for their clients.
+    SilentLane,
     /// Being rolled back, because its client has gone.
     Abandoned,
 }
@@ -178,8 +182,10 @@ struct Role<C> {
     short_since: Option<Duration>,
     /// Until then, its statements are taken to be waiting for a lock instead of using the core.
     blocked_until: Duration,
-    /// When it was last granted a backend, or had one evicted for it.
+    /// When it was last granted a backend within its share, or had one evicted for it.
     last_progress: Duration,
+    /// When it was last granted anything.
+    last_grant: Duration,
 }
 
 impl<C> Role<C> {
@@ -195,12 +201,13 @@ impl<C> Role<C> {
             short_since: None,
             blocked_until: Duration::ZERO,
             last_progress: Duration::ZERO,
+            last_grant: Duration::ZERO,
         }
     }
 
     fn is_in_use(&self, now: Duration) -> bool {
         self.backends + self.passes.running() + self.committing + self.queue.len() > 0
-            || now.saturating_sub(self.last_progress) < IDLE_MAX
+            || now.saturating_sub(self.last_grant) < IDLE_MAX
     }
 }
 
@@ -272,8 +279,12 @@ impl<B, C: Clone> Pool<B, C> {
     pub fn next_grant(&mut self, now: Duration) -> Option<(C, Grant<B>)> {
         let try_role = |(turn, id): (usize, &RoleId)| {
             let role = &self.roles[id];
-            let (&position, waiter) = role.queue.next(now)?;
-            self.admits(role, waiter.user, position.purpose, now).then_some((turn, position))
+            let admit = |(&position, waiter): (&Position, &Waiter<C>)| {
+                self.admits(role, waiter.user, position.purpose, now).then_some((turn, position))
+            };
+            // A shortage of backends is no reason to hold up those who need none.
+            let for_lane = || role.queue.next_for_lane().filter(|_| self.is_short(*id));
+            admit(role.queue.next(now)?).or_else(|| admit(for_lane()?))
         };
         let (turn, position) = self.waiting.iter().enumerate().find_map(try_role)?;
         let id = self.waiting.remove(turn)?;
@@ -490,8 +501,12 @@ impl<B, C: Clone> Pool<B, C> {
 
     fn grant(&mut self, user: User, client: C, now: Duration) -> Grant<B> {
         let has_time_to_spare = !self.load.is_well_used(now) && !self.passes.is_well_used(now);
+        let is_progress = !user.enters_lane && !self.is_short(user.role);
         let role = self.role(user.role);
-        role.last_progress = now;
+        role.last_grant = now;
+        if is_progress {
+            role.last_progress = now;
+        }
         role.queue.shedding.count_grant(has_time_to_spare);
         if user.enters_lane {
             return self.grant_pass(user.role, now);

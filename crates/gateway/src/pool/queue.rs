@@ -5,7 +5,7 @@
 //! before it keep that service. If the others wait too long, the oldest are shed and the newest
 //! are served, so that what gets through does so without waiting.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::login_throttle::LoginThrottle;
@@ -33,6 +33,8 @@ pub struct Queue<C> {
     pub login_throttle: LoginThrottle,
     pub shedding: Shedding,
     pub waiters: BTreeMap<Position, Waiter<C>>,
+    /// Those of them that ask only for a pass.
+    for_lanes: BTreeSet<Position>,
     spared: usize,
     next_number: u64,
     regulars: usize,
@@ -45,6 +47,7 @@ impl<C> Queue<C> {
             login_throttle: LoginThrottle::default(),
             shedding: Shedding::new(limits.queue_wait_max, limits.queue_spared),
             waiters: BTreeMap::new(),
+            for_lanes: BTreeSet::new(),
             spared: limits.queue_spared,
             next_number: 0,
             regulars: 0,
@@ -64,6 +67,7 @@ impl<C> Queue<C> {
         let position = Position { purpose, number: self.next_number };
         self.next_number += 1;
         self.regulars += usize::from(purpose == Purpose::Regular);
+        self.for_lanes.extend(waiter.user.enters_lane.then_some(position));
         self.waiters.insert(position, waiter);
         position
     }
@@ -71,6 +75,7 @@ impl<C> Queue<C> {
     pub fn remove(&mut self, position: Position) -> Option<Waiter<C>> {
         let waiter = self.waiters.remove(&position)?;
         self.regulars -= usize::from(position.purpose == Purpose::Regular);
+        self.for_lanes.remove(&position);
         Some(waiter)
     }
 
@@ -99,6 +104,10 @@ impl<C> Queue<C> {
         } else {
             Some(other)
         }
+    }
+
+    pub fn next_for_lane(&self) -> Option<(&Position, &Waiter<C>)> {
+        self.waiters.get_key_value(self.for_lanes.first()?)
     }
 
     /// Whether the crowd may be made to wait once more.

@@ -289,8 +289,102 @@ fn an_idle_transaction_is_evicted_only_for_someone_who_waits() {
     start(&mut pool, 3, Activity::AwaitingClient, ms(2));
     assert_eq!(pool.tick(ms(9_000)), [(1, Order::Linger)]);
     assert!(pool.request(ANN, Transaction, 4, ms(9_000)).is_err());
-    assert_eq!(pool.tick(ms(9_100)), [(2, Order::Evict)]);
+    assert_eq!(pool.tick(ms(9_100)), [(3, Order::Evict)]);
     assert_eq!(pool.tick(ms(9_105)), [], "one waiter needs one victim");
+}
+
+/// Kiosks that each think within their transactions, and come straight back, share 43 backends for two minutes.
+/// Returns how many sales were finished, and how many evicted.
+fn kiosks(count: u32, think: Duration) -> (u32, u32) {
+    let mut pool = Pool::new(PoolLimits { queue_spared: 512, ..pool(48).limits });
+    let (mut asking, mut thinking) = (Vec::from_iter(0..count), BTreeMap::new());
+    let (mut finished, mut evicted) = (0, 0);
+    for now in (0..120_000).step_by(10).map(ms) {
+        let mut think_on = |pool: &mut TestPool, client, lease| {
+            pool.set_activity(lease, Activity::AwaitingClient, now);
+            thinking.insert(client, (lease, now + think));
+        };
+        for client in asking.drain(..) {
+            if let Ok(grant) = pool.request(ANN, Transaction, client, now) {
+                think_on(&mut pool, client, grant.lease);
+            }
+        }
+        while let Some((client, grant)) = pool.next_grant(now) {
+            think_on(&mut pool, client, grant.lease);
+        }
+        asking.extend(pool.tick(now).iter().map(|it| it.0));
+        evicted += asking.len() as u32;
+        for (client, (lease, done_at)) in thinking.clone() {
+            let is_evicted = asking.contains(&client);
+            if is_evicted || now >= done_at {
+                finished += u32::from(!is_evicted);
+                asking.extend((!is_evicted).then_some(client));
+                thinking.remove(&client);
+                pool.release(lease, Some("backend"), now);
+            }
+        }
+    }
+    (finished, evicted)
+}
+
+#[test]
+fn kiosks_that_think_for_a_few_seconds_all_finish_however_many_wait() {
+    for think in [1_500, 3_000, 4_900].map(ms) {
+        let (alone, _) = kiosks(43, think);
+        assert_eq!(kiosks(300, think), (alone, 0));
+    }
+}
+
+#[test]
+fn half_of_the_backends_finish_sales_however_long_kiosks_think() {
+    for think in [6_000, 12_000, 29_000].map(ms) {
+        let ((alone, _), (crowded, _)) = (kiosks(43, think), kiosks(300, think));
+        assert!(5 * crowded >= 2 * alone, "{crowded} of {alone} at {think:?}");
+    }
+}
+
+#[test]
+fn an_idle_holder_is_evicted_once_only_logins_and_lanes_have_got_in_for_five_seconds() {
+    let mut pool = pool(18);
+    start(&mut pool, 0, Activity::AwaitingClient, ms(0));
+    for client in 1..16 {
+        start(&mut pool, client, Activity::Executing, ms(60 * u64::from(client)));
+        pool.tick(ms(60 * u64::from(client) + 50));
+    }
+    assert!(pool.request(ANN, Transaction, 16, ms(1_000)).is_err());
+    let in_lane = User { enters_lane: true, ..ANN };
+    for (user, purpose) in [(in_lane, Transaction), (ANN, Purpose::Prepare)] {
+        assert!(pool.request(user, purpose, 17, ms(5_000)).is_err());
+        let (client, grant) = pool.next_grant(ms(5_000)).expect("it passes the one that queues");
+        assert_eq!(client, 17);
+        if !user.enters_lane {
+            pool.release(grant.lease, Some("spare"), ms(5_000));
+        }
+    }
+    assert_eq!(pool.tick(ms(5_990)), []);
+    assert_eq!(pool.tick(ms(6_000)), [(0, Order::Evict)]);
+}
+
+#[test]
+fn one_that_has_yet_to_begin_gives_its_backend_up_after_a_second() {
+    let mut pool = pool(2);
+    start(&mut pool, 1, Activity::Standby, ms(0));
+    start(&mut pool, 2, Activity::AwaitingClient, ms(0));
+    assert!(pool.request(ANN, Transaction, 3, ms(0)).is_err());
+    assert_eq!(pool.tick(ms(990)), []);
+    assert_eq!(pool.tick(ms(1_000)), [(1, Order::Evict)]);
+}
+
+#[test]
+fn a_lane_with_transactions_in_it_makes_way_only_if_it_is_silent_and_a_role_is_stuck() {
+    let mut pool = pool(2);
+    start(&mut pool, 1, Activity::SilentLane, ms(0));
+    let lease = start(&mut pool, 2, Activity::AwaitingClient, ms(0));
+    (3..=4).for_each(|client| assert!(pool.request(ANN, Transaction, client, ms(0)).is_err()));
+    pool.release(lease, Some("backend"), ms(3_000));
+    assert_eq!(admitted(&mut pool, ms(3_000)), Some(3));
+    assert_eq!(pool.tick(ms(7_990)), [(3, Order::Linger)]);
+    assert_eq!(pool.tick(ms(8_000)), [(1, Order::Evict)]);
 }
 
 #[test]

@@ -165,7 +165,7 @@ impl Lease {
         }
     }
 
-    /// From now on the backend counts as neither running nor evictable. A lane sees to both itself.
+    /// From now on the backend counts as neither running nor slow.
     pub fn keep_for_lane(&mut self) {
         self.place.since = None;
         self.report(Activity::Pinned, false, now());
@@ -190,9 +190,9 @@ impl Standby {
         Self(Some(leased))
     }
 
-    /// Says that it is going to wait, like a transaction whose client is silent.
+    /// Says that it is going to wait, so that a full pool may take the backend back.
     pub fn rest(&mut self) {
-        self.0.iter_mut().for_each(|it| it.0.report(Activity::AwaitingClient, false, now()));
+        self.0.iter_mut().for_each(|it| it.0.report(Activity::Standby, false, now()));
     }
 
     pub fn pid(&self) -> Option<i32> {

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::{Lane, Waiter};
 use crate::lane::Multiplexer;
-use crate::pool::{Purpose, STALLED_AFTER};
+use crate::pool::{Activity, Purpose};
 use crate::shell::backend_socket::BackendSocket;
 use crate::shell::event_loop::{EventLoop, Seat};
 use crate::shell::lease::Lease;
@@ -44,7 +44,7 @@ pub async fn run(lane: Rc<Lane>, home: Rc<EventLoop>) {
     };
     if let Ok((mut lease, _)) = leased {
         lease.keep_for_lane();
-        if let Err(error) = lane.serve(&seat, &mut lease.socket).await {
+        if let Err(error) = lane.serve(&seat, &mut lease).await {
             tracing::debug!("a lane has ended: {error}");
         }
     }
@@ -78,13 +78,17 @@ impl Lane {
     }
 
     /// Returns when the backend has failed, or is no longer wanted.
-    async fn serve(&self, seat: &Seat, socket: &mut BackendSocket) -> io::Result<()> {
+    async fn serve(&self, seat: &Seat, lease: &mut Lease) -> io::Result<()> {
         let (mut tick, mut looked_at, mut is_quiet) = (pin!(sleep(BUSY_TICK)), now(), false);
         poll_fn(|cx| {
             loop {
-                self.move_bytes(seat, socket, cx)?;
+                if seat.mailbox.evict.get() {
+                    return Poll::Ready(Ok(()));
+                }
+                self.move_bytes(seat, &mut lease.socket, cx)?;
                 let was_used = self.used_at.get() >= looked_at;
                 if was_used && std::mem::take(&mut is_quiet) {
+                    lease.report(Activity::Pinned, false, now());
                     tick.set(sleep(BUSY_TICK));
                 }
                 std::task::ready!(tick.as_mut().poll(cx));
@@ -92,7 +96,10 @@ impl Lane {
                 if !self.look_over(&seat.home, looked_at) {
                     return Poll::Ready(Ok(()));
                 }
-                socket.follow(&seat.home.pinning.borrow());
+                let is_silent = is_quiet && self.leaving.get() == 0;
+                let activity = if is_silent { Activity::SilentLane } else { Activity::Pinned };
+                lease.report(activity, false, looked_at);
+                lease.socket.follow(&seat.home.pinning.borrow());
                 tick.set(sleep(if is_quiet { QUIET_TICK } else { BUSY_TICK }));
             }
         })
@@ -133,12 +140,7 @@ impl Lane {
         let multiplexer = multiplexer.as_mut().expect("the backend serves");
         self.dismiss_overdue(multiplexer, now);
         multiplexer.release_snapshots();
-        let (unused_for, is_needed) = (self.unused_for(now), home.pool.borrow().is_starved(now));
-        if multiplexer.is_in_use() {
-            // Its transactions are evicted when they would be if each had a backend.
-            !is_needed || unused_for < STALLED_AFTER || self.leaving.get() > 0
-        } else {
-            !self.is_retired.get() && unused_for < if is_needed { PATIENCE } else { IDLE_TIME_MAX }
-        }
+        let unused_max = if home.pool.borrow().is_starved(now) { PATIENCE } else { IDLE_TIME_MAX };
+        multiplexer.is_in_use() || !self.is_retired.get() && self.unused_for(now) < unused_max
     }
 }
