@@ -103,6 +103,28 @@ fn a_crowd_is_shed_before_it_runs_and_a_few_hundred_wait() {
     assert_eq!(group.session(1).number("SELECT count(*) FROM t"), done as i64);
 }
 
+#[test]
+fn a_queued_transaction_is_dropped_if_its_client_gives_up() {
+    let group = group_with(&["clients.backends_max=2", "clients.queue_wait_max_ms=1"]);
+    let observer = group.session(1);
+    // If a sleeper is evicted before the buyer has left, the sale is made, and another buyer tries.
+    wait_until("a sale was dropped", || {
+        observer.run("DELETE FROM t");
+        let (mut sleepers, mut buyer) = (clients(&group, 2), Raw::connect(&group.url(1)));
+        sleepers.iter_mut().for_each(|it| it.send(&[query("SELECT pg_sleep(1000); SELECT")]));
+        let sleeping = "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+        wait_until("both sleep", || group.backdoor(1).run(sleeping).len() == 2);
+        buyer.send(&[query("INSERT INTO t DEFAULT VALUES; SELECT")]);
+        wait_until("he queues", || group.status(1).gateway.pool.queued == 1 || has_answer(&buyer));
+        buyer.send(&[Request::Terminate]);
+        drop(buyer);
+        wait_until("he has gone", || group.status(1).gateway.clients == 3);
+        drop(sleepers);
+        wait_until("they have gone", || group.status(1).gateway.clients == 1);
+        observer.run("TABLE t").is_empty()
+    });
+}
+
 /// How many of forty logins that begin together are refused before they are asked for a password.
 fn logins_refused(group: &Group) -> usize {
     let (url, mut packet) = (group.url(1), Vec::new());

@@ -436,21 +436,29 @@ impl Conversation {
     /// The message that waits for a backend has lost its place in the queue. It gets 53000 only if
     /// nothing of it has run. Returns false if it must queue again instead.
     pub fn shed(&mut self) -> bool {
-        let message = self.message(&self.input).ok().flatten();
-        // An earlier statement of this query string or batch may have committed.
-        let is_under_way =
-            self.cursor.skip > 0 || self.cycle.may_have_committed || self.has_run_in_lane();
-        if is_under_way || message.is_some_and(|it| self.only_resets(it)) {
+        if !self.may_shed() {
             return false;
         }
-        let has_run = self.unit.as_ref().is_some_and(|unit| unit.retries > 0 || unit.runs_alone);
         let error = match self.postponed.as_deref() {
             Some(error) => error.clone(),
-            None if has_run => errors::too_busy_to_retry(),
+            None if self.has_run_before() => errors::too_busy_to_retry(),
             None => errors::overloaded(),
         };
         self.refuse(Some(Cause::Shed), |_| error);
         true
+    }
+
+    pub fn may_shed(&self) -> bool {
+        let message = self.message(&self.input).ok().flatten();
+        // An earlier statement of this query string or batch may have committed.
+        let is_under_way =
+            self.cursor.skip > 0 || self.cycle.may_have_committed || self.has_run_in_lane();
+        !is_under_way && !message.is_some_and(|it| self.only_resets(it))
+    }
+
+    /// Whether the work in hand has been run and rolled back, unseen by its client.
+    pub fn has_run_before(&self) -> bool {
+        self.unit.as_ref().is_some_and(|unit| unit.retries > 0 || unit.runs_alone)
     }
 
     /// Passes COPY data on. It is never sent twice, so it leaves the tape at once.

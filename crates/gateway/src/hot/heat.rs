@@ -6,8 +6,10 @@ use interlock_link::BATCH_ROWS_MIN;
 use interlock_writeset::{Claim, Key, Mode};
 use rustc_hash::FxHashMap;
 
+use super::row_queue::RowQueue;
 use super::writers::Writers;
 use super::{Fingerprint, Fingerprints, Pace};
+use crate::Limits;
 
 /// Losses are counted, and weak leads dropped, over periods this long, or longer at a slow [`Pace`].
 const PERIOD: Duration = Duration::from_millis(250);
@@ -44,6 +46,9 @@ const CLASHES_TO_STOP: f32 = 0.2;
 /// They must also lose, by this share of retries. Those that wait for a lock and go on are quicker without turns.
 const RETRIES_MIN: f32 = 0.25;
 
+/// After so many turns in which a row has not changed hands, it is taken to be with one holder of its lock.
+const FRUITLESS_TURNS_MAX: u32 = 4;
+
 /// How a connection's last transaction lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Retry {
@@ -60,6 +65,8 @@ struct Row {
     hot_until: Duration,
     /// Until then it counts as locked by transactions that take no turns.
     locked_until: Duration,
+    /// Turns that this member has had since it last wrote the row, lost it, or got it from another.
+    fruitless_turns: u32,
 }
 
 #[derive(Default)]
@@ -106,6 +113,8 @@ struct Hits {
 pub struct Heat {
     rows: FxHashMap<Key, Row>,
     leads: FxHashMap<Fingerprint, Lead>,
+    /// Also for the keys of crowded shapes. Of several keys, the first stands for all.
+    queues: FxHashMap<Key, RowQueue>,
     period_ends: Duration,
     any_hot: bool,
     pub pace: Pace,
@@ -124,7 +133,7 @@ impl Heat {
         let has_room = self.rows.len() < ROWS_MAX || self.rows.contains_key(&claim.key());
         if claim.mode() == Mode::Exclusive && has_room {
             let row = self.rows.entry(claim.key()).or_default();
-            row.losses += 1;
+            (row.losses, row.fruitless_turns) = (row.losses + 1, 0);
             if row.losses >= HOT_LOSSES_MIN {
                 (row.hot_until, self.any_hot) = (now + self.pace.stretch(COOLS_AFTER), true);
             }
@@ -170,12 +179,43 @@ impl Heat {
         }
     }
 
+    pub fn queue(&mut self, key: Key) -> &mut RowQueue {
+        self.queues.entry(key).or_default()
+    }
+
+    /// See [`RowQueue::refuses`].
+    pub fn refuses(
+        &mut self,
+        keys: &[Key],
+        client: u32,
+        waited: Option<Duration>,
+        limits: &Limits,
+        now: Duration,
+    ) -> bool {
+        !self.is_held(keys) && self.queue(keys[0]).refuses(client, waited, limits, now)
+    }
+
+    pub fn took_turn(&mut self, keys: &[Key]) {
+        for key in keys {
+            self.rows.entry(*key).and_modify(|row| row.fruitless_turns += 1);
+        }
+    }
+
+    /// Whether those who queue for these rows wait for one holder, as they would in PostgreSQL. That is no overload.
+    pub fn is_held(&self, keys: &[Key]) -> bool {
+        let mut rows = keys.iter().filter_map(|key| self.rows.get(key));
+        rows.any(|row| row.fruitless_turns >= FRUITLESS_TURNS_MAX)
+    }
+
     /// One transaction, or the riders of a convoy, ran to the end and made these claims. Each
     /// rider makes its own, but nobody knows which, so a row counts for all if most claimed it.
     pub fn learn(&mut self, fingerprints: &[&Fingerprints], claims: &[Claim], now: Duration) {
         let written = claims.iter().filter(|it| it.mode() == Mode::Exclusive).map(|it| it.key());
         let mut hot = in_order(written.clone().filter(|&key| self.is_hot(key, now)));
         let claimed = |key| claims.iter().filter(|&&it| it == Claim::exclusive(key)).count();
+        for key in &hot {
+            self.rows.entry(*key).and_modify(|row| row.fruitless_turns = 0);
+        }
         hot.retain(|&key| 4 * claimed(key) >= 3 * fingerprints.len());
         if fingerprints.len() > 1 {
             hot.iter().for_each(|&key| self.contended(key, now));
@@ -227,10 +267,12 @@ impl Heat {
             .filter(move |&key| !is_stranger(key))
     }
 
-    /// Whether a transaction's shape is all that speaks for these rows, although others like it do not write
-    /// them. That is no reason to join a long queue.
-    pub fn is_guess(&self, fingerprints: &Fingerprints, keys: &[Key], now: Duration) -> bool {
-        keys.iter().all(|&key| self.writers(fingerprints, key).is_some_and(|it| it.is_guess(now)))
+    /// Whether these rows have a long queue, and a transaction's shape is all that speaks for them although
+    /// others like it do not write them.
+    pub fn is_long_shot(&self, fingerprints: &Fingerprints, keys: &[Key], now: Duration) -> bool {
+        let is_guess = |&key| self.writers(fingerprints, key).is_some_and(|it| it.is_guess(now));
+        let queue = keys.first().and_then(|key| self.queues.get(key));
+        queue.is_some_and(|it| it.is_long(now)) && keys.iter().all(is_guess)
     }
 
     fn writers(&self, fingerprints: &Fingerprints, key: Key) -> Option<&Writers> {
@@ -291,6 +333,7 @@ impl Heat {
             row.hot_until > now
         });
         self.any_hot = !self.rows.is_empty();
+        self.queues.retain(|_, queue| queue.sweep(now));
         // A value that came once, such as an id, will not come again.
         let is_crowded = self.leads.len() > LEADS_CROWDED;
         self.leads.retain(|_, lead| {
@@ -458,8 +501,13 @@ mod tests {
         let riders: Vec<_> =
             (0..10).map(|it| fingerprints(&sale(if it < 8 { 0 } else { it }, it))).collect();
         heat.learn(&Vec::from_iter(&riders), &[Claim::exclusive(MAP); 8], START);
-        assert_eq!(advice(&mut heat, &sale(0, 4)), [MAP]);
+        assert_eq!(advice(&mut heat, &sale(0, 1)), [MAP]);
         assert_eq!(advice(&mut heat, &sale(8, 8)), []);
+
+        // Eight of them also had one class. The first sale in another shows that to be chance.
+        run(&mut heat, 1, &sale(0, 14), &[MAP]);
+        assert_eq!(advice(&mut heat, &sale(0, 19)), [MAP]);
+        assert_eq!(advice(&mut heat, &sale(9, 19)), []);
     }
 
     #[test]
@@ -483,16 +531,19 @@ mod tests {
     }
 
     #[test]
-    fn a_shape_alone_is_a_guess_for_a_while_after_its_like_wrote_only_other_rows() {
+    fn a_long_queue_is_not_joined_on_a_shape_whose_like_lately_wrote_only_other_rows() {
         for (sql, has_value) in [("SELECT now()", false), ("SELECT look(0)", true)] {
             let mut heat = with_hot(&[MAP]);
-            let is_guess = |heat: &Heat, now| heat.is_guess(&fingerprints(sql), &[MAP], now);
+            let is_guess = |heat: &Heat, now| heat.is_long_shot(&fingerprints(sql), &[MAP], now);
+            (0..100).for_each(|client| heat.queue(MAP).join(client));
             run(&mut heat, 20, sql, &[MAP]);
             run(&mut heat, 1, sql, &[]);
             assert!(!is_guess(&heat, START));
             run(&mut heat, 1, sql, &[PAYMENT]);
             assert_eq!(is_guess(&heat, START), !has_value);
             assert!(!is_guess(&heat, COOLS_AFTER));
+            (0..95).for_each(|_| heat.queue(MAP).leave());
+            assert!(!is_guess(&heat, START));
         }
     }
 
@@ -548,6 +599,22 @@ mod tests {
         assert!(is_crowded_with(6, 1, true));
         assert!(is_crowded_with(6, 1, false));
         assert!(!is_crowded_with(40, 2, true));
+    }
+
+    #[test]
+    fn a_row_counts_as_held_while_turns_pass_without_a_write_or_a_loss() {
+        let mut heat = with_hot(&[MAP]);
+        for is_written in [true, false] {
+            for turn in 1..=FRUITLESS_TURNS_MAX {
+                heat.took_turn(&[MAP]);
+                assert_eq!(heat.is_held(&[OTHER_MAP, MAP]), turn == FRUITLESS_TURNS_MAX);
+            }
+            match is_written {
+                true => run(&mut heat, 1, "CALL sell()", &[MAP]),
+                false => heat.lost(Claim::exclusive(MAP), START),
+            }
+            assert!(!heat.is_held(&[MAP]));
+        }
     }
 
     #[test]

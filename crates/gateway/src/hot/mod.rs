@@ -6,6 +6,7 @@ mod escalation;
 mod fingerprints;
 mod heat;
 mod pace;
+mod row_queue;
 mod starvation;
 mod writers;
 

@@ -60,6 +60,11 @@ impl<C> Lease<C> {
 }
 
 impl<C> Role<C> {
+    /// Otherwise its backends may all be waiting for one holder of a lock, which is no overload.
+    pub(super) fn is_moving(&self, now: Duration) -> bool {
+        self.stuck_for(now) < STALLED_AFTER
+    }
+
     fn stuck_for(&self, now: Duration) -> Duration {
         self.short_since.map_or(Duration::ZERO, |it| now.saturating_sub(it.max(self.last_progress)))
     }

@@ -7,6 +7,7 @@
 //!
 //! - `share` has the rule by which roles divide a limit, and `admission` applies it.
 //! - `queue` orders and sheds one role's waiting transactions. Roles are served in turn.
+//! - `patience` learns how long clients will wait.
 //! - `eviction` takes backends back.
 //! - `lanes` admits transactions that need no backend of their own.
 
@@ -15,6 +16,7 @@ mod eviction;
 mod lanes;
 mod load;
 mod login_throttle;
+mod patience;
 mod queue;
 mod share;
 mod shedding;
@@ -29,6 +31,7 @@ pub use self::admission::RESERVED_BACKENDS;
 pub use self::eviction::Displaced;
 use self::load::Load;
 pub use self::login_throttle::Entry;
+pub use self::patience::{Patience, QUEUE_LENGTH_MIN};
 use self::queue::{Position, Queue, Waiter};
 pub use self::share::Usage;
 pub use self::shedding::HEAD_COUNT_PERIOD;
@@ -398,6 +401,14 @@ impl<B, C: Clone> Pool<B, C> {
         self.role(role).queue.shedding.count_head(now);
     }
 
+    /// A client has given up after waiting so long in its role's queue.
+    pub fn note_departure(&mut self, role: RoleId, waited: Duration, now: Duration) {
+        let role = self.role(role);
+        if role.is_moving(now) {
+            role.queue.shedding.patience.note_departure(waited, now);
+        }
+    }
+
     /// Slows the role's logins. Called when one of its clients has hung up on being shed.
     pub fn throttle_logins(&mut self, role: RoleId, now: Duration) {
         self.role(role).queue.login_throttle.narrow(now);
@@ -424,7 +435,8 @@ impl<B, C: Clone> Pool<B, C> {
     pub fn tick(&mut self, now: Duration) -> Vec<(C, Order)> {
         let mut orders = self.age_leases(now);
         for id in self.waiting.clone() {
-            let shed = self.role(id).queue.tick(now);
+            let is_moving = self.role(id).is_moving(now);
+            let shed = self.role(id).queue.tick(is_moving, now);
             orders.extend(shed.into_iter().map(|client| (client, Order::Shed)));
             self.note_shortage(id, now);
             self.drop_if_served(id);

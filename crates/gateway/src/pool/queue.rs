@@ -1,7 +1,7 @@
 //! One role's transactions that wait for a backend. Each role has its own order, deadlines and login
 //! throttle, so one role's crowd never gets another role's clients shed.
 //!
-//! A short queue is served in order and never shed. When a crowd comes, the clients that were there
+//! A short queue is served in order, and shed only if its clients keep leaving. When a crowd comes, the clients that were there
 //! before it keep that service. If the others wait too long, the oldest are shed and the newest
 //! are served, so that what gets through does so without waiting.
 
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::login_throttle::LoginThrottle;
 use super::shedding::Shedding;
-use super::{PoolLimits, Purpose, User};
+use super::{PoolLimits, Purpose, QUEUE_LENGTH_MIN, User};
 
 /// A crowd gets a turn after being passed over this many times, so that nobody is shut out.
 const PASSED_OVER_MAX: usize = 7;
@@ -116,8 +116,11 @@ impl<C> Queue<C> {
     }
 
     /// Removes and returns the clients that are shed now.
-    pub fn tick(&mut self, now: Duration) -> Vec<C> {
-        let shed = std::iter::from_fn(|| self.shed(now)).collect();
+    pub fn tick(&mut self, is_moving: bool, now: Duration) -> Vec<C> {
+        let mut shed: Vec<_> = std::iter::from_fn(|| self.shed(now)).collect();
+        if is_moving {
+            shed.extend(std::iter::from_fn(|| self.shed_latecomer(now)));
+        }
         if self.len() > self.spared {
             self.shedding.note_crowd(now);
         }
@@ -135,6 +138,15 @@ impl<C> Queue<C> {
     /// A crowd may stand just short of the deadline, so this does not wait for one to be missed.
     fn favors_regulars(&self, now: Duration) -> bool {
         self.shedding.is_overloaded(now) || self.len() > self.spared && self.regulars <= self.spared
+    }
+
+    /// The oldest transaction, if its client is likely to leave before it is served.
+    fn shed_latecomer(&mut self, now: Duration) -> Option<C> {
+        let oldest = [Purpose::Regular, Purpose::Transaction].map(|it| self.oldest(it));
+        let (&position, oldest) = oldest.into_iter().flatten().min_by_key(|it| it.0.number)?;
+        let is_due = self.len() > QUEUE_LENGTH_MIN
+            && self.shedding.is_too_late(now.saturating_sub(oldest.since), now);
+        is_due.then(|| self.remove(position))?.map(|waiter| waiter.client)
     }
 
     /// The oldest transaction, if it is past its deadline in a crowd. Regulars count only if they

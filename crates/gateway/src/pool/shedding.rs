@@ -7,6 +7,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::Patience;
+
 /// The deadline in an overload.
 const PROMPT: Duration = Duration::from_millis(5);
 
@@ -33,6 +35,7 @@ const LULL_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub struct Shedding {
+    pub patience: Patience,
     wait_max: Duration,
     spared: usize,
     overloaded_until: Duration,
@@ -45,8 +48,8 @@ pub struct Shedding {
 
 impl Shedding {
     pub fn new(wait_max: Duration, spared: usize) -> Self {
-        let (overloaded_until, crowd, heads) = Default::default();
-        Self { wait_max, spared, overloaded_until, crowd, prompt_refusals: 0, heads }
+        let (patience, overloaded_until, crowd, heads) = Default::default();
+        Self { patience, wait_max, spared, overloaded_until, crowd, prompt_refusals: 0, heads }
     }
 
     pub fn is_overloaded(&self, now: Duration) -> bool {
@@ -97,6 +100,11 @@ impl Shedding {
             self.note_crowd(now);
         }
         sheds
+    }
+
+    /// Whether one that has waited so long would hardly be served before it leaves, as others have.
+    pub fn is_too_late(&self, waited: Duration, now: Duration) -> bool {
+        self.patience.limit(self.wait_max, now).is_some_and(|limit| waited >= limit)
     }
 
     /// In an overload the waiting is left to those who will be shed. When few are, the oldest

@@ -88,6 +88,21 @@ fn a_long_queue_is_shed_by_age_and_a_short_one_never() {
     assert_eq!(pool.tick(ms(60_000)), []);
 }
 
+#[test]
+fn a_short_queue_whose_clients_keep_leaving_is_shed_unless_it_stands_behind_a_holder() {
+    for (backends, shed) in [(10, vec![(1, Order::Shed), (2, Order::Shed)]), (1, vec![])] {
+        let mut pool = Pool::new(PoolLimits { queue_spared: 200, ..pool(backends).limits });
+        start(&mut pool, 0, Activity::AwaitingClient, ms(0));
+        (0..2).for_each(|_| pool.begin_commit(ANN.role));
+        (1..=10).for_each(|client| assert!(pool.request(ANN, Regular, client, ms(0)).is_err()));
+        (2..5).for_each(|it| pool.note_departure(ANN.role, ms(6_000), ms(500 * it)));
+        assert_eq!(pool.tick(ms(2_500)), []);
+        pool.note_departure(ANN.role, ms(6_000), ms(2_500));
+        assert_eq!(pool.tick(ms(2_999)), []);
+        assert_eq!(pool.tick(ms(3_000)), shed);
+    }
+}
+
 /// A pool with no room until `end_commit`, and these clients in its queue since time zero.
 fn crowded(clients: std::ops::RangeInclusive<u32>) -> TestPool {
     let mut pool = pool(10);

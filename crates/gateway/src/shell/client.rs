@@ -26,6 +26,7 @@ use super::lock_waits::TableLock;
 use super::login::{self, Admitted, Doubt, Stream};
 use super::meter::{Meter, Reading};
 use super::turns::Contender;
+use super::waiting::Wait;
 use super::{Attachment, now};
 use crate::conversation::{Backend, Conditions, Conversation, Need};
 use crate::pool::{HEAD_COUNT_PERIOD, Purpose, RoleId};
@@ -108,13 +109,15 @@ pub async fn serve(home: &Rc<EventLoop>, arrival: login::Arrival) {
 pub(super) struct Client<'a> {
     pub seat: &'a Seat,
     pub attachment: &'a Arc<Attachment>,
-    role: RoleId,
+    pub role: RoleId,
     doubt: Option<&'a Doubt>,
     listed: Option<Listed<'a>>,
     /// A convoy has none, and its replies stay in the conversation.
     stream: Option<Stream>,
     pub conversation: Conversation,
     pub contender: Contender,
+    /// While its transaction is in a queue.
+    pub wait: Option<Wait>,
     lease: Option<Lease>,
     /// The lane that its transaction is in.
     pub lane: Option<Visit>,
@@ -170,6 +173,7 @@ impl<'a> Client<'a> {
             stream,
             conversation,
             contender,
+            wait: None,
             lease,
             lane: None,
             holdings: Holdings::default(),
@@ -253,7 +257,7 @@ impl<'a> Client<'a> {
         let mut precedence = self.contender.precedence.take();
         loop {
             let taking = pin!(Lease::take(self.seat, role, purpose));
-            let mut standby = match self.during(Need::Backend, taking).await {
+            let mut standby = match self.in_pools_queue(taking).await {
                 Some(Ok(leased)) => Standby::new(leased),
                 Some(Err(Refusal::Shed)) => return self.shed(),
                 Some(Err(Refusal::Failed(error))) => return self.conversation.close(Some(&error)),
@@ -502,13 +506,17 @@ impl<'a> Client<'a> {
             conversation.displace();
             self.awaited_lock = Some(lock);
         }
-        if mailbox.cancel.take() {
+        let is_canceled = mailbox.cancel.take();
+        if is_canceled {
             conversation.cancel();
         }
         if mailbox.linger.take() {
             conversation.linger();
             self.meter = mailbox.backend_pid().and_then(|pid| Meter::start(pid, now));
             self.lease.iter_mut().for_each(|lease| lease.socket.roam());
+        }
+        if is_canceled {
+            self.note_giving_up();
         }
     }
 
@@ -641,12 +649,14 @@ impl<'a> Client<'a> {
             }
             Poll::Ready(Ok(())) => {
                 (self.reading, self.next_probe) = (false, Some(Box::pin(sleep(Duration::ZERO))));
+                self.note_giving_up();
                 self.conversation.end_input();
                 cx.waker().wake_by_ref();
             }
             Poll::Ready(Err(_)) => {
                 self.reading = false;
-                self.conversation.hang_up();
+                self.note_giving_up();
+                self.hang_up();
             }
             Poll::Pending => return false,
         }
@@ -678,7 +688,7 @@ impl<'a> Client<'a> {
         }
         self.unflushed = self.unflushed && stream.poll_flush(cx).is_pending();
         if !self.writing && written > 0 {
-            self.conversation.hang_up();
+            self.hang_up();
         }
         written > 0
     }

@@ -35,6 +35,7 @@ mod replication;
 mod roles;
 mod sessions;
 mod turns;
+mod waiting;
 mod watchdog;
 
 use std::io;

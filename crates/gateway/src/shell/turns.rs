@@ -32,9 +32,6 @@ const TURN_TIME_MAX: Duration = Duration::from_millis(40);
 /// Likewise for a batch and its fence, which keeps others waiting for as long as it stands, and for a place.
 const FENCE_TIME_MAX: Duration = Duration::from_secs(2);
 
-/// A transaction that has queued this long for a row gets 53000. That is thousands ahead of it.
-const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
-
 /// What all loops of a member know about hot rows.
 #[derive(Default)]
 pub struct HotRows {
@@ -317,23 +314,28 @@ impl Client<'_> {
         }
         let was_told = retry != Retry::No && !is_rerun;
         let (keys, crowded, may_ride) = hot.with(|it| {
-            (
-                it.advise(&fingerprints, retry, now),
-                it.crowded_shape(&fingerprints, was_told),
-                it.may_ride(&fingerprints, now),
-            )
+            let mut keys = it.advise(&fingerprints, retry, now);
+            if retry == Retry::No && it.is_long_shot(&fingerprints, &keys, now) {
+                keys.clear();
+            }
+            (keys, it.crowded_shape(&fingerprints, was_told), it.may_ride(&fingerprints, now))
         });
         let keys = crowded.map_or(keys, |shape| vec![shape.key(&role.name)]);
+        // With locking it queues for the row itself, and need not keep others waiting before that.
+        let takes_turns = !keys.is_empty() && !self.conversation.session().locking;
+        if takes_turns && self.is_refused_at(&keys) {
+            return !self.conversation.shed();
+        }
         if !keys.is_empty()
             && may_ride
             && let Some(trip) = self.conversation.board()
         {
             self.contender.escalation = FenceEscalation::default();
+            let ticket = self.join_row_queue(&keys);
             Box::pin(self.ride(trip, fingerprints, keys, role)).await;
+            self.leave_row_queue(ticket, true);
             return false;
         }
-        // With locking it queues for the row itself, and need not keep others waiting before that.
-        let takes_turns = !keys.is_empty() && !self.conversation.session().locking;
         // A client's thread may block on a Parse, while its other connections let their turns expire.
         let may_wait = takes_turns || self.contender.starvation.has_begun();
         if may_wait && self.conversation.can_use_spare() {
@@ -361,17 +363,27 @@ impl Client<'_> {
     /// If this fails, the member is out of service, which the transaction will be told in the usual way.
     async fn wait_for_turns(&mut self, keys: &[Key]) -> bool {
         let attachment = self.attachment;
-        let (began, queued) = (now(), timeout(TURN_WAIT_MAX, queue_for(attachment, keys)));
+        let (began, ticket) = (now(), self.join_row_queue(keys));
+        let overdue = self.overdue(&ticket, keys);
+        let queued = async {
+            tokio::select! {
+                biased;
+                turn = queue_for(attachment, keys) => Some(turn),
+                () = overdue => None,
+            }
+        };
         let waited = self.during(Need::Backend, pin!(queued)).await;
+        self.leave_row_queue(ticket, matches!(waited, Some(Some(Ok(_)))));
         self.seat.home.record(Stage::Turn, now() - began);
         match waited {
-            Some(Ok(Ok(turn))) => {
+            Some(Some(Ok(turn))) => {
+                attachment.hot.with(|heat| heat.took_turn(keys));
                 turn.hurry(&self.seat.home.busy_poll);
                 self.contender.turn_began = Some(now());
                 self.contender.hold(attachment.hot.turn_time_max()).turn = Some(turn);
             }
-            Some(Ok(Err(_))) => {}
-            Some(Err(_)) => return !self.conversation.shed(),
+            Some(Some(Err(_))) => {}
+            Some(None) => return !self.conversation.shed(),
             None => return false,
         }
         true

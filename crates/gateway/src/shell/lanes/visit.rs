@@ -37,7 +37,7 @@ impl Client<'_> {
     pub(in crate::shell) async fn enter_lane(&mut self, role: &PoolRole) -> bool {
         let Some((lane, opening)) = self.choose_lane(role) else { return false };
         let pass = LanePass::take(self.seat, role, self.purpose());
-        let Some(pass) = self.during(Need::Backend, pin!(pass)).await else { return true };
+        let Some(pass) = self.in_pools_queue(pin!(pass)).await else { return true };
         if pass.is_none() {
             self.shed();
         } else if self.conversation.fits_lane() {

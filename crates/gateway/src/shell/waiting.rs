@@ -1,0 +1,114 @@
+//! A client's wait in a queue, for a backend or for a hot row: its limit, and what happens if the client leaves.
+//!
+//! What a client sends just before it says goodbye is served, as in PostgreSQL. But one that has waited
+//! for its answer and then hangs up has **given up**, and its transaction is dropped if it has not begun.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlock_writeset::Key;
+
+use super::client::Client;
+use super::{Attachment, now};
+use crate::conversation::Need;
+
+/// How often one that waits for a turn is held against its queue's limit.
+const CHECK_PERIOD: Duration = Duration::from_millis(250);
+
+/// A transaction that has queued this long for a row gets 53000 in any case.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
+
+pub struct Wait {
+    since: Duration,
+    is_given_up: bool,
+}
+
+/// Counts among those who wait for a hot row until it is dropped.
+pub struct RowTicket {
+    attachment: Arc<Attachment>,
+    key: Key,
+}
+
+impl Drop for RowTicket {
+    fn drop(&mut self) {
+        self.attachment.hot.with(|heat| heat.queue(self.key).leave());
+    }
+}
+
+impl Client<'_> {
+    /// Awaits a backend or a pass, like [`Self::during`].
+    pub(super) async fn in_pools_queue<F: Future + Unpin>(&mut self, work: F) -> Option<F::Output> {
+        self.wait = Some(Wait { since: now(), is_given_up: false });
+        let output = self.during(Need::Backend, work).await;
+        if let Some(Wait { since, is_given_up: true }) = self.wait.take() {
+            self.seat.home.pool.borrow_mut().note_departure(self.role, now() - since, now());
+        }
+        output
+    }
+
+    /// Whether the transaction can expect to wait too long for these rows.
+    pub(super) fn is_refused_at(&self, keys: &[Key]) -> bool {
+        let (client, limits) = (self.seat.cancel_key().pid, &self.seat.home.shared.config.limits);
+        self.may_be_refused()
+            && self.attachment.hot.with(|heat| heat.refuses(keys, client, None, limits, now()))
+    }
+
+    /// Joins those who wait for these rows. [`Self::leave_row_queue`] must follow.
+    pub(super) fn join_row_queue(&mut self, keys: &[Key]) -> RowTicket {
+        self.attachment.hot.with(|heat| heat.queue(keys[0]).join(self.seat.cancel_key().pid));
+        self.wait = Some(Wait { since: now(), is_given_up: false });
+        RowTicket { attachment: self.attachment.clone(), key: keys[0] }
+    }
+
+    pub(super) fn leave_row_queue(&mut self, ticket: RowTicket, is_served: bool) {
+        let Some(Wait { since, is_given_up }) = self.wait.take() else { return };
+        let (limits, now) = (&self.seat.home.shared.config.limits, now());
+        self.attachment.hot.with(|heat| match is_given_up {
+            true if heat.is_held(&[ticket.key]) => {}
+            true => heat.queue(ticket.key).note_departure(now - since, now),
+            false if is_served => heat.queue(ticket.key).note_served(now - since, limits, now),
+            false => {}
+        });
+    }
+
+    /// Ends when the holder of this ticket has waited for these rows for too long.
+    pub(super) fn overdue<'a>(
+        &self,
+        ticket: &'a RowTicket,
+        keys: &'a [Key],
+    ) -> impl Future<Output = ()> + use<'a> {
+        let (since, may_refuse) = (now(), self.may_be_refused());
+        let (client, limits) = (self.seat.cancel_key().pid, self.seat.home.shared.config.limits);
+        let hot = &ticket.attachment.hot;
+        let is_refused =
+            move |waited| hot.with(|heat| heat.refuses(keys, client, Some(waited), &limits, now()));
+        async move {
+            loop {
+                tokio::time::sleep(CHECK_PERIOD).await;
+                let waited = now() - since;
+                if waited >= TURN_WAIT_MAX || may_refuse && is_refused(waited) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// The client has canceled, or has closed its side of the connection.
+    pub(super) fn note_giving_up(&mut self) {
+        let wait_min = self.seat.home.shared.config.limits.queue_wait_max;
+        self.wait.iter_mut().for_each(|it| it.is_given_up |= now() - it.since >= wait_min);
+    }
+
+    /// The client has turned out to be gone altogether.
+    pub(super) fn hang_up(&mut self) {
+        match self.wait.as_ref().is_some_and(|it| it.is_given_up) && self.conversation.may_shed() {
+            true => self.conversation.close(None),
+            false => self.conversation.hang_up(),
+        }
+    }
+
+    /// Work that has run before is finished.
+    fn may_be_refused(&self) -> bool {
+        self.conversation.may_shed() && !self.conversation.has_run_before()
+    }
+}
