@@ -59,6 +59,19 @@ fn the_demo_sells_through_every_member_and_survives_its_leader() {
 }
 
 #[test]
+fn a_surge_passes_its_audit_and_is_summed_up() {
+    let group = Group::in_mode(Mode::Default, 3);
+    let mut command = Command::new(executable());
+    command.args("bench surge --seconds=6 --rate=10 --clients=1 --services=4".split(' '));
+    command.args(["--any-speed", "--dir"]).arg(group.dir()).current_dir(group.dir());
+    let report = run(&mut command).stdout;
+    for words in ["the leader, is killed", "sold within 5 s", "ok      no seat is sold twice"] {
+        assert!(report.contains(words), "{report}");
+    }
+    assert!(!report.contains("FAILED") && !report.contains("UNEXPECTED"), "{report}");
+}
+
+#[test]
 fn a_long_haul_over_tls_passes_its_audit_after_a_member_has_returned() {
     let dir = scratch_dir();
     let arguments = "bench long-haul --tls --members=3 --services=2 --seconds=8 --down-seconds=2 \

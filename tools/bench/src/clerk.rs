@@ -10,6 +10,7 @@ use tokio_postgres::Error;
 use crate::railway::Railway;
 use crate::selling::Selling;
 use crate::stream::{Arrivals, Meter};
+use crate::tally::USEFUL_LATENCY_MAX;
 use crate::workload::{Till, Wish, Workload};
 
 const TRIES_MAX: u32 = 100;
@@ -85,6 +86,12 @@ impl<'a> Clerk<'a> {
         let _ = timeout(ANSWER_TIME_MAX, self.connect()).await;
         let mut homing_at = Instant::now();
         while let Some(arrival) = arrivals.take(Instant::now()) {
+            if arrivals.has_left(arrival) {
+                let tally = &mut self.meter.0.lock().tally;
+                tally.failed += 1;
+                tally.record_latency(arrival.elapsed());
+                continue;
+            }
             if arrival > Instant::now() {
                 sleep_until(arrival.into()).await;
             }
@@ -114,13 +121,16 @@ impl<'a> Clerk<'a> {
         let taken_up = Instant::now();
         let mut tries = 1;
         let counted_from = loop {
-            let outcome = timeout(ANSWER_TIME_MAX, self.attempt(&wish, start)).await;
+            let time_max = ANSWER_TIME_MAX + self.workload.think_time(&wish);
+            let outcome = timeout(time_max, self.attempt(&wish, start)).await;
             let committing = self.till.as_mut().and_then(|till| till.committing.take());
             match outcome.unwrap_or(Err(Failure::LostContact)) {
                 Ok(counted_from) => {
                     self.railway.ledger.lock().acknowledged.add(committing.unwrap_or_default());
                     self.commits += 1;
-                    self.meter.0.lock().record_commit(self.member, start);
+                    let mut readings = self.meter.0.lock();
+                    readings.record_commit(self.member, start);
+                    readings.tally.useful += u64::from(arrival.elapsed() <= USEFUL_LATENCY_MAX);
                     break counted_from.unwrap_or(arrival);
                 }
                 // Inserts under an exclusion constraint can deadlock in PostgreSQL too.

@@ -18,7 +18,7 @@ use crate::report::{Figures, Report, grouped};
 use crate::scenario::{Pace, Scenario, Shape};
 use crate::selling::Selling;
 use crate::service::audit_service;
-use crate::{chart, long_work, run, tls};
+use crate::{chart, long_work, run, surge, tls};
 
 /// The closed loop that finds the peak. Its first second is left out, while pools and caches fill.
 const PEAK_SECONDS: u64 = 4;
@@ -99,10 +99,11 @@ pub fn run(mut args: BenchArgs) -> Result<()> {
     );
     let is_seat = matches!(args.options.workload, Selling::Seat | Selling::TwoRoundTrips);
     ensure!(
-        is_seat || scenario != Scenario::LongHaul,
-        "long-haul needs the workload seat or two-round-trips"
+        is_seat || !matches!(scenario, Scenario::LongHaul | Scenario::Surge),
+        "{} needs the workload seat or two-round-trips",
+        scenario.name()
     );
-    if scenario == Scenario::Demo {
+    if matches!(scenario, Scenario::Demo | Scenario::Surge) {
         args.options.prefer_default_mode();
     }
     let identity = args.tls.then(tls::Identity::new).transpose()?;
@@ -248,7 +249,8 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Option<Report>> {
         failed_steps
             .map(|violations| Finding { claim: "every step of the work succeeded", violations }),
     );
-    Ok(Some(Report::new(scenario.name(), peak, recording, findings)))
+    let surge = (scenario == Scenario::Surge).then(|| surge::Summary::of(&recording));
+    Ok(Some(Report { surge, ..Report::new(scenario.name(), peak, recording, findings) }))
 }
 
 /// Sales a second that one group manages in a closed loop.

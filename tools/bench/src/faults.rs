@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 
 use crate::report::grouped;
 use crate::stage::Stage;
+use crate::surge;
 
 /// A member that takes longer than this to come back has failed the scenario.
 const RETURN_TIME_MAX: Duration = Duration::from_secs(900);
@@ -46,8 +47,14 @@ impl Scene<'_> {
         self.stage.sleep_until(self.stage.seconds * sixths / 6);
     }
 
+    /// A group under load may be in an election just then.
     fn leader(&self) -> Result<MemberId> {
-        self.group().leader()?.context("the group has no leader")
+        let mut leader = None;
+        let elected = wait_until(RETURN_TIME_MAX, || {
+            leader = self.group().leader()?;
+            Ok(leader.is_some())
+        });
+        elected.map(|()| leader)?.context("the group has no leader")
     }
 
     fn followers(&self) -> Result<Vec<MemberId>> {
@@ -55,6 +62,12 @@ impl Scene<'_> {
         ensure!(members.len() >= 3, "this scenario needs three members or more");
         members.retain(|&id| id != leader);
         Ok(members)
+    }
+
+    fn kill_leader(&self) -> Result<MemberId> {
+        let leader = self.leader()?;
+        self.stage.begin_phase(format!("member {leader}, the leader, is killed"));
+        self.group().kill(leader).map(|()| leader)
     }
 
     fn await_return(&self, members: &[MemberId]) -> Result<()> {
@@ -88,10 +101,22 @@ impl Scene<'_> {
 pub fn kill_leader(scene: &Scene) -> Result<()> {
     scene.followers()?;
     scene.at_sixth(2);
-    let leader = scene.leader()?;
-    scene.stage.begin_phase(format!("member {leader}, the leader, is killed"));
-    scene.group().kill(leader)?;
+    let leader = scene.kill_leader()?;
     scene.at_sixth(4);
+    scene.restart(leader)
+}
+
+/// It stays down until the load has ended, so that its return is no part of the recovery.
+pub fn kill_leader_in_surge(scene: &Scene) -> Result<()> {
+    scene.followers()?;
+    let surge = surge::period(scene.stage.seconds);
+    scene.stage.sleep_until(surge.start);
+    scene.stage.begin_phase("four times the peak");
+    scene.at_sixth(3);
+    let leader = scene.kill_leader()?;
+    scene.stage.sleep_until(surge.end);
+    scene.stage.begin_phase("the load falls");
+    scene.at_sixth(6);
     scene.restart(leader)
 }
 

@@ -27,6 +27,7 @@ mod service;
 mod share;
 mod stage;
 mod stream;
+mod surge;
 mod tally;
 mod tls;
 mod workload;

@@ -10,6 +10,7 @@ use crate::audit::Finding;
 use crate::observer::Observation;
 use crate::run::{Recording, StreamRecording};
 use crate::stage::Event;
+use crate::surge;
 use crate::tally::Tally;
 
 /// The stretch over which a steady latency is judged.
@@ -24,6 +25,8 @@ pub struct Report {
     pub streams: Vec<StreamReport>,
     pub events: Vec<Event>,
     pub observations: Vec<Observation>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub surge: Option<surge::Summary>,
     pub audit: Vec<Finding>,
 }
 
@@ -93,7 +96,7 @@ impl Figures {
             tries_max: tally.tries_max,
             longest_gap_ms: tally.gap_max.as_secs_f64() * 1e3,
             shed: tally.shed,
-            slowest_shed_ms: tally.shed_ms_max(),
+            slowest_shed_ms: tally.shed_ms(1.0),
             unknown: tally.unknown,
             failed: tally.failed,
             failovers: tally.failovers,
@@ -126,6 +129,7 @@ impl Report {
             streams: run.streams.iter().filter_map(|s| StreamReport::of(s, seconds)).collect(),
             events: run.events,
             observations: run.observations,
+            surge: None,
             audit,
         }
     }
@@ -195,6 +199,7 @@ impl fmt::Display for Report {
                 writeln!(f, "  UNEXPECTED, {count} times: {message}")?;
             }
         }
+        self.surge.iter().try_for_each(|surge| write!(f, "\n{surge}"))?;
         writeln!(f, "\nAudit")?;
         for Finding { claim, violations } in &self.audit {
             match violations {

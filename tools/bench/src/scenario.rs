@@ -4,11 +4,11 @@ use anyhow::Result;
 use clap::ValueEnum;
 use interlock_dev::{DevGroup, Rig};
 
-use crate::faults;
 use crate::share::IDS_PER_BATCH;
 use crate::stage::Stage;
 use crate::stream::Stream;
 use crate::workload::Workload;
+use crate::{faults, surge};
 
 /// Buyers a second that each member's clients send to a hot row, and those clients.
 const HOT_RATE_PER_MEMBER: f64 = 500.0;
@@ -62,6 +62,8 @@ pub enum Scenario {
     OldSnapshot,
     /// Three times the peak from a standing start, with 14,000 clients connecting at once
     Overload,
+    /// Four times the peak for a minute, with kiosks, a hot train and enquiries, and the leader is killed
+    Surge,
     /// Sales at full speed, joined by 20,000 connections that do nothing
     IdleConnections,
     /// Ten reads for each sale, one of them synchronized
@@ -106,7 +108,7 @@ impl Scenario {
             // These end with their work.
             Self::LongWork | Self::HotBesideLongWork => 86_400,
             Self::Wipe | Self::SlowMember | Self::SlowLeader | Self::SlowMajority => 90,
-            Self::SlowDisk | Self::SlowLink | Self::OldSnapshot => 90,
+            Self::SlowDisk | Self::SlowLink | Self::OldSnapshot | Self::Surge => 90,
             Self::Stutter | Self::IdleConnections | Self::ManyGroups => 60,
             _ => 30,
         }
@@ -200,6 +202,7 @@ impl Scenario {
                 // the group was slow to answer, so working them off is part of its recovery.
                 vec![sales, Stream { is_stampede: true, ..surge }]
             }
+            Self::Surge => surge::streams(sales, shape),
             Self::IdleConnections => {
                 // They take the middle third to log in, which leaves the other two to compare.
                 let clients = IDLE_CLIENTS.min(spare_connections);
@@ -236,7 +239,7 @@ impl Scenario {
 
     /// Whether it offers more than the group can take, on purpose.
     pub fn overloads(self) -> bool {
-        self.pauses_its_load() || matches!(self, Self::Overload | Self::SlowMajority)
+        self.pauses_its_load() || matches!(self, Self::Overload | Self::Surge | Self::SlowMajority)
     }
 
     /// Whether it does things to members. Except in a long haul, that takes a group of `interlock dev`.
@@ -270,6 +273,7 @@ impl Scenario {
     fn fault(self) -> Option<fn(&faults::Scene) -> Result<()>> {
         Some(match self {
             Self::Demo | Self::KillLeader => faults::kill_leader,
+            Self::Surge => faults::kill_leader_in_surge,
             Self::Rejoin => faults::rejoin,
             Self::Wipe => faults::wipe,
             Self::SlowMember => faults::slow_member,

@@ -26,6 +26,8 @@ pub struct Stream {
     pub seconds: Range<u64>,
     /// Its clients all connect when it starts, instead of a little before.
     pub is_stampede: bool,
+    /// A buyer who finds every client busy for this long leaves.
+    pub taken_up_within: Option<Duration>,
 }
 
 impl Stream {
@@ -36,7 +38,7 @@ impl Stream {
         rate: Option<f64>,
         seconds: Range<u64>,
     ) -> Self {
-        Self { name, workload, clients, rate, seconds, is_stampede: false }
+        Self { name, workload, clients, rate, seconds, is_stampede: false, taken_up_within: None }
     }
 
     /// Whether a second without a commit would be news.
@@ -50,6 +52,7 @@ pub struct Arrivals {
     planned: Range<Instant>,
     early_end: OnceLock<Instant>,
     rate: Option<f64>,
+    taken_up_within: Option<Duration>,
     taken: AtomicU64,
 }
 
@@ -57,7 +60,18 @@ impl Arrivals {
     pub fn new(stream: &Stream, start: Instant) -> Self {
         let at = |second| start + Duration::from_secs(second);
         let planned = at(stream.seconds.start)..at(stream.seconds.end);
-        Self { planned, early_end: OnceLock::new(), rate: stream.rate, taken: AtomicU64::new(0) }
+        let Stream { rate, taken_up_within, .. } = *stream;
+        Self {
+            planned,
+            early_end: OnceLock::new(),
+            rate,
+            taken_up_within,
+            taken: AtomicU64::new(0),
+        }
+    }
+
+    pub fn has_left(&self, arrival: Instant) -> bool {
+        self.taken_up_within.is_some_and(|limit| arrival.elapsed() > limit)
     }
 
     pub fn period(&self) -> Range<Instant> {

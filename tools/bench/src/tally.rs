@@ -4,9 +4,14 @@ use std::time::Duration;
 
 use hdrhistogram::Histogram;
 
+/// A buyer who has waited longer has probably left.
+pub const USEFUL_LATENCY_MAX: Duration = Duration::from_secs(5);
+
 #[derive(Clone)]
 pub struct Tally {
     pub commits: u64,
+    /// Those of them that came within [`USEFUL_LATENCY_MAX`].
+    pub useful: u64,
     /// Tries that lost a conflict.
     pub aborts: u64,
     /// Turned away with 53000. Such a buyer does not try again.
@@ -22,13 +27,14 @@ pub struct Tally {
     pub gap_max: Duration,
     /// From arrival to the end of the last try. Those that were shed are left out.
     latency_micros: Histogram<u64>,
-    shed_micros_max: u64,
+    shed_micros: Histogram<u64>,
 }
 
 impl Default for Tally {
     fn default() -> Self {
         Self {
             commits: 0,
+            useful: 0,
             aborts: 0,
             shed: 0,
             unknown: 0,
@@ -37,7 +43,7 @@ impl Default for Tally {
             tries_max: 0,
             gap_max: Duration::ZERO,
             latency_micros: Histogram::new(2).expect("two digits are within range"),
-            shed_micros_max: 0,
+            shed_micros: Histogram::new(2).expect("two digits are within range"),
         }
     }
 }
@@ -49,7 +55,7 @@ impl Tally {
 
     pub fn record_shed(&mut self, after: Duration) {
         self.shed += 1;
-        self.shed_micros_max = self.shed_micros_max.max(after.as_micros() as u64);
+        self.shed_micros.record(after.as_micros() as u64).expect("the histogram grows");
     }
 
     /// None if nothing ended in this stretch.
@@ -58,8 +64,8 @@ impl Tally {
         (!self.latency_micros.is_empty()).then_some(micros as f64 / 1e3)
     }
 
-    pub fn shed_ms_max(&self) -> f64 {
-        self.shed_micros_max as f64 / 1e3
+    pub fn shed_ms(&self, quantile: f64) -> f64 {
+        self.shed_micros.value_at_quantile(quantile) as f64 / 1e3
     }
 
     pub fn is_empty(&self) -> bool {
@@ -70,6 +76,7 @@ impl Tally {
         let mut sum = Self::default();
         for tally in tallies {
             sum.commits += tally.commits;
+            sum.useful += tally.useful;
             sum.aborts += tally.aborts;
             sum.shed += tally.shed;
             sum.unknown += tally.unknown;
@@ -77,7 +84,7 @@ impl Tally {
             sum.failovers += tally.failovers;
             sum.tries_max = sum.tries_max.max(tally.tries_max);
             sum.gap_max = sum.gap_max.max(tally.gap_max);
-            sum.shed_micros_max = sum.shed_micros_max.max(tally.shed_micros_max);
+            sum.shed_micros += &tally.shed_micros;
             sum.latency_micros += &tally.latency_micros;
         }
         sum

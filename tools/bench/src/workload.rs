@@ -29,6 +29,10 @@ pub enum Workload {
     HotInteractive,
     /// A sale and the hot row, in one function call.
     HotSale,
+    /// A sale on the last service and then the hot row, step by step. It begins as any other sale does.
+    HotTrain,
+    /// A sale that waits for the buyer's card before its COMMIT.
+    Kiosk,
     /// Changes the supplement of all the popular seats.
     Reprice,
     /// Deletes a batch of old bookings.
@@ -42,6 +46,16 @@ pub enum Workload {
     Staleness,
     /// Logs in, and no more.
     Idle,
+}
+
+impl Workload {
+    /// How long the client pauses within its transaction.
+    pub fn think_time(self, wish: &Wish) -> Duration {
+        match self {
+            Self::Kiosk => Duration::from_millis(1_000 + wish.customer as u64 % 2_000),
+            _ => Duration::ZERO,
+        }
+    }
 }
 
 const FIND_SEAT: &str = "
@@ -148,6 +162,21 @@ impl Till {
                 let effect = Effect { payment: Some(id), increments_hot_row: true };
                 let call: Parameters = &[&id, &wish.service, &wish.seat, &wish.customer, &name];
                 self.autocommit(effect, SELL, call).await?;
+            }
+            Workload::HotTrain => {
+                let id = railway.new_id();
+                self.begin().await?;
+                self.sell_seat(&Wish { service: railway.services, ..*wish }, id).await?;
+                self.execute(COUNT_SALE, &[]).await?;
+                self.commit(Effect { payment: Some(id), increments_hot_row: true }).await?;
+            }
+            Workload::Kiosk => {
+                let service = 1 + (wish.customer % i64::from(railway.services)) as i32;
+                let id = railway.new_id();
+                self.begin().await?;
+                self.sell_seat(&Wish { service, ..*wish }, id).await?;
+                tokio::time::sleep(workload.think_time(wish)).await;
+                self.commit(Effect { payment: Some(id), increments_hot_row: false }).await?;
             }
             Workload::Reprice => {
                 self.begin().await?;
