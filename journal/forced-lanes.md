@@ -25,3 +25,16 @@ Of about 1,300 tests of transactions, schema changes, data and clients, these fa
 | `work_that_always_falls_back_stops_asking_the_lane` | It tests the predictor, so it turns the switch off. |
 
 `make test` forces only the tests of transactions and locks. Forcing all would double its time.
+
+## Runs
+
+All were of debug builds, on a machine with load averages of 100 to 230.
+
+| Run | Build | Result |
+|---|---|---|
+| The whole suite, lanes on and not forced | `498a427d` | 5 of 2,644 failed: three of the table above, an optimistic loser that [learned too late](bugs/lane-tells-an-optimistic-loser-late.md), and [an unsteady test](unsteady-tests.md#with-lanes-on). |
+| 660 tests of faults, operations, rights, the feed and the tools, forced | `11f380fb`, with the first three mends | Passed. Small disks and rolling upgrades were left out. |
+| 7,535 interleavings of two programs against PostgreSQL's outcomes, forced | The same | None wrong or hung. Lanes answered 24,264 statements. |
+| 3,621 of them with `interlock.locking` | The same | None wrong or hung, and 11,204 statements |
+| 17 drivers in four modes, under faults, forced | The same | No wrong answer. Each mode entered lanes. |
+| The 620 tests that `make test` forces | `740e5c1c` | Passed. Two thirds of the groups entered a lane. |
