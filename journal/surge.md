@@ -12,7 +12,7 @@ The first column is that test's own, at `a630f14d`.
 | The same, if all sales begin with `SELECT now()` | 104 and 3, in a release build of `498a427d` | 84 and 73 |
 | A row at twice its capacity, with buyers who leave after 2 s | Under a quarter of its capacity is served in time | 49 of 55 a second. 677 were refused, and 83 left. With lanes, and logins made beforehand: 56 of 65. |
 | 36 and 72 kiosks that think for 1.5 s, on 43 backends | Almost none commits | 23 and 29 a second, and none is rolled back. Without lanes 23 and 27. |
-| Nine clients, before and 20 s after the leader's link gets 7 ms slower | 1,139 and 56 a second | 269 and 241 |
+| Nine clients, before and 20 s after the leader's link gets 7 ms slower | 1,139 and 56 a second | 269 and 241; at a load of 60, 615 and 575 |
 
 ## A leader that is slower than its peers
 
@@ -73,18 +73,19 @@ Two more causes came to light. A lane that was silent for a second closed for an
 
 ## The scenario
 
-`interlock bench surge` has run only in a debug build at half its size, with five members and the driver on six cores that compilers shared. There a sale took 65 ms at half the peak.
+`interlock bench surge` has run only in a debug build, with five members and the driver on six cores that compilers shared. There a sale took about 60 ms at half the peak.
 **It missed every goal,** and these figures cannot say how much of that is the machine's. The audit passed.
 
-| `--seconds 42 --clients 100 --services 200` | Goal | Measured |
-|---|---|---|
-| Sales within 5 s, against a peak of 1,160 a second | 90% | 39% |
-| Refusals | Within a second | 0.7 s at the median, 1.7 s at p99, 17 s at most |
-| Normal again | After 5 s | Not in the 7 s that were left |
-| The hot train | | 1 to 16 sales a second |
+| | Goal | `--seconds 42 --clients 100 --services 200` | `--services 400`, while the machine's load doubled |
+|---|---|---|---|
+| Sales within 5 s, against the peak | 90% | 39% of 1,160 a second | 11% of 3,430 |
+| Refusals | Within a second | 0.7 s at the median, 1.7 s at p99, 17 s at most | 0.7 s, 4.3 s and 18 s |
+| Normal again | After 5 s | Not in the 7 s that were left | Not in 15 s |
+| The hot train | | 1 to 16 sales a second | 1 to 2 |
 
 What to look at next:
 
 - A turn's holder has no precedence after its first statement. In an overload it outstays its turn, and the row saw 8 to 18 losses for each commit.
 - Only first statements need a pass for a lane, so nothing bounds how many transactions share a saturated core.
-- At this size the hot train has under 512 clients on each member, so only leavers could bound its queue. We suspect that the driver keeps a connection open after it has given up on it, so that none is seen.
+- Many tries outlasted the 5 s after which a client moves to another member, so logins went on throughout.
+- At half the size the hot train has under 512 clients on each member, so only leavers could bound its queue. We suspect that the driver keeps a connection open after it has given up on it, so that none is seen.
