@@ -178,10 +178,14 @@ impl Manager {
     }
 
     /// Takes in a release that the log holds. The member's own would come only after it has applied
-    /// that far.
+    /// that far, and is not needed if this one's news is there by then.
     pub fn release(&mut self, registration: Registration, release: &LockRelease) {
-        if let Some((&member, _)) = self.links.iter().find(|it| it.1.registration == registration) {
-            self.table.release(member, release);
+        let holder = self.links.iter_mut().find(|it| it.1.registration == registration);
+        let Some((&member, link)) = holder else { return };
+        self.table.release(member, release);
+        // No client waits for the end of a turn, whose owner has no process.
+        if release.owner.pid != 0 {
+            link.channel.send(ToProxy::Released(release.clone()));
         }
     }
 
@@ -527,7 +531,7 @@ mod tests {
 
     use interlock_certifier::{Screening, ScreeningState};
     use interlock_link::{LockAnswer, LockScope, WaitPolicy};
-    use interlock_writeset::{Key, LockOwner};
+    use interlock_writeset::{HeldLocks, Key, LockOwner};
 
     use super::*;
     use crate::Proxy;
@@ -595,6 +599,58 @@ mod tests {
             proxy.set_applied(Position(9));
             assert!(matches!(proxy.take_answers()[..], [((), LockAnswer::Granted(_))]));
         }
+    }
+
+    /// A manager, and a proxy whose first owner holds a row.
+    fn holding_a_row() -> (Proxy<()>, Manager, Certifier, HeldLocks) {
+        let (mut log, mut proxy) = (Certifier::default(), Proxy::new(MEMBER, 1));
+        log.change_roster(MEMBER, RosterCommand::Register { life: 1 });
+        let registration = log.roster().registration_of(MEMBER, 1).unwrap();
+        log.change_roster(MEMBER, RosterCommand::TakeOver { registration, from: None });
+        proxy.follow(log.roster());
+        proxy.set_applied(log.position());
+        let mut manager = Manager::new(log.position(), log.roster());
+        exchange(&mut proxy, &mut manager, &log);
+        assert!(manager.wants_read_index());
+        manager.date_releases(log.position());
+        let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::Update }];
+        let (owner, scope, policy) = (owner(1), LockScope::Transaction, WaitPolicy::Block);
+        proxy.acquire(LockRequest::new(owner, 1, scope, policy, locks), ());
+        assert!(matches!(exchange(&mut proxy, &mut manager, &log)[..], [LockAnswer::Granted(_)]));
+        let (has_advisory_locks, guards_work) = (false, true);
+        let held =
+            HeldLocks { registration, owner, last_request: 1, has_advisory_locks, guards_work };
+        (proxy, manager, log, held)
+    }
+
+    #[test]
+    fn a_release_needs_no_message_once_the_manager_has_told_of_reading_it() {
+        let (mut proxy, mut manager, log, held) = holding_a_row();
+        let release = LockRelease::of_write_set(&held, true);
+        manager.release(held.registration, &release);
+        assert!(!proxy.is_confirmed(&release));
+
+        exchange(&mut proxy, &mut manager, &log);
+        assert!(proxy.is_confirmed(&release));
+        proxy.release(release);
+        assert!(proxy.next_note().is_none() && !proxy.knows(held.owner));
+        assert_eq!(manager.table.list().count(), 0);
+    }
+
+    #[test]
+    fn locks_whose_declaration_comes_after_their_commit_are_still_released() {
+        let (mut proxy, mut manager, log, held) = holding_a_row();
+        let inherited = HeldLocks { owner: owner(2), ..held };
+        proxy.pass_on(&held, inherited.owner, inherited.last_request).unwrap();
+        let release = LockRelease::of_write_set(&inherited, true);
+        manager.release(held.registration, &release);
+        exchange(&mut proxy, &mut manager, &log);
+        assert_eq!(manager.table.list().count(), 1);
+
+        assert!(!proxy.is_confirmed(&release));
+        proxy.release(release);
+        exchange(&mut proxy, &mut manager, &log);
+        assert_eq!(manager.table.list().count(), 0);
     }
 
     /// At which tick member 1 first evicts member 2.

@@ -119,6 +119,8 @@ pub enum ToProxy {
     TablesReleased(Key),
     /// Follows the requests that stood when the channel was opened.
     AllTablesTold,
+    /// The manager has read this release in the log, and carried it out.
+    Released(LockRelease),
 }
 
 /// A wait that the lock table does not know of. `B` names a backend.

@@ -57,6 +57,10 @@ struct Account<W> {
     given_up: Option<u64>,
     /// What the log has released, though this member may not have applied that far.
     logged_release: Option<LockRelease>,
+    /// What the present manager says that it has released.
+    confirmed_release: Option<LockRelease>,
+    /// Some of its locks were declared, and that may reach the manager after the log's release does.
+    has_declared: bool,
 }
 
 impl<W> Default for Account<W> {
@@ -71,6 +75,8 @@ impl<W> Default for Account<W> {
             has_exited: false,
             given_up: None,
             logged_release: None,
+            confirmed_release: None,
+            has_declared: false,
         }
     }
 }
@@ -186,7 +192,8 @@ impl<W> Proxy<W> {
         (self.registration, self.epoch) = now;
         self.last_epoch = self.epoch.map_or(self.last_epoch, |epoch| epoch.began_at);
         (self.channel, self.proposed, self.probe) = (Channel::default(), None, None);
-        for (&owner, account) in &self.accounts {
+        for (&owner, account) in &mut self.accounts {
+            (account.confirmed_release, account.has_declared) = (None, true);
             let release = account.logged_release.as_ref();
             let stands = |it: &&Holding| !release.is_some_and(|by| by.covers(it.scope, it.number));
             // The new manager would not know whom a place is lent to, or whether that has used it.
@@ -311,6 +318,7 @@ impl<W> Proxy<W> {
         let heir = self.accounts.entry(to).or_default();
         heir.holdings.extend(holdings);
         heir.lock_count += locks.len();
+        heir.has_declared = true;
         self.lock_count += locks.len();
         let (owner, scope) = (from.owner, LockScope::Transaction);
         self.release(LockRelease { owner, scope, requests: 0..=u64::MAX, is_barrier: false });
@@ -330,7 +338,14 @@ impl<W> Proxy<W> {
         }
     }
 
+    /// Whether the manager is known to have made this release already, so that nobody need wait for its word.
+    pub fn is_confirmed(&self, release: &LockRelease) -> bool {
+        let account = self.accounts.get(&release.owner);
+        account.is_some_and(|it| it.confirmed_release.as_ref() == Some(release))
+    }
+
     pub fn release(&mut self, release: LockRelease) {
+        let is_confirmed = self.is_confirmed(&release);
         let Some(account) = self.accounts.get_mut(&release.owner) else { return };
         account.given_up.take_if(|number| release.covers(LockScope::Transaction, *number));
         let withdrawn = account.open.take_if(|(it, _)| release.covers(it.scope, it.number));
@@ -341,7 +356,7 @@ impl<W> Proxy<W> {
         account.left_unfolded = account.left_unfolded.min(account.lock_count);
         self.lock_count -= count;
         self.forget_if_idle(release.owner);
-        if withdrawn.is_some() || has_ended_any {
+        if withdrawn.is_some() || has_ended_any && !is_confirmed {
             self.channel.send(ToManager::Release(release));
         }
     }
@@ -528,6 +543,12 @@ impl<W> Proxy<W> {
                 ToProxy::TablesWanted(request) => self.duties.add(request),
                 ToProxy::TablesReleased(ticket) => self.duties.remove(ticket),
                 ToProxy::AllTablesTold => self.duties.complete(),
+                ToProxy::Released(release) => {
+                    let account = self.accounts.get_mut(&release.owner);
+                    if let Some(account) = account.filter(|it| !it.has_declared) {
+                        account.confirmed_release = Some(release);
+                    }
+                }
             }
         }
         self.set_applied(self.applied);

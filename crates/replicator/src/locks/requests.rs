@@ -93,8 +93,14 @@ async fn release_and_confirm(shared: &Shared, release: LockRelease) {
     shared.locks.guests.before_release(&release, |host| {
         drop(shared.locks.ask(|proxy, waiter| proxy.acquire(host, waiter)));
     });
-    shared.locks.with(|proxy| proxy.release(release));
-    confirm(shared).await;
+    let is_confirmed = shared.locks.with(|proxy| {
+        let is_confirmed = proxy.is_confirmed(&release);
+        proxy.release(release);
+        is_confirmed
+    });
+    if !is_confirmed {
+        confirm(shared).await;
+    }
 }
 
 /// Waits for the manager's word on a release, since the client may next tell another that those locks are free.
