@@ -28,6 +28,9 @@ pub struct Stats {
     /// Statements that ran in a lane, and transactions that left one for an ordinary backend, by reason.
     pub lane_statements: u64,
     pub lane_fallbacks: BTreeMap<String, u64>,
+    /// Statements that ran in a lane beside their barriers: those whose results counted, and those that ran again.
+    pub lane_runs_ahead: u64,
+    pub lane_runs_in_vain: u64,
     /// Every attempt that failed, whether or not its client was told.
     pub aborts: BTreeMap<Cause, u64>,
     pub conflicts_by_table: BTreeMap<String, u64>,
@@ -231,6 +234,8 @@ impl Stats {
         self.convoys += other.convoys;
         self.convoyed += other.convoyed;
         self.lane_statements += other.lane_statements;
+        self.lane_runs_ahead += other.lane_runs_ahead;
+        self.lane_runs_in_vain += other.lane_runs_in_vain;
         for (reason, count) in &other.lane_fallbacks {
             *self.lane_fallbacks.entry(reason.clone()).or_default() += count;
         }

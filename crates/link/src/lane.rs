@@ -88,6 +88,8 @@ pub struct Run<'a> {
     pub describes: bool,
     /// The statement is all of its transaction, so the lane keeps nothing that would need a `Release`.
     pub is_last: bool,
+    /// Its barrier has not ended, so its result counts only if [`Needs::checks`] hold.
+    pub is_ahead: bool,
     pub locking: Locking,
     /// The part of the session's state that follows its settings: what `currval` answers.
     #[serde(serialize_with = "codec::as_bytes")]
@@ -183,6 +185,8 @@ pub enum Reason {
     SchemaChange,
     /// It took too long, or had too many rows or too large ones.
     Slow,
+    /// It cannot run ahead of its barrier, and is to be sent again behind that.
+    NeedsBarrier,
 }
 
 impl Reason {
@@ -194,6 +198,7 @@ impl Reason {
             Self::Rival => "rival",
             Self::SchemaChange => "schema_change",
             Self::Slow => "slow",
+            Self::NeedsBarrier => "needs_barrier",
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a statement in a lane needs of the group's lock table. The lane itself asks for nothing.
 
-use interlock_writeset::{Key, Position};
+use interlock_writeset::{Claim, Key, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{Lock, TableMode};
@@ -24,6 +24,8 @@ pub struct Needs {
     pub tables: Vec<(Key, TableMode)>,
     /// The position that the statement has seen, which may be after that start.
     pub seen: Position,
+    /// If it ran ahead of its barrier, a later commit that could bear on it has a rival of one of these.
+    pub checks: Vec<Claim>,
     /// It is a `SELECT ... FOR`, which must also have seen all that the rows' last holders did.
     pub selects: bool,
     /// Run again, it may have its transaction count as having begun later.

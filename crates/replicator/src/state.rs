@@ -18,6 +18,7 @@ use crate::flow::{Cuts, GOSSIP_CHANNEL, Monitor};
 use crate::history::Archive;
 use crate::jobs::{Coordinator, GroupView, Job, Pacing};
 use crate::locks::{KeptLocks, Locks};
+use crate::recent_commits::RecentCommits;
 use crate::sequences::Sequences;
 use crate::state_machine::{MachineRequest, StateMachine};
 use crate::stats::SlowAppliers;
@@ -79,6 +80,7 @@ pub struct Shared {
     pub pacing: Pacing,
     machine_requests: mpsc::Sender<MachineRequest>,
     pub archive: Archive,
+    pub recent_commits: RecentCommits,
     pub locks: Arc<Locks>,
     pub sequences: Sequences,
     pub voiding: Voiding,
@@ -141,6 +143,7 @@ impl Shared {
             pacing: Pacing::default(),
             machine_requests,
             archive: Archive::default(),
+            recent_commits: RecentCommits::default(),
             locks,
             sequences: Sequences::default(),
             voiding: Voiding::default(),
@@ -220,6 +223,11 @@ impl Shared {
         let began = self.now();
         self.applied_through(self.peer.read_index().await).await;
         self.keep_fresh_until(began + self.config.staleness_max);
+    }
+
+    /// Waits until all that was committed before this call is certified, and the lock proxy knows of it.
+    pub async fn follow_log(&self) {
+        self.locks.follow_through(self.peer.read_index().await).await;
     }
 
     /// A copy of the state machine as far as the log has been read, unless the replicator has stopped.

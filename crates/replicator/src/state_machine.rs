@@ -6,7 +6,7 @@ use interlock_changes::Change;
 use interlock_link::LockRelease;
 use interlock_peer::{Committed, Index, Repeats};
 use interlock_writeset::{
-    FORMAT_ROLLING, MemberId, Position, Registration, Verdict, WriteSet, codec,
+    Claim, FORMAT_ROLLING, MemberId, Position, Registration, Verdict, WriteSet, codec,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -59,6 +59,8 @@ pub struct Effect {
     /// Nothing, if the caller is to go on waiting or does not wait.
     pub reply: Option<Reply>,
     pub task: Option<Task>,
+    /// If that is the commit of an ordinary write set, all its claims.
+    pub claims: Option<Vec<Claim>>,
     /// Locks that end here.
     pub release: Option<(Registration, LockRelease)>,
     /// The keys that are fenced from here on.
@@ -191,6 +193,11 @@ impl StateMachine {
                         ..Work::default()
                     })
                 });
+                if effect.task.is_some() && !set.alone {
+                    let mut claims = set.claims;
+                    claims.extend(set.late_claims.iter().map(|it| it.1));
+                    effect.claims = Some(claims);
+                }
             }
             Command::Job(job, command)
             | Command::UnlockedJob(job, _, command)

@@ -21,6 +21,7 @@ mod lane_backend;
 mod lane_bypasses;
 mod lane_locks;
 mod lane_rules;
+mod lane_run_ahead;
 mod libraries;
 mod lock_holders;
 mod lock_keys;

@@ -4,5 +4,6 @@ pub mod build_reserve;
 pub mod convoy;
 pub mod disk_reserve;
 pub mod pg_cron;
+pub mod reads;
 pub mod rows;
 pub mod transaction;

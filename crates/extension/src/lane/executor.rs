@@ -8,12 +8,16 @@ use pgrx::pg_sys::{self, CmdType, QueryDesc, RangeTblEntry, Snapshot};
 
 use super::attempt::stop;
 use super::{admission, heap, locks, log, scans};
+use crate::capture::reads;
 use crate::data::last_change;
 use crate::data::table::Table;
 use crate::pg::backend::{Local, pointers};
 use crate::pg::{catalog, isolation};
 
 static SNAPSHOT: Local<Snapshot> = Local::new(null_mut());
+
+/// Whether the running statement is [ahead of its barrier](interlock_link::lane::Run::is_ahead).
+pub(super) static IS_AHEAD: Local<bool> = Local::new(false);
 
 /// That of the running statement.
 pub(super) fn snapshot() -> Snapshot {
@@ -60,6 +64,13 @@ pub unsafe fn start(query: *mut QueryDesc, build: impl FnOnce()) {
         }
         lend_snapshot(&mut *query);
         build();
+        if IS_AHEAD.get() {
+            // The transaction may count as having begun with such a query, and so needs a fresh snapshot.
+            if locks::SELECTS.get() {
+                stop(Reason::NeedsBarrier);
+            }
+            reads::watch(query);
+        }
         for written in relations().filter(|it| scans::sees_writes(it.relid, (*query).snapshot)) {
             let relation = catalog::open(written.relid, pg_sys::NoLock);
             let table = Table::of(relation.as_ptr());

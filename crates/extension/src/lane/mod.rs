@@ -33,7 +33,7 @@ use self::snapshots::Snapshot;
 use self::statement::Statement;
 use self::transactions::Transactions;
 use self::write_set::Parts;
-use crate::capture::transaction;
+use crate::capture::{reads, transaction};
 use crate::data::{last_change, position};
 use crate::pg::backend::{Local, now, timestamp_of};
 use crate::pg::compat;
@@ -160,6 +160,10 @@ impl Lane {
                 match outcome {
                     Ok(()) => {}
                     Err(Stop::NeedsPage(page)) => self.reads.push(page, pending(supply)),
+                    // A value cannot be put back, so it is drawn only for a run that counts.
+                    Err(Stop::NeedsValues(_)) if run.is_ahead => {
+                        self.connection.send(ticket, &Reply::FallBack(Reason::NeedsBarrier, &[]));
+                    }
                     Err(Stop::NeedsValues(wish)) => self.draws.push(wish, pending(supply)),
                     Err(Stop::FallBack(reason)) => {
                         self.connection.send(ticket, &Reply::FallBack(reason, &supply.export()));
@@ -187,6 +191,7 @@ impl Lane {
         let mut needs = Needs { seen: snapshot.position, ..Needs::default() };
         log::load(run.written, snapshot.position);
         locks::SELECTS.set(false);
+        executor::IS_AHEAD.set(run.is_ahead);
         let outcome = supply.lend(|| {
             attempts.run(statement.is_warm(), || {
                 // Its claims count from the start, and a rename since then would hide their rivals.
@@ -201,6 +206,7 @@ impl Lane {
                     }
                     parts.encode(run);
                     locks.find(run.locking, &mut needs);
+                    require(reads::are_complete(), Reason::NeedsBarrier)?;
                     check_catalog(&start)
                 })?;
                 let may_begin_now =
@@ -215,7 +221,11 @@ impl Lane {
                 Ok(())
             })
         });
+        needs.checks = reads::take_checks();
         statement.learn_from(outcome, supply)?;
+        if run.is_ahead {
+            needs.checks.extend_from_slice(parts.claims());
+        }
         let has_new_start = (is_first || needs.may_move_start) && !run.is_last;
         if !needs.locks.is_empty() {
             needs.drawn = supply.export();

@@ -19,6 +19,7 @@ use crate::write_set::history;
 #[derive(Default)]
 pub struct Parts {
     bytes: Vec<u8>,
+    claims: Vec<Claim>,
     encoder: Encoder,
     relations: Vec<Oid>,
     /// Those about one relation.
@@ -31,9 +32,15 @@ impl Parts {
         &self.bytes
     }
 
+    /// All that those parts claim.
+    pub fn claims(&self) -> &[Claim] {
+        &self.claims
+    }
+
     /// Encodes anew the part of each relation about which the running statement has logged anything.
     pub fn encode(&mut self, Run { is_last, locking, .. }: Run) {
         self.bytes.clear();
+        self.claims.clear();
         self.relations.clear();
         log::with(|log| {
             if !is_last || log.has_rows() {
@@ -77,7 +84,7 @@ impl Parts {
     }
 
     fn encode_part(&mut self, relation: Oid, locking: Locking) {
-        let Self { bytes, encoder, entries, changes, .. } = self;
+        let Self { bytes, claims: all_claims, encoder, entries, changes, .. } = self;
         changes.clear();
         let drawn_at = entries.iter().find_map(|it| match it.action {
             Action::Drew(position) => Some(position),
@@ -112,6 +119,7 @@ impl Parts {
                 };
             }
         }
+        all_claims.extend(claims.iter().chain(late_claims.iter().map(|it| &it.1)));
         Part {
             relation: relation.to_u32(),
             name: &keys.name,

@@ -10,37 +10,58 @@ use tokio::sync::Notify;
 use super::Attachment;
 use super::event_loop::EventLoop;
 
-#[derive(Default)]
-pub struct Barriers {
-    /// The one that has yet to begin. Only that may be joined, since a barrier covers what was
-    /// acknowledged before its beginning.
-    next: RefCell<Option<Rc<Barrier>>>,
+/// What has become, at a barrier's end, of the commits that were acknowledged before its beginning.
+#[derive(Clone, Copy)]
+pub enum Depth {
+    Certified,
+    Visible,
 }
 
-struct Barrier {
+#[derive(Default)]
+pub struct Barriers {
+    /// Of each depth, the one that has yet to begin. Only that may be joined.
+    next: [RefCell<Option<Rc<Barrier>>>; 2],
+}
+
+pub struct Barrier {
     attachment: Arc<Attachment>,
     outcome: OnceCell<Result<(), Unavailable>>,
     ended: Notify,
 }
 
-/// Like [`Replicator::synchronize`](interlock_replicator::Replicator::synchronize).
-pub async fn pass(home: &Rc<EventLoop>, attachment: &Arc<Attachment>) -> Result<(), Unavailable> {
-    let next = home.barriers.next.borrow().clone();
-    let barrier = next.filter(|it| Arc::ptr_eq(&it.attachment, attachment));
-    let barrier = barrier.unwrap_or_else(|| schedule(home, attachment));
-    barrier.ended.notified().await;
-    *barrier.outcome.get().expect("it has ended")
+impl Barrier {
+    pub async fn end(&self) -> Result<(), Unavailable> {
+        if self.outcome.get().is_none() {
+            self.ended.notified().await;
+        }
+        *self.outcome.get().expect("it has ended")
+    }
 }
 
-/// Makes a barrier that begins after the tasks that are ready now.
-fn schedule(home: &Rc<EventLoop>, attachment: &Arc<Attachment>) -> Rc<Barrier> {
+/// Like [`Replicator::synchronize`](interlock_replicator::Replicator::synchronize).
+pub async fn pass(home: &Rc<EventLoop>, attachment: &Arc<Attachment>) -> Result<(), Unavailable> {
+    join(home, attachment, Depth::Visible).end().await
+}
+
+/// A barrier that begins after the tasks that are ready now.
+pub fn join(home: &Rc<EventLoop>, attachment: &Arc<Attachment>, depth: Depth) -> Rc<Barrier> {
+    let next = home.barriers.next[depth as usize].borrow().clone();
+    let barrier = next.filter(|it| Arc::ptr_eq(&it.attachment, attachment));
+    barrier.unwrap_or_else(|| schedule(home, attachment, depth))
+}
+
+fn schedule(home: &Rc<EventLoop>, attachment: &Arc<Attachment>, depth: Depth) -> Rc<Barrier> {
     let (outcome, ended) = Default::default();
     let barrier = Rc::new(Barrier { attachment: attachment.clone(), outcome, ended });
-    home.barriers.next.replace(Some(barrier.clone()));
+    home.barriers.next[depth as usize].replace(Some(barrier.clone()));
     let (home, own) = (home.clone(), barrier.clone());
     tokio::task::spawn_local(async move {
-        home.barriers.next.take();
-        let _ = own.outcome.set(own.attachment.replicator.synchronize().await);
+        home.barriers.next[depth as usize].take();
+        let replicator = &own.attachment.replicator;
+        let _ = own.outcome.set(match depth {
+            Depth::Certified => replicator.synchronize_log().await,
+            Depth::Visible => replicator.synchronize().await,
+        });
         own.ended.notify_waiters();
     });
     barrier

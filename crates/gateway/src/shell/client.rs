@@ -208,6 +208,7 @@ impl<'a> Client<'a> {
             let need = poll_fn(|cx| self.poll_until_not(Need::Nothing, cx)).await;
             let doubt = self.doubt.filter(|it| !it.is_cleared());
             match need {
+                Need::Barrier if self.run_ahead().await => {}
                 Need::Barrier => {
                     let (received, began) = (self.conversation.received(), now());
                     let barrier = pin!(super::barriers::pass(&seat.home, self.attachment));

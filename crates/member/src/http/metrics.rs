@@ -164,6 +164,10 @@ fn gateway(page: &mut Page, stats: &GatewayStats) {
     page.one("lane_statements_total", "Statements that ran in a lane.", stats.lane_statements);
     let help = "Transactions that left a lane for an ordinary backend.";
     page.each("lane_fallbacks_total", help, "reason", &stats.lane_fallbacks);
+    let help = "Statements in a lane that were answered without waiting for the appliers.";
+    page.one("lane_runs_ahead_total", help, stats.lane_runs_ahead);
+    let help = "Statements that were tried so, and ran again behind their barriers.";
+    page.one("lane_runs_in_vain_total", help, stats.lane_runs_in_vain);
     page.one("lanes", "Backends that serve as lanes.", pool.lanes);
     page.one("lane_transactions", "Transactions that are in a lane.", pool.in_lanes);
     page.one("pool_backends", "Backends in the pools.", pool.backends);

@@ -277,6 +277,13 @@ impl ApplyLoop {
                     passes_turn |= release.owner.pid == 0;
                     self.locks.release(*registration, release);
                 }
+                match (&effect.claims, &effect.task) {
+                    (Some(claims), _) => self.shared.recent_commits.record(position, claims),
+                    (None, Some(Task::Apply(work))) if work.alone || !work.changes.is_empty() => {
+                        self.shared.recent_commits.record_sweeping(position);
+                    }
+                    _ => {}
+                }
                 self.schedule.push(position, effect.task);
                 if let Some(event) = effect.voiding {
                     has_news = true;

@@ -18,7 +18,8 @@ pub mod slow_commits;
 pub mod stopped_waiters;
 pub mod turn;
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -60,6 +61,8 @@ pub struct Locks {
     pub wake_deputy: Notify,
     /// Whether it holds the table locks that were granted before this member registered.
     has_tables: watch::Sender<bool>,
+    /// How often that has changed.
+    tables_changes: AtomicU64,
     /// Since when its task has had no answer from PostgreSQL.
     unanswered_since: Mutex<Option<Instant>>,
     /// The `Running` key of the last job that was the victim of a deadlock.
@@ -92,6 +95,7 @@ impl Locks {
             probes: watch::Sender::default(),
             wake_deputy: Notify::new(),
             has_tables: watch::Sender::default(),
+            tables_changes: AtomicU64::default(),
             unanswered_since: Mutex::default(),
             victims: watch::Sender::default(),
             followed: watch::Sender::default(),
@@ -114,6 +118,7 @@ impl Locks {
             self.wake_deputy.notify_one();
         }
         if proxy.duties.is_current() != had_tables {
+            self.tables_changes.fetch_add(1, SeqCst);
             self.has_tables.send_replace(!had_tables);
             // These may have been granted without it, and have their fences still to come.
             if let Some(registration) = proxy.registration().filter(|_| !had_tables) {
@@ -184,6 +189,16 @@ impl Locks {
     /// Whether this member holds all of the group's table locks. One that has just registered may not.
     pub fn has_tables(&self) -> bool {
         *self.has_tables.borrow()
+    }
+
+    /// While [`has_tables`](Self::has_tables), a number that no other such spell has.
+    pub fn tenure_of_tables(&self) -> Option<u64> {
+        Some(self.tables_changes.load(SeqCst)).filter(|changes| changes % 2 == 1)
+    }
+
+    /// Waits until the log has been read this far, and the proxy has followed its roster.
+    pub async fn follow_through(&self, index: Index) {
+        let _ = self.followed.subscribe().wait_for(|&it| it >= index).await;
     }
 
     pub fn note_fence(&self, keys: &[Key], position: Position) {

@@ -143,11 +143,9 @@ pub async fn registration(
     owner: LockOwner,
     is_exact: bool,
 ) -> Option<Registration> {
-    let mut followed = shared.locks.followed.subscribe();
     let caught_up = async {
         if is_exact {
-            let index = shared.peer.read_index().await;
-            let _ = followed.wait_for(|&it| it >= index).await;
+            shared.follow_log().await;
         }
     };
     tokio::select! {

@@ -6,16 +6,14 @@
 //! `crates/gateway/src/hot/README.md` has the argument.
 
 mod impatience;
-mod reads;
 
-use crate::capture::transaction;
+use crate::capture::{reads, transaction};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, C_LANGUAGE, INTERNAL_LANGUAGE};
 use crate::pg::error::fail_with;
 use crate::pg::isolation;
 use interlock_link::CANNOT_RIDE_SQLSTATE;
 use pgrx::pg_sys::{self, Oid};
-pub use reads::take_checks;
 
 /// `nextval`, `currval` and `lastval`, as `sql/20-sequences.sql` numbers them.
 const SEQUENCE_FUNCTIONS: [u32; 3] = [9901, 9902, 9905];
@@ -132,6 +130,6 @@ pub fn after_transaction() {
         PLACE.set(Place::Outside);
         UNFIT.set(false);
         impatience::end();
-        take_checks();
+        reads::take_checks();
     }
 }

@@ -7,7 +7,7 @@ use interlock_changes::keys;
 use interlock_writeset::{Claim, HeldLocks, JobSpec, Position, WriteSet, codec};
 
 use super::{KEPT_BYTES_MAX, Transaction, abandoned, with};
-use crate::capture::convoy;
+use crate::capture::reads;
 use crate::data::position;
 use crate::pg::isolation;
 
@@ -53,7 +53,7 @@ pub fn seal(
             newest: position::newest(),
             claims: std::mem::take(&mut it.claims),
             late_claims: it.late_claims.iter().map(|&(from, claim, _)| (from, claim)).collect(),
-            checks: convoy::take_checks(),
+            checks: reads::take_checks(),
             name: it.name,
             fence: it.fence,
             locks,

@@ -8,6 +8,7 @@ mod execution;
 mod locks;
 mod portal;
 mod results;
+mod run_ahead;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -52,6 +53,8 @@ pub struct LaneTransaction {
     statements: usize,
     pub bytes: usize,
     state: State,
+    /// Its running statement has not waited for its barrier.
+    is_ahead: bool,
     /// That of its last statement, if that returned rows and is still open.
     pub portal: Option<SpentPortal>,
 }
@@ -84,6 +87,10 @@ struct Asked {
 }
 
 impl LaneTransaction {
+    fn is_full(&self) -> bool {
+        self.statements >= STATEMENTS_MAX || self.bytes >= BYTES_MAX
+    }
+
     /// What a backend needs to take the transaction over, if it has run anything.
     pub fn continuation(&self) -> Option<Continuation<'_>> {
         let snapshot = self.snapshot.as_ref().map_or(&[][..], |it| &it.exported);
@@ -176,7 +183,7 @@ impl Conversation {
             }
             (State::Idle, _) => {}
         }
-        let is_full = lane.statements >= STATEMENTS_MAX || lane.bytes >= BYTES_MAX;
+        let is_full = lane.is_full();
         let number = self.draw_unique();
         match self.execution_in(message.unread).map(|it| Asked::new(number, it)) {
             Some(_) if is_full => self.fall_back(Fallback::Size),
@@ -215,6 +222,7 @@ impl Conversation {
                 && locks.mode == Locking::Optimistic
                 && asked.messages.ends_batch
                 && !self.is_in_lane_block(),
+            is_ahead: self.is_running_ahead(),
             sequences: &self.session.state[self.session.settings_bytes..],
             written: buffer.written(),
         };

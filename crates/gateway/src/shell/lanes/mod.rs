@@ -2,11 +2,13 @@
 //!
 //! - `task` holds a lane's backend, and moves its bytes.
 //! - `visit` takes a client's transaction into a lane, and out again.
+//! - `run_ahead` spares its later statements the wait for their barriers.
 //! - `locks` holds its row locks meanwhile.
 //! - `activity` shows it in the views of sessions and locks.
 
 mod activity;
 mod locks;
+mod run_ahead;
 mod task;
 mod visit;
 
@@ -36,6 +38,8 @@ const REPLACED_AFTER: Duration = Duration::from_secs(5);
 pub struct Lanes {
     all: RefCell<Vec<Rc<Lane>>>,
     predictor: RefCell<Predictor>,
+    /// Keeps behind their barriers the statements whose results have mostly not counted.
+    stale_shapes: RefCell<Predictor>,
 }
 
 struct Lane {

@@ -8,7 +8,7 @@ use interlock_replicator::Standing;
 
 use super::{Lane, Lanes};
 use crate::conversation::Need;
-use crate::lane::Opening;
+use crate::lane::{Answer, Opening};
 use crate::shell::client::Client;
 use crate::shell::lease::{LanePass, PoolRole};
 use crate::shell::now;
@@ -65,18 +65,22 @@ impl Client<'_> {
         enters.then(|| Lanes::find(home, role, session, now()))?.map(|it| (it, opening))
     }
 
+    pub(super) fn visited_lane(&self) -> &Rc<Lane> {
+        &self.lane.as_ref().expect("a transaction keeps its lane").lane
+    }
+
     pub(in crate::shell) async fn ask_lane(&mut self) {
-        let lane = self.lane.as_ref().expect("a transaction keeps its lane").lane.clone();
-        let (number, answer) = {
-            let (number, question) = self.conversation.lane_question();
-            (number, lane.ask(question, now()))
-        };
-        if let Some(answer) = self.during(Need::Lane, answer).await
-            && (self
-                .conversation
-                .lane_answered(number, answer.map_err(|_| lane.reason_for_silence()))
-                || self.lock_for_lane().await)
-        {
+        let lane = self.visited_lane().clone();
+        let (number, question) = self.conversation.lane_question();
+        let answer = lane.ask(question, now());
+        if let Some(answer) = self.during(Need::Lane, answer).await {
+            self.heed_lane(number, answer.map_err(|_| lane.reason_for_silence())).await;
+        }
+    }
+
+    /// Passes the lane's answer on, and gets the locks that it needs.
+    pub(super) async fn heed_lane(&mut self, number: u64, answer: Result<Answer, Fallback>) {
+        if self.conversation.lane_answered(number, answer) || self.lock_for_lane().await {
             self.seat.home.stats().lane_statements += 1;
         }
     }

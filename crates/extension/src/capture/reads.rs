@@ -1,5 +1,7 @@
-//! What the followers in a convoy read. They see their predecessors, whose place in the log is
-//! still to come, so all else that they saw must still be true at that place.
+//! Turns what queries read into *checks*: claims that have a rival in any commit which could change their results.
+//!
+//! A convoy's followers need them, since their place in the log is still to come. So does a lane's
+//! statement that runs ahead of its barrier.
 
 use std::ffi::c_void;
 use std::ptr::null_mut;
@@ -12,13 +14,13 @@ use pgrx::pg_sys::{
     self, NodeTag, PlanState, Relation, ScanDirection, ScanKeyData, TupleTableSlot,
 };
 
-use super::mark_unfit;
+use super::convoy;
 use crate::data::table::{Coverage, Entry, Index, Table, Tuple};
 use crate::data::values::is_founding;
 use crate::pg::backend::{Local, pointers, walk};
 use crate::pg::compat::begin_index_scan;
 
-/// Rows and values that one convoy may look up. Past it, a look-up counts as reading the whole table.
+/// Rows and values that may be looked up. Past it, a look-up counts as reading the whole table.
 const CHECKS_MAX: usize = 4096;
 
 /// Their datums are equal whenever their values are.
@@ -26,16 +28,35 @@ const INTEGERS: [pg_sys::Oid; 3] = [pg_sys::INT2OID, pg_sys::INT4OID, pg_sys::IN
 
 static CHECKS: Local<Vec<Claim>> = Local::new(Vec::new());
 
+/// Whether any query has been watched since the checks were last taken. A kept executor keeps our scans.
+static IS_WATCHING: Local<bool> = Local::new(false);
+
+/// Whether one has read something that no check stands for.
+static HAS_MISSED: Local<bool> = Local::new(false);
+
 /// `ExecIndexScan` and `ExecIndexOnlyScan`, which PostgreSQL does not export.
 static INDEX_SCANS: Local<[pg_sys::ExecProcNodeMtd; 2]> = Local::new([None; 2]);
 
 /// The scan and the value whose rows were checked last. A scan is called again to learn that it has ended.
 static LAST_PROBE: Local<Option<(*mut PlanState, Key)>> = Local::new(None);
 
+/// Whether the checks stand for all that the watched queries have read.
+pub fn are_complete() -> bool {
+    !HAS_MISSED.get()
+}
+
+fn note_miss() {
+    HAS_MISSED.set(true);
+    convoy::mark_unfit();
+}
+
 pub fn take_checks() -> Vec<Claim> {
     let mut checks = CHECKS.with(std::mem::take);
+    HAS_MISSED.set(false);
     // Functions, views and privileges are read too.
-    checks.extend(super::is_running().then_some(Claim::shared(keys::CATALOG)));
+    if IS_WATCHING.with(std::mem::take) || convoy::is_running() {
+        checks.push(Claim::shared(keys::CATALOG));
+    }
     checks.sort_unstable();
     checks.dedup();
     checks
@@ -54,10 +75,11 @@ fn check(claim: Claim) {
 pub unsafe fn watch(query: *mut pg_sys::QueryDesc) {
     // Its nodes may have the addresses of an earlier query's.
     LAST_PROBE.set(None);
+    IS_WATCHING.set(true);
     // SAFETY: a started query has its plan and its state.
     unsafe {
         if (*(*query).plannedstmt).parallelModeNeeded {
-            mark_unfit();
+            note_miss();
         }
         walk(visit, (*query).planstate);
         for plan in pointers((*(*query).estate).es_subplanstates) {
@@ -85,7 +107,7 @@ unsafe extern "C-unwind" fn visit(node: *mut PlanState, context: *mut c_void) ->
             | NodeTag::T_TidRangeScanState => {
                 read((*node.cast::<pg_sys::ScanState>()).ss_currentRelation, |_| None);
             }
-            NodeTag::T_ForeignScanState | NodeTag::T_CustomScanState => mark_unfit(),
+            NodeTag::T_ForeignScanState | NodeTag::T_CustomScanState => note_miss(),
             NodeTag::T_ModifyTableState => {
                 // This finds a row with no scan, and then neither writes nor locks it.
                 let plan = &*state.plan.cast::<pg_sys::ModifyTable>();
@@ -112,6 +134,9 @@ unsafe extern "C-unwind" fn index_scan(node: *mut PlanState) -> *mut TupleTableS
         let kind = kind_of(node);
         let original = INDEX_SCANS.get()[kind].expect("it is saved before it is replaced");
         let slot = pg_guard_ffi_boundary(|| original(node));
+        if !IS_WATCHING.get() {
+            return slot;
+        }
         let (index, keys, count) = if kind == 0 {
             let it = &*node.cast::<pg_sys::IndexScanState>();
             (it.iss_RelationDesc, it.iss_ScanKeys, it.iss_NumScanKeys)
@@ -134,7 +159,7 @@ unsafe fn read(relation: Relation, look_up: impl FnOnce(&Table) -> Option<Vec<Cl
         if is_founding((*relation).rd_id)
             || ![pg_sys::RELKIND_RELATION, pg_sys::RELKIND_MATVIEW].contains(&kind)
         {
-            return mark_unfit();
+            return note_miss();
         }
         Table::of(relation)
     };

@@ -1,0 +1,36 @@
+//! Lets a statement run beside its barrier, and tells afterwards whether it has missed anything.
+//! `gateway/src/lane/README.md` has the argument.
+
+use interlock_writeset::{Claim, Position};
+
+use crate::{Replicator, Standing, Unavailable};
+
+/// Is taken before the statement runs.
+#[derive(Clone, Copy)]
+pub struct Lead {
+    /// The spell for which this member has held all of the group's table locks.
+    tenure: u64,
+}
+
+impl Replicator {
+    /// Nothing, if a statement must wait for [`synchronize`](Self::synchronize).
+    pub fn take_lead(&self) -> Option<Lead> {
+        self.shared.locks.tenure_of_tables().map(|tenure| Lead { tenure })
+    }
+
+    /// Waits until every commit acknowledged anywhere before this call is certified here. It need not be visible.
+    pub async fn synchronize_log(&self) -> Result<(), Unavailable> {
+        tokio::select! {
+            biased;
+            standing = self.shared.out_of_service() => Err(Unavailable(standing)),
+            () = self.shared.follow_log() => Ok(()),
+        }
+    }
+
+    /// Whether a statement that saw the commits up to `seen` would have done the same after all that are certified here.
+    pub fn has_missed_nothing(&self, lead: Lead, seen: Position, checks: &[Claim]) -> bool {
+        self.standing() == Standing::Online
+            && self.shared.locks.tenure_of_tables() == Some(lead.tenure)
+            && !self.shared.recent_commits.may_have_rival(checks, seen)
+    }
+}
