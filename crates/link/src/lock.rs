@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registration};
+use interlock_writeset::{Claim, HeldLocks, Key, LockOwner, MemberId, Position, Registration};
 use serde::{Deserialize, Serialize};
 
 /// The socket's name within PostgreSQL's `unix_socket_directories`.
@@ -202,6 +202,9 @@ pub enum WaitPolicy {
     WhileFree { waited_for: u32 },
     /// Like `Skip`. A row also counts as taken if a commit after this position has held it.
     SkipUnseen { granted_max: u32, seen: Position },
+    /// Take all at once, or none. They are wanted only if no commit after this position has a rival of the
+    /// request's checks, and nobody must notice that they were asked for otherwise.
+    IfUnchanged { seen: Position },
 }
 
 /// Asks for some locks, which are taken in order. An owner has one request open at a time.
@@ -217,6 +220,8 @@ pub struct LockRequest {
     pub table: Option<Key>,
     /// No statement is left that a refusal could fail, only the `COMMIT`.
     pub is_for_commit: bool,
+    /// For [`WaitPolicy::IfUnchanged`].
+    pub checks: Vec<Claim>,
 }
 
 impl LockRequest {
@@ -228,7 +233,8 @@ impl LockRequest {
         policy: WaitPolicy,
         locks: Vec<Lock>,
     ) -> Self {
-        Self { owner, number, scope, policy, locks, table: None, is_for_commit: false }
+        let (table, is_for_commit, checks) = Default::default();
+        Self { owner, number, scope, policy, locks, table, is_for_commit, checks }
     }
 }
 

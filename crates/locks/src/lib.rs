@@ -8,6 +8,7 @@
 
 mod absences;
 mod channel;
+mod conditional;
 mod deadlock;
 mod everywhere;
 mod folds;

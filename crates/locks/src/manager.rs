@@ -10,6 +10,7 @@ use interlock_writeset::{Claim, MemberId, Position, Registration};
 
 use crate::absences::Absences;
 use crate::channel::Channel;
+use crate::conditional::{ConditionalRequests, is_conditional};
 use crate::deadlock::Graph;
 use crate::everywhere::Progress;
 use crate::lost::lost_registration;
@@ -99,6 +100,7 @@ pub struct Manager {
     /// Requests that wait for the last declaration, for the certifier, for commits that their owners have seen, or for
     /// an eviction. Each owner has one at most.
     deferred: Vec<(MemberId, LockRequest)>,
+    conditional: ConditionalRequests,
     /// How far the log had been read at the last flush.
     certified: Position,
     /// How far the log was committed at the last tick.
@@ -126,6 +128,7 @@ impl Manager {
             table: Table::default(),
             screener: Screener::default(),
             deferred: Vec::new(),
+            conditional: ConditionalRequests::default(),
             certified: epoch,
             commit_index: 0,
             has_opened: false,
@@ -158,6 +161,7 @@ impl Manager {
             self.reports.forget(member);
             self.table.decisions.retain(|it| it.party.member != member);
             self.deferred.retain(|it| it.0 != member);
+            self.conditional.evict(member);
         }
         for (member, registration) in roster.registrations() {
             self.links.entry(member).or_insert_with(|| Link {
@@ -215,6 +219,9 @@ impl Manager {
             {
                 self.table.acquire(member, request);
             }
+            ToManager::Acquire(request) if is_conditional(&request) => {
+                return self.conditional.add(self.last_applied(), member, request);
+            }
             ToManager::Acquire(mut request) => {
                 let lost = lost_registration(&request).filter(|&it| it != link.registration);
                 if lost.is_some_and(|it| !self.absences.has_missed_none_since(member, it)) {
@@ -227,6 +234,7 @@ impl Manager {
                     (*from, it.owner) != (member, release.owner)
                         || !release.covers(it.scope, it.number)
                 });
+                self.conditional.withdraw(member, &release);
                 self.table.release(member, &release);
             }
             ToManager::Return(unused) => self.table.give_back(member, &unused),
@@ -294,6 +302,11 @@ impl Manager {
             })
         });
         behind.collect()
+    }
+
+    /// The last position that any member is known to have applied.
+    fn last_applied(&self) -> Position {
+        self.links.values().map(|it| it.applied).max().unwrap_or_default()
     }
 
     /// Whether to take a read index now. [`date_releases`](Self::date_releases) must then follow.
@@ -430,20 +443,35 @@ impl Manager {
         while let Some(party) = self.table.unchecked.pop() {
             Graph::new(u64::MAX).break_cycles_through(&mut self.table, party);
         }
+        // These come last, so that no other request meets a lock that is taken back below.
+        if self.has_opened {
+            self.conditional.offer_due(&mut self.table, certifier);
+        }
         // Until all have declared, nothing is stamped, since the screen would miss some holders.
         let update = || self.screener.update(self.epoch, &mut self.table, log, screen);
         let switch = self.has_opened.then(update).flatten();
         // A member may have applied a commit, and released its locks, before it is certified here.
-        let latest =
-            self.links.values().map(|it| it.applied).fold(certifier.position(), Position::max);
+        let latest = self.last_applied().max(certifier.position());
         if self.table.everywhere.has_locks() {
             self.absences.note_table_lock(|member| self.links.contains_key(member));
         }
-        for decision in std::mem::take(&mut self.table.decisions) {
+        for mut decision in std::mem::take(&mut self.table.decisions) {
             let is_due = decision.is_screened() && self.all_have_answered(&decision);
-            let Some(released) = is_due.then(|| self.last_release(&decision)).flatten() else {
-                self.table.decisions.push(decision);
-                continue;
+            let released = match is_due.then(|| self.last_release(&decision)).flatten() {
+                Some(released) => released,
+                // The commit that it would wait for may be one that makes it needless.
+                None if is_conditional(&decision.request) => {
+                    let LockRequest { owner, scope, number, .. } = decision.request;
+                    let (requests, is_barrier) = (number..=number, false);
+                    let release = LockRelease { owner, scope, requests, is_barrier };
+                    self.table.release(decision.party.member, &release);
+                    decision.outcome = Ok(Vec::new());
+                    Position::default()
+                }
+                None => {
+                    self.table.decisions.push(decision);
+                    continue;
+                }
             };
             let Decision { party, request, has_waited, outcome, .. } = decision;
             let link = self.links.get_mut(&party.member).expect("parties go with their link");
@@ -531,7 +559,7 @@ mod tests {
 
     use interlock_certifier::{Screening, ScreeningState};
     use interlock_link::{LockAnswer, LockScope, WaitPolicy};
-    use interlock_writeset::{HeldLocks, Key, LockOwner};
+    use interlock_writeset::{HeldLocks, Key, LockOwner, WriteSet};
 
     use super::*;
     use crate::Proxy;
@@ -651,6 +679,64 @@ mod tests {
         proxy.release(release);
         exchange(&mut proxy, &mut manager, &log);
         assert_eq!(manager.table.list().count(), 0);
+    }
+
+    /// Asks for the row with this key, on the condition that row 4 is unchanged since `seen`. Says whether
+    /// that is granted, if it is answered.
+    fn offer(
+        it: &mut (Proxy<()>, Manager, Certifier, HeldLocks),
+        key: u64,
+        seen: Position,
+    ) -> Option<bool> {
+        let (proxy, manager, log, _) = it;
+        let locks = vec![Lock { key: Key::from_hash(key), mode: LockMode::WriteNoKey }];
+        let (scope, policy) = (LockScope::Transaction, WaitPolicy::IfUnchanged { seen });
+        let request = LockRequest::new(owner(2), 1, scope, policy, locks);
+        proxy
+            .acquire(LockRequest { checks: vec![Claim::shared(Key::from_hash(4))], ..request }, ());
+        let is_whole = |it| matches!(it, LockAnswer::Granted(grant) if !grant.granted.is_empty());
+        exchange(proxy, manager, log).pop().map(is_whole)
+    }
+
+    fn commit_row_4(log: &mut Certifier) {
+        let claims = vec![Claim::exclusive(Key::from_hash(4))];
+        log.certify(&WriteSet { snapshot: log.position(), claims, ..WriteSet::default() });
+    }
+
+    #[test]
+    fn a_conditional_request_gets_only_a_free_row_and_only_if_its_checks_hold() {
+        let mut stage = holding_a_row();
+        let seen = stage.2.position();
+        assert_eq!(offer(&mut stage, 2, seen), Some(false));
+
+        commit_row_4(&mut stage.2);
+        assert_eq!(offer(&mut stage, 6, seen), Some(false));
+        assert_eq!(stage.1.table.list().count(), 1);
+
+        let seen = stage.2.position();
+        assert_eq!(offer(&mut stage, 6, seen), Some(true));
+    }
+
+    #[test]
+    fn a_conditional_request_waits_for_the_commits_that_a_member_has_applied() {
+        let mut stage = holding_a_row();
+        let seen = stage.2.position();
+        stage.0.set_applied(seen.next());
+        assert_eq!(offer(&mut stage, 6, seen), None);
+
+        let (mut proxy, mut manager, mut log, _) = stage;
+        commit_row_4(&mut log);
+        let answers = exchange(&mut proxy, &mut manager, &log);
+        assert!(matches!(&answers[..], [LockAnswer::Granted(it)] if it.granted.is_empty()));
+    }
+
+    #[test]
+    fn a_conditional_request_holds_nothing_while_its_grant_would_have_to_wait() {
+        let mut stage = holding_a_row();
+        let seen = stage.2.position();
+        stage.0.release(LockRelease::of_write_set(&stage.3, false));
+        assert_eq!(offer(&mut stage, 2, seen), Some(false));
+        assert_eq!(stage.1.table.list().count(), 0);
     }
 
     /// At which tick member 1 first evicts member 2.

@@ -140,9 +140,10 @@ pub enum LocalWait<B> {
 impl Message for ToManager {
     fn bytes(&self) -> usize {
         32 + match self {
-            Self::Declare(_, Holding { locks, .. })
-            | Self::Acquire(LockRequest { locks, .. })
-            | Self::Return(LockReturn { locks, .. }) => 10 * locks.len(),
+            Self::Acquire(LockRequest { locks, checks, .. }) => 10 * locks.len() + 8 * checks.len(),
+            Self::Declare(_, Holding { locks, .. }) | Self::Return(LockReturn { locks, .. }) => {
+                10 * locks.len()
+            }
             Self::Waits(_, waits) => 28 * waits.len(),
             _ => 0,
         }

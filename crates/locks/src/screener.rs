@@ -149,7 +149,9 @@ fn skip_reserved(table: &mut Table, log: &Log) {
             WaitPolicy::Skip { .. }
             | WaitPolicy::SkipUnseen { .. }
             | WaitPolicy::FirstFree { .. } => true,
-            WaitPolicy::AllOrNone | WaitPolicy::WhileFree { waited_for: 0 } => false,
+            WaitPolicy::AllOrNone
+            | WaitPolicy::IfUnchanged { .. }
+            | WaitPolicy::WhileFree { waited_for: 0 } => false,
         };
         if decision.granted().any(is_reserved) {
             table.take_back(at, |lock| !is_partial || is_reserved(lock));

@@ -356,6 +356,23 @@ impl Table {
         self.settle();
     }
 
+    /// Grants all of a request if it `is_wanted` and they are free, and otherwise none. Nothing makes way for it.
+    pub fn offer(&mut self, member: MemberId, request: LockRequest, is_wanted: bool) {
+        let party = Party { member, owner: request.owner };
+        let is_free = |&lock: &Lock| {
+            self.is_free(party, request.table, lock)
+                && !self.folds.closes(request.table, party, lock.mode)
+        };
+        let count =
+            if is_wanted && request.locks.iter().all(is_free) { request.locks.len() } else { 0 };
+        request.locks[..count].iter().for_each(|&lock| self.hold(party, Held::of(&request, lock)));
+        self.decide(party, request, false, Ok((0..count as u32).collect()));
+    }
+
+    fn is_free(&self, party: Party, table: Option<Key>, lock: Lock) -> bool {
+        self.admits(party, lock) && self.folds.in_the_way(table, party, lock).next().is_none()
+    }
+
     /// Has the places that `lender` holds give way to the backend with this process id.
     pub fn lend(&mut self, lender: Party, pid: i32) {
         if self.held.contains_key(&lender) {
@@ -379,10 +396,7 @@ impl Table {
         if request.policy != WaitPolicy::Block {
             self.end_places(party, &request);
         }
-        let is_free = |it: &Self, lock| {
-            it.admits(party, lock)
-                && it.folds.in_the_way(request.table, party, lock).next().is_none()
-        };
+        let is_free = |it: &Self, lock| it.is_free(party, request.table, lock);
         let granted_max = match request.policy {
             WaitPolicy::Block | WaitPolicy::WhileFree { .. } => {
                 return self.advance(party, request, 0, None);
@@ -393,6 +407,7 @@ impl Table {
             WaitPolicy::FirstFree { .. } => 1,
             WaitPolicy::AllOrNone if request.locks.iter().all(|&it| is_free(self, it)) => u32::MAX,
             WaitPolicy::AllOrNone => 0,
+            WaitPolicy::IfUnchanged { .. } => unreachable!("such a request is only offered"),
         };
         // A coarse fold cannot tell which rows are free, so it is waited for like a lock on the table.
         let is_in_doubt = |&lock: &Lock| {

@@ -68,7 +68,7 @@ pub use locks::KeptLocks;
 pub use locks::closed_tables::ClosedTables;
 pub use locks::courier::batch_lock_requests;
 pub use locks::hand_offs::Undecided;
-pub use locks::lane_locks::LaneLocks;
+pub use locks::lane_locks::{LaneLocks, Terms};
 pub use locks::long_waits::LongWait;
 pub use locks::places::Place;
 pub use locks::turn::Turn;

@@ -136,6 +136,22 @@ fn a_seat_that_was_sold_before_the_statement_is_neither_locked_nor_lost_to() {
 }
 
 #[test]
+fn a_statement_that_is_behind_does_not_wait_for_a_row_that_it_no_longer_wants() {
+    let stage = Stage::new();
+    let holder = stage.group.session(1);
+    stage.begin_in_lane();
+    let (appliers, before) = (Stopped::appliers(&stage.group, &[2]), stage.runs());
+    holder.run(SELL);
+    holder.run("BEGIN; SELECT FROM seat WHERE id = 1 FOR UPDATE");
+    let sale = stage
+        .ann
+        .send("UPDATE seat SET buyer = 'ann' WHERE id = 1 AND buyer = 'free' RETURNING id");
+    wait_until("it has been tried", || stage.runs().1 > before.1);
+    drop(appliers);
+    assert_eq!(sale.wait().unwrap(), [""; 0]);
+}
+
+#[test]
 fn no_value_of_a_sequence_is_drawn_for_a_run_that_does_not_count() {
     let stage = Stage::new();
     let issue = "INSERT INTO ticket SELECT FROM seat WHERE id = 1 RETURNING id";

@@ -322,7 +322,11 @@ fn request_once(
     let is_for_commit = table.is_some() && crate::capture::transaction::statement::is_at_commit();
     let sent = STATE.with(|state| {
         let (owner, number, locks) = (state.owner(), state.last_ask + 1, locks.to_vec());
-        let request = LockRequest { owner, number, scope, policy, locks, table, is_for_commit };
+        let request = LockRequest {
+            table,
+            is_for_commit,
+            ..LockRequest::new(owner, number, scope, policy, locks)
+        };
         if state.message.0 != message_start() {
             state.message = (message_start(), number);
         }

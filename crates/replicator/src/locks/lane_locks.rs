@@ -11,7 +11,7 @@ use interlock_link::{
     WaitPolicy,
 };
 use interlock_locks::claims_of;
-use interlock_writeset::{HeldLocks, Key, LockOwner, Position, Registration};
+use interlock_writeset::{Claim, HeldLocks, Key, LockOwner, Position, Registration};
 
 use super::requests::{answer, confirm, registration};
 use crate::state::{Shared, next_ticket};
@@ -44,15 +44,35 @@ impl Replicator {
     }
 }
 
+/// On what terms a statement asks for its locks.
+#[derive(Clone, Copy)]
+pub enum Terms<'a> {
+    Wait {
+        timeout: Option<Duration>,
+        log_after: Option<Duration>,
+    },
+    /// See [`WaitPolicy::IfUnchanged`]. If it gets none, the refusal is [`LockRefusal::TimedOut`].
+    IfUnchanged {
+        seen: Position,
+        checks: &'a [Claim],
+    },
+}
+
+/// What a transaction held at some moment.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    last_request: u64,
+    registration: Option<Registration>,
+}
+
 impl LaneLocks {
-    /// Waits for one lock or more, each with its table's key. Dropping the future leaves the queue.
+    /// Asks for one lock or more, each with its table's key. Dropping the future leaves the queue.
     ///
     /// It asks once for each table, since only a request that names its table meets the folds there.
     pub async fn acquire(
         &self,
         locks: &[(Key, Lock)],
-        timeout: Option<Duration>,
-        log_after: Option<Duration>,
+        terms: Terms<'_>,
     ) -> Result<Grant, LockRefusal> {
         /// The requests from this one on, which end unless all are granted.
         struct Open<'a>(&'a LaneLocks, u64);
@@ -65,8 +85,7 @@ impl LaneLocks {
         let open = Open(self, self.last_request.get() + 1);
         let (began, mut all) = (Instant::now(), None::<Grant>);
         for run in locks.chunk_by(|one, other| one.0 == other.0) {
-            let timeout = timeout.map(|it| it.saturating_sub(began.elapsed()));
-            let grant = self.acquire_in_table(run, timeout, log_after).await?;
+            let grant = self.acquire_in_table(run, terms, began).await?;
             let registration = all.as_ref().map(|it| it.registration).or(self.registration.get());
             if registration.is_some_and(|it| it != grant.registration) {
                 return Err(LockRefusal::Lost);
@@ -93,15 +112,24 @@ impl LaneLocks {
     async fn acquire_in_table(
         &self,
         run: &[(Key, Lock)],
-        timeout: Option<Duration>,
-        log_after: Option<Duration>,
+        terms: Terms<'_>,
+        began: Instant,
     ) -> Result<Grant, LockRefusal> {
         self.last_request.update(|it| it + 1);
         let (number, locks) = (self.last_request.get(), run.iter().map(|it| it.1).collect());
-        let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
-        let request = LockRequest::new(self.owner, number, scope, policy, locks);
-        let request = LockRequest { table: Some(run[0].0), ..request };
+        let (policy, checks, timeout, log_after) = match terms {
+            Terms::Wait { timeout, log_after } => {
+                (WaitPolicy::Block, Vec::new(), timeout, log_after)
+            }
+            Terms::IfUnchanged { seen, checks } => {
+                (WaitPolicy::IfUnchanged { seen }, checks.into(), None, None)
+            }
+        };
+        let timeout = timeout.map(|it| it.saturating_sub(began.elapsed()));
+        let request = LockRequest::new(self.owner, number, LockScope::Transaction, policy, locks);
+        let request = LockRequest { table: Some(run[0].0), checks, ..request };
         match answer(&self.shared, LockAsk::Acquire { request, timeout, log_after }).await {
+            LockAnswer::Granted(grant) if grant.granted.is_empty() => Err(LockRefusal::TimedOut),
             LockAnswer::Granted(grant) => Ok(grant),
             LockAnswer::Refused(refusal) => Err(refusal),
             answer => unreachable!("a request for locks was answered with {answer:?}"),
@@ -140,6 +168,19 @@ impl LaneLocks {
             }
         }
         Ok(None)
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { last_request: self.last_request.get(), registration: self.registration.get() }
+    }
+
+    /// Releases what was got after `mark`, of which the client has not heard. The result waits until the lock
+    /// manager knows.
+    pub fn go_back_to(&self, mark: Mark) -> impl Future<Output = ()> + use<> {
+        self.release_requests(mark.last_request + 1..=self.last_request.get(), false);
+        self.registration.set(mark.registration);
+        let shared = self.shared.clone();
+        async move { confirm(&shared).await }
     }
 
     /// The client is being told that it has all of them.

@@ -56,7 +56,7 @@ impl Locks {
 
 /// A statement that has run, and whose client has yet to hear of that.
 pub struct HeldBack {
-    asked: Asked,
+    pub(super) asked: Asked,
     answer: Answer,
     /// Until the shell has taken it.
     question: Option<LockQuestion>,
@@ -137,8 +137,6 @@ impl Conversation {
 
     pub(super) fn hold_back(&mut self, asked: Asked, answer: Answer, question: LockQuestion) {
         let lane = self.lane();
-        // A transaction that does not get them leaves its lane.
-        lane.locks.granted.extend(question.missing.iter().map(|it| it.1));
         lane.state = State::Locking(Box::new(HeldBack { asked, answer, question: Some(question) }));
         self.need = Need::Lane;
     }
@@ -195,7 +193,13 @@ impl Conversation {
     }
 
     fn note_grant(&mut self, locked: &Locked, needs: &Needs) {
-        self.lane().locks.held = Some(locked.held);
+        let locks = &mut self.lane().locks;
+        locks.held = Some(locked.held);
+        for &(_, lock) in &needs.locks {
+            if !locks.granted.contains(&lock) {
+                locks.granted.push(lock);
+            }
+        }
         self.block.has_locked |= self.is_in_lane_block();
         if locked.has_waited {
             let first_from = |weakest| {

@@ -39,8 +39,14 @@ impl Conversation {
         self.need = Need::Lane;
     }
 
+    /// If the statement has not been answered, it needs its barrier, and then goes to the lane again.
     pub fn end_run_ahead(&mut self) {
-        self.lane.iter_mut().for_each(|it| it.is_ahead = false);
+        let Some(lane) = self.lane.as_mut().filter(|it| it.is_ahead) else { return };
+        lane.is_ahead = false;
+        lane.state = match std::mem::take(&mut lane.state) {
+            State::Locking(held_back) => State::Running(held_back.asked),
+            state => state,
+        };
     }
 
     pub(in crate::conversation) fn is_running_ahead(&self) -> bool {

@@ -4,8 +4,8 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::Context;
 
-use interlock_link::LockRefusal;
-use interlock_replicator::LaneLocks;
+use interlock_link::{Grant, LockRefusal};
+use interlock_replicator::{LaneLocks, Terms};
 
 use crate::conversation::{LockQuestion, Locked, Need};
 use crate::shell::client::Client;
@@ -30,36 +30,83 @@ impl Holdings {
     }
 }
 
-async fn answer(locks: &LaneLocks, question: LockQuestion) -> Result<Locked, LockRefusal> {
-    let LockQuestion { missing, needed, timeout, start, has_passed_barrier, .. } = question;
-    let grant = match missing.is_empty() {
-        true => None,
-        false => Some(locks.acquire(&missing, timeout, question.log_after).await?),
-    };
-    let held = locks.check(!has_passed_barrier).await?;
-    let rival = locks.find_rival(start, &needed).await.map_err(|error| LockRefusal::Failed {
-        sqlstate: error.sqlstate().into(),
-        message: error.to_string(),
+async fn acquire(
+    locks: &LaneLocks,
+    question: &LockQuestion,
+    terms: Terms<'_>,
+) -> Result<Option<Grant>, LockRefusal> {
+    match question.missing.is_empty() {
+        true => Ok(None),
+        false => locks.acquire(&question.missing, terms).await.map(Some),
+    }
+}
+
+/// Finds out whether a statement's locks stand, and whether they have a rival.
+async fn examine(
+    locks: &LaneLocks,
+    question: &LockQuestion,
+    grant: Option<Grant>,
+) -> Result<Locked, LockRefusal> {
+    let held = locks.check(!question.has_passed_barrier).await?;
+    let rival = locks.find_rival(question.start, &question.needed).await.map_err(|error| {
+        LockRefusal::Failed { sqlstate: error.sqlstate().into(), message: error.to_string() }
     })?;
     let (has_waited, released) = grant.map(|it| (it.has_waited, it.released)).unwrap_or_default();
     Ok(Locked { held, has_waited, released, rival })
 }
 
 impl Client<'_> {
-    /// Waits for the locks that the lane's answer needs, if any. Returns whether that has completed its statement.
-    pub(super) async fn lock_for_lane(&mut self) -> bool {
-        let Some(question) = self.conversation.take_lock_question() else { return false };
+    fn take_lock_question(&mut self) -> Option<(LockQuestion, Rc<LaneLocks>)> {
+        let question = self.conversation.take_lock_question()?;
         let (_, locks) = self.holdings.locks.get_or_insert_with(|| {
             let pid = self.seat.mailbox.pid.get().expect("only clients enter lanes");
             (question.transaction, Rc::new(self.attachment.replicator.lane_locks(pid)))
         });
-        let locks = locks.clone();
-        let outcome = self.during(Need::Lane, Box::pin(answer(&locks, question))).await;
-        let has_completed = outcome.is_some_and(|it| self.conversation.lane_locked(it));
+        Some((question, locks.clone()))
+    }
+
+    /// Returns whether this has completed the statement.
+    fn heed_locks(&mut self, locks: &LaneLocks, outcome: Result<Locked, LockRefusal>) -> bool {
+        let has_completed = self.conversation.lane_locked(outcome);
         if has_completed {
             locks.note_heard_of();
         }
         has_completed
+    }
+
+    /// Waits for the locks that the lane's answer needs, if any. Returns whether that has completed its statement.
+    pub(super) async fn lock_for_lane(&mut self) -> bool {
+        let Some((question, locks)) = self.take_lock_question() else { return false };
+        let LockQuestion { timeout, log_after, .. } = question;
+        let answer = async {
+            let grant = acquire(&locks, &question, Terms::Wait { timeout, log_after }).await?;
+            examine(&locks, &question, grant).await
+        };
+        let outcome = self.during(Need::Lane, Box::pin(answer)).await;
+        outcome.is_some_and(|it| self.heed_locks(&locks, it))
+    }
+
+    /// Likewise for a statement that has run ahead of its barrier. Unless it gets them at once, `is_current` and
+    /// has no rival, it keeps none, and the conversation hears nothing.
+    pub(super) async fn lock_ahead(
+        &mut self,
+        terms: Terms<'_>,
+        is_current: impl Future<Output = bool>,
+    ) -> bool {
+        let Some((question, locks)) = self.take_lock_question() else { return false };
+        let mark = locks.mark();
+        let answer = async {
+            let grant = acquire(&locks, &question, terms).await.ok()?;
+            is_current.await.then_some(())?;
+            examine(&locks, &question, grant).await.ok().filter(|it| it.rival.is_none())
+        };
+        let Some(Some(locked)) = self.during(Need::Lane, Box::pin(answer)).await else {
+            if self.holdings.has_locks() {
+                self.holdings.release = Some(Box::pin(locks.go_back_to(mark)));
+            }
+            return false;
+        };
+        self.heed_locks(&locks, Ok(locked))
     }
 
     /// Lets go of the locks of a transaction that has left its lane.

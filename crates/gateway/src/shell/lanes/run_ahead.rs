@@ -2,10 +2,10 @@
 
 use std::pin::pin;
 
-use interlock_replicator::Lead;
+use interlock_replicator::{Lead, Terms};
 
 use crate::conversation::Need;
-use crate::lane::{Answer, Opening};
+use crate::lane::Opening;
 use crate::shell::barriers::{self, Depth};
 use crate::shell::client::Client;
 use crate::shell::now;
@@ -16,42 +16,45 @@ impl Client<'_> {
     /// One whose result does not count needs its barrier as before, and then goes to the lane again.
     pub(in crate::shell) async fn run_ahead(&mut self) -> bool {
         let Some(text) = self.conversation.statement_fit_to_run_ahead() else { return false };
-        let (shape, lanes) = (Opening::of(text), &self.seat.home.lanes);
+        let (shape, home) = (Opening::of(text), &self.seat.home);
         let lead = self.attachment.replicator.take_lead();
-        let Some(lead) = lead.filter(|_| lanes.stale_shapes.borrow_mut().admits(shape)) else {
+        let Some(lead) = lead.filter(|_| home.lanes.stale_shapes.borrow_mut().admits(shape)) else {
             return false;
         };
         self.conversation.begin_run_ahead();
-        match self.ask_lane_ahead(lead).await {
-            Some((number, Some(answer))) => {
-                self.seat.home.stats().lane_runs_ahead += 1;
-                self.heed_lane(number, Ok(answer)).await;
-            }
-            Some((_, None)) => {
-                self.seat.home.stats().lane_runs_in_vain += 1;
-                lanes.stale_shapes.borrow_mut().fell_back(shape, false);
-            }
-            None => {}
-        }
+        let is_answered = self.ask_lane_ahead(lead).await;
         self.conversation.end_run_ahead();
+        let mut stats = home.stats();
+        if is_answered {
+            stats.lane_statements += 1;
+            stats.lane_runs_ahead += 1;
+        } else {
+            stats.lane_runs_in_vain += 1;
+            home.lanes.stale_shapes.borrow_mut().fell_back(shape, false);
+        }
         true
     }
 
-    /// The statement's number, and its answer if that counts. Nothing, if the conversation has stopped waiting.
-    async fn ask_lane_ahead(&mut self, lead: Lead) -> Option<(u64, Option<Answer>)> {
+    /// Returns whether the statement has been answered.
+    async fn ask_lane_ahead(&mut self, lead: Lead) -> bool {
         let (home, attachment) = (&self.seat.home, self.attachment);
         let barrier = barriers::join(home, attachment, Depth::Certified);
         let (number, question) = self.conversation.lane_question();
         let answer = self.visited_lane().ask(question, now());
-        let checked = async {
-            let answer = answer.await.ok()?;
-            let needs = answer.done()?.needs;
-            barrier.end().await.ok()?;
-            attachment
-                .replicator
-                .has_missed_nothing(lead, needs.seen, &needs.checks)
-                .then_some(answer)
+        let Some(Ok(answer)) = self.during(Need::Lane, answer).await else { return false };
+        let Some(needs) = answer.done().map(|it| it.needs) else { return false };
+        let (seen, checks) = (needs.seen, &needs.checks);
+        let is_current = async {
+            barrier.end().await.is_ok()
+                && attachment.replicator.has_missed_nothing(lead, seen, checks)
         };
-        Some((number, self.during(Need::Lane, pin!(checked)).await?))
+        if needs.locks.is_empty() {
+            return self.during(Need::Lane, pin!(is_current)).await == Some(true)
+                && (self.conversation.lane_answered(number, Ok(answer))
+                    || self.lock_for_lane().await);
+        }
+        let is_answered = self.conversation.lane_answered(number, Ok(answer));
+        assert!(!is_answered, "a result that needs locks is held back");
+        self.lock_ahead(Terms::IfUnchanged { seen, checks }, is_current).await
     }
 }

@@ -8,7 +8,7 @@ use interlock_replicator::Standing;
 
 use super::{Lane, Lanes};
 use crate::conversation::Need;
-use crate::lane::{Answer, Opening};
+use crate::lane::Opening;
 use crate::shell::client::Client;
 use crate::shell::lease::{LanePass, PoolRole};
 use crate::shell::now;
@@ -73,13 +73,8 @@ impl Client<'_> {
         let lane = self.visited_lane().clone();
         let (number, question) = self.conversation.lane_question();
         let answer = lane.ask(question, now());
-        if let Some(answer) = self.during(Need::Lane, answer).await {
-            self.heed_lane(number, answer.map_err(|_| lane.reason_for_silence())).await;
-        }
-    }
-
-    /// Passes the lane's answer on, and gets the locks that it needs.
-    pub(super) async fn heed_lane(&mut self, number: u64, answer: Result<Answer, Fallback>) {
+        let Some(answer) = self.during(Need::Lane, answer).await else { return };
+        let answer = answer.map_err(|_| lane.reason_for_silence());
         if self.conversation.lane_answered(number, answer) || self.lock_for_lane().await {
             self.seat.home.stats().lane_statements += 1;
         }
