@@ -67,6 +67,7 @@ impl Parts {
         changes.clear();
         if let Need::NothingAt(seen) = order::need_now() {
             late_claims.push((seen, Claim::shared(UNTOLD)));
+            self.claims.push(Claim::shared(UNTOLD));
         } else {
             let run_of =
                 |it: &Entry| Some((it.relation, net::Run { first: it.write()?, count: 1 }));
