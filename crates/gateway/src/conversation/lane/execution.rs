@@ -10,7 +10,7 @@ use crate::conversation::statements::Statement;
 use crate::conversation::{Conversation, Transaction};
 use crate::sql::{self, Head, Kind};
 
-pub(super) const SYNC: &[u8] = b"S\0\0\0\x04";
+const SYNC: &[u8] = b"S\0\0\0\x04";
 const FLUSH_AND_SYNC: &[u8] = b"H\0\0\0\x04S\0\0\0\x04";
 
 pub struct Execution<'a> {

@@ -3,7 +3,7 @@
 use interlock_link::Consistency;
 use interlock_link::lane::Locking;
 
-use super::execution::{Execution, SYNC};
+use super::execution::Execution;
 use super::{Asked, State};
 use crate::conversation::{Conversation, Need};
 
@@ -13,8 +13,7 @@ impl Conversation {
         self.execution_fit_to_run_ahead().map(|it| it.source.text())
     }
 
-    /// A first statement dates its transaction, and so needs a fresh snapshot. Those of a pipeline do
-    /// better to share one barrier.
+    /// A first statement dates its transaction, and so needs a fresh snapshot.
     fn execution_fit_to_run_ahead(&self) -> Option<Execution<'_>> {
         let lane = self.lane.as_deref()?;
         let is_fit = matches!(lane.state, State::Idle)
@@ -24,9 +23,7 @@ impl Conversation {
             && self.session.consistency == Some(Consistency::Synchronized)
             && self.backend.is_none()
             && self.is_in_lane_block();
-        let unread = self.input.from(self.cursor.at);
-        let execution = is_fit.then(|| self.execution_in(unread))??;
-        matches!(&unread[execution.messages.length..], b"" | SYNC).then_some(execution)
+        is_fit.then(|| self.execution_in(self.input.from(self.cursor.at)))?
     }
 
     /// That statement then has a [`Self::lane_question`], and needs no barrier until [`Self::end_run_ahead`].
