@@ -177,6 +177,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [login-bursts](login-bursts.md): why a thousand logins at once time out together, and how they now take turns.
 - [rolling-upgrades](rolling-upgrades.md): raising the format by a command in the log.
 - [lock-batches](lock-batches.md): one request for a statement's rows, and for the first free rows of `SKIP LOCKED`.
+- [lock-batches-rebuilt](lock-batches-rebuilt.md): those batches after the merge, and places for a batch that is run again.
 - [lock-leases](lock-leases.md): sparing a holder's statements the check of its locks.
 - [quiet-members](quiet-members.md): where the time goes at 200 sales a second.
 - [layers](layers.md): untangling the extension's imports, and turning a conversation's flags into states.

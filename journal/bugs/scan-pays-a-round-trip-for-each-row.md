@@ -12,7 +12,7 @@ and 0.3 ms through another, on a busy machine.
 **Fix,** since replaced by [batches for most statements](../lock-batches.md). A plain sequential scan that is sure to lock the rest of a page asks for those rows together, and gets all or none without waiting (`locks/pages.rs`). No row is fetched ahead.
 [The README](../../crates/extension/src/locks/README.md#lock-first) has the conditions, and says why no query can tell. The script now takes 32 s.
 
-**Test.** `transactions::pages`. The first counts the backend's waits, and fails without the fix. The others check that a scan holds nothing early.
+**Test.** `transactions::lock_batches`. The first counts the round trips, and fails without the fix. The others check that a scan holds nothing early.
 
 **Cost.** A request that is wasted, for each page with a row that is not free. The lock protocol has one more policy.
 

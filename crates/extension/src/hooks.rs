@@ -534,8 +534,10 @@ unsafe fn executor_run(query: *mut pg_sys::QueryDesc, fetch: compat::Fetch) {
             rethrow::hook(|| locks::before_statement(false));
         }
         session::barriers::note_work();
-        let execute =
-            move |query| running::around(query, fetch.is_exhaustive(), || fetch.run(next, query));
+        let execute = move |query| {
+            let run = || row_locks::read_ahead::around(query, || fetch.run(next, query));
+            running::around(query, fetch.is_exhaustive(), run);
+        };
         let last_release = locks::held::last_release();
         addresses::record_result(query, || {
             if rerun::before_run(query, direction, is_last) {
@@ -663,6 +665,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             sequences::supplied::forget();
             crate::data::last_change::at_abort();
             // This tells the gateway of state that `transaction::end` clears.
+            row_locks::report_batch();
             transaction::abandoned::at_abort();
             transaction::statement::at_abort();
             transaction::end();

@@ -42,6 +42,8 @@ pub enum Report<'a> {
     Queued(Key),
     /// A batch was rolled back before its commit.
     Abandoned(Abandoned),
+    /// It had locked these rows to write them, or was about to.
+    BatchRows(Vec<Key>),
     /// The statement of a [`Waiter`] has been canceled, or has timed out. It goes on waiting.
     Canceled,
     /// The running transaction has asked for synchronized reads, which the session has not.

@@ -368,7 +368,7 @@ impl<W> Proxy<W> {
         };
         let (locks, goes) = (&mut account.holdings[at].locks, FxHashSet::from_iter(&unused.locks));
         let count = locks.extract_if(.., |lock| goes.contains(&*lock)).count();
-        if locks.is_empty() {
+        if locks.is_empty() && account.holdings[at].folds.is_empty() {
             account.holdings.remove(at);
         }
         account.lock_count -= count;

@@ -344,10 +344,9 @@ impl Table {
             return self.settle();
         };
         // No queue moves between the end of a place and the grant to its backend.
-        let is_used = |place: Lock| {
-            request.locks.iter().any(|it| it.key == place.key && conflicts(it.mode, place.mode))
-        };
-        self.drop_held(lender, false, |held| is_used(held.lock));
+        let rivals = request.locks.iter().filter(|it| conflicts(it.mode, LockMode::Place));
+        let used: FxHashSet<_> = rivals.map(|it| it.key).collect();
+        self.drop_held(lender, false, |held| used.contains(&held.lock.key));
         self.start(party, request, is_skipped);
         // With a place that it has yet to use, its wait could close a cycle that the table does not see.
         if self.waiting.contains_key(&party) {
@@ -393,7 +392,7 @@ impl Table {
     }
 
     fn start(&mut self, party: Party, request: LockRequest, is_skipped: impl Fn(Lock) -> bool) {
-        if request.policy != WaitPolicy::Block {
+        if !matches!(request.policy, WaitPolicy::Block | WaitPolicy::WhileFree { .. }) {
             self.end_places(party, &request);
         }
         let is_free = |it: &Self, lock| it.is_free(party, request.table, lock);

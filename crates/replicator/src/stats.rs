@@ -38,6 +38,9 @@ pub struct Stats {
     /// The transactions a second to which an operator has capped applying, or zero.
     #[serde(default)]
     pub apply_rate_cap: u64,
+    /// How often its transactions have asked the lock manager for rows or values.
+    #[serde(default)]
+    pub row_lock_requests: u64,
 }
 
 /// The whole group's log as this replicator has read it, since it started.
@@ -162,6 +165,7 @@ impl Stats {
             in_flight: shared.in_flight(),
             fences: fence_holders.len(),
             fence_holders,
+            row_lock_requests: shared.locks.row_requests.load(Relaxed),
             slow_appliers: shared.slow_appliers.lock().current(now),
             jobs: jobs::describe(shared),
             stuck: shared.voiding.stuck_commit(),

@@ -1,5 +1,6 @@
 //! The row locks that the running transaction holds in the group, so that it asks for each once.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use indexmap::IndexMap;
@@ -9,7 +10,7 @@ use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, SubTransactionId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::twins;
+use super::{spare, twins};
 use crate::capture::convoy;
 use crate::data::position;
 use crate::pg::backend::Local;
@@ -26,6 +27,8 @@ struct Granted {
     ordinal: usize,
     /// What was visible then.
     at: Position,
+    /// The request that got it as a [`spare`] one, with those of other rows.
+    batch: Option<NonZeroU64>,
 }
 
 /// Past this many, row locks are forgotten here. The transaction keeps them, and at worst asks for one again.
@@ -110,6 +113,11 @@ pub fn has_guards() -> bool {
     HELD.with(|held| held.keys().any(is_guard)) || super::tables::has_guards()
 }
 
+/// The locks that it remembers, in the order of their grants.
+pub fn all() -> Vec<Lock> {
+    HELD.with(|held| held.keys().copied().collect())
+}
+
 /// What was visible when it first locked each row or value, or all rows of each table.
 pub fn dates() -> FxHashMap<Key, Position> {
     let counts = |lock: &Lock| is_on_row(lock) || lock.mode == LockMode::TableExclusive;
@@ -161,6 +169,12 @@ pub fn acquire_within(
 ) -> Outcome {
     locks.retain(|&lock| !covers(lock));
     let mut outcome = Outcome::Unasked;
+    if !locks.is_empty()
+        && let Some(request) = spare::take(locks)
+    {
+        note(locks.iter().copied(), NonZeroU64::new(request));
+        return Outcome::Granted;
+    }
     for locks in locks.chunks(LOCKS_PER_REQUEST_MAX) {
         let skip = WaitPolicy::Skip { granted_max: locks.len() as u32 };
         // A convoy that waited with its earlier riders' locks could deadlock where no rider would.
@@ -186,63 +200,32 @@ pub fn acquire_first_free(table: Key, locks: &[Lock]) -> Option<usize> {
     grant.granted.first().map(|&at| at as usize)
 }
 
-/// Locks that were granted together, and are the last that the transaction has got.
-pub struct Batch {
-    table: Key,
-    locks: Vec<Lock>,
-    held_before: usize,
-    request: u64,
-}
-
-impl Batch {
-    /// Takes all of `locks` or none, without waiting. The transaction has none of them yet.
-    pub fn acquire(table: Key, locks: Vec<Lock>) -> Option<Self> {
-        let held_before = count();
-        let grant = super::acquire_rows(table, &locks, WaitPolicy::AllOrNone, super::timeout());
-        add(&locks, &grant);
-        (!grant.granted.is_empty()).then(|| Self {
-            table,
-            locks,
-            held_before,
-            request: super::last_ask(),
-        })
-    }
-
-    /// Gives back all but the first. Locks end by their request, so those are asked for again.
-    pub fn keep_first(self, count: usize) {
-        if count > 0 {
-            super::acquire_rows(
-                self.table,
-                &self.locks[..count],
-                WaitPolicy::Block,
-                super::timeout(),
-            );
-        }
-        truncate(self.held_before + count);
-        super::release_request(self.request);
-    }
-}
-
 /// Notes what a request for `locks` has got.
 pub fn add(locks: &[Lock], grant: &Grant) {
+    note_positions(grant);
+    note(grant.granted.iter().map(|&at| locks[at as usize]), None);
+}
+
+/// Notes how late the earlier holders of a grant's locks were.
+pub(super) fn note_positions(grant: &Grant) {
     LAST_RELEASE.with(|last| *last = grant.released.max(*last));
     LAST_CONFLICT.with(|last| *last = grant.last_conflict.max(*last));
-    note(grant.granted.iter().map(|&at| locks[at as usize]));
 }
 
 /// Notes the locks that the transaction got in a lane, where any visible commit may have been a rival's.
 pub fn add_inherited(locks: &[Lock]) {
     LAST_CONFLICT.set(position::visible());
-    note(locks.iter().copied());
+    note(locks.iter().copied(), None);
 }
 
-fn note(locks: impl Iterator<Item = Lock>) {
+fn note(locks: impl Iterator<Item = Lock>, batch: Option<NonZeroU64>) {
     // SAFETY: a transaction is running.
     let asker = unsafe { pg_sys::GetCurrentSubTransactionId() };
     HELD.with(|held| {
         for lock in locks {
             held.entry(lock).or_insert_with(|| Granted {
                 asker,
+                batch,
                 at: position::visible(),
                 ordinal: COUNT.with(|it| std::mem::replace(it, *it + 1)),
             });
@@ -262,8 +245,16 @@ pub fn keep_all() {
 /// Releases the locks that were granted since `mark`, which is of the running subtransaction.
 pub fn release_since(mark: Mark) {
     twins::release_since(mark.held);
-    let mark = std::cmp::max_by_key(KEPT.get(), mark, |it| it.last_ask);
+    let mark = std::cmp::max_by_key(KEPT.get(), mark, |it| (it.last_ask, it.held));
     if count() > mark.held {
+        spare::give_back();
+        let were_spare: Vec<_> = HELD.with(|held| {
+            let since = &held[held.partition_point(|_, it| it.ordinal < mark.held)..];
+            since.iter().filter_map(|(&lock, it)| Some((it.batch?, lock))).collect()
+        });
+        for locks in were_spare.chunk_by(|one, other| one.0 == other.0) {
+            super::give_back(locks[0].0.get(), locks.iter().map(|it| it.1).collect());
+        }
         truncate(mark.held);
         super::release_after(mark.last_ask);
     }

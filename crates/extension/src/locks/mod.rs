@@ -18,6 +18,7 @@ pub mod patience;
 pub mod pings;
 mod queues;
 pub mod refills;
+pub mod spare;
 pub mod subjects;
 pub mod tables;
 pub mod twins;
@@ -33,7 +34,7 @@ use std::time::Duration;
 
 use interlock_link::{
     Grant, LOCK_SOCKET_NAME, Lock, LockAnswer, LockAsk, LockListing, LockMode, LockRefusal,
-    LockRelease, LockRequest, LockScope, Report, WaitPolicy,
+    LockRelease, LockRequest, LockReturn, LockScope, Report, WaitPolicy,
 };
 use interlock_writeset::{HeldLocks, Key, LockOwner, Registration, codec};
 use pgrx::PgSqlErrorCode::*;
@@ -188,6 +189,14 @@ fn release_request(number: u64) {
     STATE.with(|state| state.release(LockScope::Transaction, number..=number, false));
 }
 
+/// Gives back, unused, some of what one request has got.
+fn give_back(request: u64, locks: Vec<Lock>) {
+    STATE.with(|state| {
+        let owner = state.owner();
+        state.tell(&LockAsk::Return(LockReturn { owner, request, locks }));
+    });
+}
+
 /// Tells the gateway of a wait for a row, so that its writers can queue before their snapshots.
 pub fn report_contention(row: impl FnOnce() -> Key) {
     crate::pg::link::tell_gateway(&Report::Contended(row()));
@@ -292,6 +301,7 @@ fn try_request_in(
     policy: WaitPolicy,
     timeout: Option<Duration>,
 ) -> Result<(u64, Grant), LockRefusal> {
+    spare::give_back();
     loop {
         // A further request would have the member forget what was lost.
         if patience::is_due() {
@@ -656,10 +666,14 @@ impl State {
         self.send_release(LockRelease { owner, scope, requests, is_barrier });
     }
 
-    /// If it cannot be sent, the connection is gone, and so are the locks.
     fn send_release(&mut self, release: LockRelease) {
+        self.tell(&LockAsk::Release(release));
+    }
+
+    /// Says that some locks have ended. If that cannot be sent, the connection is gone, and so are the locks.
+    fn tell(&mut self, ask: &LockAsk) {
         if self.connection.is_some() {
-            self.unconfirmed = self.send(&LockAsk::Release(release)).ok();
+            self.unconfirmed = self.send(ask).ok();
         }
     }
 

@@ -65,6 +65,7 @@ pub fn mark(is_job: bool) -> Option<u32> {
 /// that it is contended. It serves interrupts, and raises the error for `lock_timeout`.
 pub fn wait(xid: TransactionId, row: impl FnOnce() -> Key) {
     if let Some(top) = top_of(xid.into()) {
+        super::spare::give_back();
         let ask = LockAsk::AwaitVerdict { xid: top, timeout: locks::timeout() };
         if locks::ask(&ask) == LockAnswer::Decided(false) {
             locks::report_contention(row);

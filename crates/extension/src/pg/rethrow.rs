@@ -4,15 +4,19 @@
 //! position, the context, the names of the constraint and column, and any SQLSTATE that an
 //! application made up would be lost. So the original is set aside, and thrown again.
 
+use std::ffi::c_void;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::ptr::null_mut;
 
+use pgrx::PgSqlErrorCode::{ERRCODE_CARDINALITY_VIOLATION, ERRCODE_DATA_EXCEPTION};
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::panic::{CaughtError, pgrx_extern_c_guard};
 use pgrx::pg_sys::{self, ErrorData};
 
 use crate::pg::backend::Local;
-use crate::pg::sys::unguarded::{CopyErrorData, FreeErrorData, ReThrowError, pg_re_throw};
+use crate::pg::sys::unguarded::{
+    CopyErrorData, FreeErrorData, ReThrowError, geterrcode, pg_re_throw,
+};
 
 /// The last error that left [`call`]. It is freed when the next one does.
 static LAST: Local<*mut ErrorData> = Local::new(null_mut());
@@ -68,6 +72,56 @@ pub unsafe fn call<R>(function: impl FnOnce() -> R) -> R {
             })
         })
     }
+}
+
+/// Like [`call`], but an error about a value or a number of rows, as of a division by zero, is returned for [`throw`].
+/// Not so if it came with a page locked, which only the abort can unlock.
+///
+/// # Safety
+/// As for [`call`]. The transaction or its savepoint must fail before the caller's query ends, so that nothing leaks.
+pub unsafe fn catch_data_error<R>(function: impl FnOnce() -> R) -> Result<R, *mut ErrorData> {
+    /// Runs as an error is raised. The count is reset before any handler does.
+    unsafe extern "C-unwind" fn look(has_lock: *mut c_void) {
+        // SAFETY: that is the argument below. Each light lock holds interrupts off.
+        unsafe { has_lock.cast::<bool>().write_volatile(pg_sys::InterruptHoldoffCount > 0) };
+    }
+    const CLASS: i32 = (1 << 12) - 1;
+    const CLASSES: [i32; 2] = [ERRCODE_DATA_EXCEPTION as i32, ERRCODE_CARDINALITY_VIOLATION as i32];
+    // SAFETY: this is `PG_TRY`, with a handler that copies the error to the caller's memory or throws again.
+    unsafe {
+        call(|| {
+            let (outer, previous) = (pg_sys::PG_exception_stack, pg_sys::error_context_stack);
+            let (memory, mut result, mut has_lock) = (pg_sys::CurrentMemoryContext, None, true);
+            let arg = (&raw mut has_lock).cast();
+            let mut context = pg_sys::ErrorContextCallback { previous, callback: Some(look), arg };
+            pg_sys::error_context_stack = &raw mut context;
+            cee_scape::call_with_sigsetjmp(false, |buffer| {
+                pg_sys::PG_exception_stack = std::ptr::from_ref(buffer).cast_mut().cast();
+                result = Some(function());
+                0
+            });
+            (pg_sys::PG_exception_stack, pg_sys::error_context_stack) = (outer, previous);
+            result.ok_or_else(|| {
+                pg_sys::CurrentMemoryContext = memory;
+                if arg.cast::<bool>().read_volatile() || !CLASSES.contains(&(geterrcode() & CLASS))
+                {
+                    pg_re_throw();
+                }
+                let error = CopyErrorData();
+                pg_sys::FlushErrorState();
+                error
+            })
+        })
+    }
+}
+
+/// Raises an error that [`catch_data_error`] has returned.
+///
+/// # Safety
+/// Its memory is still there, and this is within [`hook`].
+pub unsafe fn throw(error: *mut ErrorData) -> ! {
+    // SAFETY: as the caller promises.
+    unsafe { call(|| ReThrowError(error)) }
 }
 
 /// The body of a hook, in place of `#[pg_guard]`.

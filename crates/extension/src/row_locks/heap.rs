@@ -18,7 +18,7 @@ use pgrx::pg_sys::{
 
 use super::rows::{self, Attempt, Intent, OnDuplicate, Operation, Outcome, Suspended};
 use super::twin_search::TwinSearch;
-use super::{keying, local, pages, rerun, upsert};
+use super::{keying, local, rerun, upsert};
 use crate::capture::rows::{is_replicated, kept_values};
 use crate::capture::transaction;
 use crate::data::keys::Strength;
@@ -440,10 +440,6 @@ unsafe extern "C-unwind" fn lock_everywhere(
             }
             guarded(|| local::wait_for_holders(relation, row, strength));
         };
-        let lock_at_once = || lock(first, LockWaitSkip, flags & !FIND_LAST_VERSION);
-        if blocks && is_selected && lock_in_batch(relation, first, strength, lock_at_once) {
-            return TM_Result::TM_Ok;
-        }
         let among_twins = (wait == LockWaitSkip).then(|| {
             // A twin that has been handed off is counted by its number already.
             lock_twin(relation, first, strength, flags, |row, has_met_twins| {
@@ -462,37 +458,6 @@ unsafe extern "C-unwind" fn lock_everywhere(
             (*failure).traversed = true;
         }
         result
-    }
-}
-
-/// Calls `lock`, which must not wait, if the row's lock comes with those of its neighbors. Returns
-/// false if the row is still to be locked like any other.
-///
-/// # Safety
-/// As for [`pages::begin`], and the caller owns nothing.
-unsafe fn lock_in_batch(
-    relation: Relation,
-    tid: ItemPointerData,
-    strength: Strength,
-    lock: impl FnOnce() -> TM_Result::Type,
-) -> bool {
-    let operation = Operation::Lock(tid, Intent::Select, strength, LockWaitPolicy::LockWaitBlock);
-    // SAFETY: as the caller promises.
-    unsafe {
-        if !guarded(|| pages::begin(relation, tid, strength)) {
-            return false;
-        }
-        let is_free =
-            isolation::is_locking() || guarded(|| local::wait_for_verdict(relation, tid, false));
-        let is_locked = is_free && {
-            let attempt = guarded(|| rows::begin_granted(relation, operation));
-            guarded(rerun::note_grant);
-            let result = lock();
-            guarded(|| attempt.end(result));
-            result == TM_Result::TM_Ok
-        };
-        guarded(|| pages::end(is_locked));
-        is_locked
     }
 }
 

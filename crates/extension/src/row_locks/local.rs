@@ -8,7 +8,7 @@ use super::rows::newest_version;
 use crate::data::blockers;
 use crate::data::keys::{Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
-use crate::locks::undecided;
+use crate::locks::{spare, undecided};
 use crate::write_set::claimant::Claimant;
 
 /// Waits for the running transactions that keep a row from being locked so strongly.
@@ -23,6 +23,7 @@ pub unsafe fn wait_for_holders(relation: Relation, tid: ItemPointerData, strengt
         let holders = blockers::holders(&version, strength == Strength::Update);
         version.release();
         for xid in holders {
+            spare::give_back();
             pg_sys::XactLockTableWait(xid, relation, &mut tid, XLTW_Oper::XLTW_Lock);
         }
     }
@@ -48,6 +49,7 @@ pub unsafe fn after_writer<R>(
                 last_writer(relation, tid).filter(|&(xid, _)| Some(xid) != awaited)
             {
                 if pg_sys::TransactionIdIsInProgress(xid) {
+                    spare::give_back();
                     // Waiters queue as in PostgreSQL, where an applier finds them. One that may
                     // share the row already must not wait behind those that wait for it.
                     if is_alone && !std::mem::replace(&mut is_queued, true) {

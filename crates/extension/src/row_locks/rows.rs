@@ -11,14 +11,14 @@ use interlock_writeset::{Claim, Key, Mode, Position};
 use pgrx::pg_sys::{self, ItemPointerData, LockWaitPolicy, Relation, TM_Result, TupleTableSlot};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
-use super::keying;
+use super::{keying, read_ahead};
 use crate::capture::transaction::{self, audit, read_committed, start, statement};
 use crate::data::keys::{Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
 use crate::data::{last_change, position};
 pub use crate::locks::held::Outcome;
 use crate::locks::held::{self, Mark, lock_for};
-use crate::locks::{first_writer, late_barrier, owed, twins, values};
+use crate::locks::{first_writer, late_barrier, owed, spare, twins, values};
 use crate::pg::backend::{Local, Scratch};
 use crate::pg::settings::threshold;
 use crate::pg::{compat, isolation};
@@ -28,18 +28,15 @@ use crate::write_set::claimant::Claimant;
 /// A statement that has locked this many rows of one table is a bulk statement. If it changes rows
 /// there, it locks the whole table instead. Its further locks on new values, and on the rows that its
 /// foreign keys refer to, are [owed]. `SELECT ... FOR` is never one.
-const BULK_ROWS_MIN: usize = 8 << 10;
+pub const BULK_ROWS_MIN: usize = 8 << 10;
 
 /// How long a bulk statement waits for a whole table, with other writers queued behind it.
 const ESCALATION_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Past this many locks, a statement owes all but those of `SELECT ... FOR`, and its
 /// first few in each table and each query.
-const LOCKS_MAX: usize = 32 << 10;
+pub const LOCKS_MAX: usize = 32 << 10;
 const FIRST_ROWS: usize = 64;
-
-/// A statement locks so many rows of a table one by one, before it looks for a [batch](super::pages).
-const SINGLE_ROWS: usize = 16;
 
 /// What is about to be done in the heap.
 #[derive(Clone, Copy)]
@@ -84,8 +81,8 @@ impl Intent {
 enum Timing {
     /// Before it calls the heap.
     First,
-    /// It has got them with those of its page.
-    Granted,
+    /// It is only being foreseen, so that they can come with those of the rows before it.
+    Ahead,
     /// Afterwards, in a batch with those of other rows. Until then they are [owed].
     Later,
     /// A lock on its table stands for them.
@@ -217,41 +214,44 @@ static USAGE: Local<FxHashMap<Key, Usage>> = Local::new(FxHashMap::with_hasher(F
 /// since a new reference to the old key meets no lock in the heap.
 static UNCLAIMED_KEYS: Local<FxHashSet<Key>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
 
-/// Waits for the locks that an operation needs.
+/// The locks that [`begin`] will ask for unless anything changes, and how strongly it locks its row. The table's keys must
+/// be exact and cannot fail. Returns nothing for a row without a key, and for an upsert that may not insert.
 ///
 /// # Safety
-/// `relation` is an open, replicated table, and `operation` is on its rows.
-pub unsafe fn begin(relation: Relation, operation: Operation) -> Attempt {
+/// As for [`begin`], and `table` describes `relation`.
+pub unsafe fn foresee(
+    relation: Relation,
+    table: &Table,
+    operation: Operation,
+    is_upsert: bool,
+) -> Option<(Vec<Lock>, Option<Strength>)> {
+    if operation.row().is_some() && table.row_index().is_none() {
+        return None;
+    }
+    let mut needs = NEEDS.with(Option::take).unwrap_or_default();
+    // One whose locks come later also finds out whether a constraint may refuse it.
+    needs.timing = if is_upsert { Timing::Later } else { Timing::Ahead };
+    needs.is_deferred = false;
     // SAFETY: as the caller promises.
-    unsafe { begin_if(relation, operation, |table| timing_of(table, operation)) }
+    unsafe { needs.work_out(relation, table, operation, operation.row()) };
+    let shared = needs.table_lock(table).filter(|_| needs.row_lock.is_some());
+    let locks = needs.locks.iter().copied().chain(shared).collect();
+    let foreseen = (!needs.rivals.may_clash).then_some((locks, needs.strength));
+    NEEDS.set(Some(needs));
+    foreseen
 }
 
-/// Like [`begin`], for a row whose lock has come in a batch.
-///
-/// # Safety
-/// As for [`begin`].
-pub unsafe fn begin_granted(relation: Relation, operation: Operation) -> Attempt {
-    let count = |table: &Table| {
-        with_usage(table, |usage| usage.rows += 1);
-        held::note_selected(1);
-        Timing::Granted
+/// How many more such operations of the statement are to take their locks first, if those come in batches.
+pub fn room_for_batch(table: &Table, operation: Operation) -> usize {
+    if operation.needs_own_lock(table) || operation.row().is_none() && !has_every_row(table) {
+        return usize::MAX;
+    }
+    let rows_max = match held::count_for_writes() < threshold(LOCKS_MAX) {
+        _ if held::covers(all_rows(table)) => 0,
+        true => threshold(BULK_ROWS_MIN),
+        false => threshold(FIRST_ROWS),
     };
-    // SAFETY: as the caller promises.
-    unsafe { begin_if(relation, operation, count) }
-}
-
-/// How many more rows the statement would lock so strongly by one lock each, and by no other.
-pub fn room_for_batch(table: &Table, strength: Strength) -> usize {
-    let rows = with_usage(table, |usage| usage.rows);
-    if rows < SINGLE_ROWS || strength == Strength::KeyShare || table.row_index().is_none() {
-        return 0;
-    }
-    let shared = Lock { key: table.key, mode: LockMode::TableShared };
-    match !held::covers(shared) {
-        true => 0,
-        false if has_every_row(table) => threshold(LOCKS_MAX).saturating_sub(held::count()),
-        false => usize::MAX,
-    }
+    rows_max.saturating_sub(with_usage(table, |usage| usage.rows))
 }
 
 /// Whether a lock on the table keeps out all who could lock its rows.
@@ -259,13 +259,11 @@ fn has_every_row(table: &Table) -> bool {
     crate::locks::tables::has_every_row(table.key)
 }
 
+/// Waits for the locks that an operation needs.
+///
 /// # Safety
-/// As for [`begin`].
-unsafe fn begin_if(
-    relation: Relation,
-    operation: Operation,
-    timing: impl FnOnce(&Table) -> Timing,
-) -> Attempt {
+/// `relation` is an open, replicated table, and `operation` is on its rows.
+pub unsafe fn begin(relation: Relation, operation: Operation) -> Attempt {
     // SAFETY: as the caller promises.
     let table = unsafe { Table::of(relation) };
     let mut needs = NEEDS.with(Option::take).unwrap_or_default();
@@ -274,7 +272,7 @@ unsafe fn begin_if(
         late_barrier::before_insert(&table);
     }
     held::forget_some();
-    needs.timing = timing(&table);
+    needs.timing = timing_of(&table, operation);
     needs.reset();
     needs.is_reference = operation.is_for_write() && operation.may_lock_old_version();
     let (is_wanted, mark) = (needs.timing == Timing::First, held::mark());
@@ -368,6 +366,9 @@ unsafe fn begin_if(
     }
     needs.table = Some(table);
     NEEDS.set(Some(needs));
+    if attempt.outcome == Outcome::Granted {
+        read_ahead::note_grant();
+    }
     attempt
 }
 
@@ -459,7 +460,7 @@ fn with_usage<R>(table: &Table, use_it: impl FnOnce(&mut Usage) -> R) -> R {
 
 /// When an operation is to take its locks. A bulk statement may lock the table here, in place of its rows.
 fn timing_of(table: &Table, operation: Operation) -> Timing {
-    if operation.needs_own_lock(table) {
+    if operation.needs_own_lock(table) || spare::has_any() {
         return Timing::First;
     }
     let strength = match operation {
@@ -617,7 +618,8 @@ impl Needs {
         audit::note_check(claims.iter().copied());
         let has_grants = self.timing == Timing::First && table.row_index().is_some();
         let last_rival = if has_grants { held::last_conflict() } else { position::newest() };
-        if last_rival > start::position() && !claims.is_empty() {
+        let is_known = |it: &Claim| has_grants && spare::is_unrivalled(it.key());
+        if last_rival > start::position() && !claims.iter().all(is_known) {
             first_writer::check_later(table, claims.iter().copied());
         }
     }
@@ -652,7 +654,7 @@ impl Needs {
         transaction::add_claims_from(Some(attempt.since), table, &against_kept.collect::<Vec<_>>());
         // Claims that share a position are certified from before their grants.
         let is_full = isolation::is_read_committed() && !read_committed::takes_claims(table);
-        if is_full && matches!(self.timing, Timing::First | Timing::Granted) {
+        if is_full && self.timing == Timing::First {
             first_writer::check_granted(table, self.dated_claims(table, attempt));
         }
     }

@@ -217,6 +217,8 @@ pub struct Conversation {
     need: Need,
     losses: Vec<Loss>,
     abandoned: Option<Abandoned>,
+    /// The rows that it had locked or read ahead.
+    batch_rows: Option<Box<[Key]>>,
     contended: Option<Key>,
     queued: Option<Key>,
     /// What came with the last hand-off, until the shell takes it.
@@ -280,6 +282,7 @@ impl Conversation {
             need: Need::Nothing,
             losses: Vec::new(),
             abandoned: None,
+            batch_rows: None,
             contended: None,
             queued: None,
             fence: None,
@@ -454,6 +457,11 @@ impl Conversation {
     /// The tables of a batch that was rolled back before its commit.
     pub fn take_abandoned(&mut self) -> Option<Abandoned> {
         self.abandoned.take()
+    }
+
+    /// The rows that a batch wanted when it was rolled back.
+    pub fn take_batch_rows(&mut self) -> Option<Box<[Key]>> {
+        self.batch_rows.take()
     }
 
     /// The running statement has turned out to be long.

@@ -52,6 +52,7 @@ impl Conversation {
             Report::Contended(row) => self.contended = Some(row),
             Report::Queued(row) => self.queued = Some(row),
             Report::Abandoned(tables) => self.abandoned = Some(tables),
+            Report::BatchRows(rows) => self.batch_rows = Some(rows.into()),
             Report::IndexLogged => {
                 self.running().reported.index_logged = true;
                 self.show();

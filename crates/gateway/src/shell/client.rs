@@ -450,6 +450,9 @@ impl<'a> Client<'a> {
         if let Some(tables) = self.conversation.take_abandoned() {
             self.contender.escalation.abandoned(tables);
         }
+        if let Some(rows) = self.conversation.take_batch_rows() {
+            self.contender.escalation.wanted(rows);
+        }
         while let Some(loss) = self.conversation.take_loss() {
             self.contender.lost(&self.attachment.hot, loss.cause);
             self.seat.home.stats().record_loss(loss);

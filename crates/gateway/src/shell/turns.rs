@@ -144,7 +144,10 @@ impl Contender {
             let deadline = expiry.deadline().min(Instant::now() + FENCE_TIME_MAX);
             expiry.as_mut().reset(deadline);
         }
-        self.advantage.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
+        let expired = self.advantage.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
+        if expired.is_some_and(|it| it.tables.is_some()) {
+            self.escalation.outlasted_closing(now());
+        }
         self.place.take_if(|(_, expiry)| expiry.as_mut().poll(cx).is_ready());
     }
 
@@ -306,9 +309,15 @@ impl Client<'_> {
         if !is_rerun {
             self.contender.escalation.begin(fingerprints.iter().next());
         }
-        if let Some(enclosure) = self.contender.escalation.take_enclosure() {
+        if let Some(rows) = self.contender.escalation.take_places() {
             self.contender.fingerprints = fingerprints;
-            let tables = self.contender.escalation.tables();
+            let patience = FENCE_TIME_MAX;
+            self.contender.precedence = Some(Box::new(Precedence::Place { rows, patience }));
+            return true;
+        }
+        if let Some(enclosure) = self.contender.escalation.take_enclosure(now) {
+            self.contender.fingerprints = fingerprints;
+            let tables = self.contender.escalation.tables(now);
             self.contender.precedence = Some(Box::new(Precedence::Fence { enclosure, tables }));
             return true;
         }

@@ -133,6 +133,8 @@ fn replication(page: &mut Page, stats: &ReplicationStats) {
         tally.voided,
     );
     page.one("batches_total", "Batches applied.", tally.batches);
+    let help = "Round trips to the lock manager for rows and values.";
+    page.one("row_lock_requests_total", help, stats.row_lock_requests);
     page.one("log_read_bytes_total", "Log that was certified.", tally.log_bytes);
     page.one("history_entries", "Claims and outcomes that the certifier holds.", tally.history);
     page.one("lag_seconds", "The age of what is still to apply.", stats.staleness.as_secs_f64());

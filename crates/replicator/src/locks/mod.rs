@@ -77,6 +77,8 @@ pub struct Locks {
     pub missed: Mutex<MissedLocks>,
     /// A backend has been granted a lock after a wait, since flow control last looked.
     pub has_waited: AtomicBool,
+    /// How often backends and lanes have asked for rows or values.
+    pub row_requests: AtomicU64,
 }
 
 impl Locks {
@@ -105,6 +107,7 @@ impl Locks {
             missed: Mutex::default(),
             slow_commits: SlowCommits::default(),
             has_waited: AtomicBool::new(false),
+            row_requests: AtomicU64::new(0),
         });
         (locks, inbox)
     }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use interlock_link::{Lock, LockMode};
+use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock, LockMode};
 use interlock_writeset::Key;
 
 use super::own_locks::OwnLocks;
@@ -15,9 +15,12 @@ pub struct Place(OwnLocks);
 impl Place {
     /// Gives nothing if it would close a deadlock, or if this member does not serve.
     pub(crate) async fn take(shared: &Arc<Shared>, rows: &[Key]) -> Option<Self> {
-        let locks = rows.iter().map(|&key| Lock { key, mode: LockMode::Place }).collect();
         let own = OwnLocks::new(shared);
-        own.take(0, locks, None).await.then_some(Self(own))
+        for (number, rows) in (0..).zip(rows.chunks(LOCKS_PER_REQUEST_MAX)) {
+            let locks = rows.iter().map(|&key| Lock { key, mode: LockMode::Place }).collect();
+            own.take(number, locks, None).await.then_some(())?;
+        }
+        Some(Self(own))
     }
 
     /// Must come before that backend asks for any lock.

@@ -162,6 +162,7 @@ pub async fn registration(
 async fn acquire(shared: &Shared, request: LockRequest) -> LockAnswer {
     let is_advisory = request.locks.iter().any(|lock| lock.mode.is_advisory());
     let is_backend = request.owner.pid != 0;
+    shared.locks.row_requests.fetch_add(request.table.is_some().into(), Relaxed);
     let host = shared.locks.guests.host_in_the_way_of(&request);
     let answer = shared.locks.ask(|proxy, waiter| {
         proxy.acquire(request, waiter);

@@ -61,6 +61,11 @@ pub fn before_hand_off(claims: usize) {
     forget();
 }
 
+/// Whether the transaction may have been a batch that has written, and has not been handed off.
+pub fn may_be_batch() -> bool {
+    WRITING.get() && !crate::capture::convoy::is_running()
+}
+
 pub fn at_abort() {
     let mut tables = OVERTAKEN.with(std::mem::take);
     if !WRITING.get() && tables.is_empty() {

@@ -25,7 +25,7 @@ use crate::pg::compat;
 use crate::pg::error::fail;
 pub use change::Change;
 pub use entries::{Entry, OpenIndexes};
-pub use index::{Coverage, Index, has_index_on_user_code};
+pub use index::{Coverage, Index, has_index_on_user_code, written_trees};
 use interlock_changes::keys;
 use interlock_writeset::Key;
 pub use key_names::{Fault, KeyNames};

@@ -1,0 +1,80 @@
+//! The locks that the running query has been granted for rows that it has not come to yet.
+//!
+//! They are all from the transaction's last request, which is never folded. They go back before any other
+//! request, and before any wait for another transaction. `README.md` has the argument.
+
+use interlock_link::{Lock, LockMode, WaitPolicy};
+use interlock_writeset::{Claim, Key, Position};
+use rustc_hash::FxHashSet;
+
+use super::held;
+use crate::capture::transaction::{self, start};
+use crate::pg::backend::Local;
+use crate::pg::isolation;
+
+struct Batch {
+    request: u64,
+    unused: FxHashSet<Lock>,
+    /// Rows that nobody has committed since this position, and that nobody can commit now.
+    unrivalled: (Position, FxHashSet<Key>),
+}
+
+static BATCH: Local<Option<Batch>> = Local::new(None);
+
+/// Takes `locks`, of which the transaction has none, up to the first that is not free. It waits for no holder.
+pub fn acquire(table: Key, locks: &[Lock]) {
+    let grant = super::acquire_rows(table, locks, WaitPolicy::WhileFree { waited_for: 0 }, None);
+    held::note_positions(&grant);
+    let granted = &locks[..grant.granted.len()];
+    let (request, unused) = (super::last_request(), granted.iter().copied().collect());
+    BATCH.set(Some(Batch { request, unused, unrivalled: unrivalled(table, granted) }));
+}
+
+/// Asks the member once whether the transaction is the first writer of all these rows, where each would ask.
+fn unrivalled(table: Key, granted: &[Lock]) -> (Position, FxHashSet<Key>) {
+    let since = start::position();
+    let is_in_doubt = isolation::first_writer_wins() && held::last_conflict() > since;
+    let written = granted.iter().filter(|it| is_in_doubt && is_for_write(it));
+    let mut rows: FxHashSet<_> = written.map(|it| it.key).collect();
+    let claims: Vec<_> = rows.iter().copied().map(Claim::exclusive).collect();
+    if !claims.is_empty() && transaction::known_rival(since, table, claims).is_some() {
+        rows.clear();
+    }
+    (since, rows)
+}
+
+/// Whether it is the lock of a row that is updated or deleted.
+pub fn is_for_write(lock: &Lock) -> bool {
+    matches!(lock.mode, LockMode::WriteNoKey | LockMode::WriteKey)
+}
+
+/// Whether it is known that no rival has committed this row since the transaction began.
+pub fn is_unrivalled(row: Key) -> bool {
+    let known = |it: &Batch| it.unrivalled.1.contains(&row).then_some(it.unrivalled.0);
+    BATCH.with(|batch| batch.as_ref().and_then(known)).is_some_and(|it| it <= start::position())
+}
+
+pub fn has_any() -> bool {
+    BATCH.with(|batch| batch.as_ref().is_some_and(|it| !it.unused.is_empty()))
+}
+
+pub fn has(lock: Lock) -> bool {
+    BATCH.with(|batch| batch.as_ref().is_some_and(|it| it.unused.contains(&lock)))
+}
+
+/// Takes all of `locks` out for use, or none. Returns the number of their request.
+pub(super) fn take(locks: &[Lock]) -> Option<u64> {
+    BATCH.with(|batch| {
+        let batch =
+            batch.as_mut().filter(|it| locks.iter().all(|lock| it.unused.contains(lock)))?;
+        locks.iter().for_each(|lock| _ = batch.unused.remove(lock));
+        Some(batch.request)
+    })
+}
+
+/// Must come before any wait for another transaction, which may want these very rows. It raises no error.
+pub fn give_back() {
+    if let Some(batch) = BATCH.with(Option::take).filter(|it| !it.unused.is_empty()) {
+        super::give_back(batch.request, batch.unused.into_iter().collect());
+    }
+}
