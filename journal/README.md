@@ -100,6 +100,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [what-errors-promise](what-errors-promise.md): `53000`, a failed COMMIT and `interlock.outcome()` each said something untrue.
 - [session-identity](session-identity.md): keeping a session with its role, and ending sessions that have no backend.
 - [memory](memory.md): why a member grew although what it held did not.
+- [locking-convoys](locking-convoys.md): convoys in the modes that take locks. Followers owe theirs until the hand-off.
 - [relays](relays.md): a hot row's turn passes on at `COMMIT`, and its holders commit as one convoy. An attack broke it, so it was deleted.
 - [turns-for-a-shape](turns-for-a-shape.md): turns for transactions whose rows cannot be told; what did not help batches, and where a small statement's time goes.
 - [reserving-a-batchs-rows](reserving-a-batchs-rows.md): how a batch gets through busy rows without closing their table.

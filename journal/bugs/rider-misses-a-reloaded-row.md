@@ -8,7 +8,7 @@
 
 **Fix.** Under READ COMMITTED a rider's statement takes a new snapshot too. One that cannot, as a rule's second action, gets `40001`.
 
-**Test.** Since `c8a33579` no transaction at READ COMMITTED rides in a convoy: `transactions::hot_rows::no_transaction_that_takes_locks_rides_in_a_convoy`.
+**Test.** `transactions::locking_convoys::a_rider_finds_a_row_that_is_being_reloaded`.
 
 **Cost.** None.
 

@@ -23,7 +23,7 @@ A convoy also passed one barrier for all its statements.
 
 **Fix.** The shortcut is deleted. Every transaction that is not optimistic takes its locks, and rides in no convoy. The gateway boards only optimistic sessions, and the backend refuses a convoy that would take locks.
 
-**Test.** `transactions::whole`, and `transactions::hot_rows::no_transaction_that_takes_locks_rides_in_a_convoy`. The stories of K126 are in `transactions::gone_holders`, where the seller now waits.
+**Test.** `transactions::whole`, and `transactions::locking_convoys` for the [convoys that came later](../locking-convoys.md). The stories of K126 are in `transactions::gone_holders`, where the seller now waits.
 
 **Cost.** A round trip to the leader for each row that such a transaction writes. In the default and locking modes a hot row takes one commit at a time, as it always did for sales that come step by step:
 600 to 800 a second [where convoys sold 4,500](../../docs/performance.md#contended-workloads). Optimistic transactions lose nothing.

@@ -247,6 +247,9 @@ unsafe extern "C-unwind" fn object_access(
         session::before_function(object);
         transaction::refuse_local_outcome(object);
         convoy::before_function(object);
+        if convoy::may_read_clock(object) {
+            locks::owed::forbid();
+        }
         transaction::workers::before_function(object);
         executors::before_function(object);
         rerun::before_function(object);

@@ -50,8 +50,8 @@ pub use lock::{
 };
 pub use report::{
     Abandoned, Adoption, Begun, Consistency, HAND_OFF_SQLSTATE, HandOff, KeptInBackend,
-    REPORT_MESSAGE_TYPE, Reading, Report, Resume, Rider, Session, UNKNOWN_STATEMENT_SQLSTATE,
-    Waiter, WriteLocks, Writes,
+    REPORT_MESSAGE_TYPE, Reading, Report, Resume, Rider, RiderLocks, Session,
+    UNKNOWN_STATEMENT_SQLSTATE, Waiter, WriteLocks, Writes,
 };
 pub use thresholds::Thresholds;
 

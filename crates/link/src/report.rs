@@ -211,6 +211,19 @@ pub struct Rider<'a> {
     pub sequence_memory: &'a [u8],
     /// As [`Begun::at`], if its transaction is a block.
     pub begun_at: Option<Duration>,
+    pub locks: RiderLocks,
+}
+
+/// When a follower in a convoy asks for the locks of its writes. It never waits for one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RiderLocks {
+    /// The gateway takes it for optimistic.
+    Never,
+    /// At the hand-off, with those of all others.
+    #[default]
+    Owed,
+    /// Before each write, so that a refusal names its rider.
+    First,
 }
 
 /// What the gateway must know of the things for which a session keeps its backend.

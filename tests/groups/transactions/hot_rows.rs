@@ -13,14 +13,13 @@ use parking_lot::Mutex;
 
 const CLIENTS: u64 = 18;
 
-fn start(schema: &str) -> Group {
+pub fn start(schema: &str) -> Group {
     let group = Group::start(3);
     group.run("CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0)");
     group.run(schema);
     group
 }
 
-/// Only optimistic transactions ride in convoys.
 fn start_optimistic(schema: &str) -> Group {
     start(&format!("{schema}; ALTER DATABASE interlock SET interlock.optimistic = on"))
 }
@@ -34,7 +33,7 @@ pub fn board(conductor: &Session) -> Result<(), SqlError> {
 
 /// Runs a client on each of many threads, spread over the members, for as long as `meanwhile`
 /// takes. Each is given its number, its member, and a way to ask whether to go on.
-fn crowd<T: Send>(
+pub fn crowd<T: Send>(
     client: impl Fn(u64, u64, &dyn Fn() -> bool) -> Vec<T> + Sync,
     meanwhile: impl FnOnce(),
 ) -> Vec<T> {
@@ -65,7 +64,7 @@ fn crowd_of<T: Send>(
 }
 
 /// Waits until so many more transactions have committed behind another in a convoy.
-fn wait_for_followers(group: &Group, count: u64) {
+pub fn wait_for_followers(group: &Group, count: u64) {
     let followers = || -> u64 {
         let stats = group.members().into_iter().map(|id| group.status(id).gateway);
         stats.map(|it| it.convoyed - it.convoys).sum()
@@ -81,13 +80,13 @@ fn wait_for_sales(group: &Group, member: u64, count: i64) {
 }
 
 /// `None` if it lost.
-fn unless_lost(result: Result<Vec<String>, SqlError>) -> Option<Vec<String>> {
+pub fn unless_lost(result: Result<Vec<String>, SqlError>) -> Option<Vec<String>> {
     result.inspect_err(|error| assert_eq!(error.code, "40001", "{error:?}")).ok()
 }
 
 /// Each sale was told the count that it left, so together they must make up all counts.
 #[track_caller]
-fn assert_counted_once(group: &Group, mut counts: Vec<i64>) {
+pub fn assert_counted_once(group: &Group, mut counts: Vec<i64>) {
     counts.sort_unstable();
     let sold = group.synchronized(1).number("SELECT sold FROM train");
     assert!(counts.iter().copied().eq(1..=sold), "{} were told of {sold} sales", counts.len());
@@ -96,9 +95,18 @@ fn assert_counted_once(group: &Group, mut counts: Vec<i64>) {
 
 #[test]
 fn riders_get_the_replies_that_they_would_have_got_alone() {
+    assert_riders_get_their_replies(start_optimistic);
+}
+
+#[test]
+fn riders_that_take_locks_get_the_replies_that_they_would_have_got_alone() {
+    assert_riders_get_their_replies(start);
+}
+
+fn assert_riders_get_their_replies(start: fn(&str) -> Group) {
     const SELL: &str = "UPDATE train SET sold = sold + 1 WHERE id = 1 RETURNING sold";
     const NOTE: &str = "INSERT INTO sale SELECT sold FROM train WHERE id = 1";
-    let group = start_optimistic("CREATE TABLE sale (number int PRIMARY KEY)");
+    let group = start("CREATE TABLE sale (number int PRIMARY KEY)");
     let sync = |mut requests: Vec<_>| {
         requests.push(requests::Sync);
         requests
@@ -914,16 +922,14 @@ fn a_rider_skips_a_row_that_is_locked_on_any_member() {
     worker.run("COMMIT");
 }
 
-/// The second kind of session is optimistic only in name, since it has chosen its level.
+/// It has chosen its level, and so takes locks. The gateway would pass on what it read without a barrier.
 #[test]
-fn no_transaction_that_takes_locks_rides_in_a_convoy() {
+fn a_session_that_is_optimistic_only_in_name_does_not_ride() {
     let group = start("SELECT");
-    let client = |number: u64, member, goes_on: &dyn Fn() -> bool| {
+    let client = |_, member, goes_on: &dyn Fn() -> bool| {
         let session = group.session(member);
-        if number.is_multiple_of(2) {
-            session.run("SET interlock.optimistic = on");
-            session.run("SET default_transaction_isolation = 'read committed'");
-        }
+        session.run("SET interlock.optimistic = on");
+        session.run("SET default_transaction_isolation = 'read committed'");
         let sell =
             || unless_lost(session.try_run("UPDATE train SET sold = sold + 1 RETURNING sold"));
         let sales = std::iter::from_fn(|| goes_on().then(sell)).flatten();

@@ -31,6 +31,7 @@ mod lock_limits;
 mod lock_manager;
 pub mod lock_queues;
 mod locking;
+mod locking_convoys;
 mod mixed_modes;
 mod moving_rows;
 mod one_snapshot;

@@ -19,6 +19,7 @@ use crate::data::table::{Coverage, Entry, Index, Table, Tuple};
 use crate::data::values::is_founding;
 use crate::pg::backend::{Local, pointers, walk};
 use crate::pg::compat::begin_index_scan;
+use crate::pg::isolation;
 
 /// Rows and values that may be looked up. Past it, a look-up counts as reading the whole table.
 const CHECKS_MAX: usize = 4096;
@@ -109,9 +110,12 @@ unsafe extern "C-unwind" fn visit(node: *mut PlanState, context: *mut c_void) ->
             }
             NodeTag::T_ForeignScanState | NodeTag::T_CustomScanState => note_miss(),
             NodeTag::T_ModifyTableState => {
-                // This finds a row with no scan, and then neither writes nor locks it.
+                // This finds a row with no scan, and then neither writes nor locks it. With locks
+                // we hear of that row, in `check_skipped_duplicate`.
                 let plan = &*state.plan.cast::<pg_sys::ModifyTable>();
-                if plan.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_NOTHING {
+                if plan.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_NOTHING
+                    && !isolation::is_locking()
+                {
                     let target = (*node.cast::<pg_sys::ModifyTableState>()).rootResultRelInfo;
                     read((*target).ri_RelationDesc, |_| None);
                 }
@@ -148,6 +152,18 @@ unsafe extern "C-unwind" fn index_scan(node: *mut PlanState) -> *mut TupleTableS
         let relation = (*node.cast::<pg_sys::ScanState>()).ss_currentRelation;
         read(relation, |table| Scan { node, relation, index, keys }.checks(table));
         slot
+    }
+}
+
+/// `ON CONFLICT DO NOTHING` has found a row. Whatever is done to one with a primary key claims `row_key`.
+///
+/// # Safety
+/// The executor has `relation` open.
+pub unsafe fn check_skipped_duplicate(relation: Relation, row_key: impl FnOnce() -> Key) {
+    if convoy::is_following() {
+        let check_row = |table: &Table| table.row_index().map(|_| vec![Claim::shared(row_key())]);
+        // SAFETY: as the caller promises.
+        unsafe { read(relation, check_row) };
     }
 }
 

@@ -2,14 +2,15 @@
 
 use std::ffi::CStr;
 
-use interlock_link::{BOARD_SQL, CLIENTS_BOARD_SQL, Rider};
+use interlock_link::{BOARD_SQL, CLIENTS_BOARD_SQL, Rider, RiderLocks};
 use interlock_writeset::codec;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use pgrx::{IntoDatum, PgSqlErrorCode, pg_getarg};
 
 use crate::capture::convoy::{
-    BOARD_FUNCTION, UNFIT, begin_rider, is_running, refuse_at_once, refuse_job,
+    BOARD_FUNCTION, UNFIT, begin_rider, is_running, refuse_at_once, refuse_caught_error, refuse_job,
 };
+use crate::locks::owed;
 use crate::pg::backend::{Local, now};
 use crate::pg::error::fail;
 use crate::pg::sys;
@@ -42,15 +43,28 @@ unsafe fn board(call: FunctionCallInfo) -> Datum {
     if is_running() {
         BOARDING.during(true, finish_rider);
     }
-    begin_rider();
+    let is_first = !is_running();
+    let next: Option<Rider> =
+        is_gateways_call().then(|| codec::decode(next).expect("the gateway has encoded it"));
+    let locks = next.as_ref().map(|it| it.locks).unwrap_or_default();
+    begin_rider(locks);
+    if !is_first {
+        owed::begin_follower();
+    }
+    if locks == RiderLocks::First {
+        owed::forbid();
+    }
     let (mut left, mut begun_at) = (Vec::new(), None);
-    if is_gateways_call() {
-        let next: Rider = codec::decode(next).expect("the gateway has encoded it");
+    if let Some(next) = next {
         if currval::take_changed() {
             left = codec::encode(&currval::saved());
         }
         currval::restore(codec::decode(next.sequence_memory).expect("a backend has encoded it"));
         begun_at = next.begun_at;
+        // It passed the barrier for its first statement before it got in line.
+        if is_first {
+            crate::session::barriers::note_passed();
+        }
     }
     crate::session::date_transaction(begun_at.unwrap_or_else(now));
     left.into_datum().expect("bytes are never null")
@@ -78,6 +92,7 @@ fn finish_rider() {
     if leaves_something || UNFIT.get() || crate::session::has_new_custom_settings() {
         refuse_at_once();
     }
+    refuse_caught_error();
     // Without a cut, a row that one rider inserts and the next deletes would claim nothing.
     write_set::cut();
     refuse_job();

@@ -94,7 +94,9 @@ pub fn check() {
             table.name
         ));
     }
+    // Nobody hears of a follower before its verdict.
     if !claims.is_empty()
+        && !crate::capture::convoy::is_following()
         && let Some(key) = transaction::known_rival(since, table.key, claims)
     {
         super::report_contention(|| key);

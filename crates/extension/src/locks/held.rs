@@ -6,15 +6,12 @@ use std::time::Duration;
 use indexmap::IndexMap;
 use interlock_link::{Grant, LOCKS_PER_REQUEST_MAX, Lock, LockMode, WaitPolicy};
 use interlock_writeset::{Claim, Key, Mode, Position};
-use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, SubTransactionId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::{spare, twins};
-use crate::capture::convoy;
 use crate::data::position;
 use crate::pg::backend::Local;
-use crate::pg::error::fail;
 use crate::pg::settings::threshold;
 
 /// In the order in which they were granted.
@@ -177,14 +174,10 @@ pub fn acquire_within(
     }
     for locks in locks.chunks(LOCKS_PER_REQUEST_MAX) {
         let skip = WaitPolicy::Skip { granted_max: locks.len() as u32 };
-        // A convoy that waited with its earlier riders' locks could deadlock where no rider would.
-        let policy = if may_wait && !convoy::is_following() { WaitPolicy::Block } else { skip };
+        let policy = if may_wait { WaitPolicy::Block } else { skip };
         let grant = super::acquire_rows(table, locks, policy, timeout);
         add(locks, &grant);
         if grant.granted.len() < locks.len() {
-            if may_wait {
-                fail(ERRCODE_LOCK_NOT_AVAILABLE, "cannot wait for a lock within a convoy");
-            }
             return Outcome::Refused;
         }
         outcome = Outcome::Granted;

@@ -117,6 +117,7 @@ fn acquire_rows(
     policy: WaitPolicy,
     timeout: Option<Duration>,
 ) -> Grant {
+    owed::settle_for_follower();
     let asked = request_in_time(Some(table), locks, LockScope::Transaction, policy, timeout);
     let (number, grant) = asked.unwrap_or_else(|refusal| raise_refusal(refusal));
     note_grant(locks, number, &grant);
@@ -276,13 +277,21 @@ fn request_in_time(
     policy: WaitPolicy,
     timeout: Option<Duration>,
 ) -> Result<(u64, Grant), LockRefusal> {
-    let ask = |policy, timeout| try_request_in(table, locks, scope, policy, timeout);
-    match ask(policy, timeout.filter(|_| policy == WaitPolicy::Block)) {
-        Err(LockRefusal::TimedOut) => Some(ask(WaitPolicy::AllOrNone, None)?)
-            .filter(|(_, grant)| grant.granted.len() == locks.len())
-            .ok_or(LockRefusal::TimedOut),
+    let timeout = timeout.filter(|_| policy == WaitPolicy::Block);
+    match try_request_in(table, locks, scope, policy, timeout) {
+        Err(LockRefusal::TimedOut) => request_if_free(table, locks, scope),
         result => result,
     }
+}
+
+fn request_if_free(
+    table: Option<Key>,
+    locks: &[Lock],
+    scope: LockScope,
+) -> Result<(u64, Grant), LockRefusal> {
+    Some(try_request_in(table, locks, scope, WaitPolicy::AllOrNone, None)?)
+        .filter(|(_, grant)| grant.granted.len() == locks.len())
+        .ok_or(LockRefusal::TimedOut)
 }
 
 fn try_request(
@@ -302,6 +311,10 @@ fn try_request_in(
     timeout: Option<Duration>,
 ) -> Result<(u64, Grant), LockRefusal> {
     spare::give_back();
+    // A convoy that waited with its earlier riders' locks could deadlock where no rider would.
+    if policy == WaitPolicy::Block && crate::capture::convoy::is_following() {
+        return request_if_free(table, locks, scope);
+    }
     loop {
         // A further request would have the member forget what was lost.
         if patience::is_due() {

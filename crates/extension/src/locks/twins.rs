@@ -208,8 +208,10 @@ pub fn claim_sets() {
     }
     for run in locks.chunk_by(|one, other| one.0 == other.0) {
         let locks = &mut run.iter().map(|it| it.1).collect();
-        // A convoy cannot wait, and leaves it to the claims. PostgreSQL has no such wait, so `lock_timeout` does not count.
-        held::acquire_within(run[0].0, locks, !convoy::is_following(), None);
+        // A follower cannot wait, so it fails, or if it is optimistic leaves it to the claims.
+        // PostgreSQL has no such wait, so `lock_timeout` does not count.
+        let insists = !convoy::is_following() || convoy::is_following_with_locks();
+        held::acquire_within(run[0].0, locks, insists, None);
     }
     for (table, claims) in deferred {
         transaction::add_claims_from(Some(position::visible()), &table, &claims);

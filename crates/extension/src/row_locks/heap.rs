@@ -20,7 +20,7 @@ use super::rows::{self, Attempt, Intent, OnDuplicate, Operation, Outcome, Suspen
 use super::twin_search::TwinSearch;
 use super::{keying, local, rerun, upsert};
 use crate::capture::rows::{is_replicated, kept_values};
-use crate::capture::transaction;
+use crate::capture::{convoy, reads, transaction};
 use crate::data::keys::Strength;
 use crate::data::table::{self, Table, place_of};
 use crate::locks::{late_barrier, tables, unlocked};
@@ -282,6 +282,11 @@ unsafe extern "C-unwind" fn index_fetch_tuple(
             && !was_continued
             && is_captured(relation);
         let has_waited = || {
+            if upsert::is_skipping_conflicts() {
+                reads::check_skipped_duplicate(relation, || {
+                    local::row_key(relation, (*slot).tts_tid)
+                });
+            }
             if SPECULATIONS.with(|all| all.is_empty()) && upsert::is_skipping_conflicts() {
                 return rows::wait_for_writers(relation, (*slot).tts_tid);
             }
@@ -374,6 +379,8 @@ unsafe extern "C-unwind" fn tuple_lock(
         let result = lock(relation, tid, snapshot, slot, command, mode, wait, flags, failure);
         if result == TM_Result::TM_Ok {
             rerun::note_locked(table, *tid);
+        } else if result == TM_Result::TM_WouldBlock {
+            guarded(convoy::after_skipping_row);
         }
         result
     }
@@ -433,7 +440,18 @@ unsafe extern "C-unwind" fn lock_everywhere(
             if intent == Intent::Select {
                 guarded(rerun::note_grant);
             }
-            let result = lock(row, wait, flags);
+            let result = loop {
+                // A row that a convoy only owes is free, to one who must not wait too.
+                if !blocks {
+                    let result = lock(row, LockWaitSkip, flags);
+                    if result != TM_Result::TM_WouldBlock {
+                        break result;
+                    }
+                }
+                if blocks || !guarded(|| local::wait_for_convoys(relation, row, strength)) {
+                    break lock(row, wait, flags);
+                }
+            };
             guarded(|| attempt.end(result));
             if result != TM_Result::TM_WouldBlock || !blocks {
                 return result;

@@ -8,7 +8,7 @@ use super::rows::newest_version;
 use crate::data::blockers;
 use crate::data::keys::{Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
-use crate::locks::{spare, undecided};
+use crate::locks::{owed, spare, undecided};
 use crate::write_set::claimant::Claimant;
 
 /// Waits for the running transactions that keep a row from being locked so strongly.
@@ -17,15 +17,44 @@ use crate::write_set::claimant::Claimant;
 /// `relation` is open, and has a version at `tid`.
 pub unsafe fn wait_for_holders(relation: Relation, tid: ItemPointerData, strength: Strength) {
     // SAFETY: as the caller promises.
+    unsafe { wait_for_holders_if(relation, tid, strength, |_| true) };
+}
+
+/// Likewise, if they are all convoys. Returns whether it has waited.
+///
+/// The caller has the row's lock in the group, so they only owe it. They will be refused it, and wait for nobody.
+///
+/// # Safety
+/// As for [`wait_for_holders`].
+pub unsafe fn wait_for_convoys(
+    relation: Relation,
+    tid: ItemPointerData,
+    strength: Strength,
+) -> bool {
+    // SAFETY: as the caller promises.
+    unsafe { wait_for_holders_if(relation, tid, strength, owed::is_convoy) }
+}
+
+unsafe fn wait_for_holders_if(
+    relation: Relation,
+    tid: ItemPointerData,
+    strength: Strength,
+    may_wait_for: fn(TransactionId) -> bool,
+) -> bool {
+    // SAFETY: as the callers promise.
     unsafe {
         let mut tid = newest_version(relation, tid);
         let version = Version::pin(relation, place_of(tid));
         let holders = blockers::holders(&version, strength == Strength::Update);
         version.release();
-        for xid in holders {
+        if !holders.iter().copied().all(may_wait_for) {
+            return false;
+        }
+        for &xid in &holders {
             spare::give_back();
             pg_sys::XactLockTableWait(xid, relation, &mut tid, XLTW_Oper::XLTW_Lock);
         }
+        !holders.is_empty()
     }
 }
 

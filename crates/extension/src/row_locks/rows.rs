@@ -12,6 +12,7 @@ use pgrx::pg_sys::{self, ItemPointerData, LockWaitPolicy, Relation, TM_Result, T
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::{keying, read_ahead};
+use crate::capture::convoy;
 use crate::capture::transaction::{self, audit, read_committed, start, statement};
 use crate::data::keys::{Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
@@ -381,7 +382,10 @@ pub unsafe fn wait_for_writers(relation: Relation, tid: ItemPointerData) -> bool
     // SAFETY: as the caller promises.
     unsafe {
         let attempt = begin(relation, check);
-        held::release_since(attempt.mark);
+        // A follower counts as running at its convoy's commit, and must not have had to wait then.
+        if !convoy::is_following() {
+            held::release_since(attempt.mark);
+        }
         attempt.outcome == Outcome::Granted
     }
 }
@@ -431,6 +435,16 @@ impl Operation<'_> {
         matches!(self, Self::Lock(_, Intent::Select, ..)) && !has_every_row(table)
     }
 
+    /// Whether it comes out the same with or without its lock, given that no rival commits. Equal rows are
+    /// told apart by their locks, so a table needs a key for that.
+    fn suits_follower_debt(self, table: &Table) -> bool {
+        match self {
+            Self::Insert(..) => true,
+            Self::Lock(_, Intent::Check, ..) => false,
+            _ => self.may_wait() && table.row_index().is_some(),
+        }
+    }
+
     /// Whether it is a write, or locks a row on behalf of one.
     fn is_for_write(self) -> bool {
         !matches!(self, Self::Lock(_, Intent::Select | Intent::Check, ..))
@@ -460,6 +474,9 @@ fn with_usage<R>(table: &Table, use_it: impl FnOnce(&mut Usage) -> R) -> R {
 
 /// When an operation is to take its locks. A bulk statement may lock the table here, in place of its rows.
 fn timing_of(table: &Table, operation: Operation) -> Timing {
+    if owed::is_until_hand_off() && operation.suits_follower_debt(table) {
+        return Timing::Later;
+    }
     if operation.needs_own_lock(table) || spare::has_any() {
         return Timing::First;
     }
@@ -682,6 +699,8 @@ impl Needs {
             false => !attempt.replaces || self.row_lock.is_none_or(|it| it.key != lock.key),
         });
         self.locks.extend(self.rivals.deferrable.drain(..));
+        // A bulk statement has this from its first rows, and a follower may not.
+        self.locks.extend(self.table_lock(table).filter(|_| convoy::is_following()));
         self.locks.retain(|&lock| !held::covers(lock));
         match self.locks.is_empty() {
             true => first_writer::check_granted(table, self.dated_claims(table, attempt)),
@@ -1000,7 +1019,11 @@ impl Needs {
             _ => Intent::Write,
         };
         // Whoever wrote a version has kept out all but `FOR KEY SHARE` already.
-        let is_covered = self.is_twin || isolation::is_locking() && strength < Strength::Update;
+        // In a convoy that may be an earlier rider, who still owes the lock.
+        let is_covered = self.is_twin
+            || isolation::is_locking()
+                && strength < Strength::Update
+                && !(has_row_key && owed::is_until_hand_off());
         let lock = Lock { key: row.key, mode: intent.mode(strength) };
         self.row_lock = Some(lock).filter(|_| !(is_covered && self.is_own));
         self.strength = Some(strength);

@@ -57,7 +57,10 @@ static SEEN: Local<Position> = Local::new(Position(0));
 
 /// A query has got its snapshot, or has ended.
 pub fn note_query() {
-    SEEN.set(position::newest());
+    // A follower whose reads depend on a commit after its convoy began does not commit.
+    if !convoy::is_following() {
+        SEEN.set(position::newest());
+    }
 }
 
 impl Occasion {

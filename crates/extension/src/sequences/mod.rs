@@ -153,6 +153,7 @@ fn is_shared(sequence: &PgRelation, function: &std::ffi::CStr) -> bool {
 }
 
 fn nextval(call: FunctionCallInfo) -> Datum {
+    locks::owed::settle_for_follower();
     when_free(call, try_nextval)
 }
 

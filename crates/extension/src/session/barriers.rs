@@ -5,6 +5,7 @@
 
 use pgrx::pg_sys;
 
+use crate::capture::convoy;
 use crate::capture::transaction::{snapshot, statement};
 use crate::locks::late_barrier;
 use crate::pg::backend::Local;
@@ -79,6 +80,10 @@ pub fn is_due(reads: impl FnOnce() -> Reads) -> bool {
     let is_first = has_just_passed() && !statement::is_at_commit();
     // SAFETY: a plain global. An index calls its comparison with a page locked, which an applier may need.
     let holds_page = unsafe { pg_sys::InterruptHoldoffCount > 0 };
+    // All that a follower reads is certified at its commit.
+    if convoy::is_following() {
+        return false;
+    }
     if is_first || is_parallel || holds_page || catalog::is_querying() || !snapshot::is_new() {
         return false;
     }

@@ -4,7 +4,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use interlock_link::{BOARD_SQL, CANNOT_RIDE_SQLSTATE, Rider, Session};
+use interlock_link::{BOARD_SQL, CANNOT_RIDE_SQLSTATE, Rider, RiderLocks, Session};
 use interlock_wire::backend::*;
 use interlock_wire::frontend::Request;
 use interlock_wire::{Frame, diagnostic_field};
@@ -30,7 +30,12 @@ pub enum Breakdown {
 
 impl Conversation {
     /// The riders have passed their barriers, and have the settings of `session`.
-    pub fn convoy(session: &Session, trips: &[&BatchedTransaction], unique: u64) -> Self {
+    pub fn convoy(
+        session: &Session,
+        trips: &[&BatchedTransaction],
+        locks: RiderLocks,
+        unique: u64,
+    ) -> Self {
         let session = Rc::new(Session { retries: 0, ..session.clone() });
         let mut convoy = Self::new(Vec::new(), session, Parameters::default(), usize::MAX, unique);
         convoy.output = Default::default();
@@ -48,10 +53,10 @@ impl Conversation {
             for (text, form) in &trip.statements {
                 convoy.define(&name_of(form), text, form);
             }
-            put_board(&mut tape, &trip.sequence_memory, trip.begun_at);
+            put_board(&mut tape, &trip.sequence_memory, trip.begun_at, locks);
             tape.extend(&trip.messages);
         }
-        put_board(&mut tape, convoy.session.sequence_memory(), None);
+        put_board(&mut tape, convoy.session.sequence_memory(), None, locks);
         Request::Sync.put(&mut tape);
         Request::Terminate.put(&mut tape);
         convoy.input.append(&tape);
@@ -69,8 +74,13 @@ impl Conversation {
     }
 }
 
-fn put_board(out: &mut Vec<u8>, sequence_memory: &[u8], begun_at: Option<Duration>) {
-    let rider = codec::encode(&Rider { sequence_memory, begun_at });
+fn put_board(
+    out: &mut Vec<u8>,
+    sequence_memory: &[u8],
+    begun_at: Option<Duration>,
+    locks: RiderLocks,
+) {
+    let rider = codec::encode(&Rider { sequence_memory, begun_at, locks });
     let length = (rider.len() as u32).to_be_bytes();
     // One parameter and one result, both binary.
     let values = [b"\0\x01\0\x01\0\x01", &length[..], &rider, b"\0\x01\0\x01"].concat();

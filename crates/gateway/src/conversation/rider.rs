@@ -4,7 +4,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use interlock_link::{Reading, Session};
+use interlock_link::{Consistency, Reading, Session};
 use interlock_replicator::CommitError;
 use interlock_wire::backend::{
     BIND_COMPLETE, NO_DATA, PARAMETER_DESCRIPTION, PARSE_COMPLETE, put_command_complete,
@@ -98,16 +98,26 @@ impl Conversation {
         if self.chain.is_lost {
             return None;
         }
-        // A follower can wait for no lock and pass no barrier, so it must need neither.
-        if !self.session.optimistic || self.has_yielded {
+        // It is to take locks, which the others of its session's line do not.
+        if self.has_yielded && self.session.optimistic {
             return None;
         }
         let (mut trip, ride) = match (&self.transaction, self.ahead().next()?.0) {
             (Transaction::None, Request::Query { text }) => self.simple_trip(text)?,
             (Transaction::None, _) => self.extended_trip(false)?,
+            (Transaction::Deferred, Request::Query { text }) if self.begin.is_none() => {
+                let (trip, mut ride) = self.simple_trip(before_commit(text)?)?;
+                put_command_complete(&mut ride.closing, "COMMIT");
+                (trip, ride)
+            }
             (Transaction::Deferred, _) if self.begin.is_none() => self.extended_trip(true)?,
             _ => return None,
         };
+        // The first rider passes no barrier for its first statement, which may have come behind its Parse.
+        let is_synchronized = self.session.consistency == Some(Consistency::Synchronized);
+        if is_synchronized && ride.end >= self.synchronized_before {
+            return None;
+        }
         trip.begun_at = matches!(self.transaction, Transaction::Deferred).then_some(self.begun_at);
         trip.sequence_memory = self.session.sequence_memory().to_vec();
         (self.phase, self.need) = (Phase::Riding(Box::new(ride)), Need::Convoy);
@@ -242,6 +252,16 @@ impl Conversation {
     }
 }
 
+/// What a query string has before the `COMMIT` that ends it. If that lies within a literal or a block
+/// comment, the result does not parse.
+fn before_commit(text: &[u8]) -> Option<&[u8]> {
+    let trimmed = text.trim_ascii_end();
+    let trimmed = trimmed.strip_suffix(b";").unwrap_or(trimmed);
+    let (statement, last) = trimmed.split_at(trimmed.iter().rposition(|&byte| byte == b';')?);
+    let may_be_comment = statement.windows(2).any(|it| it == b"--");
+    (last[1..].trim_ascii().eq_ignore_ascii_case(b"COMMIT") && !may_be_comment).then_some(statement)
+}
+
 impl BatchedTransaction {
     fn add(&mut self, leg: &Leg) -> Option<()> {
         let mut name = Vec::new();
@@ -275,5 +295,18 @@ impl Leg<'_> {
         }
         put_command_complete(&mut out, "COMMIT");
         Some(out)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_plain_commit_ends_a_query_string() {
+        assert_eq!(before_commit(b"SELECT 1; commit;\n"), Some(&b"SELECT 1"[..]));
+        for text in ["COMMIT", "SELECT 1", "SELECT 1; COMMIT AND CHAIN", "SELECT 1 -- ; COMMIT"] {
+            assert_eq!(before_commit(text.as_bytes()), None, "{text}");
+        }
     }
 }

@@ -685,7 +685,8 @@ fn a_rider_learns_how_its_unnamed_statement_was_described() {
     let trip = it.conversation.board().unwrap();
 
     let mut convoy = Script::local();
-    convoy.conversation = Conversation::convoy(it.conversation.session(), &[&trip], 0);
+    convoy.conversation =
+        Conversation::convoy(it.conversation.session(), &[&trip], Default::default(), 0);
     let board = convoy.conversation.statements.get(b"board").unwrap().form.get().unwrap().digest;
     convoy.idle.as_mut().unwrap().keep((board, 0), backend::Slot::NOTHING, Duration::ZERO);
     convoy.backend_gets();

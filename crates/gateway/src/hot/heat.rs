@@ -7,6 +7,7 @@ use interlock_writeset::{Claim, Key, Mode};
 use rustc_hash::FxHashMap;
 
 use super::row_queue::RowQueue;
+use super::waste::{RunYield, Waste};
 use super::writers::Writers;
 use super::{Fingerprint, Fingerprints, Pace};
 use crate::Limits;
@@ -74,6 +75,7 @@ struct Lead {
     sightings: u32,
     hits: Vec<Hits>,
     alone_until: Duration,
+    waste: Waste,
     clashes: Clashes,
 }
 
@@ -302,13 +304,24 @@ impl Heat {
         }
     }
 
+    /// So would a shape whose convoys keep failing for other reasons.
+    pub fn note_run(&mut self, fingerprints: &Fingerprints, run: RunYield, now: Duration) {
+        let lead = fingerprints.iter().next().and_then(|shape| self.leads.get_mut(&shape));
+        if lead.is_some_and(|it| it.waste.add(run)) {
+            self.cannot_ride(fingerprints, now);
+        }
+    }
+
+    pub fn is_barred(&self, fingerprints: &Fingerprints, now: Duration) -> bool {
+        let lead = fingerprints.iter().next().and_then(|shape| self.leads.get(&shape));
+        lead.is_some_and(|lead| lead.alone_until > now)
+    }
+
     /// A mere reader must not: if the convoy's outcome stayed unknown, it would be told so of its own.
     pub fn may_ride(&self, fingerprints: &Fingerprints, now: Duration) -> bool {
-        let lead = fingerprints.iter().next().and_then(|shape| self.leads.get(&shape));
         let has_written =
             |fingerprint| self.leads.get(&fingerprint).is_some_and(|it| !it.hits.is_empty());
-        lead.is_none_or(|lead| lead.alone_until <= now)
-            && fingerprints.outline().is_none_or(has_written)
+        !self.is_barred(fingerprints, now) && fingerprints.outline().is_none_or(has_written)
     }
 
     fn best_guess(&self, fingerprints: &Fingerprints) -> Option<Key> {

@@ -8,6 +8,7 @@ mod heat;
 mod pace;
 mod row_queue;
 mod starvation;
+mod waste;
 mod writers;
 
 pub use convoy_queues::{Conductor, Lines};
@@ -16,3 +17,4 @@ pub use fingerprints::{Fingerprint, Fingerprints};
 pub use heat::{COOLS_AFTER, Heat, Retry};
 pub use pace::Pace;
 pub use starvation::{PLACE_PATIENCE, Starvation};
+pub use waste::RunYield;

@@ -9,7 +9,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_link::Session;
+use interlock_link::{RiderLocks, Session};
 use interlock_replicator::{CommitError, KeptLocks, Place, Turn, Undecided, Writes};
 use interlock_wire::startup::CancelKey;
 use interlock_writeset::{Key, Verdict};
@@ -24,7 +24,7 @@ use super::precedence::{Outcome, Precedence};
 use super::turns::{claims_of, queue_for};
 use super::{Attachment, now};
 use crate::conversation::{BatchOutcome, BatchedTransaction, Breakdown, Conversation, Need, deal};
-use crate::hot::{Conductor, Fingerprint, Fingerprints, PLACE_PATIENCE};
+use crate::hot::{Conductor, Fingerprint, Fingerprints, PLACE_PATIENCE, RunYield};
 use crate::pool::{Purpose, RoleKey};
 use crate::stats::Loss;
 use crate::{Cause, Stage};
@@ -125,6 +125,13 @@ impl Convoy {
         let mut ready = self.get_ready(&seat, &mut turn).await;
         let (mut riders, next) = self.attachment.hot.lines.lock().depart(&self.route);
         self.send_for(next);
+        let hot = &self.attachment.hot;
+        let mut locks = if self.session.optimistic { RiderLocks::Never } else { RiderLocks::Owed };
+        // Their shape has been barred while they waited.
+        if riders.first().is_some_and(|it| hot.with(|heat| heat.is_barred(&it.fingerprints, now())))
+        {
+            return dismiss(riders, || BatchOutcome::Alone);
+        }
         for run in 0..RUNS_MAX {
             if run > 0 && !riders.is_empty() {
                 ready = self.get_ready(&seat, &mut turn).await;
@@ -134,17 +141,25 @@ impl Convoy {
                 return dismiss(riders, || BatchOutcome::Alone);
             };
             let trips: Vec<_> = riders.iter().map(|rider| &rider.trip).collect();
-            match self.run(&seat, &trips, standby).await {
+            let began = now();
+            let breakdown = match self.run(&seat, &trips, locks, standby).await {
                 Ok((handed_off, arrivals)) => {
                     return self.commit(handed_off, turn, riders, arrivals).await;
                 }
-                Err(Breakdown::Whole) => return dismiss(riders, || BatchOutcome::Alone),
-                Err(Breakdown::Rider(at, arrival)) => {
+                Err(breakdown) => breakdown,
+            };
+            // The next to lead would wait for the same holder, while no timeout of the others counts.
+            let has_stalled = locks != RiderLocks::Never
+                && breakdown == Breakdown::Rider(0, BatchOutcome::Alone)
+                && now() - began > hot.turn_time_max();
+            self.note(&riders, if has_stalled { RunYield::Stalled } else { RunYield::Wasted });
+            match breakdown {
+                // An owed lock was refused, most likely. The next run finds out whose it is.
+                Breakdown::Whole if locks == RiderLocks::Owed => locks = RiderLocks::First,
+                Breakdown::Rider(at, arrival) if !has_stalled => {
                     let culprit = riders.remove(at);
                     if arrival == BatchOutcome::Unfit {
-                        self.attachment
-                            .hot
-                            .with(|heat| heat.cannot_ride(&culprit.fingerprints, now()));
+                        hot.with(|heat| heat.cannot_ride(&culprit.fingerprints, now()));
                     }
                     let _ = culprit.arrival.send(arrival);
                     // Those before it are known to get through.
@@ -152,9 +167,16 @@ impl Convoy {
                         self.put_back(riders.split_off(at));
                     }
                 }
+                _ => return dismiss(riders, || BatchOutcome::Alone),
             }
         }
         self.put_back(riders);
+    }
+
+    fn note(&self, riders: &[Rider], run: RunYield) {
+        if let Some(first) = riders.first() {
+            self.attachment.hot.with(|heat| heat.note_run(&first.fingerprints, run, now()));
+        }
     }
 
     /// Takes a backend, and then a place at those of its rows that others lock without a turn. Fails if
@@ -196,9 +218,10 @@ impl Convoy {
         &self,
         seat: &Seat,
         trips: &[&BatchedTransaction],
+        locks: RiderLocks,
         standby: Standby,
     ) -> Result<(Option<HandedOff>, Vec<BatchOutcome>), Breakdown> {
-        let conversation = Conversation::convoy(&self.session, trips, rand::random());
+        let conversation = Conversation::convoy(&self.session, trips, locks, rand::random());
         let mut client = Client::new(seat, &self.attachment, self.role.id, None, conversation);
         client.lease(standby.begin());
 
@@ -250,6 +273,11 @@ impl Convoy {
         let claims = handed_off.as_ref().map(|it| claims_of(&it.write_set)).unwrap_or_default();
         let fingerprints: Vec<_> = riders.iter().map(|rider| &rider.fingerprints).collect();
         hot.with(|heat| heat.learn(&fingerprints, &claims, now()));
+        // Nothing would certify what its followers have read without their barriers.
+        if handed_off.is_none() && !self.session.optimistic {
+            self.note(&riders, RunYield::Wasted);
+            return dismiss(riders, || BatchOutcome::Alone);
+        }
         if let Some(HandedOff { write_set, writes, began, _locks, rows }) = handed_off {
             let _committing = Committing::begin(&self.home, self.role.id);
             let cause =
@@ -260,10 +288,20 @@ impl Convoy {
                         hot.with(|heat| heat.lost_to_holder(key, now()));
                         Some(Cause::Yielded)
                     }
+                    // Its first rider may have waited for a holder of the hot row, which a place would spare the next.
+                    Ok(Verdict::Conflict { .. }) if !self.session.optimistic => {
+                        let keys = &self.route.keys;
+                        hot.with(|heat| keys.iter().for_each(|&it| heat.lost_to_holder(it, now())));
+                        Some(Cause::Conflict)
+                    }
                     Ok(_) => Some(Cause::Conflict),
                     Err(CommitError::Unknown) => return dismiss(riders, || BatchOutcome::Unknown),
                     Err(_) => return dismiss(riders, || BatchOutcome::Alone),
                 };
+            self.note(
+                &riders,
+                cause.map_or(RunYield::Committed(riders.len()), |_| RunYield::Wasted),
+            );
             let mut stats = self.home.stats();
             if let Some(cause) = cause {
                 riders

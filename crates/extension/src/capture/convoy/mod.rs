@@ -1,4 +1,4 @@
-//! Runs several clients' optimistic transactions one after the other within one of PostgreSQL's.
+//! Runs several clients' transactions one after the other within one of PostgreSQL's.
 //!
 //! The gateway calls `interlock.board` before each rider and after the last. That call does for a
 //! rider what a commit would have, and gives the next a fresh start. A rider that does anything
@@ -7,12 +7,14 @@
 
 mod impatience;
 
-use crate::capture::{reads, transaction};
+use crate::capture::reads;
+use crate::capture::transaction::{self, read_committed};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, C_LANGUAGE, INTERNAL_LANGUAGE};
-use crate::pg::error::fail_with;
+use crate::pg::error::{fail, fail_with};
 use crate::pg::isolation;
-use interlock_link::CANNOT_RIDE_SQLSTATE;
+use interlock_link::{CANNOT_RIDE_SQLSTATE, RiderLocks};
+use pgrx::PgSqlErrorCode::{ERRCODE_LOCK_NOT_AVAILABLE, ERRCODE_TRANSACTION_ROLLBACK};
 use pgrx::pg_sys::{self, Oid};
 
 /// `nextval`, `currval` and `lastval`, as `sql/20-sequences.sql` numbers them.
@@ -30,11 +32,14 @@ const STATEFUL_FUNCTIONS: [u32; 4] = [
 /// These are kept from workers for a state that is no rider's.
 const HARMLESS_FUNCTIONS: [u32; 2] = [crate::pg::compat::RANDOM, pg_sys::F_PG_TRIGGER_DEPTH];
 
+/// These are volatile, but tell nothing of when they were called.
+const TIMELESS_FUNCTIONS: [u32; 1] = [pg_sys::F_GEN_RANDOM_UUID];
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Place {
     /// This is an ordinary transaction.
     Outside,
-    /// The first rider sees a true snapshot.
+    /// The first rider runs as it would alone: it passes its barriers, and waits for its locks.
     Leading,
     Following,
 }
@@ -47,6 +52,9 @@ pub static BOARD_FUNCTION: Local<Oid> = Local::new(Oid::INVALID);
 /// Not raised on the spot, where the rider's own exception handler could catch it.
 pub static UNFIT: Local<bool> = Local::new(false);
 
+/// The running follower has caught an error. That may be rare, so it does not make its like unfit.
+static HAS_CAUGHT_ERROR: Local<bool> = Local::new(false);
+
 /// What followers read is checked when a job is prepared, and could change before its commit.
 pub fn refuse_job() {
     if is_running() && transaction::has_two_phases() {
@@ -55,16 +63,17 @@ pub fn refuse_job() {
 }
 
 /// Notes that a rider begins, which begins the convoy if it is the first.
-pub fn begin_rider() {
+pub fn begin_rider(locks: RiderLocks) {
     if is_running() {
         PLACE.set(Place::Following);
         impatience::begin();
+        read_committed::begin_rider();
     } else {
         PLACE.set(Place::Leading);
-        // The gateway does not know of a default isolation level that makes its session take locks.
-        if isolation::is_locking() {
-            refuse_at_once();
-        }
+    }
+    // The gateway does not know of a default isolation level that makes its session take locks.
+    if locks == RiderLocks::Never && isolation::is_locking() {
+        refuse_at_once();
     }
 }
 
@@ -75,6 +84,19 @@ pub fn is_running() -> bool {
 /// Whether the running rider comes after another.
 pub fn is_following() -> bool {
     PLACE.get() == Place::Following
+}
+
+/// Whether it does, and its writes take locks.
+pub fn is_following_with_locks() -> bool {
+    is_following() && isolation::is_locking()
+}
+
+/// `SKIP LOCKED` has passed over a row. Its holder may be gone before a follower's predecessors commit,
+/// and the follower would then have got that row.
+pub fn after_skipping_row() {
+    if is_following_with_locks() {
+        fail(ERRCODE_LOCK_NOT_AVAILABLE, "cannot skip a locked row within a convoy");
+    }
 }
 
 /// The running rider has done something that could reach the next one.
@@ -93,8 +115,12 @@ pub fn refuse_at_once() {
 
 /// What an exception handler has learned from an error was read, but has left no trace.
 pub fn after_savepoint_rollback() {
-    if PLACE.get() == Place::Following {
-        mark_unfit();
+    HAS_CAUGHT_ERROR.with(|it| *it |= is_following());
+}
+
+pub fn refuse_caught_error() {
+    if HAS_CAUGHT_ERROR.get() {
+        fail(ERRCODE_TRANSACTION_ROLLBACK, "cannot catch an error in a convoy");
     }
 }
 
@@ -116,6 +142,20 @@ pub fn before_function(function: Oid) {
     }
 }
 
+/// Whether a rider has looked up a function that may read the clock, which must come after the locks before it.
+/// We hear of no call, and PL/pgSQL looks a function up only once for all riders.
+pub fn may_read_clock(function: Oid) -> bool {
+    let id = function.to_u32();
+    is_running()
+        && function != BOARD_FUNCTION.get()
+        && !SEQUENCE_FUNCTIONS.contains(&id)
+        && !HARMLESS_FUNCTIONS.contains(&id)
+        && !TIMELESS_FUNCTIONS.contains(&id)
+        && catalog::function(function).is_some_and(|it| {
+            it.prolang == INTERNAL_LANGUAGE && it.provolatile as u8 == pg_sys::PROVOLATILE_VOLATILE
+        })
+}
+
 /// # Safety
 /// The executor has just started `query`.
 pub unsafe fn after_executor_start(query: *mut pg_sys::QueryDesc) {
@@ -129,6 +169,7 @@ pub fn after_transaction() {
     if is_running() {
         PLACE.set(Place::Outside);
         UNFIT.set(false);
+        HAS_CAUGHT_ERROR.set(false);
         impatience::end();
         reads::take_checks();
     }

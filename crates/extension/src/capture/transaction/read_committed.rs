@@ -229,6 +229,15 @@ pub fn first_used_at(table: &Table) -> Option<Position> {
     POSITIONS.with(|it| Some(it.as_ref()?.tables.get(&table.key)?.first))
 }
 
+/// Has the next rider of a convoy make all its own claims, by which the gateway learns what most of them write.
+/// The earlier claims stay in the write set, with their positions.
+pub fn begin_rider() {
+    with(|it| {
+        it.claimed.clear();
+        it.written.clear();
+    });
+}
+
 pub fn savepoint() {
     with(|it| it.savepoints.push([it.claimed.len(), it.recent.len(), it.written.len()]));
 }

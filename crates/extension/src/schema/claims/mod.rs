@@ -31,8 +31,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::footprint::{Covered, Trace};
 use super::record::effects::Effects;
 use super::record::targets;
+use crate::capture::transaction;
 pub use crate::capture::transaction::replay_lock::{lock_replay, settled_position};
-use crate::capture::{convoy, transaction};
 use crate::data::table::LockKeys;
 use crate::locks::subjects::GaveUp;
 use crate::locks::tables::{self, Purpose, TableLock, have_stood_since};
@@ -167,7 +167,7 @@ fn lock_names(locks: Vec<Lock>) {
 
 /// Whether the transaction has taken locks for all its writes.
 fn takes_locks() -> bool {
-    isolation::is_locking() && !convoy::is_running()
+    isolation::is_locking()
 }
 
 /// Fails a transaction that has met the result of a concurrent schema change.
