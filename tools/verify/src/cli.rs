@@ -35,7 +35,7 @@ pub struct Verify {
     /// The other workloads add up to twice as many
     #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
-    /// What the clients do [default: all]
+    /// What the clients do [default: all but crowd]
     #[arg(long, value_delimiter = ',')]
     workloads: Vec<Workload>,
     /// How the transactions run
@@ -98,7 +98,7 @@ impl Verify {
     }
 
     fn workloads(&self) -> &[Workload] {
-        if self.workloads.is_empty() { Workload::value_variants() } else { &self.workloads }
+        if self.workloads.is_empty() { Workload::BY_DEFAULT } else { &self.workloads }
     }
 
     fn modes(&self) -> Modes {

@@ -121,6 +121,8 @@ pub enum Role {
     Migrator,
     /// Runs the mutexes workload on its own member.
     Holder,
+    /// Is one of the crowd on its own member.
+    Rusher,
 }
 
 impl Role {
@@ -287,6 +289,7 @@ impl Client {
             Role::Locker => locks::plan(&mut self.rng, mode),
             Role::Holder => mutexes::plan(&mut self.rng),
             Role::Migrator => self.migrations.plan(&mut self.rng, serial),
+            Role::Rusher => Plan::rush(&mut self.rng, serial),
             Role::Roamer if self.stage.is_rush() => Plan::rush(&mut self.rng, serial),
             Role::Roamer => Plan::mixed(&mut self.rng, serial),
         }
@@ -298,6 +301,7 @@ impl Client {
             Role::Pulse | Role::Doubter => PULSE_PERIOD,
             Role::Stamper => STAMP_PERIOD,
             Role::Sentry => Duration::from_millis(self.rng.random_range(0..1500)),
+            Role::Rusher => Duration::ZERO,
             Role::Roamer if self.stage.is_rush() => Duration::ZERO,
             Role::Roamer | Role::Locker | Role::Holder => about(self.think_time),
             Role::Booker => about(self.think_time / 8),

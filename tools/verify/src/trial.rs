@@ -25,6 +25,7 @@ use crate::workloads::schema::Migrations;
 /// small, busy machine; it is no measure of speed.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 const ROAMERS_PER_MEMBER: usize = 4;
+const RUSHERS_PER_MEMBER: usize = 12;
 /// The least that a run must commit for each fault, and once more.
 const COMMITS_PER_EPISODE_MIN: u64 = 100;
 /// A member that has diverged fetches a new database, and a crashed PostgreSQL is restarted. No
@@ -137,6 +138,9 @@ impl Trial {
         cast.extend(
             roamers.into_iter().cycle().take(ROAMERS_PER_MEMBER).map(|f| (Role::Roamer, f)),
         );
+        if workloads.contains(&Workload::Crowd) {
+            cast.extend([(Role::Rusher, Freshness::Synchronized); RUSHERS_PER_MEMBER]);
+        }
         let seats = (0..members).flat_map(|home| cast.iter().map(move |&part| (home, part)));
         let extras = [(Role::Doubter, Freshness::Synchronized), (Role::Stamper, Freshness::Client)];
         let seats = seats.chain((0..members).flat_map(|home| extras.map(|part| (home, part))));
@@ -382,7 +386,7 @@ fn specialist(workload: Workload) -> Option<Role> {
         Workload::Locks => Some(Role::Locker),
         Workload::Schema => Some(Role::Migrator),
         Workload::Mutexes => Some(Role::Holder),
-        Workload::Cells | Workload::Restore | Workload::Feed => None,
+        Workload::Cells | Workload::Restore | Workload::Feed | Workload::Crowd => None,
     }
 }
 

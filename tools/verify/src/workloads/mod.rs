@@ -26,4 +26,19 @@ pub enum Workload {
     Mutexes,
     /// Consumers of the change feed, which move from member to member
     Feed,
+    /// Many clients that send whole transactions to the hot cells without a pause, and so form convoys
+    Crowd,
+}
+
+impl Workload {
+    /// A crowd would leave the others few turns at the hot cells.
+    pub const BY_DEFAULT: &[Self] = &[
+        Self::Cells,
+        Self::Bookings,
+        Self::Locks,
+        Self::Schema,
+        Self::Restore,
+        Self::Mutexes,
+        Self::Feed,
+    ];
 }
