@@ -22,7 +22,8 @@ impl Stage {
         group.run(
             "CREATE TABLE seat (id int PRIMARY KEY, label text UNIQUE, buyer text);
              CREATE TABLE booking (id int PRIMARY KEY, seat int UNIQUE REFERENCES seat);
-             CREATE TABLE ticket (id serial PRIMARY KEY)",
+             CREATE TABLE ticket (id serial PRIMARY KEY);
+             CREATE TABLE station (id bigint PRIMARY KEY)",
         );
         let ann = group.session(2);
         ann.run("SET enable_seqscan = off");
@@ -122,6 +123,18 @@ fn a_statement_sees_a_commit_that_was_not_applied_when_it_arrived() {
     ] {
         assert_eq!(stage.after(rival, sql), (expected.into(), false), "{sql} after {rival}");
     }
+}
+
+#[test]
+fn a_negative_hash_finds_the_row_that_was_just_added_under_a_wider_key() {
+    let stage = Stage::new();
+    let name = stage
+        .group
+        .session(1)
+        .value("SELECT min(n) FROM generate_series(1, 64) n WHERE hashtext(n::text) < 0");
+    let add = format!("INSERT INTO station VALUES (hashtext('{name}'))");
+    let find = format!("SELECT count(*) FROM station WHERE id = hashtext('{name}')");
+    assert_eq!(stage.after(&add, &find), ("1".into(), false));
 }
 
 #[test]

@@ -24,7 +24,7 @@ use crate::pg::isolation;
 /// Rows and values that may be looked up. Past it, a look-up counts as reading the whole table.
 const CHECKS_MAX: usize = 4096;
 
-/// Their datums are equal whenever their values are.
+/// A value of one can be sought in an index on another.
 const INTEGERS: [pg_sys::Oid; 3] = [pg_sys::INT2OID, pg_sys::INT4OID, pg_sys::INT8OID];
 
 static CHECKS: Local<Vec<Claim>> = Local::new(Vec::new());
@@ -187,6 +187,15 @@ unsafe fn read(relation: Relation, look_up: impl FnOnce(&Table) -> Option<Vec<Cl
     }
 }
 
+/// A narrow integer's datum need not carry its sign in its upper bits, and that of `hashtext()` does not.
+fn widen(value: pg_sys::Datum, of_type: pg_sys::Oid) -> pg_sys::Datum {
+    match of_type {
+        pg_sys::INT2OID => i64::from(value.value() as i16).into(),
+        pg_sys::INT4OID => i64::from(value.value() as i32).into(),
+        _ => value,
+    }
+}
+
 /// An index scan that has run, so that its keys have their values.
 struct Scan<'a> {
     node: *mut PlanState,
@@ -240,7 +249,7 @@ impl Scan<'_> {
             if !(is_alike && is_equality && key.sk_flags == 0 && key.sk_attno as usize == at + 1) {
                 return None;
             }
-            (entry.datums[at], entry.nulls[at]) = (key.sk_argument, false);
+            (entry.datums[at], entry.nulls[at]) = (widen(key.sk_argument, given), false);
         }
         index.constraint.as_ref()?.key(&entry, &mut Vec::new())
     }
