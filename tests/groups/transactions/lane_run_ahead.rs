@@ -165,6 +165,20 @@ fn a_statement_that_is_behind_does_not_wait_for_a_row_that_it_no_longer_wants() 
 }
 
 #[test]
+fn a_block_does_not_keep_a_table_that_only_a_stale_run_has_used() {
+    let stage = Stage::new();
+    stage.group.run(
+        "CREATE TABLE fare (id int PRIMARY KEY); INSERT INTO fare VALUES (1);
+                     CREATE TABLE receipt (seat int PRIMARY KEY, fare int REFERENCES fare)",
+    );
+    let charge =
+        "INSERT INTO receipt SELECT id, 1 FROM seat WHERE id = 1 AND buyer = 'free' RETURNING seat";
+    assert_eq!(stage.after(SELL, charge), (String::new(), false));
+    stage.group.session(1).run("BEGIN; LOCK TABLE fare; COMMIT");
+    stage.ann.run("COMMIT");
+}
+
+#[test]
 fn no_value_of_a_sequence_is_drawn_for_a_run_that_does_not_count() {
     let stage = Stage::new();
     let issue = "INSERT INTO ticket SELECT FROM seat WHERE id = 1 RETURNING id";

@@ -216,7 +216,7 @@ impl Lane {
                     start = snapshot.clone();
                 }
                 if !run.is_last {
-                    transactions.keep(id, &start);
+                    transactions.keep(id, &start, run.is_ahead);
                 }
                 Ok(())
             })

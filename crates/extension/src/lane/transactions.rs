@@ -28,6 +28,8 @@ struct Transaction {
     /// That of its first statement. It keeps all that later ones see, so a backend can go on with any.
     first: Rc<Snapshot>,
     locks: Vec<Lock>,
+    /// So many of the last of those are from a run that was ahead of its barrier, and may not have counted.
+    doubtful_locks: usize,
 }
 
 pub struct Transactions {
@@ -75,14 +77,22 @@ impl Transactions {
     }
 
     /// Keeps the snapshot of the transaction's start, and the table locks of the statement that has just run.
-    pub fn keep(&mut self, id: SnapshotId, snapshot: &Rc<Snapshot>) {
+    pub fn keep(&mut self, id: SnapshotId, snapshot: &Rc<Snapshot>, is_ahead: bool) {
         let new = || Transaction {
             snapshot: snapshot.clone(),
             locks: Vec::with_capacity(8),
+            doubtful_locks: 0,
             first: snapshot.clone(),
         };
-        let Transaction { snapshot: start, locks, .. } = self.open.entry(id).or_insert_with(new);
+        let Transaction { snapshot: start, locks, doubtful_locks, .. } =
+            self.open.entry(id).or_insert_with(new);
         start.clone_from(snapshot);
+        // The log has the uses of a run only if that has counted.
+        let is_unused = |lock: &mut Lock| {
+            log::with(|log| log::uses_among(log.earlier_entries()).all(|it| it != *lock))
+        };
+        let unused: Vec<_> = locks.extract_if(locks.len() - *doubtful_locks.., is_unused).collect();
+        let certain_locks = locks.len();
         log::with(|log| {
             for lock @ (relation, mode) in log.new_uses() {
                 if !self.holders.contains_key(&lock) {
@@ -93,11 +103,19 @@ impl Transactions {
                 locks.push(lock);
             }
         });
+        *doubtful_locks = if is_ahead { locks.len() - certain_locks } else { 0 };
+        self.unlock(unused);
     }
 
     pub fn end(&mut self, id: SnapshotId) {
         self.snapshots.note_use();
-        for lock @ (relation, mode) in self.open.remove(&id).into_iter().flat_map(|it| it.locks) {
+        if let Some(transaction) = self.open.remove(&id) {
+            self.unlock(transaction.locks);
+        }
+    }
+
+    fn unlock(&mut self, locks: Vec<Lock>) {
+        for lock @ (relation, mode) in locks {
             let holders = self.holders.get_mut(&lock).expect("the transaction was counted");
             *holders -= 1;
             if *holders == 0 {
