@@ -2,8 +2,10 @@
 //! last commit until that has been tried.
 
 use std::cell::Cell;
+use std::time::{Duration, Instant};
 
-use interlock_tests::{Group, Mode, Session, Stopped, wait_until};
+use interlock_tests::requests::{Flush, query};
+use interlock_tests::{Group, Mode, Raw, Session, Stopped, wait_until};
 
 const ROWS: &str = "DELETE FROM booking; DELETE FROM seat;
                     INSERT INTO seat VALUES (1, 'a1', 'free'), (2, 'a2', 'free'), (3, 'a3', 'free')";
@@ -185,4 +187,36 @@ fn no_value_of_a_sequence_is_drawn_for_a_run_that_does_not_count() {
     for expected in ["1", "2"] {
         assert_eq!(stage.after(SELL, issue), (expected.into(), false));
     }
+}
+
+#[test]
+fn a_first_statement_that_waits_for_a_row_goes_on_although_its_member_has_grown_stale() {
+    const PAST_STALENESS_MAX: Duration = Duration::from_millis(1200);
+    let stage = Stage::new();
+    let (holder, other) = (stage.group.session(1), stage.group.session(1));
+    let mut waiter = Raw::connect(&stage.group.url(2));
+    waiter.query("SET interlock.consistency = auto");
+    stage.group.run(ROWS);
+    wait_until("it has waited in a lane", || {
+        let sale = stage.anew("UPDATE seat SET buyer = 'ann' WHERE id = 1");
+        waiter.query(&sale);
+        let before = stage.group.status(2).gateway.lane_statements;
+        holder.run("BEGIN; SELECT FROM seat WHERE id = 1 FOR UPDATE");
+        waiter.send(&[query(&sale)]);
+        wait_until("it waits", || {
+            other.number("SELECT count(*) FROM interlock.locks WHERE NOT granted") > 0
+        });
+
+        let appliers = Stopped::appliers(&stage.group, &[2]);
+        other.run("UPDATE seat SET buyer = 'bob' WHERE id = 2");
+        let committed_at = Instant::now();
+        wait_until("the waiter has been looked at on a stale member", || {
+            waiter.send(&[Flush]);
+            committed_at.elapsed() > PAST_STALENESS_MAX
+        });
+        drop(appliers);
+        holder.run("ROLLBACK");
+        assert_eq!(waiter.replies_through("Z"), "C:UPDATE 1, Z:I");
+        stage.group.status(2).gateway.lane_statements > before
+    });
 }

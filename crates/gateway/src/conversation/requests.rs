@@ -372,8 +372,9 @@ impl Conversation {
             Some(Consistency::Synchronized) => true,
             None => self.needs_first_barrier || !conditions.fresh,
         };
-        let needs_barrier =
-            wants_barrier && message.at >= self.synchronized_before && !self.is_running_ahead();
+        let needs_barrier = wants_barrier
+            && message.at >= self.synchronized_before
+            && !self.is_past_barrier_in_lane();
         if !self.expected.is_empty() {
             // Only the replies can tell whether a snapshot has been taken.
             return needs_barrier.then(|| self.stall());

@@ -56,7 +56,7 @@ impl Locks {
 
 /// A statement that has run, and whose client has yet to hear of that.
 pub struct HeldBack {
-    pub(super) asked: Asked,
+    asked: Asked,
     answer: Answer,
     /// Until the shell has taken it.
     question: Option<LockQuestion>,
@@ -147,6 +147,15 @@ impl Conversation {
             State::Locking(held_back) => held_back.question.take(),
             _ => None,
         }
+    }
+
+    /// The shell has given a [`LockQuestion`] up. If its statement still waits, that goes to the lane again.
+    pub(crate) fn drop_held_back_result(&mut self) {
+        let Some(lane) = &mut self.lane else { return };
+        lane.state = match std::mem::take(&mut lane.state) {
+            State::Locking(held_back) => State::Running(held_back.asked),
+            state => state,
+        };
     }
 
     /// Takes what came of a [`LockQuestion`]. Returns whether its statement has been answered.

@@ -162,6 +162,11 @@ impl Conversation {
         Some(LaneStatus { began, running, tables: &lane.tables })
     }
 
+    /// Whether the statement at the cursor has run already, or its barrier is under way beside it.
+    pub(super) fn is_past_barrier_in_lane(&self) -> bool {
+        self.lane.as_ref().is_some_and(|it| it.is_ahead || matches!(it.state, State::Locking(_)))
+    }
+
     pub fn has_run_in_lane(&self) -> bool {
         self.lane.as_ref().is_some_and(|it| it.snapshot.is_some())
     }

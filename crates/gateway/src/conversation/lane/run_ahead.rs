@@ -38,15 +38,11 @@ impl Conversation {
 
     /// If the statement has not been answered, it needs its barrier, and then goes to the lane again.
     pub fn end_run_ahead(&mut self) {
-        let Some(lane) = self.lane.as_mut().filter(|it| it.is_ahead) else { return };
-        lane.is_ahead = false;
-        lane.state = match std::mem::take(&mut lane.state) {
-            State::Locking(held_back) => State::Running(held_back.asked),
-            state => state,
-        };
+        self.lane.iter_mut().for_each(|it| it.is_ahead = false);
+        self.drop_held_back_result();
     }
 
-    pub(in crate::conversation) fn is_running_ahead(&self) -> bool {
+    pub(super) fn is_running_ahead(&self) -> bool {
         self.lane.as_ref().is_some_and(|it| it.is_ahead)
     }
 }

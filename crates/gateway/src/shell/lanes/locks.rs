@@ -82,8 +82,11 @@ impl Client<'_> {
             let grant = acquire(&locks, &question, Terms::Wait { timeout, log_after }).await?;
             examine(&locks, &question, grant).await
         };
-        let outcome = self.during(Need::Lane, Box::pin(answer)).await;
-        outcome.is_some_and(|it| self.heed_locks(&locks, it))
+        let Some(outcome) = self.during(Need::Lane, Box::pin(answer)).await else {
+            self.conversation.drop_held_back_result();
+            return false;
+        };
+        self.heed_locks(&locks, outcome)
     }
 
     /// Likewise for a statement that has run ahead of its barrier. Unless it gets them at once, `is_current` and
