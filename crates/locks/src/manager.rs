@@ -457,10 +457,11 @@ impl Manager {
         }
         for mut decision in std::mem::take(&mut self.table.decisions) {
             let is_due = decision.is_screened() && self.all_have_answered(&decision);
-            let released = match is_due.then(|| self.last_release(&decision)).flatten() {
-                Some(released) => released,
+            let released = is_due.then(|| self.last_release(&decision)).flatten();
+            let is_visible = |it| it <= self.links[&decision.party.member].applied;
+            let released = match released {
                 // The commit that it would wait for may be one that makes it needless.
-                None if is_conditional(&decision.request) => {
+                _ if is_conditional(&decision.request) && !released.is_some_and(is_visible) => {
                     let LockRequest { owner, scope, number, .. } = decision.request;
                     let (requests, is_barrier) = (number..=number, false);
                     let release = LockRelease { owner, scope, requests, is_barrier };
@@ -468,6 +469,7 @@ impl Manager {
                     decision.outcome = Ok(Vec::new());
                     Position::default()
                 }
+                Some(released) => released,
                 None => {
                     self.table.decisions.push(decision);
                     continue;
@@ -735,6 +737,11 @@ mod tests {
         let mut stage = holding_a_row();
         let seen = stage.2.position();
         stage.0.release(LockRelease::of_write_set(&stage.3, false));
+        assert_eq!(offer(&mut stage, 2, seen), Some(false));
+        assert_eq!(stage.1.table.list().count(), 0);
+
+        assert!(stage.1.wants_read_index());
+        stage.1.date_releases(seen.next());
         assert_eq!(offer(&mut stage, 2, seen), Some(false));
         assert_eq!(stage.1.table.list().count(), 0);
     }
