@@ -44,6 +44,22 @@ fn lock_timeout_counts_a_wait_for_a_holder_and_not_the_way_to_the_manager() {
     client.fails("UPDATE seat SET n = 1", "55P03");
 }
 
+#[test]
+fn in_a_lane_too_lock_timeout_does_not_count_the_way_to_the_manager() {
+    let (group, far) = start();
+    let client = group.session(far);
+    move_away(&group, far, &client);
+    client.run("SET lock_timeout = 10");
+    let mut round = 0;
+    wait_until("a lane has answered it", || {
+        round += 1;
+        let sale = format!("UPDATE seat SET n = {round}");
+        let is_in_lane = super::lane_bypasses::begin(&group, far, &client, "BEGIN", &sale);
+        client.run("ROLLBACK");
+        is_in_lane
+    });
+}
+
 /// The delay grows in steps, so that the member is never silent for long.
 #[test]
 fn a_row_is_free_everywhere_once_its_holders_rollback_is_answered() {

@@ -48,14 +48,13 @@ impl Replicator {
 #[derive(Clone, Copy)]
 pub enum Terms<'a> {
     Wait {
-        timeout: Option<Duration>,
+        /// It is only for waits behind a holder. A request whose time is up still gets its locks if all are free.
+        lock_timeout: Option<Duration>,
+        statement_timeout: Option<Duration>,
         log_after: Option<Duration>,
     },
     /// See [`WaitPolicy::IfUnchanged`]. If it gets none, the refusal is [`LockRefusal::TimedOut`].
-    IfUnchanged {
-        seen: Position,
-        checks: &'a [Claim],
-    },
+    IfUnchanged { seen: Position, checks: &'a [Claim] },
 }
 
 /// What a transaction held at some moment.
@@ -115,19 +114,37 @@ impl LaneLocks {
         terms: Terms<'_>,
         began: Instant,
     ) -> Result<Grant, LockRefusal> {
-        self.last_request.update(|it| it + 1);
-        let (number, locks) = (self.last_request.get(), run.iter().map(|it| it.1).collect());
-        let (policy, checks, timeout, log_after) = match terms {
-            Terms::Wait { timeout, log_after } => {
-                (WaitPolicy::Block, Vec::new(), timeout, log_after)
+        let (lock_timeout, statement_timeout, log_after) = match terms {
+            Terms::Wait { lock_timeout, statement_timeout, log_after } => {
+                (lock_timeout, statement_timeout, log_after)
             }
             Terms::IfUnchanged { seen, checks } => {
-                (WaitPolicy::IfUnchanged { seen }, checks.into(), None, None)
+                return self.ask(run, WaitPolicy::IfUnchanged { seen }, checks, None, None).await;
             }
         };
-        let timeout = timeout.map(|it| it.saturating_sub(began.elapsed()));
+        let time_left = || statement_timeout.map(|it| it.saturating_sub(began.elapsed()));
+        let timeout = lock_timeout.into_iter().chain(time_left()).min();
+        match self.ask(run, WaitPolicy::Block, &[], timeout, log_after).await {
+            Err(LockRefusal::TimedOut) if time_left() != Some(Duration::ZERO) => {
+                self.release_requests(self.last_request.get()..=self.last_request.get(), false);
+                self.ask(run, WaitPolicy::AllOrNone, &[], time_left(), None).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn ask(
+        &self,
+        run: &[(Key, Lock)],
+        policy: WaitPolicy,
+        checks: &[Claim],
+        timeout: Option<Duration>,
+        log_after: Option<Duration>,
+    ) -> Result<Grant, LockRefusal> {
+        self.last_request.update(|it| it + 1);
+        let (number, locks) = (self.last_request.get(), run.iter().map(|it| it.1).collect());
         let request = LockRequest::new(self.owner, number, LockScope::Transaction, policy, locks);
-        let request = LockRequest { table: Some(run[0].0), checks, ..request };
+        let request = LockRequest { table: Some(run[0].0), checks: checks.into(), ..request };
         match answer(&self.shared, LockAsk::Acquire { request, timeout, log_after }).await {
             LockAnswer::Granted(grant) if grant.granted.is_empty() => Err(LockRefusal::TimedOut),
             LockAnswer::Granted(grant) => Ok(grant),

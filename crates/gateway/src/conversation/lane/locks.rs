@@ -69,7 +69,8 @@ pub struct LockQuestion {
     /// Those that the transaction lacks, and all that the statement needs.
     pub missing: Vec<(Key, Lock)>,
     pub needed: Vec<(Key, Lock)>,
-    pub timeout: Option<Duration>,
+    pub lock_timeout: Option<Duration>,
+    pub statement_timeout: Option<Duration>,
     pub log_after: Option<Duration>,
     /// The transaction's start, after which a commit is a rival.
     pub start: Position,
@@ -84,11 +85,13 @@ pub struct Locked {
     pub rival: Option<Key>,
 }
 
-/// The shorter of the two timeouts, and whether that is `lock_timeout`.
-fn timeout_of(needs: &Needs) -> Option<(Duration, bool)> {
-    let timeouts = [(needs.statement_timeout_ms, false), (needs.lock_timeout_ms, true)];
-    let (millis, is_for_locks) = timeouts.into_iter().filter(|it| it.0 > 0).min()?;
-    Some((Duration::from_millis(millis.into()), is_for_locks))
+fn limit_of(millis: u32) -> Option<Duration> {
+    (millis > 0).then(|| Duration::from_millis(millis.into()))
+}
+
+fn is_lock_timeout_shorter(needs: &Needs) -> bool {
+    let Needs { lock_timeout_ms, statement_timeout_ms, .. } = *needs;
+    lock_timeout_ms > 0 && (statement_timeout_ms == 0 || lock_timeout_ms < statement_timeout_ms)
 }
 
 impl Conversation {
@@ -128,7 +131,8 @@ impl Conversation {
             transaction: *locks.id.get_or_insert(asked.number),
             missing: needed.iter().copied().filter(|it| !locks.granted.contains(&it.1)).collect(),
             needed: needed.clone(),
-            timeout: timeout_of(&done.needs).map(|it| it.0),
+            lock_timeout: limit_of(done.needs.lock_timeout_ms),
+            statement_timeout: limit_of(done.needs.statement_timeout_ms),
             log_after: done.needs.log_after,
             start: done.position,
             has_passed_barrier,
@@ -227,10 +231,12 @@ impl Conversation {
             LockRefusal::Lost => {
                 return self.fail_in_lane(Some(Cause::LocalConflict), errors::locks_found_lost());
             }
-            LockRefusal::TimedOut => match answer.done().and_then(|it| timeout_of(&it.needs)) {
-                Some((_, true)) => errors::lock_timed_out(),
-                _ => errors::timed_out(),
-            },
+            LockRefusal::TimedOut => {
+                match answer.done().is_some_and(|it| is_lock_timeout_shorter(&it.needs)) {
+                    true => errors::lock_timed_out(),
+                    false => errors::timed_out(),
+                }
+            }
             LockRefusal::Deadlock(cycle) => errors::deadlock(cycle),
             LockRefusal::Failed { sqlstate, message } => Diagnostic::new(&sqlstate, message),
         };

@@ -77,9 +77,14 @@ impl Client<'_> {
     /// Waits for the locks that the lane's answer needs, if any. Returns whether that has completed its statement.
     pub(super) async fn lock_for_lane(&mut self) -> bool {
         let Some((question, locks)) = self.take_lock_question() else { return false };
-        let LockQuestion { timeout, log_after, .. } = question;
+        let LockQuestion { lock_timeout, statement_timeout, log_after, .. } = question;
         let answer = async {
-            let grant = acquire(&locks, &question, Terms::Wait { timeout, log_after }).await?;
+            let grant = acquire(
+                &locks,
+                &question,
+                Terms::Wait { lock_timeout, statement_timeout, log_after },
+            )
+            .await?;
             examine(&locks, &question, grant).await
         };
         let Some(outcome) = self.during(Need::Lane, Box::pin(answer)).await else {
