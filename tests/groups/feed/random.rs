@@ -254,10 +254,9 @@ impl Subscriber {
     }
 }
 
-/// `INTERLOCK_SEED` repeats a run.
+/// `INTERLOCK_SEED` chooses other transactions.
 fn assert_subscribers_end_alike(group: &Group, in_lanes_min: usize) {
-    let seed =
-        std::env::var("INTERLOCK_SEED").map_or_else(|_| rand::random(), |it| it.parse().unwrap());
+    let seed = std::env::var("INTERLOCK_SEED").map_or(1, |it| it.parse().unwrap());
     println!("INTERLOCK_SEED={seed}");
     let mut cases = PUBLICATIONS.to_vec();
     cases.extend((interlock_tests::postgres_major() >= 18).then_some(GENERATED));

@@ -468,7 +468,9 @@ fn a_build_for_another_owner_does_not_guess_at_that_owners_schema() {
     let (changer, kiosk) = (group.superuser(1), partner(&group, 1));
     changer.run("ALTER TABLE seat OWNER TO partner");
     is_refused(&changer, "CREATE UNIQUE INDEX CONCURRENTLY ON seat (place(n))");
-    fails_for_its_path(&changer, "CREATE UNIQUE INDEX ON seat (place(n))");
+    if let Some(error) = fails_for_its_path(&changer, "CREATE UNIQUE INDEX ON seat (place(n))") {
+        assert!(error.hint.contains("SET search_path = "), "{error:?}");
+    }
     changer.run("ALTER FUNCTION place SET search_path = partner");
     changer.run("CREATE UNIQUE INDEX ON seat (place(n))");
     kiosk.run("SET enable_seqscan = off");
