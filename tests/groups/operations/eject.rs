@@ -327,12 +327,25 @@ fn a_plain_postgres_refuses_to_drop_the_extension_from_a_backup_and_names_eject(
     for sql in ["DROP EXTENSION interlock", "DROP EXTENSION interlock CASCADE"] {
         psql(sql).fails_with("run_the_command_interlock_eject");
     }
-    session.fails("DROP VIEW interlock.run_the_command_interlock_eject CASCADE", "2BP01");
+    session.fails(
+        "ALTER DOMAIN interlock.leaving DROP CONSTRAINT run_the_command_interlock_eject CASCADE",
+        "2BP01",
+    );
+    session.fails("DROP DOMAIN interlock.leaving CASCADE", "2BP01");
     session.fails("DROP SCHEMA interlock CASCADE", "2BP01");
     drop(session);
     plain.shut_down();
     interlock(&["eject", backup.to_str().unwrap()]).succeeds();
     assert_works(&serve(&group, &backup).1);
+}
+
+#[test]
+fn pg_dump_warns_of_nothing() {
+    let group = Group::start(1);
+    group.superuser(1).run(SCHEMA);
+    let dump = run(Command::new("pg_dump").arg(group.superuser_url(1)));
+    assert_eq!(dump.stderr, "");
+    dump.succeeds();
 }
 
 #[test]
