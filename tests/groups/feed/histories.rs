@@ -36,7 +36,7 @@ fn a_transaction_that_was_open_when_the_first_slot_was_made_comes_whole() {
     writer.run(BOOKING);
     writer.run("BEGIN; INSERT INTO booking VALUES (1); DELETE FROM booking");
     create_slot(&root, "warehouse", "test_decoding");
-    group.synchronized(1).run("SELECT FROM booking");
+    group.synchronized(1).run("SELECT 1");
     writer.run("COMMIT");
     assert_eq!(take_changes(&root), [&insert_of(1), "table public.booking: DELETE: id[integer]:1"]);
 }
