@@ -64,6 +64,13 @@ fn a_group_of_format_9_that_was_killed_opens_in_place_with_the_commits_in_its_lo
     group.assert_whole_and_working();
 }
 
+#[test]
+fn a_group_of_format_10_that_was_killed_opens_in_place_with_the_commits_in_its_log() {
+    let mut group = OldGroup::unpack("group-10");
+    group.start();
+    group.assert_whole_and_working();
+}
+
 /// `missed.sql` has what it was down for.
 #[test]
 fn a_member_that_was_down_for_the_upgrade_ends_like_the_others() {
