@@ -554,6 +554,7 @@ unsafe fn executor_run(query: *mut pg_sys::QueryDesc, fetch: compat::Fetch) {
         // The portal of a query that only locks is not finished until it is dropped, perhaps by the COMMIT.
         let plan = &*(*query).plannedstmt;
         if plan.commandType == pg_sys::CmdType::CMD_SELECT && !plan.hasModifyingCTE {
+            rethrow::hook(locks::spare::after_query);
             rethrow::hook(locks::first_writer::check);
         }
         rethrow::hook(after_statement_work);
@@ -573,6 +574,7 @@ unsafe extern "C-unwind" fn executor_finish(query: *mut pg_sys::QueryDesc) {
     unsafe {
         rethrow::hook(|| {
             locks::owed::at_edge_of(&*query, (*(*query).estate).es_top_eflags);
+            locks::spare::after_query();
             locks::first_writer::check();
             after_statement_work();
         });

@@ -38,6 +38,8 @@ pub struct Continuation<'a> {
     #[serde(serialize_with = "codec::as_bytes")]
     pub written: &'a [u8],
     pub locks: Option<HeldLocks>,
+    /// Those of them that only its next statement has asked for, as an encoded list of [`Lock`](crate::Lock).
+    pub spare_locks: &'a [u8],
     /// The [`Done::statement_snapshot`] of its next statement, if that has asked for locks in the lane.
     pub statement_snapshot: &'a [u8],
 }

@@ -363,14 +363,18 @@ impl<W> Proxy<W> {
 
     pub fn give_back(&mut self, unused: LockReturn) {
         let Some(account) = self.accounts.get_mut(&unused.owner) else { return };
-        let Some(at) = account.holdings.iter().rposition(|it| it.number == unused.request) else {
+        // A request that was passed on has a holding for each table.
+        let first = account.holdings.partition_point(|it| it.number < unused.request);
+        let end = account.holdings.partition_point(|it| it.number <= unused.request);
+        if first == end {
             return;
-        };
-        let (locks, goes) = (&mut account.holdings[at].locks, FxHashSet::from_iter(&unused.locks));
-        let count = locks.extract_if(.., |lock| goes.contains(&*lock)).count();
-        if locks.is_empty() && account.holdings[at].folds.is_empty() {
-            account.holdings.remove(at);
         }
+        let (goes, mut count) = (FxHashSet::from_iter(&unused.locks), 0);
+        let emptied = account.holdings.extract_if(first..end, |it| {
+            count += it.locks.extract_if(.., |lock| goes.contains(&*lock)).count();
+            it.locks.is_empty() && it.folds.is_empty()
+        });
+        emptied.for_each(drop);
         account.lock_count -= count;
         self.lock_count -= count;
         self.forget_if_idle(unused.owner);
@@ -762,6 +766,11 @@ mod tests {
         assert_eq!(Vec::from_iter(declared), [(heir, 7, seats, 2, 1), (heir, 7, sales, 1, 0)]);
         assert!(matches!(sent.last(), Some(ToManager::Release(it)) if it.owner == owner));
         assert_eq!((proxy.knows(owner), proxy.lock_count), (false, 3));
+
+        // They go back from every table, and the fold stays.
+        let locks = proxy.accounts[&heir].holdings[0].locks.clone();
+        proxy.give_back(LockReturn { owner: heir, request: 7, locks });
+        assert_eq!((proxy.accounts[&heir].holdings.len(), proxy.lock_count), (1, 0));
     }
 
     #[test]

@@ -200,6 +200,7 @@ impl Backend {
             drawn: b"",
             written,
             locks: None,
+            spare_locks: &[],
             statement_snapshot: b"",
         };
         Self::open(group, Some(Duty::Continue(transaction)))

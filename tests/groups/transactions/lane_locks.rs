@@ -24,8 +24,12 @@ struct Stage {
 
 impl Stage {
     fn new() -> Self {
+        Self::in_mode(Mode::Default)
+    }
+
+    fn in_mode(mode: Mode) -> Self {
         let settings = ["clients.loops=1", "clients.shared_lane=true"];
-        let group = Group::found_in(Mode::Default, 2, &settings, &[]);
+        let group = Group::found_in(mode, 2, &settings, &[]);
         group.run(
             "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
              CREATE TABLE booking (id int PRIMARY KEY, seat int UNIQUE REFERENCES seat);
@@ -60,6 +64,27 @@ impl Stage {
             story(&self.ann, &self.bob);
             [&self.ann, &self.bob].into_iter().for_each(|it| drop(it.run("ROLLBACK")));
             self.lane_statements() >= before + 2 + in_lanes
+        });
+    }
+
+    /// Gives each client a new block, and the table `ticket` two rows.
+    fn begin_with_tickets(&self) {
+        self.group.run(
+            "CREATE TABLE IF NOT EXISTS ticket (id int PRIMARY KEY, seat int REFERENCES seat);
+             DELETE FROM ticket; INSERT INTO ticket VALUES (1), (2)",
+        );
+        let opening = self.new_opening();
+        self.ann.run("BEGIN");
+        ["BEGIN", &opening].into_iter().for_each(|it| drop(self.bob.run(it)));
+    }
+
+    /// Tells a story, which must always hold, until a rival has made Bob leave his lane in it.
+    fn tell_of_rival(&self, story: impl Fn()) {
+        let rivals = || self.group.status(2).gateway.lane_fallbacks.get("rival").copied();
+        let before = rivals();
+        wait_until("he has met his rival in a lane", || {
+            story();
+            rivals() > before
         });
     }
 
@@ -205,6 +230,86 @@ fn a_query_that_has_waited_for_its_row_sees_the_holders_work_and_may_write_it() 
             bob.run(sql);
         }
         assert_eq!(stage.buyer(1), "annbob!");
+    });
+}
+
+const CANCEL: &str = "DELETE FROM ticket WHERE id = 1";
+
+#[test]
+fn a_write_that_falls_back_after_its_wait_keeps_the_locks_that_a_backend_would() {
+    let take = "UPDATE ticket SET seat = 1 WHERE id = 1";
+    let retake = "UPDATE ticket SET seat = 2 WHERE id = 1";
+    let stories = [
+        (take, READ, "UPDATE ticket SET seat = 2 WHERE id = 1 AND seat IS NULL", true),
+        (take, READ, retake, true),
+        (CANCEL, READ, CANCEL, false),
+        // Both of his statements need the parent, and a share of the table.
+        (CANCEL, "UPDATE ticket SET seat = 2 WHERE id = 2", retake, true),
+    ];
+    compare_locks_with_a_backends(Mode::Locking, &stories);
+}
+
+#[test]
+fn a_query_that_falls_back_after_its_wait_keeps_no_deleted_row() {
+    let query = "SELECT seat FROM ticket WHERE id = 1 FOR UPDATE";
+    compare_locks_with_a_backends(Mode::Default, &[(CANCEL, READ, query, false)]);
+}
+
+/// A story has Ann's statement, Bob's two, of which the second waits for her commit, and whether he then holds any lock.
+fn compare_locks_with_a_backends(mode: Mode, stories: &[(&str, &str, &str, bool)]) {
+    let stage = Stage::in_mode(mode);
+    let (Stage { ann, bob, group, .. }, observer) = (&stage, stage.group.superuser(1));
+    let his_locks = "SELECT DISTINCT key || ' ' || mode FROM interlock.locks
+                      WHERE member_id = 2 AND mode <> 'turn' ORDER BY 1";
+    let settled_locks = || {
+        // His own query comes behind his releases.
+        bob.run("TABLE interlock.locks");
+        observer.run(his_locks)
+    };
+    for &(hers, his_first, his_second, holds_any) in stories {
+        let meet = |leaves_lane_first: bool| {
+            wait_until("his last locks have gone", || observer.run(his_locks).is_empty());
+            stage.begin_with_tickets();
+            if leaves_lane_first {
+                bob.run("SAVEPOINT leaves");
+            }
+            bob.run(his_first);
+            ann.run(hers);
+            let second = blocked(group, bob, his_second);
+            ann.run("COMMIT");
+            second.wait().unwrap();
+        };
+        meet(true);
+        let in_backend = settled_locks();
+        assert_eq!(!in_backend.is_empty(), holds_any, "{his_second}: {in_backend:?}");
+        bob.run("COMMIT");
+        stage.tell_of_rival(|| {
+            meet(false);
+            let what = format!("he holds only {in_backend:?} after {his_second}");
+            wait_until(&what, || observer.run(his_locks) == in_backend);
+            bob.run("SAVEPOINT later; DELETE FROM ticket WHERE id = 2; ROLLBACK TO later");
+            assert_eq!(settled_locks(), in_backend, "{his_second}");
+            bob.run("COMMIT");
+        });
+    }
+}
+
+#[test]
+fn a_statement_that_falls_back_after_its_wait_is_not_overtaken() {
+    let stage = Stage::in_mode(Mode::Locking);
+    let (Stage { ann, bob, group, .. }, cy) = (&stage, stage.group.session(1));
+    let shift = |by| format!("UPDATE ticket SET seat = seat * 10 + {by} WHERE id = 1");
+    stage.tell_of_rival(|| {
+        stage.begin_with_tickets();
+        cy.run("BEGIN; SELECT");
+        ann.run("UPDATE ticket SET seat = 1 WHERE id = 1");
+        let his = blocked(group, bob, &shift(2));
+        let last = blocked(group, &cy, &format!("{} RETURNING seat", shift(3)));
+        ann.run("COMMIT");
+        his.wait().unwrap();
+        bob.run("COMMIT");
+        assert_eq!(last.wait().unwrap(), ["123"]);
+        cy.run("ROLLBACK");
     });
 }
 

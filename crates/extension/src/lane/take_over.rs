@@ -4,6 +4,7 @@
 use std::ptr::null_mut;
 
 use interlock_changes::net::Place;
+use interlock_link::Lock;
 use interlock_link::lane::{Continuation, Timestamp};
 use interlock_writeset::{HeldLocks, codec};
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
@@ -29,6 +30,7 @@ struct Expected {
     began: Timestamp,
     log: Log,
     locks: Option<HeldLocks>,
+    spare_locks: Vec<Lock>,
     statement_snapshot: Option<Vec<u8>>,
 }
 
@@ -53,6 +55,7 @@ pub(super) fn expect(transaction: Option<Continuation>) {
             began: it.began,
             log,
             locks: it.locks,
+            spare_locks: codec::decode(it.spare_locks).unwrap_or_default(),
             statement_snapshot,
         }
     }));
@@ -60,7 +63,7 @@ pub(super) fn expect(transaction: Option<Continuation>) {
 
 /// A utility statement has run. If it has begun the transaction that was expected, that is taken over.
 pub fn after_utility() {
-    let Some(Expected { snapshot, began, log, locks, statement_snapshot }) =
+    let Some(Expected { snapshot, began, log, locks, spare_locks, statement_snapshot }) =
         EXPECTED.with(Option::take)
     else {
         return;
@@ -75,7 +78,7 @@ pub fn after_utility() {
         }
     }
     import(snapshot, began);
-    locks.into_iter().for_each(locks::inherit);
+    locks.into_iter().for_each(|it| locks::inherit(it, &spare_locks));
     let tables = || log::uses_among(&log.entries).map(|(relation, _)| relation);
     snapshot::note_used(tables());
     tables().for_each(table_locks::note_first_use);

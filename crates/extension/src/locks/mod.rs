@@ -138,7 +138,8 @@ pub fn acquire_within(lock: Lock, patience: Duration) -> Option<Grant> {
 }
 
 /// Takes over the locks that the transaction got while it was in a lane. It has no others yet.
-pub fn inherit(from: HeldLocks) {
+/// The `unused` ones are [`spare`], since its next statement may come out otherwise than it did there.
+pub fn inherit(from: HeldLocks, unused: &[Lock]) {
     let (to, number) = STATE.with(|state| (state.owner(), state.last_ask + 1));
     // SAFETY: a transaction is running.
     let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
@@ -150,10 +151,12 @@ pub fn inherit(from: HeldLocks) {
     if crate::pg::isolation::is_locking() {
         values::note_inherited();
     }
-    match ask(&LockAsk::Inherit { from, to, number }) {
-        LockAnswer::Inherited(locks) => held::add_inherited(&locks),
+    let (unused, used): (Vec<_>, _) = match ask(&LockAsk::Inherit { from, to, number }) {
+        LockAnswer::Inherited(locks) => locks.into_iter().partition(|it| unused.contains(it)),
         answer => unreachable!("asked for a lane's locks and got {answer:?}"),
-    }
+    };
+    held::add_inherited(&used);
+    spare::inherit(number, unused);
 }
 
 /// Waits until a lock could be granted, and does not keep it.

@@ -1,4 +1,5 @@
-//! The locks that the running query has been granted for rows that it has not come to yet.
+//! The locks that the running statement has been granted for rows that it has not come to yet: in a batch,
+//! or in a lane that it has then left.
 //!
 //! They are all from the transaction's last request, which is never folded. They go back before any other
 //! request, and before any wait for another transaction. `README.md` has the argument.
@@ -8,9 +9,9 @@ use interlock_writeset::{Claim, Key, Position};
 use rustc_hash::FxHashSet;
 
 use super::held;
-use crate::capture::transaction::{self, start};
+use crate::capture::transaction::{self, start, statement};
 use crate::pg::backend::Local;
-use crate::pg::isolation;
+use crate::pg::{catalog, isolation, running};
 
 struct Batch {
     request: u64,
@@ -28,6 +29,12 @@ pub fn acquire(table: Key, locks: &[Lock]) {
     let granted = &locks[..grant.granted.len()];
     let (request, unused) = (super::last_request(), granted.iter().copied().collect());
     BATCH.set(Some(Batch { request, unused, unrivalled: unrivalled(table, granted) }));
+}
+
+/// Takes the locks that the next statement got in a lane. They are among those of this request.
+pub(super) fn inherit(request: u64, locks: Vec<Lock>) {
+    let unused = locks.into_iter().collect();
+    BATCH.set(Some(Batch { request, unused, unrivalled: <_>::default() }));
 }
 
 /// Asks the member once whether the transaction is the first writer of all these rows, where each would ask.
@@ -70,6 +77,13 @@ pub(super) fn take(locks: &[Lock]) -> Option<u64> {
         locks.iter().for_each(|lock| _ = batch.unused.remove(lock));
         Some(batch.request)
     })
+}
+
+/// A query has no further row to lock, not even for a foreign key. If it is the client's, none stays spare.
+pub fn after_query() {
+    if running::query().is_null() && !statement::is_in_utility() && !catalog::is_querying() {
+        give_back();
+    }
 }
 
 /// Must come before any wait for another transaction, which may want these very rows. It raises no error.

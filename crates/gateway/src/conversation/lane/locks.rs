@@ -6,7 +6,7 @@ use std::time::Duration;
 use interlock_link::lane::{Done, Locking, Needs, Reason};
 use interlock_link::{Consistency, Lock, LockMode, LockRefusal, Writes};
 use interlock_wire::Diagnostic;
-use interlock_writeset::{HeldLocks, Key, Position};
+use interlock_writeset::{HeldLocks, Key, Position, codec};
 
 use super::results::Results;
 use super::{Asked, State};
@@ -25,6 +25,8 @@ pub struct Locks {
     /// The [`Done::exported`] of its start, if that has moved.
     pub moved_start: Option<Box<[u8]>>,
     granted: Vec<Lock>,
+    /// So many of the first of those belong to statements that have been answered.
+    used: usize,
     /// What the running statement came to before it waited, if that does not count.
     pub first_run: Option<Answer>,
 }
@@ -44,6 +46,16 @@ impl Locks {
     /// For [`Continuation::statement_snapshot`](interlock_link::lane::Continuation::statement_snapshot).
     pub fn statement_snapshot(&self) -> &[u8] {
         self.first_run.as_ref().and_then(Answer::done).map_or(&[], |it| it.statement_snapshot)
+    }
+
+    /// The running statement's last run counts, and so do its locks.
+    pub fn end_statement(&mut self) {
+        (self.first_run, self.used) = (None, self.granted.len());
+    }
+
+    /// For [`Continuation::spare_locks`](interlock_link::lane::Continuation::spare_locks).
+    pub fn spare(&self) -> Box<[u8]> {
+        codec::encode(&self.granted[self.used..]).into()
     }
 
     pub fn writes(&self) -> Writes {

@@ -47,6 +47,8 @@ pub struct LaneTransaction {
     pub buffer: Buffer,
     /// The values of sequences that the lane had drawn for the statement which falls back.
     drawn: Box<[u8]>,
+    /// Likewise, the locks that only that statement had asked for.
+    spare_locks: Box<[u8]>,
     pub locks: Locks,
     /// Those that the lane holds for it.
     tables: Vec<(Key, TableMode)>,
@@ -103,6 +105,7 @@ impl LaneTransaction {
             drawn: &self.drawn,
             written,
             locks: self.locks.held,
+            spare_locks: &self.spare_locks,
             statement_snapshot: self.locks.statement_snapshot(),
         })
     }
@@ -274,7 +277,7 @@ impl Conversation {
         let results = self.check_results(&asked, done)?;
         let mut lane = self.lane.take().expect("it has just answered");
         lane.buffer.add(done);
-        lane.locks.first_run = None;
+        lane.locks.end_statement();
         if let Some(sequences) = done.sequences {
             let state = [self.session.settings(), sequences].concat();
             Rc::make_mut(&mut self.session).state = state;
@@ -332,7 +335,8 @@ impl Conversation {
         if reason == Fallback::LaneEnded && self.has_run_in_lane() {
             return self.lose_in_lane(errors::lane_ended());
         }
-        self.lane().state = State::FallingBack(Some(reason));
+        let lane = self.lane();
+        (lane.state, lane.spare_locks) = (State::FallingBack(Some(reason)), lane.locks.spare());
     }
 
     /// Rolls the transaction back if its lane has found it in an applier's way.
