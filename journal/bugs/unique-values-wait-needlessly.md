@@ -4,10 +4,13 @@
 
 **Scripts:** none. [Random schedules](../random-schedules.md) found it.
 
-**How it showed.** With locking on, in three cases. Each wait can close a cycle, and then one transaction gets `40P01`. No data is lost.
+**How it showed.** With locking on, in four cases. Each wait can close a cycle, and then one transaction gets `40P01`. No data is lost.
 
 - A value of a `DEFERRABLE` constraint is waited for when it is written, and not at the commit, if that is a primary key or an exclusion constraint, or if the table has no primary key. So is a deferrable value that is given up while another has written a duplicate of it.
 - A row's values in all indexes are waited for before the first is checked, so `23505` may come late. That is left for `UPDATE`, `COPY` and `ON CONFLICT`, for a duplicate in a partial or computed index or in a column that was just drawn from a sequence, and for one that commits during the wait.
+- An `UPDATE` that waits for its row asks for the unique values of the version that it saw, old and new, with the row's lock. If the holder commits another version, it keeps them
+  until its transaction ends, though it writes other values or none. So after `SET code = code + 10` has waited behind a change from 1 to 2, an insert of 11 waits. A deleted row's values go back.
+  An independent test of lanes saw this, and it has no test yet.
 - Under a comparison that we do not know, as that of `tsvector`, a new value waits for every transaction that has written another.
 
 **Cause.** Values are locked before the heap is called, and those that we cannot tell apart share one lock.
