@@ -387,3 +387,31 @@ fn a_unique_violation_fails_only_its_own_rider() {
     );
     assert_eq!(send_requests(&group, "23505").len() as i64, -sold(&group));
 }
+
+const ROUTES: &str = "CREATE TABLE route (id int PRIMARY KEY); INSERT INTO route VALUES (1);
+    ALTER TABLE train ADD route int DEFAULT 1 REFERENCES route INITIALLY DEFERRED";
+
+#[test]
+fn a_follower_locks_no_parent_of_a_key_that_it_leaves_unchanged() {
+    let group = start(ROUTES);
+    let conductor = follower(&group);
+    for _ in 0..2 {
+        conductor.run(SELL);
+        board(&conductor).unwrap();
+    }
+    let _holder = holder(&group, "SELECT FROM route FOR UPDATE NOWAIT");
+    conductor.run("COMMIT");
+    assert_eq!(sold(&group), 3);
+}
+
+#[test]
+fn a_follower_checks_each_key_that_it_has_written_itself() {
+    let group = start(ROUTES);
+    for write in ["UPDATE train SET route = 2", "INSERT INTO train VALUES (2, 0, 2)"] {
+        let conductor = follower(&group);
+        conductor.run(write);
+        conductor.run("UPDATE train SET sold = sold + 1");
+        assert_eq!(board(&conductor).unwrap_err().code, "23503", "{write}");
+        conductor.run("ROLLBACK");
+    }
+}

@@ -19,6 +19,7 @@ use pgrx::pg_sys::{
 use super::rows::{self, Attempt, Intent, OnDuplicate, Operation, Outcome, Suspended};
 use super::twin_search::TwinSearch;
 use super::{keying, local, rerun, upsert};
+use crate::capture::convoy::inherited_rows;
 use crate::capture::rows::{is_replicated, kept_values};
 use crate::capture::{convoy, reads, transaction};
 use crate::data::keys::Strength;
@@ -61,6 +62,7 @@ pub fn install() {
         HEAP.set(Box::leak(Box::new(*methods)));
         wrap!(methods: tuple_insert, multi_insert, tuple_update, tuple_delete, tuple_lock);
         wrap!(methods: tuple_insert_speculative, tuple_complete_speculative, index_fetch_tuple);
+        wrap!(methods: tuple_fetch_row_version);
     }
 }
 
@@ -326,8 +328,25 @@ unsafe extern "C-unwind" fn tuple_update(
         }
         if result == TM_Result::TM_Ok {
             note_rows(relation, Some(old), &[slot]);
+            inherited_rows::note_update((*relation).rd_id, old);
         }
         result
+    }
+}
+
+unsafe extern "C-unwind" fn tuple_fetch_row_version(
+    relation: Relation,
+    tid: ItemPointer,
+    snapshot: Snapshot,
+    slot: *mut TupleTableSlot,
+) -> bool {
+    // SAFETY: these are the caller's arguments, and this frame owns nothing.
+    unsafe {
+        let is_found = heap!(tuple_fetch_row_version)(relation, tid, snapshot, slot);
+        if is_found && inherited_rows::is_just_replaced((*relation).rd_id, *tid) {
+            guarded(|| inherited_rows::disown(slot));
+        }
+        is_found
     }
 }
 

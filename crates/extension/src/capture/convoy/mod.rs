@@ -6,6 +6,7 @@
 //! `crates/gateway/src/hot/README.md` has the argument.
 
 mod impatience;
+pub mod inherited_rows;
 
 use crate::capture::reads;
 use crate::capture::transaction::{self, read_committed};
@@ -67,6 +68,7 @@ pub fn begin_rider(locks: RiderLocks) {
     if is_running() {
         PLACE.set(Place::Following);
         impatience::begin();
+        inherited_rows::begin_follower();
         read_committed::begin_rider();
     } else {
         PLACE.set(Place::Leading);
@@ -171,6 +173,7 @@ pub fn after_transaction() {
         UNFIT.set(false);
         HAS_CAUGHT_ERROR.set(false);
         impatience::end();
+        inherited_rows::end();
         reads::take_checks();
     }
 }
