@@ -415,3 +415,45 @@ fn a_follower_checks_each_key_that_it_has_written_itself() {
         conductor.run("ROLLBACK");
     }
 }
+
+#[test]
+fn a_wait_for_a_row_that_a_convoy_only_owes_does_not_time_out() {
+    let group = start(SEATS);
+    let (clerk, observer) = (group.session(1), group.superuser(1));
+    clerk.run("SET lock_timeout = 50");
+    let has_outwaited = "SELECT count(*) FROM pg_locks
+        WHERE locktype = 'transactionid' AND waitstart < clock_timestamp() - interval '200 ms'";
+    for take in [
+        "SELECT id FROM seat WHERE id = 1 FOR UPDATE NOWAIT",
+        "SELECT id FROM seat WHERE id = 1 FOR UPDATE",
+        "UPDATE seat SET buyer = 'clerk' WHERE id = 1 RETURNING id",
+    ] {
+        let conductor = follower(&group);
+        conductor.run("UPDATE seat SET buyer = 'rider' WHERE id = 1");
+        clerk.run("BEGIN");
+        let taken = clerk.send(take);
+        wait_until("its time is up", || taken.is_answered() || observer.number(has_outwaited) == 1);
+        conductor.run("ROLLBACK");
+        assert_eq!(taken.wait().unwrap(), ["1"], "{take}");
+        assert_eq!(clerk.value("SHOW lock_timeout"), "50ms");
+        clerk.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_follower_stops_at_a_row_that_is_held_in_a_lane() {
+    use super::lane_bypasses::{begin, start, tell};
+
+    let group = start(1, &[]);
+    let (holder, conductor) = (group.session(1), group.session(1));
+    tell(&group, 1, |coach| {
+        let hold = format!("SELECT FROM {coach} WHERE id = 1 FOR UPDATE");
+        let entered = begin(&group, 1, &holder, "BEGIN", &hold);
+        conductor.run("BEGIN");
+        (0..2).for_each(|_| board(&conductor).unwrap());
+        conductor.fails(&hold, "55P03");
+        conductor.run("ROLLBACK");
+        holder.run("ROLLBACK");
+        entered
+    });
+}

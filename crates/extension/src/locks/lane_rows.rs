@@ -1,4 +1,4 @@
-//! Tells a bulk statement which rows a transaction in a lane may hold, since the heap does not show that.
+//! Tells a bulk statement or a follower which rows a transaction in a lane may hold, since the heap does not show that.
 //!
 //! If it [owed](super::owed) the lock of such a row, it would have the row in the heap while it waits for the holder.
 //! A holder that left its lane would then wait for it in turn. This is only advice: a note that is wrong costs a

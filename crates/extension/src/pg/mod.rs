@@ -16,6 +16,7 @@ pub mod error;
 pub mod isolation;
 pub mod link;
 pub mod lock_queue;
+pub mod lock_timeout;
 pub mod parser_settings;
 pub mod pulse;
 pub mod result_rows;

@@ -5,10 +5,12 @@ use interlock_writeset::Key;
 use pgrx::pg_sys::{self, ItemPointerData, MultiXactStatus, Relation, TransactionId, XLTW_Oper};
 
 use super::rows::newest_version;
+use crate::capture::convoy;
 use crate::data::blockers;
 use crate::data::keys::{Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
 use crate::locks::{owed, spare, undecided};
+use crate::pg::lock_timeout;
 use crate::write_set::claimant::Claimant;
 
 /// Waits for the running transactions that keep a row from being locked so strongly.
@@ -43,7 +45,7 @@ unsafe fn wait_for_holders_if(
 ) -> bool {
     // SAFETY: as the callers promise.
     unsafe {
-        let mut tid = newest_version(relation, tid);
+        let tid = newest_version(relation, tid);
         let version = Version::pin(relation, place_of(tid));
         let holders = blockers::holders(&version, strength == Strength::Update);
         version.release();
@@ -52,9 +54,29 @@ unsafe fn wait_for_holders_if(
         }
         for &xid in &holders {
             spare::give_back();
-            pg_sys::XactLockTableWait(xid, relation, &mut tid, XLTW_Oper::XLTW_Lock);
+            wait_for_end(xid, relation, tid, XLTW_Oper::XLTW_Lock);
         }
         !holders.is_empty()
+    }
+}
+
+/// A convoy may have the row only because a follower has gone past a lock, and is soon cut off. So `lock_timeout`
+/// does not count that wait, except for another follower, who must never wait.
+///
+/// # Safety
+/// `relation` is open.
+unsafe fn wait_for_end(
+    xid: TransactionId,
+    relation: Relation,
+    mut tid: ItemPointerData,
+    what: XLTW_Oper::Type,
+) {
+    // SAFETY: as the caller promises.
+    let mut wait = || unsafe { pg_sys::XactLockTableWait(xid, relation, &mut tid, what) };
+    if !convoy::is_following() && owed::is_convoy(xid) {
+        lock_timeout::during(0, wait);
+    } else {
+        wait();
     }
 }
 
@@ -86,7 +108,7 @@ pub unsafe fn after_writer<R>(
                         pg_sys::LockTuple(relation, &mut tid, QUEUE);
                         continue;
                     }
-                    pg_sys::XactLockTableWait(xid, relation, &mut tid, what);
+                    wait_for_end(xid, relation, tid, what);
                 }
                 undecided::wait(xid, || row_key(relation, tid));
                 awaited = Some(xid);

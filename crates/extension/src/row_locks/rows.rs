@@ -19,7 +19,7 @@ use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
 use crate::data::{last_change, position};
 pub use crate::locks::held::Outcome;
 use crate::locks::held::{self, Mark, lock_for};
-use crate::locks::{first_writer, late_barrier, owed, spare, twins, values};
+use crate::locks::{first_writer, lane_rows, late_barrier, owed, spare, twins, values};
 use crate::pg::backend::{Local, Scratch};
 use crate::pg::settings::threshold;
 use crate::pg::{compat, isolation};
@@ -441,8 +441,13 @@ impl Operation<'_> {
         match self {
             Self::Insert(..) => true,
             Self::Lock(_, Intent::Check, ..) => false,
-            _ => self.may_wait() && table.row_index().is_some(),
+            _ => self.may_wait() && table.row_index().is_some() && !self.may_meet_lane(table),
         }
+    }
+
+    /// Whether a transaction in a lane may hold its row, which the heap does not show.
+    fn may_meet_lane(self, table: &Table) -> bool {
+        self.row().is_some_and(|tid| lane_rows::may_be_held(table.oid, place_of(tid)))
     }
 
     /// Whether it is a write, or locks a row on behalf of one.
@@ -510,7 +515,6 @@ fn timing_of(table: &Table, operation: Operation) -> Timing {
 
 /// Like [`timing_of`], for a statement that is to be spared a round trip for each row.
 fn timing_in_bulk(table: &Table, operation: Operation) -> Timing {
-    let is_in_lane = |tid| crate::locks::lane_rows::may_be_held(table.oid, place_of(tid));
     match operation {
         _ if has_every_row(table) => Timing::Never,
         _ if !operation.is_for_write() || !owed::may_follow(threshold(FIRST_ROWS)) => Timing::First,
@@ -518,7 +522,7 @@ fn timing_in_bulk(table: &Table, operation: Operation) -> Timing {
         Operation::Insert([_, _, ..], _) => Timing::First,
         // No statement is left that could fail for a rival who gets in first.
         Operation::Lock(.., Strength::KeyShare, _) if statement::is_at_commit() => Timing::First,
-        _ if operation.row().is_some_and(is_in_lane) => Timing::First,
+        _ if operation.may_meet_lane(table) => Timing::First,
         _ => Timing::Later,
     }
 }

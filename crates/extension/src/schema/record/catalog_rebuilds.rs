@@ -9,22 +9,14 @@ use pgrx::pg_sys::{self, ReindexObjectType};
 use crate::data::values::is_founding;
 use crate::pg::catalog::{self, resolve};
 use crate::pg::error::fail;
-use crate::pg::lock_queue;
 use crate::pg::tree::{Tree, all, option_is_on, word};
+use crate::pg::{lock_queue, lock_timeout};
 
 /// Well over the second after which PostgreSQL cancels an autovacuum that is in the way.
 const PATIENCE_MS: i32 = 5000;
 
 /// Runs a statement. If it may rebuild a catalog, it does so under a `lock_timeout`.
 pub fn limit_waits(tree: Tree, run: impl FnOnce()) {
-    /// `VACUUM` commits on its way, which would end a saved setting.
-    struct Restore(i32);
-    impl Drop for Restore {
-        fn drop(&mut self) {
-            // SAFETY: a plain global.
-            unsafe { pg_sys::LockTimeout = self.0 };
-        }
-    }
     if !rebuilds_a_catalog(tree) {
         return run();
     }
@@ -35,10 +27,7 @@ pub fn limit_waits(tree: Tree, run: impl FnOnce()) {
     if (1..=PATIENCE_MS).contains(&own) {
         return run();
     }
-    let _restore = Restore(own);
-    // SAFETY: a plain global.
-    unsafe { pg_sys::LockTimeout = PATIENCE_MS };
-    run();
+    lock_timeout::during(PATIENCE_MS, run);
 }
 
 /// Has the appliers wait for this backend's locks on catalogs, until it is dropped.
