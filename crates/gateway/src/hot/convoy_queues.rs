@@ -49,10 +49,11 @@ impl<Route: Clone + Eq + Hash, Rider> Lines<Route, Rider> {
         line.remove(line.iter().position(is_it)?)
     }
 
-    /// The conductor's turn has come.
-    pub fn depart(&mut self, route: &Route) -> (Vec<Rider>, Conductor) {
+    /// The conductor's turn has come. It takes no more than it has time for, if that is known.
+    pub fn depart(&mut self, route: &Route, time_for: Option<usize>) -> (Vec<Rider>, Conductor) {
         let mut riders = Vec::from(self.0.remove(route).unwrap_or_default());
-        let behind = riders.split_off(riders.len().min(RIDERS_MAX));
+        let room = time_for.unwrap_or(RIDERS_MAX).min(RIDERS_MAX);
+        let behind = riders.split_off(riders.len().min(room));
         (riders, self.put_back(route, behind))
     }
 
@@ -76,8 +77,16 @@ mod tests {
         assert_eq!(lines.join(&(), 1), Conductor::Needed);
         assert_eq!(lines.leave(&(), |&it| it == 1), Some(1));
         assert_eq!(lines.join(&(), 2), Conductor::NotNeeded);
-        assert_eq!(lines.depart(&()), (vec![2], Conductor::NotNeeded));
+        assert_eq!(lines.depart(&(), None), (vec![2], Conductor::NotNeeded));
         assert_eq!(lines.leave(&(), |&it| it == 2), None);
+    }
+
+    #[test]
+    fn those_for_whom_there_is_no_time_wait_for_the_next_conductor() {
+        let mut lines = Lines::default();
+        (0..100).for_each(|rider| _ = lines.join(&(), rider));
+        assert_eq!(lines.depart(&(), Some(2)), (vec![0, 1], Conductor::Needed));
+        assert_eq!(lines.depart(&(), Some(1000)).0.len(), RIDERS_MAX);
     }
 
     proptest! {
@@ -94,7 +103,7 @@ mod tests {
                     joined += 1;
                 }
                 if on_the_way > 0 {
-                    let (mut riders, next) = lines.depart(&());
+                    let (mut riders, next) = lines.depart(&(), None);
                     let behind = riders.split_off(riders.len().saturating_sub(left_behind));
                     on_the_way = on_the_way - 1 + count(next) + count(lines.put_back(&(), behind));
                     departed.extend(riders);

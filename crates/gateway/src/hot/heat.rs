@@ -7,6 +7,7 @@ use interlock_writeset::{Claim, Key, Mode};
 use rustc_hash::FxHashMap;
 
 use super::row_queue::RowQueue;
+use super::run_times::{RunTimes, TimedRun};
 use super::waste::{RunYield, Waste};
 use super::writers::Writers;
 use super::{Fingerprint, Fingerprints, Pace};
@@ -76,6 +77,7 @@ struct Lead {
     hits: Vec<Hits>,
     alone_until: Duration,
     waste: Waste,
+    run_times: RunTimes,
     clashes: Clashes,
 }
 
@@ -310,6 +312,17 @@ impl Heat {
         if lead.is_some_and(|it| it.waste.add(run)) {
             self.cannot_ride(fingerprints, now);
         }
+    }
+
+    /// Sizes the next convoy of this shape by one that has run.
+    pub fn fit_convoys(&mut self, shape: Fingerprint, run: TimedRun) {
+        if let Some(lead) = self.leads.get_mut(&shape) {
+            lead.run_times.fit(run, self.pace);
+        }
+    }
+
+    pub fn riders_max(&self, shape: Fingerprint) -> Option<usize> {
+        self.leads.get(&shape)?.run_times.riders_max()
     }
 
     pub fn is_barred(&self, fingerprints: &Fingerprints, now: Duration) -> bool {

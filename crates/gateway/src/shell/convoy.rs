@@ -6,7 +6,6 @@ use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 use bytes::Bytes;
 use interlock_link::{RiderLocks, Session};
@@ -24,14 +23,12 @@ use super::precedence::{Outcome, Precedence};
 use super::turns::{claims_of, queue_for};
 use super::{Attachment, now};
 use crate::conversation::{BatchOutcome, BatchedTransaction, Breakdown, Conversation, Need, deal};
-use crate::hot::{Conductor, Fingerprint, Fingerprints, PLACE_PATIENCE, RunYield};
+use crate::hot::{
+    Conductor, Fingerprint, Fingerprints, PLACE_PATIENCE, RUN_TIME_MAX, RunYield, TimedRun,
+};
 use crate::pool::{Purpose, RoleKey};
 use crate::stats::Loss;
 use crate::{Cause, Stage};
-
-/// A convoy that has run this long is cut off, and the rider that was running goes alone. It may
-/// have to queue for a row's lock, which passes on with each verdict, so the limit grows with the pace.
-const RUN_TIME_MAX: Duration = Duration::from_millis(250);
 
 /// Runs in one turn. Each that breaks down sheds a rider, and those left wait for the next turn.
 const RUNS_MAX: usize = 3;
@@ -123,9 +120,10 @@ impl Convoy {
         // Out of service there are no turns, and the convoy finds that out like any transaction.
         let mut turn = queue_for(&self.attachment, &self.route.keys).await.ok();
         let mut ready = self.get_ready(&seat, &mut turn).await;
-        let (mut riders, next) = self.attachment.hot.lines.lock().depart(&self.route);
-        self.send_for(next);
         let hot = &self.attachment.hot;
+        let time_for = self.route.shape.and_then(|shape| hot.with(|heat| heat.riders_max(shape)));
+        let (mut riders, next) = hot.lines.lock().depart(&self.route, time_for);
+        self.send_for(next);
         let mut locks = if self.session.optimistic { RiderLocks::Never } else { RiderLocks::Owed };
         // Their shape has been barred while they waited.
         if riders.first().is_some_and(|it| hot.with(|heat| heat.is_barred(&it.fingerprints, now())))
@@ -142,7 +140,9 @@ impl Convoy {
             };
             let trips: Vec<_> = riders.iter().map(|rider| &rider.trip).collect();
             let began = now();
-            let breakdown = match self.run(&seat, &trips, locks, standby).await {
+            let ran = self.run(&seat, &trips, locks, standby).await;
+            self.note_time(TimedRun { riders: trips.len(), took: now() - began }, ran.is_ok());
+            let breakdown = match ran {
                 Ok((handed_off, arrivals)) => {
                     return self.commit(handed_off, turn, riders, arrivals).await;
                 }
@@ -177,6 +177,16 @@ impl Convoy {
         if let Some(first) = riders.first() {
             self.attachment.hot.with(|heat| heat.note_run(&first.fingerprints, run, now()));
         }
+    }
+
+    fn note_time(&self, run: TimedRun, is_complete: bool) {
+        let Some(shape) = self.route.shape else { return };
+        self.attachment.hot.with(|heat| {
+            // One that broke down early says nothing of the time that all would have taken.
+            if is_complete || run.took >= heat.pace.stretch(RUN_TIME_MAX) {
+                heat.fit_convoys(shape, run);
+            }
+        });
     }
 
     /// Takes a backend, and then a place at those of its rows that others lock without a turn. Fails if

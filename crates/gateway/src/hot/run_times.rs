@@ -1,0 +1,63 @@
+//! What follows from how long the convoys of one shape take to run.
+
+use std::time::Duration;
+
+use super::Pace;
+
+/// A convoy that has run this long is cut off, and the rider that was running goes alone. It may
+/// have to queue for a row's lock, which passes on with each verdict, so the limit grows with the pace.
+pub const RUN_TIME_MAX: Duration = Duration::from_millis(250);
+
+/// Only a convoy with a follower can show that there is time for more.
+const RIDERS_MIN: usize = 2;
+
+/// One run of a convoy, to its end or until it was cut off.
+#[derive(Clone, Copy)]
+pub struct TimedRun {
+    pub riders: usize,
+    pub took: Duration,
+}
+
+#[derive(Default)]
+pub struct RunTimes {
+    riders_max: Option<usize>,
+}
+
+impl RunTimes {
+    /// So many should be through in half of the time that a convoy has.
+    pub fn riders_max(&self) -> Option<usize> {
+        self.riders_max
+    }
+
+    pub fn fit(&mut self, run: TimedRun, pace: Pace) {
+        // The time of a first rider is mostly that of its waits.
+        if run.riders >= RIDERS_MIN {
+            let room = (pace.stretch(RUN_TIME_MAX) / 2).div_duration_f64(run.took);
+            self.riders_max = Some(((run.riders as f64 * room) as usize).max(RIDERS_MIN));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run(riders: usize, millis: u64) -> TimedRun {
+        TimedRun { riders, took: Duration::from_millis(millis) }
+    }
+
+    #[test]
+    fn a_convoy_takes_as_many_riders_as_the_last_had_time_for() {
+        let mut times = RunTimes::default();
+        let mut limit_after = |run, pace| {
+            times.fit(run, Pace(pace));
+            times.riders_max()
+        };
+        assert_eq!(limit_after(run(1, 200), 0), None);
+        assert_eq!(limit_after(run(24, 250), 0), Some(12));
+        assert_eq!(limit_after(run(6, 180), 0), Some(4));
+        assert_eq!(limit_after(run(6, 180), 8), Some(8));
+        assert_eq!(limit_after(run(2, 250), 0), Some(2));
+        assert_eq!(limit_after(run(2, 2), 0), Some(125));
+    }
+}
