@@ -7,7 +7,7 @@ use interlock_writeset::{Claim, Key, Mode};
 use rustc_hash::FxHashMap;
 
 use super::row_queue::RowQueue;
-use super::run_times::{RunTimes, TimedRun};
+use super::run_times::{ALONE_IF_SLOW, RunTimes, TimedRun};
 use super::waste::{RunYield, Waste};
 use super::writers::Writers;
 use super::{Fingerprint, Fingerprints, Pace};
@@ -302,7 +302,7 @@ impl Heat {
     pub fn cannot_ride(&mut self, fingerprints: &Fingerprints, now: Duration) {
         if let Some(lead) = fingerprints.iter().next().and_then(|shape| self.leads.get_mut(&shape))
         {
-            lead.alone_until = now + COOLS_AFTER;
+            lead.alone_until = lead.alone_until.max(now + COOLS_AFTER);
         }
     }
 
@@ -318,6 +318,15 @@ impl Heat {
     pub fn fit_convoys(&mut self, shape: Fingerprint, run: TimedRun) {
         if let Some(lead) = self.leads.get_mut(&shape) {
             lead.run_times.fit(run, self.pace);
+        }
+    }
+
+    /// A convoy has run riders in a row who would otherwise work side by side, and queue only for their locks.
+    pub fn weigh_serial_run(&mut self, shape: Fingerprint, run: TimedRun, now: Duration) {
+        if let Some(lead) = self.leads.get_mut(&shape)
+            && lead.run_times.is_too_slow(run, self.pace)
+        {
+            lead.alone_until = now + ALONE_IF_SLOW;
         }
     }
 
@@ -437,6 +446,22 @@ mod tests {
         assert_eq!(heat.advise(&copied, Retry::AfterLoss, START), []);
         (0..100).for_each(|_| heat.learn(&[&copied], &[], START));
         assert_eq!(heat.advise(&fingerprints("SELECT sell(1)"), Retry::No, START), [MAP]);
+    }
+
+    #[test]
+    fn sales_that_work_for_longer_than_a_verdict_leave_their_convoys_for_a_while() {
+        let (mut heat, sale) = (with_hot(&[MAP]), fingerprints("SELECT sell(1)"));
+        run(&mut heat, HITS_MIN, "SELECT sell(1)", &[MAP]);
+        let slow = TimedRun { riders: 5, took: Duration::from_millis(100) };
+        let mut now = START;
+        for _ in 0..10 {
+            assert!(heat.may_ride(&sale, now));
+            now += slow.took;
+            heat.weigh_serial_run(sale.iter().next().unwrap(), slow, now);
+        }
+        heat.cannot_ride(&sale, now);
+        assert!(!heat.may_ride(&sale, now + ALONE_IF_SLOW / 2));
+        assert!(heat.may_ride(&sale, now + ALONE_IF_SLOW));
     }
 
     #[test]

@@ -11,6 +11,13 @@ pub const RUN_TIME_MAX: Duration = Duration::from_millis(250);
 /// Only a convoy with a follower can show that there is time for more.
 const RIDERS_MIN: usize = 2;
 
+/// Verdicts for which a first rider may wait, at its barrier and at the hot row.
+const FIRST_RIDERS_WAITS: u32 = 2;
+
+/// Slow runs in a row may take this long in all. Then their shape runs alone, for several times as long.
+const SLOW_TIME_MAX: Duration = Duration::from_secs(1);
+pub const ALONE_IF_SLOW: Duration = Duration::from_secs(4);
+
 /// One run of a convoy, to its end or until it was cut off.
 #[derive(Clone, Copy)]
 pub struct TimedRun {
@@ -21,6 +28,7 @@ pub struct TimedRun {
 #[derive(Default)]
 pub struct RunTimes {
     riders_max: Option<usize>,
+    slow_time: Duration,
 }
 
 impl RunTimes {
@@ -35,6 +43,15 @@ impl RunTimes {
             let room = (pace.stretch(RUN_TIME_MAX) / 2).div_duration_f64(run.took);
             self.riders_max = Some(((run.riders as f64 * room) as usize).max(RIDERS_MIN));
         }
+    }
+
+    /// Returns whether riders keep taking longer than the verdict that each is spared, and then starts anew.
+    pub fn is_too_slow(&mut self, run: TimedRun, pace: Pace) -> bool {
+        let is_slow = run.took > pace.verdict_time() * (run.riders as u32 + FIRST_RIDERS_WAITS);
+        let slow_time = if is_slow { self.slow_time + run.took } else { Duration::ZERO };
+        let is_too_slow = slow_time >= pace.stretch(SLOW_TIME_MAX);
+        self.slow_time = if is_too_slow { Duration::ZERO } else { slow_time };
+        is_too_slow
     }
 }
 
@@ -59,5 +76,18 @@ mod tests {
         assert_eq!(limit_after(run(6, 180), 8), Some(8));
         assert_eq!(limit_after(run(2, 250), 0), Some(2));
         assert_eq!(limit_after(run(2, 2), 0), Some(125));
+    }
+
+    #[test]
+    fn riders_are_too_slow_only_if_each_keeps_outlasting_a_verdict() {
+        let runs_until_barred = |cycle: &[TimedRun], pace| {
+            let (mut times, mut runs) = (RunTimes::default(), cycle.iter().cycle().take(100));
+            runs.position(|&run| times.is_too_slow(run, Pace(pace))).map(|at| at + 1)
+        };
+        assert_eq!(runs_until_barred(&[run(5, 100)], 0), Some(10));
+        assert_eq!(runs_until_barred(&[run(5, 100)], 8), None);
+        assert_eq!(runs_until_barred(&[run(64, 100)], 0), None);
+        assert_eq!(runs_until_barred(&[run(1, 20)], 0), None);
+        assert_eq!(runs_until_barred(&[run(5, 200), run(5, 5)], 0), None);
     }
 }

@@ -186,6 +186,10 @@ impl Convoy {
             if is_complete || run.took >= heat.pace.stretch(RUN_TIME_MAX) {
                 heat.fit_convoys(shape, run);
             }
+            // In the other modes they would take turns, which is no less serial.
+            if is_complete && self.session.locking {
+                heat.weigh_serial_run(shape, run, now());
+            }
         });
     }
 
