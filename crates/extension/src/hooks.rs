@@ -215,7 +215,10 @@ unsafe extern "C-unwind" fn process_utility(
             locks::owed::end_streak();
             // The session goes outside, so that its barrier comes before the statement takes any lock.
             session::around_utility(&utility, || schema::run(&utility));
-            locks::owed::settle();
+            // A follower's debts last until the hand-off, so that it can roll back without them.
+            if !convoy::is_following() {
+                locks::owed::settle();
+            }
             lane::take_over::after_utility();
             locks::first_writer::check();
             session::libraries::redirect_if_loaded();

@@ -457,3 +457,13 @@ fn a_follower_stops_at_a_row_that_is_held_in_a_lane() {
         entered
     });
 }
+
+#[test]
+fn a_convoy_rolls_back_without_the_locks_that_it_owes() {
+    let group = start(SEATS);
+    let _holder = holder(&group, "SELECT FROM seat WHERE id = 1 FOR UPDATE");
+    let conductor = follower(&group);
+    conductor.run("UPDATE seat SET buyer = 'rider' WHERE id = 1");
+    conductor.run("ROLLBACK");
+    assert_eq!(group.session(3).number("SELECT sold FROM train FOR UPDATE"), 0);
+}
