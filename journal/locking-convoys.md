@@ -44,6 +44,26 @@ Those of `hot-sale` had 8 to 44. We suspect that the larger ones were cut off at
 `interlock verify` with a crowd kept every promise in three runs of 30 s, with kills, partitions and pauses. Its convoys were small: the default mode had 33 followers, `interlock.locking` 231, and all modes mixed 93.
 Its clients are spread over many lines, and in one run under half of the rides committed, which bars a shape. That needs a look on a quiet machine.
 
+## An independent attack
+
+A tester who had not built convoys found five faults.
+
+| Fault | Kind | Its script, before and after |
+|---|---|---|
+| [A follower locked an unchanged key's parent](bugs/convoy-locks-a-parent.md) | Wrong answer | One to three tries in ten missed the row, and then none of 120. |
+| [A holder timed out behind a follower](bugs/convoy-times-out-a-holder.md) | Needless error | 1 to 3 tries in 130, and then none of 238. |
+| [A rollback asked for owed locks](bugs/convoy-rollback-asks-for-locks.md) | Needless error | It failed, and then did not. |
+| [Convoys outlasted their 250 ms](bugs/convoy-outlasts-its-time.md) | Speed | 15 sales a second, and then 30. Without convoys, 26. |
+| [Work before the hot row was serialized](bugs/convoy-serializes-slow-sales.md) | Speed | 43, and then 242. Without convoys, 280. |
+
+Each rate is of one run of a debug build on a busy machine. There `hot-sale` on three members gave 623 / 563 / 692 before these mends, and 544 / 453 / 851 after, which is within the noise.
+
+The argument had three gaps. It took a predecessor's row to look like a committed one, and PostgreSQL can tell them apart. It took the heap to show every holder on a member, and a lane's are not there.
+And it weighed a convoy by its runs, and never by their time.
+
+To keep tables with foreign keys out of convoys would have mended the first too, but most hot rows have one. To weigh a rider against each convoy's own verdict would also catch
+short work, but noise could then end convoys that are worth having. So the pace is the measure, and sales of 3 ms stay in convoys: they got 138 a second, and 244 without.
+
 ## What remains
 
 - A follower pays a round trip for each row of `NOWAIT` or `SKIP LOCKED`, for each table without a primary key that it writes, and for a draw that comes after a write which it owes.
