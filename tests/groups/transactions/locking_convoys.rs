@@ -387,3 +387,83 @@ fn a_unique_violation_fails_only_its_own_rider() {
     );
     assert_eq!(send_requests(&group, "23505").len() as i64, -sold(&group));
 }
+
+const ROUTES: &str = "CREATE TABLE route (id int PRIMARY KEY); INSERT INTO route VALUES (1);
+    ALTER TABLE train ADD route int DEFAULT 1 REFERENCES route INITIALLY DEFERRED";
+
+#[test]
+fn a_follower_locks_no_parent_of_a_key_that_it_leaves_unchanged() {
+    let group = start(ROUTES);
+    let conductor = follower(&group);
+    for _ in 0..2 {
+        conductor.run(SELL);
+        board(&conductor).unwrap();
+    }
+    let _holder = holder(&group, "SELECT FROM route FOR UPDATE NOWAIT");
+    conductor.run("COMMIT");
+    assert_eq!(sold(&group), 3);
+}
+
+#[test]
+fn a_follower_checks_each_key_that_it_has_written_itself() {
+    let group = start(ROUTES);
+    for write in ["UPDATE train SET route = 2", "INSERT INTO train VALUES (2, 0, 2)"] {
+        let conductor = follower(&group);
+        conductor.run(write);
+        conductor.run("UPDATE train SET sold = sold + 1");
+        assert_eq!(board(&conductor).unwrap_err().code, "23503", "{write}");
+        conductor.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_wait_for_a_row_that_a_convoy_only_owes_does_not_time_out() {
+    let group = start(SEATS);
+    let (clerk, observer) = (group.session(1), group.superuser(1));
+    clerk.run("SET lock_timeout = 50");
+    let has_outwaited = "SELECT count(*) FROM pg_locks
+        WHERE locktype = 'transactionid' AND waitstart < clock_timestamp() - interval '200 ms'";
+    for take in [
+        "SELECT id FROM seat WHERE id = 1 FOR UPDATE NOWAIT",
+        "SELECT id FROM seat WHERE id = 1 FOR UPDATE",
+        "UPDATE seat SET buyer = 'clerk' WHERE id = 1 RETURNING id",
+    ] {
+        let conductor = follower(&group);
+        conductor.run("UPDATE seat SET buyer = 'rider' WHERE id = 1");
+        clerk.run("BEGIN");
+        let taken = clerk.send(take);
+        wait_until("its time is up", || taken.is_answered() || observer.number(has_outwaited) == 1);
+        conductor.run("ROLLBACK");
+        assert_eq!(taken.wait().unwrap(), ["1"], "{take}");
+        assert_eq!(clerk.value("SHOW lock_timeout"), "50ms");
+        clerk.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_follower_stops_at_a_row_that_is_held_in_a_lane() {
+    use super::lane_bypasses::{begin, start, tell};
+
+    let group = start(1, &[]);
+    let (holder, conductor) = (group.session(1), group.session(1));
+    tell(&group, 1, |coach| {
+        let hold = format!("SELECT FROM {coach} WHERE id = 1 FOR UPDATE");
+        let entered = begin(&group, 1, &holder, "BEGIN", &hold);
+        conductor.run("BEGIN");
+        (0..2).for_each(|_| board(&conductor).unwrap());
+        conductor.fails(&hold, "55P03");
+        conductor.run("ROLLBACK");
+        holder.run("ROLLBACK");
+        entered
+    });
+}
+
+#[test]
+fn a_convoy_rolls_back_without_the_locks_that_it_owes() {
+    let group = start(SEATS);
+    let _holder = holder(&group, "SELECT FROM seat WHERE id = 1 FOR UPDATE");
+    let conductor = follower(&group);
+    conductor.run("UPDATE seat SET buyer = 'rider' WHERE id = 1");
+    conductor.run("ROLLBACK");
+    assert_eq!(group.session(3).number("SELECT sold FROM train FOR UPDATE"), 0);
+}
