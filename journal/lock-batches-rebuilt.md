@@ -51,6 +51,14 @@ No release build was measured. Neither was the plain sale, of which a test only 
 Forty-one statements of many kinds gave the same rows, errors and tables as in the optimistic mode, whose writes have no reader. Concurrent buyers of blocks of seats sold some 12,000, each once, with `interlock.locking` off and on.
 No history was recorded under faults.
 
+## An independent attack
+
+It found these, none of which the checks above had.
+
+| Find | What the argument had missed |
+|---|---|
+| [Wrong rows, and a deadlock](bugs/select-reads-ahead-beneath-a-write.md) | A write also acts between the rows of another node's reader. |
+
 ## What is left
 
 - The statements that [go one by one](../crates/extension/src/locks/README.md#batches), and the checks of foreign keys.

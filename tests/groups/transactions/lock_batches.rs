@@ -58,6 +58,7 @@ fn a_statement_of_thousands_of_rows_makes_a_few_round_trips() {
         "SELECT count(*) FROM (SELECT FROM seat WHERE id % 2 = 0 FOR UPDATE) it",
         "SELECT id FROM seat ORDER BY code LIMIT 2000 FOR SHARE",
         "SELECT id FROM seat ORDER BY id LIMIT 2000 FOR UPDATE SKIP LOCKED",
+        "UPDATE seat SET n = 2 WHERE id IN (SELECT id FROM seat LIMIT 500 FOR UPDATE SKIP LOCKED)",
     ] {
         bob.run("BEGIN");
         let count = requests(&group, || drop(bob.run(statement)));
@@ -257,6 +258,45 @@ fn whatever_runs_between_two_rows_sees_each_as_it_comes() {
             );
         }
     });
+}
+
+#[test]
+fn a_trigger_runs_before_the_next_row_of_an_input_that_locks_is_computed() {
+    // The trigger runs no query, which would begin the count of the insert's requests anew.
+    let sale = "
+        CREATE TABLE sale (id int PRIMARY KEY, previous int);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql
+            AS $$ DECLARE it text := set_config('sale.last', NEW.id::text, false); BEGIN RETURN NEW; END $$;
+        CREATE TRIGGER early BEFORE INSERT ON sale FOR EACH ROW EXECUTE FUNCTION note()";
+    on_both(&format!("{SEATS}; {sale}"), |Stage { ann, .. }| {
+        for clause in ["", "FOR UPDATE"] {
+            ann.run("BEGIN; SET sale.last = 0");
+            ann.run(&format!(
+                "INSERT INTO sale SELECT id, current_setting('sale.last')::int FROM seat WHERE id <= 200 {clause}"
+            ));
+            let right = ann.number("SELECT count(*) FROM sale WHERE previous = id - 1");
+            assert_eq!(right, 200, "{clause}");
+            ann.run("ROLLBACK");
+        }
+    });
+}
+
+#[test]
+fn a_write_that_waits_for_a_partition_holds_no_later_row_of_its_input() {
+    let (group, ann, bob) = start("off");
+    group.run(
+        "CREATE TABLE hold (id int PRIMARY KEY) PARTITION BY RANGE (id);
+         CREATE TABLE front PARTITION OF hold FOR VALUES FROM (0) TO (3);
+         CREATE TABLE back PARTITION OF hold DEFAULT",
+    );
+    let observer = group.synchronized(2);
+    ann.run("BEGIN; LOCK back IN SHARE MODE");
+    let waiting = bob.send("INSERT INTO hold SELECT id FROM seat WHERE id <= 200 FOR UPDATE");
+    let waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'back'::regclass";
+    wait_until("the insert waits", || observer.number(waiters) > 0);
+    assert_eq!(first_free(&ann), "4");
+    ann.run("ROLLBACK");
+    waiting.wait().unwrap();
 }
 
 #[test]

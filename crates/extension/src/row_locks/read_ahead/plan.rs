@@ -101,19 +101,16 @@ impl Lockers {
                         && demand != Demand::Unknown
                         && self.visit(outer, Demand::Unknown);
                 }
+                // Between two rows it may run a trigger, or wait for a partition.
                 T_ModifyTableState => {
                     self.write = Some(node.cast());
-                    return is_plain_write(&*plan.cast()) && self.visit(outer, demand);
+                    return is_plain_write(&*plan.cast()) && self.visit(outer, one);
                 }
                 T_LimitState if demand == Demand::All && !has_ties(&*node.cast()) => {
                     Demand::Limit(node.cast())
                 }
                 T_SortState | T_HashState => all,
-                T_AggState
-                    if (*plan.cast::<pg_sys::Agg>()).aggstrategy == AggStrategy::AGG_PLAIN =>
-                {
-                    all
-                }
+                T_AggState if drains_its_input(&*plan.cast()) => all,
                 // It stops at once if its other side is empty.
                 T_HashJoinState => return self.visit(outer, one) & self.visit(inner, all),
                 T_LimitState | T_MergeJoinState => one,
@@ -133,6 +130,10 @@ impl Lockers {
             self.visit(outer, on_outer) & self.visit(inner, Demand::Unknown)
         }
     }
+}
+
+fn drains_its_input(aggregate: &pg_sys::Agg) -> bool {
+    matches!(aggregate.aggstrategy, AggStrategy::AGG_PLAIN | AggStrategy::AGG_HASHED)
 }
 
 fn has_ties(limit: &LimitState) -> bool {
