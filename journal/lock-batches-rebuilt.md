@@ -58,6 +58,7 @@ It found these, none of which the checks above had.
 | Find | What the argument had missed |
 |---|---|
 | [Wrong rows, and a deadlock](bugs/select-reads-ahead-beneath-a-write.md) | A write also acts between the rows of another node's reader. |
+| [`XX000` for an ordered aggregate](bugs/ordered-aggregate-fails-a-batch.md) | Not every child of an expression is one. |
 
 ## What is left
 

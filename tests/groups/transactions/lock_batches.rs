@@ -300,6 +300,29 @@ fn a_write_that_waits_for_a_partition_holds_no_later_row_of_its_input() {
 }
 
 #[test]
+fn an_aggregate_may_sort_its_input_in_a_statement_that_locks_many_rows() {
+    on_both(SEATS, |Stage { ann, .. }| {
+        let locked = "FROM (SELECT id, n FROM seat WHERE id <= 20 FOR UPDATE) it";
+        for (aggregate, expected) in [
+            ("(array_agg(id ORDER BY id DESC))[1]", 20),
+            ("count(DISTINCT n)", 1),
+            ("percentile_disc(0.5) WITHIN GROUP (ORDER BY id)", 10),
+            ("count(*) FILTER (WHERE id > 5)", 15),
+        ] {
+            assert_eq!(
+                ann.number(&format!("SELECT {aggregate} {locked}")),
+                expected,
+                "{aggregate}"
+            );
+        }
+        ann.run(
+            "UPDATE seat SET n = (SELECT count(DISTINCT id) FROM seat it WHERE it.id <= seat.id) WHERE id <= 20",
+        );
+        assert_eq!(ann.number("SELECT count(*) FROM seat WHERE n = id"), 20);
+    });
+}
+
+#[test]
 fn a_value_that_a_statement_passes_over_is_left_free() {
     on_both(SEATS, |Stage { ann, bob, .. }| {
         bob.run("SET lock_timeout = '60s'");

@@ -211,8 +211,10 @@ unsafe extern "C-unwind" fn is_impure(node: *mut Node, context: *mut c_void) -> 
             T_WithCheckOption => true,
             T_FuncExpr | T_OpExpr | T_DistinctExpr | T_NullIfExpr | T_ScalarArrayOpExpr
             | T_CoerceViaIO | T_MinMaxExpr | T_RowCompareExpr | T_SubscriptingRef | T_Aggref => {
-                !pg_sys::check_functions_in_node(node, Some(is_impure_function), context)
-                    && !pg_sys::expression_tree_walker(node, Some(is_of_users_type), context)
+                // The arguments come first, since only a node of a known kind may be asked for its type.
+                return pg_sys::expression_tree_walker(node, Some(is_impure), context)
+                    || pg_sys::check_functions_in_node(node, Some(is_impure_function), context)
+                    || pg_sys::expression_tree_walker(node, Some(is_of_users_type), context);
             }
             _ => false,
         };
@@ -236,11 +238,11 @@ unsafe extern "C-unwind" fn is_impure_function(function: Oid, _context: *mut c_v
 /// Whether an argument has a type whose own functions a built-in one could call.
 #[pg_guard]
 unsafe extern "C-unwind" fn is_of_users_type(node: *mut Node, context: *mut c_void) -> bool {
-    // SAFETY: `node` is null or part of an expression, and its tag says what it is.
+    // SAFETY: `node` is null or has passed `is_impure`. All that do are expressions, but for these four.
     unsafe {
         match node.as_ref().map(|it| it.type_) {
             None => false,
-            Some(T_List | T_TargetEntry) => {
+            Some(T_List | T_TargetEntry | T_RangeTblFunction | T_WithCheckOption) => {
                 pg_sys::expression_tree_walker(node, Some(is_of_users_type), context)
             }
             Some(_) => match pg_sys::exprType(node) {
