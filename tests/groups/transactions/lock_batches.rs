@@ -1,5 +1,7 @@
 //! A statement asks for many rows in one request, and nobody can tell.
 
+use std::time::{Duration, Instant};
+
 use interlock_tests::{Group, Session, wait_until};
 
 use super::commits::{Stage, on_both};
@@ -364,5 +366,28 @@ fn a_batch_that_is_run_again_first_takes_places_at_its_rows_and_at_no_others() {
         update.wait().unwrap();
         assert_eq!(observer.number("SELECT sum(n) FROM seat"), 4999);
         seen == "2000|1"
+    });
+}
+
+#[test]
+fn a_batch_that_is_run_again_does_not_wait_long_for_a_place_behind_an_idle_holder() {
+    const FENCE_TIME: Duration = Duration::from_secs(2);
+    let group = Group::start(2);
+    group.run(SEATS);
+    let [batch, seller, holder] = [2, 1, 1].map(|id| group.session(id));
+    // Only the second try sees the sale, and it then has no use for the row that is held.
+    let update = "UPDATE seat SET code = code WHERE id <= (SELECT 200 - n FROM seat WHERE id = 100) RETURNING id";
+    // A round in which the machine was slow shows nothing.
+    wait_until("a second try has ended sooner than a fence would", || {
+        group.run("TRUNCATE seat; INSERT INTO seat (id, n) SELECT generate_series(1, 300), 0");
+        holder.run("BEGIN; SELECT FROM seat WHERE id = 200 FOR UPDATE");
+        seller.run("BEGIN; UPDATE seat SET n = 1 WHERE id = 100");
+        let waiting = blocked(&group, &batch, update);
+        let began = Instant::now();
+        seller.run("COMMIT");
+        assert_eq!(waiting.wait().unwrap().len(), 199);
+        let took = began.elapsed();
+        holder.run("ROLLBACK");
+        took < FENCE_TIME
     });
 }

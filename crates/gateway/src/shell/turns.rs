@@ -20,7 +20,8 @@ use super::precedence::{Outcome, Precedence};
 use super::{Attachment, now};
 use crate::conversation::Need;
 use crate::hot::{
-    COOLS_AFTER, FenceEscalation, Fingerprints, Heat, Lines, Pace, Retry, Starvation,
+    COOLS_AFTER, FenceEscalation, Fingerprints, Heat, Lines, PLACE_PATIENCE, Pace, Retry,
+    Starvation,
 };
 use crate::{Cause, Stage};
 
@@ -311,7 +312,7 @@ impl Client<'_> {
         }
         if let Some(rows) = self.contender.escalation.take_places() {
             self.contender.fingerprints = fingerprints;
-            let patience = FENCE_TIME_MAX;
+            let patience = PLACE_PATIENCE;
             self.contender.precedence = Some(Box::new(Precedence::Place { rows, patience }));
             return true;
         }
