@@ -60,6 +60,7 @@ It found these, none of which the checks above had.
 | [Wrong rows, and a deadlock](bugs/select-reads-ahead-beneath-a-write.md) | A write also acts between the rows of another node's reader. |
 | [`XX000` for an ordered aggregate](bugs/ordered-aggregate-fails-a-batch.md) | Not every child of an expression is one. |
 | [A rerun waits 2 s for places](bugs/rerun-waits-long-for-places.md) | The holder may be idle, and the rerun may not want its row. |
+| [A later row's error comes first](bugs/later-rows-error-comes-first.md) | Built-in functions complain of their arguments in more classes than 21 and 22. |
 
 ## What is left
 

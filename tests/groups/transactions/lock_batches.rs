@@ -227,6 +227,31 @@ fn errors_come_in_the_order_of_their_rows() {
 }
 
 #[test]
+fn an_error_about_a_name_a_unit_or_a_size_waits_for_its_row_too() {
+    on_both(SEATS, |Stage { ann, .. }| {
+        for (value, good, bad, code) in [
+            ("?::tsquery", "a", "a b", "42601"),
+            ("current_setting(?)", "port", "no_such_setting", "42704"),
+            ("has_schema_privilege(?, 'usage')", "public", "nowhere", "3F000"),
+            ("has_database_privilege(?, 'connect')", "template1", "nowhere", "3D000"),
+            ("date_trunc(?, timestamp '2020-01-01')", "day", "timezone", "0A000"),
+            ("repeat('abc', ?::int)", "1", "2000000000", "54000"),
+        ] {
+            let value =
+                value.replace('?', &format!("(CASE i WHEN 50 THEN '{bad}' ELSE '{good}' END)"));
+            let load = |duplicate: i32| {
+                format!(
+                    "INSERT INTO seat (id, n) SELECT CASE i WHEN {duplicate} THEN 1 ELSE -i END, ({value} IS NULL)::int
+                       FROM generate_series(1, 100) i"
+                )
+            };
+            ann.fails(&load(49), "23505");
+            ann.fails(&load(51), code);
+        }
+    });
+}
+
+#[test]
 fn whatever_runs_between_two_rows_sees_each_as_it_comes() {
     let tables = "
         CREATE TABLE seat (id int PRIMARY KEY, n bigint);

@@ -8,7 +8,7 @@ use std::ffi::c_void;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::ptr::null_mut;
 
-use pgrx::PgSqlErrorCode::{ERRCODE_CARDINALITY_VIOLATION, ERRCODE_DATA_EXCEPTION};
+use pgrx::PgSqlErrorCode::*;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::panic::{CaughtError, pgrx_extern_c_guard};
 use pgrx::pg_sys::{self, ErrorData};
@@ -85,8 +85,6 @@ pub unsafe fn catch_data_error<R>(function: impl FnOnce() -> R) -> Result<R, *mu
         // SAFETY: that is the argument below. Each light lock holds interrupts off.
         unsafe { has_lock.cast::<bool>().write_volatile(pg_sys::InterruptHoldoffCount > 0) };
     }
-    const CLASS: i32 = (1 << 12) - 1;
-    const CLASSES: [i32; 2] = [ERRCODE_DATA_EXCEPTION as i32, ERRCODE_CARDINALITY_VIOLATION as i32];
     // SAFETY: this is `PG_TRY`, with a handler that copies the error to the caller's memory or throws again.
     unsafe {
         call(|| {
@@ -103,8 +101,7 @@ pub unsafe fn catch_data_error<R>(function: impl FnOnce() -> R) -> Result<R, *mu
             (pg_sys::PG_exception_stack, pg_sys::error_context_stack) = (outer, previous);
             result.ok_or_else(|| {
                 pg_sys::CurrentMemoryContext = memory;
-                if arg.cast::<bool>().read_volatile() || !CLASSES.contains(&(geterrcode() & CLASS))
-                {
+                if arg.cast::<bool>().read_volatile() || !is_about_data(geterrcode()) {
                     pg_re_throw();
                 }
                 let error = CopyErrorData();
@@ -113,6 +110,23 @@ pub unsafe fn catch_data_error<R>(function: impl FnOnce() -> R) -> Result<R, *mu
             })
         })
     }
+}
+
+/// Whether a built-in function raises this code about an argument: a wrong value, name, unit or size. An error about
+/// the server's state could have come at any point, as could one about the depth of the stack.
+fn is_about_data(code: i32) -> bool {
+    const CLASS: i32 = (1 << 12) - 1;
+    let classes = [
+        ERRCODE_FEATURE_NOT_SUPPORTED,
+        ERRCODE_CARDINALITY_VIOLATION,
+        ERRCODE_DATA_EXCEPTION,
+        ERRCODE_INVALID_CATALOG_NAME,
+        ERRCODE_INVALID_SCHEMA_NAME,
+        ERRCODE_SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION,
+        ERRCODE_PROGRAM_LIMIT_EXCEEDED,
+    ];
+    classes.map(|it| it as i32).contains(&(code & CLASS))
+        && code != ERRCODE_STATEMENT_TOO_COMPLEX as i32
 }
 
 /// Raises an error that [`catch_data_error`] has returned.
