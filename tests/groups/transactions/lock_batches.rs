@@ -72,31 +72,33 @@ fn a_statement_of_thousands_of_rows_makes_a_few_round_trips() {
 
 #[test]
 fn a_statement_has_locked_just_the_rows_that_it_came_to() {
-    let (_group, ann, bob) = start("off");
-    let free = "SELECT count(*), count(*) FILTER (WHERE id % 2 = 0)
-                  FROM (SELECT id FROM seat WHERE id <= 500 FOR UPDATE SKIP LOCKED) it";
-    for even in
-        ["SELECT FROM seat WHERE id % 2 = 0 FOR UPDATE", "DELETE FROM seat WHERE id % 2 = 0"]
-    {
-        bob.run(&format!("BEGIN; {even}"));
-        assert_eq!(ann.run(free), ["250|0"], "{even}");
-        bob.run("ROLLBACK");
-    }
-    for first_fifty in [
-        "SELECT FROM seat LIMIT 50 FOR UPDATE",
-        "SELECT FROM seat OFFSET 20 LIMIT 30 FOR UPDATE SKIP LOCKED",
-        "DECLARE next CURSOR FOR SELECT FROM seat FOR UPDATE; MOVE 50 next",
-        "SELECT FROM (SELECT id FROM seat OFFSET 0 FOR UPDATE) it WHERE id = 50 LIMIT 1",
-        "UPDATE seat SET n = 2 WHERE id IN (SELECT id FROM seat LIMIT 50 FOR UPDATE)",
-        "SELECT FROM seat LIMIT 50 FOR UPDATE; SAVEPOINT later; UPDATE seat SET n = 2; ROLLBACK TO later",
-        "DO $$ BEGIN
-             UPDATE seat SET n = 2 WHERE id <= 50;
-             BEGIN UPDATE seat SET n = 100 - id; EXCEPTION WHEN check_violation THEN END;
-         END $$",
-    ] {
-        bob.run(&format!("BEGIN; {first_fifty}"));
-        assert_eq!(first_free(&ann), "51", "{first_fifty}");
-        bob.run("ROLLBACK");
+    for locking in ["off", "on"] {
+        let (_group, ann, bob) = start(locking);
+        let free = "SELECT count(*), count(*) FILTER (WHERE id % 2 = 0)
+                      FROM (SELECT id FROM seat WHERE id <= 500 FOR UPDATE SKIP LOCKED) it";
+        for even in
+            ["SELECT FROM seat WHERE id % 2 = 0 FOR UPDATE", "DELETE FROM seat WHERE id % 2 = 0"]
+        {
+            bob.run(&format!("BEGIN; {even}"));
+            assert_eq!(ann.run(free), ["250|0"], "{even}");
+            bob.run("ROLLBACK");
+        }
+        for first_fifty in [
+            "SELECT FROM seat LIMIT 50 FOR UPDATE",
+            "SELECT FROM seat OFFSET 20 LIMIT 30 FOR UPDATE SKIP LOCKED",
+            "DECLARE next CURSOR FOR SELECT FROM seat FOR UPDATE; MOVE 50 next",
+            "SELECT FROM (SELECT id FROM seat OFFSET 0 FOR UPDATE) it WHERE id = 50 LIMIT 1",
+            "UPDATE seat SET n = 2 WHERE id IN (SELECT id FROM seat LIMIT 50 FOR UPDATE)",
+            "SELECT FROM seat LIMIT 50 FOR UPDATE; SAVEPOINT later; UPDATE seat SET n = 2; ROLLBACK TO later",
+            "DO $$ BEGIN
+                 UPDATE seat SET n = 2 WHERE id <= 50;
+                 BEGIN UPDATE seat SET n = 100 - id; EXCEPTION WHEN check_violation THEN END;
+             END $$",
+        ] {
+            bob.run(&format!("BEGIN; {first_fifty}"));
+            assert_eq!(first_free(&ann), "51", "{first_fifty}");
+            bob.run("ROLLBACK");
+        }
     }
 }
 
@@ -114,6 +116,10 @@ fn a_statement_that_waits_holds_only_the_rows_before() {
             assert_eq!(waiting.wait().unwrap().len(), 3000);
             bob.run("ROLLBACK");
         }
+        ann.run("BEGIN; SELECT FROM seat WHERE id = 100 FOR UPDATE");
+        let waiting = blocked(&group, &bob, "SELECT id FROM seat WHERE n = 1 FOR UPDATE");
+        ann.run("UPDATE seat SET n = 2 WHERE id = 100; COMMIT");
+        assert_eq!(waiting.wait().unwrap().len(), 2999);
     }
 }
 
