@@ -1,5 +1,7 @@
 //! A statement asks for many rows in one request, and nobody can tell.
 
+use std::time::{Duration, Instant};
+
 use interlock_tests::{Group, Session, wait_until};
 
 use super::commits::{Stage, on_both};
@@ -58,6 +60,7 @@ fn a_statement_of_thousands_of_rows_makes_a_few_round_trips() {
         "SELECT count(*) FROM (SELECT FROM seat WHERE id % 2 = 0 FOR UPDATE) it",
         "SELECT id FROM seat ORDER BY code LIMIT 2000 FOR SHARE",
         "SELECT id FROM seat ORDER BY id LIMIT 2000 FOR UPDATE SKIP LOCKED",
+        "UPDATE seat SET n = 2 WHERE id IN (SELECT id FROM seat LIMIT 500 FOR UPDATE SKIP LOCKED)",
     ] {
         bob.run("BEGIN");
         let count = requests(&group, || drop(bob.run(statement)));
@@ -69,31 +72,33 @@ fn a_statement_of_thousands_of_rows_makes_a_few_round_trips() {
 
 #[test]
 fn a_statement_has_locked_just_the_rows_that_it_came_to() {
-    let (_group, ann, bob) = start("off");
-    let free = "SELECT count(*), count(*) FILTER (WHERE id % 2 = 0)
-                  FROM (SELECT id FROM seat WHERE id <= 500 FOR UPDATE SKIP LOCKED) it";
-    for even in
-        ["SELECT FROM seat WHERE id % 2 = 0 FOR UPDATE", "DELETE FROM seat WHERE id % 2 = 0"]
-    {
-        bob.run(&format!("BEGIN; {even}"));
-        assert_eq!(ann.run(free), ["250|0"], "{even}");
-        bob.run("ROLLBACK");
-    }
-    for first_fifty in [
-        "SELECT FROM seat LIMIT 50 FOR UPDATE",
-        "SELECT FROM seat OFFSET 20 LIMIT 30 FOR UPDATE SKIP LOCKED",
-        "DECLARE next CURSOR FOR SELECT FROM seat FOR UPDATE; MOVE 50 next",
-        "SELECT FROM (SELECT id FROM seat OFFSET 0 FOR UPDATE) it WHERE id = 50 LIMIT 1",
-        "UPDATE seat SET n = 2 WHERE id IN (SELECT id FROM seat LIMIT 50 FOR UPDATE)",
-        "SELECT FROM seat LIMIT 50 FOR UPDATE; SAVEPOINT later; UPDATE seat SET n = 2; ROLLBACK TO later",
-        "DO $$ BEGIN
-             UPDATE seat SET n = 2 WHERE id <= 50;
-             BEGIN UPDATE seat SET n = 100 - id; EXCEPTION WHEN check_violation THEN END;
-         END $$",
-    ] {
-        bob.run(&format!("BEGIN; {first_fifty}"));
-        assert_eq!(first_free(&ann), "51", "{first_fifty}");
-        bob.run("ROLLBACK");
+    for locking in ["off", "on"] {
+        let (_group, ann, bob) = start(locking);
+        let free = "SELECT count(*), count(*) FILTER (WHERE id % 2 = 0)
+                      FROM (SELECT id FROM seat WHERE id <= 500 FOR UPDATE SKIP LOCKED) it";
+        for even in
+            ["SELECT FROM seat WHERE id % 2 = 0 FOR UPDATE", "DELETE FROM seat WHERE id % 2 = 0"]
+        {
+            bob.run(&format!("BEGIN; {even}"));
+            assert_eq!(ann.run(free), ["250|0"], "{even}");
+            bob.run("ROLLBACK");
+        }
+        for first_fifty in [
+            "SELECT FROM seat LIMIT 50 FOR UPDATE",
+            "SELECT FROM seat OFFSET 20 LIMIT 30 FOR UPDATE SKIP LOCKED",
+            "DECLARE next CURSOR FOR SELECT FROM seat FOR UPDATE; MOVE 50 next",
+            "SELECT FROM (SELECT id FROM seat OFFSET 0 FOR UPDATE) it WHERE id = 50 LIMIT 1",
+            "UPDATE seat SET n = 2 WHERE id IN (SELECT id FROM seat LIMIT 50 FOR UPDATE)",
+            "SELECT FROM seat LIMIT 50 FOR UPDATE; SAVEPOINT later; UPDATE seat SET n = 2; ROLLBACK TO later",
+            "DO $$ BEGIN
+                 UPDATE seat SET n = 2 WHERE id <= 50;
+                 BEGIN UPDATE seat SET n = 100 - id; EXCEPTION WHEN check_violation THEN END;
+             END $$",
+        ] {
+            bob.run(&format!("BEGIN; {first_fifty}"));
+            assert_eq!(first_free(&ann), "51", "{first_fifty}");
+            bob.run("ROLLBACK");
+        }
     }
 }
 
@@ -111,6 +116,10 @@ fn a_statement_that_waits_holds_only_the_rows_before() {
             assert_eq!(waiting.wait().unwrap().len(), 3000);
             bob.run("ROLLBACK");
         }
+        ann.run("BEGIN; SELECT FROM seat WHERE id = 100 FOR UPDATE");
+        let waiting = blocked(&group, &bob, "SELECT id FROM seat WHERE n = 1 FOR UPDATE");
+        ann.run("UPDATE seat SET n = 2 WHERE id = 100; COMMIT");
+        assert_eq!(waiting.wait().unwrap().len(), 2999);
     }
 }
 
@@ -224,6 +233,31 @@ fn errors_come_in_the_order_of_their_rows() {
 }
 
 #[test]
+fn an_error_about_a_name_a_unit_or_a_size_waits_for_its_row_too() {
+    on_both(SEATS, |Stage { ann, .. }| {
+        for (value, good, bad, code) in [
+            ("?::tsquery", "a", "a b", "42601"),
+            ("current_setting(?)", "port", "no_such_setting", "42704"),
+            ("has_schema_privilege(?, 'usage')", "public", "nowhere", "3F000"),
+            ("has_database_privilege(?, 'connect')", "template1", "nowhere", "3D000"),
+            ("date_trunc(?, timestamp '2020-01-01')", "day", "timezone", "0A000"),
+            ("repeat('abc', ?::int)", "1", "2000000000", "54000"),
+        ] {
+            let value =
+                value.replace('?', &format!("(CASE i WHEN 50 THEN '{bad}' ELSE '{good}' END)"));
+            let load = |duplicate: i32| {
+                format!(
+                    "INSERT INTO seat (id, n) SELECT CASE i WHEN {duplicate} THEN 1 ELSE -i END, ({value} IS NULL)::int
+                       FROM generate_series(1, 100) i"
+                )
+            };
+            ann.fails(&load(49), "23505");
+            ann.fails(&load(51), code);
+        }
+    });
+}
+
+#[test]
 fn whatever_runs_between_two_rows_sees_each_as_it_comes() {
     let tables = "
         CREATE TABLE seat (id int PRIMARY KEY, n bigint);
@@ -256,6 +290,68 @@ fn whatever_runs_between_two_rows_sees_each_as_it_comes() {
                 "{table}"
             );
         }
+    });
+}
+
+#[test]
+fn a_trigger_runs_before_the_next_row_of_an_input_that_locks_is_computed() {
+    // The trigger runs no query, which would begin the count of the insert's requests anew.
+    let sale = "
+        CREATE TABLE sale (id int PRIMARY KEY, previous int);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql
+            AS $$ DECLARE it text := set_config('sale.last', NEW.id::text, false); BEGIN RETURN NEW; END $$;
+        CREATE TRIGGER early BEFORE INSERT ON sale FOR EACH ROW EXECUTE FUNCTION note()";
+    on_both(&format!("{SEATS}; {sale}"), |Stage { ann, .. }| {
+        for clause in ["", "FOR UPDATE"] {
+            ann.run("BEGIN; SET sale.last = 0");
+            ann.run(&format!(
+                "INSERT INTO sale SELECT id, current_setting('sale.last')::int FROM seat WHERE id <= 200 {clause}"
+            ));
+            let right = ann.number("SELECT count(*) FROM sale WHERE previous = id - 1");
+            assert_eq!(right, 200, "{clause}");
+            ann.run("ROLLBACK");
+        }
+    });
+}
+
+#[test]
+fn a_write_that_waits_for_a_partition_holds_no_later_row_of_its_input() {
+    let (group, ann, bob) = start("off");
+    group.run(
+        "CREATE TABLE hold (id int PRIMARY KEY) PARTITION BY RANGE (id);
+         CREATE TABLE front PARTITION OF hold FOR VALUES FROM (0) TO (3);
+         CREATE TABLE back PARTITION OF hold DEFAULT",
+    );
+    let observer = group.synchronized(2);
+    ann.run("BEGIN; LOCK back IN SHARE MODE");
+    let waiting = bob.send("INSERT INTO hold SELECT id FROM seat WHERE id <= 200 FOR UPDATE");
+    let waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'back'::regclass";
+    wait_until("the insert waits", || observer.number(waiters) > 0);
+    assert_eq!(first_free(&ann), "4");
+    ann.run("ROLLBACK");
+    waiting.wait().unwrap();
+}
+
+#[test]
+fn an_aggregate_may_sort_its_input_in_a_statement_that_locks_many_rows() {
+    on_both(SEATS, |Stage { ann, .. }| {
+        let locked = "FROM (SELECT id, n FROM seat WHERE id <= 20 FOR UPDATE) it";
+        for (aggregate, expected) in [
+            ("(array_agg(id ORDER BY id DESC))[1]", 20),
+            ("count(DISTINCT n)", 1),
+            ("percentile_disc(0.5) WITHIN GROUP (ORDER BY id)", 10),
+            ("count(*) FILTER (WHERE id > 5)", 15),
+        ] {
+            assert_eq!(
+                ann.number(&format!("SELECT {aggregate} {locked}")),
+                expected,
+                "{aggregate}"
+            );
+        }
+        ann.run(
+            "UPDATE seat SET n = (SELECT count(DISTINCT id) FROM seat it WHERE it.id <= seat.id) WHERE id <= 20",
+        );
+        assert_eq!(ann.number("SELECT count(*) FROM seat WHERE n = id"), 20);
     });
 }
 
@@ -301,5 +397,28 @@ fn a_batch_that_is_run_again_first_takes_places_at_its_rows_and_at_no_others() {
         update.wait().unwrap();
         assert_eq!(observer.number("SELECT sum(n) FROM seat"), 4999);
         seen == "2000|1"
+    });
+}
+
+#[test]
+fn a_batch_that_is_run_again_does_not_wait_long_for_a_place_behind_an_idle_holder() {
+    const FENCE_TIME: Duration = Duration::from_secs(2);
+    let group = Group::start(2);
+    group.run(SEATS);
+    let [batch, seller, holder] = [2, 1, 1].map(|id| group.session(id));
+    // Only the second try sees the sale, and it then has no use for the row that is held.
+    let update = "UPDATE seat SET code = code WHERE id <= (SELECT 200 - n FROM seat WHERE id = 100) RETURNING id";
+    // A round in which the machine was slow shows nothing.
+    wait_until("a second try has ended sooner than a fence would", || {
+        group.run("TRUNCATE seat; INSERT INTO seat (id, n) SELECT generate_series(1, 300), 0");
+        holder.run("BEGIN; SELECT FROM seat WHERE id = 200 FOR UPDATE");
+        seller.run("BEGIN; UPDATE seat SET n = 1 WHERE id = 100");
+        let waiting = blocked(&group, &batch, update);
+        let began = Instant::now();
+        seller.run("COMMIT");
+        assert_eq!(waiting.wait().unwrap().len(), 199);
+        let took = began.elapsed();
+        holder.run("ROLLBACK");
+        took < FENCE_TIME
     });
 }

@@ -101,19 +101,16 @@ impl Lockers {
                         && demand != Demand::Unknown
                         && self.visit(outer, Demand::Unknown);
                 }
+                // Between two rows it may run a trigger, or wait for a partition.
                 T_ModifyTableState => {
                     self.write = Some(node.cast());
-                    return is_plain_write(&*plan.cast()) && self.visit(outer, demand);
+                    return is_plain_write(&*plan.cast()) && self.visit(outer, one);
                 }
                 T_LimitState if demand == Demand::All && !has_ties(&*node.cast()) => {
                     Demand::Limit(node.cast())
                 }
                 T_SortState | T_HashState => all,
-                T_AggState
-                    if (*plan.cast::<pg_sys::Agg>()).aggstrategy == AggStrategy::AGG_PLAIN =>
-                {
-                    all
-                }
+                T_AggState if drains_its_input(&*plan.cast()) => all,
                 // It stops at once if its other side is empty.
                 T_HashJoinState => return self.visit(outer, one) & self.visit(inner, all),
                 T_LimitState | T_MergeJoinState => one,
@@ -133,6 +130,10 @@ impl Lockers {
             self.visit(outer, on_outer) & self.visit(inner, Demand::Unknown)
         }
     }
+}
+
+fn drains_its_input(aggregate: &pg_sys::Agg) -> bool {
+    matches!(aggregate.aggstrategy, AggStrategy::AGG_PLAIN | AggStrategy::AGG_HASHED)
 }
 
 fn has_ties(limit: &LimitState) -> bool {
@@ -210,8 +211,10 @@ unsafe extern "C-unwind" fn is_impure(node: *mut Node, context: *mut c_void) -> 
             T_WithCheckOption => true,
             T_FuncExpr | T_OpExpr | T_DistinctExpr | T_NullIfExpr | T_ScalarArrayOpExpr
             | T_CoerceViaIO | T_MinMaxExpr | T_RowCompareExpr | T_SubscriptingRef | T_Aggref => {
-                !pg_sys::check_functions_in_node(node, Some(is_impure_function), context)
-                    && !pg_sys::expression_tree_walker(node, Some(is_of_users_type), context)
+                // The arguments come first, since only a node of a known kind may be asked for its type.
+                return pg_sys::expression_tree_walker(node, Some(is_impure), context)
+                    || pg_sys::check_functions_in_node(node, Some(is_impure_function), context)
+                    || pg_sys::expression_tree_walker(node, Some(is_of_users_type), context);
             }
             _ => false,
         };
@@ -235,11 +238,11 @@ unsafe extern "C-unwind" fn is_impure_function(function: Oid, _context: *mut c_v
 /// Whether an argument has a type whose own functions a built-in one could call.
 #[pg_guard]
 unsafe extern "C-unwind" fn is_of_users_type(node: *mut Node, context: *mut c_void) -> bool {
-    // SAFETY: `node` is null or part of an expression, and its tag says what it is.
+    // SAFETY: `node` is null or has passed `is_impure`. All that do are expressions, but for these four.
     unsafe {
         match node.as_ref().map(|it| it.type_) {
             None => false,
-            Some(T_List | T_TargetEntry) => {
+            Some(T_List | T_TargetEntry | T_RangeTblFunction | T_WithCheckOption) => {
                 pg_sys::expression_tree_walker(node, Some(is_of_users_type), context)
             }
             Some(_) => match pg_sys::exprType(node) {
