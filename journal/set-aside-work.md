@@ -58,5 +58,4 @@ Two pieces were finished too late for two whole runs, and were kept in the histo
 ## Not done at the merge
 
 - No independent test has had the new rule for refills, the refusal of incomplete copies, the mends of hangs or those of `move-in`.
-- The whole suite has not run on PostgreSQL 18, only its tests of transactions, schema changes and data. No speed was measured.
-- By reading: `eject` uses `DO` blocks, so it should fail where PL/pgSQL was dropped. A rolling upgrade's script names the first role as it was at the rehearsal, so a rename in between would fail it on every member.
+- The whole suite has not run on PostgreSQL 18, only its tests of transactions, schema changes and data.

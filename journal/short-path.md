@@ -32,6 +32,11 @@ One case was found by reading. A backend that takes over a lane's locks *declare
 
 An independent test found four bugs in about half an hour: [a stale read](bugs/hashed-key-is-not-checked.md), [a needless table lock](bugs/stale-run-keeps-a-table.md), [a refusal in a hold-up](bugs/early-lock-waits-through-a-hold-up.md), and [a panic](bugs/lane-waiter-ends-its-member.md) that the lane had already.
 
+It found a fifth in the lane itself, [locks that a statement kept after its wait](bugs/lane-loser-keeps-needless-locks.md). About 7,000 random stories in lanes and on backends showed nothing else,
+and 4,000 tries of `NOWAIT` straight after a commit or a rollback met no lock.
+
+`interlock fuzz --compare` found one difference with lanes. A statement's plan becomes generic sooner there, so a value that is too long failed only after its row had drawn a number. PostgreSQL does the same from a statement's sixth run, so it is listed among the lane's differences.
+
 ## What it gains
 
 A quiet virtual machine of 32 EPYC cores, five members of 5 cores, and the yardstick on the other 7. Release builds with 16 code generation units took turns, for 5 s each. Every check passed. The two changes were not measured apart.
