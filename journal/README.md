@@ -176,6 +176,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [lane-on-five-members](lane-on-five-members.md): what the lane gains in each mode on a quiet machine, and the goals that it misses.
 - [short-path](short-path.md): no round trip after a commit, statements that run beside their barriers, and where a sale's time goes.
 - [tests-changed-with-the-lane](tests-changed-with-the-lane.md): a second reader's verdicts, and the orders that new tests assumed.
+- [histories-with-the-lane-on](histories-with-the-lane-on.md): ten recorded runs under faults, and how often they entered the new paths.
 - [forced-lanes](forced-lanes.md): a switch that sends the tests into lanes, and what it found.
 - [login-bursts](login-bursts.md): why a thousand logins at once time out together, and how they now take turns.
 - [rolling-upgrades](rolling-upgrades.md): raising the format by a command in the log.
