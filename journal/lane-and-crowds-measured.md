@@ -47,6 +47,56 @@ The processors waited 54, 13 and 6 s for their host in the rounds of `a630f14d`,
 Within 50 ms the ratio of medians is 2.62, and at 480 clients 2.36. The worst run of `1f548215` at 480 is 2.10 times the best of `a630f14d` at any number.
 No number of clients between 200 and 300 was tried for the one, or between 480 and 600 for the other. Optimistic sales were not tried above 480, so their peak may be higher.
 
+## Loads, lanes off and slow links
+
+These ran on a second machine of the same kind. Each round started a group for the first two commands, one for the links, and one without lanes.
+
+    yardstick load --urls $URLS --services 1000          # with PGOPTIONS=$OPTIMISTIC, and then without
+    interlock bench hot-sale --urls $URLS --default-mode --services 400 --seconds 5 --json
+    scripts/equal-servers --rig links                    # then a load of 1,000 services
+    for id in 1 2 3 4 5; do interlock dev link $id --delay-ms 1; done
+    scripts/equal-servers --set clients.shared_lane=false
+
+A load's time is that of the whole command, with its check. Runs over slow links had 1 s to warm up.
+We wanted a round trip of 1 ms, but `dev link` counts in whole milliseconds and adds both members' delays each way. So a round trip took 4 ms plus the lateness of the relay's timers, which we did not measure.
+
+| Case | Build | Result | p50, ms | p99, ms |
+|---|---|--:|--:|--:|
+| Load of 500,000 seats, optimistic, s | `a630f14d` | 2.8 / 2.5 / 2.5 | | |
+| | `1f548215` | 2.5 / 2.5 / 2.8 | | |
+| The same, default, s | `a630f14d` | 36.2 / 32.5 / 18.4 | | |
+| | `1f548215` | 5.6 / 5.7 / 5.9 | | |
+| `hot-sale`, 400 services, a second | `1f548215` | 1,704 / 1,651 / 1,450 | 1,368 / 1,368 / 1,729 | 1,729 / 1,835 / 2,261 |
+| `sale`, 480 clients, lanes off | `1f548215` | 8,457 / 7,328 / 6,360 | 56 / 65 / 75 | 83 / 94 / 108 |
+| Slow links: `sale`, 1 client | `a630f14d` | 14 / 14 / 26 | 72 / 72 / 38 | 77 / 79 / 46 |
+| | `1f548215` | 23 / 22 / 23 | 43 / 44 / 45 | 53 / 52 / 52 |
+| Slow links: `sale`, 100 clients | `a630f14d` | 1,132 / 1,128 / 1,126 | 96 / 96 / 97 | 110 / 110 / 111 |
+| | `1f548215` | 1,465 / 1,463 / 1,444 | 69 / 69 / 70 | 80 / 88 / 81 |
+| Slow links: `hot`, 100 clients | `a630f14d` | 40 / 42 / 41 | 2,163 / 2,261 / 2,195 | 3,539 / 3,670 / 3,998 |
+| | `1f548215` | 584 / 530 / 605 | 143 / 156 / 154 | 1,262 / 1,786 / 1,163 |
+
+Every check and audit of data passed. `hot-sale` again did not pass, since 3,980 / 4,246 / 5,250 buyers gave up or were never served.
+Without lanes the rate is within the range of `a630f14d` or near it. In the run of 26 a second, the one client may have been on the leader; we did not note which member led.
+The processors waited under 1 s for their host in the rounds of `a630f14d`, and 164, 7 and 25 s in the others. The first of those held the surge.
+
+## The surge
+
+`interlock bench surge --json` ran once at `1f548215`, with its defaults and nobody held to any cores. It found a peak of 13,019 sales a second. Its audit passed.
+The host took up to 4% of the processors' time.
+
+| Stream | Clients | Offered a second | Commits a second | p50 and p99, ms | Refused | Gave up or unserved | Unknown | Moves to another member |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Regular sales, all 90 s | 200 | 6,510 | 3,585 | 17,695 and 47,972 | 4,657 | 258,555 | 3 | 235 |
+| Stampede | 6,000 | 39,060 | 3,079 | 1,004 and 1,286 | 601,748 | 1,557,074 | 10 | 1,659 |
+| Hot train | 3,000 | 5,208 | 9 | 1,004 and 16,384 | 174,833 | 137,090 | 8 | 10,232 |
+| Kiosks | 4,000 | 1,302 | 196 | 2,376 and 15,466 | 66,209 | 94 | 40 | 1,131 |
+| Enquiries | 1,000 | 6,510 | 2,211 | 1,004 and 1,065 | 114,021 | 143,927 | 0 | 296 |
+
+**3,606 sales a second came within 5 s, or 28% of the peak.** Refusals took 510 ms at the median, 4,129 ms at p99 and 19,268 ms at most. **The hot train sold 9 seats a second.**
+
+Regular sales did not count as normal by the end. In every fourth second they were 6,456, 6,505, 6,517 and 6,473 before the surge; then 1,236, 3,367, 2,554, 2,300, 3,254, 2,599, 2,067, 1,779, 780, 481, 529, 558, 402, 174 and 142;
+and after it 3,298, 6,012, 13,185 and 13,572. So the group was back at its peak within 9 s, and the driver's backlog of regular buyers kept their latency high. Why sales sank as the surge went on is not known.
+
 ## Other systems
 
 These were not run again. The figures are from an earlier day, with the same kind of machine, cores and driver, and runs of 3 to 8 s. The host disturbed the first round of `a630f14d` and of PostgreSQL.
