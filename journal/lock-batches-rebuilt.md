@@ -51,6 +51,17 @@ No release build was measured. Neither was the plain sale, of which a test only 
 Forty-one statements of many kinds gave the same rows, errors and tables as in the optimistic mode, whose writes have no reader. Concurrent buyers of blocks of seats sold some 12,000, each once, with `interlock.locking` off and on.
 No history was recorded under faults.
 
+## An independent attack
+
+It found these, none of which the checks above had.
+
+| Find | What the argument had missed |
+|---|---|
+| [Wrong rows, and a deadlock](bugs/select-reads-ahead-beneath-a-write.md) | A write also acts between the rows of another node's reader. |
+| [`XX000` for an ordered aggregate](bugs/ordered-aggregate-fails-a-batch.md) | Not every child of an expression is one. |
+| [A rerun waits 2 s for places](bugs/rerun-waits-long-for-places.md) | The holder may be idle, and the rerun may not want its row. |
+| [A later row's error comes first](bugs/later-rows-error-comes-first.md) | Built-in functions complain of their arguments in more classes than 21 and 22. |
+
 ## What is left
 
 - The statements that [go one by one](../crates/extension/src/locks/README.md#batches), and the checks of foreign keys.

@@ -215,7 +215,10 @@ unsafe extern "C-unwind" fn process_utility(
             locks::owed::end_streak();
             // The session goes outside, so that its barrier comes before the statement takes any lock.
             session::around_utility(&utility, || schema::run(&utility));
-            locks::owed::settle();
+            // A follower's debts last until the hand-off, so that it can roll back without them.
+            if !convoy::is_following() {
+                locks::owed::settle();
+            }
             lane::take_over::after_utility();
             locks::first_writer::check();
             session::libraries::redirect_if_loaded();
@@ -554,6 +557,7 @@ unsafe fn executor_run(query: *mut pg_sys::QueryDesc, fetch: compat::Fetch) {
         // The portal of a query that only locks is not finished until it is dropped, perhaps by the COMMIT.
         let plan = &*(*query).plannedstmt;
         if plan.commandType == pg_sys::CmdType::CMD_SELECT && !plan.hasModifyingCTE {
+            rethrow::hook(locks::spare::after_query);
             rethrow::hook(locks::first_writer::check);
         }
         rethrow::hook(after_statement_work);
@@ -573,6 +577,7 @@ unsafe extern "C-unwind" fn executor_finish(query: *mut pg_sys::QueryDesc) {
     unsafe {
         rethrow::hook(|| {
             locks::owed::at_edge_of(&*query, (*(*query).estate).es_top_eflags);
+            locks::spare::after_query();
             locks::first_writer::check();
             after_statement_work();
         });
