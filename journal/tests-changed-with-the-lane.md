@@ -37,7 +37,7 @@ The same reader looked for tests that could fail by chance. None had.
 | Test | Why | Mend |
 |---|---|---|
 | `feed::histories::a_transaction_that_was_open_when_the_first_slot_was_made_comes_whole` | Its writer's member had about 200 ms to apply the slot. | It waits for that member. |
-| Two tests that a lane draws without gaps | A lane that takes over 100 ms loses its statement, and the values that it has drawn. | A round counts only if no lane stalled in it. |
+| Two tests that a lane draws without gaps | A lane that takes over 100 ms loses its statement, and [the values that it has drawn](bugs/slow-lane-skips-a-value.md). | The product. The tests are unchanged. |
 | Five older tests that expect one value of `nextval` | The same, with lanes forced. | That statement is sent so that no lane takes it. |
 | `feed::random` | It drew a new seed in each run. | Its seed is 1, unless `INTERLOCK_SEED` names another. |
 | A test of convoys with a `lock_timeout` of 10 ms | [A bug of the lane](bugs/lane-times-out-on-a-free-row.md). | The product. |

@@ -92,6 +92,8 @@ pub struct Run<'a> {
     pub is_last: bool,
     /// Its barrier has not ended, so its result counts only if [`Needs::checks`] hold.
     pub is_ahead: bool,
+    /// Its answer will be waited for and used, so it may draw values of sequences. They cannot be put back.
+    pub may_draw: bool,
     pub locking: Locking,
     /// The part of the session's state that follows its settings: what `currval` answers.
     #[serde(serialize_with = "codec::as_bytes")]
@@ -189,6 +191,8 @@ pub enum Reason {
     Slow,
     /// It cannot run ahead of its barrier, and is to be sent again behind that.
     NeedsBarrier,
+    /// It has to draw, and is to be sent again with [`Run::may_draw`].
+    Draws,
 }
 
 impl Reason {
@@ -201,6 +205,7 @@ impl Reason {
             Self::SchemaChange => "schema_change",
             Self::Slow => "slow",
             Self::NeedsBarrier => "needs_barrier",
+            Self::Draws => "draws",
         }
     }
 }

@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 use interlock_dev::{Link, Rig};
 use interlock_tests::{Group, MemberId, Session, wait_until};
 
+use super::lane_bypasses::lane_statements;
+
 /// A group, and one of its followers.
 pub fn start() -> (Group, u64) {
     let group = Group::start_rigged(3, &[Rig::Links]);
@@ -74,4 +76,20 @@ fn a_row_is_free_everywhere_once_its_holders_rollback_is_answered() {
     let found = buyer.run("SELECT id FROM seat FOR UPDATE SKIP LOCKED");
     // A member that is cut off can tell nobody, and its locks end with its eviction.
     assert!(found == ["1"] || group.log(far).contains("now cut off"));
+}
+
+/// A draw takes longer here than a lane is otherwise waited for.
+#[test]
+fn a_lane_that_is_far_from_the_counter_skips_no_value() {
+    let (group, far) = start();
+    let client = group.session(far);
+    group.run("CREATE SEQUENCE number");
+    move_away(&group, far, &client);
+    delay(&group, far, 60);
+    let (before, mut last) = (lane_statements(&group, far), 0);
+    wait_until("a lane has drawn three values", || {
+        last += 1;
+        assert_eq!(client.number("SELECT nextval('number')"), last);
+        lane_statements(&group, far) >= before + 3
+    });
 }

@@ -42,11 +42,6 @@ pub fn lane_statements(group: &Group, member: u64) -> u64 {
     group.status(member).gateway.lane_statements
 }
 
-/// How often a lane was so slow that it lost a statement, and with it what it had drawn for that.
-pub fn stalls(group: &Group, member: u64) -> u64 {
-    group.status(member).gateway.lane_fallbacks.get("lane_stalled").copied().unwrap_or(0)
-}
-
 pub fn fallbacks(group: &Group, member: u64) -> u64 {
     group.status(member).gateway.lane_fallbacks.values().sum()
 }

@@ -3,7 +3,6 @@
 use interlock_tests::{Group, Raw, wait_until};
 
 use super::lane::{READ, REPORT, SELL, begin_in_lane, buyer, lane_statements, run, start_with};
-use super::lane_bypasses::stalls;
 
 fn start(settings: &[&str]) -> (Group, Raw) {
     let group = start_with(&[&["clients.shared_lane=true"], settings].concat());
@@ -17,37 +16,28 @@ fn a_lane_draws_without_gaps_even_for_a_statement_that_falls_back() {
     group.run(
         "CREATE TABLE sale (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, n int CHECK (n > 0))",
     );
+    let mut drawn = 0;
     // A lane may turn any statement away.
     wait_until("both inserts have run in the lane", || {
-        let mut drawn =
-            group.session(1).number("INSERT INTO sale (n) VALUES (1) RETURNING id; COMMIT");
-        let (stalls_before, mut gaps) = (stalls(&group, 1), Vec::new());
-        let mut expect_last = |replies: String, last: i64| {
-            if !replies.contains(&format!("<{last}>"))
-                || replies.contains(&format!("<{}>", last + 1))
-            {
-                gaps.push((last, replies));
-            }
-        };
         begin_in_lane(&group, &mut client, READ);
         let before = lane_statements(&group);
         for (rows, count) in [("(1)", 1), ("(1), (2), (3)", 3)] {
             drawn += count;
             let insert = format!("INSERT INTO sale (n) VALUES {rows} RETURNING '<' || id || '>'");
-            expect_last(run(&mut client, &insert), drawn);
+            let replies = run(&mut client, &insert);
+            assert!(replies.contains(&format!("<{drawn}>")), "{replies}");
+            assert!(!replies.contains(&format!("<{}>", drawn + 1)), "{replies}");
         }
         let have_run_in_lane = lane_statements(&group) == before + 2;
         run(&mut client, "COMMIT");
-        expect_last(run(&mut client, "SELECT '<' || lastval() || '>'"), drawn);
+        assert!(run(&mut client, "SELECT '<' || lastval() || '>'").contains(&format!("<{drawn}>")));
 
         begin_in_lane(&group, &mut client, READ);
         assert!(run(&mut client, "INSERT INTO sale (n) VALUES (1), (0)").contains("23514"));
         run(&mut client, "ROLLBACK");
-        let insert = "INSERT INTO sale (n) VALUES (1) RETURNING '<' || id || '>'; COMMIT";
-        expect_last(group.session(1).value(insert), drawn + 3);
-        let has_stalled = stalls(&group, 1) > stalls_before;
-        assert!(has_stalled || gaps.is_empty(), "{gaps:?}");
-        have_run_in_lane && !has_stalled
+        drawn += 3;
+        assert_eq!(group.run("INSERT INTO sale (n) VALUES (1) RETURNING id"), [drawn.to_string()]);
+        have_run_in_lane
     });
 }
 

@@ -7,8 +7,6 @@ use std::time::{Duration, Instant};
 use interlock_tests::requests::{Flush, query};
 use interlock_tests::{Group, Mode, Raw, Session, Stopped, wait_until};
 
-use super::lane_bypasses::stalls;
-
 const ROWS: &str = "DELETE FROM booking; DELETE FROM seat;
                     INSERT INTO seat VALUES (1, 'a1', 'free'), (2, 'a2', 'free'), (3, 'a3', 'free')";
 
@@ -186,17 +184,9 @@ fn a_block_does_not_keep_a_table_that_only_a_stale_run_has_used() {
 fn no_value_of_a_sequence_is_drawn_for_a_run_that_does_not_count() {
     let stage = Stage::new();
     let issue = "INSERT INTO ticket SELECT FROM seat WHERE id = 1 RETURNING id";
-    wait_until("no lane has stalled meanwhile", || {
-        let last = stage.group.session(1).number("SELECT nextval('ticket_id_seq'); COMMIT");
-        let before = stalls(&stage.group, 2);
-        let answers = [(); 2].map(|()| stage.after(SELL, issue));
-        let has_stalled = stalls(&stage.group, 2) > before;
-        assert!(
-            has_stalled || answers == [1, 2].map(|it| ((last + it).to_string(), false)),
-            "{answers:?} after {last}"
-        );
-        !has_stalled
-    });
+    for expected in ["1", "2"] {
+        assert_eq!(stage.after(SELL, issue), (expected.into(), false));
+    }
 }
 
 #[test]

@@ -160,9 +160,8 @@ impl Lane {
                 match outcome {
                     Ok(()) => {}
                     Err(Stop::NeedsPage(page)) => self.reads.push(page, pending(supply)),
-                    // A value cannot be put back, so it is drawn only for a run that counts.
-                    Err(Stop::NeedsValues(_)) if run.is_ahead => {
-                        self.connection.send(ticket, &Reply::FallBack(Reason::NeedsBarrier, &[]));
+                    Err(Stop::NeedsValues(_)) if !run.may_draw => {
+                        self.connection.send(ticket, &Reply::FallBack(Reason::Draws, &[]));
                     }
                     Err(Stop::NeedsValues(wish)) => self.draws.push(wish, pending(supply)),
                     Err(Stop::FallBack(reason)) => {

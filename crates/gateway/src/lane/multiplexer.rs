@@ -4,7 +4,7 @@
 use std::rc::Rc;
 use std::task::Waker;
 
-use interlock_link::lane::{Done, MESSAGE_TYPE, Reply, Request, Run, Ticket};
+use interlock_link::lane::{Done, MESSAGE_TYPE, Reason, Reply, Request, Run, Ticket};
 use interlock_wire::backend::{ERROR_RESPONSE, READY_FOR_QUERY};
 use interlock_wire::{Frame, Violation, put_message};
 use interlock_writeset::codec;
@@ -15,7 +15,7 @@ use super::snapshot::{Ledger, Snapshot};
 /// Statements that one lane knows. Past it, it forgets the one that has gone unused for longest.
 const STATEMENTS_MAX: usize = 512;
 
-/// A statement for a lane. The multiplexer fills in the numbers of `run`'s statement and snapshot.
+/// A statement for a lane. The multiplexer fills in the numbers of `run`'s statement and snapshot, and whether it may draw.
 pub struct Question<'a> {
     /// Equal digests mean equal statements.
     pub digest: [u8; 16],
@@ -45,6 +45,8 @@ impl Answer {
 struct Defined {
     number: u32,
     last_used: Ticket,
+    /// The lane has said that it draws values of sequences.
+    draws: bool,
 }
 
 struct Pending<W> {
@@ -52,6 +54,8 @@ struct Pending<W> {
     /// A statement keeps its snapshot even if its client has stopped waiting.
     snapshot: Option<Snapshot>,
     is_last: bool,
+    digest: [u8; 16],
+    may_draw: bool,
 }
 
 /// `W` stands for whoever waits for an answer.
@@ -84,10 +88,11 @@ impl<W> Multiplexer<W> {
 
     pub fn ask(&mut self, question: Question, waiter: W) {
         let Question { digest, text, types, snapshot, run } = question;
-        let statement = self.define(digest, text, types);
-        let id = snapshot.as_ref().map(|it| it.id);
-        let ticket = self.send(&Request::Run(Run { statement, snapshot: id, ..run }));
-        self.waiting.insert(ticket, Pending { waiter, snapshot, is_last: run.is_last });
+        let (statement, draws) = self.define(digest, text, types);
+        let (id, may_draw) = (snapshot.as_ref().map(|it| it.id), draws && !run.is_ahead);
+        let ticket = self.send(&Request::Run(Run { statement, snapshot: id, may_draw, ..run }));
+        self.waiting
+            .insert(ticket, Pending { waiter, snapshot, is_last: run.is_last, digest, may_draw });
         self.ledger.wake();
     }
 
@@ -98,8 +103,9 @@ impl<W> Multiplexer<W> {
         }
     }
 
-    pub fn waiters(&mut self) -> impl Iterator<Item = &mut W> {
-        self.waiting.values_mut().map(|it| &mut it.waiter)
+    /// Each with whether its statement may draw, and so must not be given up.
+    pub fn waiters(&mut self) -> impl Iterator<Item = (&mut W, bool)> {
+        self.waiting.values_mut().map(|it| (&mut it.waiter, it.may_draw))
     }
 
     pub fn owes_replies(&self) -> bool {
@@ -111,10 +117,11 @@ impl<W> Multiplexer<W> {
         self.owes_replies() || Rc::strong_count(&self.ledger) > 1
     }
 
-    fn define(&mut self, digest: [u8; 16], text: &[u8], types: &[u8]) -> u32 {
+    /// The statement's number, and whether it is known to draw.
+    fn define(&mut self, digest: [u8; 16], text: &[u8], types: &[u8]) -> (u32, bool) {
         if let Some(defined) = self.statements.get_mut(&digest) {
             defined.last_used = self.last_ticket;
-            return defined.number;
+            return (defined.number, defined.draws);
         }
         let mut statement = self.statements.len() as u32;
         if self.statements.len() >= STATEMENTS_MAX
@@ -127,8 +134,8 @@ impl<W> Multiplexer<W> {
         let oids = types.get(2..).unwrap_or_default().as_chunks().0;
         let parameter_types = oids.iter().copied().map(u32::from_be_bytes).collect();
         let last_used = self.send(&Request::Define { statement, text, parameter_types });
-        self.statements.insert(digest, Defined { number: statement, last_used });
-        statement
+        self.statements.insert(digest, Defined { number: statement, last_used, draws: false });
+        (statement, false)
     }
 
     fn send(&mut self, request: &Request) -> Ticket {
@@ -162,8 +169,11 @@ impl<W> Multiplexer<W> {
                 self.ledger.preempted.replace(ids);
                 continue;
             }
-            let Pending { waiter, snapshot, is_last } =
+            let Pending { waiter, snapshot, is_last, digest, .. } =
                 self.waiting.remove(&ticket).ok_or(Violation::Format)?;
+            if matches!(reply, Reply::FallBack(Reason::Draws, _)) {
+                self.statements.entry(digest).and_modify(|it| it.draws = true);
+            }
             let snapshot = match reply {
                 Reply::Done(done) if snapshot.is_none() && !is_last => {
                     Some(self.ledger.hold(&done))

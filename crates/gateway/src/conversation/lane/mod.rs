@@ -231,6 +231,7 @@ impl Conversation {
                 && asked.messages.ends_batch
                 && !self.is_in_lane_block(),
             is_ahead: self.is_running_ahead(),
+            may_draw: false,
             sequences: &self.session.state[self.session.settings_bytes..],
             written: buffer.written(),
         };
@@ -256,6 +257,10 @@ impl Conversation {
             }
             lane::Reply::Done(done) => {
                 self.complete(asked, &done, answer.snapshot.clone()).map(|()| true)
+            }
+            lane::Reply::FallBack(Reason::Draws, _) => {
+                self.lane().state = State::Running(asked);
+                Ok(false)
             }
             lane::Reply::FallBack(reason, drawn) => {
                 self.lane().drawn = drawn.into();

@@ -70,9 +70,10 @@ impl Lane {
     }
 
     fn dismiss_overdue(&self, multiplexer: &mut Multiplexer<Waiter>, now: Duration) {
-        for Waiter { client, since } in multiplexer.waiters() {
-            if client.take_if(|_| now.saturating_sub(*since) >= PATIENCE).is_some() {
+        for (Waiter { client, since }, may_draw) in multiplexer.waiters() {
+            if client.is_some() && now.saturating_sub(*since) >= PATIENCE {
                 self.is_stalled.set(true);
+                client.take_if(|_| !may_draw);
             }
         }
     }
