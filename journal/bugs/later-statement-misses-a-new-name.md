@@ -21,10 +21,13 @@ A later reading found no fault in it either. But it leaves pipelines, functions,
 - PostgreSQL calls a hook when it works out the search path, so a path that is marked stale after each statement would bring us in before the next one's names. That hook cannot tell a table's name from a function's. Every pool's reset and every assignment in PL/pgSQL would wait for the group.
 
 **Mended for every error that reaches the client** (`session/new_names.rs`). If such a statement's analysis finds no table, column, function, type or schema, the backend passes a barrier while it reports that.
-If the barrier brings a schema change, or fails, the error becomes `40001`, and the gateway runs again what its client has not seen. That covers query strings, pipelines and functions, and costs a statement that succeeds nothing.
+If the barrier fails, or brings an object that the error names, the error becomes `40001`, and the gateway runs again what its client has not seen. That covers query strings, pipelines and functions, and costs a statement that succeeds nothing.
 
 The count of schema changes is read at the error, and not at the statement's start. Otherwise one that had waited for a `DROP TABLE` would get `40001` for its true error.
 The price is a gap: a change that this member applies between the look-up and the report goes unnoticed.
+
+At first any schema change counted. So a true `42P01` became `40001` whenever someone altered another table, and `clients::protocol_fuzz` failed 4 of 16 runs on a busy machine, and once in CI.
+Now the catalogs of the error's kind are searched for a new row whose name is a word of the message. Having the appliers publish the names that they make would cost every schema change, and miss those that no hook reports.
 
 **What remains,** and why a second reader left it:
 
@@ -34,6 +37,6 @@ The price is a gap: a change that this member applies between the look-up and th
 All need a schema change that is acknowledged while the same message, or pipeline, is running.
 
 **Test.** `open::schema::a_later_statement_that_tests_for_a_table_finds_one_that_has_just_been_created`. In `transactions::reads` are `a_query_string_is_run_again_for_a_table_that_has_just_been_created`,
-`a_function_does_not_report_that_a_new_function_is_missing` and, against false alarms, `a_later_statement_reports_a_name_that_no_member_has`.
+`a_function_does_not_report_that_a_new_function_is_missing` and, against false alarms, `a_later_statement_reports_a_name_that_no_member_has` and `a_later_statement_reports_a_missing_name_beside_a_change_of_other_names`.
 
-**Cost.** Such an error comes one barrier later. A true one becomes `40001` if any schema change is applied during that barrier, and its detail has the original.
+**Cost.** Such an error comes one barrier later. A true one becomes `40001` only if that barrier brings an object of the same name and kind, as in another schema, and its detail has the original.

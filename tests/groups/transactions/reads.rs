@@ -268,6 +268,18 @@ fn a_later_statement_reports_a_name_that_no_member_has() {
 }
 
 #[test]
+fn a_later_statement_reports_a_missing_name_beside_a_change_of_other_names() {
+    let change = "CREATE TABLE fare_zone (fare int)";
+    assert_eq!(run_behind("", change, "TABLE fare").unwrap_err().code, "42P01");
+}
+
+#[test]
+fn a_later_statement_does_not_report_that_a_new_type_is_missing() {
+    let error = run_behind("", "CREATE TYPE zone AS ENUM ()", "SELECT NULL::zone").unwrap_err();
+    assert_eq!(error.code, "40001");
+}
+
+#[test]
 fn a_later_insert_gets_a_value_that_has_been_given_up() {
     let schema = "CREATE TABLE booking (id int PRIMARY KEY, seat int UNIQUE); INSERT INTO booking VALUES (1, 7)";
     run_behind(schema, "DELETE FROM booking", "INSERT INTO booking VALUES (2, 7)").unwrap();

@@ -1,11 +1,13 @@
 //! Keeps a statement from reporting that a name is missing when only this member lacks it.
 //!
 //! PostgreSQL looks up the names of a statement that [begins after another](super::barriers) before any hook, and so
-//! before its barrier. If one is missing, the barrier is passed while that error is reported. A schema change that
-//! it brings may have made the name, so the error then becomes `40001`.
+//! before its barrier. If one is missing, the barrier is passed while that error is reported. If that brings an
+//! object which the error names, the error becomes `40001`.
+
+use std::ffi::CStr;
 
 use interlock_link::{Answer, Ask};
-use pgrx::pg_sys;
+use pgrx::pg_sys::{self, Oid, TransactionId};
 
 use super::barriers;
 use super::consistency::BARRIER_PATIENCE;
@@ -13,11 +15,29 @@ use crate::capture::transaction::overtaken;
 use crate::data::position;
 use crate::pg::barriers::is_each_statement_synchronized;
 use crate::pg::error::sqlstate;
-use crate::pg::link;
 use crate::pg::settings::is_client;
+use crate::pg::{catalog, link};
 
-/// An undefined table, column, function, object and schema.
-const CODES: [&str; 5] = ["42P01", "42703", "42883", "42704", "3F000"];
+/// The errors for an undefined table, column, function, object and schema, each with the catalogs in which
+/// PostgreSQL has looked.
+const LOOKUPS: [(&str, &[Oid]); 5] = [
+    ("42P01", &[pg_sys::RelationRelationId, pg_sys::NamespaceRelationId]),
+    ("42703", &[pg_sys::AttributeRelationId]),
+    ("42883", &[pg_sys::ProcedureRelationId, pg_sys::OperatorRelationId]),
+    ("42704", &[pg_sys::TypeRelationId, COLLATIONS, SEARCH_CONFIGURATIONS, CONSTRAINTS]),
+    ("3F000", &[pg_sys::NamespaceRelationId]),
+];
+
+const COLLATIONS: Oid = Oid::from_u32(3456);
+const SEARCH_CONFIGURATIONS: Oid = Oid::from_u32(3602);
+const CONSTRAINTS: Oid = Oid::from_u32(2606);
+
+/// How the rows of all those catalogs begin.
+#[repr(C)]
+struct Named {
+    object: Oid,
+    name: pg_sys::NameData,
+}
 
 /// An error is ending the client's statement.
 pub fn on_uncaught_error(error: &mut pg_sys::ErrorData) {
@@ -25,8 +45,9 @@ pub fn on_uncaught_error(error: &mut pg_sys::ErrorData) {
     let is_running = unsafe { pg_sys::IsTransactionState() };
     // Other names are looked up while their statement runs, and so after its barrier.
     let is_of_analysis = error.cursorpos > 0 || error.internalpos > 0;
+    let lookup = LOOKUPS.iter().find(|(code, _)| sqlstate(code) == error.sqlerrcode);
+    let Some((_, catalogs)) = lookup else { return };
     let may_be_stale = is_of_analysis
-        && CODES.map(sqlstate).contains(&error.sqlerrcode)
         && is_running
         && is_client()
         && !barriers::has_just_passed()
@@ -35,13 +56,59 @@ pub fn on_uncaught_error(error: &mut pg_sys::ErrorData) {
         return;
     }
     let seen = position::announced_schema_changes();
+    // SAFETY: a plain global, and an error's message is terminated and stays while it is reported.
+    let (horizon, message) = unsafe { (pg_sys::RecentXmin, CStr::from_ptr(error.message)) };
     // An applier that needs one of our locks ends this wait by a cancel.
     show_wait(pg_sys::PG_WAIT_EXTENSION);
     let answer = link::ask_until_canceled(&Ask::Synchronize, BARRIER_PATIENCE);
     show_wait(0);
-    if !matches!(answer, Ok(Answer::Done)) || position::schema_changes() > seen {
+    let is_named = |catalog: &Oid| may_have_new_name(*catalog, horizon, message.to_bytes());
+    if !matches!(answer, Ok(Answer::Done))
+        || position::schema_changes() > seen && catalogs.iter().any(is_named)
+    {
         overtaken::recode_as_conflict(error);
     }
+}
+
+/// Whether another transaction, which is no older than `horizon`, has written a row of the catalog whose name
+/// is in `message`.
+///
+/// An error of analysis leaves no page locked and no cache half built, so a catalog can be read before the
+/// abort. But interrupts are held, so this waits for no lock.
+fn may_have_new_name(catalog: Oid, horizon: TransactionId, message: &[u8]) -> bool {
+    let lock = pg_sys::AccessShareLock;
+    // SAFETY: a transaction is running, the catalog is open while it is scanned, and its rows begin as `Named`.
+    unsafe {
+        if !pg_sys::ConditionalLockRelationOid(catalog, lock as _) {
+            return true;
+        }
+        let (table, snapshot) = (catalog::open(catalog, lock), &raw mut pg_sys::SnapshotSelfData);
+        let no_keys = catalog::null();
+        let scan =
+            pg_sys::systable_beginscan(table.as_ptr(), Oid::INVALID, false, snapshot, 0, no_keys);
+        let mut is_found = false;
+        while !is_found && let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
+            let writer = (*row.t_data).t_choice.t_heap.t_xmin;
+            let name = &(*pg_sys::GETSTRUCT(row).cast::<Named>()).name;
+            is_found = pg_sys::TransactionIdFollowsOrEquals(writer, horizon)
+                && !pg_sys::TransactionIdIsCurrentTransactionId(writer)
+                && has_word(message, CStr::from_ptr(name.data.as_ptr()).to_bytes());
+        }
+        pg_sys::systable_endscan(scan);
+        is_found
+    }
+}
+
+/// Whether `word` is in `text`, and not only as part of a longer name. That holds in every language of messages.
+fn has_word(text: &[u8], word: &[u8]) -> bool {
+    let continues_name =
+        |byte: Option<&u8>| byte.is_some_and(|it| it.is_ascii_alphanumeric() || *it == b'_');
+    (0..text.len()).any(|at| {
+        let (before, rest) = text.split_at(at);
+        rest.starts_with(word)
+            && !continues_name(before.last())
+            && !continues_name(rest.get(word.len()))
+    })
 }
 
 /// Sets the wait event of `pg_stat_activity`.
