@@ -14,28 +14,30 @@ RELEASE = $(TARGET)/release
 # The extension for another version than 15 is compiled apart, by scripts/build-extension.
 PRODUCT = -p interlock $(if $(filter 15,$(PG)),-p interlock-extension)
 
-.PHONY: build test check lints deny advisories test-debug test-lanes test-release record-formats audit demo package
+.PHONY: build test check lints deny advisories test-programs release-programs test-debug test-lanes test-release record-formats audit demo package
 
 ## Leaves target/release/interlock, and the extension beside it, ready to run.
 build:
 	@scripts/install-packages build
 	@scripts/install-postgres $(PG) >/dev/null
-	$(CARGO) build --release --locked $(PRODUCT)
-	scripts/build-extension $(PG) release
+	@$(MAKE) --no-print-directory release-programs
 	@echo $(PG) >$(RELEASE)/postgresql-default
 
-## Format, lints and all tests, most of them with real groups. The three parts run side by side.
+## Format, lints and all tests, most of them with real groups. Everything is compiled first, and the
+## runs then take turns: a member that gets no core for a second is taken for dead.
 test:
 	@scripts/install-packages build test
 	@scripts/install-node-packages
 	@scripts/install-nextest
 	@[ $(PG) = 15 ] || scripts/install-pgbackrest "$$($$(scripts/install-postgres $(PG)) --bindir)"
-	@$(MAKE) --no-print-directory --jobs=3 --keep-going lints test-release test-lanes
+	@$(MAKE) --no-print-directory --jobs=3 --keep-going lints test-programs release-programs
+	@$(MAKE) --no-print-directory --jobs=1 --keep-going test-debug test-lanes test-release
 
 ## Format, lints, the unit tests and a few stories of real groups: under a minute once it is built.
 check:
 	@scripts/install-packages build
-	@$(MAKE) --no-print-directory --jobs=2 lints test-debug NEXTEST_PROFILE=check
+	@$(MAKE) --no-print-directory --jobs=2 lints test-programs NEXTEST_PROFILE=check
+	@$(MAKE) --no-print-directory test-debug NEXTEST_PROFILE=check
 
 # In a directory of its own, so that it waits for no other build.
 lints:
@@ -51,17 +53,21 @@ deny:
 advisories:
 	scripts/cargo-deny check advisories
 
+test-programs:
+	scripts/build-tests
+
+release-programs:
+	$(CARGO) build --release --locked $(PRODUCT)
+	scripts/build-extension $(PG) release
+
 test-debug:
 	scripts/test
 
-# It comes after the others, since two runs at once would overload the machine.
-test-lanes: test-debug
+test-lanes:
 	scripts/test-lanes
 
 # Link-time optimization can break what the extension does with PostgreSQL's symbols.
-test-release:
-	$(CARGO) build --quiet --release --locked $(PRODUCT)
-	scripts/build-extension $(PG) release
+test-release: release-programs
 	INTERLOCK_EXECUTABLE=$(abspath $(RELEASE))/interlock scripts/test transactions::outside_effects
 
 ## Records samples of today's encodings in formats/, after a change to one. See formats/README.md.
