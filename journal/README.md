@@ -19,6 +19,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 ## Records behind the manual
 
 - [manual](manual.md): what the manual keeps, where the rest went, and the tests that keep it true.
+- [promise-audit](promise-audit.md): the source, a test and the verdict of each promise.
 - [promise-checks](promise-checks.md): the source and the checks of each promise, and earlier verdicts.
 - [compatibility-runs](compatibility-runs.md): applications, drivers and PostgreSQL's own tests, file by file.
 - [scenario-runs](scenario-runs.md): long work, slow members, overload and large data, on one machine.

@@ -4,7 +4,7 @@
 
 **Scripts:** none
 
-**Found by** comparing [the promises](../../docs/promises.md#promises-that-became-weaker) with their earlier wording (D11).
+**Found by** comparing [the promises](../promise-audit.md#promises-that-became-weaker) with their earlier wording (D11).
 
 **How it shows.** The client gets `57014`, and an index that is not unique becomes valid all the same. On PostgreSQL it stays invalid.
 

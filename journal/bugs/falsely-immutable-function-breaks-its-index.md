@@ -4,7 +4,7 @@
 
 **Scripts:** none
 
-**Found by** comparing [the promises](../../docs/promises.md#promises-that-became-weaker) with their earlier wording (D5, D59).
+**Found by** comparing [the promises](../promise-audit.md#promises-that-became-weaker) with their earlier wording (D5, D59).
 
 **How it shows.** A unique index's function reads a table. Once that table has changed, the same seat is sold again.
 
