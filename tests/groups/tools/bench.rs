@@ -129,6 +129,30 @@ fn drivers_share_a_long_haul_and_a_later_one_resumes_it() {
 }
 
 #[test]
+fn an_opening_sells_free_seats_of_its_season_also_when_it_is_resumed() {
+    let (plain, dir) = (Plain::start(), scratch_dir());
+    let open = |more: &str| {
+        let arguments = "bench opening --services=4 --seats=2000 --seconds=3 --down-seconds=0 \
+            --rate=100 --clients=4 --any-speed --urls";
+        let mut command = Command::new(executable());
+        command.args(arguments.split(' ')).arg(&plain.url).args(more.split(' '));
+        run(command.current_dir(dir.path()))
+    };
+    open("--load-only").succeeds();
+    for more in ["--resume --start-at=0 --driver=2/2", "--resume"] {
+        let report = open(more).succeeds();
+        assert!(report.contains("ok      every old payment is present"), "{report}");
+    }
+    let session = Session::connect(&plain.url).unwrap();
+    let count = |which| session.number(&format!("SELECT count(*) FROM tollgate.booking {which}"));
+    assert_eq!(count("WHERE id <= 2000 AND service <= 4"), 1000);
+    assert_eq!(count("WHERE service IN (3, 4) AND (id > 2000 OR refunded)"), 0);
+    // A run that began again at the first seats would give back most of what was sold.
+    assert!(count("WHERE service > 4 AND refunded") < 70);
+    assert!(count("WHERE id > 2000") > 0);
+}
+
+#[test]
 fn every_kind_of_transaction_passes_the_audit() {
     let group = Group::start(3);
     for scenario in ["hot", "hot-sale", "hot-interactive", "reprice", "enquiries"] {

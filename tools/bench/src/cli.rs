@@ -15,7 +15,7 @@ use crate::long_haul::LongHaul;
 use crate::password::set_stretching;
 use crate::railway::{Options, Railway, SEATS_PER_SERVICE};
 use crate::report::{Figures, Report, grouped};
-use crate::scenario::{Pace, Scenario, Shape};
+use crate::scenario::{MAIN_RATE, Pace, Scenario, Shape};
 use crate::selling::Selling;
 use crate::service::audit_service;
 use crate::{chart, long_work, run, surge, tls};
@@ -58,7 +58,7 @@ pub struct BenchArgs {
     /// Arrivals a second at each group, in an open loop [default: depends on the scenario]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     rate: Option<u32>,
-    /// Connections to each group for the main load [default: 200, 600 for long-haul, or 60 a member for a hot row]
+    /// Connections to each group for the main load [default: 200, 600 for long-haul and opening, or 60 a member for a hot row]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     clients: Option<u32>,
     /// Train services of 500 seats each [default: 4000]
@@ -94,16 +94,16 @@ pub struct BenchArgs {
 pub fn run(mut args: BenchArgs) -> Result<()> {
     let scenario = args.scenario;
     ensure!(
-        args.urls.is_empty() || !scenario.has_faults() || scenario == Scenario::LongHaul,
+        args.urls.is_empty() || !scenario.has_faults() || scenario.has_history(),
         "cannot inflict faults on a group that is given by --urls; use --dir, or neither"
     );
     let is_seat = matches!(args.options.workload, Selling::Seat | Selling::TwoRoundTrips);
     ensure!(
-        is_seat || !matches!(scenario, Scenario::LongHaul | Scenario::Surge),
+        is_seat || !(scenario.has_history() || scenario == Scenario::Surge),
         "{} needs the workload seat or two-round-trips",
         scenario.name()
     );
-    if matches!(scenario, Scenario::Demo | Scenario::Surge) {
+    if scenario.has_history() || matches!(scenario, Scenario::Demo | Scenario::Surge) {
         args.options.prefer_default_mode();
     }
     let identity = args.tls.then(tls::Identity::new).transpose()?;
@@ -155,12 +155,17 @@ fn start_groups(args: &BenchArgs) -> Result<Site> {
 /// Returns no report if it was only to load the tables.
 fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Option<Report>> {
     let scenario = args.scenario;
-    let long_haul = (scenario == Scenario::LongHaul).then_some(&args.long_haul);
+    let long_haul = scenario.has_history().then_some(&args.long_haul);
     let services =
         args.services.unwrap_or(long_haul.map_or(scenario.services(), LongHaul::services));
+    let seconds = args.seconds.unwrap_or(scenario.seconds());
+    let on_sale = match scenario {
+        Scenario::Opening => args.long_haul.season(args.rate.map_or(MAIN_RATE, f64::from), seconds),
+        _ => 0,
+    };
     let railway = |urls: &[String]| {
-        let history = long_haul.map(|it| it.history(services)).transpose()?;
-        Railway::new(urls, services, args.options, history, args.tls_root.as_deref())
+        let history = long_haul.map(|it| it.history(services, on_sale)).transpose()?;
+        Railway::new(urls, services + on_sale, args.options, history, args.tls_root.as_deref())
     };
     let railways = match groups {
         [] => vec![railway(&args.urls)?],
@@ -168,7 +173,7 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Option<Report>> {
     };
     let members = railways[0].members.len();
     let mut shape = Shape {
-        seconds: args.seconds.unwrap_or(scenario.seconds()),
+        seconds,
         members,
         clients: args.clients.map_or(scenario.clients(members), |clients| clients as usize),
         rate: args.rate.map(f64::from),
@@ -187,7 +192,8 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Option<Report>> {
         runtime.block_on(loads.try_collect::<()>())?;
         "Loaded"
     };
-    let seats = grouped(services as u64 * SEATS_PER_SERVICE as u64 * railways.len() as u64);
+    let seats =
+        grouped(railways.iter().map(|it| it.services as u64 * SEATS_PER_SERVICE as u64).sum());
     eprintln!("{verb} {seats} seats in {:.1} s", since.elapsed().as_secs_f64());
     if args.long_haul.load_only {
         return Ok(None);

@@ -1,7 +1,8 @@
-//! The old bookings of a long haul: how they are loaded, deleted and audited.
+//! The old bookings of a long haul or an opening: how they are loaded, deleted and audited.
 //!
 //! Half of the seats begin sold, with the even ids up to the number of seats. Sales go on from
 //! there, and a booking is old once as many ids again have been used. So the data keeps its size.
+//! An opening deletes none.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use tokio_postgres::Error;
 
 use crate::railway::{Effect, SEATS_PER_SERVICE};
+use crate::season::Season;
 use crate::share::{IDS_PER_BATCH, Share, batch_of};
 use crate::workload::Till;
 
@@ -41,6 +43,8 @@ pub struct History {
     /// The highest id that was loaded.
     pub last_id: i64,
     pub share: Share,
+    /// What an opening sells. A long haul sells the history's own seats.
+    pub season: Option<Season>,
     progress: Mutex<Progress>,
 }
 
@@ -71,6 +75,7 @@ impl History {
         Self {
             last_id: i64::from(services) * i64::from(SEATS_PER_SERVICE),
             share,
+            season: None,
             progress: Mutex::default(),
         }
     }
@@ -79,7 +84,9 @@ impl History {
     pub fn first_booking(&self) -> String {
         let place = format!("((service - 1)::bigint * {SEATS_PER_SERVICE} + seat) / 2");
         format!(
-            "CASE WHEN seat % 2 = 0 THEN 2 + 2 * (({place})::numeric * {SCATTER} % {}) END",
+            "CASE WHEN seat % 2 = 0 AND service <= {}
+                 THEN 2 + 2 * (({place})::numeric * {SCATTER} % {}) END",
+            self.last_id / i64::from(SEATS_PER_SERVICE),
             self.last_id / 2
         )
     }
@@ -95,8 +102,8 @@ impl History {
     /// stored in the order of their ids, as sales leave them.
     pub fn bookings(&self, services: RangeInclusive<i32>) -> String {
         let first = i64::from(services.start() - 1) * SOLD_PER_SERVICE;
-        let last = i64::from(*services.end()) * SOLD_PER_SERVICE - 1;
         let places = self.last_id / 2;
+        let last = places.min(i64::from(*services.end()) * SOLD_PER_SERVICE) - 1;
         let unscatter = SCATTER.extended_gcd(&places).x.rem_euclid(places);
         let sold = format!(
             "FROM generate_series({first}::bigint, {last}) rank,
@@ -192,7 +199,8 @@ mod tests {
         let doubtful_payments = [(0, vec![4])].into();
         let progress =
             Progress { deleted_payments: vec![2, 7], doubtful_payments, ..Progress::default() };
-        let history = History { last_id: 6, share: Share::default(), progress: progress.into() };
+        let history =
+            History { last_id: 6, progress: progress.into(), ..History::new(1, Share::default()) };
         let cases = [
             (vec![8, 6], (0, 0)),
             (vec![4, 6, 8], (0, 0)),

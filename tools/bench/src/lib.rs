@@ -22,6 +22,7 @@ mod report;
 mod run;
 mod scenario;
 mod schema;
+mod season;
 mod selling;
 mod service;
 mod share;

@@ -1,4 +1,4 @@
-//! The long haul's own options, its member's absence, and its verdict on speed.
+//! What the long haul and the opening share: their options, a member's absence, and the verdict on speed.
 
 use std::process::Command;
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -10,9 +10,10 @@ use interlock_dev::DevGroup;
 
 use crate::audit::{Finding, reach};
 use crate::history::{BYTES_PER_SERVICE, History};
-use crate::railway::Railway;
+use crate::railway::{Railway, SEATS_PER_SERVICE};
 use crate::report::Figures;
 use crate::run::Recording;
+use crate::season::Season;
 use crate::share::{IDS_PER_BATCH, Share};
 use crate::stage::Stage;
 
@@ -20,11 +21,14 @@ use crate::stage::Stage;
 const WARM_UP_SECONDS: u64 = 120;
 
 #[derive(Args)]
-#[command(next_help_heading = "For long-haul")]
+#[command(next_help_heading = "For long-haul and opening")]
 pub struct LongHaul {
     /// Size of the tables and indexes at the start, unless --services is given
     #[arg(long, default_value_t = 8000, value_parser = value_parser!(u32).range(1..=10_000_000))]
     megabytes: u32,
+    /// Empty seats that an opening adds to those [default: a ninth more than --rate times --seconds]
+    #[arg(long, value_parser = value_parser!(u64).range(1..=50_000_000_000))]
+    seats: Option<u64>,
     /// The 99th percentile that sales must keep within, in every ten seconds
     #[arg(long, default_value_t = 50)]
     p99_ms: u32,
@@ -40,7 +44,7 @@ pub struct LongHaul {
     /// With --urls, load the tables and sell nothing
     #[arg(long, requires = "urls")]
     pub load_only: bool,
-    /// With --urls, go on with the tables that an earlier long haul of the same size left
+    /// With --urls, go on with the tables that an earlier run of the same size left
     #[arg(long, requires = "urls", conflicts_with_all = ["load_only", "locking"])]
     pub resume: bool,
     /// Be one of several drivers, such as 2/5. Each has its own --rate and --clients
@@ -56,8 +60,18 @@ impl LongHaul {
         (f64::from(self.megabytes) * 1e6 / BYTES_PER_SERVICE).ceil() as i32
     }
 
-    pub fn history(&self, services: i32) -> Result<History> {
-        let history = History::new(services, self.driver.unwrap_or_default());
+    /// Returns the number of services that an opening puts on sale.
+    pub fn season(&self, rate: f64, seconds: u64) -> i32 {
+        let seats = self.seats.map_or(rate * seconds as f64 * 10.0 / 9.0, |seats| seats as f64);
+        (seats / f64::from(SEATS_PER_SERVICE)).ceil().min(1e8) as i32
+    }
+
+    /// Returns a history of `services`, with so many more `on_sale`.
+    pub fn history(&self, services: i32, on_sale: i32) -> Result<History> {
+        let mut history = History::new(services, self.driver.unwrap_or_default());
+        if on_sale > 0 {
+            history.season = Some(Season::new(services + 1..=services + on_sale, history.share)?);
+        }
         let has_seats_for_all = history.share.drivers * IDS_PER_BATCH <= history.last_id;
         ensure!(has_seats_for_all, "there are too few seats for so many drivers");
         Ok(history)
@@ -122,11 +136,15 @@ impl LongHaul {
         let windows = Figures::p99_ms_by_window(&recording.streams[0]);
         let slow = windows.iter().filter(|p99| p99.is_none_or(|ms| ms > self.p99_ms.into()));
         let overdue = |it: &Railway| Some(it.history.as_ref()?.batches_overdue(it.newest_id()));
-        [
-            ("p99 kept within its limit in every ten seconds", slow.count() as u64),
-            ("the deletion of old bookings kept up", railways.iter().filter_map(overdue).sum()),
-        ]
-        .map(|(claim, violations)| Finding { claim, violations })
+        let latecomers = railways.iter().filter_map(|it| it.season().map(Season::latecomers));
+        let of_data = match latecomers.reduce(u64::saturating_add) {
+            Some(latecomers) => ("a seat was left for every buyer", latecomers),
+            None => {
+                ("the deletion of old bookings kept up", railways.iter().filter_map(overdue).sum())
+            }
+        };
+        [("p99 kept within its limit in every ten seconds", slow.count() as u64), of_data]
+            .map(|(claim, violations)| Finding { claim, violations })
     }
 }
 

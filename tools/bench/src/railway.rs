@@ -21,6 +21,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::history::{self, History};
 use crate::schema;
+use crate::season::Season;
 use crate::selling::Selling;
 use crate::share::{IDS_PER_BATCH, Share};
 
@@ -168,6 +169,10 @@ impl Railway {
         self.history.as_ref().map(|it| it.share).unwrap_or_default()
     }
 
+    pub fn season(&self) -> Option<&Season> {
+        self.history.as_ref()?.season.as_ref()
+    }
+
     /// Returns the ids of this driver's payments.
     pub async fn payment_ids(&self, client: &Client) -> Result<Vec<i64>> {
         let Share { index, drivers } = self.share();
@@ -223,9 +228,10 @@ impl Railway {
         Ok(())
     }
 
-    /// Takes over the tables of an earlier long haul. Its payments count as acknowledged.
+    /// Takes over the tables of an earlier run. Its payments count as acknowledged.
     pub async fn resume(&self) -> Result<()> {
-        let history = self.history.as_ref().context("only a long haul can be resumed")?;
+        let history =
+            self.history.as_ref().context("only a long haul or an opening can be resumed")?;
         self.choose_settings().await?;
         let client = self.connect(history.share.index as usize % self.members.len(), true).await?;
         self.learn_isolation(&client).await?;
@@ -234,12 +240,15 @@ impl Railway {
             found.context("could not read an earlier run's tables; use --load-only first")?;
         ensure!(
             found.get::<_, Option<i32>>(0) == Some(self.services),
-            "the tables were loaded with another --megabytes or --services"
+            "the tables were loaded with another --megabytes or --services, or other --seats"
         );
         self.last_id.fetch_max(found.try_get(1)?, Ordering::Relaxed);
         let mut payments = self.payment_ids(&client).await?;
         payments.sort_unstable();
-        history.resume(found.try_get(2)?, &payments);
+        match &history.season {
+            Some(season) => season.resume(&client).await?,
+            None => history.resume(found.try_get(2)?, &payments),
+        }
         payments.retain(|&id| id > history.last_id);
         self.ledger.lock().acknowledged.payments = payments;
         Ok(())
@@ -260,8 +269,13 @@ impl Railway {
             execute(&client, &set_locking(true)).await?;
         }
         let chunks: Vec<i32> = (1..=self.services).step_by(SERVICES_PER_CHUNK).collect();
-        let shares = chunks.chunks(chunks.len().div_ceil(LOADERS));
-        try_join_all(shares.map(|firsts| self.load_chunks(firsts))).await?;
+        // A loader's member writes each row twice, so large data is spread over all of them.
+        let members = if self.history.is_some() { self.members.len() } else { 1 };
+        let loaders = LOADERS.max(members);
+        let load = |loader| {
+            self.load_chunks(loader % members, chunks.iter().skip(loader).step_by(loaders))
+        };
+        try_join_all((0..loaders.min(chunks.len())).map(load)).await?;
         // Each member plans its own queries, from statistics of its own.
         try_join_all((0..self.members.len()).map(async |member| {
             let client = self.connect(member, true).await?;
@@ -277,8 +291,8 @@ impl Railway {
         execute(&self.connect(0, true).await?, sql).await
     }
 
-    async fn load_chunks(&self, firsts: &[i32]) -> Result<()> {
-        let client = self.connect(0, true).await?;
+    async fn load_chunks(&self, member: usize, firsts: impl Iterator<Item = &i32>) -> Result<()> {
+        let client = self.connect(member, true).await?;
         for first in firsts {
             let last = self.services.min(first + SERVICES_PER_CHUNK as i32 - 1);
             let (booking, bookings) = match &self.history {

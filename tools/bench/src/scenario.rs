@@ -17,6 +17,9 @@ const HOT_CLIENTS_PER_MEMBER: usize = 60;
 /// An interactive transaction holds its row for a round of the group, whatever the group's size.
 const HOT_INTERACTIVE_RATE: f64 = 500.0;
 
+/// The sales a second that a group is meant to hold for an hour.
+pub const MAIN_RATE: f64 = 30_000.0;
+
 const STAMPEDE_CLIENTS: usize = 14_000;
 const IDLE_CLIENTS: usize = 20_000;
 
@@ -72,6 +75,8 @@ pub enum Scenario {
     Backlog,
     /// Sales on large data while old bookings are deleted, with a member down for an hour and then returning
     LongHaul,
+    /// A new timetable goes on sale beside a large history, with a member down and then returning
+    Opening,
     /// Dozens of groups take sales, with random faults in several at once
     ManyGroups,
 }
@@ -105,6 +110,7 @@ impl Scenario {
             Self::Demo => 15,
             Self::Rejoin => 180,
             Self::LongHaul => 4800,
+            Self::Opening => 3600,
             // These end with their work.
             Self::LongWork | Self::HotBesideLongWork => 86_400,
             Self::Wipe | Self::SlowMember | Self::SlowLeader | Self::SlowMajority => 90,
@@ -140,7 +146,7 @@ impl Scenario {
                 HOT_CLIENTS_PER_MEMBER * members
             }
             Self::ManyGroups => 2 * members,
-            Self::LongHaul => 600,
+            Self::LongHaul | Self::Opening => 600,
             _ => 200,
         }
     }
@@ -154,7 +160,7 @@ impl Scenario {
             Self::Hot | Self::HotSale => Pace::Fixed(HOT_RATE_PER_MEMBER * members as f64),
             Self::HotInteractive => Pace::Fixed(HOT_INTERACTIVE_RATE),
             Self::ManyGroups => Pace::Fixed(200.0),
-            Self::LongHaul => Pace::Fixed(30_000.0),
+            Self::LongHaul | Self::Opening => Pace::Fixed(MAIN_RATE),
             Self::Enquiries => Pace::OfPeak(0.2),
             _ => Pace::OfPeak(0.5),
         }
@@ -228,6 +234,11 @@ impl Scenario {
         }
     }
 
+    /// Whether it sells beside old bookings, and takes the options of a long haul.
+    pub fn has_history(self) -> bool {
+        matches!(self, Self::LongHaul | Self::Opening)
+    }
+
     pub fn has_long_work(self) -> bool {
         matches!(self, Self::LongWork | Self::HotBesideLongWork)
     }
@@ -242,9 +253,9 @@ impl Scenario {
         self.pauses_its_load() || matches!(self, Self::Overload | Self::Surge | Self::SlowMajority)
     }
 
-    /// Whether it does things to members. Except in a long haul, that takes a group of `interlock dev`.
+    /// Whether it does things to members. Unless it has a history, that takes a group of `interlock dev`.
     pub fn has_faults(self) -> bool {
-        self == Self::LongHaul || self.fault().is_some()
+        self.has_history() || self.fault().is_some()
     }
 
     /// Plays the scenario's part while the load runs.

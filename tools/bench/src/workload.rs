@@ -9,6 +9,7 @@ use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Error, Row, Statement};
 
 use crate::railway::{Effect, Railway, SEATS_PER_SERVICE};
+use crate::season::Season;
 
 /// One buyer in ten wants one of the thousand seats on the two most popular services.
 const POPULAR_SHARE: f64 = 0.1;
@@ -87,12 +88,25 @@ pub struct Wish {
 impl Wish {
     /// Draws a wish for one of the seats that this driver sells.
     pub fn draw(random: &mut SmallRng, railway: &Railway) -> Self {
+        if let Some(season) = railway.season() {
+            return Self::draw_in(season, random);
+        }
         loop {
             let wish = Self::draw_any(random, railway);
             if railway.history.as_ref().is_none_or(|it| it.has_seat(wish.service, wish.seat)) {
                 return wish;
             }
         }
+    }
+
+    /// All drivers' buyers join one crowd, since no driver deletes what another has sold.
+    fn draw_in(season: &Season, random: &mut SmallRng) -> Self {
+        let (service, seat) = if random.random_bool(POPULAR_SHARE) {
+            (random.random_range(1..=POPULAR_SERVICES), random.random_range(1..=SEATS_PER_SERVICE))
+        } else {
+            season.draw(random)
+        };
+        Self { service, seat, customer: random.random_range(1..=CUSTOMERS) }
     }
 
     fn draw_any(random: &mut SmallRng, railway: &Railway) -> Self {
