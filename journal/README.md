@@ -119,6 +119,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [room-to-lose-a-member](room-to-lose-a-member.md): estimating whether the others could carry the load.
 - [crash-start](crash-start.md): noticing lost WAL without reading the tables, by a mark in memory and by a gap in the LSNs.
 - [checkpoints](checkpoints.md): why they now come by the clock, and what that does to the bytes written.
+- [settings-for-large-machines](settings-for-large-machines.md): large buffers and long checkpoints, on a machine that the member has to itself.
 - [donor-steps-aside](donor-steps-aside.md): a copy without WAL, in several streams, and when the group cannot spare its donor.
 - [resumable-transfer](resumable-transfer.md): a copy that resumes and sends only what differs, and how little members share.
 - [transfer-decisions](transfer-decisions.md): who gives a database and when a copy is kept, as a pure core under simulation.

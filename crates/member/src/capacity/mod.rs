@@ -37,7 +37,8 @@ impl Capacity {
     fn of(usage: Usage, queued: f64, cores_max: usize) -> Self {
         // However busy the machine is, the scheduler would give a member that asked about one core.
         let cores = (usage.own_cores + usage.idle_cores).min(cores_max as f64).max(1.0);
-        let utilization = (usage.own_cores / cores).max(usage.of_loop_cores).max(queued).min(1.0);
+        let occupied = (usage.own_cores + usage.disk_wait_cores) / cores;
+        let utilization = occupied.max(usage.of_loop_cores).max(queued).min(1.0);
         Self { cores, utilization, utilization_without_one: None }
     }
 
@@ -112,12 +113,20 @@ mod tests {
     #[test]
     fn a_member_is_as_busy_as_its_scarcest_resource() {
         let utilization = |own_cores, idle_cores, of_loop_cores, queued| {
-            Capacity::of(Usage { own_cores, idle_cores, of_loop_cores }, queued, 8).utilization
+            let usage = Usage { own_cores, idle_cores, disk_wait_cores: 0.0, of_loop_cores };
+            Capacity::of(usage, queued, 8).utilization
         };
         assert_eq!(utilization(2.0, 30.0, 0.0, 0.0), 0.25, "it may use only eight");
         assert_eq!(utilization(2.0, 2.0, 0.0, 0.0), 0.5, "others take the rest");
         assert_eq!(utilization(4.5, 3.5, 0.9, 0.0), 0.9, "clients run only on the loops' cores");
         assert_eq!(utilization(2.0, 6.0, 0.3, 0.8), 0.8, "it waits for its disk");
         assert_eq!(utilization(0.01, 0.0, 0.0, 0.0), 0.01, "it idles on a busy machine");
+    }
+
+    #[test]
+    fn a_core_that_waits_for_the_disk_is_not_to_spare() {
+        let usage =
+            Usage { own_cores: 4.0, idle_cores: 4.0, disk_wait_cores: 3.0, of_loop_cores: 0.5 };
+        assert_eq!(Capacity::of(usage, 0.0, 8).utilization, 0.875);
     }
 }

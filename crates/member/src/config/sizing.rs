@@ -20,8 +20,13 @@ const REAL_TIME_CORES_MIN: usize = 2;
 /// What a machine of 512 MB leaves to its processes. With 256 MB, a load or a transfer is fatal.
 const MEMORY_MIN: Size = Size::megabytes(420);
 
-#[derive(Clone, Debug)]
+/// What a dedicated machine keeps for the member and the backends, beside a third of the rest.
+const UNBUFFERED_MEMORY: Size = Size::megabytes(4096);
+
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Sizing {
+    /// Whether the machine is the member's own.
+    pub is_dedicated: bool,
     pub memory: Size,
     pub cores: usize,
     pub loops: usize,
@@ -70,6 +75,7 @@ impl Sizing {
         // Only a backlog uses them all. They wait for the disk, so cores that are not shared get two each.
         let appliers = if is_dedicated { (2 * cores).min(16) } else { cores.clamp(2, 8) };
         Self {
+            is_dedicated,
             memory: machine.memory.unwrap_or_else(machine_memory),
             cores,
             loops,
@@ -78,6 +84,14 @@ impl Sizing {
             appliers: config.replication.appliers.unwrap_or(appliers),
             backends_max: clients.backends_max.unwrap_or((loops * 48).max(96)),
         }
+    }
+
+    /// The memory for PostgreSQL's buffers. What they hold is mostly in the kernel's cache too, so
+    /// large ones hold more distinct pages. They leave less for queries, and for other programs.
+    pub fn buffers(&self) -> Size {
+        let spare = self.memory.0.saturating_sub(UNBUFFERED_MEMORY.0);
+        let large = if self.is_dedicated { spare / 3 * 2 } else { 0 };
+        Size::megabytes((large.max(self.memory.0 / 4) >> 20).clamp(16, 1 << 20))
     }
 }
 
@@ -116,6 +130,15 @@ mod tests {
     fn a_machine_with_too_little_memory_is_refused() {
         assert!(check_memory_of(Size::megabytes(256)).is_err());
         assert!(check_memory_of(Size::megabytes(460)).is_ok());
+    }
+
+    #[test]
+    fn buffers_are_large_only_on_a_large_machine_of_its_own() {
+        let gb = |is_dedicated, gb: u64| {
+            Sizing { is_dedicated, memory: Size(gb << 30), ..Sizing::default() }.buffers().0 >> 30
+        };
+        assert_eq!([4, 32, 128].map(|it| gb(true, it)), [1, 18, 82]);
+        assert_eq!([4, 32, 128].map(|it| gb(false, it)), [1, 8, 32]);
     }
 
     #[test]

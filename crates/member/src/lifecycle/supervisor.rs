@@ -276,7 +276,7 @@ impl Supervisor {
             member.dir.make_private(PG)?;
             crate::archive::forget_unless_archiving(&member)?;
             member.dir.accept_database()?;
-            if !gaps::are_allowed(&member.config)
+            if gaps::allowed_bytes(&member.config).is_none()
                 && let Some(path) = gaps::search_and_close(&member.dir.path(PG))?
             {
                 member.dir.distrust_database()?;

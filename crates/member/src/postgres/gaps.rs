@@ -16,19 +16,23 @@ use std::time::Duration;
 use interlock_link::{GAPS_FILE, LOST_PAGE_FILE, parse_gaps};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::checkpoints::Checkpoints;
 use super::padding::Padding;
 use super::wal::{self, CONTROL_FILE, Control, End, PagesPast};
 use super::{Postgres, settings};
 use crate::Config;
-use crate::config::Size;
+use crate::config::{Size, Sizing};
 use crate::error::{Context, Result};
 use crate::storage::data_dir::PG;
 use crate::storage::files::{self, in_background};
 
 pub type Gap = RangeInclusive<u64>;
 
-/// Four times the most that `max_wal_size` is by default, and over a minute of WAL at full load.
-pub const GAP_BYTES: u64 = 16 << 30;
+/// Over a minute of WAL at full load.
+const GAP_BYTES_MIN: u64 = 16 << 30;
+
+/// Each segment of a gap is a file to flush and to replay, so a longer one would save little time.
+const GAP_BYTES_MAX: u64 = 128 << 30;
 
 /// With this many gaps a start searches all files, so that starts which keep failing do not pile up segments.
 pub const GAPS_MAX: usize = 8;
@@ -38,26 +42,27 @@ const STEP_BYTES: u64 = 4 << 20;
 
 const RETRY_AFTER: Duration = Duration::from_secs(60);
 
-/// Whether PostgreSQL may run with a gap. An archive would have to take all of its segments, and the
-/// extension does not see what is read through `io_uring`. With `disk_never_rolled_back`, only lost WAL
-/// warns a member that its log may have lost its end too, so it must know before it votes.
-pub fn are_allowed(config: &Config) -> bool {
+/// Returns the length of a gap, if PostgreSQL may run with one. An archive would have to take all of its
+/// segments, and the extension does not see what is read through `io_uring`. With `disk_never_rolled_back`,
+/// only lost WAL warns a member that its log may have lost its end too, so it must know before it votes.
+pub fn allowed_bytes(config: &Config) -> Option<u64> {
     let own = settings::overrides(config);
     let is = |name: &str, value: &str| own.get(name).map(|it| it.eq_ignore_ascii_case(value));
-    config.replication.disk_keeps_flushed_writes
+    let are_allowed = config.replication.disk_keeps_flushed_writes
         && config.archive.is_none()
         && !config.replication.disk_never_rolled_back
-        && own.get("max_wal_size").is_none_or(|size| fits_in_a_gap(size))
         && is("archive_mode", "off") != Some(false)
-        && is("io_method", "io_uring") != Some(true)
+        && is("io_method", "io_uring") != Some(true);
+    // The disk may have had more room at the last start.
+    let by_default = || Checkpoints::of(&Sizing::of(config), Size(u64::MAX), 0).wal_max.to_string();
+    bytes_for(&own.get("max_wal_size").cloned().unwrap_or_else(by_default)).filter(|_| are_allowed)
 }
 
-/// Whether a gap has room for twice this `max_wal_size`, which PostgreSQL may overshoot.
-fn fits_in_a_gap(size: &str) -> bool {
-    let megabytes = size.parse::<u64>().map(|it| it.saturating_mul(1 << 20));
-    megabytes
-        .or_else(|_| size.parse().map(|Size(bytes)| bytes))
-        .is_ok_and(|bytes| bytes <= GAP_BYTES / 2)
+/// Returns a length that has room for twice this `max_wal_size`, which PostgreSQL may overshoot.
+fn bytes_for(wal_max: &str) -> Option<u64> {
+    let megabytes = wal_max.parse::<u64>().map(|it| it.saturating_mul(1 << 20));
+    let bytes = megabytes.or_else(|_| wal_max.parse().map(|Size(bytes)| bytes)).ok()?;
+    (bytes <= GAP_BYTES_MAX / 2).then(|| GAP_BYTES_MIN.max(2 * bytes))
 }
 
 pub fn load(database: &Path) -> Result<Vec<Gap>> {
@@ -68,11 +73,11 @@ pub fn load(database: &Path) -> Result<Vec<Gap>> {
     }
 }
 
-/// Adds a gap at the `end` of the WAL. It is noted before the WAL reaches over it, so a crash can leave
+/// Adds a gap of `bytes` at the `end` of the WAL. It is noted before the WAL reaches over it, so a crash can leave
 /// only the note of one that was never made, and the next start cuts that off or [closes](close) it.
-pub fn add(database: &Path, end: &End) -> Result<()> {
+pub fn add(database: &Path, end: &End, bytes: u64) -> Result<()> {
     let padding = Padding::open(database, end).on("extend the WAL of", database)?;
-    let last = padding.prepare(GAP_BYTES).on("extend the WAL of", database)?;
+    let last = padding.prepare(bytes).on("extend the WAL of", database)?;
     files::sync_tree(&database.join("pg_wal/"))?;
     let earlier = load(database)?.into_iter().map(|gap| *gap.start()..=end.lsn.min(*gap.end()));
     let gaps = earlier.filter(|gap| !gap.is_empty()).chain([end.lsn + 1..=last]);
@@ -168,7 +173,7 @@ pub(super) fn close(database: &Path) -> Result<()> {
     files::sync(database)
 }
 
-/// Closes the gaps that a donor or other settings have left, where none are [allowed](are_allowed).
+/// Closes the gaps that a donor or other settings have left, where none are [allowed](allowed_bytes).
 /// PostgreSQL must be down. Returns a file that has a page of one, and then leaves them open.
 pub fn search_and_close(database: &Path) -> Result<Option<PathBuf>> {
     if load(database)?.is_empty() {
@@ -229,8 +234,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_gap_is_too_small_for_a_large_or_unknown_wal() {
-        assert_eq!(["256MB", "8GB", "8192"].map(fits_in_a_gap), [true; 3]);
-        assert_eq!(["9GB", "1TB", "8193", "much"].map(fits_in_a_gap), [false; 4]);
+    fn a_gap_grows_with_the_wal_unless_that_is_huge_or_unknown() {
+        assert_eq!(["256MB", "8GB", "8192"].map(bytes_for), [Some(16 << 30); 3]);
+        assert_eq!(["9GB", "40960"].map(bytes_for), [Some(18 << 30), Some(80 << 30)]);
+        assert_eq!(["65GB", "1TB", "65537", "much"].map(bytes_for), [None; 4]);
     }
 }

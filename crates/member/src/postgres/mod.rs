@@ -2,6 +2,7 @@
 
 mod account;
 pub mod carried;
+mod checkpoints;
 pub mod gaps;
 mod hangs;
 mod high_water;

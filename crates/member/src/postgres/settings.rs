@@ -6,6 +6,7 @@ use interlock_link::SYSTEM_ROLE;
 use toml::Value;
 
 use super::PORT;
+use super::checkpoints::Checkpoints;
 use crate::config::{Config, Size, Sizing};
 use crate::storage::data_dir::{DataDir, ETC, LIB, RUN};
 
@@ -99,9 +100,12 @@ const DEFAULTS: &[(&str, &str)] = &[
 /// The member's own connections beside the pools and the appliers, with a worker for each job.
 const SPARE_CONNECTIONS: usize = 64;
 
-/// Crash recovery replays the WAL of at most this long: the time between two checkpoints, and the
-/// time that the second takes.
-const REPLAYED_SECONDS_MAX: f64 = 50.0;
+/// The background writer would stop at 500 pages a second, and leave the rest to appliers and clients.
+const EAGER_WRITER: &[(&str, &str)] = &[
+    ("bgwriter_delay", "10ms"),
+    ("bgwriter_lru_maxpages", "1000"),
+    ("bgwriter_lru_multiplier", "4"),
+];
 
 /// Why an override cannot be accepted, if it cannot.
 pub fn objection(name: &str, value: &Value) -> Option<String> {
@@ -128,14 +132,15 @@ pub fn is_built_in(name: &str, value: &str) -> bool {
 }
 
 pub fn postgresql_conf(config: &Config, dir: &DataDir, has_lz4: bool) -> String {
-    let Sizing { memory, appliers, backends_max, loops, .. } = Sizing::of(config);
+    let sizing = Sizing::of(config);
+    let Sizing { is_dedicated, memory, appliers, backends_max, loops, .. } = sizing;
     let pooled = backends_max + loops * interlock_gateway::RESERVED_BACKENDS;
     let share = |divisor: u64, least_mb: u64, most_mb: u64| {
         Size::megabytes(((memory.0 >> 20) / divisor).clamp(least_mb, most_mb)).to_string()
     };
     let path = |name: &str| dir.shared_path(name).display().to_string();
     let stagger = config.id.0 % 5;
-    let (checkpoint_seconds, completion) = checkpoint_schedule(stagger);
+    let checkpoints = Checkpoints::of(&sizing, Size(dir.free_database_bytes()), stagger);
     let derived = [
         ("cluster_name", format!("interlock-{}", config.id)),
         ("port", PORT.to_string()),
@@ -151,8 +156,11 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir, has_lz4: bool) -> String 
             config.replication.threshold_halvings.unwrap_or(0).to_string(),
         ),
         ("max_connections", (pooled + appliers + SPARE_CONNECTIONS).to_string()),
-        ("shared_buffers", share(4, 16, 1 << 20)),
-        ("effective_cache_size", share(2, 32, 1 << 22)),
+        ("shared_buffers", sizing.buffers().to_string()),
+        (
+            "effective_cache_size",
+            Size::megabytes((memory.0 >> 21).max(32)).max(sizing.buffers()).to_string(),
+        ),
         ("maintenance_work_mem", share(32, 16, 1024)),
         ("wal_buffers", share(128, 1, 64)),
         // Just after a checkpoint begins, nearly every write logs a whole page.
@@ -160,14 +168,14 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir, has_lz4: bool) -> String 
         // Members write the same WAL, so with equal settings they would all checkpoint at once,
         // and vacuum at once. One at a time, the others make up for it.
         ("autovacuum_naptime", format!("{}s", 60 + 7 * stagger)),
-        ("checkpoint_timeout", format!("{checkpoint_seconds}s")),
-        ("checkpoint_completion_target", format!("{completion:.2}")),
-        // Large enough that the clock paces a checkpoint. Paced by the WAL, it would write fastest
-        // in its first seconds, just when every commit is slowed by logging whole pages. It is not
-        // adjusted later, since each reload of the settings makes autovacuum begin its nap again.
-        ("max_wal_size", share(4, 256, 4096)),
+        ("checkpoint_timeout", format!("{}s", checkpoints.seconds)),
+        ("checkpoint_completion_target", format!("{:.2}", checkpoints.completion)),
+        // It is not adjusted later, since each reload makes autovacuum begin its nap again.
+        ("max_wal_size", checkpoints.wal_max.to_string()),
     ];
-    let listed = FIXED.iter().chain(DEFAULTS).map(|&(name, value)| (name, value.to_owned()));
+    let writer = EAGER_WRITER.iter().filter(|_| is_dedicated);
+    let listed =
+        FIXED.iter().chain(DEFAULTS).chain(writer).map(|&(name, value)| (name, value.to_owned()));
     let mut settings: BTreeMap<String, String> =
         listed.chain(derived).map(|(name, value)| (name.to_owned(), value)).collect();
     if is_preloaded(config, "pg_cron") {
@@ -185,12 +193,6 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir, has_lz4: bool) -> String 
     let mut text = "# Rewritten at each start. Use [postgres.settings] instead.\n".to_owned();
     text.extend(settings.iter().map(|(name, value)| line(name, value)));
     text
-}
-
-/// The seconds between two checkpoints, and the share of those over which each spreads its writes.
-fn checkpoint_schedule(stagger: u64) -> (u64, f64) {
-    let seconds = 30 + 2 * stagger;
-    (seconds, REPLAYED_SECONDS_MAX / seconds as f64 - 1.0)
 }
 
 /// The operator's own settings, by their names in lower case.

@@ -149,17 +149,19 @@ pub struct End {
 
 /// Looks for lost WAL. PostgreSQL must be down. Files that show a loss only if they are still in use are
 /// marked for [`doubted_relation`]. No table is read if the WAL reaches `high_water`: see
-/// [`super::HighWater`]. Otherwise all are, unless it `may_defer` the largest files.
-pub fn inspect(root: &Path, high_water: Option<u64>, may_defer: bool) -> Result<Finding> {
+/// [`super::HighWater`]. Otherwise all are, unless a gap of `gap_bytes` lets it defer the largest files.
+pub fn inspect(root: &Path, high_water: Option<u64>, gap_bytes: Option<u64>) -> Result<Finding> {
     let database = &root.join(PG);
     // The recovery of a base backup knows how far it must get.
     let is_backup = ["backup_label", "recovery.signal"].iter().any(|it| database.join(it).exists());
     let control = Control::read(database).filter(|it| it.has_crashed && !is_backup);
     let Some(control) = control else { return Ok(Finding::Sound) };
     let gaps = gaps::load(database)?;
-    let may_defer = may_defer && gaps.len() < gaps::GAPS_MAX;
+    let may_defer = gap_bytes.is_some() && gaps.len() < gaps::GAPS_MAX;
     let bytes_left = Some(if may_defer { SEARCHED_AT_START_BYTES } else { u64::MAX });
-    let mut search = Search { gaps, bytes_left, is_complete: false, doubted: Vec::new() };
+    let gap_bytes = gap_bytes.unwrap_or(0);
+    let mut search =
+        Search { gaps, gap_bytes, bytes_left, is_complete: false, doubted: Vec::new() };
     let finding = judge(root, &control, high_water, &mut search).on("read the WAL of", database)?;
     let may_start = !matches!(finding, Finding::EndsEarly(_));
     if may_start && !search.doubted.is_empty() {
@@ -184,6 +186,8 @@ pub fn inspect(root: &Path, high_water: Option<u64>, may_defer: bool) -> Result<
 struct Search {
     /// Those that earlier starts have left.
     gaps: Vec<Gap>,
+    /// The length of one that this start would add.
+    gap_bytes: u64,
     /// `None` once a file has been left out.
     bytes_left: Option<u64>,
     /// All files have been read.
@@ -211,7 +215,7 @@ fn judge(
         .extend(extents::shrunk(root, control)?.into_iter().filter(|it| !is_among(it, &truncated)));
     let noted = noted_flush(database);
     // A gap must cover the loss. Without the note or the mark, nothing hints at its length.
-    if high_water.map_or(noted.is_none(), |lsn| lsn > end + gaps::GAP_BYTES) {
+    if high_water.map_or(noted.is_none(), |lsn| lsn > end + search.gap_bytes) {
         search.bytes_left = Some(u64::MAX);
     }
     let flushed = noted.unwrap_or(0);

@@ -293,7 +293,12 @@ impl DataDir {
 
     /// On the fuller of the database's volume and the log's.
     pub fn free_bytes(&self) -> u64 {
-        free_bytes(&self.root).min(free_bytes(&self.path(LOG)))
+        self.free_database_bytes().min(free_bytes(&self.path(LOG)))
+    }
+
+    /// What is free on the volume that holds the database.
+    pub fn free_database_bytes(&self) -> u64 {
+        free_bytes(&self.root)
     }
 
     /// How much log to keep for others: `wanted_bytes`, if its volume is large enough.

@@ -46,7 +46,8 @@ pub fn examine(member: &Member) -> Result<Files> {
     let dir = &member.dir;
     let database = &dir.path(PG);
     let high_water = HighWater::read(&member.config, database);
-    let finding = wal::inspect(&dir.path(""), high_water, gaps::are_allowed(&member.config))?;
+    let gap_bytes = gaps::allowed_bytes(&member.config);
+    let finding = wal::inspect(&dir.path(""), high_water, gap_bytes)?;
     if let Finding::EndsEarly(end) = finding {
         tracing::warn!("PostgreSQL's WAL cannot be read past {end}, but its data has got further");
     }
@@ -62,8 +63,8 @@ pub fn examine(member: &Member) -> Result<Files> {
     if is_copy && !is_sealed {
         wal::remove_doubts(database)?;
         gaps::forget(database)?;
-    } else if let Finding::Unproven(end) = &finding {
-        gaps::add(database, end)?;
+    } else if let (Finding::Unproven(end), Some(bytes)) = (&finding, gap_bytes) {
+        gaps::add(database, end, bytes)?;
     }
     Ok(Files {
         has_database: dir.has_database(),
