@@ -120,6 +120,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [crash-start](crash-start.md): noticing lost WAL without reading the tables, by a mark in memory and by a gap in the LSNs.
 - [checkpoints](checkpoints.md): why they now come by the clock, and what that does to the bytes written.
 - [settings-for-large-machines](settings-for-large-machines.md): large buffers and long checkpoints, on a machine that the member has to itself.
+- [slow-to-apply](slow-to-apply.md): doing slow work before it takes its position: a lane's reads, jobs by cost, and GIN's pending lists.
 - [donor-steps-aside](donor-steps-aside.md): a copy without WAL, in several streams, and when the group cannot spare its donor.
 - [resumable-transfer](resumable-transfer.md): a copy that resumes and sends only what differs, and how little members share.
 - [transfer-decisions](transfer-decisions.md): who gives a database and when a copy is kept, as a pure core under simulation.

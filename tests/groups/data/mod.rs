@@ -9,7 +9,7 @@ mod executors;
 mod large;
 mod local_ids;
 mod malformed;
-mod rows;
+pub mod rows;
 mod sequences;
 mod sequences_order;
 mod sequences_ranges;

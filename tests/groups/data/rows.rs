@@ -466,7 +466,7 @@ fn large_transactions_are_applied_to_data_that_is_not_in_memory() {
 }
 
 /// Drops a stopped member's tables and indexes from the kernel's cache.
-fn evict_tables(group: &Group, member: u64) {
+pub fn evict_tables(group: &Group, member: u64) {
     let evict =
         ["-type", "f", "-exec", "dd", "if={}", "iflag=nocache", "count=0", "status=none", ";"];
     let tables = group.data_dir(member).join("pg/base");

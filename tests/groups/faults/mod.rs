@@ -1,6 +1,7 @@
 //! The promises hold while members die, forget, come and go.
 
 mod clocks;
+mod cold_data;
 pub mod crash_starts;
 pub mod damaged_databases;
 mod failing_disks;

@@ -33,7 +33,7 @@ fn start() -> Group {
 }
 
 /// A backend with an optimistic session, and the one transaction that the test runs if it is a lane.
-struct Backend {
+pub struct Backend {
     socket: UnixStream,
     snapshot: Option<SnapshotId>,
     exported: Vec<u8>,
@@ -43,7 +43,7 @@ struct Backend {
 }
 
 impl Backend {
-    fn open(group: &Group, lane: Option<Duty>) -> Self {
+    pub fn open(group: &Group, lane: Option<Duty>) -> Self {
         let [port, role, oid] = ["SHOW port", "SELECT user", "SELECT user::regrole::oid"]
             .map(|it| group.session(1).with_local_ids().value(it));
         let socket =
@@ -120,7 +120,7 @@ impl Backend {
         self.send(MESSAGE_TYPE, &codec::encode(&(TICKET, request)));
     }
 
-    fn define(&mut self, sql: &str) {
+    pub fn define(&mut self, sql: &str) {
         let statement = self.statements.len() as u32;
         self.statement = *self.statements.entry(sql.into()).or_insert(statement);
         if self.statement == statement {
@@ -133,7 +133,7 @@ impl Backend {
     }
 
     /// Runs a statement whose one parameter is 1. On a busy host any statement may be too slow at first.
-    fn run(&mut self, sql: &str) -> Result<Vec<u8>, Reason> {
+    pub fn run(&mut self, sql: &str) -> Result<Vec<u8>, Reason> {
         self.define(sql);
         let mut outcome = Err(Reason::Slow);
         wait_until("the statement is quick enough", || {
@@ -144,7 +144,7 @@ impl Backend {
     }
 
     /// Runs the statement that was last defined.
-    fn run_once(&mut self) -> Result<Vec<u8>, Reason> {
+    pub fn run_once(&mut self) -> Result<Vec<u8>, Reason> {
         let buffer = self.buffer.clone();
         self.request(&Request::Run(Run {
             statement: self.statement,

@@ -17,7 +17,7 @@ mod hermitage;
 mod hot_rows;
 pub mod lane;
 mod lane_answers;
-mod lane_backend;
+pub mod lane_backend;
 mod lane_bypasses;
 mod lane_locks;
 mod lane_rules;

@@ -108,6 +108,11 @@ impl Attempts {
 }
 
 unsafe extern "C-unwind" fn tick(_signal: c_int) {
+    count_tick();
+}
+
+/// Takes a tick from the running attempt, if there is one.
+pub fn count_tick() {
     if TICKS_LEFT.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)) == Ok(1) {
         // SAFETY: this is what PostgreSQL's handler of a cancel does.
         unsafe { (pg_sys::QueryCancelPending, pg_sys::InterruptPending) = (1, 1) };

@@ -45,16 +45,19 @@ unsafe extern "C" fn read(file: c_int, bytes: *mut c_void, count: usize, at: lib
     unsafe {
         let is_of_table =
             *pg_sys::my_wait_event_info == pg_sys::WaitEventIO::WAIT_EVENT_DATA_FILE_READ;
-        if is_of_table && pg_sys::CritSectionCount == 0 && MAY_STOP.get() {
-            let Some(copied) = read_cached(file, bytes, count, at) else {
-                libc::posix_fadvise(file, at, count as _, libc::POSIX_FADV_WILLNEED);
-                let last_byte = at + count as libc::off_t - 1;
-                attempt::expect_error(Stop::NeedsPage(Page { file, last_byte }));
-                *libc::__errno_location() = libc::EAGAIN;
-                return -1;
-            };
-            if copied == count as isize {
-                return copied;
+        if is_of_table && pg_sys::CritSectionCount == 0 {
+            match read_cached(file, bytes, count, at) {
+                Some(copied) if copied == count as isize => return copied,
+                Some(_) => {}
+                None if MAY_STOP.get() => {
+                    libc::posix_fadvise(file, at, count as _, libc::POSIX_FADV_WILLNEED);
+                    let last_byte = at + count as libc::off_t - 1;
+                    attempt::expect_error(Stop::NeedsPage(Page { file, last_byte }));
+                    *libc::__errno_location() = libc::EAGAIN;
+                    return -1;
+                }
+                // The whole lane waits, as when the planner walks the dead end of an index.
+                None => attempt::count_tick(),
             }
         }
         libc::pread(file, bytes, count, at)

@@ -1,0 +1,21 @@
+# Nothing slow to apply holds up the commits behind it
+
+**The problem.** [The first hour](the-hour.md) had a p99 of 348 ms. A deletion of 600 cold rows needs about a dozen rounds of reads, each waits for its slowest, and every later commit waits for the deletion.
+
+The figures are from trial patches on `13201e79`: three members that sold 1,500 a second, on modelled disks whose reads take 1 ms on average, on a busy machine. They are medians of four runs in turns.
+
+| Each by itself | p50, ms | p99, ms | Range of p99 |
+|---|--:|--:|--:|
+| Before | 13 | 58 | 55–68 |
+| Reads take no time | 6 | 23 | 20–69 |
+| No deletions | 11 | 22 | 20–25 |
+| **Jobs from 256 rows, not 2,048** | 12 | **27** | 23–31 |
+| A deletion prefetched whole | 11 | 40 | 39–60 |
+| Spare backends prefetch each commit once it is certified | 11 | 44 | 35–56 |
+| Batches overlap from 2 commits, not 16 | 10 | 50 | 48–57 |
+| Answer at the verdict, which is unsafe | 6 | 48 | 17–117 |
+
+## A lane's reads
+
+A lane puts a statement aside while a page is fetched, but not while it is planned. The planner walks the dead end of an index, and one deletion's plan read 413 pages in 849 ms. The limit counted only processor time.
+Now each such read counts as a tick, so the statement falls back. In three pairs of runs with unvacuumed tables, p99 fell from 140–221 ms to 22–27.
