@@ -19,3 +19,10 @@ The figures are from trial patches on `13201e79`: three members that sold 1,500 
 
 A lane puts a statement aside while a page is fetched, but not while it is planned. The planner walks the dead end of an index, and one deletion's plan read 413 pages in 849 ms. The limit counted only processor time.
 Now each such read counts as a tick, so the statement falls back. In three pairs of runs with unvacuumed tables, p99 fell from 140–221 ms to 22–27.
+
+## Jobs by cost
+
+A job is tried before it takes its position, so its reads delay nobody. Making every transaction of 256 rows a job would slow those in memory for nothing, and a job waits for a slow member.
+So rows weigh eight times as much once their transaction has read 32 pages from the disk itself, by the kernel's count. A small transaction makes no system call for that unless it has missed PostgreSQL's buffers.
+
+No promise changes, since size already decided the same thing. Deletions took about a quarter longer. It is a guess about the other members: rows that are cached only on their origin are still applied in turn.

@@ -36,3 +36,17 @@ fn a_statement_whose_planning_waits_for_the_disk_leaves_its_lane() {
     lane.define("SELECT FROM booking WHERE id < 2 AND $1 = 1 LIMIT 0");
     assert_eq!(lane.run_once(), Err(Reason::Slow));
 }
+
+#[test]
+fn a_few_hundred_rows_are_a_job_only_if_they_came_from_the_disk() {
+    let Some(group) = with_cold_table("SELECT") else { return };
+    let is_job = |sql| Backend::open(&group, None).hand_off(sql, |it| it.is_job);
+    assert!(is_job("DELETE FROM booking WHERE id <= 300"));
+    // They are in PostgreSQL's buffers now, and nothing was committed.
+    assert!(!is_job("DELETE FROM booking WHERE id <= 300"));
+    group.stop(1);
+    evict_tables(&group, 1);
+    group.restart(1);
+    group.wait_online(&[1]);
+    assert!(!is_job("DELETE FROM booking WHERE id <= 200"));
+}

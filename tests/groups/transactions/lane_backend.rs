@@ -7,7 +7,7 @@ use std::os::unix::net::UnixStream;
 use interlock_link::lane::{
     Buffer, Continuation, Duty, MESSAGE_TYPE, Reason, Reply, Request, Run, SnapshotId, Ticket,
 };
-use interlock_link::{Adoption, LOGIN_ROLE_SETTING, REPORT_MESSAGE_TYPE, Report};
+use interlock_link::{Adoption, HandOff, LOGIN_ROLE_SETTING, REPORT_MESSAGE_TYPE, Report};
 use interlock_tests::{Group, PATIENCE, wait_until};
 use interlock_wire::frontend::put_function_call;
 use interlock_wire::put_message;
@@ -209,11 +209,16 @@ impl Backend {
     }
 
     fn write_set_of(&mut self, sql: &str) -> (Vec<Claim>, Vec<u8>) {
+        self.hand_off(sql, |it| contents(it.write_set))
+    }
+
+    /// Runs a transaction, and shows what it hands off.
+    pub fn hand_off<T>(&mut self, sql: &str, look: impl FnOnce(HandOff) -> T) -> T {
         self.send(b'Q', format!("{sql}\0").as_bytes());
         loop {
             if let Report::HandOff(it) = codec::decode(&self.receive(REPORT_MESSAGE_TYPE)).unwrap()
             {
-                return contents(it.write_set);
+                return look(it);
             }
         }
     }

@@ -14,6 +14,7 @@ use pgrx::pg_sys::{self, BlockNumber, Relation};
 use crate::data::table::Entry;
 use crate::pg::backend::Local;
 use crate::pg::compat::BtreePage;
+use crate::pg::disk_reads::DiskReads;
 use crate::pg::{compat, sys};
 
 /// Rows of one batch that are prefetched beforehand. More would push the first pages out again, so
@@ -46,31 +47,18 @@ impl Walk {
 
 #[derive(Clone, Copy)]
 struct History {
-    buffer_misses: i64,
-    disk_reads: i64,
+    reads: DiskReads,
     batches_left: u32,
 }
 
-static HISTORY: Local<History> =
-    Local::new(History { buffer_misses: 0, disk_reads: 0, batches_left: 0 });
+static HISTORY: Local<History> = Local::new(History { reads: DiskReads::NONE, batches_left: 0 });
 
 /// Whether this applier has lately had to go to the disk. Call it once for each batch or window.
 pub fn is_worthwhile() -> bool {
     HISTORY.with(|history| {
         history.batches_left = history.batches_left.saturating_sub(1);
-        // SAFETY: a plain global.
-        let buffer_misses = unsafe { pg_sys::pgBufferUsage.shared_blks_read };
-        // A miss in PostgreSQL's buffers may still be a hit in the kernel's, so the kernel is asked.
-        if std::mem::replace(&mut history.buffer_misses, buffer_misses) != buffer_misses {
-            // SAFETY: zeroes are a valid record, and the call writes only to it.
-            let disk_reads = unsafe {
-                let mut usage = std::mem::zeroed::<libc::rusage>();
-                libc::getrusage(libc::RUSAGE_SELF, &mut usage);
-                usage.ru_inblock
-            };
-            if std::mem::replace(&mut history.disk_reads, disk_reads) != disk_reads {
-                history.batches_left = PATIENCE_BATCHES;
-            }
+        if history.reads.advance() > 0 {
+            history.batches_left = PATIENCE_BATCHES;
         }
         history.batches_left > 0
     })

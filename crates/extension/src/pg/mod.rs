@@ -12,6 +12,7 @@ pub mod constraint;
 pub mod databases;
 pub mod deadline;
 pub mod deputy;
+pub mod disk_reads;
 pub mod error;
 pub mod isolation;
 pub mod link;

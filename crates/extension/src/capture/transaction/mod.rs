@@ -4,6 +4,7 @@ pub mod abandoned;
 pub mod audit;
 pub mod bloat;
 pub mod caught_conflicts;
+mod cold;
 pub mod guard;
 pub mod local_values;
 pub mod order;
@@ -55,7 +56,7 @@ pub const CLAIMS_MAX: usize = 32 << 10;
 /// Claims that are searched to avoid repeating one.
 const SEARCHED_CLAIMS_MAX: usize = 256;
 
-/// A transaction of this weight is a job: 2,048 rows, or fewer if they have many index entries.
+/// A transaction of this weight is a job: 2,048 rows, or fewer if they are cold or have many index entries.
 /// Applying it in turn would hold up the commits behind it for more than about ten milliseconds.
 pub const JOB_WEIGHT_MIN: usize = 2048 * ROW_WEIGHT_MIN;
 
@@ -324,7 +325,7 @@ pub fn push(change: &Change) {
 
 /// Adds a stream of rows, which have this weight.
 pub fn add_rows(rows: Rows, weight: usize) {
-    push_weighing(&Change::Rows(rows), weight);
+    push_weighing(&Change::Rows(rows), weight * cold::factor());
 }
 
 /// Like [`push`], for a change that is this much work for an applier.
@@ -571,6 +572,7 @@ pub fn end() {
     crate::pg::isolation::after_transaction();
     read_committed::end();
     start::end();
+    cold::end();
     CURRENT.with(|current| {
         let small = current.take().filter(|it| it.peak_bytes <= KEPT_BYTES_MAX);
         *current = small.map(|mut old| {
