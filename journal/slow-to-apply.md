@@ -26,3 +26,10 @@ A job is tried before it takes its position, so its reads delay nobody. Making e
 So rows weigh eight times as much once their transaction has read 32 pages from the disk itself, by the kernel's count. A small transaction makes no system call for that unless it has missed PostgreSQL's buffers.
 
 No promise changes, since size already decided the same thing. Deletions took about a quarter longer. It is a guess about the other members: rows that are cached only on their origin are still applied in turn.
+
+## GIN's pending lists
+
+The applier that filled a list emptied it, and [all later commits waited](bugs/slow-commit-delays-later-ones.md) for up to 0.8 s. An applier now asks the maintenance worker when a list is half full.
+While that works, PostgreSQL lets no inserter clean. The limit stays, so a worker that is busy elsewhere leaves things as they were. The gain was not timed.
+
+Rejected: appliers that skip the list, which makes every insert slower; and a member that polls, which costs every group something.

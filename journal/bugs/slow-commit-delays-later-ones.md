@@ -15,6 +15,8 @@ So any work or wait in one applier is a pause for all. The notifications and the
 **Why it stays.** A snapshot is one position of the log, and certification, barriers and crash recovery all go by that number. If the sale became visible first, a snapshot would have a gap, and two members could show two commits in opposite orders.
 To answer the sale before it is visible only moves the wait to its client's next statement, and could acknowledge a commit that is then [voided](failing-commit-waits-for-a-dead-member.md). Each source can only be made faster by itself.
 
+**Made faster.** GIN's pending lists are now emptied in the background, and cold rows make a job: see [slow-to-apply](../slow-to-apply.md).
+
 **Test.** `open::hangs::a_sale_passes_a_commit_to_another_table_that_is_slow_to_apply`.
 
 **The spells of 6 s with one member of five down** (K49) may be such pauses, but their cause is not proved, and no test shows them. They were seen once, on separate machines at `d0ce078`. That build reloaded PostgreSQL's settings to move `max_wal_size`, which was
@@ -23,4 +25,4 @@ Only that run, repeated, can settle it.
 
 ## What to avoid
 
-Create GIN indexes on busy tables `WITH (fastupdate = off)`. Leave the group [room to lose a member](../room-to-lose-a-member.md).
+Leave the group [room to lose a member](../room-to-lose-a-member.md).

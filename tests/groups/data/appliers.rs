@@ -1,6 +1,6 @@
 //! Plain rows get no vote, so an applier must be unable to fail on them, or to dwell on them.
 
-use interlock_tests::Group;
+use interlock_tests::{Group, wait_until};
 
 #[test]
 fn an_applier_evaluates_no_index_expression() {
@@ -94,4 +94,22 @@ fn a_row_must_fit_however_a_member_has_stored_its_old_values() {
     client.run("UPDATE t SET b = 'short'");
     client.fails("UPDATE t SET b = repeat('b', 6000)", "54000");
     group.assert_identical();
+}
+
+#[test]
+fn a_pending_list_is_emptied_before_an_applier_would_have_to() {
+    let group = Group::start(2);
+    group.superuser(1).run("CREATE EXTENSION pgstattuple");
+    group.run(
+        "CREATE TABLE t (keys int[]) WITH (autovacuum_enabled = off);
+         CREATE INDEX by_key ON t USING gin (keys) WITH (gin_pending_list_limit = 512)",
+    );
+    // That takes about three quarters of the list.
+    group.run("INSERT INTO t SELECT array_agg(g) FROM generate_series(1, 18000) g GROUP BY g % 60");
+    let (client, direct) = (group.synchronized(2), group.backdoor(2));
+    assert_eq!(client.number("SELECT count(*) FROM t"), 60);
+    let pending = "SELECT pending_pages FROM public.pgstatginindex('public.by_key')";
+    wait_until("the list is short again", || direct.number(pending) < 32);
+    client.run("SET enable_seqscan = off");
+    assert_eq!(client.number("SELECT count(*) FROM t WHERE keys && '{1, 2, 18000}'"), 3);
 }

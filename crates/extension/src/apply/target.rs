@@ -23,6 +23,7 @@ use crate::indexes::busy_rows;
 use crate::pg::backend::{Local, Scratch};
 use crate::pg::compat::{self, NewEntries};
 use crate::pg::subtransaction::Subtransaction;
+use crate::schema::online::pending_lists;
 use crate::schema::replay::widened_types;
 use crate::schema::set_aside;
 
@@ -479,6 +480,8 @@ impl Target {
     /// Gives up the indexes and their locks until they are needed again.
     pub fn close_indexes(&mut self) {
         self.close_finder();
+        // SAFETY: they are still open.
+        self.indexes.relations().for_each(|index| unsafe { pending_lists::watch(index) });
         self.indexes.close();
     }
 

@@ -152,6 +152,11 @@ impl OpenIndexes {
         entry
     }
 
+    /// Those that are open.
+    pub fn relations(&self) -> impl Iterator<Item = Relation> {
+        self.open.iter().flatten().map(|it| it.0)
+    }
+
     /// Whether the entries that were computed for an index may hold only on this member.
     pub fn exposes_oids(&self, at: usize) -> bool {
         self.exposing.contains(&at)

@@ -195,6 +195,6 @@ fn names_of_own(relations: &[Oid]) -> Vec<Name> {
 pub fn apply(tables: &[Name], vacuum: bool, analyze: bool, done_by: Option<MemberId>) {
     if done_by != Some(this_member()) {
         let tables = tables.iter().filter_map(catalog::find);
-        tables.for_each(|table| at_commit::note_chore(Chore { table, vacuum, analyze }));
+        tables.for_each(|table| at_commit::note_chore(Chore::Advice { table, vacuum, analyze }));
     }
 }

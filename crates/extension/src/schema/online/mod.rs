@@ -9,6 +9,7 @@ mod drop;
 pub mod index;
 mod long_build;
 pub mod maintenance;
+pub mod pending_lists;
 mod rebuild;
 pub mod rebuilt;
 pub mod reindex;

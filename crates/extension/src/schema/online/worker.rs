@@ -1,5 +1,5 @@
 //! The background worker that does what would hold up an applier for too long: finishing indexes,
-//! dropping spare ones and orphaned temporary objects, and vacuuming and analyzing on another member's advice. It changes no replicated data.
+//! dropping spare ones and orphaned temporary objects, emptying GIN's pending lists, and vacuuming and analyzing on another member's advice. It changes no replicated data.
 
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use pgrx::{
 use rustc_hash::FxHashMap;
 
 use super::long_build::LongBuild;
-use super::{attempts, index, reindex};
+use super::{attempts, index, pending_lists, reindex};
 use crate::capture::disk_reserve::{RESERVE_BYTES, free_bytes};
 use crate::data::{sandbox, table};
 use crate::pg::catalog::{self, Class, null};
@@ -39,10 +39,28 @@ const FIRST_TURN: Duration = Duration::from_secs(10);
 const TURN_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 
 #[derive(Clone, Copy, PartialEq)]
-pub struct Chore {
-    pub table: Oid,
-    pub vacuum: bool,
-    pub analyze: bool,
+pub enum Chore {
+    Advice { table: Oid, vacuum: bool, analyze: bool },
+    PendingList { table: Oid, index: Oid },
+}
+
+impl Chore {
+    fn table(self) -> Oid {
+        let (Self::Advice { table, .. } | Self::PendingList { table, .. }) = self;
+        table
+    }
+
+    /// One that is cut short is left to autovacuum.
+    fn carry_out(self) {
+        let _ = match self {
+            Self::Advice { table, vacuum, analyze } => take_turn(table, FIRST_TURN, || {
+                compiled::apart("vacuum", || follow_advice(table, vacuum, analyze));
+            }),
+            Self::PendingList { index, .. } => {
+                deadline::within(FIRST_TURN, || attempt(|| pending_lists::empty(index)))
+            }
+        };
+    }
 }
 
 /// Why a piece of work was not completed.
@@ -144,7 +162,7 @@ pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
         builds.look();
         let (mut indexes, mut spares, mut busy_table) = (Vec::new(), Vec::new(), None);
         persist(|| busy_table = builds.long.as_ref().map(|it| catalog::table_of(it.index)));
-        let take = |slot: &mut Option<Chore>| slot.take_if(|it| Some(it.table) != busy_table);
+        let take = |slot: &mut Option<Chore>| slot.take_if(|it| Some(it.table()) != busy_table);
         let chores: Vec<Chore> = INBOX.exclusive().chores.iter_mut().filter_map(take).collect();
         persist(|| {
             // Whoever woke us may not have committed yet.
@@ -156,11 +174,7 @@ pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
         for &spare in &spares {
             persist(|| reindex::drop_if_abandoned(spare));
         }
-        for chore in chores {
-            // One that is cut short is left to autovacuum.
-            let _ =
-                take_turn(chore.table, FIRST_TURN, || compiled::apart("vacuum", || vacuum(chore)));
-        }
+        chores.into_iter().for_each(Chore::carry_out);
         builds.give_long_turn();
         sleep_until_woken((!spares.is_empty() || builds.need_looks()).then_some(LOOK_PERIOD));
     }
@@ -373,9 +387,9 @@ fn attempt(mut work: impl FnMut()) -> Result<(), Setback> {
     }
 }
 
-fn vacuum(chore: Chore) {
-    let Some(name) = Class::of(chore.table).map(|table| table.name()) else { return };
-    let command = match (chore.vacuum, chore.analyze) {
+fn follow_advice(table: Oid, vacuum: bool, analyze: bool) {
+    let Some(name) = Class::of(table).map(|table| table.name()) else { return };
+    let command = match (vacuum, analyze) {
         (false, _) => "ANALYZE",
         // Shrinking the file takes a lock that would stall the appliers.
         (true, false) => "VACUUM (TRUNCATE false)",
