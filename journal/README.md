@@ -163,6 +163,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [comparing-replies](comparing-replies.md): holding every reply on random schemas against plain PostgreSQL's.
 - [long-haul-benchmark](long-haul-benchmark.md): how the long haul deletes and audits old bookings, and the sale as an ORM sends it.
 - [the-hour](the-hour.md): the main job for an hour on separate machines, with data beyond memory and a member down.
+- [the-opening](the-opening.md): a timetable on sale for an hour on separate machines, in the default mode, and where the time goes.
 - [random-schedules](random-schedules.md): comparing random concurrent transactions with plain PostgreSQL.
 - [equal-rows](equal-rows.md): counting the equal rows of a table without a key, so that `SKIP LOCKED` hands them out one by one.
 - [spreading-clients](spreading-clients.md): evening out the load after a fault, without harming clients that know one host.
