@@ -4,7 +4,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use interlock_tests::{Group, Raw, Session, wait_until};
+use interlock_tests::{Group, Raw, Session, Stopped, wait_until};
 
 use super::hot_rows::{assert_counted_once, board, crowd, start, unless_lost, wait_for_followers};
 
@@ -466,4 +466,32 @@ fn a_convoy_rolls_back_without_the_locks_that_it_owes() {
     conductor.run("UPDATE seat SET buyer = 'rider' WHERE id = 1");
     conductor.run("ROLLBACK");
     assert_eq!(group.session(3).number("SELECT sold FROM train FOR UPDATE"), 0);
+}
+
+/// Each rider's claims are made when it ends, and so before the locks that it owes.
+#[test]
+fn a_reference_at_repeatable_read_is_certified_from_before_its_owed_lock() {
+    let group = start(&format!(
+        "{SEATS}; ALTER DATABASE interlock SET default_transaction_isolation = 'repeatable read'"
+    ));
+    let refer = |seat| {
+        let conductor = follower(&group);
+        conductor.run(&format!("INSERT INTO ticket VALUES ({seat}, {seat})"));
+        board(&conductor).unwrap();
+        conductor
+    };
+    group.run("CREATE TABLE note ()");
+    let conductor = refer(1);
+    group.session(1).run("INSERT INTO note DEFAULT VALUES");
+    conductor.run("COMMIT");
+
+    // The parent goes while its lock is owed, and the convoy's member has yet to apply that.
+    let (conductor, deleter) = (refer(2), group.session(2));
+    let appliers = Stopped::appliers(&group, &[1]);
+    deleter.run("DELETE FROM seat WHERE id = 2");
+    let commit = conductor.send("COMMIT");
+    drop(appliers);
+    commit.wait().unwrap_err();
+    assert_eq!(group.session(3).run("SELECT seat FROM ticket"), ["1"]);
+    group.assert_identical();
 }

@@ -706,6 +706,10 @@ impl Needs {
         // A bulk statement has this from its first rows, and a follower may not.
         self.locks.extend(self.table_lock(table).filter(|_| convoy::is_following()));
         self.locks.retain(|&lock| !held::covers(lock));
+        // A follower's cut comes before its locks, so even its references are checked only by the verdict.
+        if convoy::is_following() {
+            audit::note_check(self.claims.iter().copied());
+        }
         match self.locks.is_empty() {
             true => first_writer::check_granted(table, self.dated_claims(table, attempt)),
             false => owed::add(table, &self.locks, self.dated_claims(table, attempt)),
