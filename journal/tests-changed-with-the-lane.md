@@ -28,7 +28,13 @@ A second reader compared each test that changed after `498a427d` with its earlie
 | `operations::day_two` | Not in `a630f14d` | The log's test is stricter. The lone survivor's status now succeeds, by the merge's choice. Two tests were dropped for twins in `state_transfer` and `stalls`. |
 | `transactions::optimistic` | Not in `a630f14d` | As strict. It pins its backend by an advisory lock, and still asserts that no lane served that. |
 
-The lost cases of `pages` and the hint of `rights::paths` have been put back since. The three other weaker tests are as the table says.
+The lost cases of `pages` and the hint of `rights::paths` have been put back since. So has the rest:
+
+| Test | Now |
+|---|---|
+| `bystanders::a_batch_that_keeps_losing_...` | It runs `LOCK` beside free sellers again. They may get `40P01` there, as on PostgreSQL, and no `COMMIT` of theirs may fail. The staged test allows a late round only `40001` and `40P01`. |
+| `small_disks::sales_go_on_if_a_member_dies_...` | Each try has a new group, and is repeated only after a new term or a member that was cut off. |
+| `losers::no_row_is_found_locked_...` | It takes only the row, its own `57014`, or the errors of a leader without a quorum. |
 
 ## Orders that were assumed
 
@@ -38,8 +44,8 @@ The same reader looked for tests that could fail by chance. None had.
 |---|---|---|
 | `feed::histories::a_transaction_that_was_open_when_the_first_slot_was_made_comes_whole` | Its writer's member had about 200 ms to apply the slot. | It waits for that member. |
 | Two tests that a lane draws without gaps | A lane that takes over 100 ms loses its statement, and [the values that it has drawn](bugs/slow-lane-skips-a-value.md). | The product. The tests are unchanged. |
-| Five older tests that expect one value of `nextval` | The same, with lanes forced. | That statement is sent so that no lane takes it. |
-| `feed::random` | It drew a new seed in each run. | Its seed is 1, unless `INTERLOCK_SEED` names another. |
+| Five older tests that expect one value of `nextval` | The same, with lanes forced. | The product. The tests are as they were. |
+| `feed::random` | It drew a new seed in each run. | Its three tests have the seeds 1, 2 and 3, so a run tries as many transactions as it did. The subscribers' options no longer depend on how often a lane turned a statement away. `INTERLOCK_SEED` names another seed. |
 | A test of convoys with a `lock_timeout` of 10 ms | [A bug of the lane](bugs/lane-times-out-on-a-free-row.md). | The product. |
 
 One whole run failed once, because a member's port was taken. A script with fixed ports was running beside the suite, in the range that had that port. We infer that it was the cause.

@@ -445,7 +445,8 @@ fn no_row_is_found_locked_once_a_member_that_is_cut_off_from_all_has_rolled_back
     for (id, policy) in [(1, "NOWAIT"), (2, "SKIP LOCKED")] {
         match rival.try_run(&take(id, policy)) {
             Ok(rows) => assert_eq!(rows, [id.to_string()]),
-            Err(error) => assert_ne!(error.code, "55P03"),
+            // It has waited for the eviction until its time was up, or the leader had no quorum.
+            Err(error) => assert!(["57014", "57P03", "25006"].contains(&&*error.code), "{error:?}"),
         }
     }
     group.dev().set_disk(MemberId(slow), Disk::default()).unwrap();

@@ -60,12 +60,22 @@ fn maintenance_waits_for_a_sale_on_another_member() {
 
 /// Runs `work` while a client on each member commits one `sale` after another. No `COMMIT` may fail.
 fn beside_sales(group: &Group, sale: &str, work: impl FnOnce() + Send) {
+    beside_sales_that_may_get(&["40001"], group, sale, work);
+}
+
+fn beside_sales_that_may_get(
+    codes: &[&str],
+    group: &Group,
+    sale: &str,
+    work: impl FnOnce() + Send,
+) {
     let is_done = &AtomicBool::new(false);
     thread::scope(|scope| {
         for seller in [1, 2].map(|id| group.session(id)) {
             scope.spawn(move || {
                 while !is_done.load(Relaxed) {
-                    let sold = seller.try_run(sale).inspect_err(|it| assert_eq!(it.code, "40001"));
+                    let sold = seller.try_run(sale);
+                    let sold = sold.inspect_err(|it| assert!(codes.contains(&&*it.code), "{it:?}"));
                     seller.run(if sold.is_ok() { "COMMIT" } else { "ROLLBACK" });
                 }
             });
@@ -229,16 +239,21 @@ fn a_batch_that_keeps_losing_gets_through_and_fails_no_commit() {
     let sale = "BEGIN; UPDATE seat SET n = n + 1 WHERE id = (SELECT 100 + (random() * 200)::int)";
     // It counts as a batch only once it has written many rows.
     let update = "UPDATE seat SET n = 0 WHERE id < 100; UPDATE seat SET n = 0";
-    beside_sales(&group, sale, || {
-        for batch in [group.session(1), group.optimistic(1)] {
-            wait_until("the batch has got through", || {
-                batch.run("BEGIN; SELECT pg_sleep(0.2)");
-                let done = batch.try_run(update);
-                done.inspect_err(|_| drop(batch.run("ROLLBACK"))).is_ok()
-                    && batch.try_run("COMMIT").is_ok()
-            });
-        }
-    });
+    // A `LOCK` in a table that is open is in a true deadlock with those who wait for the batch's rows.
+    for (last, codes) in
+        [("SELECT", &["40001"][..]), ("LOCK seat; TABLE seat", &["40001", "40P01"])]
+    {
+        beside_sales_that_may_get(codes, &group, sale, || {
+            for batch in [group.session(1), group.optimistic(1)] {
+                wait_until("the batch has got through", || {
+                    batch.run("BEGIN; SELECT pg_sleep(0.2)");
+                    let done = batch.try_run(&format!("{update}; {last}"));
+                    done.inspect_err(|_| drop(batch.run("ROLLBACK"))).is_ok()
+                        && batch.try_run("COMMIT").is_ok()
+                });
+            }
+        });
+    }
 }
 
 /// A `LOCK` also lets go by itself, if a member or a reader keeps it waiting for a moment.
@@ -276,12 +291,12 @@ fn a_table_stays_closed_for_a_batch_whose_own_lock_comes_and_goes() {
             let is_in_time = began.elapsed() < CLOSING_TIME;
             let committed = locked.and(batch.try_run("COMMIT"));
             let errors = sales.map(|it| it.wait().err().filter(|it| it.code != "40001"));
-            if is_in_time {
-                assert_eq!(
-                    (has_stayed_closed, committed.err(), errors),
-                    (true, None, [None, None])
-                );
+            // Once the table is open, the batch and a sale can wait for each other, or the batch can lose.
+            let errors = errors.into_iter().chain([committed.err()]).flatten();
+            for error in errors {
+                assert!(!is_in_time && ["40001", "40P01"].contains(&&*error.code), "{error:?}");
             }
+            assert!(has_stayed_closed || !is_in_time);
             is_in_time
         });
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use interlock_tests::{
-    Group, Load, MemberId, State, Stopped, WAL_LANDMARK, eventually, run, wait_until,
+    Group, Load, MemberId, SqlError, State, Stopped, WAL_LANDMARK, eventually, run, wait_until,
 };
 
 /// A small file system of its own.
@@ -255,15 +255,16 @@ fn beside_a_short_log(test: fn(&Group)) {
     beside_a_short_log_with(&[], test);
 }
 
-fn beside_a_short_log_with(settings: &[&str], test: fn(&Group)) {
+fn beside_a_short_log_with<T>(settings: &[&str], test: fn(&Group) -> T) -> T {
     let volume = interlock_tests::scratch_dir();
     let _disk = SmallDisk::mount_with("size=100m", volume.path());
     let group = Group::start_with(3, &[&["replication.log_retention=1MB"], settings].concat());
     group.run(MAP);
     group.wipe(3);
     move_the_log_of_member_3(&group, volume.path());
-    test(&group);
+    let result = test(&group);
     group.assert_identical();
+    result
 }
 
 #[test]
@@ -287,27 +288,32 @@ fn a_load_commits_though_the_leaders_log_cannot_hold_it() {
 #[test]
 fn sales_go_on_if_a_member_dies_while_an_open_load_fills_anothers_log() {
     // If member 2 lagged, those in service that have room would be no majority, which ends a load.
-    beside_a_short_log_with(&["replication.staleness_max_ms=600000"], |group| {
-        group.run("CREATE TABLE sale ()");
-        let is_logged = || group.status(2).log.size_bytes > 100 << 20;
-        // A slow flush on member 2 can still end it, since the leader then hears no quorum.
-        let (_loader, stopped) = eventually(|| {
-            group.wait_online(&[1, 2, 3]);
-            eventually(|| group.admin(1).hand_over(Some(MemberId(1))));
-            // Member 2 tries no job before it has applied this, so the load stays open.
-            let (loader, stopped) = (group.session(1), Stopped::appliers(group, &[2]));
-            loader.run("INSERT INTO map VALUES ('')");
-            let load = loader.send(&load_of(110));
-            wait_until("more is logged than member 3 can hold", || {
-                is_logged() || load.is_answered()
-            });
-            if is_logged() { Ok((loader, stopped)) } else { Err(load.wait().unwrap_err()) }
-        });
-        group.kill(2);
-        drop(stopped);
-        eventually(|| group.try_session(1)?.try_run("INSERT INTO sale DEFAULT VALUES"));
-        group.restart(2);
-    });
+    let settings = ["replication.staleness_max_ms=600000"];
+    eventually(|| beside_a_short_log_with(&settings, kill_beside_an_open_load));
+}
+
+/// Fails if a slow flush has ended the load too soon, by leaving the leader without a quorum.
+fn kill_beside_an_open_load(group: &Group) -> Result<(), SqlError> {
+    group.run("CREATE TABLE sale ()");
+    eventually(|| group.admin(1).hand_over(Some(MemberId(1))));
+    let cuts = |id| group.log(id).matches("now cut off").count();
+    let troubles = || (group.status(1).term, [1, 2].map(cuts));
+    let (before, is_logged) = (troubles(), || group.status(2).log.size_bytes > 100 << 20);
+    // Member 2 tries no job before it has applied this, so the load stays open.
+    let (loader, stopped) = (group.session(1), Stopped::appliers(group, &[2]));
+    loader.run("INSERT INTO map VALUES ('')");
+    let load = loader.send(&load_of(110));
+    wait_until("more is logged than member 3 can hold", || is_logged() || load.is_answered());
+    if !is_logged() {
+        let error = load.wait().unwrap_err();
+        wait_until(&format!("a lost quorum explains {error:?}"), || troubles() != before);
+        return Err(error);
+    }
+    group.kill(2);
+    drop(stopped);
+    eventually(|| group.try_session(1)?.try_run("INSERT INTO sale DEFAULT VALUES"));
+    group.restart(2);
+    Ok(())
 }
 
 #[test]

@@ -254,9 +254,9 @@ impl Subscriber {
     }
 }
 
-/// `INTERLOCK_SEED` chooses other transactions.
-fn assert_subscribers_end_alike(group: &Group, in_lanes_min: usize) {
-    let seed = std::env::var("INTERLOCK_SEED").map_or(1, |it| it.parse().unwrap());
+/// Each test has a seed of its own. `INTERLOCK_SEED` chooses other transactions.
+fn assert_subscribers_end_alike(group: &Group, seed: u64, in_lanes_min: usize) {
+    let seed = std::env::var("INTERLOCK_SEED").map_or(seed, |it| it.parse().unwrap());
     println!("INTERLOCK_SEED={seed}");
     let mut cases = PUBLICATIONS.to_vec();
     cases.extend((interlock_tests::postgres_major() >= 18).then_some(GENERATED));
@@ -283,6 +283,10 @@ fn assert_subscribers_end_alike(group: &Group, in_lanes_min: usize) {
         run(member, &random_transaction(&mut random, &mut numbers));
         run(member, &simple_transaction(&mut random, &mut numbers));
     }
+    let options = |_| {
+        format!("binary = {}, streaming = {}", random.random::<bool>(), random.random::<bool>())
+    };
+    let options = Vec::from_iter(cases.iter().map(options));
     // A lane may turn any statement away.
     for _ in 0..in_lanes_min {
         wait_until("a whole transaction runs in a lane", || {
@@ -299,12 +303,9 @@ fn assert_subscribers_end_alike(group: &Group, in_lanes_min: usize) {
     for (case, &(publications, is_whole)) in cases.iter().enumerate() {
         let (slot, names) =
             (name(case, 0), Vec::from_iter((0..publications.len()).map(|it| name(case, it))));
-        let options = format!(
-            "binary = {}, streaming = {}",
-            random.random::<bool>(),
-            random.random::<bool>()
-        );
-        subscribers.iter().for_each(|it| it.begin(&slot, &names.join(", "), is_whole, &options));
+        subscribers
+            .iter()
+            .for_each(|it| it.begin(&slot, &names.join(", "), is_whole, &options[case]));
         let [ours, theirs] = subscribers.each_ref().map(|it| it.end(&slot));
         assert!(!theirs.is_empty(), "{publications:?} sends nothing");
         let difference = ours.iter().zip(&theirs).find(|(ours, theirs)| ours != theirs);
@@ -314,17 +315,17 @@ fn assert_subscribers_end_alike(group: &Group, in_lanes_min: usize) {
 
 #[test]
 fn subscribers_end_as_those_of_postgres() {
-    assert_subscribers_end_alike(&Group::start(2), 0);
+    assert_subscribers_end_alike(&Group::start(2), 1, 0);
 }
 
 #[test]
 fn subscribers_end_as_those_of_postgres_if_the_group_is_optimistic() {
     let group = Group::start_with(2, &["postgres.settings.interlock.optimistic=on"]);
-    assert_subscribers_end_alike(&group, 0);
+    assert_subscribers_end_alike(&group, 2, 0);
 }
 
 #[test]
 fn subscribers_end_as_those_of_postgres_if_the_group_has_lanes() {
     let group = Group::start_with(2, &["clients.shared_lane=true", "clients.force_lanes=true"]);
-    assert_subscribers_end_alike(&group, LANE_TRANSACTIONS_MIN);
+    assert_subscribers_end_alike(&group, 3, LANE_TRANSACTIONS_MIN);
 }

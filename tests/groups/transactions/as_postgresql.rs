@@ -434,7 +434,7 @@ fn setval_waits_for_an_open_change_of_its_sequence() {
         let waiting = blocked(&group, &bob, "SELECT setval('number', 50)");
         ann.run(end);
         assert_eq!(waiting.wait().unwrap(), ["50"]);
-        assert_eq!(bob.number("SELECT nextval('number'); COMMIT"), next);
+        assert_eq!(bob.number("SELECT nextval('number')"), next);
     }
 }
 

@@ -982,7 +982,7 @@ fn a_convoy_gives_back_the_numbers_that_its_riders_have_not_drawn() {
     conductor.run("INSERT INTO ticket SELECT FROM generate_series(1, 100)");
     board(&conductor).unwrap();
     conductor.run("COMMIT");
-    assert_eq!(conductor.number("SELECT nextval('ticket_id_seq'); COMMIT"), 101);
+    assert_eq!(conductor.number("SELECT nextval('ticket_id_seq')"), 101);
 }
 
 #[test]

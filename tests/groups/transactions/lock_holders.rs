@@ -306,7 +306,7 @@ fn a_sequence_is_not_set_under_a_lock_that_was_lost() {
     let bob = evict(&group, id, "SELECT pg_advisory_xact_lock(1)");
     bob.run(&format!("SELECT setval('number', 1000); {NEXT}; COMMIT"));
     setting.wait().unwrap_err();
-    assert_eq!(bob.number("SELECT nextval('number'); COMMIT"), 1001);
+    assert_eq!(bob.number("SELECT nextval('number')"), 1001);
 }
 
 /// Its first statement ends when an operator lets go of a lock that only their member knows of.

@@ -149,7 +149,7 @@ fn a_library_is_refused_a_draw_while_it_is_being_loaded() {
     for load in [format!("LOAD '{library}'"), create] {
         loader.fails(&format!("SELECT FROM numbers; {load}"), "0A000");
     }
-    let drawn = [1, 2].map(|id| group.synchronized(id).number("SELECT nextval('numbers'); COMMIT"));
+    let drawn = [1, 2].map(|id| group.synchronized(id).number("SELECT nextval('numbers')"));
     assert_eq!(drawn, [1, 2]);
     group.assert_identical();
 }
@@ -180,5 +180,5 @@ fn a_statement_that_has_set_a_sequence_is_not_run_again() {
     assert_eq!(lose_after(&group, &bob, "SELECT nextval('numbers') FROM seat"), None);
     let told = lose_after(&group, &bob, "SELECT setval('numbers', 1000) FROM seat");
     assert_eq!(told.as_deref(), Some("40001"));
-    assert_eq!(bob.number("SELECT nextval('numbers'); COMMIT"), 1001);
+    assert_eq!(bob.number("SELECT nextval('numbers')"), 1001);
 }
