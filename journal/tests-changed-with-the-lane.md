@@ -49,3 +49,17 @@ The same reader looked for tests that could fail by chance. None had.
 | A test of convoys with a `lock_timeout` of 10 ms | [A bug of the lane](bugs/lane-times-out-on-a-free-row.md). | The product. |
 
 One whole run failed once, because a member's port was taken. A script with fixed ports was running beside the suite, in the range that had that port. We infer that it was the cause.
+
+## A leader that hands over by chance
+
+A new leader starts each counter above its ceiling, so it skips values of any sequence that was drawn from several times within a quarter of a second. Some 70 files of tests use sequences,
+and any test that expects an exact value after such draws can fail so. Three rules hand over by timing alone: a leader that answers late, one that is further from a majority than another, and one whose disk trails by 30 ms.
+A busy machine can meet each.
+
+| Option | |
+|---|---|
+| A test notices the change, and allows a gap or starts again | It is weaker, and each test needs it. |
+| The old leader lowers its ceilings, and members draw from the new one only after that | It would help users too. But it needs a new message, delays draws after every failover, and still skips a batch that a statement holds just then. Not built. |
+| **Groups of tests keep a slow leader** | Chosen. `replication.keeps_slow_leader` turns off those three rules, and the harness sets it for all tests but those of faults, which try the rules. No assertion changes. |
+
+A leader that stands still for half a second is still replaced, and that still skips values.

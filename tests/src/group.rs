@@ -120,6 +120,11 @@ impl Group {
         // Tests stop appliers to order events, however long that takes. An older build lacks this.
         let is_this_build = std::env::var_os("INTERLOCK_EXECUTABLE").is_none();
         let patient = is_this_build.then_some(&"replication.hang_max_ms=3600000");
+        // A change of leader skips values of sequences, so no story leaves that to the machine's load.
+        let keeps_leader = is_this_build && scratch::is_plain_story();
+        let patient = patient
+            .into_iter()
+            .chain(keeps_leader.then_some(&"replication.keeps_slow_leader=true"));
         let optimistic = [
             "postgres.settings.interlock.optimistic=on",
             "postgres.settings.interlock.consistency=auto",

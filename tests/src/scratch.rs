@@ -15,6 +15,11 @@ pub fn scratch_dir() -> TempDir {
     dir_with_mode(0o755)
 }
 
+/// Whether nextest runs this test, and not among those of faults.
+pub fn is_plain_story() -> bool {
+    env::var("NEXTEST_TEST_GROUP").is_ok_and(|group| group != "disk")
+}
+
 pub fn dir_with_mode(mode: u32) -> TempDir {
     let needs_disk = env::var("NEXTEST_TEST_GROUP").is_ok_and(|group| group == "disk");
     let parent = in_memory().filter(|_| !needs_disk).unwrap_or_else(env::temp_dir);

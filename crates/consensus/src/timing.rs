@@ -12,6 +12,8 @@ pub struct Timing {
     /// A member reports no quorum after this long without a working leader. It outlasts an
     /// election, so that a failover delays writes instead of refusing them.
     pub quorum_grace: Duration,
+    /// A leader whose disk keeps trailing the group's commits hands over.
+    pub replaces_slow_leader: bool,
 }
 
 impl Default for Timing {
@@ -20,6 +22,7 @@ impl Default for Timing {
             heartbeat: Duration::from_millis(100),
             silence: Duration::from_millis(500),
             quorum_grace: Duration::from_millis(1500),
+            replaces_slow_leader: true,
         }
     }
 }

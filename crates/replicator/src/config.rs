@@ -41,6 +41,8 @@ pub struct ReplicatorConfig {
     /// How long a schema change may keep writers off its tables.
     pub fence_age_max: Duration,
     pub thresholds: Thresholds,
+    /// A leader hands over if it is slower or further away than another member.
+    pub replaces_slow_leader: bool,
 }
 
 pub type PreemptHook = Box<dyn Fn(i32, u64, Option<&str>) -> bool + Send + Sync>;

@@ -329,7 +329,7 @@ impl Node {
         });
         let Some(Leading { slow_disk_strikes: strikes, .. }) = &mut self.leading else { return };
         *strikes = if is_slow { *strikes + 1 } else { strikes.saturating_sub(1) };
-        if *strikes >= SLOW_DISK_STRIKES_MAX {
+        if *strikes >= SLOW_DISK_STRIKES_MAX && self.timing.replaces_slow_leader {
             *strikes = 0;
             self.start_hand_over(None);
         }

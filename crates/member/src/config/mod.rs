@@ -211,6 +211,9 @@ pub struct Replication {
     /// in another way.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub threshold_halvings: Option<u8>,
+    /// For tests: the leader does not hand over for being slow, as it may by chance on a busy machine.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_slow_leader: bool,
     /// The operator promises that this member's disk is never replaced by an older copy of itself.
     ///
     /// On, a majority resumes after a power cut on all, without the rest or an operator. It is off
@@ -246,6 +249,7 @@ impl Default for Replication {
             fence_max_ms: 0,
             hang_max_ms: 15_000,
             threshold_halvings: None,
+            keeps_slow_leader: false,
             disk_never_rolled_back: false,
             disk_keeps_flushed_writes: false,
         }

@@ -59,7 +59,10 @@ pub fn peer_in(dir: &DataDir, config: &Config, files: Files) -> Result<PeerConfi
         tls: tls.map(|((authority, certificate), key)| Tls { authority, certificate, key }),
         retention_bytes: log_retention_bytes(dir, config),
         retention_follows_room: config.replication.log_retention.is_none(),
-        timing: Timing::default(),
+        timing: Timing {
+            replaces_slow_leader: !config.replication.keeps_slow_leader,
+            ..Timing::default()
+        },
         real_time_cores: Sizing::of(config).real_time_cores,
         blocked: Vec::new(),
     })
@@ -89,6 +92,7 @@ pub fn replicator(member: &Member) -> ReplicatorConfig {
             halvings: member.config.replication.threshold_halvings.unwrap_or(0).into(),
         },
         log_retention_bytes: log_retention_bytes(&member.dir, &member.config),
+        replaces_slow_leader: !replication.keeps_slow_leader,
         staleness_max: Duration::from_millis(replication.staleness_max_ms),
         fence_age_max: match replication.fence_max_ms {
             0 => Duration::MAX,

@@ -171,7 +171,7 @@ pub async fn watch_quorum_rtt(shared: Arc<Shared>) -> Result<(), Failure> {
                 for member in reach.far(shared.now(), &status.borrow().voters) {
                     send(Some(member), Probe::YouAreFar);
                 }
-                if let Some(successor) = successor {
+                if let Some(successor) = successor.filter(|_| shared.config.replaces_slow_leader) {
                     tracing::info!("handing over: member {successor} reaches a majority sooner");
                     hand_over(&shared, Some(successor));
                 }

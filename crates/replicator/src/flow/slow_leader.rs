@@ -118,6 +118,7 @@ pub async fn watch_leader(shared: Arc<Shared>) -> Result<(), Failure> {
         match heard {
             Some((from, Ok(Probe::YouAreFar))) => {
                 if leads
+                    && shared.config.replaces_slow_leader
                     && watch.is_outvoted(now, &voters, from)
                     && shared.monitor.lock().is_at_ease(from)
                 {
