@@ -61,6 +61,23 @@ fn lane_process(group: &Group) -> i64 {
 }
 
 #[test]
+fn a_statement_that_draws_in_a_frozen_lane_keeps_its_timeout() {
+    const DRAW: &str = "SELECT nextval('number')";
+    let (group, mut client) = start();
+    group.run("CREATE SEQUENCE number");
+    client.query("SET statement_timeout = '1s'");
+    // A lane may turn any statement away, and on a slow machine any may time out.
+    wait_until("the draw was sent to the frozen lane", || {
+        client.query("ROLLBACK");
+        begin_in_lane(&group, &mut client, DRAW);
+        let _stuck = Stopped::new([lane_process(&group)]);
+        run(&mut client, DRAW) == "E:57014, Z:E"
+    });
+    client.query("ROLLBACK");
+    begin_in_lane(&group, &mut client, DRAW);
+}
+
+#[test]
 fn lanes_are_on_by_default_and_take_a_text_that_is_seen_once_only_if_forced() {
     for is_forced in [false, true] {
         let group = start_with(&[&format!("clients.force_lanes={is_forced}")]);

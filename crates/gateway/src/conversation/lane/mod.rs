@@ -238,10 +238,16 @@ impl Conversation {
         (asked.number, Question { digest, text, types, snapshot: snapshot.clone(), run })
     }
 
+    /// Whether the statement with this number still waits for the lane, and has not been canceled.
+    pub(crate) fn is_asking_lane(&self, number: u64) -> bool {
+        self.lane
+            .as_ref()
+            .is_some_and(|it| matches!(&it.state, State::Running(it) if it.number == number))
+    }
+
     /// Takes the lane's answer, or the reason why there is none. Returns whether the statement has run.
     pub(crate) fn lane_answered(&mut self, number: u64, answer: Result<Answer, Fallback>) -> bool {
-        let is_asking = |it: &State| matches!(it, State::Running(it) if it.number == number);
-        let state = self.lane.as_mut().map(|it| &mut it.state).filter(|it| is_asking(it));
+        let state = self.is_asking_lane(number).then(|| &mut self.lane().state);
         let Some(State::Running(asked)) = state.map(std::mem::take) else { return false };
         self.need = Need::Nothing;
         let outcome = answer.and_then(|answer| match answer.reply() {

@@ -59,10 +59,13 @@ struct Lane {
 }
 
 struct Waiter {
-    /// It is dropped to tell the client that it has waited long enough.
-    client: Option<oneshot::Sender<Answer>>,
+    /// It is dropped to tell the client that it has waited long enough, and is to fall back.
+    client: Option<oneshot::Sender<Result<Answer, TimedOut>>>,
     since: Duration,
 }
+
+/// A statement that could not fall back has outlasted its `statement_timeout`.
+struct TimedOut;
 
 impl Lanes {
     /// The lane for this role and this session's settings, if it is open. Starts one if there is room.
@@ -134,7 +137,11 @@ impl Lane {
     }
 
     /// The lane's task runs after the clients that woke it, so their statements leave in one write.
-    fn ask(&self, question: Question, now: Duration) -> oneshot::Receiver<Answer> {
+    fn ask(
+        &self,
+        question: Question,
+        now: Duration,
+    ) -> oneshot::Receiver<Result<Answer, TimedOut>> {
         let (client, answer) = oneshot::channel();
         if let Some(multiplexer) = &mut *self.multiplexer.borrow_mut()
             && !self.is_stalled.get()

@@ -41,7 +41,7 @@ impl Client<'_> {
         let barrier = barriers::join(home, attachment, Depth::Certified);
         let (number, question) = self.conversation.lane_question();
         let answer = self.visited_lane().ask(question, now());
-        let Some(Ok(answer)) = self.during(Need::Lane, answer).await else { return false };
+        let Some(Ok(Ok(answer))) = self.during(Need::Lane, answer).await else { return false };
         let Some(needs) = answer.done().map(|it| it.needs) else { return false };
         let (seen, checks) = (needs.seen, &needs.checks);
         let is_current = async {

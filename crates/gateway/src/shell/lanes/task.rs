@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::{Lane, Waiter};
+use super::{Lane, TimedOut, Waiter};
 use crate::lane::Multiplexer;
 use crate::pool::{Activity, Purpose};
 use crate::shell::backend_socket::BackendSocket;
@@ -70,10 +70,16 @@ impl Lane {
     }
 
     fn dismiss_overdue(&self, multiplexer: &mut Multiplexer<Waiter>, now: Duration) {
+        let timeout = Duration::from_millis(self.session.statement_timeout_ms.into());
         for (Waiter { client, since }, may_draw) in multiplexer.waiters() {
-            if client.is_some() && now.saturating_sub(*since) >= PATIENCE {
+            let waited = now.saturating_sub(*since);
+            if client.is_some() && waited >= PATIENCE {
                 self.is_stalled.set(true);
                 client.take_if(|_| !may_draw);
+            }
+            let is_timed_out = may_draw && !timeout.is_zero() && waited >= timeout;
+            if let Some(client) = client.take_if(|_| is_timed_out) {
+                let _ = client.send(Err(TimedOut));
             }
         }
     }
@@ -118,7 +124,7 @@ impl Lane {
         let mut scratch = seat.home.scratch.borrow_mut();
         while let Poll::Ready(count) = socket.process.poll_read(cx, &mut scratch)? {
             self.is_stalled.set(false);
-            let deliver = |it: Waiter, answer| drop(it.client.map(|it| it.send(answer)));
+            let deliver = |it: Waiter, answer| drop(it.client.map(|it| it.send(Ok(answer))));
             if multiplexer.receive(&scratch[..count], deliver).map_err(io::Error::other)? {
                 seat.home.rouse();
             }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use interlock_link::lane::Reason;
 use interlock_replicator::Standing;
 
-use super::{Lane, Lanes};
+use super::{Lane, Lanes, TimedOut};
 use crate::conversation::Need;
 use crate::lane::Opening;
 use crate::shell::client::Client;
@@ -74,7 +74,13 @@ impl Client<'_> {
         let (number, question) = self.conversation.lane_question();
         let answer = lane.ask(question, now());
         let Some(answer) = self.during(Need::Lane, answer).await else { return };
-        let answer = answer.map_err(|_| lane.reason_for_silence());
+        let answer = match answer {
+            Ok(Ok(answer)) => Ok(answer),
+            Ok(Err(TimedOut)) if self.conversation.is_asking_lane(number) => {
+                return self.conversation.time_out();
+            }
+            _ => Err(lane.reason_for_silence()),
+        };
         if self.conversation.lane_answered(number, answer) || self.lock_for_lane().await {
             self.seat.home.stats().lane_statements += 1;
         }
