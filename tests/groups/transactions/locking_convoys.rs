@@ -495,3 +495,28 @@ fn a_reference_at_repeatable_read_is_certified_from_before_its_owed_lock() {
     assert_eq!(group.session(3).run("SELECT seat FROM ticket"), ["1"]);
     group.assert_identical();
 }
+
+#[test]
+fn a_session_that_keeps_its_backend_takes_turns_with_convoys() {
+    let group = start(SEATS);
+    let mut sales = Vec::new();
+    let client = |_, member, goes_on: &dyn Fn() -> bool| {
+        let session = group.session(member);
+        let sales = std::iter::from_fn(|| goes_on().then(|| unless_lost(session.try_run(SELL))));
+        sales.flatten().map(|rows| rows[0].parse().unwrap()).collect()
+    };
+    let mut counts = crowd(client, || {
+        let listener = group.session(1);
+        listener.run("LISTEN sold");
+        wait_for_followers(&group, 20);
+        // Without turns it won one try in twenty.
+        wait_until("it has won ten tries in a row", || {
+            (0..10).all(|_| {
+                let rows = unless_lost(listener.try_run(SELL));
+                rows.inspect(|rows| sales.push(rows[0].parse().unwrap())).is_some()
+            })
+        });
+    });
+    counts.append(&mut sales);
+    assert_counted_once(&group, counts);
+}

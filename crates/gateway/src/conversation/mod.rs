@@ -92,7 +92,8 @@ pub enum Need {
     /// A read barrier, and then [`Conversation::synchronized`].
     Barrier,
     /// [`Conversation::lease`] or [`Conversation::refuse`]. No snapshot has been taken yet, so
-    /// this is where a transaction can be made to wait at no cost.
+    /// this is where a transaction can be made to wait at no cost. So a session that has kept its
+    /// backend stops here too, until [`Conversation::go_ahead`].
     Backend,
     /// The answer to [`Conversation::lane_question`].
     Lane,
@@ -239,7 +240,7 @@ impl Conversation {
     ) -> Self {
         let mut conversation = Self {
             quantum: Quantum::unlimited(),
-            pinning: Pinning { is_allowed: true, is_promised: false },
+            pinning: Pinning { is_allowed: true, is_promised: false, went_ahead_at: None },
             input: ReplayBuffer::default(),
             cursor: Cursor::default(),
             skip: Skip::Nothing,
@@ -371,6 +372,25 @@ impl Conversation {
     pub fn lease(&mut self, backend: Box<Backend>) {
         assert!(self.backend.replace(backend).is_none(), "a client has one backend at a time");
         self.loan = Loan { is_new: true, is_spare: false };
+    }
+
+    /// Lets a transaction begin on the backend that its session has kept.
+    pub fn go_ahead(&mut self) {
+        self.pinning.went_ahead_at = Some(self.cursor);
+    }
+
+    /// Whether that transaction has ended. This tells it once.
+    pub fn take_end_on_kept_backend(&mut self) -> bool {
+        let (is_between, cursor) = (self.is_pinned(), self.cursor);
+        self.pinning.went_ahead_at.take_if(|at| is_between && *at != cursor).is_some()
+    }
+
+    /// Whether the message at the cursor begins a transaction that has yet to [go ahead](Self::go_ahead).
+    fn begins_on_kept_backend(&self) -> bool {
+        self.is_pinned()
+            && !self.loan.is_new
+            && self.expected.is_empty()
+            && self.pinning.went_ahead_at != Some(self.cursor)
     }
 
     /// Gives up the backend. It is returned only if it can serve another client, and must be closed

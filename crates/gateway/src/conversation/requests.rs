@@ -161,6 +161,9 @@ impl Conversation {
         if self.backend.is_none() {
             return self.wait_for_lane_or_backend(message);
         }
+        if self.begins_on_kept_backend() {
+            return Step::Wait(Need::Backend);
+        }
         self.forward(message, conditions.now)
     }
 

@@ -57,6 +57,8 @@ pub struct Pinning {
     pub is_allowed: bool,
     /// A statement has needed it. The shell takes this straight after the reply, and tells the pool.
     pub is_promised: bool,
+    /// Where the last transaction on the kept backend was let go ahead, until it is known to have ended.
+    pub(super) went_ahead_at: Option<super::Cursor>,
 }
 
 /// The reasons for which the session will end once it has been served.

@@ -76,6 +76,9 @@ impl Script {
     fn need(&mut self) -> Need {
         loop {
             match self.conversation.advance(&self.conditions) {
+                Need::Backend if self.conversation.backend.is_some() => {
+                    self.conversation.go_ahead()
+                }
                 Need::Backend => self.conversation.lease(self.idle.take().unwrap()),
                 Need::Release => self.idle = self.conversation.release(),
                 need => return need,

@@ -221,6 +221,11 @@ impl<'a> Client<'a> {
                     }
                     seat.home.record(Stage::Barrier, now() - began);
                 }
+                Need::Backend if self.has_backend() => {
+                    if doubt.is_some() || Box::pin(self.contend_on_kept_backend(role)).await {
+                        self.conversation.go_ahead();
+                    }
+                }
                 Need::Backend => {
                     if placement.is_due_to_move(&seat.home.shared) {
                         self.conversation.move_on();
@@ -265,7 +270,8 @@ impl<'a> Client<'a> {
                 None => return,
             };
             if let Some(precedence) = precedence.take()
-                && !Box::pin(self.take_precedence(*precedence, &mut standby)).await
+                && !Box::pin(self.take_precedence(precedence.take(self.attachment, &mut standby)))
+                    .await
             {
                 return;
             }
@@ -347,6 +353,10 @@ impl<'a> Client<'a> {
             self.guard_hand_off();
             self.follow_visit();
             self.follow_lane_locks();
+            if self.conversation.take_end_on_kept_backend() {
+                self.count_losses();
+                self.contender.ended(&self.attachment.hot);
+            }
             self.listed.iter_mut().for_each(|it| it.follow(&self.conversation, conditions.now));
             if !self.wake_backend() {
                 continue;

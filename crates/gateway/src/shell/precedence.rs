@@ -47,20 +47,22 @@ impl Precedence {
     /// Takes it for the transaction that is going to run on this backend.
     pub async fn take(self, attachment: &Attachment, standby: &mut Standby) -> Outcome {
         standby.rest();
-        let pid = standby.pid();
-        let taking = async {
-            match self {
-                Self::Place { rows, patience } => take_place(attachment, &rows, patience).await,
-                Self::Fence { enclosure, tables } => enclose(attachment, enclosure, tables).await,
-            }
-        };
+        let taking = self.take_for(attachment, standby.pid());
         // The pool wakes the task when it evicts.
         let eviction =
             poll_fn(|_| if standby.is_evicted() { Poll::Ready(()) } else { Poll::Pending });
-        let outcome = tokio::select! {
+        tokio::select! {
             biased;
             () = eviction => Outcome::Evicted,
             outcome = taking => outcome,
+        }
+    }
+
+    /// Likewise, for the backend with this process id, which the pool does not want back.
+    pub async fn take_for(self, attachment: &Attachment, pid: Option<i32>) -> Outcome {
+        let outcome = match self {
+            Self::Place { rows, patience } => take_place(attachment, &rows, patience).await,
+            Self::Fence { enclosure, tables } => enclose(attachment, enclosure, tables).await,
         };
         match (&outcome, pid) {
             (Outcome::Place(place, _), Some(pid)) => place.lend(pid),

@@ -15,7 +15,7 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::client::Client;
 use super::convoy::{Rider, Route};
-use super::lease::{PoolRole, Standby};
+use super::lease::PoolRole;
 use super::precedence::{Outcome, Precedence};
 use super::{Attachment, now};
 use crate::conversation::Need;
@@ -370,6 +370,16 @@ impl Client<'_> {
         true
     }
 
+    /// Likewise for a session that has kept its backend, which takes its precedence at once.
+    pub(super) async fn contend_on_kept_backend(&mut self, role: &PoolRole) -> bool {
+        if !self.contend(role).await {
+            return false;
+        }
+        let Some(precedence) = self.contender.precedence.take() else { return true };
+        let pid = self.seat.mailbox.backend_pid();
+        self.take_precedence(precedence.take_for(self.attachment, pid)).await
+    }
+
     /// If this fails, the member is out of service, which the transaction will be told in the usual way.
     async fn wait_for_turns(&mut self, keys: &[Key]) -> bool {
         let attachment = self.attachment;
@@ -400,12 +410,8 @@ impl Client<'_> {
     }
 
     /// Returns false if the transaction no longer needs its backend.
-    pub(super) async fn take_precedence(
-        &mut self,
-        precedence: Precedence,
-        standby: &mut Standby,
-    ) -> bool {
-        let (began, taking) = (now(), pin!(precedence.take(self.attachment, standby)));
+    pub(super) async fn take_precedence(&mut self, taking: impl Future<Output = Outcome>) -> bool {
+        let (began, taking) = (now(), pin!(taking));
         let outcome = self.during(Need::Backend, taking).await;
         self.seat.home.record(Stage::Turn, now() - began);
         match outcome {

@@ -137,7 +137,9 @@ impl Client {
         for _ in 0..LEASES_MAX {
             match self.conversation.advance(&conditions) {
                 Need::Release => self.release(world),
-                Need::Backend if !world.idle.is_empty() => self.lease(world),
+                Need::Backend if self.backend.is_some() || !world.idle.is_empty() => {
+                    self.lease(world)
+                }
                 _ => {
                     if let Some(backend) = &mut self.backend
                         && self.conversation.take_interrupt()
@@ -152,6 +154,9 @@ impl Client {
     }
 
     fn lease(&mut self, world: &mut World) {
+        if self.backend.is_some() {
+            return self.conversation.go_ahead();
+        }
         let (model, backend) = world.take_backend();
         self.backend = Some(model);
         self.conversation.lease(backend);
