@@ -49,7 +49,7 @@ pub use lock::{
     WaitPolicy,
 };
 pub use report::{
-    Abandoned, Adoption, Begun, Consistency, HAND_OFF_SQLSTATE, HandOff, KeptInBackend,
+    Abandoned, Adoption, Begun, Consistency, HAND_OFF_SQLSTATE, HandOff, KeptInBackend, Queued,
     REPORT_MESSAGE_TYPE, Reading, Report, Resume, Rider, RiderLocks, Session,
     UNKNOWN_STATEMENT_SQLSTATE, Waiter, WriteLocks, Writes,
 };

@@ -193,6 +193,16 @@ pub struct Adoption<'a> {
     pub begun: Option<Begun>,
     #[serde(borrow)]
     pub lane: Option<crate::lane::Duty<'a>>,
+    #[serde(borrow)]
+    pub queued: Option<Queued<'a>>,
+}
+
+/// The next transaction has been in line for a convoy, which counts against its `lock_timeout`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Queued<'a> {
+    /// The keys of the convoy's rows, encoded.
+    pub rows: &'a [u8],
+    pub time: Duration,
 }
 
 /// A transaction block whose `BEGIN` the gateway has answered, and sends next.
@@ -255,6 +265,8 @@ pub struct Session {
     pub retries: u32,
     /// `statement_timeout`, or zero.
     pub statement_timeout_ms: u32,
+    /// `lock_timeout`, or zero.
+    pub lock_timeout_ms: u32,
     /// `idle_session_timeout`, or zero.
     pub idle_timeout_ms: u32,
     /// `idle_in_transaction_session_timeout`, or zero.

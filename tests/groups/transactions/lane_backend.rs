@@ -65,6 +65,7 @@ impl Backend {
             state: None,
             begun: None,
             lane,
+            queued: None,
         };
         put_function_call(&mut out, 16002, &codec::encode(&adoption));
         if lane == Some(Duty::Serve) {

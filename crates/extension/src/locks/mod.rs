@@ -21,6 +21,7 @@ pub mod refills;
 pub mod spare;
 pub mod subjects;
 pub mod tables;
+pub mod time_in_line;
 pub mod twins;
 pub mod undecided;
 pub mod unlocked;
@@ -281,6 +282,7 @@ fn request_in_time(
     timeout: Option<Duration>,
 ) -> Result<(u64, Grant), LockRefusal> {
     let timeout = timeout.filter(|_| policy == WaitPolicy::Block);
+    let timeout = timeout.map(|it| time_in_line::deduct_from(it, locks));
     match try_request_in(table, locks, scope, policy, timeout) {
         Err(LockRefusal::TimedOut) => request_if_free(table, locks, scope),
         result => result,

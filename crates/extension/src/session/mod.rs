@@ -126,10 +126,11 @@ fn adopt(argument: &[u8]) -> Option<Duty<'_>> {
     let malformed = |error: codec::Malformed| -> ! {
         fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
     };
-    let Adoption { write_locks, is_another_client, state, begun, lane } =
+    let Adoption { write_locks, is_another_client, state, begun, lane, queued } =
         codec::decode(argument).unwrap_or_else(|it| malformed(it));
     isolation::WRITE_LOCKS.set(write_locks);
     deferred_begin::NEXT.set(begun);
+    crate::locks::time_in_line::adopt(queued);
     if is_another_client {
         compiled::changed_client();
         inlined::changed_reading();
@@ -472,6 +473,7 @@ fn describe(settings: Settings, sequences: Memory) -> Session {
         idle_timeout_ms: timeout::idle_ms_of(&settings),
         idle_in_block_timeout_ms: timeout::idle_in_block_ms_of(&settings),
         statement_timeout_ms: timeout::statement_ms_of(&settings),
+        lock_timeout_ms: timeout::lock_ms_of(&settings),
         pinned: kept.is_some(),
         kept: kept.unwrap_or_default(),
         settings_bytes,

@@ -81,6 +81,10 @@ pub fn statement_ms_of(settings: &Settings) -> u32 {
     ms_of(settings, c"statement_timeout")
 }
 
+pub fn lock_ms_of(settings: &Settings) -> u32 {
+    ms_of(settings, c"lock_timeout")
+}
+
 pub fn idle_ms_of(settings: &Settings) -> u32 {
     ms_of(settings, IDLE_TIMEOUT)
 }

@@ -100,7 +100,8 @@ impl Backend {
 
     /// Appends the call by which it adopts a session to `out`, which must then be sent to it.
     pub fn put_adoption(&mut self, out: &mut Vec<u8>, adoption: Adoption) {
-        (self.write_locks, self.has_duty) = (adoption.write_locks, adoption.lane.is_some());
+        self.write_locks = adoption.write_locks;
+        self.has_duty = adoption.lane.is_some() || adoption.queued.is_some();
         put_function_call(out, ADOPT_OID, &codec::encode(&adoption));
     }
 

@@ -196,7 +196,9 @@ impl Conversation {
         let same = |it: &Rc<_>| Rc::ptr_eq(it, &self.session) || it.state == self.session.state;
         let state = (!backend.session.as_ref().is_some_and(same)).then_some(&*self.session.state);
         let lane = self.lane.as_ref().and_then(|it| it.continuation()).map(Duty::Continue);
-        let has_duty = lane.is_some() || backend.has_duty;
+        let line = self.unit.as_mut().and_then(|it| it.line.take());
+        let queued = line.as_ref().map(|it| it.until(self.now));
+        let has_duty = lane.is_some() || queued.is_some() || backend.has_duty;
         let is_another_client = std::mem::replace(&mut backend.client, self.client) != self.client;
         if state.is_some()
             || is_another_client
@@ -207,7 +209,7 @@ impl Conversation {
             let mut out = std::mem::take(&mut backend.outgoing.bytes);
             backend.put_adoption(
                 &mut out,
-                Adoption { lane, write_locks, is_another_client, state, begun },
+                Adoption { lane, write_locks, is_another_client, state, begun, queued },
             );
             backend.outgoing.bytes = out;
             backend.session = Some(self.session.clone());

@@ -46,6 +46,7 @@ impl Script {
             idle_timeout_ms: 0,
             idle_in_block_timeout_ms: 0,
             statement_timeout_ms: 0,
+            lock_timeout_ms: 0,
             kept: <_>::default(),
             pinned: false,
         });
@@ -865,4 +866,42 @@ fn the_wait_for_a_barrier_does_not_count_as_idle_time() {
     assert_eq!([it.backend_gets(), it.backend_gets()], ["H", ""]);
     it.pass_barrier();
     assert_eq!(it.backend_gets(), "Q");
+}
+
+/// A rider with these timeouts, and when it is to leave its line.
+fn rider_with(statement_timeout_ms: u32, lock_timeout_ms: u32) -> (Script, Option<Duration>) {
+    let mut it = Script::local();
+    let session = it.conversation.session().clone();
+    it.conversation.session = Rc::new(Session { statement_timeout_ms, lock_timeout_ms, ..session });
+    let mut bytes = Vec::new();
+    Request::Query { text: b"UPDATE train" }.put(&mut bytes);
+    it.conversation.receive_from_client(&bytes);
+    assert_eq!(it.conversation.advance(&it.conditions), Need::Backend);
+    it.conversation.board().unwrap();
+    let patience = it.conversation.get_in_line(&[Key::from_hash(7)]);
+    let patience = patience.map(|deadline| deadline - it.conditions.now);
+    (it, patience)
+}
+
+#[test]
+fn a_rider_leaves_its_line_at_the_earlier_of_its_timeouts() {
+    for (statement_ms, lock_ms, expected) in
+        [(0, 0, None), (900, 0, Some(900)), (0, 300, Some(300)), (200, 300, Some(200))]
+    {
+        assert_eq!(rider_with(statement_ms, lock_ms).1, expected.map(Duration::from_millis));
+    }
+}
+
+#[test]
+fn the_time_in_line_counts_against_the_timeouts_of_a_run_alone() {
+    let (mut it, _) = rider_with(1000, 800);
+    let (boarded_at, time) = (it.conditions.now, Duration::from_millis(700));
+    it.conditions.now += time;
+    it.conversation.leave_convoy(BatchOutcome::Alone);
+    it.need();
+    assert_eq!(it.conversation.rerun_deadline(), Some(boarded_at + Duration::from_secs(1)));
+    let rows = codec::encode(&[Key::from_hash(7)].as_slice());
+    let queued = codec::encode(&interlock_link::Queued { rows: &rows, time });
+    let sent = it.conversation.for_backend().unwrap().writable();
+    assert!(sent.windows(queued.len()).any(|it| it == queued));
 }

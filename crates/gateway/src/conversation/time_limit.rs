@@ -1,4 +1,4 @@
-//! Holds all attempts of a unit together to the session's `statement_timeout`.
+//! Holds all attempts of a unit together to the session's `statement_timeout`, and its time in line for a convoy to that and `lock_timeout`.
 //!
 //! A backend starts that timer anew for each attempt. The gateway cannot tell how long each statement of a
 //! batch has taken, so a unit has the timeout once for each, which is the most that it could take on PostgreSQL.
@@ -6,23 +6,60 @@
 
 use std::time::Duration;
 
+use interlock_link::Queued;
 use interlock_wire::frontend::Request;
+use interlock_writeset::{Key, codec};
 
 use super::transaction::Transaction;
 use super::{Conversation, Need, Phase};
 use crate::sql::{self, Kind};
 use crate::{Cause, errors};
 
+/// A stay in line for a convoy.
+pub struct Line {
+    /// The keys of the convoy's rows, encoded.
+    rows: Vec<u8>,
+    since: Duration,
+    /// When its `lock_timeout` is up.
+    deadline: Duration,
+}
+
+impl Line {
+    pub(super) fn until(&self, now: Duration) -> Queued<'_> {
+        Queued { rows: &self.rows, time: now.saturating_sub(self.since) }
+    }
+}
+
 impl Conversation {
-    /// When the unit has run out of time, if it is being run again.
+    /// The unit that has just boarded waits for a convoy to these rows. Returns when it is to leave the line.
+    pub fn get_in_line(&mut self, rows: &[Key]) -> Option<Duration> {
+        let (unit, since) = (self.unit.as_mut()?, self.now);
+        let lock_timeout = Duration::from_millis(self.session.lock_timeout_ms.into());
+        let lock_deadline = (!lock_timeout.is_zero()).then_some(since + lock_timeout);
+        unit.line = lock_deadline
+            .map(|deadline| Box::new(Line { rows: codec::encode(&rows), since, deadline }));
+        unit.began.get_or_insert(since);
+        self.statement_deadline().into_iter().chain(lock_deadline).min()
+    }
+
+    /// When a unit that has left its line is to give up waiting for a turn, and ask for its rows.
+    pub fn lock_deadline(&self) -> Option<Duration> {
+        Some(self.unit.as_ref()?.line.as_ref()?.deadline)
+    }
+
+    /// When the unit has run out of time, if it is being run again or has left a convoy.
     pub fn rerun_deadline(&mut self) -> Option<Duration> {
+        let is_rerun = matches!(self.phase, Phase::Serving) && self.has_run_before();
+        is_rerun.then(|| self.statement_deadline())?
+    }
+
+    fn statement_deadline(&mut self) -> Option<Duration> {
         let timeout = Duration::from_millis(self.session.statement_timeout_ms.into());
         let has_set_one =
             matches!(&self.transaction, Transaction::Running(it) if it.reported.has_set_timeout);
         let is_timed = (!timeout.is_zero() || has_set_one)
-            && matches!(self.phase, Phase::Serving)
             && !matches!(&self.transaction, Transaction::Running(it) if it.reported.is_checking);
-        let unit = self.unit.as_ref().filter(|it| it.retries > 0 && is_timed)?;
+        let unit = self.unit.as_ref().filter(|_| is_timed)?;
         let (began, timeout) = (unit.began?, timeout.max(unit.raised_timeout));
         let count = unit.timed_statements.or_else(|| self.count_timed_statements())?;
         self.unit.as_mut()?.timed_statements = Some(count);
@@ -43,7 +80,7 @@ impl Conversation {
         }
     }
 
-    /// Fails the unit whose [`Self::rerun_deadline`] has passed.
+    /// Fails the statement whose time is up.
     pub fn time_out(&mut self) {
         self.show();
         match self.need {

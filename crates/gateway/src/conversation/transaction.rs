@@ -128,7 +128,7 @@ pub struct Unit {
     /// names of custom settings.
     pub session: Option<Rc<Session>>,
     pub retries: u32,
-    /// When its first attempt got a backend, moved on by its waits for verdicts.
+    /// When its first attempt got a backend or in line for a convoy, moved on by its waits for verdicts.
     pub began: Option<Duration>,
     /// How many statements it has besides BEGIN and COMMIT, once that has been worked out.
     pub timed_statements: Option<u32>,
@@ -136,6 +136,8 @@ pub struct Unit {
     pub raised_timeout: Duration,
     /// It has been put off a convoy.
     pub runs_alone: bool,
+    /// Its last stay in line for a convoy, if it has a `lock_timeout` and no backend has been told.
+    pub line: Option<Box<super::time_limit::Line>>,
     /// A long statement's notices report its progress, so they are not held back.
     pub has_notice: bool,
     pub is_long: bool,

@@ -13,7 +13,7 @@ use interlock_replicator::{CommitError, KeptLocks, Place, Turn, Undecided, Write
 use interlock_wire::startup::CancelKey;
 use interlock_writeset::{Key, Verdict};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::client::Client;
 use super::commit::timed_commit;
@@ -85,7 +85,9 @@ impl Client<'_> {
         keys: Vec<Key>,
         role: &PoolRole,
     ) {
+        let deadline = self.conversation.get_in_line(&keys);
         let (began, convoy) = (now(), self.convoy(&fingerprints, keys, role));
+        let mut expiry = deadline.map(|it| Box::pin(sleep(it.saturating_sub(began))));
         let (lines, seat, route) =
             (&self.attachment.hot.lines, self.seat.cancel_key(), &convoy.route);
         let (arrival, mut arrived) = oneshot::channel();
@@ -97,7 +99,8 @@ impl Client<'_> {
             }
             let polled = self.poll_until_not(Need::Convoy, cx).map(|_| None);
             // Once its convoy has left, only the verdict can say whether it was canceled in time.
-            let leaves = self.conversation.is_ride_canceled()
+            let is_overdue = expiry.as_mut().is_some_and(|it| it.as_mut().poll(cx).is_ready());
+            let leaves = (is_overdue || self.conversation.is_ride_canceled())
                 && lines.lock().leave(route, |rider| rider.seat == seat).is_some();
             if leaves { Poll::Ready(Some(Ok(BatchOutcome::Alone))) } else { polled }
         });
@@ -240,7 +243,7 @@ impl Convoy {
         client.lease(standby.begin());
 
         let time_max = self.attachment.hot.pace().stretch(RUN_TIME_MAX);
-        let (mut expiry, mut is_cut_off) = (pin!(tokio::time::sleep(time_max)), false);
+        let (mut expiry, mut is_cut_off) = (pin!(sleep(time_max)), false);
         let need = poll_fn(|cx| {
             let polled = client.poll_until_not(Need::Nothing, cx);
             let mut is_stuck =

@@ -385,24 +385,26 @@ impl Client<'_> {
         let attachment = self.attachment;
         let (began, ticket) = (now(), self.join_row_queue(keys));
         let overdue = self.overdue(&ticket, keys);
+        let patience = self.conversation.lock_deadline().map(|it| it.saturating_sub(began));
         let queued = async {
             tokio::select! {
                 biased;
-                turn = queue_for(attachment, keys) => Some(turn),
+                turn = queue_for(attachment, keys) => Some(turn.ok()),
+                () = sleep(patience.unwrap_or_default()), if patience.is_some() => Some(None),
                 () = overdue => None,
             }
         };
         let waited = self.during(Need::Backend, pin!(queued)).await;
-        self.leave_row_queue(ticket, matches!(waited, Some(Some(Ok(_)))));
+        self.leave_row_queue(ticket, matches!(waited, Some(Some(Some(_)))));
         self.seat.home.record(Stage::Turn, now() - began);
         match waited {
-            Some(Some(Ok(turn))) => {
+            Some(Some(Some(turn))) => {
                 attachment.hot.with(|heat| heat.took_turn(keys));
                 turn.hurry(&self.seat.home.busy_poll);
                 self.contender.turn_began = Some(now());
                 self.contender.hold(attachment.hot.turn_time_max()).turn = Some(turn);
             }
-            Some(Some(Err(_))) => {}
+            Some(Some(None)) => {}
             Some(None) => return !self.conversation.shed(),
             None => return false,
         }

@@ -106,6 +106,7 @@ impl Client {
             idle_timeout_ms: 0,
             idle_in_block_timeout_ms: 0,
             statement_timeout_ms: 0,
+            lock_timeout_ms: 0,
             kept: <_>::default(),
             pinned: random.random_ratio(1, 8),
         };

@@ -122,6 +122,7 @@ impl Conversation {
             && !self.chain.is_lost
             && self.postponed.is_none()
             && self.cursor.skip == 0
+            && self.unit.as_ref().is_none_or(|it| it.line.is_none())
     }
 
     /// The text of the statement that needs a backend, if it begins such a transaction.

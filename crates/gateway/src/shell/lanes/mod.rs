@@ -116,6 +116,7 @@ impl Lane {
             state,
             begun: None,
             lane: Some(Duty::Serve),
+            queued: None,
         };
         Backend::new().put_adoption(&mut multiplexer.outgoing, adoption);
         let multiplexer = RefCell::new(Some(multiplexer));

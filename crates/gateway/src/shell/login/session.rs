@@ -65,6 +65,7 @@ pub(super) async fn open_session(
         state: Some(&[]),
         begun: None,
         lane: None,
+        queued: None,
     };
     backend.put_adoption(&mut calls, blank);
     put_function_call(&mut calls, OPEN_SESSION_OID, startup.encoded_pairs());
