@@ -78,6 +78,12 @@ impl Values {
         front
     }
 
+    /// These and then `later`, unless there is a gap or a wrap between them.
+    pub fn followed_by(self, later: Self) -> Option<Self> {
+        let is_next = self.end().0.checked_add(self.increment) == Some(later.next);
+        is_next.then_some(Self { count: self.count + later.count, ..self })
+    }
+
     pub fn pop_front(&mut self) -> Option<i64> {
         (self.count > 0).then(|| self.split_off_front(1).next)
     }

@@ -670,6 +670,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
         }
         XactEvent::XACT_EVENT_ABORT => {
             position::at_abort();
+            sequences::batches::at_abort();
             sequences::supplied::forget();
             crate::data::last_change::at_abort();
             // This tells the gateway of state that `transaction::end` clears.

@@ -15,7 +15,8 @@ pub struct Draw {
     pub seen: Position,
     /// The sequence's page and definition, read after `seen` was visible. A counter starts from them.
     pub page: Option<(State, Limits)>,
-    /// The end of an earlier batch, which is used again if nobody has drawn since.
+    /// What is left of its transaction's last batch, which is used again if nobody has drawn since. If that is the whole
+    /// batch, nobody has seen any value that the transaction drew.
     pub unused: Option<ValueBatch>,
 }
 

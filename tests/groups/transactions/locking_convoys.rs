@@ -497,6 +497,34 @@ fn a_reference_at_repeatable_read_is_certified_from_before_its_owed_lock() {
 }
 
 #[test]
+fn a_convoy_that_runs_in_vain_skips_no_number_and_one_that_commits_repeats_none() {
+    let group = start(SEATS);
+    let draw = |conductor: &Session| conductor.number("SELECT nextval('receipt')");
+    let drawing = |first| {
+        let conductor = follower(&group);
+        for expected in first..first + 5 {
+            assert_eq!(draw(&conductor), expected);
+            board(&conductor).unwrap();
+        }
+        conductor
+    };
+    let conductor = drawing(1);
+    conductor.fails("SELECT 1 / 0", "22012");
+    conductor.run("ROLLBACK");
+
+    let (holder, conductor) = (holder(&group, "SELECT FROM seat FOR UPDATE"), drawing(1));
+    conductor.run("UPDATE seat SET buyer = 'rider' WHERE id = 1");
+    conductor.fails("COMMIT", "55P03");
+    holder.run("ROLLBACK");
+
+    drawing(1).run("COMMIT");
+    let conductor = drawing(6);
+    let other = draw(&group.session(2));
+    conductor.run("ROLLBACK");
+    assert_eq!(draw(&conductor), other + 1);
+}
+
+#[test]
 fn a_session_that_keeps_its_backend_takes_turns_with_convoys() {
     let group = start(SEATS);
     let mut sales = Vec::new();

@@ -79,6 +79,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     last_holders::check_late_locks();
     // A procedure commits in the middle of its statement.
     owed::settle();
+    crate::sequences::batches::before_hand_off();
     crate::schema::before_hand_off();
     let snapshot = position::of_transaction();
     // Names in the write set must be no older than that position.

@@ -509,6 +509,11 @@ pub fn try_ask(ask: &LockAsk) -> LockAnswer {
     wait_for_answer(sent.unwrap_or_else(|error| lose_connection(error)))
 }
 
+/// Like [`ask`], for what may be lost. It is waited for with the next release.
+pub fn tell(ask: &LockAsk) {
+    STATE.with(|state| state.tell(ask));
+}
+
 /// Like [`ask`], but does not wait. Returns the ask's number, and the socket on which the answer will come.
 pub fn post(ask: &LockAsk) -> io::Result<(u64, i32)> {
     STATE.with(|state| {

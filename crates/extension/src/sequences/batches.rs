@@ -17,6 +17,7 @@ use crate::capture::transaction::statement;
 use crate::data::position;
 use crate::locks;
 use crate::pg::backend::{Local, now};
+use crate::pg::isolation;
 
 /// Values in one batch. A statement that others draw beside skips at most so many.
 const BATCH_VALUES_MAX: u64 = 16 << 10;
@@ -71,6 +72,9 @@ impl Occasion {
 
 static HELD: Local<BTreeMap<u32, Held>> = Local::new(BTreeMap::new());
 
+/// The last batch, whole, that a convoy with locks has got of each sequence. Its riders hear nothing without a hand-off.
+static UNSEEN: Local<BTreeMap<u32, Named>> = Local::new(BTreeMap::new());
+
 impl Held {
     fn is_current(&self) -> bool {
         self.occasion == Occasion::now() && now() - self.received_at < BATCH_AGE_MAX
@@ -98,8 +102,11 @@ pub(super) fn refill(sequence: &PgRelation) -> Result<i64, Reserved> {
         Some(last) => last.used / 2,
         None => 0,
     };
-    let unused = last.and_then(Held::unused).map(|it| it.batch);
+    let unused = last.map(|it| it.rest.batch);
     let rest = counter::draw(sequence, used_before.clamp(1, BATCH_VALUES_MAX), unused)?;
+    if convoy::is_running() && isolation::is_locking() {
+        UNSEEN.with(|all| all.insert(sequence.oid().to_u32(), rest.clone()));
+    }
     let mut held =
         Held { rest, occasion: Occasion::now(), received_at: now(), used: 0, used_before };
     let value = held.pop().expect("no batch is empty");
@@ -133,6 +140,17 @@ pub fn give_back() {
     }
 }
 
+/// The transaction may commit from now on, so its values are its own for good.
+pub fn before_hand_off() {
+    UNSEEN.with(BTreeMap::clear);
+}
+
+/// A convoy that has run in vain gives back all that it has drawn.
+pub fn at_abort() {
+    UNSEEN.with(std::mem::take).into_values().for_each(counter::give_back_unseen);
+}
+
 pub(super) fn on_transaction_end() {
+    UNSEEN.with(BTreeMap::clear);
     HELD.with(BTreeMap::clear);
 }

@@ -13,6 +13,7 @@ use crate::pg::error::fail;
 use crate::pg::link;
 
 /// Values of the sequence with this name.
+#[derive(Clone)]
 pub struct Named {
     pub sequence: Name,
     pub batch: ValueBatch,
@@ -55,6 +56,11 @@ pub fn request(sequence: &PgRelation, count: u64, with_page: bool) -> Draw {
 /// error could strike the next statement, which closes the portal of the last.
 pub fn give_back(Named { sequence, batch }: Named) {
     locks::try_ask(&LockAsk::Draw(notice(sequence, Wish::Nothing, Some(batch))));
+}
+
+/// Likewise for a whole batch, and those that the transaction drew just before it. It raises no error, as in a rollback.
+pub fn give_back_unseen(Named { sequence, batch }: Named) {
+    locks::tell(&LockAsk::Draw(notice(sequence, Wish::Nothing, Some(batch))));
 }
 
 /// Lowers the ceiling to the last value that was handed out, unless somebody draws meanwhile. A schema

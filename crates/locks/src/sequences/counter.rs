@@ -24,6 +24,18 @@ pub struct Logged {
     pub at: Position,
 }
 
+/// The last batch that was handed out, with those that its transaction drew just before it.
+struct Streak {
+    batch: u64,
+    /// The size of that batch.
+    count: u64,
+    /// All of their values, but for any that were given back.
+    logged: Logged,
+    /// The state before the first of them.
+    before: State,
+    has_given_back: bool,
+}
+
 pub struct Counter {
     limits: Limits,
     ceiling: State,
@@ -35,8 +47,7 @@ pub struct Counter {
     free: VecDeque<Logged>,
     /// What the raise that has no verdict yet would add.
     proposed: Option<Values>,
-    /// The last values that were handed out, with the number of their batch.
-    last_batch: Option<(u64, Logged)>,
+    streak: Option<Streak>,
     /// The size of the last raise, its tick, and how many values have been handed out since.
     raise_size: u64,
     raise_tick: u64,
@@ -53,7 +64,7 @@ impl Counter {
             raised_at: seen,
             free: VecDeque::new(),
             proposed: None,
-            last_batch: None,
+            streak: None,
             raise_size: 0,
             raise_tick: 0,
             used: 0,
@@ -82,25 +93,37 @@ impl Counter {
         self.raise_size >= EARLY_RAISE_VALUES_MIN && left() < self.raise_size / 2
     }
 
-    /// Hands out up to `count` values as the batch with this number.
-    pub fn draw(&mut self, count: u64, batch: u64) -> Option<Logged> {
+    /// Hands out up to `count` values as the batch with this number. Its transaction last got the batch that it `follows`.
+    pub fn draw(&mut self, count: u64, batch: u64, follows: Option<u64>) -> Option<Logged> {
         let first = self.free.front_mut()?;
         let drawn = Logged { values: first.values.split_off_front(count), at: first.at };
         self.free.pop_front_if(|it| it.values.count() == 0);
-        self.used += drawn.values.count();
-        (self.state, self.last_batch) = (drawn.values.end(), Some((batch, drawn)));
+        let (count, earlier) = (drawn.values.count(), self.streak.take());
+        let joined = earlier.filter(|it| Some(it.batch) == follows).and_then(|it| {
+            let values = it.logged.values.followed_by(drawn.values)?;
+            Some((Logged { values, at: drawn.at.max(it.logged.at) }, it.before))
+        });
+        let (logged, before) = joined.unwrap_or((drawn, self.state));
+        self.streak = Some(Streak { batch, count, logged, before, has_given_back: false });
+        (self.state, self.used) = (drawn.values.end(), self.used + count);
         Some(drawn)
     }
 
-    /// Takes back the last `count` values of a batch, unless another has been handed out since.
-    /// Its first has always been used.
+    /// Takes back the last `count` values of a batch, unless another has been handed out since. A batch's first value
+    /// is always used. So all of it comes back only if nobody has seen what its transaction drew, and its streak comes with it.
     pub fn give_back(&mut self, count: u64, batch: u64) {
-        let Some((_, mut last)) = self.last_batch.take_if(|it| it.0 == batch) else { return };
-        if (1..last.values.count()).contains(&count) {
-            self.state = last.values.split_off_front(last.values.count() - count).end();
-            self.used = self.used.saturating_sub(count);
-            self.free.push_front(last);
+        let Some(streak) = self.streak.as_mut().filter(|it| it.batch == batch) else { return };
+        let mut returned = streak.logged;
+        if count == streak.count {
+            (self.state, self.streak) = (streak.before, None);
+        } else if (1..streak.count).contains(&count) && !streak.has_given_back {
+            let kept = returned.values.split_off_front(returned.values.count() - count);
+            (self.state, streak.logged.values, streak.has_given_back) = (kept.end(), kept, true);
+        } else {
+            return;
         }
+        self.used = self.used.saturating_sub(returned.values.count());
+        self.free.push_front(returned);
     }
 
     /// The ceiling to propose, in whole batches of `count` values, when requests wait for `demand`.
@@ -135,7 +158,7 @@ mod tests {
     fn use_raise(counter: &mut Counter, demand: u64, tick: u64) -> u64 {
         counter.propose(1, demand, tick);
         counter.raised(Position(1));
-        counter.draw(u64::MAX, 0).unwrap().values.count()
+        counter.draw(u64::MAX, 0, None).unwrap().values.count()
     }
 
     #[test]
@@ -152,7 +175,7 @@ mod tests {
         counter.propose(1, 100, 0);
         counter.raised(Position(1));
         let first = |counter: &mut Counter, count, batch| {
-            counter.draw(count, batch).unwrap().values.pop_front().unwrap()
+            counter.draw(count, batch, None).unwrap().values.pop_front().unwrap()
         };
         assert_eq!(first(&mut counter, 10, 1), 1);
         counter.give_back(4, 1);
@@ -162,5 +185,36 @@ mod tests {
         assert_eq!(first(&mut counter, 1, 3), 10);
         counter.give_back(2, 2);
         assert_eq!(first(&mut counter, 1, 4), 11);
+    }
+
+    #[test]
+    fn a_streak_comes_back_whole_and_only_once() {
+        let mut counter = counter();
+        counter.propose(1, 100, 0);
+        counter.raised(Position(1));
+        counter.draw(1, 1, None);
+        counter.draw(4, 2, Some(1));
+        counter.give_back(2, 2);
+        counter.draw(2, 3, Some(2));
+        // A member that registers anew repeats its requests.
+        (0..2).for_each(|_| counter.give_back(1, 3));
+        assert_eq!(counter.state(), (4, true));
+        (0..2).for_each(|_| counter.give_back(2, 3));
+        assert_eq!(counter.state(), (1, false));
+        let rest = std::iter::from_fn(|| counter.draw(1, 4, None)?.values.pop_front());
+        assert!(rest.eq(1..=100));
+    }
+
+    #[test]
+    fn a_streak_ends_at_the_draw_of_another() {
+        let mut counter = counter();
+        counter.propose(1, 100, 0);
+        counter.raised(Position(1));
+        counter.draw(2, 1, None);
+        counter.draw(1, 2, None);
+        counter.give_back(2, 1);
+        counter.draw(2, 3, Some(1));
+        counter.give_back(2, 3);
+        assert_eq!(counter.state(), (3, true));
     }
 }

@@ -234,7 +234,8 @@ impl Manager {
             return None;
         }
         self.serial += 1;
-        let drawn = counter.draw(count, self.serial)?;
+        let follows = draw.unused.filter(|it| it.id.0 == self.epoch).map(|it| it.id.1);
+        let drawn = counter.draw(count, self.serial, follows)?;
         let batch = ValueBatch { values: drawn.values, id: (self.epoch, self.serial) };
         Some((Drawn::Batch(batch), if request.has_raised { counter.raised_at() } else { drawn.at }))
     }
