@@ -561,3 +561,20 @@ fn a_block_that_set_config_has_synchronized_stays_so() {
     group.partition(&[1]);
     reader.fails("TABLE seat", "57P03");
 }
+
+#[test]
+fn an_error_that_postgresql_gives_too_is_no_lost_chain() {
+    let group = Group::start(1);
+    let client = group.session(1);
+    client.run("CREATE SEQUENCE number MAXVALUE 2");
+    for (sql, code) in [
+        ("DEALLOCATE unknown", "26000"),
+        ("SELECT currval('number')", "55000"),
+        ("SELECT setval('number', 3)", "22003"),
+        ("SELECT nextval('number') FROM generate_series(1, 3)", "2200H"),
+        ("SELECT nextval('pg_class')", "42809"),
+    ] {
+        client.fails(&format!("{sql}; COMMIT; BEGIN"), code);
+        assert_eq!(client.number("SELECT 1"), 1, "{sql}");
+    }
+}

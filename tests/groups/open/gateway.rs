@@ -69,14 +69,6 @@ fn a_true_duplicate_is_reported_beside_anothers_migration() {
     expect_open("true-error-waits-for-the-retry", code == "40001");
 }
 
-#[test]
-fn an_unknown_prepared_statement_before_a_chain_fails_no_later_statement() {
-    let group = Group::start(1);
-    let client = group.session(1);
-    client.fails("DEALLOCATE unknown; COMMIT; BEGIN", "26000");
-    expect_open("plain-error-passes-for-a-lost-chain", client.try_run("SELECT 1").is_err());
-}
-
 /// There are more clients than backends.
 #[test]
 fn the_first_unnamed_cursor_of_a_connection_has_the_number_one() {

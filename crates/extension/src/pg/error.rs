@@ -18,6 +18,13 @@ pub fn fail(code: PgSqlErrorCode, message: impl Into<String>) -> ! {
     raise(ErrorReport::new(code, message.into(), "interlock"))
 }
 
+/// Like [`fail`], for the error of a function that we replace, which PostgreSQL's own would give too.
+/// The gateway does not take it for a failure by the group.
+#[track_caller]
+pub fn fail_as_postgresql(code: PgSqlErrorCode, message: impl Into<String>) -> ! {
+    raise(ErrorReport::new(code, message.into(), "interlock_stand_in"))
+}
+
 pub fn raise(report: ErrorReport) -> ! {
     report.report(PgLogLevel::ERROR);
     unreachable!("an error does not return")

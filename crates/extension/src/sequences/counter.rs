@@ -9,7 +9,7 @@ use pgrx::{PgRelation, PgSqlErrorCode};
 use super::{PATIENCE, Reserved, draws, give_up, names, page, set};
 use crate::locks;
 use crate::pg::backend::now;
-use crate::pg::error::fail;
+use crate::pg::error::fail_as_postgresql;
 use crate::pg::link;
 
 /// Values of the sequence with this name.
@@ -87,7 +87,7 @@ fn fail_at_end(sequence: &PgRelation) -> ! {
     let limits = page::limits(sequence);
     let (end, value) =
         if limits.increment > 0 { ("maximum", limits.max) } else { ("minimum", limits.min) };
-    fail(
+    fail_as_postgresql(
         PgSqlErrorCode::ERRCODE_SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
         format!("nextval: reached {end} value of sequence \"{}\" ({value})", sequence.name()),
     )

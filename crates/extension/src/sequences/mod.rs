@@ -26,7 +26,7 @@ pub use self::cache::{attach_memory, request_memory};
 pub use self::draws::{claim as claim_draws, note_from as note_draw};
 use crate::capture::{convoy, transaction};
 use crate::pg::catalog::{self, Class};
-use crate::pg::error::fail;
+use crate::pg::error::{fail, fail_as_postgresql};
 use crate::pg::isolation;
 use crate::pg::settings::{is_client, refuse_in_background};
 use crate::pg::tree::Tree;
@@ -96,13 +96,13 @@ fn open(sequence: Oid) -> PgRelation {
         let relation = pg_sys::try_relation_open(sequence, pg_sys::NoLock as _);
         if relation.is_null() {
             let message = format!("relation with OID {} does not exist", sequence.to_u32());
-            fail(PgSqlErrorCode::ERRCODE_UNDEFINED_TABLE, message);
+            fail_as_postgresql(PgSqlErrorCode::ERRCODE_UNDEFINED_TABLE, message);
         }
         PgRelation::from_pg_owned(relation)
     };
     if !sequence.is_sequence() {
         let message = format!("\"{}\" is not a sequence", sequence.name());
-        fail(PgSqlErrorCode::ERRCODE_WRONG_OBJECT_TYPE, message);
+        fail_as_postgresql(PgSqlErrorCode::ERRCODE_WRONG_OBJECT_TYPE, message);
     }
     sequence
 }
@@ -129,7 +129,7 @@ fn require(sequence: &PgRelation, any_of: u32) {
         unsafe { pg_sys::pg_class_aclcheck(sequence.oid(), pg_sys::GetUserId(), any_of as _) };
     if verdict != pg_sys::AclResult::ACLCHECK_OK {
         let message = format!("permission denied for sequence {}", sequence.name());
-        fail(PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE, message);
+        fail_as_postgresql(PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE, message);
     }
 }
 
@@ -138,7 +138,7 @@ fn is_shared(sequence: &PgRelation, function: &std::ffi::CStr) -> bool {
     refuse_in_background("a change to a sequence");
     if class_of(sequence).is_temporary() && !sequence.rd_islocaltemp {
         let code = PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED;
-        fail(code, "cannot access temporary tables of other sessions");
+        fail_as_postgresql(code, "cannot access temporary tables of other sessions");
     }
     crate::data::sandbox::before_write();
     let is_shared = is_client() && !sequence.rd_islocaltemp && !private::is_private(sequence);
@@ -239,7 +239,7 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
     let Limits { min, max, .. } = page::limits(sequence);
     if !(min..=max).contains(&value) {
         let name = sequence.name();
-        fail(
+        fail_as_postgresql(
             PgSqlErrorCode::ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE,
             format!(
                 "setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})"
@@ -278,7 +278,7 @@ fn currval(call: FunctionCallInfo) -> Datum {
     let sequence = sequence_argument(call);
     require(&sequence, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
     currval::current(sequence.oid()).map(Datum::from).unwrap_or_else(|| {
-        fail(
+        fail_as_postgresql(
             PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
             format!(
                 "currval of sequence \"{}\" is not yet defined in this session",
@@ -291,7 +291,7 @@ fn currval(call: FunctionCallInfo) -> Datum {
 fn lastval(_: FunctionCallInfo) -> Datum {
     let Some((sequence, value)) = currval::last().filter(|&(it, _)| Class::of(it).is_some()) else {
         let code = PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE;
-        fail(code, "lastval is not yet defined in this session")
+        fail_as_postgresql(code, "lastval is not yet defined in this session")
     };
     let sequence = open(sequence);
     require(&sequence, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);

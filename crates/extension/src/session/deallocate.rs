@@ -8,7 +8,7 @@ use pgrx::{PgSqlErrorCode, pg_sys};
 
 use super::pins;
 use crate::pg::backend::Local;
-use crate::pg::error::fail;
+use crate::pg::error::fail_as_postgresql;
 use crate::pg::link::{self, VerdictSocket, is_pooled, tell_gateway};
 use crate::pg::utility::Utility;
 
@@ -57,7 +57,7 @@ fn ask_gateway(name: &str) {
         Waiter::COMMITTED => {}
         UNKNOWN_STATEMENT_SQLSTATE => {
             let message = format!("prepared statement \"{name}\" does not exist");
-            fail(PgSqlErrorCode::ERRCODE_INVALID_SQL_STATEMENT_NAME, message);
+            fail_as_postgresql(PgSqlErrorCode::ERRCODE_INVALID_SQL_STATEMENT_NAME, message);
         }
         slot => {
             let slot = CString::new(slot).expect("a slot's name has no NUL");
