@@ -29,14 +29,14 @@ The price is a gap: a change that this member applies between the look-up and th
 At first any schema change counted. So a true `42P01` became `40001` whenever someone altered another table, and `clients::protocol_fuzz` failed 4 of 16 runs on a busy machine, and once in CI.
 Now the catalogs of the error's kind are searched for a new row whose name is a word of the message. Having the appliers publish the names that they make would cost every schema change, and miss those that no hook reports.
 
-**What remains,** and why a second reader left it:
+**Mended for tests of a name.** `to_regclass()` and its eight siblings pass the barrier that their statement has left (`session/direct_reads.rs`). The error of a function's query is examined as above before a handler can catch it,
+and a `40001` that is caught fails its statement. A second reader had left both, since programs look for their temporary tables so, and each look now costs a round trip. But so does every later statement that uses a table.
 
-- A test that raises no error, as `to_regclass()`, and an error that an `EXCEPTION` block catches. Both can be intercepted. But programs use them to look for their temporary tables, often for each row, and each miss would cost a round trip.
-- A new name that hides an older one on the search path, and a trigger's `INSERT`. Only a barrier before every analysis would mend those, a pool's reset and each assignment in PL/pgSQL included.
+**What remains.** A new name that hides an older one on the search path, a better overload, a name that is looked up only while a statement without a table runs, and a trigger's `INSERT`.
+Only a barrier before every analysis would mend those, a pool's reset and each assignment in PL/pgSQL included. All need a schema change that is acknowledged while the same message, or pipeline, is running.
 
-All need a schema change that is acknowledged while the same message, or pipeline, is running.
-
-**Test.** `open::schema::a_later_statement_that_tests_for_a_table_finds_one_that_has_just_been_created`. In `transactions::reads` are `a_query_string_is_run_again_for_a_table_that_has_just_been_created`,
+**Test.** `open::schema::a_later_statement_reads_a_new_table_that_hides_an_older_one`. In `transactions::reads` are `a_later_statement_that_tests_for_a_name_finds_one_that_has_just_been_created`,
+`a_handler_is_told_that_a_table_is_missing_only_if_it_is`, `a_query_string_is_run_again_for_a_table_that_has_just_been_created`,
 `a_function_does_not_report_that_a_new_function_is_missing` and, against false alarms, `a_later_statement_reports_a_name_that_no_member_has` and `a_later_statement_reports_a_missing_name_beside_a_change_of_other_names`.
 
 **Cost.** Such an error comes one barrier later. A true one becomes `40001` only if that barrier brings an object of the same name and kind, as in another schema, and its detail has the original.

@@ -10,7 +10,7 @@
 
 **Cause.** [A later statement passes a barrier](later-statement-shares-a-barrier.md) only if its plan names a table or a user's function. This built-in function reads a sequence that no plan names.
 
-**Fix.** Its call passes the barrier that its statement has left, as the first query of a stable function does (`session/last_value.rs`). It then marks the snapshot, so a statement pays once for all its calls.
+**Fix.** Its call passes the barrier that its statement has left, as the first query of a stable function does (`session/direct_reads.rs`). It then marks the snapshot, so a statement pays once for all its calls.
 A transaction with one snapshot passes no second barrier, here as for `pg_sequences`.
 
 **Test.** `transactions::reads::a_later_statement_sees_the_last_value_of_a_sequence`, for a query string and for an expression of PL/pgSQL.

@@ -63,13 +63,15 @@ pub extern "C-unwind" fn _PG_init() {
     };
     locks::pings::install(when_ready, session::after_answer);
     pg::compiled::BEFORE_HANDLED_BLOCK.set(locks::owed::end_streak);
+    capture::transaction::caught_conflicts::RECODE_CATCHABLE_ERROR
+        .set(session::new_names::on_catchable_error);
     rows::CHECK_NEW_VERSION.set(write_set::encoder::rehearsal::check);
     rows::CHECK_DELETED_VERSION.set(write_set::encoder::rehearsal::check_deleted);
     capture::disk_reserve::install();
     values::dropped::install();
     pg::compat::extend_bitmap_scans();
     session::query_text::install();
-    session::last_value::install();
+    session::direct_reads::install();
     sequences::bypass::install();
     session::libraries::install();
     feed::install();

@@ -51,10 +51,11 @@ fn a_new_key_loses_to_the_delete_of_another_that_came_before_a_rename() {
 }
 
 #[test]
-fn a_later_statement_that_tests_for_a_table_finds_one_that_has_just_been_created() {
-    let test = "SELECT to_regclass('fare') IS NULL";
-    let rows = crate::transactions::reads::run_behind("", "CREATE TABLE fare ()", test).unwrap();
-    expect_open("later-statement-misses-a-new-name", rows.last().unwrap() == "t");
+fn a_later_statement_reads_a_new_table_that_hides_an_older_one() {
+    let schema = "CREATE TABLE fare AS SELECT 'old'; CREATE SCHEMA AUTHORIZATION CURRENT_USER";
+    let change = "CREATE TABLE fare AS SELECT 'new'";
+    let rows = crate::transactions::reads::run_behind(schema, change, "TABLE fare").unwrap();
+    expect_open("later-statement-misses-a-new-name", rows.last().unwrap() == "old");
 }
 
 #[test]

@@ -262,6 +262,26 @@ fn a_function_does_not_report_that_a_new_function_is_missing() {
 }
 
 #[test]
+fn a_later_statement_that_tests_for_a_name_finds_one_that_has_just_been_created() {
+    let change = "CREATE TABLE fare (); CREATE FUNCTION price() RETURNS int RETURN 7";
+    for test in ["to_regclass('fare')", "to_regprocedure('price()')"] {
+        let rows = run_behind("", change, &format!("SELECT {test} IS NOT NULL")).unwrap();
+        assert_eq!(rows.last().unwrap(), "t", "{test}");
+    }
+}
+
+#[test]
+fn a_handler_is_told_that_a_table_is_missing_only_if_it_is() {
+    let schema = "CREATE FUNCTION has_fare() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM pg_relation_size('pg_publication');
+        BEGIN PERFORM FROM fare; RETURN true; EXCEPTION WHEN OTHERS THEN RETURN false; END;
+    END $$";
+    let look = |change| run_past_gate_with(1, schema, change, "SELECT has_fare()").unwrap();
+    assert_eq!(look("CREATE TABLE fare ()"), ["t"]);
+    assert_eq!(look("INSERT INTO backlog DEFAULT VALUES"), ["f"]);
+}
+
+#[test]
 fn a_later_statement_reports_a_name_that_no_member_has() {
     let error = run_behind("", "INSERT INTO backlog DEFAULT VALUES", "TABLE fare").unwrap_err();
     assert_eq!(error.code, "42P01");

@@ -223,10 +223,11 @@ pub fn before_statement(reads: impl FnOnce() -> Reads) {
 }
 
 /// A function is about to read shared data without a query. Its statement may name no table, and so have
-/// left its barrier to the first that reads with its snapshot.
-pub fn before_direct_read() {
+/// left its barrier to the first that reads with its snapshot. Returns whether this has passed it.
+pub fn before_direct_read() -> bool {
     let is_synchronized = isolation::is_read_committed() && is_each_statement_synchronized();
-    if is_client() && is_synchronized && barriers::is_due(|| Reads::Tables) {
+    let is_due = is_client() && is_synchronized && barriers::is_due(|| Reads::Tables);
+    if is_due {
         pass_barrier();
         // It stands for the rest of this statement, and for no later one.
         barriers::note_work();
@@ -235,6 +236,7 @@ pub fn before_direct_read() {
         // SAFETY: a barrier is due only if a snapshot is active.
         unsafe { snapshot::note_read_with(pg_sys::GetActiveSnapshot()) };
     }
+    is_due
 }
 
 /// Spares the later statements of a block their barriers, if they will take no snapshot.

@@ -11,11 +11,13 @@ use pgrx::pg_sys::{self, Oid, TransactionId};
 
 use super::barriers;
 use super::consistency::BARRIER_PATIENCE;
+use crate::capture::convoy;
 use crate::capture::transaction::overtaken;
 use crate::data::position;
 use crate::pg::barriers::is_each_statement_synchronized;
 use crate::pg::error::sqlstate;
 use crate::pg::settings::is_client;
+use crate::pg::sys::unguarded::{errcode, errmsg_internal};
 use crate::pg::{catalog, link};
 
 /// The errors for an undefined table, column, function, object and schema, each with the catalogs in which
@@ -41,19 +43,50 @@ struct Named {
 
 /// An error is ending the client's statement.
 pub fn on_uncaught_error(error: &mut pg_sys::ErrorData) {
+    if is_stale(error) {
+        overtaken::recode_as_conflict(error);
+    }
+}
+
+/// Likewise for the error of a function's query, which a handler may catch. Returns whether that has become `40001`.
+///
+/// # Safety
+/// An error is being reported, and has been through the callback of its query.
+pub unsafe fn on_catchable_error() -> bool {
+    // SAFETY: as the caller promises. The copy must not be made in the error's own context.
+    unsafe {
+        // A follower that catches an error runs again alone.
+        if pg_sys::getinternalerrposition() <= 0 || convoy::is_following() {
+            return false;
+        }
+        let context = pg_sys::MemoryContextSwitchTo(pg_sys::CurTransactionContext);
+        let error = pg_sys::CopyErrorData();
+        pg_sys::MemoryContextSwitchTo(context);
+        let is_stale = is_stale(&*error);
+        pg_sys::FreeErrorData(error);
+        if is_stale {
+            errcode(sqlstate("40001"));
+            errmsg_internal(c"%s".as_ptr(), overtaken::SCHEMA_CONFLICT.as_ptr());
+        }
+        is_stale
+    }
+}
+
+/// Passes the barrier that a statement with this error has missed, if any, and says whether that may have mattered.
+fn is_stale(error: &pg_sys::ErrorData) -> bool {
     // SAFETY: it only reads the transaction's state.
     let is_running = unsafe { pg_sys::IsTransactionState() };
     // Other names are looked up while their statement runs, and so after its barrier.
     let is_of_analysis = error.cursorpos > 0 || error.internalpos > 0;
     let lookup = LOOKUPS.iter().find(|(code, _)| sqlstate(code) == error.sqlerrcode);
-    let Some((_, catalogs)) = lookup else { return };
+    let Some((_, catalogs)) = lookup else { return false };
     let may_be_stale = is_of_analysis
         && is_running
         && is_client()
         && !barriers::has_just_passed()
         && is_each_statement_synchronized();
     if !may_be_stale {
-        return;
+        return false;
     }
     let seen = position::announced_schema_changes();
     // SAFETY: a plain global, and an error's message is terminated and stays while it is reported.
@@ -63,11 +96,8 @@ pub fn on_uncaught_error(error: &mut pg_sys::ErrorData) {
     let answer = link::ask_until_canceled(&Ask::Synchronize, BARRIER_PATIENCE);
     show_wait(0);
     let is_named = |catalog: &Oid| may_have_new_name(*catalog, horizon, message.to_bytes());
-    if !matches!(answer, Ok(Answer::Done))
+    !matches!(answer, Ok(Answer::Done))
         || position::schema_changes() > seen && catalogs.iter().any(is_named)
-    {
-        overtaken::recode_as_conflict(error);
-    }
 }
 
 /// Whether another transaction, which is no older than `horizon`, has written a row of the catalog whose name

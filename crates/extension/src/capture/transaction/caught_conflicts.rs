@@ -36,6 +36,9 @@ static IS_UNTOLD: Local<bool> = Local::new(false);
 /// Who else is told of each error within a subtransaction, while it is being reported.
 pub static ON_CATCHABLE_ERROR: Local<unsafe fn()> = Local::new(|| ());
 
+/// May turn such an error into a conflict, and returns whether it has.
+pub static RECODE_CATCHABLE_ERROR: Local<unsafe fn() -> bool> = Local::new(|| false);
+
 static mut LISTENER: ErrorContextCallback =
     ErrorContextCallback { previous: null_mut(), callback: Some(on_error), arg: null_mut() };
 
@@ -71,7 +74,7 @@ unsafe extern "C-unwind" fn on_error(_argument: *mut c_void) {
     let is_conflict = unsafe {
         pg_sys::IsSubTransaction() && {
             ON_CATCHABLE_ERROR.get()();
-            is_unexpected()
+            RECODE_CATCHABLE_ERROR.get()() || is_unexpected()
         }
     };
     if is_conflict {

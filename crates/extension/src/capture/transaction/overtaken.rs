@@ -18,6 +18,8 @@ use crate::pg::error::sqlstate;
 use crate::pg::settings::is_client;
 use crate::pg::{compat, isolation};
 
+pub const SCHEMA_CONFLICT: &CStr = c"could not serialize access due to concurrent schema change";
+
 /// The tables with a unique or exclusion constraint that the transaction has inserted into. In any
 /// other, PostgreSQL has no rival wait either.
 static KEYED: Local<FxHashSet<Oid>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
@@ -60,7 +62,7 @@ pub fn recode_as_conflict(error: &mut pg_sys::ErrorData) {
         told.extend([b"\n", detail].concat());
     }
     error.sqlerrcode = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE as c_int;
-    error.message = copy(b"could not serialize access due to concurrent schema change");
+    error.message = copy(SCHEMA_CONFLICT.to_bytes());
     error.detail = copy(&told);
     error.hint = copy(b"A schema change has committed since this transaction began. Retry it.");
 }
