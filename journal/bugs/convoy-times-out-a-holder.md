@@ -16,4 +16,5 @@
 
 **Cost.** A round trip for a follower's row that a lane has lately used. A timeout can come later by the rest of a convoy's run.
 
-**What remains,** by reading. A lane's note of its row is advice, and a follower can miss one that is made in the same instant. If that holder then leaves its lane, it waits for the convoy in the heap's own code, under its timeout.
+**A lane's note of its row is only advice,** and a follower can miss it. If that holder then left its lane, it waited for the convoy under its timeout. The takeover now waits without one
+(`transactions::lane_answers::a_holder_that_leaves_its_lane_does_not_time_out_behind_a_follower_that_has_passed_it`).

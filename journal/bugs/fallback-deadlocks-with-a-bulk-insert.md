@@ -20,7 +20,9 @@ A note counts while any lane has a snapshot as old as it, so nothing has to remo
 Notes have a part of their row's hash. Without that none could be lost, but one idle transaction under load would make every row seem taken, and a bulk statement would pay a round trip for each.
 To ask only whether a lane has the table would do so all the time.
 
-**What remains.** A note can be overwritten, or come between the bulk statement's look and its write. Then the deadlock is as before.
+**What remains.** A note can be overwritten, or come between the bulk statement's look and its write. It also stays behind on the old version of a row that is held `FOR KEY SHARE` and updated.
+The takeover now rolls back a bulk statement that it finds in its way, so there is no deadlock. [That statement's `40001`](bulk-statement-loses-to-a-lanes-holder.md) is what remains.
+The test is `transactions::lane_answers::a_holder_that_leaves_its_lane_is_in_no_deadlock_with_a_bulk_statement_that_has_passed_it`.
 
 **At first only the takeover passed such a row,** as an independent check found. If the holder then updated an indexed column of its own row, the ordinary check waited, and there was still a `40P01`. Now every check of a transaction that has inherited locks passes them, in the B-tree's wrapper.
 

@@ -32,3 +32,9 @@ fn a_very_large_load_holds_up_the_sale_of_another_row() {
     let sale = seller.try_run("SET lock_timeout = '1s'; INSERT INTO seat VALUES (0)");
     expect_open("very-large-load-holds-up-its-table", sale.is_err_and(|it| it.code == "55P03"));
 }
+
+#[test]
+fn a_bulk_statement_waits_for_a_holder_that_leaves_its_lane() {
+    let deleted = crate::transactions::lane_answers::delete_past_a_holder_that_leaves_its_lane();
+    expect_open("bulk-statement-loses-to-a-lanes-holder", deleted.is_err());
+}

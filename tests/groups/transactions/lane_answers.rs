@@ -1,6 +1,8 @@
 //! Cases in which a lane could easily answer otherwise than PostgreSQL.
 
-use interlock_tests::{Group, Mode, wait_until};
+use std::cell::Cell;
+
+use interlock_tests::{Group, Mode, Session, SqlError, wait_until};
 
 use super::lane_bypasses::{begin, fallbacks, lane_statements, start, tell};
 use super::row_locks::blocked;
@@ -219,5 +221,64 @@ fn a_holder_leaves_its_lane_while_a_bulk_statement_waits_for_its_row() {
         load.wait().unwrap();
         loader.run("COMMIT");
         entered
+    });
+}
+
+/// Has a holder in a lane keep the key of row 40, whose new version that lane has not noted. Returns whether a lane took it.
+fn hold_unnoted(group: &Group, holder: &Session, seat: &str) -> bool {
+    let hold = format!("SELECT FROM {seat} WHERE id = 40 FOR KEY SHARE");
+    let entered = begin(group, 1, holder, "BEGIN", &hold);
+    group.run(&format!("UPDATE {seat} SET n = 1 WHERE id = 40; COMMIT"));
+    entered
+}
+
+/// The holder leaves its lane while a bulk delete has gone past its lock. Returns what the delete got.
+pub fn delete_past_a_holder_that_leaves_its_lane() -> Result<Vec<String>, SqlError> {
+    let group = start(1, &["replication.threshold_halvings=8"]);
+    let (holder, loader, outcome) = (group.session(1), group.session(1), Cell::new(None));
+    tell(&group, 40, |seat| {
+        let entered = hold_unnoted(&group, &holder, seat);
+        loader.run(&format!("BEGIN; SELECT FROM {seat} LIMIT 0"));
+        let delete =
+            blocked(&group, &loader, &format!("DELETE FROM {seat} WHERE n = 1 OR random() >= 0"));
+        holder.run("SAVEPOINT leaves");
+        holder.run("ROLLBACK");
+        outcome.set(Some(delete.wait()));
+        loader.run("ROLLBACK");
+        entered
+    });
+    outcome.take().unwrap()
+}
+
+#[test]
+fn a_holder_that_leaves_its_lane_is_in_no_deadlock_with_a_bulk_statement_that_has_passed_it() {
+    let error = delete_past_a_holder_that_leaves_its_lane().err();
+    assert!(error.as_ref().is_none_or(|it| it.code == "40001"), "{error:?}");
+}
+
+#[test]
+fn a_holder_that_leaves_its_lane_does_not_time_out_behind_a_follower_that_has_passed_it() {
+    let group = start(1, &[]);
+    let (holder, conductor, observer) = (group.session(1), group.session(1), group.superuser(1));
+    holder.run("SET lock_timeout = 50");
+    let has_outwaited = "SELECT count(*) FROM pg_locks
+        WHERE locktype = 'transactionid' AND waitstart < clock_timestamp() - interval '200 ms'";
+    tell(&group, 40, |seat| {
+        if !hold_unnoted(&group, &holder, seat) {
+            holder.run("ROLLBACK");
+            return false;
+        }
+        conductor.run("BEGIN");
+        (0..2).for_each(|_| super::hot_rows::board(&conductor).unwrap());
+        // Another row's note can pass for this one's.
+        let has_passed = conductor.try_run(&format!("DELETE FROM {seat} WHERE id = 40")).is_ok();
+        let leaves = holder.send("SAVEPOINT leaves");
+        wait_until("its time is up", || {
+            leaves.is_answered() || observer.number(has_outwaited) == 1
+        });
+        conductor.run("ROLLBACK");
+        leaves.wait().unwrap();
+        holder.run("ROLLBACK");
+        has_passed
     });
 }

@@ -16,7 +16,7 @@ mod gone_holders;
 mod hermitage;
 mod hot_rows;
 pub mod lane;
-mod lane_answers;
+pub mod lane_answers;
 pub mod lane_backend;
 mod lane_bypasses;
 mod lane_locks;

@@ -14,13 +14,15 @@ use rustc_hash::FxHashMap;
 use super::log::{self, Action, Entry, Log};
 use crate::capture::rows::{self, Event};
 use crate::capture::transaction::{self, overtaken, snapshot};
-use crate::data::table::{OpenIndexes, Table, Tuple, place_of, tid_of};
+use crate::data::keys::Strength;
+use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of, tid_of};
 use crate::data::{last_change, position};
 use crate::pg::backend::{self, Local};
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
 use crate::pg::sys::unguarded::index_insert;
 use crate::pg::{compat, isolation, rethrow};
+use crate::row_locks::local::displace_debtors;
 use crate::schema::claims::table_locks;
 use crate::{locks, sequences};
 
@@ -171,6 +173,9 @@ unsafe fn redo(log: &Log, entry: &Entry, places: &mut FxHashMap<Place, Place>) {
                 None
             }
             Action::Locked { place, mode, is_check } => with_slot(&|table, slot| {
+                if isolation::is_locking() || !is_check {
+                    displace_debtors(table, in_heap(place), Strength::of(mode));
+                }
                 let flags = if is_check { pg_sys::SECURITY_NOFORCE_RLS } else { 0 };
                 backend::as_role(pg_sys::GetUserId(), flags, || {
                     lock(table, in_heap(place), slot, mode)
@@ -181,10 +186,34 @@ unsafe fn redo(log: &Log, entry: &Entry, places: &mut FxHashMap<Place, Place>) {
                 entry
                     .new
                     .inspect(|&it| pg_sys::ExecForceStoreHeapTuple(log.version(it), slot, true));
-                write(table, old.map(in_heap), entry.new.map(|_| slot))
+                let (old, new) = (old.map(in_heap), entry.new.map(|_| slot));
+                if let Some(old) = old.filter(|_| isolation::is_locking()) {
+                    displace_debtors(table, old, strength_of_write(table, old, new));
+                }
+                write(table, old, new)
             }),
         };
         places.extend(entry.new.zip(written));
+    }
+}
+
+/// How strongly the update or the delete of a version locks its row.
+unsafe fn strength_of_write(
+    relation: Relation,
+    old: ItemPointerData,
+    new: Option<*mut TupleTableSlot>,
+) -> Strength {
+    let Some(slot) = new else { return Strength::Update };
+    let (mut before, mut after, mut changed) = Default::default();
+    // SAFETY: the caller passes a locked table, a version of it and a full slot.
+    unsafe {
+        let (table, version) =
+            (Table::of(relation), Version::read(relation, place_of(old), &mut before));
+        Tuple::load(&mut after, slot);
+        table.compare(&before, &after, &mut changed);
+        let strength = table.strength_of_update(&before, &changed);
+        version.release();
+        strength
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! If it [owed](super::owed) the lock of such a row, it would have the row in the heap while it waits for the holder.
 //! A holder that left its lane would then wait for it in turn. This is only advice: a note that is wrong costs a
-//! round trip, and one that is lost allows that deadlock.
+//! round trip, and after one that is lost the holder has the statement rolled back.
 
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};

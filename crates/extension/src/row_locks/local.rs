@@ -1,6 +1,7 @@
 //! Waits for the transactions on this member that have a row without having locked it in the group,
 //! as every writer has while `interlock.locking` is off.
 
+use interlock_link::Ask;
 use interlock_writeset::Key;
 use pgrx::pg_sys::{self, ItemPointerData, MultiXactStatus, Relation, TransactionId, XLTW_Oper};
 
@@ -10,7 +11,8 @@ use crate::data::blockers;
 use crate::data::keys::{Precision, Strength};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of};
 use crate::locks::{owed, spare, undecided};
-use crate::pg::lock_timeout;
+use crate::pg::backend::now;
+use crate::pg::{link, lock_timeout};
 use crate::write_set::claimant::Claimant;
 
 /// Waits for the running transactions that keep a row from being locked so strongly.
@@ -35,6 +37,38 @@ pub unsafe fn wait_for_convoys(
 ) -> bool {
     // SAFETY: as the caller promises.
     unsafe { wait_for_holders_if(relation, tid, strength, owed::is_convoy) }
+}
+
+/// Clears a row of those who only [owe](owed) its lock, for a transaction that got that lock in a lane.
+///
+/// A convoy ends by itself. A bulk statement would wait for us, so it is rolled back.
+///
+/// # Safety
+/// As for [`wait_for_holders`].
+pub unsafe fn displace_debtors(relation: Relation, tid: ItemPointerData, strength: Strength) {
+    // SAFETY: as the caller promises. The holders were running a moment ago, so their parents are still known.
+    unsafe {
+        let (mut tid, seen_at) = (newest_version(relation, tid), now());
+        let version = Version::pin(relation, place_of(tid));
+        let mut holders = blockers::holders(&version, strength == Strength::Update);
+        holders.retain(|&xid| match strength {
+            Strength::KeyShare => version.replacement().0 && version.last_writer() == Some(xid),
+            Strength::Share => version.last_writer() == Some(xid),
+            _ => true,
+        });
+        version.release();
+        for xid in holders.into_iter().filter(|&xid| owed::is_debtor(xid)) {
+            if !owed::is_convoy(xid) {
+                let pids =
+                    vec![pg_sys::BackendXidGetPid(pg_sys::SubTransGetTopmostTransaction(xid))];
+                link::ask(&Ask::RollBack { pids, seen_at_nanos: seen_at.as_nanos() as u64 });
+            }
+            let tid = &raw mut tid;
+            lock_timeout::during(0, || {
+                pg_sys::XactLockTableWait(xid, relation, tid, XLTW_Oper::XLTW_Lock)
+            });
+        }
+    }
 }
 
 unsafe fn wait_for_holders_if(
