@@ -31,7 +31,7 @@
 
 **Rejected.** One deadline for the whole batch would fail two statements of 2 s under a timeout of 3 s, which PostgreSQL runs. An exact account needs each statement's time from the backend, and a shorter timer for it in the next attempt. That is not built.
 A second reader would not build it: each statement of each batch would need a write of its own to the gateway, in every session with a timeout. What is left gives no wrong data, the batch ends within the time that PostgreSQL allows it, and `interlock.retries = 0` is exact.
-No steady test can show it, since a slow machine makes one attempt meet the timeout by itself.
+It is [listed as open](statement-uses-its-batchs-timeouts.md).
 Timing the gateway's own barrier was built and undone in `3972d20b`, since it could fail a `COMMIT`. Nothing here times a wait that was not timed before.
 
 **A rerun also timed its commit's deferred checks,** which PostgreSQL does not (`rerun-times-out-a-batchs-commit.py`, from an independent test). The backend now reports that they begin. The test is `clients::clocks::no_attempt_times_the_deferred_checks_of_its_commit`.

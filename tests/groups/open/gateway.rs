@@ -84,3 +84,38 @@ fn the_first_unnamed_cursor_of_a_connection_has_the_number_one() {
         names.iter().any(|it| it != "<unnamed portal 1>"),
     );
 }
+
+/// Each attempt at the first statement takes 0.4 s at least, and two of them lose.
+#[test]
+fn all_attempts_at_one_statement_of_a_batch_share_one_timeout() {
+    let group = Group::start(1);
+    let (ann, rival, observer) = (group.session(1), group.session(1), group.superuser(1));
+    ann.run(
+        "CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0);
+         CREATE FUNCTION await_rival(seen int) RETURNS bool LANGUAGE plpgsql AS
+         'BEGIN PERFORM pg_sleep(0.4);
+                WHILE seen < 2 AND (SELECT sold FROM train) = seen LOOP PERFORM pg_sleep(0.01); END LOOP;
+                RETURN true; END'",
+    );
+    ann.run("SET statement_timeout = '1s'");
+    let batch =
+        format!("UPDATE train SET id = id WHERE await_rival(sold){}", "; SELECT".repeat(100));
+    // On a slow machine one attempt can time out by itself, which shows nothing.
+    let mut has_outlasted = false;
+    let _ = interlock_dev::wait_until(interlock_tests::PATIENCE, || {
+        rival.run("UPDATE train SET sold = 0");
+        let (sale, mut attempt) = (ann.send(&batch), Vec::new());
+        for _ in 0..2 {
+            let sleeping = "SELECT xact_start FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+            wait_until("another attempt has begun", || {
+                let now = observer.run(sleeping);
+                let is_new = !now.is_empty() && std::mem::replace(&mut attempt, now) != attempt;
+                is_new || sale.is_answered()
+            });
+            rival.run("UPDATE train SET sold = sold + 1");
+        }
+        has_outlasted = sale.wait().inspect_err(|it| assert_eq!(it.code, "57014")).is_ok();
+        Ok(has_outlasted)
+    });
+    expect_open("statement-uses-its-batchs-timeouts", has_outlasted);
+}
