@@ -1,5 +1,6 @@
 // The command line. It parses arguments and prints results; the work is done in libraries.
 
+mod allocator;
 mod archive;
 mod certificate;
 mod eject;
