@@ -52,7 +52,9 @@ impl Store {
 
     /// Those entries after `after` that are in memory.
     pub fn recent_after(&self, after: Index) -> impl Iterator<Item = &Entry> {
-        self.recent.range(self.recent.partition_point(|entry| entry.index <= after)..)
+        let skipped =
+            self.recent.front().map_or(0, |first| (after + 1).saturating_sub(first.index));
+        self.recent.range(self.recent.len().min(skipped as usize)..)
     }
 
     pub fn keep_fetched(&mut self, mut run: Vec<Entry>) {

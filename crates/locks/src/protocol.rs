@@ -22,6 +22,10 @@ impl Note {
     pub fn is_for_manager(&self) -> bool {
         matches!(self.body, Body::ToManager { .. })
     }
+
+    pub fn is_packet_for_proxy(&self) -> bool {
+        matches!(self.body, Body::ToProxy(_))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,12 +9,12 @@ use std::time::Duration;
 use interlock_consensus::{Body, Change, Membership, Message, Node, Output, Status};
 use interlock_logstore::Entry;
 use interlock_writeset::MemberId;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use crate::shared::{Requests, Shared};
+use crate::PeerStatus;
+use crate::shared::{Read, Requests, Shared};
 use crate::storage::read_log;
-use crate::{Index, PeerStatus};
 
 /// Events that may wait for the core. Past it, sockets are not read.
 pub const EVENTS_MAX: usize = 256;
@@ -39,7 +39,7 @@ pub struct Driver {
     shared: Arc<Shared>,
     events: mpsc::Sender<Event>,
     /// In order of ticket.
-    reads: VecDeque<(u64, oneshot::Sender<Index>)>,
+    reads: VecDeque<(u64, Read)>,
     status: Status,
     membership: Membership,
     review_at: Instant,
@@ -84,7 +84,10 @@ impl Driver {
             }
             let mut inbox = self.shared.inbox.lock();
             inbox.wants_commands = !self.node.is_gathering();
-            if inbox.wants_commands && !inbox.requests.commands.is_empty() {
+            inbox.wants_reads = !self.node.is_asking();
+            if inbox.wants_commands && !inbox.requests.commands.is_empty()
+                || inbox.wants_reads && !inbox.requests.reads.is_empty()
+            {
                 self.shared.wake.notify_one();
             }
         }
@@ -106,11 +109,11 @@ impl Driver {
     fn take_requests(&mut self) {
         let Requests { commands, reads, calls } = {
             let mut inbox = self.shared.inbox.lock();
-            inbox.wants_commands = false;
+            (inbox.wants_commands, inbox.wants_reads) = (false, false);
             mem::take(&mut inbox.requests)
         };
         commands.into_iter().for_each(|command| self.node.propose(command));
-        self.reads.extend(reads.into_iter().map(|reply| (self.node.read(), reply)));
+        self.reads.extend(reads.into_iter().map(|read| (self.node.read(), read)));
         calls.into_iter().for_each(|call| call(&mut self.node));
     }
 
@@ -126,8 +129,8 @@ impl Driver {
             self.shared.tail.lock().extend(committed);
         }
         if let Some((ticket, index)) = read {
-            while let Some((_, reply)) = self.reads.pop_front_if(|(asked, _)| *asked <= ticket) {
-                let _ = reply.send(index);
+            while let Some((_, read)) = self.reads.pop_front_if(|(asked, _)| *asked <= ticket) {
+                read.answer(index);
             }
         }
         if let Some(from) = fetch {
@@ -159,7 +162,7 @@ impl Driver {
             return;
         }
         self.review_at = now + REVIEW_EVERY;
-        self.reads.retain(|(_, reply)| !reply.is_closed());
+        self.reads.retain(|(_, read)| !read.reply.is_closed());
         if *self.node.membership() != self.membership {
             self.membership = self.node.membership().clone();
             self.shared.network.set_membership(&self.membership);

@@ -18,11 +18,11 @@ use tokio::time::timeout;
 use crate::driver::{Driver, EVENTS_MAX, Event};
 use crate::net::{self, Network};
 use crate::scheduling::{Priority, make_real_time};
-use crate::shared::{Inbox, Shared};
+use crate::shared::{Inbox, Read, Shared};
 use crate::storage::{self, Storage};
 use crate::{
     BusyPoll, COMMAND_BYTES_MAX, Index, LogBase, LogFigures, PeerConfig, PeerError, PeerStatus,
-    Reader, Stream, offline,
+    Reader, Stream, Unsent, Watermark, offline,
 };
 
 /// A request to the leader is repeated this often until it shows its effect.
@@ -91,6 +91,8 @@ impl Peer {
 
         let runtime = runtime::Builder::new_current_thread()
             .enable_all()
+            // Tasks that other threads wake must run in the same turn as the rest, to share its writes.
+            .global_queue_interval(1)
             .thread_name("log-read")
             .build()
             .map_err(PeerError::Thread)?;
@@ -171,15 +173,24 @@ impl Peer {
 
     /// An index that covers every commit acknowledged before the call. Pending without a quorum.
     pub async fn read_index(&self) -> Index {
+        self.read(None).await
+    }
+
+    /// Waits until `mark` has reached a [read index](Self::read_index). The caller is woken only then.
+    pub async fn read_through(&self, mark: &Arc<Watermark>) {
+        self.read(Some(mark.clone())).await;
+    }
+
+    async fn read(&self, mark: Option<Arc<Watermark>>) -> Index {
         let (reply, answer) = oneshot::channel();
-        let is_first = {
+        let must_wake = {
             let mut inbox = self.shared.inbox.lock();
             if !inbox.closed {
-                inbox.requests.reads.push(reply);
+                inbox.requests.reads.push(Read { reply, mark });
             }
-            inbox.requests.reads.len() == 1
+            std::mem::take(&mut inbox.wants_reads)
         };
-        if is_first {
+        if must_wake {
             self.shared.wake.notify_one();
         }
         match answer.await {
@@ -240,6 +251,12 @@ impl Peer {
         self.shared.network.tell(to, channel, &note);
     }
 
+    /// Like [`tell`](Self::tell), for a caller who holds a lock. The note has its place in the queue at once,
+    /// and the thread that sends it is woken when `unsent` is dropped.
+    pub fn queue_note(&self, to: MemberId, channel: u8, note: Bytes, unsent: &mut Unsent) {
+        self.shared.network.queue_note(Some(to), channel, &note, unsent);
+    }
+
     /// Whether `member` has a connection to this one. Those of a process close when it dies.
     pub fn is_connected(&self, member: MemberId) -> bool {
         self.shared.network.is_connected(member)
@@ -258,6 +275,16 @@ impl Peer {
     /// The notes that arrive on `channel` from now on. It replaces any earlier receiver.
     pub fn listen(&self, channel: u8) -> mpsc::Receiver<(MemberId, Bytes)> {
         self.shared.network.listen(channel)
+    }
+
+    /// Has the core's thread itself give each note on `channel` to `listener`, in place of any earlier one.
+    /// That must never wait.
+    pub fn listen_with(
+        &self,
+        channel: u8,
+        listener: impl Fn(MemberId, Bytes) + Send + Sync + 'static,
+    ) {
+        self.shared.network.listen_with(channel, Arc::new(listener));
     }
 
     /// An authenticated byte stream to another member, on a connection of its own.

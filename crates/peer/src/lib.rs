@@ -25,6 +25,7 @@ mod shared;
 mod status;
 mod storage;
 mod visitor;
+mod watermark;
 mod witness;
 
 pub use busy_poll::BusyPoll;
@@ -37,9 +38,10 @@ pub use interlock_consensus::{
     TERMS_SKIPPED_AFTER_LOSS, Term, Timing, transfer,
 };
 pub use net::tls::Tls;
-pub use net::{Stream, caller_in};
+pub use net::{Stream, Unsent, caller_in};
 pub use offline::{Recovery, check_size, force_recover, found, inspect_entries, reaches_receipt};
 pub use reader::Reader;
 pub use scheduling::{Priority, make_real_time};
 pub use status::{LogFigures, PeerStatus};
 pub use visitor::Visitor;
+pub use watermark::Watermark;

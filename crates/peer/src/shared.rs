@@ -11,15 +11,31 @@ use tokio::sync::{Notify, oneshot, watch};
 use crate::net::Network;
 use crate::reader::Tail;
 use crate::storage::Storage;
-use crate::{Index, PeerError, PeerStatus};
+use crate::{Index, PeerError, PeerStatus, Watermark};
 
 pub type Call = Box<dyn FnOnce(&mut Node) + Send>;
+
+/// A caller who waits for a read index.
+pub struct Read {
+    pub reply: oneshot::Sender<Index>,
+    /// It also waits for this to get there.
+    pub mark: Option<Arc<Watermark>>,
+}
+
+impl Read {
+    pub fn answer(self, index: Index) {
+        match self.mark {
+            Some(mark) => mark.answer_at(index, self.reply),
+            None => _ = self.reply.send(index),
+        }
+    }
+}
 
 /// Work for the core. Each item has a caller waiting on it, who bounds their number.
 #[derive(Default)]
 pub struct Requests {
     pub commands: Vec<Bytes>,
-    pub reads: Vec<oneshot::Sender<Index>>,
+    pub reads: Vec<Read>,
     pub calls: Vec<Call>,
 }
 
@@ -28,6 +44,8 @@ pub struct Inbox {
     pub requests: Requests,
     /// Whether a command must wake the driver. If not, it will look soon anyway.
     pub wants_commands: bool,
+    /// Likewise for a read.
+    pub wants_reads: bool,
     /// No driver is left to take requests.
     pub closed: bool,
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use interlock_certifier::Fence;
-use interlock_peer::{BusyPoll, Index, Peer, PeerStatus};
+use interlock_peer::{BusyPoll, Index, Peer, PeerStatus, Watermark};
 use interlock_writeset::{FenceId, MemberId, Position, Registration, Timeline, codec};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -69,6 +69,8 @@ pub struct Shared {
     pub peer: Peer,
     pub hooks: Hooks,
     pub applied: watch::Sender<Applied>,
+    /// Follows that index, for barriers.
+    pub applied_mark: Arc<Watermark>,
     /// Writers are answered up to this position.
     pub pace: watch::Sender<Position>,
     pub fences: watch::Sender<Vec<(FenceId, MemberId)>>,
@@ -135,6 +137,7 @@ impl Shared {
             peer,
             hooks,
             applied: watch::Sender::default(),
+            applied_mark: Arc::default(),
             pace: watch::Sender::new(Position(u64::MAX)),
             fences: watch::Sender::default(),
             guarded_fences: Mutex::default(),
@@ -221,13 +224,13 @@ impl Shared {
     /// Waits until all that was committed before this call is applied.
     pub async fn barrier(&self) {
         let began = self.now();
-        self.applied_through(self.peer.read_index().await).await;
+        self.peer.read_through(&self.applied_mark).await;
         self.keep_fresh_until(began + self.config.staleness_max);
     }
 
     /// Waits until all that was committed before this call is certified, and the lock proxy knows of it.
     pub async fn follow_log(&self) {
-        self.locks.follow_through(self.peer.read_index().await).await;
+        self.peer.read_through(&self.locks.followed).await;
     }
 
     /// A copy of the state machine as far as the log has been read, unless the replicator has stopped.

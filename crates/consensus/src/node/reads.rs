@@ -62,6 +62,11 @@ impl Node {
         self.reads.wanted
     }
 
+    /// Whether a question is under way. If so, a further read need not wake the shell: it can wait for the next poll.
+    pub fn is_asking(&self) -> bool {
+        self.reads.answered < self.reads.asked
+    }
+
     /// Puts a new question if a read waits for one, or widens the one under way if it is slow.
     pub(super) fn ask_for_read(&mut self) {
         let (Some(leader), term) = (self.leader(), self.term()) else { return };

@@ -229,7 +229,9 @@ impl Network {
             Incoming::Ping => None,
             Incoming::Message(message) => Some(Event::Message(from, message)),
             Incoming::Note(channel, note) => {
-                let _ = state.channels.get(&channel)?.try_send((from, note));
+                let listener = state.channels.get(&channel)?.clone();
+                drop(state);
+                listener(from, note);
                 None
             }
         }

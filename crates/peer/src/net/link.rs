@@ -49,9 +49,20 @@ struct Queue {
     redial: Notify,
 }
 
+/// Queues that have been filled, and whose senders are woken when this is dropped. A thread that is woken
+/// may take the waker's core at once, so the waker should hold no lock by then.
+#[derive(Default)]
+pub struct Unsent(Vec<Arc<Queue>>);
+
+impl Drop for Unsent {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|queue| queue.filled.notify_one());
+    }
+}
+
 #[derive(Default)]
 pub struct Link {
-    queues: [Queue; 2],
+    queues: [Arc<Queue>; 2],
     tasks: Mutex<Vec<AbortHandle>>,
     trouble: Mutex<Option<String>>,
     duplicate_since: Mutex<Option<Instant>>,
@@ -115,14 +126,14 @@ impl Link {
         });
     }
 
-    pub fn send(&self, lane: Lane, frame: Outgoing) {
+    pub fn send(&self, lane: Lane, frame: Outgoing, unsent: &mut Unsent) {
         let queue = &self.queues[lane as usize];
         let (frames, bytes) = &mut *queue.frames.lock();
         if *bytes < queued_bytes_max(lane) {
             *bytes += frame.size_bytes();
             frames.push(frame);
             if frames.len() == 1 {
-                queue.filled.notify_one();
+                unsent.0.push(queue.clone());
             }
         }
     }
@@ -202,7 +213,12 @@ async fn pump(network: &Network, queue: &Queue, mut stream: Stream, lane: Lane) 
         if frames.is_empty() {
             tokio::select! {
                 biased;
-                () = queue.filled.notified() => continue,
+                () = queue.filled.notified() => {
+                    // A write costs far more than a frame. So first the sockets are read, and all is done
+                    // that is ready, which may add frames. An idle thread loses one system call.
+                    tokio::task::yield_now().await;
+                    continue;
+                }
                 _ = pings.tick(), if lane == Lane::Control => frames.push(Outgoing::ping()),
                 _ = stream.read_u8() => return,
             }

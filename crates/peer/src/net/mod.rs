@@ -28,6 +28,7 @@ use tokio::task::AbortHandle;
 use self::frame::Outgoing;
 pub use self::handshake::caller_in;
 use self::handshake::{DialError, Purpose, Refusal};
+pub use self::link::Unsent;
 use self::link::{DUPLICATE_WAIT_MAX, Link, REDIAL_WAIT_MAX};
 use crate::driver::Event;
 use crate::generations::Generations;
@@ -51,6 +52,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
 /// A connection to a member that has proved who it is. What is written must be flushed.
 pub type Stream = Box<dyn Duplex>;
 
+type Listener = Arc<dyn Fn(MemberId, Bytes) + Send + Sync>;
+
 #[derive(Default)]
 struct State {
     membership: Membership,
@@ -64,7 +67,7 @@ struct State {
     blocked: Vec<MemberId>,
     /// The connections that this member carries for others, oldest first.
     relayed: Vec<AbortHandle>,
-    channels: BTreeMap<u8, mpsc::Sender<(MemberId, Bytes)>>,
+    channels: BTreeMap<u8, Listener>,
     streams: Option<mpsc::Sender<(MemberId, Stream)>>,
 }
 
@@ -197,17 +200,23 @@ impl Network {
     }
 
     pub fn send(&self, to: MemberId, message: Message) {
+        let (lane, frame, mut unsent) =
+            (message.lane(), Outgoing::message(message), Unsent::default());
         if let Some(link) = self.state.lock().links.get(&to) {
-            link.send(message.lane(), Outgoing::message(message));
+            link.send(lane, frame, &mut unsent);
         }
     }
 
     pub fn tell(&self, to: Option<MemberId>, channel: u8, note: &Bytes) {
+        self.queue_note(to, channel, note, &mut Unsent::default());
+    }
+
+    pub fn queue_note(&self, to: Option<MemberId>, channel: u8, note: &Bytes, unsent: &mut Unsent) {
         let lane = if note.len() > CONTROL_NOTE_BYTES_MAX { Lane::Bulk } else { Lane::Control };
         let state = self.state.lock();
         for (member, link) in &state.links {
             if to.map_or(state.roster().addresses.contains_key(member), |to| to == *member) {
-                link.send(lane, Outgoing::note(channel, note.clone()));
+                link.send(lane, Outgoing::note(channel, note.clone()), unsent);
             }
         }
     }
@@ -218,8 +227,12 @@ impl Network {
 
     pub fn listen(&self, channel: u8) -> mpsc::Receiver<(MemberId, Bytes)> {
         let (sender, receiver) = mpsc::channel(NOTES_MAX);
-        self.state.lock().channels.insert(channel, sender);
+        self.listen_with(channel, Arc::new(move |from, note| drop(sender.try_send((from, note)))));
         receiver
+    }
+
+    pub fn listen_with(&self, channel: u8, listener: Listener) {
+        self.state.lock().channels.insert(channel, listener);
     }
 
     pub fn streams(&self) -> mpsc::Receiver<(MemberId, Stream)> {

@@ -213,6 +213,10 @@ impl ApplyLoop {
             let awaits_recovery = self.start_trials();
             let limit = *pace.borrow_and_update();
             self.publish(limit);
+            // The appliers' tasks run only when this one gives way, and a lock manager is seldom out of notes.
+            if !self.busy.is_empty() && self.locks.has_notes() {
+                tokio::task::yield_now().await;
+            }
             let paced = self.replies.front().is_some_and(|&(position, ..)| position > limit);
             let capped = self.cap > 0 && self.schedule.has_waiting();
             tokio::select! {
@@ -254,6 +258,8 @@ impl ApplyLoop {
     }
 
     fn certify(&mut self, entries: &[Committed]) -> Result<(), Failure> {
+        let bypass = self.locks.bypass();
+        let _closed = bypass.gate.lock();
         let me = self.shared.peer.incarnation();
         let (mut tasks, mut passes_turn) = (0, false);
         let (mut has_news, mut is_other, mut has_new_roster) = (false, false, false);
@@ -449,6 +455,7 @@ impl ApplyLoop {
         {
             self.shared.bursts.send_replace(());
         }
+        self.shared.applied_mark.raise(index);
         self.locks.flush(&self.machine, position);
         self.sequences.flush(&self.machine, position);
         self.shared.set_jobs(self.machine.jobs.open());

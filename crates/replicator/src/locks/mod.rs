@@ -5,6 +5,7 @@ pub mod closed_tables;
 pub mod courier;
 pub mod deputy;
 pub mod hand_offs;
+mod inbox;
 pub mod lane_locks;
 pub mod local_waits;
 pub mod long_waits;
@@ -23,14 +24,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use interlock_link::{LockAnswer, LockRefusal};
 use interlock_locks::{LocalWait, Note, Proxy};
-use interlock_peer::{Index, Peer};
+use interlock_peer::{Peer, Unsent, Watermark};
 use interlock_writeset::{HeldLocks, Key, MemberId, Position, Registration, codec};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+pub use self::inbox::Inbox;
 use crate::locks::closed_tables::Guests;
 use crate::locks::hand_offs::HandOffs;
 use crate::locks::missed_locks::MissedLocks;
@@ -39,9 +40,6 @@ use crate::{CommitError, JobError, ReplicatorConfig};
 
 /// The peer channel that the lock manager's notes travel on.
 const LOCK_CHANNEL: u8 = 3;
-
-/// Notes to this member's own manager that may wait for it. Further ones are sent again later.
-const OWN_NOTES_MAX: usize = 1024;
 
 /// A member does not register while its PostgreSQL has owed the deputy's task an answer for this long.
 /// Each request for a table would only have to wait for its next eviction.
@@ -68,7 +66,7 @@ pub struct Locks {
     /// The `Running` key of the last job that was the victim of a deadlock.
     victims: watch::Sender<Option<Key>>,
     /// How far into the log the proxy has followed the roster.
-    followed: watch::Sender<Index>,
+    pub followed: Arc<Watermark>,
     /// What the holder of each key that is held as `Running` waits for.
     workers: Mutex<Vec<(Key, Awaited)>>,
     pub hand_offs: Arc<HandOffs>,
@@ -84,8 +82,7 @@ pub struct Locks {
 impl Locks {
     pub fn new(config: &ReplicatorConfig, peer: Peer) -> (Arc<Self>, Inbox) {
         let member = config.member;
-        let (own_notes, own) = mpsc::channel(OWN_NOTES_MAX);
-        let inbox = Inbox { own, others: peer.listen(LOCK_CHANNEL) };
+        let (own_notes, own) = mpsc::channel(inbox::NOTES_MAX);
         let locks = Arc::new_cyclic(|this| Self {
             this: this.clone(),
             proxy: Mutex::new(
@@ -100,7 +97,7 @@ impl Locks {
             tables_changes: AtomicU64::default(),
             unanswered_since: Mutex::default(),
             victims: watch::Sender::default(),
-            followed: watch::Sender::default(),
+            followed: Arc::default(),
             workers: Mutex::default(),
             hand_offs: Arc::default(),
             guests: Guests::default(),
@@ -109,12 +106,21 @@ impl Locks {
             has_waited: AtomicBool::new(false),
             row_requests: AtomicU64::new(0),
         });
+        let inbox = Inbox::open(&locks, own);
         (locks, inbox)
     }
 
     /// Calls the proxy, and then sends its notes and its answers.
     pub fn with<R>(&self, call: impl FnOnce(&mut Proxy<Waiter>) -> R) -> R {
-        let mut proxy = self.proxy.lock();
+        self.with_held(self.proxy.lock(), call)
+    }
+
+    fn with_held<R>(
+        &self,
+        mut proxy: MutexGuard<Proxy<Waiter>>,
+        call: impl FnOnce(&mut Proxy<Waiter>) -> R,
+    ) -> R {
+        let mut unsent = Unsent::default();
         let (serial, had_tables) = (proxy.duties.serial(), proxy.duties.is_current());
         let result = call(&mut proxy);
         if proxy.duties.serial() != serial {
@@ -132,11 +138,11 @@ impl Locks {
             }
         }
         if proxy.has_note() && !courier::take_notes_of(&self.this) {
-            self.send_notes_of(&mut proxy);
+            self.send_notes_of(&mut proxy, &mut unsent);
         }
         let (answers, probe) = (proxy.take_answers(), proxy.take_probe());
         let victim = proxy.take_victim();
-        drop(proxy);
+        drop((proxy, unsent));
         victim.map(|victim| self.victims.send_replace(Some(victim)));
         answers.into_iter().for_each(|(waiter, answer)| drop(waiter.send(answer)));
         probe.map(|probe| self.probes.send_replace(probe));
@@ -144,22 +150,23 @@ impl Locks {
     }
 
     pub fn send_notes(&self) {
-        self.send_notes_of(&mut self.proxy.lock());
+        let mut unsent = Unsent::default();
+        self.send_notes_of(&mut self.proxy.lock(), &mut unsent);
     }
 
-    /// They are sent under the lock, so that they leave in order.
-    fn send_notes_of(&self, proxy: &mut Proxy<Waiter>) {
+    /// They are queued under the lock, so that they leave in order.
+    fn send_notes_of(&self, proxy: &mut Proxy<Waiter>, unsent: &mut Unsent) {
         while let Some((manager, note)) = proxy.next_note() {
             if manager == self.member {
                 let _ = self.own_notes.try_send(note);
             } else {
-                self.tell(manager, &note);
+                self.tell(manager, &note, unsent);
             }
         }
     }
 
-    fn tell(&self, to: MemberId, note: &Note) {
-        self.peer.tell(Some(to), LOCK_CHANNEL, codec::encode(note).into());
+    fn tell(&self, to: MemberId, note: &Note, unsent: &mut Unsent) {
+        self.peer.queue_note(to, LOCK_CHANNEL, codec::encode(note).into(), unsent);
     }
 
     /// Makes the call at once, even if its answer is never awaited.
@@ -197,11 +204,6 @@ impl Locks {
     /// While [`has_tables`](Self::has_tables), a number that no other such spell has.
     pub fn tenure_of_tables(&self) -> Option<u64> {
         Some(self.tables_changes.load(SeqCst)).filter(|changes| changes % 2 == 1)
-    }
-
-    /// Waits until the log has been read this far, and the proxy has followed its roster.
-    pub async fn follow_through(&self, index: Index) {
-        let _ = self.followed.subscribe().wait_for(|&it| it >= index).await;
     }
 
     pub fn note_fence(&self, keys: &[Key], position: Position) {
@@ -318,10 +320,4 @@ impl Drop for WorkerEdge {
     fn drop(&mut self) {
         self.locks.workers.lock().retain(|&it| it != self.edge);
     }
-}
-
-/// The notes that arrive for this member.
-pub struct Inbox {
-    own: mpsc::Receiver<Note>,
-    others: mpsc::Receiver<(MemberId, Bytes)>,
 }

@@ -7,10 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use interlock_certifier::{Roster, RosterCommand};
 use interlock_link::LockRelease;
 use interlock_locks::{EntryId, Health, Log, Lookout, Manager, Note, Proxy, Surroundings};
-use interlock_peer::Index;
-use interlock_writeset::{MemberId, Position, Registration, codec};
+use interlock_peer::{Index, Unsent};
+use interlock_writeset::{MemberId, Position, Registration};
 
-use super::Inbox;
+use super::inbox::{Bypass, Inbox};
 use super::screening::SharedScreen;
 use crate::Standing;
 use crate::command::Command;
@@ -70,36 +70,26 @@ impl LockService {
 
     /// Waits for a note or a read index, and takes it in. Canceling it loses none.
     pub async fn hear(&mut self) {
-        let me = self.shared.config.member;
         let reading = self.reading.as_mut();
         tokio::select! {
             Some(index) = async { Some(reading?.await) } => {
                 (self.reading, self.read_index) = (None, Some(index));
             }
-            Some(note) = self.inbox.own.recv() => self.take(me, Ok(note)),
-            Some((from, bytes)) = self.inbox.others.recv() => self.take(from, codec::decode(&bytes)),
+            () = self.inbox.next(|from, note| take(&self.shared, &mut self.manager, from, note)) => {}
         }
     }
 
     /// Takes in the notes that have arrived, so that a busy log cannot starve them.
     pub fn take_notes(&mut self) {
-        let me = self.shared.config.member;
-        for _ in 0..self.inbox.own.len() {
-            let Ok(note) = self.inbox.own.try_recv() else { break };
-            self.take(me, Ok(note));
-        }
-        for _ in 0..self.inbox.others.len() {
-            let Ok((from, bytes)) = self.inbox.others.try_recv() else { break };
-            self.take(from, codec::decode(&bytes));
-        }
+        self.inbox.drain(|from, note| take(&self.shared, &mut self.manager, from, note));
     }
 
-    fn take(&mut self, from: MemberId, note: Result<Note, codec::Malformed>) {
-        match (note, &mut self.manager) {
-            (Ok(note), _) if !note.is_for_manager() => self.shared.locks.with(|it| it.hear(note)),
-            (Ok(note), Some(manager)) => manager.hear(from, note),
-            _ => {}
-        }
+    pub fn has_notes(&self) -> bool {
+        !self.inbox.is_empty()
+    }
+
+    pub fn bypass(&self) -> Arc<Bypass> {
+        self.inbox.bypass()
     }
 
     /// A leader's first entry has been read. If that is this member, it takes over without waiting for
@@ -171,16 +161,25 @@ impl LockService {
                 last_entry: EntryId { term: machine.lineage.term, index: machine.index },
                 jobs_behind_readers: &behind_readers.map(|job| job.id()).collect::<Vec<_>>(),
             };
+            let mut unsent = Unsent::default();
             let send = |to, note| match to == locks.member {
                 true => locks.with(|proxy| proxy.hear(note)),
-                false => locks.tell(to, &note),
+                false => locks.tell(to, &note, &mut unsent),
             };
             if let Some(switch) = manager.flush(&log, || self.screen.lock(), send) {
                 self.shared.announce(Command::Screening(switch));
             }
         }
         locks.with(|proxy| proxy.set_applied(applied));
-        locks.followed.send_if_modified(|it| std::mem::replace(it, machine.index) != machine.index);
+        locks.followed.raise(machine.index);
+    }
+}
+
+fn take(shared: &Shared, manager: &mut Option<Manager>, from: MemberId, note: Note) {
+    if !note.is_for_manager() {
+        shared.locks.with(|proxy| proxy.hear(note));
+    } else if let Some(manager) = manager {
+        manager.hear(from, note);
     }
 }
 
