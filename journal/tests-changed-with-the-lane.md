@@ -45,7 +45,7 @@ The same reader looked for tests that could fail by chance. None had.
 | `feed::histories::a_transaction_that_was_open_when_the_first_slot_was_made_comes_whole` | Its writer's member had about 200 ms to apply the slot. | It waits for that member. |
 | Two tests that a lane draws without gaps | A lane that takes over 100 ms loses its statement, and [the values that it has drawn](bugs/slow-lane-skips-a-value.md). | The product. The tests are unchanged. |
 | Five older tests that expect one value of `nextval` | The same, with lanes forced. | The product. The tests are as they were. |
-| `feed::random` | It drew a new seed in each run. | Its three tests have the seeds 1, 2 and 3, so a run tries as many transactions as it did. The subscribers' options no longer depend on how often a lane turned a statement away. `INTERLOCK_SEED` names another seed. |
+| `feed::random` | It drew a new seed in each run. | Its three tests have the seeds 1, 2 and 3, so a run tries as many transactions as it did. The subscribers' options no longer depend on how often a lane turned a statement away. `INTERLOCK_SEED` names another seed. The seeds 4 to 15 found no difference in any of the three. |
 | A test of convoys with a `lock_timeout` of 10 ms | [A bug of the lane](bugs/lane-times-out-on-a-free-row.md). | The product. |
 
 One whole run failed once, because a member's port was taken. A script with fixed ports was running beside the suite, in the range that had that port. We infer that it was the cause.

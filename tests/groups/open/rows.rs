@@ -35,6 +35,7 @@ fn a_very_large_load_holds_up_the_sale_of_another_row() {
 
 #[test]
 fn a_bulk_statement_waits_for_a_holder_that_leaves_its_lane() {
-    let deleted = crate::transactions::lane_answers::delete_past_a_holder_that_leaves_its_lane();
-    expect_open("bulk-statement-loses-to-a-lanes-holder", deleted.is_err());
+    use crate::transactions::lane_answers::delete_past_a_holder_that_leaves_its_lane as delete;
+    // One that has not got its table within a second goes on row by row, and passes nobody.
+    expect_open("bulk-statement-loses-to-a-lanes-holder", (0..10).any(|_| delete().is_err()));
 }

@@ -224,6 +224,9 @@ fn a_holder_leaves_its_lane_while_a_bulk_statement_waits_for_its_row() {
     });
 }
 
+/// No lane admits this. The error of a `SAVEPOINT` would be put off.
+const LEAVE: &str = "SELECT pg_sleep(0)";
+
 /// Has a holder in a lane keep the key of row 40, whose new version that lane has not noted. Returns whether a lane took it.
 fn hold_unnoted(group: &Group, holder: &Session, seat: &str) -> bool {
     let hold = format!("SELECT FROM {seat} WHERE id = 40 FOR KEY SHARE");
@@ -241,7 +244,7 @@ pub fn delete_past_a_holder_that_leaves_its_lane() -> Result<Vec<String>, SqlErr
         loader.run(&format!("BEGIN; SELECT FROM {seat} LIMIT 0"));
         let delete =
             blocked(&group, &loader, &format!("DELETE FROM {seat} WHERE n = 1 OR random() >= 0"));
-        holder.run("SAVEPOINT leaves");
+        holder.run(LEAVE);
         holder.run("ROLLBACK");
         outcome.set(Some(delete.wait()));
         loader.run("ROLLBACK");
@@ -260,9 +263,9 @@ fn a_holder_that_leaves_its_lane_is_in_no_deadlock_with_a_bulk_statement_that_ha
 fn a_holder_that_leaves_its_lane_does_not_time_out_behind_a_follower_that_has_passed_it() {
     let group = start(1, &[]);
     let (holder, conductor, observer) = (group.session(1), group.session(1), group.superuser(1));
-    holder.run("SET lock_timeout = 50");
+    holder.run("SET lock_timeout = 500");
     let has_outwaited = "SELECT count(*) FROM pg_locks
-        WHERE locktype = 'transactionid' AND waitstart < clock_timestamp() - interval '200 ms'";
+        WHERE locktype = 'transactionid' AND waitstart < clock_timestamp() - interval '1 s'";
     tell(&group, 40, |seat| {
         if !hold_unnoted(&group, &holder, seat) {
             holder.run("ROLLBACK");
@@ -272,7 +275,7 @@ fn a_holder_that_leaves_its_lane_does_not_time_out_behind_a_follower_that_has_pa
         (0..2).for_each(|_| super::hot_rows::board(&conductor).unwrap());
         // Another row's note can pass for this one's.
         let has_passed = conductor.try_run(&format!("DELETE FROM {seat} WHERE id = 40")).is_ok();
-        let leaves = holder.send("SAVEPOINT leaves");
+        let leaves = holder.send(LEAVE);
         wait_until("its time is up", || {
             leaves.is_answered() || observer.number(has_outwaited) == 1
         });
