@@ -56,9 +56,10 @@ pub fn expect_error(cause: Stop) {
     CAUSE.set(Some(cause));
 }
 
-/// The attempts of one batch share a subtransaction, until one fails.
+/// Attempts share a subtransaction, until one fails or PostgreSQL's transaction is renewed.
 pub struct Attempts {
     subtransaction: Option<(Subtransaction, Scratch)>,
+    may_hold_locks: bool,
 }
 
 impl Attempts {
@@ -74,7 +75,7 @@ impl Attempts {
             libc::setitimer(libc::ITIMER_PROF, &timer, std::ptr::null_mut());
             pg_sys::QueryCancelHoldoffCount = 1;
         }
-        Self { subtransaction: None }
+        Self { subtransaction: None, may_hold_locks: false }
     }
 
     pub fn run<R>(
@@ -84,6 +85,7 @@ impl Attempts {
     ) -> Result<R, Stop> {
         let (_, memory) =
             self.subtransaction.get_or_insert_with(|| (Subtransaction::begin(), Scratch::new()));
+        self.may_hold_locks = true;
         CAUSE.set(None);
         connection::take_has_notified();
         // SAFETY: plain globals. A cancel from before is not meant for this work.
@@ -98,12 +100,20 @@ impl Attempts {
         TICKS_LEFT.store(0, Relaxed);
         // SAFETY: a plain global.
         unsafe { pg_sys::QueryCancelHoldoffCount = 1 };
-        outcome.inspect_err(|_| self.release_locks())
+        outcome.inspect_err(|_| self.roll_back())
     }
 
-    /// Rolls the subtransaction back, which frees whatever the attempts still hold.
+    /// Locks are all that an attempt which has succeeded still holds.
     pub fn release_locks(&mut self) {
-        self.subtransaction = None;
+        if std::mem::take(&mut self.may_hold_locks) {
+            // SAFETY: the current owner is the subtransaction's, and no relation is open.
+            unsafe { pg_sys::LockReleaseCurrentOwner(std::ptr::null_mut(), 0) };
+        }
+    }
+
+    /// Frees whatever the attempts still hold.
+    pub fn roll_back(&mut self) {
+        (self.subtransaction, self.may_hold_locks) = (None, false);
     }
 }
 

@@ -130,7 +130,7 @@ impl Lane {
         self.draws.ask(&mut self.attempts);
         self.attempts.release_locks();
         // A client's next statement may be a vacuum, which its last one's snapshot must not hold back.
-        self.transactions.tend();
+        self.transactions.tend(|| self.attempts.roll_back());
         self.connection.flush();
     }
 

@@ -140,12 +140,16 @@ impl Transactions {
         self.snapshots.patience()
     }
 
-    pub fn tend(&mut self) {
+    /// `before_renewal` must end any subtransaction.
+    pub fn tend(&mut self, before_renewal: impl FnOnce()) {
         let holds = self
             .open
             .values()
             .flat_map(|it| it.locks.iter().map(|&lock| (lock, it.first.taken_at)));
-        self.snapshots.tend(|| lasting::publish(holds));
+        self.snapshots.tend(|| {
+            before_renewal();
+            lasting::publish(holds);
+        });
     }
 }
 
