@@ -3,7 +3,6 @@
 //! A lane is a backend that runs the simple statements of many clients, and writes nothing. Each
 //! protocol message of type [`MESSAGE_TYPE`] holds a [`Ticket`], and one [`Request`] or one [`Reply`].
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use interlock_changes::keys;
@@ -210,6 +209,9 @@ impl Reason {
     }
 }
 
+/// The parts of a short transaction fit into so many bytes, and so does its log.
+const USUAL_BYTES: usize = 1 << 10;
+
 /// What a transaction has done in a lane.
 #[derive(Clone, Debug, Default)]
 pub struct Buffer {
@@ -226,6 +228,10 @@ impl Buffer {
     pub fn add(&mut self, done: &Done) {
         (self.position, self.began) = (done.position, Some(done.began));
         (self.has_written, self.newest) = (done.has_written, done.needs.seen);
+        if self.parts.is_empty() {
+            self.parts.reserve(USUAL_BYTES);
+            self.written.reserve(USUAL_BYTES);
+        }
         self.parts.extend_from_slice(done.parts);
         self.written.extend_from_slice(done.written);
     }
@@ -245,6 +251,17 @@ impl Buffer {
         self.has_written
     }
 
+    /// The last part of each relation: those of tables first, and each kind in the order of their numbers.
+    fn latest_parts(&self) -> Vec<Part<'_>> {
+        let (mut rest, mut latest) = (&self.parts[..], Vec::<Part>::with_capacity(8));
+        while let Some(part) = Part::take(&mut rest) {
+            latest.retain(|it| it.relation != part.relation);
+            latest.push(part);
+        }
+        latest.sort_unstable_by_key(|it| (it.drawn_at.is_some(), it.relation));
+        latest
+    }
+
     /// What a backend would report at this transaction's commit. The write set goes into `bytes`.
     pub fn hand_off<'a>(
         &'a self,
@@ -252,28 +269,43 @@ impl Buffer {
         locks: Option<HeldLocks>,
         bytes: &'a mut Vec<u8>,
     ) -> HandOff<'a> {
-        let (mut rest, mut latest) = (&self.parts[..], BTreeMap::new());
-        latest.extend(std::iter::from_fn(|| Part::take(&mut rest)).map(|it| (it.relation, it)));
-        let (sequences, of_tables): (Vec<_>, Vec<_>) =
-            latest.values().partition(|it| it.drawn_at.is_some());
-        let claims = of_tables.iter().flat_map(|it| &it.claims).copied();
-        let of_uses = of_tables.iter().flat_map(|it| &it.late_claims).copied();
-        let of_draws = sequences
-            .iter()
-            .flat_map(|part| part.claims.iter().filter_map(|&it| Some((part.drawn_at?, it))));
+        let parts = self.latest_parts();
+        let (of_tables, sequences) =
+            parts.split_at(parts.partition_point(|it| it.drawn_at.is_none()));
+        let mut changes = Vec::with_capacity(of_tables.iter().map(|it| it.changes.len()).sum());
+        let mut claims =
+            Vec::with_capacity(of_tables.iter().map(|it| it.claims.len()).sum::<usize>() + 1);
+        let mut late_claims = Vec::with_capacity(2 * parts.len());
+        for part in of_tables {
+            changes.extend_from_slice(part.changes);
+            claims.extend(part.claims.iter().copied());
+            late_claims.extend(&part.late_claims);
+        }
+        claims.push(Claim::shared(keys::SCHEMA_EPOCH));
+        let use_count = late_claims.len() as u32;
+        for part in sequences {
+            late_claims.extend(
+                part.drawn_at
+                    .into_iter()
+                    .flat_map(|at| part.claims.iter().copied().map(move |it| (at, it))),
+            );
+        }
+        let (snapshot, newest, changes) = (self.position, self.newest, &changes[..]);
         let set = WriteSet {
-            snapshot: self.position,
-            newest: self.newest,
-            claims: claims.chain([Claim::shared(keys::SCHEMA_EPOCH)]).collect(),
-            late_claims: of_uses.clone().chain(of_draws).collect(),
-            changes: &Vec::from_iter(of_tables.iter().map(|it| it.changes)).concat(),
+            snapshot,
+            newest,
+            claims,
+            late_claims,
+            changes,
             locks,
             ..WriteSet::default()
         };
         bytes.clear();
+        bytes.reserve(self.parts.len());
         codec::encode_into(&set, bytes);
-        let run_of = |it: &&Part<'a>| (it.claims.len() as u32, it.name);
-        let mut tables: Vec<_> = of_tables.iter().map(run_of).collect();
+        let run_of = |it: &Part<'a>| (it.claims.len() as u32, it.name);
+        let mut tables = Vec::with_capacity(2 * parts.len());
+        tables.extend(of_tables.iter().map(run_of));
         // The epoch belongs to no table, so it is blamed on the last.
         tables.last_mut().into_iter().for_each(|it| it.0 += 1);
         tables.extend(
@@ -290,7 +322,7 @@ impl Buffer {
             writes: Writes::Unlocked,
             xid: None,
             tables,
-            draws: late_from + of_uses.count() as u32..late_from + set.late_claims.len() as u32,
+            draws: late_from + use_count..late_from + set.late_claims.len() as u32,
             resume: Resume { tag, ..Resume::default() },
             session: None,
             waiter: None,
