@@ -39,6 +39,8 @@ pub struct Statement {
     pub deallocates: bool,
     /// Whether it calls `set_config`, of which the backend tells only at its next ReadyForQuery.
     pub sets_config: bool,
+    /// Whether a lane may try it, once that has been asked.
+    pub can_be_shared: OnceCell<bool>,
     /// Set for a named statement once PostgreSQL has described it.
     pub form: OnceCell<Form>,
     /// Set for the unnamed statement once PostgreSQL has described it.
@@ -98,6 +100,7 @@ impl Statement {
             housekeeping: Housekeeping::alone(text).filter(|_| declared == NO_TYPES),
             deallocates: sql::deallocates(text),
             sets_config: sql::mentions(text, &["set_config"]),
+            can_be_shared: OnceCell::new(),
             form: OnceCell::new(),
             description: OnceCell::new(),
             reading: OnceCell::new(),

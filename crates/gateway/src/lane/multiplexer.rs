@@ -26,18 +26,27 @@ pub struct Question<'a> {
     pub run: Run<'a>,
 }
 
+self_cell::self_cell!(
+    /// A message, and the reply that it holds.
+    struct Received {
+        owner: Box<[u8]>,
+        #[covariant]
+        dependent: Reply,
+    }
+);
+
 pub struct Answer {
-    body: Box<[u8]>,
+    received: Received,
     /// The one that a statement ran on.
     pub snapshot: Option<Snapshot>,
 }
 
 impl Answer {
-    pub fn reply(&self) -> Reply<'_> {
-        codec::decode::<(Ticket, Reply)>(&self.body).expect("it was decoded when it arrived").1
+    pub fn reply(&self) -> &Reply<'_> {
+        self.received.borrow_dependent()
     }
 
-    pub fn done(&self) -> Option<Done<'_>> {
+    pub fn done(&self) -> Option<&Done<'_>> {
         if let Reply::Done(done) = self.reply() { Some(done) } else { None }
     }
 }
@@ -162,11 +171,14 @@ impl<W> Multiplexer<W> {
                 tag @ (ERROR_RESPONSE | READY_FOR_QUERY) => return Err(Violation::Type(tag)),
                 _ => continue,
             }
-            let (ticket, reply): (Ticket, Reply) =
-                codec::decode(frame.body()).map_err(|_| Violation::Format)?;
+            let (ticket, body): (Ticket, _) =
+                codec::decode_prefix(frame.body()).map_err(|_| Violation::Format)?;
+            let received = Received::try_new(body.into(), |body| codec::decode(body));
+            let received = received.map_err(|_| Violation::Format)?;
+            let reply = received.borrow_dependent();
             if let Reply::Blockers(ids) = reply {
                 (self.is_finding_blockers, has_preempted) = (false, !ids.is_empty());
-                self.ledger.preempted.replace(ids);
+                self.ledger.preempted.replace(ids.clone());
                 continue;
             }
             let Pending { waiter, snapshot, is_last, digest, .. } =
@@ -175,12 +187,10 @@ impl<W> Multiplexer<W> {
                 self.statements.entry(digest).and_modify(|it| it.draws = true);
             }
             let snapshot = match reply {
-                Reply::Done(done) if snapshot.is_none() && !is_last => {
-                    Some(self.ledger.hold(&done))
-                }
+                Reply::Done(done) if snapshot.is_none() && !is_last => Some(self.ledger.hold(done)),
                 _ => snapshot,
             };
-            deliver(waiter, Answer { body: frame.body().into(), snapshot });
+            deliver(waiter, Answer { received, snapshot });
         }
         incoming.drain(..taken);
         self.incoming = incoming;

@@ -64,15 +64,17 @@ impl<'a> Source<'a> {
 
     /// Whether it is a query that means the same whenever, and by whatever encoding, it is parsed.
     fn can_be_shared(self) -> bool {
-        let (text, kind) = match self {
-            Self::Prepared(statement) => (&*statement.text, statement.kind),
-            Self::Text { text, .. } => (text, Head::of(text).kind),
+        let decide = |text: &[u8], kind| {
+            matches!(kind, Kind::Select | Kind::Modify)
+                && text.len() <= BYTES_MAX
+                && text.is_ascii()
+                && !text.contains(&b'\\')
+                && !may_read_the_clock(text)
         };
-        matches!(kind, Kind::Select | Kind::Modify)
-            && text.len() <= BYTES_MAX
-            && text.is_ascii()
-            && !text.contains(&b'\\')
-            && !may_read_the_clock(text)
+        match self {
+            Self::Prepared(it) => *it.can_be_shared.get_or_init(|| decide(&it.text, it.kind)),
+            Self::Text { text, .. } => decide(text, Head::of(text).kind),
+        }
     }
 }
 

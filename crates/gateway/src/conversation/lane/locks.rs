@@ -40,7 +40,7 @@ impl Locks {
     pub fn differs_from_first_run(&self, second: &Done) -> bool {
         let count = |it: &Done| Results::read(it.messages).map(|it| it.row_count);
         let first = self.first_run.as_ref().and_then(Answer::done);
-        first.is_some_and(|it| it.needs.locks != second.needs.locks || count(&it) != count(second))
+        first.is_some_and(|it| it.needs.locks != second.needs.locks || count(it) != count(second))
     }
 
     /// For [`Continuation::statement_snapshot`](interlock_link::lane::Continuation::statement_snapshot).
@@ -202,7 +202,7 @@ impl Conversation {
             // A backend would inherit the lock, and not know that the snapshot is older than its grant.
             self.fail_in_lane(Some(Cause::LocalConflict), errors::late_holder());
         } else if locked.rival.is_none() && !is_late {
-            let outcome = self.complete(asked, &done, answer.snapshot.clone());
+            let outcome = self.complete(asked, done, answer.snapshot.clone());
             return outcome.inspect_err(|&reason| self.fall_back(reason)).is_ok();
         } else if !first_writer_wins {
             self.fall_back_after_wait(answer);
@@ -264,7 +264,7 @@ impl Conversation {
     fn set_aside(&mut self, answer: Answer) {
         let (lane, done) = (self.lane(), answer.done().expect("only a result is held back"));
         (lane.snapshot, lane.buffer.began) = (answer.snapshot.clone(), Some(done.began));
-        lane.drawn = done.needs.drawn.into();
+        lane.drawn = done.needs.drawn[..].into();
         lane.locks.first_run.get_or_insert(answer);
     }
 

@@ -252,24 +252,24 @@ impl Conversation {
         let Some(State::Running(asked)) = state.map(std::mem::take) else { return false };
         self.need = Need::Nothing;
         let outcome = answer.and_then(|answer| match answer.reply() {
-            lane::Reply::Done(done) if self.lane().locks.differs_from_first_run(&done) => {
-                self.lane().drawn = done.needs.drawn.into();
+            lane::Reply::Done(done) if self.lane().locks.differs_from_first_run(done) => {
+                self.lane().drawn = done.needs.drawn[..].into();
                 Err(Fallback::Refused(Reason::Rival))
             }
             lane::Reply::Done(done)
-                if let Some(question) = self.lock_question_for(&asked, &done) =>
+                if let Some(question) = self.lock_question_for(&asked, done) =>
             {
                 self.hold_back(asked, answer, question);
                 Ok(false)
             }
             lane::Reply::Done(done) => {
-                self.complete(asked, &done, answer.snapshot.clone()).map(|()| true)
+                self.complete(asked, done, answer.snapshot.clone()).map(|()| true)
             }
             lane::Reply::FallBack(Reason::Draws, _) => {
                 self.lane().state = State::Running(asked);
                 Ok(false)
             }
-            lane::Reply::FallBack(reason, drawn) => {
+            &lane::Reply::FallBack(reason, drawn) => {
                 self.lane().drawn = drawn.into();
                 Err(Fallback::Refused(reason))
             }

@@ -42,8 +42,8 @@ impl Client<'_> {
         let (number, question) = self.conversation.lane_question();
         let answer = self.visited_lane().ask(question, now());
         let Some(Ok(Ok(answer))) = self.during(Need::Lane, answer).await else { return false };
-        let Some(needs) = answer.done().map(|it| it.needs) else { return false };
-        let (seen, checks) = (needs.seen, &needs.checks);
+        let Some(needs) = answer.done().map(|it| &it.needs) else { return false };
+        let (seen, checks) = (needs.seen, &needs.checks.clone());
         let is_current = async {
             barrier.end().await.is_ok()
                 && attachment.replicator.has_missed_nothing(lead, seen, checks)
