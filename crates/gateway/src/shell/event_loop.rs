@@ -126,7 +126,10 @@ pub fn start(
 ) -> io::Result<Heartbeat> {
     let (report, started) = std::sync::mpsc::sync_channel(1);
     std::thread::Builder::new().name(format!("gateway-{index}")).spawn(move || {
-        match Builder::new_current_thread().enable_all().build_local(LocalOptions::default()) {
+        // Tasks that other threads have woken go first. Otherwise each would run alone, and be followed by
+        // the tasks that are there to send for all of them at once: a lane's, a barrier's and the courier.
+        let mut builder = Builder::new_current_thread();
+        match builder.enable_all().global_queue_interval(1).build_local(LocalOptions::default()) {
             Ok(runtime) => {
                 let _ = report.send(Heartbeat::start(runtime.handle()));
                 let event_loop = Rc::new(EventLoop::new(shared, index));
