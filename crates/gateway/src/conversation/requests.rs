@@ -115,6 +115,9 @@ impl Conversation {
         if self.quantum.is_exhausted() || self.is_output_full() || self.is_held_up() {
             return Step::Wait(Need::Nothing);
         }
+        if self.is_only_waiting_for_lane(conditions) {
+            return Step::Wait(Need::Lane);
+        }
         let message = self.message(input);
         if let Some(step) = self.leave_spare(message.ok().flatten().map(|it| it.request)) {
             return step;

@@ -146,6 +146,8 @@ pub(super) struct Client<'a> {
     rerun_timer: Option<(Duration, Pin<Box<Sleep>>)>,
     /// TLS may be holding on to bytes that it took.
     unflushed: bool,
+    /// Nothing has been left to do for the present need, unless the mailbox's bell has rung since.
+    is_at_rest: bool,
     logged_in_at: Duration,
     /// When it was last shed, and when the pool last counted it for that.
     shed_at: Option<Duration>,
@@ -188,6 +190,7 @@ impl<'a> Client<'a> {
             idle_timer: None,
             rerun_timer: None,
             unflushed: false,
+            is_at_rest: false,
             logged_in_at: now(),
             shed_at: None,
             counted_at: None,
@@ -205,7 +208,7 @@ impl<'a> Client<'a> {
         loop {
             // Whatever is needed may be there at once, time after time. This yields now and then.
             consume_budget().await;
-            let need = poll_fn(|cx| self.poll_until_not(Need::Nothing, cx)).await;
+            let need = poll_fn(|_| self.poll_until_not(Need::Nothing)).await;
             let doubt = self.doubt.filter(|it| !it.is_cleared());
             match need {
                 Need::Barrier if self.run_ahead().await => {}
@@ -310,20 +313,35 @@ impl<'a> Client<'a> {
     }
 
     /// Awaits `work` while serving the sockets. Gives it up if it stops being what is needed.
-    pub async fn during<F: Future + Unpin>(
+    pub async fn during<F: Future + Unpin>(&mut self, need: Need, work: F) -> Option<F::Output> {
+        self.is_at_rest = false;
+        self.still_during(need, work).await
+    }
+
+    /// Like [`Self::during`], where that has just been awaited for the same need, and the conversation has
+    /// nothing new to say or to do. A wakeup that is only for `work` leaves the conversation alone.
+    pub async fn still_during<F: Future + Unpin>(
         &mut self,
         need: Need,
         mut work: F,
     ) -> Option<F::Output> {
         poll_fn(|cx| match Pin::new(&mut work).poll(cx) {
             Poll::Ready(output) => Poll::Ready(Some(output)),
-            Poll::Pending => self.poll_until_not(need, cx).map(|_| None),
+            Poll::Pending if self.is_at_rest && !self.seat.mailbox.bell.take_has_rung() => {
+                Poll::Pending
+            }
+            Poll::Pending => self.poll_until_not(need).map(|_| None),
         })
         .await
     }
 
     /// Moves bytes until none will move, or until the conversation needs something else.
-    pub fn poll_until_not(&mut self, current: Need, cx: &mut Context) -> Poll<Need> {
+    /// Whatever may change that rings the mailbox's bell.
+    pub fn poll_until_not(&mut self, current: Need) -> Poll<Need> {
+        let bell = &self.seat.mailbox.bell;
+        let cx = &mut Context::from_waker(bell.waker());
+        bell.take_has_rung();
+        self.is_at_rest = false;
         let replicator = &self.attachment.replicator;
         let conditions = Conditions {
             now: now(),
@@ -392,6 +410,7 @@ impl<'a> Client<'a> {
         }
         self.count_losses();
         self.contender.poll_expiry(cx, self.conversation.is_retrying());
+        self.is_at_rest = need == current;
         if need == current { Poll::Pending } else { Poll::Ready(need) }
     }
 

@@ -97,7 +97,7 @@ impl Client<'_> {
             if let Poll::Ready(arrival) = Pin::new(&mut arrived).poll(cx) {
                 return Poll::Ready(Some(arrival));
             }
-            let polled = self.poll_until_not(Need::Convoy, cx).map(|_| None);
+            let polled = self.poll_until_not(Need::Convoy).map(|_| None);
             // Once its convoy has left, only the verdict can say whether it was canceled in time.
             let is_overdue = expiry.as_mut().is_some_and(|it| it.as_mut().poll(cx).is_ready());
             let leaves = (is_overdue || self.conversation.is_ride_canceled())
@@ -245,7 +245,7 @@ impl Convoy {
         let time_max = self.attachment.hot.pace().stretch(RUN_TIME_MAX);
         let (mut expiry, mut is_cut_off) = (pin!(sleep(time_max)), false);
         let need = poll_fn(|cx| {
-            let polled = client.poll_until_not(Need::Nothing, cx);
+            let polled = client.poll_until_not(Need::Nothing);
             let mut is_stuck =
                 || client.conversation.is_output_full() || expiry.as_mut().poll(cx).is_ready();
             if polled.is_ready() || is_cut_off || !is_stuck() {

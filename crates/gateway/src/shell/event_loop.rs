@@ -5,7 +5,6 @@ use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::Waker;
 use std::time::Duration;
 
 use interlock_link::{ClientPid, ClientSignal};
@@ -20,6 +19,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use super::affinity::{Affinity, PinningPolicy};
 use super::backlog::{Backlog, Backlogged};
 use super::barriers::Barriers;
+use super::bell::Bell;
 use super::lanes::Lanes;
 use super::lease::Pooled;
 use super::lock_waits::{self, LockWaits, TableLock};
@@ -60,7 +60,8 @@ pub enum Command {
 
 /// How the rest of the loop reaches a client's task. Signals of one kind merge, so it is bounded.
 pub struct Mailbox {
-    waker: Waker,
+    /// The client's sockets and timers ring it too.
+    pub bell: Bell,
     /// A convoy has none, and nor has a client until it has logged in.
     pub pid: Cell<Option<ClientPid>>,
     pub secret: u32,
@@ -80,7 +81,7 @@ pub struct Mailbox {
 
 impl Mailbox {
     pub fn wake(&self) {
-        self.waker.wake_by_ref();
+        self.bell.waker().wake_by_ref();
     }
 
     pub fn backend_pid(&self) -> Option<i32> {
@@ -90,7 +91,7 @@ impl Mailbox {
     /// Ends the session, as an operator would.
     pub fn terminate(&self) {
         self.presence.terminate();
-        self.waker.wake_by_ref();
+        self.wake();
     }
 
     /// The client's task then reads the backend's last words, like those of any that dies.
@@ -195,7 +196,7 @@ impl EventLoop {
         let mut pool = self.pool.borrow_mut();
         while let Some((client, grant)) = pool.next_grant(now) {
             client.turn.set(Some(Some(grant)));
-            client.waker.wake_by_ref();
+            client.wake();
         }
         if self.quiet.take() {
             self.stirred.notify_one();
@@ -248,13 +249,13 @@ impl EventLoop {
                     // A repeat may not know the table.
                     let known = client.preempt.take().and_then(|(_, table)| table);
                     client.preempt.set(Some((seen_at, table.or(known))));
-                    client.waker.wake_by_ref();
+                    client.wake();
                 }
             }
             Command::WakeRole(role) => {
                 let mailboxes = self.mailboxes.borrow();
                 let concerned = mailboxes.iter().filter(|(_, it)| it.presence.is_of(role));
-                concerned.for_each(|(_, it)| it.waker.wake_by_ref());
+                concerned.for_each(|(_, it)| it.wake());
             }
             Command::Signal { seat, signal, done } => {
                 if let Some(client) = self.mailboxes.borrow().get(seat)
@@ -264,7 +265,7 @@ impl EventLoop {
                         ClientSignal::Cancel => client.cancel.set(true),
                         ClientSignal::Terminate => client.presence.terminate(),
                     }
-                    client.waker.wake_by_ref();
+                    client.wake();
                     let _ = done.send(());
                 }
             }
@@ -282,7 +283,7 @@ impl EventLoop {
                     Order::Linger => client.linger.set(true),
                     Order::Terminate => client.terminate_backend(),
                 }
-                client.waker.wake_by_ref();
+                client.wake();
             }
             self.quiet.set(false);
             self.admit(now);
@@ -320,7 +321,7 @@ impl Seat {
             Default::default();
         let secret = rand::random();
         let mailbox = Rc::new(Mailbox {
-            waker,
+            bell: Bell::new(waker),
             pid: Cell::new(None),
             secret,
             presence: Presence::default(),

@@ -33,7 +33,7 @@ impl Client<'_> {
             }
             // From its first poll on, the replicator knows which table locks must wait for it.
             self.rows = None;
-            let other_need = self.poll_until_not(Need::Verdict, cx);
+            let other_need = self.poll_until_not(Need::Verdict);
             let is_abandoned = self.has_left() && {
                 let grace = grace.get_or_insert_with(|| Box::pin(sleep(GRACE_AFTER_GOODBYE)));
                 grace.as_mut().poll(cx).is_ready()

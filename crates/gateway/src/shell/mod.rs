@@ -9,6 +9,7 @@ mod backend_socket;
 mod backlog;
 mod balance;
 mod barriers;
+mod bell;
 mod budget;
 mod census;
 mod client;

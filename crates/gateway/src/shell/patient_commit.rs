@@ -31,7 +31,7 @@ impl Client<'_> {
             if let Poll::Ready(outcome) = commit.as_mut().poll(cx) {
                 return Poll::Ready(Some(outcome));
             }
-            if self.poll_until_not(Need::Verdict, cx).is_ready() {
+            if self.poll_until_not(Need::Verdict).is_ready() {
                 return Poll::Ready(None);
             }
             let must_end = self.has_left()

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use interlock_link::TableMode;
 use interlock_link::lane::{self, Buffer, Continuation, Done, Locking, Reason, Run};
+use interlock_replicator::Standing;
 use interlock_wire::Diagnostic;
 use interlock_writeset::Key;
 
@@ -29,7 +30,7 @@ use super::replies::HELD_BYTES_MAX;
 use super::requests::{Message, Step};
 use super::statements::{Statement, digest_of};
 use super::states::Snapshots;
-use super::{Conversation, Need, Phase, Skip, Transaction};
+use super::{Conditions, Conversation, Drain, Need, Phase, Skip, Transaction};
 use crate::lane::{Answer, Question, Snapshot};
 use crate::stats::Fallback;
 use crate::{Cause, errors};
@@ -169,6 +170,17 @@ impl Conversation {
     /// Whether the statement at the cursor has run already, or its barrier is under way beside it.
     pub(super) fn is_past_barrier_in_lane(&self) -> bool {
         self.lane.as_ref().is_some_and(|it| it.is_ahead || matches!(it.state, State::Locking(_)))
+    }
+
+    /// Whether that statement has passed all checks on its way to the lane, and would again.
+    pub(super) fn is_only_waiting_for_lane(&self, conditions: &Conditions) -> bool {
+        let is_asked =
+            |it: &LaneTransaction| matches!(it.state, State::Running(_) | State::Locking(_));
+        self.lane.as_deref().is_some_and(is_asked)
+            && (self.cursor.at < self.synchronized_before || self.is_past_barrier_in_lane())
+            && conditions.standing == Standing::Online
+            && conditions.drain == Drain::No
+            && !self.is_due_to_move()
     }
 
     pub fn has_run_in_lane(&self) -> bool {

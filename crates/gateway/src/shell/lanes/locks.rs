@@ -87,7 +87,7 @@ impl Client<'_> {
             .await?;
             examine(&locks, &question, grant).await
         };
-        let Some(outcome) = self.during(Need::Lane, Box::pin(answer)).await else {
+        let Some(outcome) = self.still_during(Need::Lane, Box::pin(answer)).await else {
             self.conversation.drop_held_back_result();
             return false;
         };
@@ -108,7 +108,7 @@ impl Client<'_> {
             is_current.await.then_some(())?;
             examine(&locks, &question, grant).await.ok().filter(|it| it.rival.is_none())
         };
-        let Some(Some(locked)) = self.during(Need::Lane, Box::pin(answer)).await else {
+        let Some(Some(locked)) = self.still_during(Need::Lane, Box::pin(answer)).await else {
             if self.holdings.has_locks() {
                 self.holdings.release = Some(Box::pin(locks.go_back_to(mark)));
             }

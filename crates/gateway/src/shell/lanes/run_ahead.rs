@@ -49,7 +49,7 @@ impl Client<'_> {
                 && attachment.replicator.has_missed_nothing(lead, seen, checks)
         };
         if needs.locks.is_empty() {
-            return self.during(Need::Lane, pin!(is_current)).await == Some(true)
+            return self.still_during(Need::Lane, pin!(is_current)).await == Some(true)
                 && (self.conversation.lane_answered(number, Ok(answer))
                     || self.lock_for_lane().await);
         }
