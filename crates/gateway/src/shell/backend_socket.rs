@@ -181,6 +181,11 @@ impl BackendSocket {
         if policy.has_long_statements { self.roam() } else { self.come_home() }
     }
 
+    /// Whether it shares its loop's core.
+    pub fn is_at_home(&self) -> bool {
+        self.affinity.is_some() && !self.roaming
+    }
+
     pub fn roam(&mut self) {
         if let Some(affinity) = &self.affinity
             && !std::mem::replace(&mut self.roaming, true)

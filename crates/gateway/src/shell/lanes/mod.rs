@@ -4,11 +4,13 @@
 //! - `visit` takes a client's transaction into a lane, and out again.
 //! - `run_ahead` spares its later statements the wait for their barriers.
 //! - `locks` holds its row locks meanwhile.
+//! - `scheduling` has the kernel let a loop and its lanes finish their batches.
 //! - `activity` shows it in the views of sessions and locks.
 
 mod activity;
 mod locks;
 mod run_ahead;
+mod scheduling;
 mod task;
 mod visit;
 
@@ -22,6 +24,7 @@ use tokio::sync::oneshot;
 
 pub use self::activity::{LaneActivity, LaneProgress};
 pub use self::locks::Holdings;
+use self::scheduling::BusyLanes;
 pub use self::visit::Visit;
 use super::event_loop::EventLoop;
 use super::lease::PoolRole;
@@ -40,6 +43,7 @@ pub struct Lanes {
     predictor: RefCell<Predictor>,
     /// Keeps behind their barriers the statements whose results have mostly not counted.
     stale_shapes: RefCell<Predictor>,
+    busy: BusyLanes,
 }
 
 struct Lane {

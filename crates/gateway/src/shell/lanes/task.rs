@@ -87,6 +87,8 @@ impl Lane {
     /// Returns when the backend has failed, or is no longer wanted.
     async fn serve(&self, seat: &Seat, lease: &mut Lease) -> io::Result<()> {
         let (mut tick, mut looked_at, mut is_quiet) = (pin!(sleep(BUSY_TICK)), now(), false);
+        let pid = lease.socket.process.pid.get().expect("a leased backend has started");
+        let mut scheduling = seat.home.lanes.busy.scheduling_of(pid);
         poll_fn(|cx| {
             loop {
                 if seat.mailbox.evict.get() {
@@ -107,6 +109,7 @@ impl Lane {
                 let activity = if is_silent { Activity::SilentLane } else { Activity::Pinned };
                 lease.report(activity, false, looked_at);
                 lease.socket.follow(&seat.home.pinning.borrow());
+                scheduling.set_batched(!is_quiet && lease.socket.is_at_home());
                 tick.set(sleep(if is_quiet { QUIET_TICK } else { BUSY_TICK }));
             }
         })
