@@ -181,6 +181,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [lane-on-five-members](lane-on-five-members.md): what the lane gains in each mode on a quiet machine, and the goals that it misses.
 - [where-the-time-goes](where-the-time-goes.md): a sale by phase, member and thread, beside the limit of the hardware.
 - [short-path](short-path.md): no round trip after a commit, statements that run beside their barriers, and where a sale's time goes.
+- [gateway-cost](gateway-cost.md): what a sale costs in the gateway and the lane, the floor of that, and what did not lower it.
 - [tests-changed-with-the-lane](tests-changed-with-the-lane.md): a second reader's verdicts, and the orders that new tests assumed.
 - [histories-with-the-lane-on](histories-with-the-lane-on.md): ten recorded runs under faults, and how often they entered the new paths.
 - [forced-lanes](forced-lanes.md): a switch that sends the tests into lanes, and what it found.
