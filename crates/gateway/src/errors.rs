@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use interlock_link::SECOND_WRITER_HINT;
 use interlock_replicator::{CommitError, Standing};
 use interlock_wire::{Diagnostic, Violation};
 
@@ -71,11 +72,12 @@ pub fn locks_found_lost() -> Diagnostic {
         .detail("This member lost touch with its group.")
 }
 
-pub fn second_writer(table: &str) -> Diagnostic {
+pub fn second_writer(table: &str, is_read_committed: bool) -> Diagnostic {
     let detail = format!(
         "Another transaction has committed the same row of table \"{table}\" since this one began."
     );
-    serialization_failure("concurrent update", detail, None)
+    let hint = if is_read_committed { SECOND_WRITER_HINT } else { RETRY };
+    serialization_failure("concurrent update", detail, None).hint(hint)
 }
 
 pub fn late_holder() -> Diagnostic {

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use clap::builder::BoolishValueParser;
 use clap::{Args, Subcommand};
 use interlock_member::setup::{self, Founding, Invitation, Login, Origin, Place, Recovery};
 use interlock_member::{Owner, secret};
@@ -61,6 +62,10 @@ pub struct Init {
     /// The locale by which text is sorted, such as de_DE.UTF-8 [default: by bytes, as in C]
     #[arg(long, conflicts_with = "from")]
     locale: Option<String>,
+    /// Whether the second writer of a row waits and commits, as on PostgreSQL, in place of getting 40001
+    /// [default: off, or what a restored group had]
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    locking: Option<bool>,
     /// Start from a copy of a backup, or of the data directory of a PostgreSQL that is shut down
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
@@ -78,13 +83,22 @@ impl Init {
         let origin = existing.unwrap_or_else(|| {
             let owner = login(self.owner.unwrap_or_else(|| self.database.clone()));
             let superuser = (owner.role != "postgres").then(|| login("postgres".into()));
-            Origin::Empty(Founding { owner, superuser, locale: self.locale })
+            let is_locking = self.locking == Some(true);
+            Origin::Empty(Founding { owner, superuser, locale: self.locale, is_locking })
         });
-        let report = setup::init(&place, &self.address, self.members, &self.database, &origin)?;
+        let report = setup::init(
+            &place,
+            &self.address,
+            self.members,
+            &self.database,
+            &origin,
+            self.locking,
+        )?;
         for finding in &report.findings {
             println!("note: {finding}");
         }
         println!("Member 1 of a new group is set up.");
+        println!("{}", setup::explain_locking(report.is_locking));
         if let size @ 2.. = self.members {
             println!("Until it has {size} members, the group needs `interlock vouch` after a");
             println!("power cut. For another size, run `interlock member size N` once it is up.");
@@ -95,7 +109,7 @@ impl Init {
             );
             println!("  superuser {role}: {password}");
         }
-        if let Origin::Empty(Founding { owner, superuser, locale }) = &origin {
+        if let Origin::Empty(Founding { owner, superuser, locale, .. }) = &origin {
             if locale.is_none() {
                 println!(
                     "Text sorts by bytes, with Z before a. Only --locale gives another order."

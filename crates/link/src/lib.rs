@@ -25,6 +25,7 @@ pub mod lane;
 mod lane_locks;
 mod locales;
 mod lock;
+mod locking;
 mod report;
 pub mod resumed;
 mod thresholds;
@@ -48,6 +49,7 @@ pub use lock::{
     LockListing, LockMode, LockRefusal, LockRelease, LockRequest, LockReturn, LockScope, TableMode,
     WaitPolicy,
 };
+pub use locking::{SECOND_WRITER_HINT, explain_locking, locking_sql};
 pub use report::{
     Abandoned, Adoption, Begun, Consistency, HAND_OFF_SQLSTATE, HandOff, KeptInBackend, Queued,
     REPORT_MESSAGE_TYPE, Reading, Report, Resume, Rider, RiderLocks, Session,

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use futures_util::SinkExt;
+use interlock_link::locking_sql;
 use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::config::LoadBalanceHosts;
@@ -20,7 +21,9 @@ const STEP_TIME_MAX: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// The old server has fired its triggers and checked its foreign keys. Nobody else writes, so no locks are needed.
+/// Where `interlock.locking` takes them all the same, the level still makes the second writer of a row lose.
 const SETTINGS: &str = "SET session_replication_role = replica; SET interlock.optimistic = on;
+    SET default_transaction_isolation = 'repeatable read';
     SET interlock.consistency = synchronized";
 
 const CREATE: &str = "
@@ -255,6 +258,19 @@ impl Destination {
             }
             self.client = None;
         }
+    }
+
+    /// Sets `interlock.locking` for the sessions to come, if there is a choice. Returns whether it is on.
+    pub async fn choose_locking(&mut self, choice: Option<bool>) -> Result<bool> {
+        self.repeatably(async |client| {
+            let Some(is_on) = choice else {
+                let sql = "SELECT current_setting('interlock.locking')::bool";
+                return Ok(client.query_one(sql, &[]).await?.get(0));
+            };
+            client.batch_execute(&locking_sql(is_on)).await?;
+            Ok(is_on)
+        })
+        .await
     }
 
     pub async fn forget(&mut self) -> Result<()> {

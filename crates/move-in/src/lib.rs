@@ -19,6 +19,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use clap::builder::BoolishValueParser;
+use interlock_link::explain_locking;
 
 use self::connect::Server;
 use self::destination::{Destination, Stage, Work};
@@ -46,6 +48,10 @@ pub struct MoveIn {
     /// Go on although some data or settings would not arrive, which the command names
     #[arg(long)]
     leave_behind: bool,
+    /// Whether the second writer of a row waits and commits, as on PostgreSQL, in place of getting 40001
+    /// [default: as the group has it]
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    locking: Option<bool>,
     /// Use TLS unless a URL says sslmode=disable, and trust the certificates in this file
     #[arg(long, value_name = "FILE")]
     tls_root: Option<PathBuf>,
@@ -86,6 +92,7 @@ impl MoveIn {
             println!("The move leaves behind:{left}");
         }
         let mut destination = Destination::take_over(group).await?;
+        println!("{}", explain_locking(destination.choose_locking(self.locking).await?));
         let moved = async {
             if self.start_over {
                 ensure!(destination.stage != Stage::Ended, IS_ENDING);

@@ -651,3 +651,20 @@ fn a_writer_that_waits_on_another_member_of_the_old_group_stops_the_finish() {
     interlock(&[&arguments[..], &["--finish"]].concat()).succeeds();
     assert_eq!(root.run("TABLE booking"), ["1"]);
 }
+
+#[test]
+fn a_move_takes_the_choice_of_locking_and_says_which_holds() {
+    for (options, expected) in [(&[][..], "off"), (&["--locking", "on"], "on")] {
+        let moving = Move::new(1);
+        moving.old.run("CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat SELECT generate_series(1, 3000)");
+        moving.prepare();
+        let running = Running(moving.with(options).spawn().unwrap());
+        moving.wait_until_following();
+        moving.stop(running);
+        moving.old.run("DELETE FROM seat WHERE id > 2000");
+        let said = moving.finish().succeeds();
+        assert!(said.contains(&format!("interlock.locking is {expected}:")), "{said}");
+        assert_eq!(moving.group.session(1).value("SHOW interlock.locking"), expected);
+        moving.assert_complete();
+    }
+}

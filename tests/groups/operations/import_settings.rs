@@ -133,6 +133,30 @@ fn restored(original: &Machine) -> (Machine, Session) {
 }
 
 #[test]
+fn init_takes_the_choice_of_locking_and_says_which_holds() {
+    let (_scratch, plain) = source(&[], "");
+    let found = |arguments: &[&str], expected: &str| {
+        let mut machine = Machine::bare();
+        let said = machine.init(arguments).succeeds();
+        assert!(said.contains(&format!("interlock.locking is {expected}:")), "{said}");
+        start(&mut machine);
+        let drawn = said.lines().find_map(|it| it.strip_prefix("  owner app: "));
+        let session = machine.session(drawn.unwrap_or("secret"));
+        assert_eq!(session.value("SHOW interlock.locking"), expected, "{arguments:?}");
+        machine
+    };
+    found(&["--owner", "app"], "off");
+    found(&["--owner", "app", "--locking", "on"], "on");
+    found(&["--from", plain.to_str().unwrap()], "off");
+    let original = found(&["--from", plain.to_str().unwrap(), "--locking", "on"], "on");
+    let backup = original.path("backup").display().to_string();
+    original.interlock(&["backup", &backup]).succeeds();
+    found(&["--from", &backup], "on");
+    found(&["--from", &backup, "--locking", "off"], "off");
+    assert!(Machine::bare().init(&["--locking", "maybe"]).stderr.contains("--locking"));
+}
+
+#[test]
 fn a_restore_keeps_the_mode_that_its_group_had() {
     let (mut original, _) = import("");
     let settings = "'interlock.optimistic' = true\n'interlock.locking' = true\n\

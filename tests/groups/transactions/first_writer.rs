@@ -664,3 +664,22 @@ fn a_comment_on_a_table_without_a_key_fails_no_write_beside_the_locker_of_anothe
     assert_eq!(bob.value("DELETE FROM keyless WHERE id = 2 RETURNING id"), "2");
     bob.run("COMMIT");
 }
+
+#[test]
+fn the_second_writers_hint_names_locking_only_where_that_would_help() {
+    for lanes in ["clients.shared_lane=false", "clients.force_lanes=true"] {
+        let group = Group::found_in(Mode::Default, 1, &[lanes], &[]);
+        group.run(&format!("{TABLES}; {ROWS}"));
+        let [ann, bob] = [1, 1].map(|id| group.session(id));
+        for (begin, would_help) in
+            [("BEGIN", true), ("BEGIN ISOLATION LEVEL REPEATABLE READ", false)]
+        {
+            bob.run(begin);
+            bob.run("SELECT n FROM seat WHERE id = 1");
+            ann.run("UPDATE seat SET n = n + 1 WHERE id = 1");
+            let error = bob.fails("UPDATE seat SET n = n + 1 WHERE id = 1", "40001");
+            assert_eq!(error.hint.contains("SET interlock.locking = on"), would_help, "{error:?}");
+            bob.run("ROLLBACK");
+        }
+    }
+}

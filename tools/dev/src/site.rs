@@ -75,7 +75,7 @@ impl Site {
         let group = Self::create(&plan, reservation, Some(&self.manifest))?.group(1)?;
         let config = &configure(&group, &plan, &Machine::observe(dir)?, first_port)?[0];
         group.enrol(config)?;
-        found_on(config, 1, backup)?;
+        found_on(config, 1, backup, None)?;
         group.start(config.id)?;
         group.wait_online(&[config.id], START_TIME_MAX).map(|()| group)
     }
@@ -168,6 +168,7 @@ impl Site {
             owner: login(OWNER, &self.manifest.owner_password),
             superuser: Some(login(SUPERUSER, &self.manifest.superuser_password)),
             locale: None,
+            is_locking: false,
         };
         let started = map_in_parallel(&groups, cores(), |group| {
             let configs = configure(group, plan, &machine, first_port)?;

@@ -5,6 +5,7 @@
 
 use std::rc::Rc;
 
+use interlock_link::SECOND_WRITER_HINT;
 use interlock_writeset::{Claim, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::panic::ErrorReport;
@@ -15,6 +16,7 @@ use crate::capture::transaction::{self, start};
 use crate::data::table::Table;
 use crate::pg::backend::Local;
 use crate::pg::error::raise;
+use crate::pg::isolation;
 
 /// Claims that are checked by one question to the member.
 const BATCH_CLAIMS_MAX: usize = 4096;
@@ -112,7 +114,9 @@ fn lose(table: &Table) -> ! {
 }
 
 pub fn lose_because(detail: String) -> ! {
-    lose_with_hint(detail, "Retry the transaction.")
+    let hint =
+        if isolation::first_writer_wins() { SECOND_WRITER_HINT } else { "Retry the transaction." };
+    lose_with_hint(detail, hint)
 }
 
 pub(super) fn lose_with_hint(detail: String, hint: &str) -> ! {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use interlock_link::SYSTEM_ROLE;
+use interlock_link::{SYSTEM_ROLE, locking_sql};
 use interlock_writeset::Position;
 
 use super::backup::UNFINISHED;
@@ -72,6 +72,12 @@ const SUPERUSER_WITHOUT_LOGIN: &str = "
                       AND coalesce(rolvaliduntil, 'infinity') > now())
     ORDER BY rank LIMIT 1";
 
+/// A row if the database has `interlock.locking` on.
+const IS_LOCKING: &str = "
+    SELECT 1 FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) it
+    WHERE setrole = 0 AND datname = current_database()
+      AND CASE WHEN it ~* '^interlock[.]locking=' THEN split_part(it, '=', 2)::bool END";
+
 /// Something that will not work as it did, in a sentence.
 pub type Finding = String;
 
@@ -83,9 +89,17 @@ pub struct Report {
     pub superuser: Option<Login>,
     /// A line that each member needs under `[postgres.settings]`.
     pub setting: Option<String>,
+    /// Whether the database has `interlock.locking` on.
+    pub is_locking: bool,
 }
 
-pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
+/// Unless `locking` is given, the database keeps the `interlock.locking` that it had.
+pub fn found_on(
+    config: &Config,
+    size: usize,
+    source: &Path,
+    locking: Option<bool>,
+) -> Result<Report> {
     let (member, word) = (StoppedMember::at(source), source.join(ACCEPTED));
     let source = &member.as_ref().map_or_else(|| source.to_owned(), StoppedMember::database);
     let refuse = |why: &str| refusal(source, why);
@@ -116,7 +130,7 @@ pub fn found_on(config: &Config, size: usize, source: &Path) -> Result<Report> {
         if is_untouched_backup(&incoming) {
             postgres.verify_backup().map_err(|why| refuse(&format!("it is damaged: {why}")))?;
         }
-        adopt(config, postgres, source, |format| {
+        adopt(config, postgres, source, locking, |format| {
             let (doubts, settings) = match &member {
                 Some(member) => {
                     let sql = "SELECT position FROM interlock.applied";
@@ -144,6 +158,7 @@ pub(super) fn adopt(
     config: &Config,
     postgres: &Postgres,
     source: &Path,
+    locking: Option<bool>,
     examine: impl FnOnce(Option<u32>) -> Result<(SourceSettings, Vec<Finding>)>,
 ) -> Result<Report> {
     let refuse = |why: &str| refusal(source, why);
@@ -170,8 +185,13 @@ pub(super) fn adopt(
     if lacks_plpgsql {
         run("CREATE EXTENSION plpgsql")?;
     }
+    // A choice that the database has itself is not replaced by its server's.
+    if let Some(is_on) = locking {
+        run(&locking_sql(is_on))?;
+    }
     findings.extend(carry_settings(&settings, run)?);
     let superuser = ensure_superuser(run)?;
+    let is_locking = !run(IS_LOCKING)?.is_empty();
     if run("SHOW wal_segment_size")? != ["16MB"] {
         postgres.reset_wal()?;
     }
@@ -207,7 +227,7 @@ pub(super) fn adopt(
     findings.extend(
         setting.iter().map(|it| format!("give each further member this one's setting {it}")),
     );
-    Ok(Report { findings, superuser, setting })
+    Ok(Report { findings, superuser, setting, is_locking })
 }
 
 /// Refuses a source whose major version is not that of new groups.

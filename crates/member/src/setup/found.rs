@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use interlock_link::SYSTEM_ROLE;
+use interlock_link::{SYSTEM_ROLE, locking_sql};
 
 use crate::Config;
 use crate::config::is_name;
@@ -21,6 +21,8 @@ pub struct Founding {
     pub superuser: Option<Login>,
     /// The C library's locale by which text is sorted and folded. Without one it sorts by bytes.
     pub locale: Option<String>,
+    /// Whether the database has `interlock.locking` on.
+    pub is_locking: bool,
 }
 
 pub struct Login {
@@ -101,6 +103,9 @@ impl Founding {
         let script = self.script(&config.database)?;
         make_blank()?;
         postgres.run_script("template1", &script)?;
+        if self.is_locking {
+            postgres.run_script(&config.database, &locking_sql(true))?;
+        }
         postgres.run_script(&config.database, EXTENSION_SQL).map(drop)
     }
 

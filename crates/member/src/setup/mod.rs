@@ -26,6 +26,7 @@ pub use eject::{EjectOptions, Ejected, eject_backup, eject_member};
 pub use existing::{Finding, Report, found_on};
 pub use found::{Founding, Login, found};
 use interlock_link::SYSTEM_ROLE;
+pub use interlock_link::explain_locking;
 pub use interlock_peer::Recovery;
 pub use invitation::Invitation;
 pub use keys::{CERTIFICATE_DAYS, Renewal, Signer};
@@ -61,13 +62,14 @@ pub enum Origin {
 }
 
 /// Creates a group whose one member is at `place`, and is reached by later members at `address`.
-/// It is meant to have `size` members.
+/// It is meant to have `size` members. `locking` replaces the `interlock.locking` that an existing database has.
 pub fn init(
     place: &Place,
     address: &str,
     size: usize,
     database: &str,
     origin: &Origin,
+    locking: Option<bool>,
 ) -> Result<Report> {
     interlock_peer::check_size(size).map_err(failed("found the group"))?;
     if let Origin::Existing(source) = origin {
@@ -75,12 +77,11 @@ pub fn init(
     }
     settle(place, &Invitation::to_found(database, address)?, |config, draft| {
         let report = match origin {
-            Origin::Empty(founding) => {
-                found(std::slice::from_ref(config), size, founding).map(|()| Report::default())
-            }
-            Origin::Existing(source) => found_on(config, size, source),
+            Origin::Empty(founding) => found(std::slice::from_ref(config), size, founding)
+                .map(|()| Report { is_locking: founding.is_locking, ..Report::default() }),
+            Origin::Existing(source) => found_on(config, size, source, locking),
             Origin::Archive(archive, target) => {
-                restore::found_on_archive(config, size, archive, *target)
+                restore::found_on_archive(config, size, archive, *target, locking)
             }
         }?;
         if let Some(line) = &report.setting {

@@ -35,6 +35,7 @@ pub fn found_on_archive(
     size: usize,
     archive: &Archive,
     target: RecoveryTarget,
+    locking: Option<bool>,
 ) -> Result<Report> {
     let plan = archive.plan(target, &config.database)?;
     let RestorePlan { stanza, backup, stop } = &plan;
@@ -68,7 +69,7 @@ pub fn found_on_archive(
         });
         files::replace(&incoming.join(AUTO_CONF), &lines.unwrap_or_default())?;
         let settings = SourceSettings::of_backup(&incoming);
-        adopt(config, postgres, source, |_| Ok((settings, Vec::from_iter(lack))))
+        adopt(config, postgres, source, locking, |_| Ok((settings, Vec::from_iter(lack))))
     })?;
     let describe = |it: &RecordedCommit| format!("position {}, at {}", it.position, time_of(it));
     let kept = format!(

@@ -210,7 +210,9 @@ impl Conversation {
             self.set_aside(answer);
             self.lane().state = State::Running(asked);
         } else if locked.rival.is_some_and(is_replaced) {
-            self.fail_in_lane(Some(Cause::LocalConflict), errors::second_writer(&needs.table));
+            let is_read_committed = self.lane().locks.mode == Locking::StepByStep;
+            let error = errors::second_writer(&needs.table, is_read_committed);
+            self.fail_in_lane(Some(Cause::LocalConflict), error);
         } else {
             self.fall_back_after_wait(answer);
         }
