@@ -180,6 +180,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [lane-locks](lane-locks.md): READ COMMITTED and row locks for transactions that have no backend.
 - [lane-on-five-members](lane-on-five-members.md): what the lane gains in each mode on a quiet machine, and the goals that it misses.
 - [where-the-time-goes](where-the-time-goes.md): a sale by phase, member and thread, beside the limit of the hardware.
+- [fewer-wake-ups](fewer-wake-ups.md): the allocator, shorter ways for locks and barriers, and why the serial stages are not the limit.
 - [short-path](short-path.md): no round trip after a commit, statements that run beside their barriers, and where a sale's time goes.
 - [gateway-cost](gateway-cost.md): what a sale costs in the gateway and the lane, the floor of that, and what did not lower it.
 - [tests-changed-with-the-lane](tests-changed-with-the-lane.md): a second reader's verdicts, and the orders that new tests assumed.

@@ -17,6 +17,7 @@ mod founding_token;
 mod gauge;
 mod generations;
 mod handle;
+mod moderation;
 mod net;
 mod offline;
 mod reader;
