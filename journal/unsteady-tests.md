@@ -159,3 +159,22 @@ The test now waits until each member has logged three voters. Its assertions are
 `sales_go_on_if_a_member_dies_while_an_open_load_fills_anothers_log` failed in the first whole run, at a load average of about 140. Lanes had no part in it. It stops member 2's appliers, and waits until 100 MB of a load are logged.
 That took over five seconds. Member 2 began to lag, the leader resigned, and the log stopped growing. Either ends a load by design, though the test did not show the load's error.
 Member 2 may now be ten minutes behind, and a load that fails before it is logged is staged again. What follows the staging is unchanged.
+
+## Ten failures in one run of CI
+
+`f4f4dea6` passed two whole runs here, and then failed ten tests in CI. Only four of their messages were kept.
+
+| Tests | Cause | Mend |
+|---|---|---|
+| Four of `data::large`, and most likely four of `interleavings` and one of `faults::damaged_databases` | Overload. They have priority, so 41 of the heaviest tests began together, beside two compilers. Tests that take 10 s took over 120. Members stood still for seconds, lost their quorum, and rightly gave `40001` and `08007`. This virtual machine can also lose a third of its time to its host. | Everything is compiled first. 21 tests run at once on 32 cores, and a heavy one counts as three. No limit has changed. |
+| `any_conversation_gets_the_replies_that_plain_postgresql_gives` | [The system](bugs/later-statement-misses-a-new-name.md). It failed 4 of 16 runs on a busy machine, and none of 19 after the mend. | The test is unchanged. |
+
+Linux gives each session an equal share of the cores, and every process of PostgreSQL begins a session. So all threads of a member together weigh as much as one backend, and a member is the first to starve.
+
+We then ran the old build's suite at a load of 40 to 110, and three times the 130 tests that have threads or random input, crowded on eight cores. None failed. A run in lanes at a load of 150 showed one more:
+
+| Test | Cause | Mend |
+|---|---|---|
+| `riders_that_take_locks_get_the_replies_that_they_would_have_got_alone` | The test. A transaction that is run again after over a second gets a notice, as the manual says, and the test compares every reply. | The raw client leaves out that one notice, for all tests. A unit test and `ddl::objects` demand it where it is due. |
+
+**A wrong turn.** At first the recorded histories counted as three tests each, within their test group. nextest 0.9.143 then ended without having run those 18.

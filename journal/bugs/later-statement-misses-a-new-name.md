@@ -29,6 +29,9 @@ The price is a gap: a change that this member applies between the look-up and th
 At first any schema change counted. So a true `42P01` became `40001` whenever someone altered another table, and `clients::protocol_fuzz` failed 4 of 16 runs on a busy machine, and once in CI.
 Now the catalogs of the error's kind are searched for a new row whose name is a word of the message. Having the appliers publish the names that they make would cost every schema change, and miss those that no hook reports.
 
+A second reader named what that search misses: a change that gives the name a meaning and writes no row of that name. Such are two tables that swap names, a new cast or a column's new type for a call,
+and a schema that is renamed or granted into the search path. The statement then reports what was true when it began.
+
 **Mended for tests of a name.** `to_regclass()` and its eight siblings pass the barrier that their statement has left (`session/direct_reads.rs`). The error of a function's query is examined as above before a handler can catch it,
 and a `40001` that is caught fails its statement. A second reader had left both, since programs look for their temporary tables so, and each look now costs a round trip. But so does every later statement that uses a table.
 

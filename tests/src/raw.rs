@@ -159,11 +159,14 @@ impl Raw {
             let header = self.bytes(5)?;
             let length = Fields(&header[1..]).u32().expect("four bytes") as usize;
             let body = self.bytes(length - 4)?;
-            if header[0] != b'S' {
-                return Some((header[0], body));
+            match header[0] {
+                b'S' => {
+                    let mut strings = body.split(|&byte| byte == 0).map(text);
+                    self.parameters.extend(strings.next().zip(strings.next()));
+                }
+                b'N' if tells_of_a_slow_rerun(&body) => {}
+                tag => return Some((tag, body)),
             }
-            let mut strings = body.split(|&byte| byte == 0).map(text);
-            self.parameters.extend(strings.next().zip(strings.next()));
         }
     }
 
@@ -174,6 +177,11 @@ impl Raw {
         assert_ne!(read, Err(ErrorKind::WouldBlock), "no answer came");
         read.ok().map(|()| bytes)
     }
+}
+
+/// Whether that notice comes depends only on the machine's speed, so it is not among the replies.
+fn tells_of_a_slow_rerun(notice: &[u8]) -> bool {
+    diagnostic_field(notice, b'M').is_some_and(|it| it.ends_with(b"and is run again"))
 }
 
 fn describe(tag: u8, body: &[u8]) -> String {
