@@ -3,7 +3,7 @@
 ## The problem
 
 A sale of the default mode took about 870 µs of the servers' time: 350 in the gateway, and 160 in lanes. The goal of 30,000 a second needs about 580 in all, so these two were to fall towards 250.
-**They fell by a tenth, and by a seventh with mimalloc.**
+**They fell to 414, and to 354 in a trained build.**
 
 ## The floor
 
@@ -37,7 +37,28 @@ Its speed changed by up to half from one run to the next, as its host got busy. 
 | `f4f4dea6` | 18,945 to 20,301 | 59 to 63 | 337 to 352 | 310 to 335 |
 | With the four | 20,486 to 21,081 | 55 to 57 | 306 to 314 | 292 to 307 |
 
-With mimalloc as well, and 650 clients, the quiet runs gave 21,800 a second at a p99 of 47 ms: 295 µs in the gateway, and 139 in lanes.
+Three builds then took turns, each twice, with 700 clients for 5 s. All have mimalloc. A run with 800 clients followed each, and passed its check. None of those kept its p99 within 50 ms.
+
+| | Sales a second | p99, ms | Gateway, µs | Lanes | Appliers | Consensus | Replicator | The driver |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before, at `13da017f` | 19,014 / 20,951 | 59 / 54 | 345 / 323 | 168 / 160 | 171 / 157 | 94 / 90 | 58 / 54 | 217 / 203 |
+| All five changes | 22,332 / 21,226 | 50 / 59 | 278 / 284 | 131 / 135 | 150 / 150 | 79 / 86 | 49 / 51 | 191 / 192 |
+| The same, trained | 25,993 / 25,380 | 43 / 46 | 241 / 251 | 106 / 109 | 139 / 142 | 71 / 75 | 42 / 43 | 183 / 189 |
+
+The driver's time fell too, so some of these gains may be the machine's. Larger batches also wake the driver less often.
+
+## A trained build
+
+A flat profile of cold code is what profile-guided optimization is for. `scripts/build-trained` builds with counters, runs four workloads of `interlock bench` for 4 s each, and builds again.
+The yardstick is not among them, but the first is a sale of the same shape. Two use ordinary backends or an ORM's statements, so that those paths do not count as cold.
+
+It gained 18% with 700 clients and 6% with 800. The servers' time for a sale fell by 13% and 6%.
+
+| Option | Verdict |
+|---|---|
+| Keep a profile in the repository | It is binary, and goes stale with each change. |
+| Train in `make build` | That would take over twice as long, start a group, and need `llvm-profdata`. |
+| **A script beside it** | Chosen for now. Packages do not use it yet. The test suite has not been run on such a build, and no other workload has been timed. |
 
 ## What failed
 
@@ -56,6 +77,6 @@ about twenty times for a sale, and each time a lane, the kernel and thirty other
 
 ## What stands in the way
 
-- **The floor.** Of the 434 µs that are left, 230 are the kernel's and PostgreSQL's. No function of ours has over 3% of either thread's samples. The guards around calls into PostgreSQL are the largest item, with 7% of a lane.
+- **The floor.** Of the 414 µs that are left, 230 are the kernel's and PostgreSQL's. No function of ours has over 3% of either thread's samples. The guards around calls into PostgreSQL are the largest item, with 7% of a lane.
 - **More clients do not fill the cores.** With 700 and with 1,000, the members' main threads used 16 to 17 of their 25 cores. So the rate rises only as the cost falls.
 - Why ORMs leave the lane was not looked into.
