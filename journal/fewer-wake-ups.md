@@ -21,10 +21,10 @@ For p99 the switches were set once a second. "Dedicated" is three pinned loops, 
 | A read wakes nobody while a question is under way | +0.1 | −0.3 | +1.2 | +0.9 | Yes |
 | Senders are woken outside of the locks | +0.5 | −0.1 | −0.2 | −1.1 | Yes |
 | The lock manager's thread gives way to the appliers' tasks | +0.2 | 0 | −0.3 | +0.2 | Yes. The leader's clients sell 2 to 3% more. |
-| Followers' consensus threads pause for 300 µs | +0.2 | −3.6 | +3.0 | −10.1 | Under load |
-| The leader's does | −0.2 | −1.6 | +1.7 | −13.4 | Under load |
+| Followers' consensus threads pause for 300 µs | +0.2 | −3.6 | +3.0 | −10.1 | No, see below |
+| The leader's does | −0.2 | −1.6 | +1.7 | −13.4 | No |
 | Replicators pause for 200 µs, on followers; on the leader | +0.2; −0.1 | +0.6; −0.7 | −2.5; −0.5 | | No |
-| Lock notes wait for the next barrier's question | +0.2 | −1.3 | +1.6 | +0.2 | No. The pause does the same. |
+| Lock notes wait for the next barrier's question | +0.2 | −1.3 | +1.6 | +0.2 | No |
 | 800 µs between a member's questions | −0.5 | −0.7 | −0.3 | | No |
 | 2 ms between rounds | −1.1 | −3.2 | −1.1 | | No |
 | Rounds overlap after 0.9 ms | −1.1 | +2.1 | | | No |
@@ -39,7 +39,10 @@ For p99 the switches were set once a second. "Dedicated" is three pinned loops, 
 Several figures in a cell are of separate runs. The allocator, overlapping rounds, forwarding, Reno and the appliers' slice were measured while the machine's host was busy, at 15,500 sales a second.
 
 **The tail.** A pause of 200 µs in all consensus threads lowered p99 by 24% with four loops, and by 11% with three (±3). Real-time priority for the serial threads *raised* it by 45%, probably because they then take a loop's core for each message.
-A third of those samples had that priority, so much of the pause's gain may be there. The pause therefore grows with the commands in a round, and there is none with 100 clients.
+A third of those samples had that priority, so the pause's gain may all be there.
+
+**A pause that grows with the load was built, and taken out again** (`4a9e7ea0`). It began at 17 commands a round, and reached 200 µs at 29. Switched within runs of the finished build, without real-time priority, it left p99 as it was (±1.6%),
+and cost 2.5% of the sales with 640 clients and 2.8% with 250. Optimistic sales lost 5.3% with 160 clients and 3.7% with 700 (±1.6). It may still pay under real-time priority, which a dedicated machine has by default.
 
 ## The wrong guess
 

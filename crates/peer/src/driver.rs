@@ -9,12 +9,10 @@ use std::time::Duration;
 use interlock_consensus::{Body, Change, Membership, Message, Node, Output, Status};
 use interlock_logstore::Entry;
 use interlock_writeset::MemberId;
-use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use crate::PeerStatus;
-use crate::moderation::Moderation;
 use crate::shared::{Read, Requests, Shared};
 use crate::storage::read_log;
 
@@ -45,21 +43,14 @@ pub struct Driver {
     status: Status,
     membership: Membership,
     review_at: Instant,
-    moderation: Arc<Mutex<Moderation>>,
 }
 
 impl Driver {
-    pub fn new(
-        node: Node,
-        shared: Arc<Shared>,
-        events: mpsc::Sender<Event>,
-        moderation: Arc<Mutex<Moderation>>,
-    ) -> Self {
+    pub fn new(node: Node, shared: Arc<Shared>, events: mpsc::Sender<Event>) -> Self {
         let (status, membership) = (node.status(), node.membership().clone());
         shared.network.set_membership(&membership);
         let (reads, review_at) = (VecDeque::new(), Instant::now());
-        let mut driver =
-            Self { node, shared, events, reads, status, membership, review_at, moderation };
+        let mut driver = Self { node, shared, events, reads, status, membership, review_at };
         driver.publish_progress();
         driver.publish_status();
         driver
@@ -83,9 +74,6 @@ impl Driver {
             batch.drain(..).for_each(|event| self.handle(event));
             self.take_requests();
             let output = self.node.poll();
-            if !output.committed.is_empty() {
-                self.moderation.lock().note_round(now.into_std(), output.committed_commands());
-            }
             self.carry_out(output);
             self.publish_progress();
             self.review(now);

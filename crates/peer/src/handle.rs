@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use interlock_consensus::transfer::View;
@@ -16,7 +16,6 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 use crate::driver::{Driver, EVENTS_MAX, Event};
-use crate::moderation::Moderation;
 use crate::net::{self, Network};
 use crate::scheduling::{Priority, make_real_time};
 use crate::shared::{Inbox, Read, Shared};
@@ -90,14 +89,8 @@ impl Peer {
         let age = offline::age_of_order(&config.log_dir);
         order.iter().for_each(|order| node.recover(order.clone(), age));
 
-        let moderation = Arc::new(Mutex::new(Moderation::default()));
-        let heeded = moderation.clone();
         let runtime = runtime::Builder::new_current_thread()
             .enable_all()
-            .on_thread_park(move || {
-                let pause = heeded.lock().pause(Instant::now());
-                pause.into_iter().for_each(thread::sleep);
-            })
             // Tasks that other threads wake must run in the same turn as the rest, to share its writes.
             .global_queue_interval(1)
             .thread_name("log-read")
@@ -119,7 +112,7 @@ impl Peer {
             network: network.clone(),
             storage,
         });
-        let driver = Driver::new(node, shared.clone(), events.clone(), moderation);
+        let driver = Driver::new(node, shared.clone(), events.clone());
         let driver = runtime.spawn(driver.run(inbound));
         runtime.spawn(network.clone().accept(listener));
         runtime.spawn(network.consult(config.seeds, shared.status.subscribe()));

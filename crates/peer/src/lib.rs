@@ -17,7 +17,6 @@ mod founding_token;
 mod gauge;
 mod generations;
 mod handle;
-mod moderation;
 mod net;
 mod offline;
 mod reader;

@@ -34,7 +34,6 @@ use raft::{Raft, StateRole, eraftpb};
 pub use room::Room;
 pub use status::{Status, Waiting};
 
-use crate::proposal::Head;
 use crate::proposer::Proposer;
 use crate::store::Store;
 use crate::{
@@ -61,12 +60,6 @@ pub struct Output {
     pub committed: Vec<Entry>,
     /// Every read with a ticket up to the first may go ahead once it has applied the second.
     pub read: Option<(u64, Index)>,
-}
-
-impl Output {
-    pub fn committed_commands(&self) -> usize {
-        self.committed.iter().filter_map(|it| Head::peek_proposal(&it.head)).map(|id| id.3).sum()
-    }
 }
 
 /// The last that was heard from another member.
