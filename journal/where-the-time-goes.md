@@ -69,3 +69,52 @@ A sale lasts 27 ms, and is worked on for under 1 ms. The rest it waits behind th
 **Their member had more work.** Of those 37, 26 were the leader's clients. Its replicator is also the lock manager, and is running or waiting for a core 86% of the time.
 It hands out 422 batches a second where the others hand out 600, so all that waits for an applier there takes 2 to 3 ms longer.
 It was no stall: they began in 27 different tenths of a second.
+
+## At `4a9e7ea0`
+
+This has [fewer wake-ups](fewer-wake-ups.md), and the cheaper gateway and lane. It also has a pause in the consensus thread, which has since been taken out. Without that it sold 2.5% more, at a somewhat higher cost for each sale.
+Builds took turns on one machine, for 4 to 7 s each. The run with 640 clients that the tables show was checked for lost and double sales, and passed.
+
+| Sales a second (p99, ms) | `f4f4dea6` | `4a9e7ea0` |
+|---|---|---|
+| 540 clients | 17,859 (50) / 19,061 (45) | 18,932 (44) / 19,209 (44) |
+| 640 clients | 17,402 (62) / 17,513 (63) | **20,726 (48) / 20,118 (49)** |
+| 720; 760 clients | | 21,146 (55); 21,457 (54) |
+| 100 clients | 8,439 (20) | 9,452 (19) |
+| Optimistic, 800 clients | 27,435 (50) | 27,222 (50) |
+| One client's median, ms | 3.9, through a follower | 3.5, through the leader, so they do not compare |
+
+A sale now costs 754 µs, so the limit of 25 cores is 33,000 a second.
+
+| Member | `BEGIN` | Read | Update | First insert | Second insert | `COMMIT` | Sale |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 1, the leader | 0.5/1.2/2.3 | 5.9/9.7/15.1 | 3.5/5.6/9.1 | 3.5/5.4/8.2 | 3.3/5.5/9.2 | 8.0/11.6/16.3 | 25.8/33.4/39.4 |
+| 2 | 0.5/1.2/3.1 | 5.1/8.5/12.2 | 4.1/6.7/10.3 | 4.4/6.7/10.2 | 4.1/6.5/9.2 | 9.1/12.5/17.4 | 28.4/35.9/44.1 |
+| 3 | 0.5/1.1/2.3 | 5.1/8.4/12.1 | 4.1/6.5/9.4 | 4.3/7.0/10.2 | 4.2/6.6/9.7 | 9.1/12.8/16.1 | 28.5/35.5/41.4 |
+| 4 | 0.6/1.2/2.3 | 5.4/8.7/12.4 | 4.2/6.8/10.6 | 4.4/6.9/10.9 | 4.2/6.9/9.7 | 9.2/12.7/16.5 | 29.1/36.8/42.7 |
+| 5 | 0.6/1.2/2.2 | 5.3/8.7/12.7 | 4.4/6.9/14.0 | 4.5/6.7/10.6 | 4.3/6.8/10.4 | 9.1/12.8/17.4 | 29.7/37.2/45.0 |
+| All | 0.5/1.2/2.3 | 5.4/8.9/13.0 | 4.1/6.6/11.2 | 4.1/6.5/10.3 | 4.0/6.5/9.7 | 8.9/12.5/17.0 | 28.2/35.7/42.9 |
+
+| Member | Sales a second | User, % | Kernel, % | Idle for the disk, % | Otherwise idle, % | Barrier, ms | Commit, ms |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The leader | 4,742 | 50 | 26 | 1 | 22 | 4.3 | 7.8 |
+| Each follower | 4,121 to 4,168 | 39 | 22 | 1 | 37 | 3.6 | 9.0 |
+
+| Threads | µs a sale | Of that in the kernel, % | Slices a sale | Wait for a core, µs a slice | On the leader they run, % | They wait for a core, % |
+|---|--:|--:|--:|--:|--:|--:|
+| Gateway | 294 | 57 | 1.51 | 119 | 138 | 101 |
+| Lanes | 145 | 9 | 0.59 | 109 | 69 | 33 |
+| Appliers | 149 | 7 | 0.17 | 97 | 67 | 9 |
+| Consensus | 64 | 56 | 0.49 | 98 | 34 | 22 |
+| Replicator | 51 | 20 | 0.33 | 205 | 48 | 34 |
+| `log-write` | 19 | 79 | 0.42 | 124 | 9 | 24 |
+| Others | 31 | 56 | 0.13 | 153 | 13 | 11 |
+
+The slowest 1% are now spread over the members, with 4 of 33 on the leader. They began in 24 different tenths of a second, and took 1.4 to 1.9 times as long in every phase. So they had bad luck in several queues, and met no stall.
+
+## What stands in the way
+
+- **The cost.** At p99 of 50 ms the cores are 65 to 75% busy, so 30,000 a second needs 540 to 620 µs a sale. The gateway, lanes and appliers alone take 588.
+- **Idle cores do not turn into sales.** Real-time priority for the serial threads brought idle time from 29% to 18%, and gave up to 5% more sales at a p99 that was 45% longer.
+- **Locks and barriers are only part of the gap.** An optimistic sale asks for no lock and one barrier, and reaches 27,200 at that p99.
+- **The driver** takes 200 µs a sale, which is 6 of its 7 cores at the goal.
