@@ -1,10 +1,11 @@
 # A donor that steps aside
 
-**This was [left out](set-aside-work.md) when the rest came back.**
+**This was [left out](set-aside-work.md) at first, since it failed an open `COMMIT`.** The donor now drains its clients before it steps aside. An independent test found that the drain closed a session that held an advisory lock, so it now spares those. The figures are from before that.
+The recipient no longer lifts its limit on the rate by itself, so that no message had to change.
 
 **The problem.** A transfer is a base backup, and needs the WAL of its own time. On cold data a sale writes about 6 kB of that, against 320 bytes of log. At 800 GB and 30,000 sales a second
 we estimated 700 GB of WAL, which the recipient must store, and replay on one thread. All of it shared one stream with the files.
-The protocol is described in `crates/member/src/transfer/README.md` at 13201e79.
+The protocol is described [beside the code](../crates/member/src/transfer/README.md#a-donor-that-steps-aside).
 
 **The floor** is the data and the log of the copy's time: 800 GB and 40 GB, or 1.05 times the data. The time's floor is the slower of disk and link: 11 minutes at 10 Gbit/s.
 

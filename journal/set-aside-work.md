@@ -33,7 +33,7 @@ Left out:
 |---|---|
 | Lock batches | They rest on refused locks and on `has_message_passed_barrier`, which were deleted because they lost sales. Their requests span tables, and a fold needs one. |
 | The void without a silent member | `b82d9ed4` built the same, and it was taken out for three regressions. |
-| The donor that steps aside | It failed an open `COMMIT` on that member with `40001`. It must drain first. |
+| The donor that steps aside | It failed an open `COMMIT` on that member with `40001`. It [came back](donor-steps-aside.md) with a drain. |
 | The lease on locks | It let a statement succeed by the clock, and the default mode gained nothing. |
 | Whole transactions without locks | They refunded a repeated request. |
 

@@ -269,6 +269,11 @@ pub fn shutting_down() -> Diagnostic {
         .hint(ELSEWHERE)
 }
 
+pub fn drained(is_staying: bool) -> Diagnostic {
+    let message = "terminating connection because this member steps aside to send its database";
+    if is_staying { Diagnostic::new("57P01", message).hint(ELSEWHERE) } else { shutting_down() }
+}
+
 pub fn moved() -> Diagnostic {
     Diagnostic::new("57P01", "terminating connection to balance the load among the members")
         .detail("This member is overloaded, and others have room. The statement has not run.")

@@ -215,9 +215,10 @@ impl Member {
         let is_learner = |peer: &Peer| peer.status().borrow().learners.contains(&self.config.id);
         let is_full = |peer: &Peer| peer.status().borrow().is_full;
         match parts.state() {
-            State::Online | State::Lagging | State::Minority if self.gateway.is_draining() => {
-                (State::Draining, Some("asked to shut down, or to leave the group"))
-            }
+            State::Online | State::Lagging | State::Minority if self.gateway.is_draining() => (
+                State::Draining,
+                Some("asked to shut down, to leave the group, or to give its database"),
+            ),
             State::Online if parts.peer.as_ref().is_some_and(is_learner) => {
                 (State::Recovering, Some("waiting to be made a voter"))
             }
@@ -344,6 +345,9 @@ impl Parts {
                     && stall.cause == StallCause::ApplierBlocked =>
             {
                 return Some(stall.to_string());
+            }
+            (None, State::Lagging) if self.replicator.iter().any(Replicator::has_stepped_aside) => {
+                "it has stepped aside to give its database, and catches up afterwards"
             }
             (None, State::Lagging) if group.is_obstructed => {
                 "its link to the leader carries small messages but no commits; check its MTU"

@@ -54,7 +54,7 @@ use bytes::Bytes;
 pub use checkpoint::{checkpoint_index, checkpoint_sheds, install_checkpoint, last_logged_commit};
 pub use config::{AskHook, Hooks, MarkHook, PreemptHook, ReplicatorConfig, SessionsHook};
 pub use error::{CommitError, Failure, Unavailable};
-pub use flow::Standing;
+pub use flow::{Aside, Standing};
 pub use guards::Fence;
 use interlock_link::ASK_SOCKET_NAME;
 pub use interlock_link::Writes;

@@ -100,6 +100,9 @@ pub struct Shared {
     pub tally: Mutex<Tally>,
     pub slow_appliers: Mutex<SlowAppliers>,
     pub apply_rate: AtomicU64,
+    /// How many [`Aside`](crate::Aside)s exist, and whether the log is left unread for them.
+    pub asides: AtomicU64,
+    pub is_paused: AtomicBool,
     /// Changes when a position past `burst_after` is applied. Flow control sleeps through the others.
     pub bursts: watch::Sender<()>,
     pub burst_after: AtomicU64,
@@ -157,6 +160,8 @@ impl Shared {
             standings: watch::Sender::new(Standing::Recovering),
             tally: Mutex::default(),
             slow_appliers: Mutex::default(),
+            asides: AtomicU64::new(0),
+            is_paused: AtomicBool::new(false),
             apply_rate: AtomicU64::new(0),
             bursts: watch::Sender::new(()),
             burst_after: AtomicU64::new(0),

@@ -4,6 +4,7 @@ mod clocks;
 mod cold_data;
 pub mod crash_starts;
 pub mod damaged_databases;
+mod donors;
 mod failing_disks;
 mod failover;
 mod forks;

@@ -44,9 +44,14 @@ impl Conversation {
         true
     }
 
-    /// Whether a session that has sent nothing new is to be closed, because the member shuts down.
+    /// How far the member has got with sending this client away.
+    pub(super) fn drain(&self, conditions: &Conditions) -> Drain {
+        if conditions.is_staying && self.session.pinned { Drain::No } else { conditions.drain }
+    }
+
+    /// Whether a session that has sent nothing new is to be closed, because the member drains.
     pub(super) fn is_due_to_be_drained(&self, conditions: &Conditions) -> bool {
-        conditions.drain == Drain::Closing
+        self.drain(conditions) == Drain::Closing
             && self.is_between_transactions()
             && self.committed_at.is_none_or(|at| conditions.now >= at + RESET_PATIENCE)
     }

@@ -118,6 +118,8 @@ pub struct Conditions {
     /// Whether a snapshot taken now is within the staleness bound.
     pub fresh: bool,
     pub drain: Drain,
+    /// The member drains only to step aside, and so spares sessions that have something to lose.
+    pub is_staying: bool,
     /// When a replication slot was last made or dropped.
     pub slots_changed_at: Position,
 }

@@ -125,7 +125,7 @@ impl Conversation {
         let mut message = match message {
             Ok(Some(message)) => message,
             Ok(None) if self.is_due_to_be_drained(conditions) => {
-                return self.close_in_turn(Some(errors::shutting_down()));
+                return self.close_in_turn(Some(errors::drained(conditions.is_staying)));
             }
             Ok(None) => return Step::Wait(Need::Nothing),
             Err(violation) => return self.close_in_turn(Some(errors::violation(violation))),
@@ -172,7 +172,7 @@ impl Conversation {
 
     /// Closes the session in place of a new transaction, if its client is to go to another member.
     fn send_away(&mut self, message: Message, conditions: &Conditions) -> Option<Step> {
-        let is_refusing = conditions.drain >= Drain::Refusing;
+        let is_refusing = self.drain(conditions) >= Drain::Refusing;
         if !is_refusing && !self.is_due_to_move()
             || !self.is_between_transactions()
             || message.is_sync()
@@ -182,7 +182,7 @@ impl Conversation {
             return None;
         }
         if is_refusing {
-            return Some(self.close_in_turn(Some(errors::shutting_down())));
+            return Some(self.close_in_turn(Some(errors::drained(conditions.is_staying))));
         }
         self.move_if_free().then_some(Step::Again)
     }

@@ -61,6 +61,7 @@ impl Script {
                 readable: true,
                 fresh: true,
                 drain: Drain::No,
+                is_staying: false,
                 slots_changed_at: <_>::default(),
             },
             idle: Some(backend),

@@ -353,6 +353,7 @@ impl<'a> Client<'a> {
             readable: replicator.readable(),
             fresh: replicator.fresh(),
             drain: self.seat.home.shared.drain(),
+            is_staying: self.seat.home.shared.is_staying(),
             slots_changed_at: replicator.slots_changed_at(),
         };
         if let Some(Reading { elapsed, work }) =

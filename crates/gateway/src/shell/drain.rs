@@ -21,14 +21,26 @@ const LAST_WAIT_MAX: Duration = Duration::from_secs(10);
 pub struct Draining {
     shared: Arc<Shared>,
     since: Duration,
+    is_final: bool,
 }
 
 impl Gateway {
     pub fn begin_drain(&self) -> Draining {
+        self.draining(true)
+    }
+
+    /// Like [`Self::begin_drain`], for a member that will serve again. A session that keeps something
+    /// in its backend, such as an advisory lock, goes on working.
+    pub fn begin_passing_drain(&self) -> Draining {
+        self.draining(false)
+    }
+
+    fn draining(&self, is_final: bool) -> Draining {
+        self.shared.final_drains.fetch_add(is_final.into(), SeqCst);
         let mut drains = self.shared.drains.lock();
         *drains += 1;
         self.shared.drain.fetch_max(Drain::Refusing as u8, SeqCst);
-        Draining { shared: self.shared.clone(), since: now() }
+        Draining { shared: self.shared.clone(), since: now(), is_final }
     }
 
     pub fn is_draining(&self) -> bool {
@@ -87,5 +99,6 @@ impl Drop for Draining {
         if *drains == 0 {
             self.shared.drain.store(Drain::No as u8, SeqCst);
         }
+        self.shared.final_drains.fetch_sub(self.is_final.into(), SeqCst);
     }
 }

@@ -101,6 +101,8 @@ struct Shared {
     drain: AtomicU8,
     /// How many [`Draining`] there are.
     drains: Mutex<usize>,
+    /// How many of them close even a session that keeps something in its backend.
+    final_drains: AtomicUsize,
     stop_listening: Notify,
     /// Tells the listener to refuse all connections for a while.
     stay_away: Notify,
@@ -175,6 +177,7 @@ impl Gateway {
             attachments: AtomicU64::new(0),
             drain: AtomicU8::new(Drain::No as u8),
             drains: Mutex::default(),
+            final_drains: AtomicUsize::new(0),
             stop_listening: Notify::new(),
             stay_away: Notify::new(),
             backends: Mutex::default(),
@@ -307,6 +310,11 @@ impl Shared {
             place.send(Command::Serve(login::Arrival::Trusted(ours)));
         }
         theirs
+    }
+
+    /// Whether a drain, if there is one, is only for the member to step aside.
+    fn is_staying(&self) -> bool {
+        self.final_drains.load(SeqCst) == 0
     }
 
     fn drain(&self) -> Drain {

@@ -15,7 +15,12 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Returns once no client is left, or the time is up, or none could commit here anyway. Clients are
 /// turned away until the result is dropped.
 pub async fn let_transactions_finish(member: &Member) -> Draining {
-    let (draining, began) = (member.gateway.begin_drain(), Instant::now());
+    wait_for(member, member.gateway.begin_drain()).await
+}
+
+/// Like [`let_transactions_finish`], for a drain that has begun.
+pub async fn wait_for(member: &Member, draining: Draining) -> Draining {
+    let began = Instant::now();
     while member.could_commit()
         && began.elapsed() < WAIT_MAX
         && !draining.finish_within(LOOK_EVERY).await

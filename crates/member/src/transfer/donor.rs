@@ -2,10 +2,11 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use interlock_peer::Stream;
-use interlock_peer::transfer::{Activity, Willingness};
+use interlock_peer::transfer::{Activity, Extent, Willingness};
 use interlock_replicator::checkpoint_sheds;
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
@@ -14,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::backup::{Backup, Source};
 use super::pieces::Sources;
-use super::{HEARTBEAT, Offer, PIECE_BYTES_MAX, Part, Want, pages};
+use super::{HEARTBEAT, Offer, PIECE_BYTES_MAX, Part, Want, aside, pages};
 use crate::State;
 use crate::error::{Context, Error, Result, failed};
 use crate::group::peer_rpc::{receive, send, within};
@@ -32,6 +33,7 @@ const CHECKPOINT_WAIT_MAX: Duration = Duration::from_secs(300);
 pub struct Donations {
     /// The one offer that stands. A second at the same time would double the load on this member.
     current: Mutex<Option<Donation>>,
+    last_recipient: Mutex<Option<MemberId>>,
 }
 
 struct Donation {
@@ -65,6 +67,7 @@ impl Donations {
         let (id, (alive, replaced)) = (rand::random(), watch::channel(()));
         current.as_ref().is_none_or(|it| it.recipient == recipient).then(|| {
             *current = Some(Donation { id, recipient, sources: None, alive });
+            *self.last_recipient.lock() = Some(recipient);
             (Standing { donations: self, id }, replaced)
         })
     }
@@ -77,10 +80,10 @@ struct Standing<'a> {
 }
 
 impl Standing<'_> {
-    fn share(&self, sources: Sources) {
+    fn share(&self, sources: Arc<Sources>) {
         if let Some(current) = self.donations.current.lock().as_mut().filter(|it| it.id == self.id)
         {
-            current.sources = Some(Arc::new(sources));
+            current.sources = Some(sources);
         }
     }
 }
@@ -94,7 +97,15 @@ impl Drop for Standing<'_> {
 pub async fn willingness(member: &Member, asker: MemberId) -> Result<Willingness> {
     let view = member.peer()?.transfer_view().await.map_err(failed("look at the log"))?;
     let is_giving = member.donations.recipient().is_some_and(|recipient| recipient != asker);
-    Ok(Willingness::of(activity(member), is_giving, &view))
+    // It fell behind for the asker's sake, whose log goes on from its last offer, and so from the next.
+    let resumes = *member.donations.last_recipient.lock() == Some(asker)
+        && member.state() == State::Lagging
+        && member.replicator().is_ok_and(|it| it.has_stepped_aside());
+    let activity = match activity(member) {
+        Activity::Applying(_) if resumes => Activity::Online,
+        activity => activity,
+    };
+    Ok(Willingness::of(activity, is_giving, &view))
 }
 
 fn activity(member: &Member) -> Activity {
@@ -158,10 +169,12 @@ pub async fn donate(
     tracing::info!("sending the database to member {recipient}");
 
     let mut upload = Upload { root: member.dir.path(PG), stream };
+    let (pays, paying) = watch::channel(false);
     let failure = tokio::select! {
         _ = replicator.failed() => return Ok(()),
         _ = replaced.changed() => return Ok(()),
-        ended = upload.run(member, &standing) => match ended {
+        never = aside::keep(member, &replicator, paying) => match never {},
+        ended = upload.run(member, &standing, &pays) => match ended {
             Ok(()) => return Ok(()),
             Err(failure) => failure,
         },
@@ -188,18 +201,35 @@ struct Upload {
 }
 
 impl Upload {
-    async fn run(&mut self, member: &Member, standing: &Standing<'_>) -> Result<()> {
+    /// Sets `pays` once stepping aside would.
+    async fn run(
+        &mut self,
+        member: &Member,
+        standing: &Standing<'_>,
+        pays: &watch::Sender<bool>,
+    ) -> Result<()> {
         let start = Backup::start(member, self.root.clone());
         let (mut backup, listing) = self.with_heartbeats(start).await?;
         let paths = listing.files.iter().map(|file| file.path.clone()).collect();
-        standing.share(Sources { root: self.root.clone(), paths, checksums: backup.checksums });
+        let total = listing.files.iter().map(|file| file.len).sum();
+        let (root, checksums) = (self.root.clone(), backup.checksums);
+        let sources = Arc::new(Sources { root, paths, checksums, done_bytes: 0.into() });
+        standing.share(sources.clone());
         self.send(Part::Listing(standing.id, listing)).await?;
 
+        let (mut wal_bytes, mut done_at_first) = (0, None);
         while let Want::Wal = within(SILENCE_MAX, receive(&mut self.stream)).await? {
             let (segments, lsn) = self.with_heartbeats(backup.full_segments()).await?;
             let bytes = segments.iter().map(|(_, len)| len).sum::<u64>();
             if bytes > member.dir.free_bytes() {
                 return Err(Error::Failed("the WAL grows faster than it can be sent".into()));
+            }
+            // What came during the backup's checkpoint has no pieces to be compared with.
+            wal_bytes += done_at_first.map_or(0, |_| bytes);
+            let done = sources.done_bytes.load(Relaxed);
+            let copied_bytes = done - *done_at_first.get_or_insert(done);
+            if aside::pays(wal_bytes, copied_bytes, Extent { done, total }) {
+                pays.send_replace(true);
             }
             if !segments.is_empty() {
                 self.send_wal(segments, &backup).await?;

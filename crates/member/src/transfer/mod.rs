@@ -3,6 +3,7 @@
 //! The decisions are in [`interlock_peer::transfer`]; this is their shell.
 //! `README.md` beside this file says why it is safe, and what a crash at each step leaves behind.
 
+mod aside;
 mod backup;
 mod donor;
 mod download;

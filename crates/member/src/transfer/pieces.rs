@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use interlock_peer::Stream;
 use interlock_writeset::MemberId;
@@ -26,6 +27,8 @@ pub struct Sources {
     pub root: PathBuf,
     pub paths: Vec<PathBuf>,
     pub checksums: Option<Checksums>,
+    /// How much of them has been asked for.
+    pub done_bytes: AtomicU64,
 }
 
 /// Answers requests for pieces, for as long as that offer to `recipient` stands.
@@ -63,6 +66,7 @@ async fn answer(sources: &Sources, stream: &mut Stream) -> Result<()> {
             None => Source::open(&sources.root, path, sources.checksums)?,
         };
         let patch = pages::patch(&open.insert((file, source)).1.read(offset, len)?, &digests);
+        sources.done_bytes.fetch_add(len as u64, Relaxed);
         // So that what was read after the recipient's removal is not sent.
         tokio::task::yield_now().await;
         send(stream, &Part::Patch(patch.into())).await?;

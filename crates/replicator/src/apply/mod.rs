@@ -219,6 +219,7 @@ impl ApplyLoop {
             }
             let paced = self.replies.front().is_some_and(|&(position, ..)| position > limit);
             let capped = self.cap > 0 && self.schedule.has_waiting();
+            let reads = self.schedule.has_room() && !self.shared.is_paused.load(Relaxed);
             tokio::select! {
                 biased;
                 Some(ended) = self.busy.join_next() => match ended.expect("an applier panicked") {
@@ -233,7 +234,7 @@ impl ApplyLoop {
                     self.sequences.tick();
                 }
                 Some(request) = requested.recv() => request(&self.machine),
-                entries = reader.next(READ_BYTES), if self.schedule.has_room() => {
+                entries = reader.next(READ_BYTES), if reads => {
                     let entries = entries.map_err(|error| Failure::Log(error.to_string()))?;
                     if !std::mem::replace(&mut is_confirmed, true) {
                         self.confirm_checkpoint().await?;

@@ -1,6 +1,7 @@
 //! Flow control: members tell each other how far they are, and each decides for itself whether to
 //! serve and how fast to answer its writers. Nothing here bears on a verdict.
 
+mod aside;
 mod backlog;
 mod cuts;
 mod fences;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+pub use aside::Aside;
 pub use cuts::Cuts;
 use interlock_writeset::{MemberId, codec};
 pub use monitor::{Monitor, Standing};
@@ -71,6 +73,7 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
         let has_overdue_job = shared.slow_appliers.lock().has_overdue_job(shared.now());
         let seen = Observation {
             has_overdue_job,
+            is_asked_aside: shared.asides.load(Relaxed) > 0,
             has_waited_for_lock: shared.locks.has_waited.swap(false, Relaxed),
             is_wanted: shared.locks.take_wanted() | control.has_fenced_others(),
             is_held_up: shared.slow_appliers.lock().is_held_up(shared.now()),
@@ -282,6 +285,7 @@ impl Control {
     fn tick(&mut self, seen: Observation, leads: bool) {
         let shared = self.shared.clone();
         let cannot_manage = leads && shared.locks.stays_out();
+        let may_pause = seen.is_asked_aside && shared.in_flight() == 0;
         let mut monitor = shared.monitor.lock();
         // Read under the lock, since other threads take in gossip too.
         let now = shared.now();
@@ -316,6 +320,8 @@ impl Control {
         shared.set_standing(standing);
 
         let lagging = standing == Standing::Lagging;
+        // A leader needs the log to grant locks.
+        shared.is_paused.store(may_pause && lagging && !leads, Relaxed);
         let is_behind = lagging || standing == Standing::Stuck;
         if standing == Standing::Minority
             || is_behind && now - monitor.standing_since() > LAGGING_PATIENCE

@@ -191,6 +191,8 @@ pub struct Observation {
     pub is_held_up: bool,
     /// It is doing a job that has committed, since it had lost its trial or not finished it.
     pub has_overdue_job: bool,
+    /// It is to lag on purpose.
+    pub is_asked_aside: bool,
     /// Its link to the leader loses what is large.
     pub is_obstructed: bool,
     /// Its PostgreSQL does not answer, though some backends may still work.
@@ -242,6 +244,8 @@ pub struct Monitor {
     confirmed: bool,
     keeping_up_since: Option<Duration>,
     probation: Duration,
+    /// It has been asked aside, and has not been online since.
+    has_stepped_aside: bool,
 }
 
 impl Monitor {
@@ -275,6 +279,7 @@ impl Monitor {
             confirmed: false,
             keeping_up_since: None,
             probation: PROBATION_MIN / 2,
+            has_stepped_aside: false,
         }
     }
 
@@ -321,6 +326,8 @@ impl Monitor {
         let late = (now - then).saturating_sub(self.tick_period());
         let froze = late > self.staleness_max / 2;
         self.seen = seen;
+        self.has_stepped_aside =
+            seen.is_asked_aside || self.has_stepped_aside && self.standing != Standing::Online;
         if froze || !seen.has_quorum || seen.stuck {
             (self.out_of_touch_at, self.confirmed) = (now, false);
         }
@@ -426,6 +433,7 @@ impl Monitor {
         self.late_alone_since = is_alone.then(|| self.late_alone_since.unwrap_or(self.now));
         if matches!(self.standing, Standing::Online | Standing::Lagging)
             && (is_behind || is_strained)
+            && !self.has_stepped_aside
         {
             self.troubled_until = self.now + TROUBLE_MEMORY;
         }
@@ -444,6 +452,10 @@ impl Monitor {
             }
             _ if !self.seen.has_quorum => {
                 Some((Standing::Minority, "no leader with a majority is in reach"))
+            }
+            _ if self.seen.is_asked_aside => {
+                self.keeping_up_since = None;
+                Some((Standing::Lagging, "it steps aside to give its database"))
             }
             _ if self.is_remote_alone() => {
                 Some((Standing::Lagging, "its link is slower than the staleness bound allows"))
@@ -566,7 +578,8 @@ impl Monitor {
     }
 
     /// What at least half of the members present have applied. Those that a client's backend or a job
-    /// holds up are left out, unless all are: waiting would not help them.
+    /// holds up are left out, unless all are: waiting would not help them. So is one that is behind
+    /// because it was asked aside, which would take far too long.
     pub fn majority(&self) -> Position {
         let own = (self.is_held_up(), self.seen.applied);
         let mut members: Vec<_> =
@@ -578,7 +591,13 @@ impl Monitor {
     }
 
     fn is_held_up(&self) -> bool {
-        self.seen.is_held_up || self.seen.has_overdue_job
+        self.seen.is_held_up
+            || self.seen.has_overdue_job
+            || self.has_stepped_aside && self.behind_front.age(self.now) > Duration::ZERO
+    }
+
+    pub fn has_stepped_aside(&self) -> bool {
+        self.has_stepped_aside
     }
 
     /// The most by which a log is too long among the other voters that serve, if they are a majority.

@@ -132,6 +132,7 @@ impl Client {
             readable: true,
             fresh: true,
             drain: Drain::No,
+            is_staying: false,
             slots_changed_at: <_>::default(),
         };
         self.conversation.quantum.renew();

@@ -337,7 +337,9 @@ fn check_standing(
     local: bool,
 ) -> Result<Standing, Failure> {
     match attachment.replicator.standing() {
-        _ if shared.drain() != Drain::No => Err(not_now("shutting down")),
+        _ if shared.drain() != Drain::No => {
+            Err(not_now(if shared.is_staying() { "stepping aside" } else { "shutting down" }))
+        }
         standing if standing == Standing::Online || local && attachment.replicator.readable() => {
             Ok(standing)
         }

@@ -114,7 +114,7 @@ async fn watch(
     let reason = loop {
         sleep(WATCH_PERIOD).await;
         if attachment.ended.load(SeqCst) || seat.home.shared.drain() != Drain::No {
-            break errors::shutting_down();
+            break errors::drained(!attachment.ended.load(SeqCst) && seat.home.shared.is_staying());
         }
         if seat.mailbox.presence.is_terminated(&attachment.terminations, None) {
             break errors::terminated();
