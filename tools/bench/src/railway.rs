@@ -32,8 +32,8 @@ const SERVICES_PER_CHUNK: usize = 20;
 
 const LOADERS: usize = 4;
 
-/// Loading is over in seconds, so a member that stays busy for this many tries is broken.
-const LOAD_TRIES_MAX: u32 = 100;
+/// A member may lag for a while under a load. One that stays busy for this many tries is broken.
+const LOAD_TRIES_MAX: u32 = 600;
 
 /// Whether a sale must lock what it reads. A group lets the second writer commit only with locking on.
 const SECOND_WRITER_COMMITS: &str =
@@ -307,9 +307,22 @@ impl Railway {
                           generate_series(1, {SEATS_PER_SERVICE}) seat ORDER BY 1, 2;
                  {bookings}"
             );
-            execute(&client, &sql).await?;
+            add_once(&client, &sql).await?;
         }
         Ok(())
+    }
+}
+
+/// Runs inserts with fixed keys, again if their member has lost track of the commit.
+async fn add_once(client: &Client, sql: &str) -> Result<()> {
+    let mut is_in_doubt = false;
+    loop {
+        let Err(error) = execute(client, sql).await else { return Ok(()) };
+        match error.downcast_ref().and_then(tokio_postgres::Error::code) {
+            Some(&SqlState::TRANSACTION_RESOLUTION_UNKNOWN) => is_in_doubt = true,
+            Some(&SqlState::UNIQUE_VIOLATION) if is_in_doubt => return Ok(()),
+            _ => return Err(error),
+        }
     }
 }
 
