@@ -34,6 +34,7 @@ and a schema that is renamed or granted into the search path. The statement then
 
 **Mended for tests of a name.** `to_regclass()` and its eight siblings pass the barrier that their statement has left (`session/direct_reads.rs`). The error of a function's query is examined as above before a handler can catch it,
 and a `40001` that is caught fails its statement. A second reader had left both, since programs look for their temporary tables so, and each look now costs a round trip. But so does every later statement that uses a table.
+At first a cancel during that wait came out as `40001`, as an independent test found. The error now stays, and the cancel is served before the handler (`a_cancel_of_the_wait_before_a_handler_is_reported_as_a_cancel`).
 
 **What remains.** A new name that hides an older one on the search path, a better overload, a name that is looked up only while a statement without a table runs, and a trigger's `INSERT`.
 Only a barrier before every analysis would mend those, a pool's reset and each assignment in PL/pgSQL included. All need a schema change that is acknowledged while the same message, or pipeline, is running.

@@ -270,13 +270,35 @@ fn a_later_statement_that_tests_for_a_name_finds_one_that_has_just_been_created(
     }
 }
 
+const HAS_FARE: &str = "CREATE FUNCTION has_fare() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+    PERFORM pg_relation_size('pg_publication');
+    BEGIN PERFORM FROM fare; RETURN true; EXCEPTION WHEN OTHERS THEN RETURN false; END;
+END $$";
+
+#[test]
+fn a_cancel_of_the_wait_before_a_handler_is_reported_as_a_cancel() {
+    let group = Group::start_with(3, &[super::snapshots::PATIENT]);
+    let has_fare = HAS_FARE.replace("OTHERS", "undefined_table");
+    group.run(&format!("CREATE TABLE backlog (); {has_fare}"));
+    let behind = group.follower();
+    let (writer, gate, client) =
+        (group.session(group.leader()), group.backdoor(behind), group.session(behind));
+    client.run("SET interlock.retries = 0; TABLE backlog");
+    gate.run("BEGIN; LOCK pg_publication");
+    let answer = client.send("/* gated */ SELECT has_fare()");
+    wait_until("it waits", || !gate.run("SELECT FROM pg_locks WHERE NOT granted").is_empty());
+    let _appliers = interlock_tests::Stopped::appliers(&group, &[behind]);
+    writer.run("INSERT INTO backlog DEFAULT VALUES");
+    gate.run("ROLLBACK");
+    let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity
+        WHERE query ^@ '/* gated */' AND wait_event_type = 'Extension'";
+    wait_until("it is canceled", || answer.is_answered() || !gate.run(cancel).is_empty());
+    assert_eq!(answer.wait().unwrap_err().code, "57014");
+}
+
 #[test]
 fn a_handler_is_told_that_a_table_is_missing_only_if_it_is() {
-    let schema = "CREATE FUNCTION has_fare() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
-        PERFORM pg_relation_size('pg_publication');
-        BEGIN PERFORM FROM fare; RETURN true; EXCEPTION WHEN OTHERS THEN RETURN false; END;
-    END $$";
-    let look = |change| run_past_gate_with(1, schema, change, "SELECT has_fare()").unwrap();
+    let look = |change| run_past_gate_with(1, HAS_FARE, change, "SELECT has_fare()").unwrap();
     assert_eq!(look("CREATE TABLE fare ()"), ["t"]);
     assert_eq!(look("INSERT INTO backlog DEFAULT VALUES"), ["f"]);
 }

@@ -112,6 +112,15 @@ pub fn ask_until_canceled(ask: &Ask, patience: Duration) -> io::Result<Answer> {
     exchange(&mut Cancelable { socket, deadline: Instant::now() + patience }, ask)
 }
 
+/// Whether the next look for interrupts will end the statement.
+pub fn is_canceled() -> bool {
+    // SAFETY: plain globals, which signal handlers set.
+    unsafe {
+        (&raw const pg_sys::QueryCancelPending).read_volatile() != 0
+            || (&raw const pg_sys::ProcDiePending).read_volatile() != 0
+    }
+}
+
 /// How long a cancel may go unnoticed if it comes just before a read.
 const CANCEL_POLL_PERIOD: Duration = Duration::from_millis(100);
 
@@ -122,11 +131,6 @@ struct Cancelable {
 
 impl Read for Cancelable {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        // SAFETY: plain globals, which signal handlers set.
-        let is_canceled = || unsafe {
-            (&raw const pg_sys::QueryCancelPending).read_volatile() != 0
-                || (&raw const pg_sys::ProcDiePending).read_volatile() != 0
-        };
         while !is_canceled() && Instant::now() < self.deadline {
             match self.socket.read(buffer) {
                 Err(it) if matches!(it.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}

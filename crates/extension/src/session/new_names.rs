@@ -62,7 +62,8 @@ pub unsafe fn on_catchable_error() -> bool {
         let context = pg_sys::MemoryContextSwitchTo(pg_sys::CurTransactionContext);
         let error = pg_sys::CopyErrorData();
         pg_sys::MemoryContextSwitchTo(context);
-        let is_stale = is_stale(&*error);
+        // A cancel that has ended the wait is served before a handler's first statement.
+        let is_stale = is_stale(&*error) && !link::is_canceled();
         pg_sys::FreeErrorData(error);
         if is_stale {
             errcode(sqlstate("40001"));
