@@ -35,7 +35,7 @@ groups:
 
       - alert: InterlockHasNoMemberToSpare
         expr: >-
-          sum by (job) (interlock_has_leader * (1 - interlock_suspect))
+          sum by (job) (interlock_has_leader * (1 - interlock_suspect) unless interlock_replica == 1)
           == floor(max by (job) (interlock_voters > 2) / 2) + 1
         for: 2m
         labels: { severity: page }
@@ -111,7 +111,9 @@ groups:
           description: Once the log no longer reaches back to it, it must fetch the whole database.
 
       - alert: InterlockMemberTakesNoWrites
-        expr: interlock_ready == 0 unless interlock_transfer_done_bytes unless interlock_donating == 1
+        expr: >-
+          interlock_ready == 0 unless interlock_transfer_done_bytes unless interlock_donating == 1
+          unless (interlock_replica == 1 and on (job, instance) interlock_state{state="online"})
         for: 10m
         labels: { severity: ticket }
         annotations:

@@ -165,6 +165,14 @@ impl Group {
         });
     }
 
+    /// Adds a replica, and waits until it is online.
+    #[track_caller]
+    pub fn add_replica(&self) -> u64 {
+        let id = self.dev().add_replica().unwrap().0;
+        self.wait_online(&[id]);
+        id
+    }
+
     /// For all that has no shorter form here.
     pub fn dev(&self) -> &DevGroup {
         &self.dev

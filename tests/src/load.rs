@@ -123,7 +123,7 @@ impl Load {
         let report = self.shared.report.lock().clone();
         assert_eq!(report.unexpected.first(), None, "a writer met an unexpected error");
         // A commit that went unanswered may still be on its way. It is behind none of these.
-        for &member in members {
+        for &member in members.iter().filter(|&&it| !group.status(it).is_replica()) {
             let barrier = "UPDATE load_account SET balance = balance";
             crate::eventually(|| group.try_session(member)?.try_run(barrier));
         }

@@ -10,12 +10,12 @@ use serde::{Deserialize, Serialize};
 use crate::proposal::Head;
 use crate::{Index, Term};
 
-/// Voters and learners together. The leader sends every entry to each of them.
+/// Voters, learners and replicas together. The leader sends every entry to each of them.
 pub const MEMBERS_MAX: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
-    /// Every member. One that is not a voter is a learner, and becomes a voter once caught up.
+    /// Every member. One that is neither a voter nor a replica is a learner, and becomes a voter once caught up.
     pub addresses: BTreeMap<MemberId, String>,
     pub voters: BTreeSet<MemberId>,
     /// Left behind by a forced recovery. Their logs may contradict ours, so they are not heard.
@@ -32,6 +32,9 @@ pub struct Membership {
     /// It had that many, three or more, until the last removal of a voter.
     #[serde(skip)]
     was_whole: bool,
+    /// Members that follow the log, and are not made voters.
+    #[serde(skip)]
+    pub replicas: BTreeSet<MemberId>,
 }
 
 /// An operator's word that all members but `survivors` are gone for good.
@@ -60,6 +63,10 @@ pub enum Change {
     Remove(MemberId),
     /// Sets the group's size.
     Resize(usize),
+    /// Like `Add`, but a new member is a replica.
+    AddReplica(MemberId, String),
+    /// Makes a replica a voter, if it keeps up.
+    Promote(MemberId),
 }
 
 /// Where a log restarts after a state transfer.
@@ -95,6 +102,11 @@ impl Membership {
     }
 
     pub fn learners(&self) -> impl Iterator<Item = MemberId> {
+        self.non_voters().filter(|member| !self.replicas.contains(member))
+    }
+
+    /// The learners and the replicas.
+    pub fn non_voters(&self) -> impl Iterator<Item = MemberId> {
         self.addresses.keys().copied().filter(|member| !self.voters.contains(member))
     }
 
@@ -108,19 +120,24 @@ impl Membership {
         !self.voters.is_empty()
             && self.addresses.len() <= MEMBERS_MAX
             && !self.addresses.contains_key(&MemberId(0))
-            && self.voters.iter().all(|voter| self.addresses.contains_key(voter))
+            && self.voters.union(&self.replicas).all(|member| self.addresses.contains_key(member))
+            && self.voters.is_disjoint(&self.replicas)
     }
 
     pub fn with(&self, change: &Change) -> Self {
         let mut next = self.clone();
         match change {
-            Change::Add(member, address) => {
-                next.addresses.insert(*member, address.clone());
+            Change::Add(member, address) | Change::AddReplica(member, address) => {
+                let is_new = next.addresses.insert(*member, address.clone()).is_none();
+                if is_new && matches!(change, Change::AddReplica(..)) {
+                    next.replicas.insert(*member);
+                }
                 next.expelled.remove(member);
                 next.removed.remove(member);
             }
             Change::Remove(member) => {
                 next.removed.extend(next.addresses.remove(member).map(|_| member));
+                next.replicas.remove(member);
                 if next.voters.remove(member) {
                     next.was_whole = self.voters.len() >= self.size.max(3);
                 }
@@ -129,6 +146,7 @@ impl Membership {
                 next.size = (*size).clamp(1, MEMBERS_MAX);
                 next.was_whole &= next.size == self.size;
             }
+            Change::Promote(member) => next.voters.extend(next.replicas.take(member)),
         }
         next
     }
@@ -139,7 +157,7 @@ impl Membership {
         next.recoveries = self.recoveries.max(order.recoveries).saturating_add(1);
         next.expelled.extend(self.addresses.keys().filter(|member| !survivors.contains(member)));
         next.addresses.retain(|member, _| survivors.contains(member));
-        next.voters = survivors.clone();
+        (next.voters, next.replicas) = (survivors.clone(), BTreeSet::new());
         (next.size, next.was_whole) = (self.size.max(self.voters.len()), false);
         for &survivor in survivors {
             next.addresses.entry(survivor).or_default();
@@ -149,7 +167,10 @@ impl Membership {
     }
 
     pub(crate) fn entry(&self) -> Entry {
-        let body = codec::encode(&(self, self.recoveries, self.size, self.was_whole));
+        let mut body = codec::encode(&(self, self.recoveries, self.size, self.was_whole));
+        if !self.replicas.is_empty() {
+            codec::encode_into(&self.replicas, &mut body);
+        }
         Entry {
             pinned: true,
             head: Head::Membership.encode(),
@@ -163,10 +184,12 @@ impl Membership {
         // In format 5 a group has no size, so it takes the one that it has.
         let of_format_5 = || {
             let recoveries = if rest.is_empty() { 0 } else { codec::decode(rest).ok()? };
-            Some((recoveries, first.voters.len(), false))
+            Some(((recoveries, first.voters.len(), false), &[][..]))
         };
-        let (recoveries, size, was_whole) = codec::decode(rest).ok().or_else(of_format_5)?;
-        Some(Self { recoveries, size, was_whole, ..first }).filter(Self::is_valid)
+        let ((recoveries, size, was_whole), rest) =
+            codec::decode_prefix(rest).ok().or_else(of_format_5)?;
+        let replicas = if rest.is_empty() { BTreeSet::new() } else { codec::decode(rest).ok()? };
+        Some(Self { recoveries, size, was_whole, replicas, ..first }).filter(Self::is_valid)
     }
 }
 
@@ -214,5 +237,17 @@ mod tests {
         let order = RecoveryOrder::new([MemberId(1), MemberId(2)].into(), &outgrown);
         let recovered = outgrown.reduced_to(&order);
         assert!(recovered.is_forming() && recovered.size == 5);
+    }
+
+    #[test]
+    fn a_replica_stays_one_when_it_moves_and_no_voter_becomes_one_by_being_added() {
+        let (voter, replica) = (MemberId(1), MemberId(4));
+        let added = whole(3).with(&Change::AddReplica(replica, "here".into()));
+        assert_eq!(Membership::decode(&added.entry().body).as_ref(), Some(&added));
+        let moved = added.with(&Change::Add(replica, "there".into()));
+        let moved = moved.with(&Change::AddReplica(voter, String::new()));
+        assert_eq!((moved.learners().count(), &moved.replicas), (0, &[replica].into()));
+        assert!(moved.with(&Change::Promote(replica)).voters.contains(&replica));
+        assert!(moved.with(&Change::Remove(replica)).is_valid());
     }
 }

@@ -99,6 +99,8 @@ pub enum Willingness {
     Unable,
     /// Its database is halted. It gives that as it stands, to a member that finds none better.
     Halted,
+    /// Willing, but it is a replica, which may be far away, and the asker is none.
+    Replica,
 }
 
 /// What the consensus layer knows at this moment.
@@ -108,6 +110,7 @@ pub struct View {
     pub leader: Option<MemberId>,
     /// By this member's log, which may be old.
     pub voters: BTreeSet<MemberId>,
+    pub replicas: BTreeSet<MemberId>,
     /// The members by this log, and all that are connected to this one: after a long absence,
     /// those in its log may all have been replaced.
     pub others: BTreeSet<MemberId>,
@@ -120,11 +123,28 @@ pub struct View {
     pub commit: Index,
 }
 
+impl View {
+    /// Whether a donation to `recipient` keeps `asker` waiting. One to a replica gives way to any other member.
+    pub fn goes_before(&self, recipient: MemberId, asker: MemberId) -> bool {
+        recipient != asker
+            && (!self.replicas.contains(&recipient) || self.replicas.contains(&asker))
+    }
+}
+
 impl Willingness {
+    /// The answer to `asker`. A replica gives only another replica a reason to wait for it.
+    pub fn towards(asker: MemberId, activity: Activity, is_giving: bool, view: &View) -> Self {
+        match Self::of(activity, is_giving, view) {
+            answer if !view.replicas.contains(&view.id) || view.replicas.contains(&asker) => answer,
+            Self::Willing => Self::Replica,
+            _ => Self::Unable,
+        }
+    }
+
     /// Being online is not required, since the group may be unable to commit until the recipient
     /// has a database again. It is enough to have applied all that the leader calls committed: the
     /// leader's log then goes on from the offer.
-    pub fn of(activity: Activity, is_giving: bool, view: &View) -> Self {
+    fn of(activity: Activity, is_giving: bool, view: &View) -> Self {
         let is_current = match activity {
             Activity::Down => return Self::Unable,
             Activity::Changing => false,
@@ -148,7 +168,7 @@ impl Willingness {
 
     /// Whether it gives a database that is up to date.
     pub fn gives(self) -> bool {
-        matches!(self, Self::Willing | Self::LastResort)
+        matches!(self, Self::Willing | Self::LastResort | Self::Replica)
     }
 }
 
@@ -399,7 +419,8 @@ impl Recipient {
     }
 
     /// The donor of a partial copy, while that is worth waiting for. Otherwise the one that has
-    /// failed least, then the fastest, and the leader only if no follower will soon be free.
+    /// failed least, then the fastest, and the leader only if no follower will soon be free. A replica
+    /// comes after those.
     fn choose(&self, waited: Duration) -> Option<MemberId> {
         if let Some((donor, worth)) = self.partial
             && let Some(candidate) = self.candidates.get(&donor)
@@ -415,15 +436,16 @@ impl Recipient {
         let spares_leader = self.slow_donors.is_empty()
             && self.answers().any(|(_, answer)| answer == Some(Willingness::Busy));
         let ranked = self.answers().filter_map(|(member, answer)| {
-            let leads = answer.filter(|answer| answer.gives())? == Willingness::LastResort;
+            let answer = answer.filter(|answer| answer.gives())?;
+            let leads = answer == Willingness::LastResort;
             let slowness = self.slow_donors.get(&member).map(Reverse);
             let lot = (member.0 ^ self.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            let rank = (self.failures_of(member), slowness, leads);
+            let rank = (self.failures_of(member), slowness, answer == Willingness::Replica, leads);
             (!(leads && spares_leader)).then_some((rank, lot, member))
         });
         let (rank, _, best) = ranked.min()?;
         let all_replied = self.candidates.values().all(|candidate| candidate.has_replied);
-        (rank == (0, None, false) || all_replied || waited >= CHOICE_WAIT).then_some(best)
+        (rank == (0, None, false, false) || all_replied || waited >= CHOICE_WAIT).then_some(best)
     }
 
     /// A donor whose database is halted, if no other gives. The commit that would let it go on may
@@ -457,8 +479,17 @@ mod tests {
     fn choice(recipient: &mut Recipient, absent: &[u64]) -> (u64, u64) {
         let (id, others) = (MemberId(1), [2, 3, 4].map(MemberId).into());
         let (leader, voters) = Default::default();
-        let view =
-            View { id, leader, voters, others, needs_state: true, base: 0, readable: 0, commit: 0 };
+        let view = View {
+            id,
+            leader,
+            voters,
+            replicas: [].into(),
+            others,
+            needs_state: true,
+            base: 0,
+            readable: 0,
+            commit: 0,
+        };
         let mut now = Duration::ZERO;
         loop {
             match recipient.step(now, &view) {
@@ -495,6 +526,7 @@ mod tests {
         let (id, voters) = (MemberId(1), BTreeSet::from([1, 2, 3].map(MemberId)));
         let (leader, others) = (Some(id), [2, 3].map(MemberId).into());
         let view = View {
+            replicas: [].into(),
             id,
             leader,
             voters,
@@ -521,6 +553,38 @@ mod tests {
         };
         assert_eq!(after_a_failure(), Step::Use);
         assert!(matches!(after_a_failure(), Step::Fetch { donor: MemberId(2), .. }));
+    }
+
+    #[test]
+    fn a_replica_gives_to_a_voter_last_and_keeps_none_waiting() {
+        let [leader, voter, replica] = [1, 2, 3].map(MemberId);
+        let view = |id| View {
+            id,
+            leader: Some(leader),
+            voters: [leader, voter].into(),
+            replicas: [replica].into(),
+            others: [leader, replica].into(),
+            needs_state: id == voter,
+            base: 0,
+            readable: 0,
+            commit: 0,
+        };
+        let answer =
+            |id, is_giving| Willingness::towards(voter, Activity::Online, is_giving, &view(id));
+        assert!(
+            !view(leader).goes_before(replica, voter) && view(leader).goes_before(voter, replica)
+        );
+        for (is_replica_giving, is_leader_giving, donor) in
+            [(false, false, leader), (true, false, leader), (false, true, replica)]
+        {
+            let mut recipient = Recipient::new(0);
+            while let Step::Ask(_) = recipient.step(Duration::ZERO, &view(voter)) {}
+            recipient.answered(Duration::ZERO, replica, Some(answer(replica, is_replica_giving)));
+            assert_eq!(recipient.step(Duration::ZERO, &view(voter)), Step::Wait);
+            recipient.answered(Duration::ZERO, leader, Some(answer(leader, is_leader_giving)));
+            let step = recipient.step(Duration::ZERO, &view(voter));
+            assert!(matches!(step, Step::Fetch { donor: it, .. } if it == donor), "{step:?}");
+        }
     }
 
     #[test]

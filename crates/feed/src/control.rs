@@ -54,6 +54,8 @@ pub enum Request {
     },
     /// Answers with a [`Survey`].
     Survey,
+    /// Frees only the slots whose holders were on this member, and have gone.
+    FreeOwn,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -131,7 +131,7 @@ pub fn unavailable(standing: Standing, only_reads: bool) -> Diagnostic {
 pub fn no_verdict(error: CommitError) -> Diagnostic {
     let diagnostic = Diagnostic::new(error.sqlstate(), error.to_string());
     match error {
-        CommitError::Refused(_) => diagnostic.hint(ELSEWHERE),
+        CommitError::Refused(_) | CommitError::Replica => diagnostic.hint(ELSEWHERE),
         CommitError::TooLarge => diagnostic.hint("Split it into smaller transactions."),
         CommitError::Malformed => diagnostic,
         CommitError::Aborted(error) => Diagnostic { detail: error.detail.clone(), ..diagnostic },

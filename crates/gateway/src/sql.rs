@@ -186,9 +186,33 @@ pub fn deallocates(text: &[u8]) -> bool {
     words.take("deallocate") || words.take("discard all")
 }
 
-pub fn asks_if_read_only(text: &[u8]) -> bool {
-    let mut words = Words(text);
-    words.take("show transaction_read_only") && words.at_end() && words.is_last()
+/// If this is one of the questions by which drivers choose a server, a query that answers it as a standby does.
+/// Only a replica claims to be in recovery, and only to the bare question. A tool that asks as part of a
+/// larger query would go on to functions that only a real standby has.
+pub fn answer_as_standby(text: &[u8], is_replica: bool) -> Option<&'static [u8]> {
+    let asks = |question| {
+        let mut words = Words(text);
+        words.take(question) && words.at_end() && words.is_last()
+    };
+    let is_only = |query: &str| {
+        let significant = text.iter().filter(|it| !it.is_ascii_whitespace() && **it != b';');
+        significant.map(u8::to_ascii_lowercase).eq(query.bytes().filter(|&it| it != b' '))
+    };
+    if asks("show transaction_read_only") {
+        Some(b"SELECT 'on' AS transaction_read_only")
+    } else if !is_replica {
+        None
+    } else if asks("show in_hot_standby") {
+        Some(b"SELECT 'on' AS in_hot_standby")
+    } else if asks("show default_transaction_read_only") {
+        Some(b"SELECT 'on' AS default_transaction_read_only")
+    } else if is_only("select pg_is_in_recovery()")
+        || is_only("select pg_catalog.pg_is_in_recovery()")
+    {
+        Some(b"SELECT true AS pg_is_in_recovery")
+    } else {
+        None
+    }
 }
 
 pub fn is_call(text: &[u8]) -> bool {

@@ -149,7 +149,13 @@ pub enum MemberCommand {
         #[command(flatten)]
         newcomer: Newcomer,
     },
-    /// Say how many members the group is to have
+    /// Make a replica a voter, which takes writes
+    Promote {
+        id: u64,
+        #[command(flatten)]
+        file: ConfigFile,
+    },
+    /// Say how many members the group is to have, not counting replicas
     Size {
         #[arg(value_name = "N")]
         size: usize,
@@ -174,6 +180,9 @@ pub struct Newcomer {
     /// The file to write. It holds the new member's keys
     #[arg(long, value_name = "FILE")]
     invitation: PathBuf,
+    /// Make it a replica, which serves reads, and neither votes nor takes writes
+    #[arg(long)]
+    replica: bool,
     #[command(flatten)]
     signing: Signing,
     #[command(flatten)]
@@ -186,6 +195,12 @@ impl MemberCommand {
             Self::Add(newcomer) => newcomer.admit(None),
             Self::Replace { old_id, newcomer } => newcomer.admit(Some(MemberId(old_id))),
             Self::Remove { id, file } => remove(&file, MemberId(id)).map(|()| say_size(&file)),
+            Self::Promote { id, file } => {
+                file.client()?.promote(MemberId(id))?;
+                println!("Member {id} votes, and takes writes.");
+                say_size(&file);
+                Ok(())
+            }
             Self::Size { size, file } => {
                 file.client()?.resize(size)?;
                 println!("The group is to have {size} members.");
@@ -206,7 +221,7 @@ fn remove(file: &ConfigFile, id: MemberId) -> Result<()> {
 /// this member cannot be asked any more.
 fn say_size(file: &ConfigFile) {
     let Some(status) = file.client().ok().and_then(|client| client.status().ok()) else { return };
-    let (members, size) = (status.addresses.len(), status.size);
+    let (members, size) = (status.addresses.len() - status.replicas.len(), status.size);
     if members < size {
         println!("The group has {members} of its {size} members. Add the rest, or run");
         println!("`interlock member size {members}` if it is to stay so.");
@@ -235,15 +250,23 @@ impl Newcomer {
         // Written first, so that a bad path leaves the group as it was.
         Invitation::new(&config, &self.signing.signer(&config)?, id, &self.address)?.save(path)?;
         let change = || -> Result<()> {
+            let client = self.file.client()?;
             if let Some(old) = instead_of {
-                let client = self.file.client()?;
+                let group = client.status()?;
                 // Otherwise an earlier try has removed it, and may have added the new one too.
-                if client.status()?.addresses.contains_key(&old) {
+                if group.addresses.contains_key(&old) {
+                    ensure!(
+                        group.replicas.contains(&old) == self.replica,
+                        "give --replica to replace a replica, and only then"
+                    );
                     client.require_unused(id)?;
                 }
                 remove(&self.file, old)?;
             }
-            Ok(self.file.client()?.add_member(id, &self.address)?)
+            match self.replica {
+                true => Ok(client.add_replica(id, &self.address)?),
+                false => Ok(client.add_member(id, &self.address)?),
+            }
         };
         change().inspect_err(|_| drop(std::fs::remove_file(path)))?;
         if config.peers.seeds.is_empty()
@@ -251,7 +274,8 @@ impl Newcomer {
         {
             println!("Add {} to peers.seeds in this member's settings: {error}.", self.address);
         }
-        println!("Member {id} is added, and will vote once it has caught up.");
+        let duty = if self.replica { "serve reads" } else { "vote" };
+        println!("Member {id} is added, and will {duty} once it has caught up.");
         println!("Copy {} to its machine, and run there: interlock join FILE", path.display());
         say_size(&self.file);
         Ok(())

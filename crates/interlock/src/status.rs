@@ -100,12 +100,15 @@ fn table(group: &[Listing]) -> String {
     let line = |[id, state, role, applied, lag, note]: [&str; 6]| {
         format!("{id:>6}  {state:<12}  {role:<8}  {applied:>12}  {lag:>8}  {note}")
     };
-    let row = |Listing { id, status }: &Listing| match status {
-        Some(it) => {
-            let (state, applied) = (it.condition(), it.applied.to_string());
-            line([&id.to_string(), &state, role(it), &applied, &it.lag.to_string(), &note(it)])
+    let row = |listing: &Listing| {
+        let (id, role) = (listing.id.to_string(), role(listing, group));
+        match &listing.status {
+            Some(it) => {
+                let (state, applied) = (it.condition(), it.applied.to_string());
+                line([&id, &state, role, &applied, &it.lag.to_string(), &note(it)])
+            }
+            None => line([&id, "unreachable", role, "", "", ""]),
         }
-        None => line([&id.to_string(), "unreachable", "", "", "", ""]),
     };
     let head = line(["MEMBER", "STATE", "ROLE", "APPLIED", "LAG", ""]);
     let archives = group.iter().filter_map(|listing| archive_line(listing.status.as_ref()?));
@@ -118,12 +121,14 @@ fn table(group: &[Listing]) -> String {
     lines.map(|line| line.trim_end().to_owned()).collect::<Vec<_>>().join("\n")
 }
 
-fn role(status: &Status) -> &'static str {
-    match status {
-        Status { leader: true, .. } => "leader",
-        _ if status.learners.contains(&status.id) => "learner",
-        Status { suspect: true, .. } => "suspect",
-        _ => "follower",
+fn role(listing: &Listing, group: &[Listing]) -> &'static str {
+    match &listing.status {
+        _ if listing.is_replica_in(group) => "replica",
+        None => "",
+        Some(Status { leader: true, .. }) => "leader",
+        Some(status) if status.learners.contains(&status.id) => "learner",
+        Some(Status { suspect: true, .. }) => "suspect",
+        Some(_) => "follower",
     }
 }
 

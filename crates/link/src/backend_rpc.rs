@@ -55,6 +55,7 @@ pub enum Ask<'a> {
     Timeline,
     /// The group as this member sees it.
     Status,
+    IsReplica,
     /// Proposes to abort a job, if the asker may. Answered with [`Answer::Done`] or an error.
     CancelJob(JobId, Canceler),
     /// What [`OFFERED_EXTENSIONS_SQL`] gives on each other member that answers.
@@ -128,6 +129,7 @@ pub enum Answer {
     Signaled(Option<bool>),
     /// The JSON that the member serves at `/status`.
     Status(String),
+    IsReplica(bool),
     Extensions(Vec<(MemberId, Vec<String>)>),
     /// The member could not do it. Raise this error.
     Failed {

@@ -230,6 +230,19 @@ impl Member {
         }
     }
 
+    /// The replicas, as far as this member knows them.
+    pub fn replicas(&self) -> Vec<MemberId> {
+        self.peer().map(|peer| peer.status().borrow().replicas.clone()).unwrap_or_default()
+    }
+
+    pub fn is_replica(&self) -> bool {
+        self.replicas().contains(&self.config.id)
+    }
+
+    pub fn takes_writes(&self) -> bool {
+        self.state() == State::Online && self.replicator().is_ok_and(|it| !it.is_replica())
+    }
+
     /// The other members, as far as this one knows them.
     pub fn others(&self) -> Vec<MemberId> {
         let Ok(peer) = self.peer() else { return Vec::new() };
@@ -275,6 +288,7 @@ impl Member {
             suspect: group.suspect,
             voters: group.voters,
             learners: group.learners,
+            replicas: group.replicas,
             size: group.size,
             addresses: group.addresses,
             applied: replication.as_ref().map_or(parts.applied, |stats| stats.applied),

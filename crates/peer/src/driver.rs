@@ -96,8 +96,12 @@ impl Driver {
     fn handle(&mut self, event: Event) {
         match event {
             // Its sender has missed that removal.
-            Event::Message(_, Message { body: Body::Change(Change::Add(id, _)), .. })
-                if self.node.membership().removed.contains(&id) => {}
+            Event::Message(
+                _,
+                Message {
+                    body: Body::Change(Change::Add(id, _) | Change::AddReplica(id, _)), ..
+                },
+            ) if self.node.membership().removed.contains(&id) => {}
             Event::Message(from, message) => self.node.receive(from, message),
             Event::Disconnected(member) => self.node.disconnected(member),
             Event::Flushed(count) => self.node.flushed(count),
@@ -209,10 +213,13 @@ fn log_changes(before: &PeerStatus, after: &PeerStatus) {
     if before.suspect && !after.suspect {
         tracing::info!("counted in elections and commits again");
     }
+    let ids = |members: &[MemberId]| members.iter().map(|id| id.0).collect::<Vec<_>>();
+    if before.replicas != after.replicas {
+        tracing::info!("replicas are {:?}", ids(&after.replicas));
+    }
     if !before.voters.is_empty()
         && (&before.voters, &before.learners) != (&after.voters, &after.learners)
     {
-        let ids = |members: &[MemberId]| members.iter().map(|id| id.0).collect::<Vec<_>>();
         tracing::info!("voters are {:?}, learners {:?}", ids(&after.voters), ids(&after.learners));
     }
 }

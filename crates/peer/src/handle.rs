@@ -360,6 +360,30 @@ impl Peer {
     /// Returns once `id` is a member at `address`. A new one is a learner, and becomes a voter by
     /// itself when it has caught up.
     pub async fn add_member(&self, id: MemberId, address: String) -> Result<(), PeerError> {
+        if self.shared.status.borrow().replicas.contains(&id) {
+            let reason = format!("member {id} is a replica; run `interlock member promote {id}`");
+            return Err(PeerError::Invalid(reason));
+        }
+        self.add(id, &address, Change::Add(id, address.clone())).await
+    }
+
+    /// Returns once `id` is a replica at `address`.
+    pub async fn add_replica(&self, id: MemberId, address: String) -> Result<(), PeerError> {
+        let group = self.shared.status.borrow().clone();
+        if group.addresses.contains_key(&id) && !group.replicas.contains(&id) {
+            return Err(PeerError::Invalid(format!("member {id} is no replica")));
+        }
+        self.add(id, &address, Change::AddReplica(id, address.clone())).await
+    }
+
+    /// Returns once `id` is a voter. It stays a replica while it does not keep up.
+    pub async fn promote(&self, id: MemberId) -> Result<(), PeerError> {
+        let request = move |node: &mut Node| node.change(Change::Promote(id));
+        let is_done = |status: &PeerStatus| status.voters.contains(&id);
+        self.insist("promote the replica", CHANGE_WAIT_MAX, request, is_done).await
+    }
+
+    async fn add(&self, id: MemberId, address: &String, change: Change) -> Result<(), PeerError> {
         let others = self.shared.status.borrow().addresses.keys().filter(|&&m| m != id).count();
         if id.0 == 0 || others >= MEMBERS_MAX {
             let reason = format!("a group has at most {MEMBERS_MAX} members, with ids from 1 up");
@@ -369,8 +393,7 @@ impl Peer {
             let reason = format!("member {id} was removed, and its id cannot be used again");
             return Err(PeerError::Invalid(reason));
         }
-        let change = Change::Add(id, address.clone());
-        let is_done = |status: &PeerStatus| status.addresses.get(&id) == Some(&address);
+        let is_done = |status: &PeerStatus| status.addresses.get(&id) == Some(address);
         let request = move |node: &mut Node| {
             if !node.membership().removed.contains(&id) {
                 node.change(change);

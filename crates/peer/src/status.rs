@@ -39,6 +39,9 @@ pub struct PeerStatus {
     /// While the log is empty, the members are as the others have told.
     pub voters: Vec<MemberId>,
     pub learners: Vec<MemberId>,
+    /// While the log is empty, these pass for learners.
+    #[serde(default)]
+    pub replicas: Vec<MemberId>,
     pub addresses: BTreeMap<MemberId, String>,
     /// How many voters the group is meant to have. 0 while the log is empty.
     pub size: usize,
@@ -106,6 +109,7 @@ impl PeerStatus {
             failure: None,
             voters: members.voters.iter().copied().collect(),
             learners: members.learners().collect(),
+            replicas: members.replicas.iter().copied().collect(),
             addresses: members.addresses.clone(),
             size: members.size,
             is_forming: members.is_forming(),

@@ -131,6 +131,7 @@ impl Backend {
             Ask::Sessions(ask) => (self.replicator.shared.hooks.sessions)(ask).await,
             Ask::CancelJob(job, by) => crate::jobs::cancel(&self.replicator.shared, job, by),
             Ask::Status => Answer::Status((self.replicator.shared.hooks.status)()),
+            Ask::IsReplica => Answer::IsReplica(self.replicator.is_replica()),
             Ask::Extensions => (self.replicator.shared.hooks.extensions)().await,
         })
     }

@@ -74,6 +74,8 @@ pub struct Unavailable(pub Standing);
 pub enum CommitError {
     #[error("cannot write on a member that is {0}")]
     Refused(Standing),
+    #[error("cannot write or lock on a replica")]
+    Replica,
     #[error("transaction is too large to replicate")]
     TooLarge,
     #[error("write set is malformed")]
@@ -89,7 +91,7 @@ impl CommitError {
     pub fn sqlstate(&self) -> &str {
         match self {
             Self::Aborted(error) => &error.sqlstate,
-            Self::Refused(_) => "25006",
+            Self::Refused(_) | Self::Replica => "25006",
             Self::TooLarge => "54000",
             Self::Malformed => "XX000",
             Self::Unknown => "08007",

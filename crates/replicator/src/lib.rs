@@ -34,6 +34,7 @@ mod next_release;
 mod patient_commit;
 mod postgres;
 mod recent_commits;
+mod replica;
 mod resubmission;
 mod run_ahead;
 mod sequences;
@@ -125,6 +126,7 @@ impl Replicator {
         shared.spawn(flow::watch_quorum_rtt(shared.clone()));
         shared.spawn(flow::watch_leader(shared.clone()));
         shared.spawn(voiding::log_absences(shared.clone()));
+        shared.spawn(voiding::prove_while_leading(shared.clone()));
         shared.spawn(backend_rpc::serve(replicator.clone(), asks));
         shared.spawn(locks::local_waits::answer_manager(shared.clone()));
         Ok(replicator)
@@ -132,6 +134,11 @@ impl Replicator {
 
     pub fn standing(&self) -> Standing {
         self.shared.standing()
+    }
+
+    /// Whether this member is a replica, which takes no writes even while it is online.
+    pub fn is_replica(&self) -> bool {
+        self.shared.is_replica()
     }
 
     /// Waits until the member is not online, and says what it is instead.
@@ -148,11 +155,11 @@ impl Replicator {
     /// Whether a snapshot taken now is within the staleness bound. If not, a transaction that did
     /// not ask for local reads must [`synchronize`](Self::synchronize) first.
     pub fn fresh(&self) -> bool {
-        self.shared.fresh() && self.shared.locks.has_tables()
+        self.shared.fresh() && (self.shared.locks.has_tables() || self.is_replica())
     }
 
     /// Waits until every commit acknowledged anywhere before this call is visible here, and every table
-    /// lock that was granted by then is held here.
+    /// lock that was granted by then is held here, unless this is a replica.
     pub async fn synchronize(&self) -> Result<(), Unavailable> {
         let standing = self.standing();
         if standing != Standing::Online {
@@ -161,7 +168,7 @@ impl Replicator {
         loop {
             let caught_up = async {
                 self.shared.barrier().await;
-                self.shared.locks.await_tables().await;
+                self.shared.await_tables().await;
             };
             tokio::select! {
                 biased;

@@ -64,6 +64,7 @@ async fn await_service(shared: &Shared, held: Option<HeldLocks>) -> Option<()> {
     loop {
         sleep(TICK).await;
         match shared.standing() {
+            _ if shared.is_replica() => return None,
             Standing::Online if locks.registration().is_some() && locks.has_tables() => {
                 return Some(());
             }

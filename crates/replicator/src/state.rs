@@ -112,6 +112,8 @@ pub struct Shared {
     /// Copies of what the hot path asks, which take no lock to read.
     standing: AtomicU8,
     pub has_leader: AtomicBool,
+    /// A change of it is announced through `standings`.
+    pub is_replica: AtomicBool,
     fresh_until_micros: AtomicU64,
     started: Instant,
     room: Arc<Semaphore>,
@@ -129,7 +131,9 @@ impl Shared {
         locks: Arc<Locks>,
         machine_requests: mpsc::Sender<MachineRequest>,
     ) -> Self {
+        let is_replica = peer.status().borrow().replicas.contains(&config.member);
         Self {
+            is_replica: AtomicBool::new(is_replica),
             monitor: Mutex::new(Monitor::new(config.member, config.staleness_max)),
             cuts: Mutex::new(Cuts::new(config.member)),
             gossip: Mutex::new(peer.listen(GOSSIP_CHANNEL)),
@@ -281,6 +285,9 @@ impl Shared {
         locks: Option<KeptLocks>,
         patient_until: Duration,
     ) -> Result<(Bytes, oneshot::Receiver<Reply>), CommitError> {
+        if !self.may_propose(&command) {
+            return Err(CommitError::Replica);
+        }
         let bytes = command.encode(ticket);
         #[cfg(feature = "next-release")]
         let bytes = crate::next_release::add_checksum(bytes, self.format.load(Relaxed));
@@ -368,7 +375,13 @@ impl Shared {
 
     /// Proposes a command that nobody waits for. Each undoes one that had to wait for room.
     pub fn announce(&self, command: Command) {
-        self.peer.propose(command.encode(next_ticket()));
+        if self.may_propose(&command) {
+            self.peer.propose(command.encode(next_ticket()));
+        }
+    }
+
+    fn may_propose(&self, command: &Command) -> bool {
+        !self.is_replica() || command.suits_replica()
     }
 
     /// A turn has ended, in a round with this many commits. The next round is then probably
@@ -393,7 +406,7 @@ impl Shared {
         }
     }
 
-    /// Which members serve, as far as this one knows. It counts itself as online.
+    /// Which members serve, as far as this one knows, but for replicas. It counts itself as online.
     pub fn group_view(&self) -> GroupView {
         self.hear_gossip();
         let members: Vec<_> = self.peer.status().borrow().addresses.keys().copied().collect();

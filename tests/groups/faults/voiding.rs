@@ -8,7 +8,7 @@ use interlock_tests::{
 
 pub const FAILS: &str = "postgres.settings.interlock.rehearse_error_on=poison";
 const CRASHES: &str = "postgres.settings.interlock.rehearse_crash_on=poison";
-const IS_CURED: &str = "postgres.settings.interlock.rehearse_error_on=nothing";
+pub const IS_CURED: &str = "postgres.settings.interlock.rehearse_error_on=nothing";
 const TABLES: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
                       CREATE TABLE poison (n int); INSERT INTO seat VALUES (1, 'ann')";
 const POISONED: &str = "DELETE FROM seat WHERE id = 1; INSERT INTO poison VALUES (1)";

@@ -17,6 +17,7 @@ mod incomplete_copies;
 mod locales;
 mod needless_losses;
 mod operator;
+mod replicas;
 mod rolling_upgrades;
 mod stalls;
 mod status_page;

@@ -345,3 +345,23 @@ fn a_member_that_restarts_for_an_upgrade_lets_its_open_transactions_commit() {
     let sold = group.session(1).value("SELECT count(*) - 1, sum(buyer) FROM seat");
     assert_eq!(sold, format!("{}|2", 2 * beginnings.len()));
 }
+
+#[test]
+fn an_upgrade_does_not_wait_for_a_replica() {
+    let group = Group::start(1);
+    let replica = group.add_replica();
+    group.stop(replica);
+    group.stop(1);
+    install(&group, 1, next_executable());
+    group.restart(1);
+    group.wait_online(&[1]);
+    finalize(&group, 1).succeeds();
+    group.run("CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1)");
+
+    group.restart(replica);
+    wait_until("it has stopped", || group.dev().process(MemberId(replica)).is_none());
+    assert!(group.log(replica).contains(NEEDS_NEWER));
+    install(&group, replica, next_executable());
+    group.restart(replica);
+    assert_eq!(group.session(replica).run("TABLE seat"), ["1"]);
+}

@@ -109,7 +109,11 @@ enum Verb {
     /// End all partitions
     Heal,
     /// Add a member to the running group, and print its id
-    Add,
+    Add {
+        /// Make it a replica
+        #[arg(long)]
+        replica: bool,
+    },
     /// Remove a member from the running group for good
     Remove(Member),
     /// Stop everything and delete the data
@@ -121,6 +125,9 @@ struct Up {
     /// Members in each group
     #[arg(long, default_value_t = 5)]
     members: u64,
+    /// Replicas in each group, beside those
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=7))]
+    replicas: u64,
     #[arg(long, default_value_t = 1)]
     groups: u64,
     /// The first of three ports for each member; 0 finds free ones
@@ -184,7 +191,8 @@ pub fn run(DevArgs { dir, group: number, verb }: DevArgs) -> Result<()> {
         Verb::Relay => group()?.run_relay(),
         Verb::Partition { ids } => group()?.partition(&ids),
         Verb::Heal => groups()?.iter().try_for_each(DevGroup::heal),
-        Verb::Add => print(&group()?.add_member()?.to_string()),
+        Verb::Add { replica: true } => print(&group()?.add_replica()?.to_string()),
+        Verb::Add { replica: false } => print(&group()?.add_member()?.to_string()),
         Verb::Remove(Member { id }) => group()?.remove_member(id),
         Verb::Down if Site::exists(&dir) => Site::open(&dir)?.down(),
         Verb::Down => Ok(()),
@@ -198,9 +206,11 @@ fn stop(group: &DevGroup, id: MemberId) -> Result<()> {
     group.stop(id)
 }
 
-fn up(dir: PathBuf, Up { members, groups, port, small, settings, rigs }: Up) -> Result<()> {
+fn up(dir: PathBuf, options: Up) -> Result<()> {
+    let Up { members, replicas, groups, port, small, settings, rigs } = options;
     let start = Instant::now();
     let plan = Plan {
+        replicas,
         groups,
         port: (port != 0).then_some(port),
         is_small: small,
@@ -225,7 +235,11 @@ fn table(members: &[MemberStatus]) -> String {
     let mut table = "GROUP  ID  STATE         ROLE         APPLIED       LAG  HTTP".to_owned();
     for member in members {
         let MemberStatus { group, id, state, http, .. } = member;
-        let role = if member.leader { "leader" } else { "" };
+        let role = match &member.answer {
+            Some(status) if status.is_replica() => "replica",
+            _ if member.leader => "leader",
+            _ => "",
+        };
         let (applied, lag) = (shown(member.applied), shown(member.lag));
         table +=
             &format!("\n{group:>5} {id:>3}  {state:<13} {role:<8} {applied:>11} {lag:>9}  {http}");

@@ -195,7 +195,7 @@ impl DevGroup {
         (head.private_bytes(), head.descendants().into_iter().map(Process::private_bytes).sum())
     }
 
-    /// Waits until each of `members` accepts writes. Fails at once if one of them is not running.
+    /// Waits until each of `members` is online. Fails at once if one of them is not running.
     pub fn wait_online(&self, members: &[MemberId], timeout: Duration) -> Result<()> {
         for &id in members {
             let online = wait_until(timeout, || {
@@ -251,6 +251,18 @@ impl DevGroup {
 
     /// Adds a member with an empty disk to the running group, and starts it.
     pub fn add_member(&self) -> Result<MemberId> {
+        self.add(admin::Client::add_member)
+    }
+
+    /// Like [`Self::add_member`], for a replica.
+    pub fn add_replica(&self) -> Result<MemberId> {
+        self.add(admin::Client::add_replica)
+    }
+
+    fn add(
+        &self,
+        admit: fn(&admin::Client, MemberId, &str) -> interlock_member::Result<()>,
+    ) -> Result<MemberId> {
         // Two newcomers would draw the same id.
         let _lock = lock_dir(&self.dir)?;
         let sponsor = self.online_member(None)?;
@@ -258,15 +270,16 @@ impl DevGroup {
         let mut config = Config { id, data_dir: self.data_dir(id), ..self.config(sponsor)? };
         config.clients.pin_to_cores.clear();
         config.peers.blocked.clear();
-        config.peers.advertise = None;
         let addresses = self.members().into_iter().map(|id| Ok(self.config(id)?.peers.address()));
         config.peers.seeds = addresses.collect::<Result<_>>()?;
-        let [clients, peers, http] = self.site.claim_ports()?;
+        let [clients, peers, http, relayed] = self.site.claim_ports()?;
         config.clients.listen.set_port(clients);
         config.peers.listen.set_port(peers);
         config.http.listen.set_port(http);
+        config.peers.advertise =
+            self.has_rig(Rig::Links).then(|| format!("{}:{relayed}", config.peers.listen.ip()));
 
-        self.admin(sponsor)?.add_member(id, &config.peers.address())?;
+        admit(&self.admin(sponsor)?, id, &config.peers.address())?;
         for other in self.members() {
             let _lock = self.lock(other)?;
             let mut other = self.config(other)?;

@@ -13,6 +13,8 @@ pub struct Plan {
     pub dir: PathBuf,
     /// In each group.
     pub members: u64,
+    /// In each group, beside those. They get free ports.
+    pub replicas: u64,
     pub groups: u64,
     /// The first of three ports for each member. None finds free ones.
     pub port: Option<u16>,
@@ -34,6 +36,7 @@ impl Plan {
         Self {
             dir: dir.into(),
             members,
+            replicas: 0,
             groups: 1,
             port: None,
             is_small: false,

@@ -152,10 +152,10 @@ impl Site {
         Ok(Self { dir, manifest: Arc::new(manifest), _janitor: Arc::new(janitor.transpose()?) })
     }
 
-    /// Three more ports, which are this site's until it is taken down.
-    pub(crate) fn claim_ports(&self) -> Result<[u16; 3]> {
-        let reservation = Reservation::find(3)?;
-        let ports = [0, 1, 2].map(|offset| reservation.first + offset);
+    /// Four more ports, which are this site's until it is taken down.
+    pub(crate) fn claim_ports(&self) -> Result<[u16; 4]> {
+        let reservation = Reservation::find(4)?;
+        let ports = [0, 1, 2, 3].map(|offset| reservation.first + offset);
         reservation.claim_for(&self.dir.join(MANIFEST)).map(|()| ports)
     }
 
@@ -182,6 +182,10 @@ impl Site {
             group.members().into_iter().try_for_each(|id| group.start(id))
         });
         started.into_iter().collect::<Result<()>>()?;
+        for group in &groups {
+            group.wait_online(&group.members(), START_TIME_MAX)?;
+            (0..plan.replicas).try_for_each(|_| group.add_replica().map(drop))?;
+        }
         groups.iter().try_for_each(|group| group.wait_online(&group.members(), START_TIME_MAX))
     }
 }
@@ -194,6 +198,7 @@ fn configure(
     first_port: u16,
 ) -> Result<Vec<Config>> {
     let total = (plan.members * plan.groups) as usize;
+    let sharers = total + (plan.replicas * plan.groups) as usize;
     let identity = Config::draw_group();
     let mut configs = Vec::new();
     for id in (1..=plan.members).map(MemberId) {
@@ -209,7 +214,7 @@ fn configure(
         if plan.rigs.contains(&Rig::Links) {
             config.peers.advertise = Some(format!("{}:{}", config.peers.listen.ip(), port(3)));
         }
-        let share = if plan.is_small { Share::small() } else { Share::of(machine, index, total) };
+        let share = if plan.is_small { Share::small() } else { Share::of(machine, index, sharers) };
         share.apply_to(&mut config);
         plan.settings.iter().try_for_each(|setting| setting.apply_to(&mut config))?;
         configs.push(config);

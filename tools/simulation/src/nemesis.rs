@@ -65,6 +65,8 @@ struct Nemesis {
     sides: (Vec<u64>, Vec<u64>),
     request_gap: Duration,
     large_percent: u64,
+    /// The share of the changes of membership that add or promote a replica.
+    replica_percent: u64,
     /// Set if clients take locks too.
     locking: Option<Locking>,
     /// Set if they draw from a sequence instead.
@@ -155,6 +157,7 @@ impl Nemesis {
             sides: Default::default(),
             request_gap: Duration::from_millis(dice.pick(&[30, 100, 400])),
             large_percent: u64::from(dice.percent(2)),
+            replica_percent: dice.pick(&[0, 60]),
             locking: None,
             drawing: None,
         }
@@ -354,11 +357,15 @@ impl Nemesis {
         for _ in 0..2 {
             let member = MemberId(self.world.dice.pick(&self.transient));
             self.world.start(member.0);
+            let is_about_replica = self.world.dice.percent(self.replica_percent);
             self.world.order(through, |node| {
-                match node.membership().addresses.contains_key(&member) {
-                    true => node.change(Change::Remove(member)),
-                    false => node.change(Change::Add(member, String::new())),
-                }
+                let is_member = node.membership().addresses.contains_key(&member);
+                node.change(match (is_member, is_about_replica) {
+                    (true, true) => Change::Promote(member),
+                    (true, false) => Change::Remove(member),
+                    (false, true) => Change::AddReplica(member, String::new()),
+                    (false, false) => Change::Add(member, String::new()),
+                });
             });
             let gap = self.world.dice.up_to(self.request_gap);
             self.world.run_for(gap);
@@ -453,7 +460,7 @@ impl Nemesis {
         self.commit_on(&members);
     }
 
-    /// The members, once they all vote and have a disk that works.
+    /// The voters, once no learner is left and all members have a disk that works.
     fn calm_voters(&mut self) -> Vec<u64> {
         for &member in &self.machines {
             self.world.mend_disk(member);
@@ -467,7 +474,8 @@ impl Nemesis {
         self.expect("not all vote", all_vote);
         self.world.run_for(Duration::from_secs(5));
         self.expect("not all vote", all_vote);
-        members(&self.world)
+        let leader = self.world.leader().expect("a settled group has a leader");
+        self.world.node(leader).membership().voters.iter().map(|voter| voter.0).collect()
     }
 
     /// Repeats a request until `member` does or does not vote.

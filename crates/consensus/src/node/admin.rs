@@ -45,6 +45,8 @@ pub enum VouchError {
          its links, or stop it to go on without those commits"
     )]
     LongerLog(MemberId),
+    #[error("this member is a replica, and its disk counts for nothing; vouch on a voter")]
+    Replica,
 }
 
 impl Node {
@@ -72,6 +74,7 @@ impl Node {
             && self.recovery.is_none()
             && self.known_trust().count() == self.membership.voters.len();
         match self.trust() {
+            _ if self.is_replica() => return Err(VouchError::Replica),
             Trust::Blank => return Err(VouchError::Empty),
             _ if !has_quorum && matches!(self.waiting(), Waiting::Recovery { .. }) => {
                 return Err(VouchError::MajorityEmpty);
@@ -110,7 +113,7 @@ impl Node {
     /// An operator says that the copy here is the best that any member will have. So it does not date from
     /// before others joined. This member stays a suspect, and an election still takes everyone.
     pub fn accept_copy(&mut self) {
-        if self.may_have_been_joined() && self.membership.voters.len() > 1 {
+        if self.may_have_been_joined() && self.membership.voters.len() > 1 && !self.is_replica() {
             (self.is_incomplete, self.counts_on_order) = (false, true);
         }
     }
@@ -120,9 +123,10 @@ impl Node {
         (self.trusted, self.vouched) = (true, Vouched::BeforeElection);
     }
 
-    /// Takes the word of an operator on another member, unless this one knows better.
+    /// Takes the word of an operator on another member, unless this one knows better. A replica would
+    /// only depose the next leader, by the terms that it skips.
     pub(super) fn accept_vouch(&mut self) {
-        if self.trust() == Trust::Suspect {
+        if self.trust() == Trust::Suspect && !self.is_replica() {
             self.trust_on_order();
         }
         self.accept_word_of_no_growth();
@@ -146,6 +150,7 @@ impl Node {
             id: self.id,
             leader: self.leader(),
             voters: self.membership.voters.clone(),
+            replicas: self.membership.replicas.clone(),
             others: self.others().into_iter().chain(connected).collect(),
             needs_state: self.status().needs_state,
             base: self.base(),
@@ -202,15 +207,22 @@ impl Node {
         let next = self.membership.with(change);
         if *change == Change::Remove(self.id) {
             self.start_hand_over(None);
-        } else if next != self.membership && self.could_work(&next) {
+        } else if next != self.membership && self.could_work(change, &next) {
             self.log_membership(next);
         }
     }
 
     /// Removing a working voter while others are down could leave the group without a quorum.
-    fn could_work(&self, next: &Membership) -> bool {
-        let working = next.voters.iter().filter(|&&voter| voter == self.id || self.keeps_up(voter));
-        next.is_valid() && 2 * working.count() > next.voters.len()
+    /// An operator who moves votes between replicas and voters means far members too.
+    fn could_work(&self, change: &Change, next: &Membership) -> bool {
+        let works = |voter| match change {
+            _ if voter == self.id => true,
+            Change::Promote(_) => self.keeps_up_from_afar(voter),
+            _ => self.keeps_up(voter),
+        };
+        next.is_valid()
+            && next.voters.difference(&self.membership.voters).all(|&voter| works(voter))
+            && 2 * next.voters.iter().filter(|&&voter| works(voter)).count() > next.voters.len()
     }
 
     /// Says whether this member's database works. It may have all the files, and yet never start.
@@ -222,6 +234,7 @@ impl Node {
         if let Some(leader) = self.leader()
             && self.serves
             && !self.membership.voters.contains(&self.id)
+            && !self.is_replica()
         {
             self.send(leader, Body::Serving);
         }
@@ -279,7 +292,7 @@ impl Node {
         }
 
         let steps = (next.voters.iter().map(|&voter| (ConfChangeType::AddNode, voter)))
-            .chain(next.learners().map(|learner| (ConfChangeType::AddLearnerNode, learner)))
+            .chain(next.non_voters().map(|member| (ConfChangeType::AddLearnerNode, member)))
             .chain(leaving.iter().map(|&member| (ConfChangeType::RemoveNode, member)));
         for (change_type, member) in steps {
             let step = ConfChangeSingle { change_type, node_id: member.0, ..Default::default() };

@@ -26,6 +26,9 @@ const SLOW_DISK_STRIKES_MAX: u32 = 8;
 /// each that follows a failed one at once gets twice the time, up to this many times.
 const HAND_OVER_DOUBLINGS_MAX: u32 = 3;
 
+/// A member that is far away keeps up if it has what was committed this many heartbeats ago.
+const FAR_TICKS: usize = 10;
+
 /// What the leader knows of one incarnation of a follower, from this term alone.
 #[derive(Clone, Copy)]
 pub struct Follower {
@@ -73,11 +76,14 @@ pub struct Leading {
     slow_disk_strikes: u32,
     /// The commit index at the last heartbeat. A follower that has reached it is keeping up.
     commit_at_tick: Index,
+    /// The same at the last heartbeats, oldest first.
+    earlier_commits: [Index; FAR_TICKS],
 }
 
 impl Node {
     pub(super) fn start_leading(&mut self) {
-        self.leading = Some(Leading { since: self.now, ..Leading::default() });
+        let earlier_commits = [self.commit(); FAR_TICKS];
+        self.leading = Some(Leading { since: self.now, earlier_commits, ..Leading::default() });
         self.election.leader_found();
         self.following.leader_commit = (self.term(), 0);
         self.tick_at = self.now;
@@ -309,7 +315,10 @@ impl Node {
         self.watch_own_disk();
         self.promote_learner();
         let commit = self.commit();
-        self.leading.iter_mut().for_each(|leading| leading.commit_at_tick = commit);
+        if let Some(leading) = &mut self.leading {
+            leading.earlier_commits.rotate_left(1);
+            (leading.commit_at_tick, leading.earlier_commits[FAR_TICKS - 1]) = (commit, commit);
+        }
     }
 
     /// Tells the followers, who may still hear this member although it does not hear them.
@@ -337,12 +346,20 @@ impl Node {
 
     /// Whether `member` could vote or lead without holding anyone up.
     pub(super) fn keeps_up(&self, member: MemberId) -> bool {
+        self.leading.as_ref().is_some_and(|it| self.has_reached(member, it.commit_at_tick))
+    }
+
+    /// The same, but for its distance.
+    pub(super) fn keeps_up_from_afar(&self, member: MemberId) -> bool {
+        self.leading.as_ref().is_some_and(|it| self.has_reached(member, it.earlier_commits[0]))
+    }
+
+    fn has_reached(&self, member: MemberId, index: Index) -> bool {
         let follower = self.follower(member);
-        let recent = self.leading.as_ref().map_or(Index::MAX, |leading| leading.commit_at_tick);
         follower.trust == Trust::Trusted
             && follower.holds_state
             && self.is_heard(follower)
-            && self.matched(member) >= recent
+            && self.matched(member) >= index
     }
 
     pub(super) fn start_hand_over(&mut self, to: Option<MemberId>) {

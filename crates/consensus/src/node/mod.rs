@@ -348,6 +348,10 @@ impl Node {
         Some(MemberId(self.raft.leader_id)).filter(|leader| leader.0 != raft::INVALID_ID)
     }
 
+    fn is_replica(&self) -> bool {
+        self.membership.replicas.contains(&self.id)
+    }
+
     fn is_of_this_term(&self, index: Index) -> bool {
         self.outline().term(index) == Some(self.term())
     }

@@ -14,7 +14,7 @@ use crate::pg::backend::random;
 use crate::pg::catalog;
 use crate::pg::settings::{MEMBER_ID, is_client};
 
-fn this_member() -> MemberId {
+pub fn this_member() -> MemberId {
     MemberId(MEMBER_ID.get() as _)
 }
 

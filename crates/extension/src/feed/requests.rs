@@ -88,6 +88,7 @@ fn answer(request: Request) -> Vec<u8> {
             link::ask(&Ask::Synchronize);
             slots::tend(retention_bytes);
         }
+        Request::FreeOwn => slots::free_own(),
         Request::Survey => return codec::encode(&slots::survey()),
     }
     Vec::new()

@@ -261,6 +261,18 @@ pub fn tend(retention_bytes: u64) {
     }
 }
 
+/// Frees the slots whose holders were on this member, and have gone.
+pub fn free_own() {
+    for name in slot_table::read(&View::newest()).keys() {
+        change(name, |old| match old.as_ref()?.holder {
+            Some(holder) if holder.member == holders::this_member() => {
+                without_dead_holder(old, UNWANTED_SILENCE_MAX)
+            }
+            _ => old,
+        });
+    }
+}
+
 pub fn survey() -> Survey {
     // A slot that the view misses begins after this.
     let visible = position::visible();

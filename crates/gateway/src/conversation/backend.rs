@@ -169,6 +169,14 @@ impl Parameters {
         self.0 = bytes.into();
     }
 
+    /// These as a standby would report them. It is how libpq tells where to go with `target_session_attrs`.
+    pub fn of_standby(&self) -> Self {
+        let mut parameters = self.clone();
+        parameters.set(b"default_transaction_read_only", b"on");
+        parameters.set(b"in_hot_standby", b"on");
+        parameters
+    }
+
     /// Appends what a client that knows `known` has yet to hear.
     pub fn put_news(&self, known: &Self, out: &mut Vec<u8>) {
         let news = self.messages().filter(|&it| known.messages().all(|known| known != it));

@@ -113,6 +113,7 @@ pub struct Conditions {
     /// On `CLOCK_MONOTONIC`.
     pub now: Duration,
     pub standing: Standing,
+    pub is_replica: bool,
     /// Whether clients that asked for local reads may read here.
     pub readable: bool,
     /// Whether a snapshot taken now is within the staleness bound.
@@ -194,6 +195,8 @@ pub struct Conversation {
     /// The session's reported settings, and what the client has been told of them.
     parameters: Parameters,
     parameters_told: Parameters,
+    /// On a replica, the client is told other parameters than the backend's. These are the last that were.
+    parameters_on_replica: Option<Parameters>,
     statements: Statements,
     /// Tells this client from every other, for the backends that they share.
     client: u64,
@@ -268,6 +271,7 @@ impl Conversation {
             session,
             parameters,
             parameters_told: Parameters::default(),
+            parameters_on_replica: None,
             statements: Statements::default(),
             client: unique,
             unique,
@@ -300,6 +304,9 @@ impl Conversation {
     pub fn advance(&mut self, conditions: &Conditions) -> Need {
         let mut steps = StepLimit::default();
         (self.now, self.slots_changed_at) = (conditions.now, conditions.slots_changed_at);
+        if conditions.is_replica != self.parameters_on_replica.is_some() {
+            self.parameters_on_replica = conditions.is_replica.then(Parameters::default);
+        }
         if self.cycle.may_have_committed {
             self.committed_at = Some(conditions.now);
         }
@@ -541,9 +548,17 @@ impl Conversation {
         let Cycle { may_have_committed, follows_commit, is_whole_reset, .. } = self.cycle;
         let follows_commit = may_have_committed || follows_commit && is_whole_reset;
         self.cycle = Cycle { follows_commit, ..Cycle::default() };
-        if self.parameters != self.parameters_told {
-            self.parameters.put_news(&self.parameters_told, &mut self.output.bytes);
-            self.parameters_told = self.parameters.clone();
+        let news = match &mut self.parameters_on_replica {
+            None => (self.parameters != self.parameters_told).then(|| self.parameters.clone()),
+            Some(last) if *last == self.parameters => None,
+            Some(last) => {
+                *last = self.parameters.clone();
+                Some(last.of_standby())
+            }
+        };
+        if let Some(parameters) = news {
+            parameters.put_news(&self.parameters_told, &mut self.output.bytes);
+            self.parameters_told = parameters;
         }
         let status = match self.transaction {
             Transaction::None | Transaction::Doomed { in_block: false, .. } => Status::Idle,

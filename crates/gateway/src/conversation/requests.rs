@@ -45,13 +45,13 @@ impl Message<'_> {
             || self.request == Request::Flush && self.following.starts_with(b"S\0\0\0\x04")
     }
 
-    /// JDBC and older libpq ask this to find a server that takes writes, and PostgreSQL does not
-    /// know that this member will refuse them.
-    fn admit_to_being_read_only(&mut self) {
+    /// Drivers ask to find a server that takes writes, and PostgreSQL does not know that this member
+    /// will refuse them.
+    fn admit_to_being_read_only(&mut self, is_replica: bool) {
         if let Request::Query { text } | Request::Parse { name: b"", text, .. } = &mut self.request
-            && sql::asks_if_read_only(text)
+            && let Some(answer) = sql::answer_as_standby(text, is_replica)
         {
-            *text = b"SELECT 'on' AS transaction_read_only";
+            *text = answer;
             self.head.kind = Kind::Select;
         }
     }
@@ -151,8 +151,8 @@ impl Conversation {
         {
             return step;
         }
-        if conditions.standing != Standing::Online {
-            message.admit_to_being_read_only();
+        if conditions.standing != Standing::Online || conditions.is_replica {
+            message.admit_to_being_read_only(conditions.is_replica);
         }
         self.begin_unit(message);
         if let Some(step) = self.check_freshness(message, conditions) {

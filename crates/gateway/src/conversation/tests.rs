@@ -56,6 +56,7 @@ impl Script {
         let mut script = Self {
             conversation: Conversation::new(Vec::new(), session, Parameters::default(), 1 << 20, 0),
             conditions: Conditions {
+                is_replica: false,
                 now,
                 standing,
                 readable: true,

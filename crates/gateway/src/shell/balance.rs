@@ -75,6 +75,13 @@ pub async fn exchange_reports(shared: Arc<Shared>, attachment: Arc<Attachment>) 
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     while !attachment.ended.load(SeqCst) {
         ticks.tick().await;
+        // A replica is no place to send a writer, and no login or listing is to wait for its answer.
+        if replicator.is_replica() {
+            while reports.try_recv().is_ok() {}
+            *balance.balancer.lock() = Balancer::default();
+            balance.close_rate.store(0, Relaxed);
+            continue;
+        }
         let is_online = replicator.standing() == Standing::Online && shared.drain() == Drain::No;
         let sample = sample(&shared, is_online);
         let mut balancer = balance.balancer.lock();

@@ -332,6 +332,7 @@ impl<'a> Client<'a> {
                 Standing::Lagging if current == Need::Barrier => Standing::Online,
                 standing => standing,
             },
+            is_replica: replicator.is_replica(),
             readable: replicator.readable(),
             fresh: replicator.fresh(),
             drain: self.seat.home.shared.drain(),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use self::processors::{Times, Usage};
-use crate::State;
+use crate::Status;
 use crate::config::Sizing;
 use crate::member::Member;
 
@@ -74,7 +74,7 @@ pub async fn watch(member: Arc<Member>) {
         let mut own = usage.map(|it| Capacity::of(it, queued, sizing.cores)).unwrap_or_default();
         if usage.is_some() && member.status().leader {
             let statuses = member.group().await.into_iter().filter_map(|it| it.status);
-            let online = statuses.filter(|it| it.state == State::Online);
+            let online = statuses.filter(Status::takes_writes);
             let online = online.map(|it| if it.id == member.config.id { own } else { it.capacity });
             own.utilization_without_one = utilization_without_one(&online.collect::<Vec<_>>());
         }

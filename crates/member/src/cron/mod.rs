@@ -23,7 +23,6 @@ use tokio_postgres::error::SqlState;
 use self::session::{JobSession, Outcome, RunError};
 use self::tables::{Tables, Task};
 use self::timetable::Timetable;
-use crate::State;
 use crate::error::failed;
 use crate::member::Member;
 use crate::postgres::settings::is_preloaded;
@@ -53,7 +52,7 @@ pub async fn keep_scheduling(member: &Member) -> Infallible {
     let mut last_complaint = String::new();
     loop {
         next_second().await;
-        if member.state() == State::Online {
+        if member.takes_writes() {
             let Err(error) = stand_by(member).await;
             let error = failed("schedule jobs")(error).to_string();
             if error != last_complaint {
@@ -67,7 +66,7 @@ pub async fn keep_scheduling(member: &Member) -> Infallible {
 async fn stand_by(member: &Member) -> Result<Infallible, Error> {
     let tables = Tables::connect(member).await?;
     loop {
-        if member.state() == State::Online
+        if member.takes_writes()
             && tables.exist().await?
             && let Some(runs_max) = tables.try_take_over().await?
         {

@@ -18,13 +18,15 @@ pub async fn offered_here(member: &Member) -> Result<Vec<String>> {
     Ok(rows.map_err(failed("list extensions"))?.iter().map(|row| row.get(0)).collect())
 }
 
-/// A majority must answer, so that those who might have to wait cannot hold up the group.
+/// A majority must answer, so that those who might have to wait cannot hold up the group. Replicas are not asked.
 pub async fn ask_others(member: &Member) -> Answer {
     let ask = async |id| {
         let mut stream = peer_rpc::begin(&member.peer()?, id, Request::Extensions).await?;
         Ok((id, peer_rpc::receive(&mut stream).await?))
     };
-    let asked = member.others().into_iter().map(|id| peer_rpc::within(ANSWER_WAIT_MAX, ask(id)));
+    let replicas = member.replicas();
+    let others = member.others().into_iter().filter(|id| !replicas.contains(id));
+    let asked = others.map(|id| peer_rpc::within(ANSWER_WAIT_MAX, ask(id)));
     let answers: Vec<_> = join_all(asked).await.into_iter().flatten().collect();
     let voters = member.status().voters;
     let is_known = |id| id == member.config.id || answers.iter().any(|(other, _)| *other == id);

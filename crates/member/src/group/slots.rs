@@ -105,7 +105,12 @@ async fn tend_while_any(member: &Member) -> Result<()> {
         }
         sleep(PERIOD).await;
         if member.state() == State::Online {
-            call(&client, Request::Tend { retention_bytes }).await?;
+            // Neither a replica's small disk nor its bad links may cost a consumer its slot.
+            let request = match member.is_replica() {
+                true => Request::FreeOwn,
+                false => Request::Tend { retention_bytes },
+            };
+            call(&client, request).await?;
         }
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result, failed};
 use crate::member::Member;
-use crate::{Listing, State, migrations};
+use crate::{Listing, migrations};
 
 /// The name of this release.
 pub const RELEASE: &str = match cfg!(feature = "next-release") {
@@ -28,9 +28,11 @@ pub struct FormatRaise {
 
 impl FormatRaise {
     /// The raise that these members' releases allow, which is none if `from` equals `to`. The error
-    /// says who is in the way. One that does not answer is, since it may be going back.
+    /// says who is in the way. One that does not answer is, since it may be going back. A replica never
+    /// is: it stops at the raise until it is upgraded.
     pub fn allowed_by(group: &[Listing]) -> Result<Self, String> {
-        let statuses = || group.iter().filter_map(|listing| listing.status.as_ref());
+        let counted = || group.iter().filter(|listing| !listing.is_replica_in(group));
+        let statuses = || counted().filter_map(|listing| listing.status.as_ref());
         let newest = || statuses().map(|status| status.format_newest);
         let wanted = newest().max().unwrap_or_default();
         let from = statuses().filter_map(|status| status.format).max().unwrap_or(wanted);
@@ -41,7 +43,7 @@ impl FormatRaise {
             }
             Some(_) => None,
         };
-        let obstacles: Vec<_> = group.iter().filter_map(obstacle).collect();
+        let obstacles: Vec<_> = counted().filter_map(obstacle).collect();
         match wanted <= from || obstacles.is_empty() {
             true => Ok(Self { from, to: newest().min().unwrap_or(from).max(from) }),
             false => Err(format!(
@@ -56,6 +58,9 @@ impl FormatRaise {
 /// has applied that.
 pub async fn finalize(member: &Member) -> Result<FormatRaise> {
     let replicator = member.replicator()?;
+    if replicator.is_replica() {
+        return Err(Error::Refused("cannot finalize on a replica; run this on a voter".into()));
+    }
     replicator.synchronize().await.map_err(failed("catch up with the group"))?;
     let raise = FormatRaise::allowed_by(&member.group().await).map_err(|obstacle| {
         Error::Refused(format!("cannot finalize: {obstacle}. Start, upgrade or remove those first"))
@@ -80,7 +85,7 @@ pub async fn follow(member: &Member) -> Infallible {
         let (format, label) = (member.replicator()?.format(), member.dir.format()?);
         if format > label {
             member.dir.raise_format(format)?;
-        } else if format < label && member.state() == State::Online {
+        } else if format < label && member.takes_writes() {
             finalize(member).await?;
         }
         Ok::<_, Error>(format)

@@ -39,6 +39,13 @@ pub(crate) enum Call {
         id: MemberId,
         address: String,
     },
+    AddReplica {
+        id: MemberId,
+        address: String,
+    },
+    Promote {
+        id: MemberId,
+    },
     RemoveMember {
         id: MemberId,
     },
@@ -139,6 +146,15 @@ impl Client {
 
     pub fn add_member(&self, id: MemberId, address: &str) -> Result<()> {
         self.call(&Call::AddMember { id, address: address.to_owned() })
+    }
+
+    pub fn add_replica(&self, id: MemberId, address: &str) -> Result<()> {
+        self.call(&Call::AddReplica { id, address: address.to_owned() })
+    }
+
+    /// Makes a replica that is online a voter.
+    pub fn promote(&self, id: MemberId) -> Result<()> {
+        self.call(&Call::Promote { id })
     }
 
     pub fn remove_member(&self, id: MemberId) -> Result<()> {

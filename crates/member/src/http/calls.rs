@@ -9,6 +9,7 @@ use crate::config::is_address;
 use crate::error::{Error, Result, failed};
 use crate::group::{certificates, removal, upgrade};
 use crate::member::Member;
+use crate::status::promotion_obstacle;
 use crate::{check, stop_hazard, transfer};
 
 pub async fn carry_out(member: &Arc<Member>, call: Call) -> Result<Value> {
@@ -25,11 +26,22 @@ async fn answer(member: &Arc<Member>, call: Call) -> Result<Value> {
         Call::Block { members } => member.block(members),
         Call::Freeze { how } => member.gateway.freeze(how).await,
         Call::HandOver { to } => member.peer()?.hand_over(to).await.map_err(failed("hand over"))?,
+        Call::AddMember { id, address } | Call::AddReplica { id, address }
+            if id.0 == 0 || !is_address(&address) =>
+        {
+            return Err(Error::Refused("a member needs an id from 1, and a host:port".into()));
+        }
         Call::AddMember { id, address } => {
-            if id.0 == 0 || !is_address(&address) {
-                return Err(Error::Refused("a member needs an id from 1, and a host:port".into()));
-            }
             member.peer()?.add_member(id, address).await.map_err(failed("add the member"))?;
+        }
+        Call::AddReplica { id, address } => {
+            member.peer()?.add_replica(id, address).await.map_err(failed("add the replica"))?;
+        }
+        Call::Promote { id } => {
+            if let Some(obstacle) = promotion_obstacle(id, &member.group().await) {
+                return Err(Error::Refused(obstacle));
+            }
+            member.peer()?.promote(id).await.map_err(failed("promote the replica"))?;
         }
         Call::RequireUnused { id } => {
             let peer = member.peer()?;

@@ -53,7 +53,7 @@ fn archive(page: &mut Page, status: &ArchiveStatus) {
 fn member(page: &mut Page, status: &Status) {
     let flag = u8::from;
     page.each("state", "The member's state.", "state", [(status.state, 1)]);
-    page.one("ready", "Whether it takes writes.", flag(status.state == crate::State::Online));
+    page.one("ready", "Whether it takes writes.", flag(status.takes_writes()));
     let stall = status.stall.as_ref();
     let (cause, seconds) = stall.map_or(("none".into(), 0.0), |it| (it.cause.name(), it.seconds));
     let help =
@@ -72,6 +72,11 @@ fn member(page: &mut Page, status: &Status) {
     page.one("has_leader", "Whether it knows a leader.", flag(status.leader_id.is_some()));
     page.one("suspect", "Whether it may not vote yet after a restart.", flag(status.suspect));
     page.one("term", "Rises with each election.", status.term);
+    page.one(
+        "replica",
+        "Whether it is a replica, which takes no writes.",
+        flag(status.is_replica()),
+    );
     page.one("voters", "Members that vote.", status.voters.len());
     page.one("failures_total", "Local failures that stopped it serving.", status.failures);
     page.one("disk_free_bytes", "Room left under its data directory.", status.disk_free_bytes);

@@ -110,7 +110,13 @@ impl Site {
         let member = &self.member;
         match (request.method().as_str(), request.uri().path()) {
             // HAProxy checks with OPTIONS unless it is told otherwise.
-            ("GET" | "HEAD" | "OPTIONS", "/ready") => self.verdict(|state| state == State::Online),
+            ("GET" | "HEAD" | "OPTIONS", "/ready") => self.verdict(|_| member.takes_writes()),
+            ("GET" | "HEAD" | "OPTIONS", "/ready/read") => {
+                self.verdict(|state| state == State::Online)
+            }
+            ("GET" | "HEAD" | "OPTIONS", "/ready/replica") => {
+                self.verdict(|state| state == State::Online && member.is_replica())
+            }
             ("GET" | "HEAD" | "OPTIONS", "/health") => {
                 self.verdict(|state| state != State::Stopped)
             }
@@ -131,7 +137,8 @@ impl Site {
     fn verdict(&self, good: impl Fn(State) -> bool) -> Response {
         let state = self.member.state();
         let code = if good(state) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-        respond(code, TEXT, format!("{state}\n"))
+        let role = if self.member.is_replica() { " replica" } else { "" };
+        respond(code, TEXT, format!("{state}{role}\n"))
     }
 
     /// Every member's status, from a visit that began after this call did. Callers who wait together share one.

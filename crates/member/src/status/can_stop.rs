@@ -21,8 +21,8 @@ pub fn stop_hazard(id: MemberId, group: &[Listing]) -> Option<String> {
 /// group as `asker` sees it.
 pub(crate) fn removal_hazard(id: MemberId, asker: MemberId, group: &[Listing]) -> Option<String> {
     let mut others = group.iter().filter_map(|it| it.status.as_ref()).filter(|it| it.id != id);
-    if !others.any(|other| other.state == State::Online) {
-        return Some("no other is online".into());
+    if !others.any(|other| other.takes_writes()) {
+        return Some("no other is online to take writes".into());
     }
     let voters = &status(group, asker)?.voters;
     // Without a member that does nothing for it, the group is no worse off.

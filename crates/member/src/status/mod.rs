@@ -38,6 +38,9 @@ pub struct Status {
     pub voters: Vec<MemberId>,
     /// Members that were added, and will vote once they have caught up.
     pub learners: Vec<MemberId>,
+    /// Members that follow the log and serve reads, and neither vote nor take writes.
+    #[serde(default)]
+    pub replicas: Vec<MemberId>,
     /// How many voters the group is meant to have. 0 if this member does not know yet.
     pub size: usize,
     /// Where each member listens for the others.
@@ -64,6 +67,14 @@ pub struct Status {
 }
 
 impl Status {
+    pub fn is_replica(&self) -> bool {
+        self.replicas.contains(&self.id)
+    }
+
+    pub fn takes_writes(&self) -> bool {
+        self.state == State::Online && !self.is_replica()
+    }
+
     /// The state in a word. A member that is online but stalled is not called online.
     pub fn condition(&self) -> String {
         match (self.state, &self.stall) {
@@ -81,6 +92,28 @@ pub struct Listing {
     pub status: Option<Status>,
 }
 
+impl Listing {
+    /// Whether it is a replica by the latest membership in `group`. One that is silent or empty cannot say.
+    pub fn is_replica_in(&self, group: &[Self]) -> bool {
+        let statuses = group.iter().filter_map(|it| it.status.as_ref());
+        let latest = statuses.max_by_key(|it| (it.term, it.log.readable));
+        latest.is_some_and(|it| it.replicas.contains(&self.id))
+    }
+}
+
+/// Why the member `id` should not be given a vote now. One that has its vote may lag for being far.
+pub(crate) fn promotion_obstacle(id: MemberId, group: &[Listing]) -> Option<String> {
+    let Some(listing) = group.iter().find(|it| it.id == id) else {
+        return Some(format!("there is no member {id}"));
+    };
+    match listing.status.as_ref().map(|status| status.state) {
+        Some(State::Online) => None,
+        Some(State::Lagging) if !listing.is_replica_in(group) => None,
+        Some(state) => Some(format!("member {id} is not online, but {state}")),
+        None => Some(format!("member {id} is not online: it does not answer")),
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
@@ -90,7 +123,7 @@ pub enum State {
     Transferring,
     /// Replaying the log.
     Recovering,
-    /// The only state that takes writes.
+    /// The only state that takes writes, unless the member is a replica.
     Online,
     Lagging,
     Minority,

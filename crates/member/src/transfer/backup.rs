@@ -94,6 +94,14 @@ impl Backup {
         Ok((segments, row.get(0)))
     }
 
+    /// Whether the WAL that is kept for this backup is more than PostgreSQL would keep anyway.
+    pub async fn keeps_extra_wal(&self) -> Result<bool> {
+        let sql = "SELECT pg_current_wal_lsn() - restart_lsn > pg_size_bytes(current_setting('max_wal_size'))
+                   FROM pg_replication_slots WHERE slot_name = $1";
+        let row = self.client.query_one(sql, &[&self.slot]).await;
+        Ok(row.map_err(failed("look at the WAL"))?.get(0))
+    }
+
     pub async fn release(&self, lsn: PgLsn) -> Result<()> {
         let advance = "SELECT pg_replication_slot_advance($1, $2)";
         let advanced = self.client.execute(advance, &[&self.slot, &lsn]).await;

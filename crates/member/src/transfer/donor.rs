@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlock_peer::Stream;
-use interlock_peer::transfer::{Activity, Willingness};
+use interlock_peer::transfer::{Activity, View, Willingness};
 use interlock_replicator::checkpoint_sheds;
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(30);
 
 /// A backup begins with a checkpoint, which may have to write all of PostgreSQL's buffers.
 const CHECKPOINT_WAIT_MAX: Duration = Duration::from_secs(300);
+
+const OUTGROWN: &str = "the WAL grows faster than it can be sent";
 
 #[derive(Default)]
 pub struct Donations {
@@ -59,11 +61,16 @@ impl Donations {
         Some((current.sources.clone()?, current.alive.subscribe()))
     }
 
-    /// A recipient that asks again has lost its last stream, though this end may not know it yet.
-    fn begin(&self, recipient: MemberId) -> Option<(Standing<'_>, watch::Receiver<()>)> {
+    /// A recipient that asks again has lost its last stream, though this end may not know it yet. An offer
+    /// to a replica gives way.
+    fn begin(
+        &self,
+        recipient: MemberId,
+        view: &View,
+    ) -> Option<(Standing<'_>, watch::Receiver<()>)> {
         let mut current = self.current.lock();
         let (id, (alive, replaced)) = (rand::random(), watch::channel(()));
-        current.as_ref().is_none_or(|it| it.recipient == recipient).then(|| {
+        current.as_ref().is_none_or(|it| !view.goes_before(it.recipient, recipient)).then(|| {
             *current = Some(Donation { id, recipient, sources: None, alive });
             (Standing { donations: self, id }, replaced)
         })
@@ -92,9 +99,16 @@ impl Drop for Standing<'_> {
 }
 
 pub async fn willingness(member: &Member, asker: MemberId) -> Result<Willingness> {
-    let view = member.peer()?.transfer_view().await.map_err(failed("look at the log"))?;
-    let is_giving = member.donations.recipient().is_some_and(|recipient| recipient != asker);
-    Ok(Willingness::of(activity(member), is_giving, &view))
+    Ok(willingness_by(member, asker, &view(member).await?))
+}
+
+async fn view(member: &Member) -> Result<View> {
+    member.peer()?.transfer_view().await.map_err(failed("look at the log"))
+}
+
+fn willingness_by(member: &Member, asker: MemberId, view: &View) -> Willingness {
+    let is_giving = member.donations.recipient().is_some_and(|it| view.goes_before(it, asker));
+    Willingness::towards(asker, activity(member), is_giving, view)
 }
 
 fn activity(member: &Member) -> Activity {
@@ -122,10 +136,12 @@ pub async fn donate(
     mut stream: Stream,
 ) -> Result<()> {
     let (peer, replicator) = (member.peer()?, member.replicator()?);
-    let willingness = willingness(member, recipient).await?;
+    let view = view(member).await?;
+    let willingness = willingness_by(member, recipient, &view);
     let is_halted = willingness == Willingness::Halted;
     let gives = willingness.gives() || is_halted && takes_halted;
-    let Some((standing, mut replaced)) = gives.then(|| member.donations.begin(recipient)).flatten()
+    let Some((standing, mut replaced)) =
+        gives.then(|| member.donations.begin(recipient, &view)).flatten()
     else {
         return send(&mut stream, &None::<Offer>).await;
     };
@@ -157,7 +173,8 @@ pub async fn donate(
     let Want::Listing = within(SILENCE_MAX, receive(&mut stream)).await? else { return Ok(()) };
     tracing::info!("sending the database to member {recipient}");
 
-    let mut upload = Upload { root: member.dir.path(PG), stream };
+    let is_for_replica = view.replicas.contains(&recipient);
+    let mut upload = Upload { root: member.dir.path(PG), stream, is_for_replica };
     let failure = tokio::select! {
         _ = replicator.failed() => return Ok(()),
         _ = replaced.changed() => return Ok(()),
@@ -185,6 +202,8 @@ pub(super) async fn explain(stream: &mut Stream, failure: &Error) -> Result<()> 
 struct Upload {
     root: PathBuf,
     stream: Stream,
+    /// That must not cost the donor any room.
+    is_for_replica: bool,
 }
 
 impl Upload {
@@ -199,7 +218,7 @@ impl Upload {
             let (segments, lsn) = self.with_heartbeats(backup.full_segments()).await?;
             let bytes = segments.iter().map(|(_, len)| len).sum::<u64>();
             if bytes > member.dir.free_bytes() {
-                return Err(Error::Failed("the WAL grows faster than it can be sent".into()));
+                return Err(Error::Failed(OUTGROWN.into()));
             }
             if !segments.is_empty() {
                 self.send_wal(segments, &backup).await?;
@@ -216,6 +235,9 @@ impl Upload {
         for (name, size) in segments {
             let source = self.open(&Path::new("pg_wal").join(&name), backup).await?;
             for offset in (0..size).step_by(PIECE_BYTES_MAX) {
+                if self.is_for_replica && backup.keeps_extra_wal().await? {
+                    return Err(Error::Failed(OUTGROWN.into()));
+                }
                 let len = PIECE_BYTES_MAX.min((size - offset) as usize);
                 let source = source.clone();
                 let read = move || Ok(pages::patch(&source.read(offset, len)?, &[]).into());

@@ -204,7 +204,7 @@ fn explain_wait(member: &Member, need: Need) -> String {
             Some(Willingness::Halted) => "is halted until the group decides on a commit",
             Some(Willingness::Later) => "is not up to date",
             Some(Willingness::Busy) => "is giving to another",
-            Some(Willingness::Willing | Willingness::LastResort) => continue,
+            Some(Willingness::Willing | Willingness::LastResort | Willingness::Replica) => continue,
         };
         text += &format!(", member {id} {words}");
     }

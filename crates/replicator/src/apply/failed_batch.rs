@@ -17,7 +17,7 @@ use crate::command::Command;
 use crate::jobs::JobCommand;
 use crate::postgres::Connection;
 use crate::state_machine::{StateMachine, Step};
-use crate::voiding::{Force, Impasse, Report, StuckCommit, Victim, VoidCommand};
+use crate::voiding::{Force, Impasse, Proof, Report, StuckCommit, Victim, VoidCommand};
 use crate::{Crashes, Failure, JobError};
 
 /// While this file exists, a report of this member's may be in the log. It holds the position of
@@ -73,6 +73,28 @@ impl ApplyLoop {
             let _ = fs::remove_file(self.reported_file());
         }
         Ok(())
+    }
+
+    /// Takes in another member's proof, once this replica has read every void that the other had.
+    pub(super) async fn take_proof(&mut self, proof: Proof) -> Result<(), Failure> {
+        if proof.last_voided > self.last_known_void() && self.shared.is_replica() {
+            let mut scout = self.scout(None);
+            let mut standings = self.shared.standings.subscribe();
+            while !scout.machine.reports.is_settled(proof.last_voided) {
+                // If it takes over from the voters, that void may never come.
+                let entries = tokio::select! {
+                    entries = scout.reader.next(READ_BYTES) => entries.map_err(unreadable)?,
+                    _ = standings.wait_for(|_| !self.shared.is_replica()) => return Ok(()),
+                };
+                self.read_ahead(&mut scout, &entries)?;
+            }
+        }
+        self.proven = self.proven.max(proof.applied);
+        Ok(())
+    }
+
+    pub(super) fn last_known_void(&self) -> Position {
+        self.machine.reports.settled_through().max(self.voids.last().unwrap_or_default())
     }
 
     /// Deals with a batch that has failed. Returns once the loop can go on.

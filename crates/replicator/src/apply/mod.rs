@@ -11,7 +11,7 @@ mod worker;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::{Duration, Instant};
 
 pub use blockers::monotonic_nanos;
@@ -19,7 +19,7 @@ use interlock_certifier::Forgotten;
 use interlock_changes::Change;
 use interlock_link::LOCK_SOCKET_NAME;
 use interlock_peer::{Committed, Index, Priority, make_real_time};
-use interlock_writeset::Position;
+use interlock_writeset::{Position, codec};
 pub use record::{BatchRecord, CommitContent, RecordedCommit, now_micros};
 pub use schedule::{Task, Work};
 use tokio::sync::{mpsc, oneshot};
@@ -40,7 +40,7 @@ use crate::postgres::Connection;
 use crate::sequences::SequenceService;
 use crate::state::{Applied, Shared};
 use crate::state_machine::{StateMachine, Step};
-use crate::voiding::Event;
+use crate::voiding::{Event, PROOF_CHANNEL};
 use crate::{Failure, JobError, Standing, Tally, backend_rpc};
 
 /// Log read at one go. Certifying more than this between batches would leave appliers idle.
@@ -122,6 +122,8 @@ struct ApplyLoop {
     found: (Position, u64),
     /// The last voided commit whose record was handed out.
     last_record: Position,
+    /// A replica applies nothing past this position.
+    proven: Position,
     workers: Workers,
     /// Entries that are not all applied yet, each with its last position.
     entries: VecDeque<(Position, Index)>,
@@ -177,6 +179,7 @@ impl ApplyLoop {
             voids: Voids::start(&shared),
             found,
             last_record: Position::default(),
+            proven: Position::default(),
             workers: Workers::new(shared.clone(), blockers),
             shared,
             schedule,
@@ -203,6 +206,7 @@ impl ApplyLoop {
         let mut reader = self.shared.peer.reader(self.machine.index);
         let mut pace = self.shared.pace.subscribe();
         let mut standings = self.shared.standings.subscribe();
+        let mut proofs = self.shared.peer.listen(PROOF_CHANNEL);
         let mut lock_ticks = tokio::time::interval(interlock_locks::TICK);
         lock_ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -233,6 +237,11 @@ impl ApplyLoop {
                     self.sequences.tick();
                 }
                 Some(request) = requested.recv() => request(&self.machine),
+                Some((_, note)) = proofs.recv(), if self.shared.is_replica() => {
+                    if let Ok(proof) = codec::decode(&note) {
+                        self.take_proof(proof).await?;
+                    }
+                }
                 entries = reader.next(READ_BYTES), if self.schedule.has_room() => {
                     let entries = entries.map_err(|error| Failure::Log(error.to_string()))?;
                     if !std::mem::replace(&mut is_confirmed, true) {
@@ -386,7 +395,10 @@ impl ApplyLoop {
 
     async fn dispatch(&mut self) {
         while !self.free.is_empty() {
-            let allowance = self.allowance();
+            let mut allowance = self.allowance();
+            if self.shared.is_replica() {
+                allowance = allowance.min(self.schedule.waiting_through(self.proven));
+            }
             match self.schedule.next(allowance) {
                 Some(Next::Batch(batch)) => self.hand_out(batch),
                 Some(Next::Mark(token, position)) => {
@@ -449,6 +461,7 @@ impl ApplyLoop {
         }
         // Whoever has passed a barrier must find the fences that came before it.
         self.shared.set_fences(self.machine.certifier.fences());
+        self.shared.voiding.last_known_void.store(self.last_known_void().0, Release);
         let applied = Applied { position, index };
         if self.shared.applied.send_if_modified(|old| std::mem::replace(old, applied) != applied)
             && position.0 > self.shared.burst_after.load(Relaxed)

@@ -133,6 +133,11 @@ impl Schedule {
         !self.waiting.is_empty()
     }
 
+    /// How many of the waiting tasks lie at `position` or before.
+    pub fn waiting_through(&self, position: Position) -> usize {
+        self.waiting.partition_point(|&(at, _)| at <= position)
+    }
+
     /// Takes the next position, with what there is to do for it.
     pub fn push(&mut self, position: Position, task: Option<Task>) {
         assert_eq!(position, self.certified.next());

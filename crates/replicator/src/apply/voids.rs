@@ -33,7 +33,8 @@ impl Voids {
     /// Logs this replicator's start.
     pub fn start(shared: &Shared) -> Self {
         let (lives, life) = (shared.hooks.lives.clone(), rand::random());
-        shared.announce(Command::Void(lives.start(life)));
+        let start = if shared.is_replica() { lives.follow(life) } else { lives.start(life) };
+        shared.announce(Command::Void(start));
         Self { lives, life, started_at: None, known: VecDeque::new() }
     }
 
@@ -45,6 +46,11 @@ impl Voids {
 
     pub fn started_at(&self) -> Option<Position> {
         self.started_at
+    }
+
+    /// The last commit whose void has been read, and is not yet applied.
+    pub fn last(&self) -> Option<Position> {
+        self.known.back().map(|void| void.first())
     }
 
     pub fn is_empty(&self) -> bool {

@@ -68,6 +68,8 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
         let position = applied.borrow().position;
         let peer = status.borrow_and_update().clone();
         shared.has_leader.store(has_leader(&peer), Relaxed);
+        shared.set_role(peer.replicas.contains(&shared.config.member));
+        shared.monitor.lock().set_replicas(&peer.replicas);
         let has_overdue_job = shared.slow_appliers.lock().has_overdue_job(shared.now());
         let seen = Observation {
             has_overdue_job,
@@ -85,6 +87,7 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
         };
         let leads = peer.leader == Some(shared.config.member);
         control.tick(seen, leads);
+        voiding::prove_to(&shared, &peer.replicas);
         control.pulse();
         control.watch_cuts(leads, peer.has_quorum, &peer.voters);
         control.watch_log(&peer.voters)?;

@@ -4,6 +4,8 @@
 //! long entry, none of them lags, and it is the pace that holds the writers back. Nor do members
 //! lag that all fall behind in turn, as on disks that are equally overloaded: sending the clients
 //! of one to the others would help nobody.
+//!
+//! What replicas say is shown, and echoed so that they can tell how fresh they are. Nothing is decided by it.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -214,6 +216,7 @@ pub struct Monitor {
     now: Duration,
     seen: Observation,
     others: BTreeMap<MemberId, (Duration, Gossip)>,
+    replicas: Vec<MemberId>,
     /// The latest that is known of each member, at first or at second hand, and when it was said.
     conditions: BTreeMap<MemberId, (Duration, Condition)>,
     /// For each other member, a time on this one's clock after which its last gossip was sent.
@@ -254,6 +257,7 @@ impl Monitor {
             now: Duration::ZERO,
             seen: Observation::default(),
             others: BTreeMap::new(),
+            replicas: Vec::new(),
             conditions: BTreeMap::new(),
             sent_after: BTreeMap::new(),
             remote_since: None,
@@ -278,8 +282,22 @@ impl Monitor {
         }
     }
 
+    pub fn set_replicas(&mut self, replicas: &[MemberId]) {
+        replicas.clone_into(&mut self.replicas);
+    }
+
+    fn is_replica(&self, member: MemberId) -> bool {
+        self.replicas.contains(&member)
+    }
+
+    /// The other members that are no replicas, with what each last said and when that came.
+    fn peers(&self) -> impl Iterator<Item = (MemberId, &(Duration, Gossip))> {
+        self.others.iter().map(|(&id, last)| (id, last)).filter(|it| !self.is_replica(it.0))
+    }
+
     pub fn hear(&mut self, now: Duration, member: MemberId, gossip: Gossip) {
-        for &Heard { member: subject, age, condition, .. } in &gossip.heard {
+        let hearsay = if self.is_replica(member) { &[][..] } else { &gossip.heard };
+        for &Heard { member: subject, age, condition, .. } in hearsay {
             let said_at = now.saturating_sub(age);
             // Its age leaves out the time in transit, so it may be older than what came directly.
             let direct = self.others.get(&subject).filter(|it| said_at < it.0 + SILENCE / 2);
@@ -349,8 +367,10 @@ impl Monitor {
             self.is_wanted() && (self.was_far_within(FAR_MEMORY) || self.is_bottleneck());
         let weight = (now - then).min(QUIET_TICK).div_duration_f64(STRAIN_MEMORY);
         self.strain += weight * (f64::from(self.busy && strained || slows_queues) - self.strain);
-        // Working off a backlog says nothing of how the member will do once that is gone.
+        // Working off a backlog says nothing of how the member will do once that is gone. And no
+        // writer waits for a replica that is late.
         if self.standing == Standing::Recovering
+            || self.is_replica(self.me)
             || self.behind_majority.age(now) > self.staleness_max
         {
             self.strain = 0.0;
@@ -373,11 +393,11 @@ impl Monitor {
 
     fn judge_distance(&mut self) {
         let limit = REMOTE_ROUND_TRIP.max(self.staleness_max * 2);
-        let is_slow = |(heard_at, gossip): &&(Duration, Gossip)| {
+        let is_slow = |(_, (heard_at, gossip)): &(MemberId, &(Duration, Gossip))| {
             self.now.saturating_sub(*heard_at) < SILENCE
                 && self.echo_in(gossip).is_some_and(|it| heard_at.saturating_sub(it) > limit)
         };
-        let is_remote = 2 * self.others.values().filter(is_slow).count() > self.others.len();
+        let is_remote = 2 * self.peers().filter(is_slow).count() > self.peers().count();
         self.remote_since = is_remote.then(|| self.remote_since.unwrap_or(self.now));
     }
 
@@ -522,18 +542,19 @@ impl Monitor {
         2 * at_ease > self.present().count() + 1
     }
 
-    /// The other members that have spoken lately, and are past their recovery.
+    /// The peers that have spoken lately, and are past their recovery.
     fn present(&self) -> impl Iterator<Item = (MemberId, &Gossip)> {
-        let present = self.others.iter().filter(|(_, (heard_at, gossip))| {
+        let present = self.peers().filter(|(_, (heard_at, gossip))| {
             self.now.saturating_sub(*heard_at) < SILENCE && gossip.standing != Standing::Recovering
         });
-        present.map(|(&member, (_, gossip))| (member, gossip))
+        present.map(|(member, (_, gossip))| (member, gossip))
     }
 
-    /// What another member last said of itself, or nothing if nobody has heard it lately. One that
-    /// this member has had no time to hear of is presumed online.
+    /// What another member last said of itself, or nothing if it is a replica or nobody has heard it lately.
+    /// One that this member has had no time to hear of is presumed online.
     pub fn condition_of(&self, now: Duration, member: MemberId) -> Option<Condition> {
         match self.conditions.get(&member) {
+            _ if self.is_replica(member) => None,
             Some(&(said_at, condition)) if now.saturating_sub(said_at) < SILENCE => Some(condition),
             // A tick that is overdue will find that it was this member that froze.
             _ => (self.now.saturating_sub(self.out_of_touch_at) < SILENCE
@@ -551,10 +572,14 @@ impl Monitor {
         self.others.get(&member).is_some_and(|it| now.saturating_sub(it.0) < SILENCE / 2)
     }
 
-    /// The members that this one hears, and whom each of them does.
+    /// The members that this one hears, and whom each of them does. No link of a replica counts.
     pub fn hearing(&self) -> Hearing {
-        let heard = self.others.iter().filter(|(_, it)| self.now.saturating_sub(it.0) < SILENCE);
-        heard.map(|(&id, (_, it))| (id, it.heard.iter().map(|it| it.member).collect())).collect()
+        let is_heard = |at| self.now.saturating_sub(at) < SILENCE && !self.is_replica(self.me);
+        let heard_by = |gossip: &Gossip| {
+            gossip.heard.iter().map(|it| it.member).filter(|&it| !self.is_replica(it)).collect()
+        };
+        let heard = self.peers().filter(|(_, (at, _))| is_heard(*at));
+        heard.map(|(id, (_, gossip))| (id, heard_by(gossip))).collect()
     }
 
     pub fn hears_one_that_serves(&self) -> bool {
@@ -607,7 +632,9 @@ impl Monitor {
             // What this member has yet to apply is older than it looks, by its time in transit.
             sent_after.saturating_sub(heard_at.saturating_sub(applied_at))
         };
-        let mut times: Vec<_> = self.sent_after.iter().map(known).chain([applied_at]).collect();
+        let peers = self.sent_after.iter().filter(|(member, _)| !self.is_replica(**member));
+        let own = Some(applied_at).filter(|_| !self.is_replica(self.me));
+        let mut times: Vec<_> = peers.map(known).chain(own).collect();
         times.sort_unstable();
         let on_majority = times.iter().nth_back(self.seen.voters / 2);
         on_majority.map_or(Duration::ZERO, |&at| at + self.staleness_max)
@@ -680,13 +707,14 @@ impl Monitor {
         let serves = |it: &Condition| it.standing != Standing::Minority && !it.is_stalled;
         let serving = self.conditions.get(&member).filter(|(_, it)| serves(it));
         let heard_at = serving.map_or(Duration::ZERO, |&(heard_at, _)| heard_at);
-        now.saturating_sub(heard_at.max(self.out_of_touch_at)) > ABSENCE
+        self.is_replica(member) || now.saturating_sub(heard_at.max(self.out_of_touch_at)) > ABSENCE
     }
 
     /// Whether that member had heard this one `within` that time when it last spoke. If not, it cannot be asked for anything.
+    /// Nor is a replica.
     pub fn is_heard_by(&self, member: MemberId, within: Duration) -> bool {
         let is_echo = |it: &Heard| it.member == self.me && it.age < within;
-        self.others.get(&member).is_some_and(|(_, gossip)| gossip.heard.iter().any(is_echo))
+        self.peers().any(|(id, (_, gossip))| id == member && gossip.heard.iter().any(is_echo))
     }
 
     pub fn others(&self, now: Duration) -> Vec<MemberProgress> {

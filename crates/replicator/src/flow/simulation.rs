@@ -496,3 +496,30 @@ fn a_member_of_a_quiet_group_waits_out_a_backend_that_holds_it_up_for_a_few_seco
     };
     assert_eq!(lags_after(&other.gossip(), seen, None).map(|it| it.as_secs()), Some(5));
 }
+
+#[test]
+fn replicas_are_in_no_majority_and_their_links_move_no_lead() {
+    let [me, voter, near, far] = [1, 2, 3, 4].map(MemberId);
+    let (now, bound) = (Duration::from_secs(5), Duration::from_secs(1));
+    let online = |id, applied, heard: &[(MemberId, &Monitor)]| {
+        let mut monitor = Monitor::new(id, bound);
+        monitor.set_replicas(&[near, far]);
+        let applied = Position(applied);
+        let seen = Observation { applied, voters: 2, has_quorum: true, ..Observation::default() };
+        monitor.tick(now, seen);
+        monitor.confirm(now);
+        heard.iter().for_each(|(from, other)| monitor.hear(now, *from, other.gossip()));
+        monitor.tick(now, seen);
+        assert_eq!(monitor.standing(), Standing::Online);
+        monitor
+    };
+    let replica = online(near, 1, &[]);
+    let other = online(voter, 900, &[(near, &replica), (far, &replica)]);
+    let monitor = online(me, 900, &[(near, &replica), (far, &replica), (voter, &other)]);
+    let alone = online(me, 900, &[(near, &replica), (far, &replica)]);
+
+    assert_eq!((alone.majority(), alone.fittest()), (Position(900), None));
+    assert_eq!(monitor.hearing(), [(voter, vec![])].into());
+    assert_eq!(monitor.standing_of(now, near), None);
+    assert_eq!(monitor.others(now).len(), 3, "they are still shown");
+}

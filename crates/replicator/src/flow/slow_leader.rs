@@ -130,7 +130,7 @@ pub async fn watch_leader(shared: Arc<Shared>) -> Result<(), Failure> {
                 let replies = watch.reach.hear(now, &voters, from, probe);
                 replies.into_iter().for_each(|(to, probe)| send(to, probe));
             }
-            None if !leads => {
+            None if !leads && !shared.is_replica() => {
                 if watch.judge(now, &voters) {
                     send(watch.leader, Probe::YouAreFar);
                 }

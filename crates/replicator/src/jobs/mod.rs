@@ -27,7 +27,7 @@ pub use spool::sweep_spools;
 pub use throttle::Feedback;
 
 use crate::command::{Command, Ticket};
-use crate::{CommitError, Standing, Writes};
+use crate::{CommitError, Writes};
 
 /// Longer texts in an error are cut, since every member logs and keeps them.
 const ERROR_TEXT_BYTES_MAX: usize = 2048;
@@ -228,6 +228,9 @@ pub struct JobStatus {
 /// Proposes to abort an open job. Its last vote may still come first.
 pub fn cancel(shared: &Shared, id: JobId, by: Canceler) -> Answer {
     let failed = |sqlstate: &str, message| Answer::Failed { sqlstate: sqlstate.into(), message };
+    if shared.is_replica() {
+        return failed(CommitError::Replica.sqlstate(), "cannot cancel a job on a replica".into());
+    }
     let spec = shared.jobs.borrow().iter().find(|job| job.id() == id).map(|job| job.spec.clone());
     let Some(spec) = spec else { return failed("42704", format!("job {id} is not open")) };
     if spec.role != by.role && !by.is_superuser && (spec.is_administrator || !by.may_signal) {
@@ -254,7 +257,7 @@ impl JobStatus {
 /// Proposes the decisions that are due. Flow control calls it at every tick.
 pub fn coordinate(shared: &Shared) {
     let jobs = shared.jobs.borrow().clone();
-    if !jobs.is_empty() && shared.standing() == Standing::Online {
+    if !jobs.is_empty() && shared.refusal().is_none() {
         let group = GroupView { is_disk_short: is_disk_short(shared), ..shared.group_view() };
         let log_room_bytes = free_bytes(shared).map(|it| it + shared.peer.log_figures().size_bytes);
         let due = shared.coordinator.lock().due(shared.now(), &jobs, &group, log_room_bytes);

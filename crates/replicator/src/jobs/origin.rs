@@ -44,6 +44,9 @@ pub async fn run(
     trial_timeout: Option<Duration>,
     cancel: impl Future<Output = ()>,
 ) -> Result<Verdict, CommitError> {
+    if shared.is_replica() {
+        return Err(CommitError::Replica);
+    }
     let lock_timeout_ms = set.job.as_ref().map_or(0, |spec| spec.lock_timeout_ms);
     let spool = set.job.as_mut().and_then(|spec| spec.spool.take());
     let spool = spool.map(|contents| SpoolReader::open(&shared.config.spool_dir, contents));

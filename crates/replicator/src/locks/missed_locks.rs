@@ -12,7 +12,7 @@ use interlock_writeset::{HeldLocks, Key, LockOwner, Position, Registration, Verd
 use rustc_hash::FxHashMap;
 
 use crate::commit::Manner;
-use crate::{CommitError, Replicator, Standing, Turn, Undecided, decode};
+use crate::{CommitError, Replicator, Turn, Undecided, decode};
 
 /// Past so many keys, every table counts as locked.
 const KEYS_MAX: usize = 4096;
@@ -100,12 +100,9 @@ impl Replicator {
     async fn await_registration(&self) -> Result<Option<Registration>, CommitError> {
         let deadline = self.shared.now() + REGISTRATION_PATIENCE;
         loop {
-            match (self.shared.locks.registration(), self.shared.standing()) {
-                (None, Standing::Online) if self.shared.now() < deadline => {
-                    tokio::time::sleep(TICK).await
-                }
-                (None, Standing::Online) => return Ok(None),
-                (None, standing) => return Err(CommitError::Refused(standing)),
+            match (self.shared.locks.registration(), self.shared.refusal()) {
+                (None, None) if self.shared.now() < deadline => tokio::time::sleep(TICK).await,
+                (None, Some(refusal)) => return Err(refusal),
                 (registration, _) => return Ok(registration),
             }
         }

@@ -32,12 +32,13 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
             let locks = shared.locks.with(|proxy| proxy.pass_on(&from, to, number));
             return locks.map_or(LockAnswer::Refused(LockRefusal::Lost), LockAnswer::Inherited);
         }
+        LockAsk::List if shared.is_replica() => return LockAnswer::Listing(Vec::new()),
         LockAsk::Outlast { held, patience } => {
             return Box::pin(crate::patient_commit::outlast(shared, held, patience)).await;
         }
         ask => ask,
     };
-    let (locks, standing) = (&shared.locks, shared.standing());
+    let locks = &shared.locks;
     let timeout = match ask {
         LockAsk::Acquire { timeout, .. } | LockAsk::AwaitVerdict { timeout, .. } => timeout,
         _ => None,
@@ -51,7 +52,7 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
             | LockAsk::Outlast { .. } => {
                 unreachable!("it was answered above")
             }
-            _ if standing != Standing::Online => refusal(standing),
+            _ if let Some(error) = shared.refusal() => refusal(&error),
             LockAsk::Acquire { request, log_after: None, .. } => acquire(shared, request).await,
             LockAsk::Acquire { request, log_after: Some(patience), .. } => {
                 let (process, answer) = (request.owner.pid, acquire(shared, request));
@@ -77,7 +78,7 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
     tokio::select! {
         biased;
         answer = answer => answer,
-        standing = shared.out_of_service() => refusal(standing),
+        error = shared.refuses_writes() => refusal(&error),
         () = expiry, if timeout.is_some() => LockAnswer::Refused(LockRefusal::TimedOut),
     }
 }
@@ -120,6 +121,7 @@ async fn beyond_reach(shared: &Shared) {
     let may_get_word = || {
         let monitor = shared.monitor.lock();
         shared.standing() != Standing::Stopped
+            && !shared.is_replica()
             && shared.now() < monitor.standing_since() + RELAY_PATIENCE
             && monitor.hears_one_that_serves()
     };
@@ -132,9 +134,11 @@ async fn beyond_reach(shared: &Shared) {
     }
 }
 
+/// A replica is never in touch with the manager.
 async fn out_of_touch(shared: &Shared) {
-    let mut standings = shared.standings.subscribe();
-    let _ = standings.wait_for(|it| !matches!(it, Standing::Online | Standing::Lagging)).await;
+    let is_in_touch =
+        |it| matches!(it, Standing::Online | Standing::Lagging) && !shared.is_replica();
+    let _ = shared.standings.subscribe().wait_for(|&it| !is_in_touch(it)).await;
 }
 
 /// The registration under which an owner's locks stand, if they all do.
@@ -180,8 +184,7 @@ async fn acquire(shared: &Shared, request: LockRequest) -> LockAnswer {
     answer
 }
 
-fn refusal(standing: Standing) -> LockAnswer {
-    let error = CommitError::Refused(standing);
+fn refusal(error: &CommitError) -> LockAnswer {
     let (sqlstate, message) = (error.sqlstate().into(), error.to_string());
     LockAnswer::Refused(LockRefusal::Failed { sqlstate, message })
 }

@@ -185,7 +185,7 @@ fn take(shared: &Shared, manager: &mut Option<Manager>, from: MemberId, note: No
 
 fn surroundings(shared: &Shared, is_manager_up: bool) -> Surroundings {
     Surroundings {
-        is_online: shared.standing() == Standing::Online && !shared.locks.stays_out(),
+        is_online: shared.refusal().is_none() && !shared.locks.stays_out(),
         is_leader: shared.peer.status().borrow().leader == Some(shared.config.member),
         is_manager_up,
     }
@@ -207,6 +207,7 @@ fn online_voter(shared: &Shared) -> Option<MemberId> {
 fn log_eviction(shared: &Shared, member: MemberId) {
     let standing = shared.monitor.lock().standing_of(shared.now(), member);
     let reason = match standing {
+        _ if shared.peer.status().borrow().replicas.contains(&member) => "is a replica".into(),
         _ if !shared.peer.is_connected(member) => "is not connected".into(),
         None => "is silent".into(),
         Some(Standing::Online) => "does not answer the lock manager".into(),

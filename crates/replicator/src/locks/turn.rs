@@ -34,7 +34,7 @@ impl Turn {
         let mut turn = Self { shared: shared.clone(), owner, grant: None };
         match answer(shared, LockAsk::Acquire { request, timeout: None, log_after: None }).await {
             LockAnswer::Granted(grant) => turn.grant = Some((grant.registration, grant.has_waited)),
-            _ => return Err(CommitError::Refused(shared.standing())),
+            _ => return Err(shared.refusal().unwrap_or(CommitError::Refused(shared.standing()))),
         }
         Ok(turn)
     }

@@ -76,7 +76,13 @@ impl Lives {
         }
     }
 
-    /// What a new replicator logs. No earlier PostgreSQL may be running, and this one must not have
+    /// What a replica's new replicator logs. It answers for no earlier life.
+    pub(crate) fn follow(&self, life: u64) -> VoidCommand {
+        self.forget();
+        VoidCommand::Follow(life)
+    }
+
+    /// What any other new replicator logs. No earlier PostgreSQL may be running, and this one must not have
     /// applied anything.
     pub(crate) fn start(&self, life: u64) -> VoidCommand {
         let (mut chain, mut noted) = (self.chain.lock(), [0; 8]);

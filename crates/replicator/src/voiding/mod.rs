@@ -7,6 +7,7 @@ mod crashes;
 mod lives;
 #[cfg(test)]
 mod model;
+mod proof;
 mod rule;
 mod state;
 
@@ -14,6 +15,7 @@ pub use absence::{log_absences, tell_absence};
 pub use crashes::Crashes;
 use interlock_writeset::{MemberId, Position, TransactionId};
 pub use lives::Lives;
+pub use proof::{PROOF_CHANNEL, Proof, prove_to, prove_while_leading};
 pub use rule::Reports;
 use serde::{Deserialize, Serialize};
 pub use state::{Impasse, StuckCommit, VoidError, Voiding, force, log_departures};
@@ -33,6 +35,8 @@ pub enum VoidCommand {
     Absent { member: MemberId, changed_at: Position },
     /// As `Start`, but no life of the proposer since its last `Start` has committed past this position.
     Resume { life: u64, committed_through: Position },
+    /// A replica's replicator has started, and drew this number. Its reports are not waited for.
+    Follow(u64),
 }
 
 /// A commit that is voided, or would be.

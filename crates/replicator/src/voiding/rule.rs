@@ -10,7 +10,7 @@ use super::{Event, Force, Report, Void, VoidCommand};
 /// Who could have shown a commit to a client, and who has said that it cannot apply one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reports {
-    /// Every member that has logged a start, and has not left since. No other serves clients.
+    /// Every member that has logged a start, and has not left since. No other takes writes.
     members: BTreeSet<MemberId>,
     /// The last `Start` or departure, or what a `Resume` named. A commit up to here may have been applied and acknowledged by
     /// a PostgreSQL that is gone, and that therefore cannot say so.
@@ -35,6 +35,10 @@ impl Reports {
 
     pub fn changed_at(&self) -> Position {
         self.changed_at
+    }
+
+    pub fn settled_through(&self) -> Position {
+        self.settled_through
     }
 
     /// Whether all voids are known that reports up to this position can bring about.
@@ -69,11 +73,12 @@ impl Reports {
             // It may have started again since.
             VoidCommand::Absent { changed_at, .. } if changed_at != self.changed_at => None,
             VoidCommand::Leave(member) | VoidCommand::Absent { member, .. } => {
-                if self.members.remove(&member) {
-                    self.reports.remove(&member);
-                    self.changed_at = at;
-                }
+                self.leave(at, member);
                 None
+            }
+            VoidCommand::Follow(life) => {
+                self.leave(at, from);
+                Some(Event::Started(life))
             }
             VoidCommand::Report(report) => self.file(at, from, report).map(Event::Voided),
             VoidCommand::Force(force) => self.force(at, force).map(Event::Voided),
@@ -86,6 +91,13 @@ impl Reports {
         self.reports.remove(&member);
         self.changed_at = self.changed_at.max(shown_through);
         Event::Started(life)
+    }
+
+    fn leave(&mut self, at: Position, member: MemberId) {
+        if self.members.remove(&member) {
+            self.reports.remove(&member);
+            self.changed_at = at;
+        }
     }
 
     fn file(&mut self, at: Position, from: MemberId, report: Report) -> Option<Void> {
@@ -216,5 +228,13 @@ mod tests {
         let searched = log.1;
         log.commit(FAILING.position.0 - 1);
         assert!(log.force(searched).is_some());
+    }
+
+    #[test]
+    fn a_replica_is_not_waited_for_and_its_start_is_in_no_way() {
+        let mut log = Log::new();
+        log.append(4, VoidCommand::Follow(0));
+        assert!(log.report(1).or(log.report(2)).is_none());
+        assert!(log.report(3).is_some());
     }
 }

@@ -59,6 +59,8 @@ pub enum VoidError {
     TooFewReports { reported: usize, needed: usize },
     #[error("the group has not voided it, though it may yet do so; see interlock status")]
     NoEffect,
+    #[error("this member is a replica; give the order on a voter")]
+    Replica,
 }
 
 pub struct Voiding {
@@ -69,6 +71,8 @@ pub struct Voiding {
     pub impasse: watch::Sender<Option<Impasse>>,
     /// The commit that was last voided for failing.
     pub last_voided: watch::Sender<Position>,
+    /// The same, as soon as the void is read, and whichever life first read it.
+    pub last_known_void: AtomicU64,
     /// The members that the log counts as able to serve.
     pub members: Mutex<BTreeSet<MemberId>>,
     /// The last start or departure, and an entry by which it had been read.
@@ -84,6 +88,7 @@ impl Default for Voiding {
             is_halted: AtomicBool::new(false),
             impasse: watch::Sender::default(),
             last_voided: watch::Sender::default(),
+            last_known_void: AtomicU64::new(0),
             members: Mutex::default(),
             last_change: Mutex::default(),
             failed_after: AtomicU64::new(u64::MAX),
@@ -112,17 +117,21 @@ impl Voiding {
     }
 }
 
-/// Logs the departure of members that were removed. Only the leader calls it, since its view of
+/// Logs the departure of members that were removed, or are replicas. Only the leader calls it, since its view of
 /// the membership is never behind the log that it has read.
 pub fn log_departures(shared: &Shared, group: &PeerStatus) {
     let mut members = shared.voiding.members.lock();
-    for member in members.extract_if(.., |member| !group.addresses.contains_key(member)) {
+    let has_left = |id: &MemberId| !group.addresses.contains_key(id) || group.replicas.contains(id);
+    for member in members.extract_if(.., has_left) {
         shared.announce(Command::Void(VoidCommand::Leave(member)));
     }
 }
 
 /// Voids the commit at `position` on an operator's word. Returns how many commits went.
 pub async fn force(shared: &Shared, position: Position) -> Result<usize, VoidError> {
+    if shared.is_replica() {
+        return Err(VoidError::Replica);
+    }
     let impasse = shared.voiding.impasse.borrow().clone();
     let impasse = impasse.filter(|it| it.commit.position == position);
     let Impasse { commit, order, .. } = impasse.ok_or(VoidError::NotStuck(position))?;

@@ -37,7 +37,7 @@ impl DevGroup {
     pub fn set_link(&self, id: MemberId, link: Link) -> Result<()> {
         ensure!(
             self.config(id)?.peers.advertise.is_some() && self.relay().is_some(),
-            "this needs a founding member of a group started with \"--rig links\""
+            "this needs a group started with \"--rig links\""
         );
         let (_lock, path) = (self.lock(id)?, self.link_path(id));
         fs::write(path.with_extension("new"), serde_json::to_vec(&link)?)?;

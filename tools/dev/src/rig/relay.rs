@@ -72,14 +72,17 @@ impl Network {
 impl DevGroup {
     /// Runs until it is killed.
     pub(crate) fn run_relay(&self) -> Result<()> {
-        let (network, members) = (Arc::<Network>::default(), self.members());
+        let (network, mut members) = (Arc::<Network>::default(), Vec::new());
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            for &id in &members {
-                let peers = self.config(id)?.peers;
-                let listener = TcpListener::bind(peers.address()).await?;
-                tokio::spawn(accept(network.clone(), listener, id, peers.listen));
-            }
             loop {
+                for id in self.members() {
+                    if !members.contains(&id) {
+                        let peers = self.config(id)?.peers;
+                        let listener = TcpListener::bind(peers.address()).await?;
+                        tokio::spawn(accept(network.clone(), listener, id, peers.listen));
+                        members.push(id);
+                    }
+                }
                 members.iter().for_each(|&id| network.set(id, self.link(id)));
                 sleep(NEWS_EVERY).await;
             }

@@ -168,7 +168,7 @@ impl World {
             match process.recipient.step(now, &view) {
                 Step::Wait => return self.later(ASK_AGAIN / 4, id, Progress::Tick),
                 Step::Ask(MemberId(other)) => {
-                    let answer = self.reaches(id, other).then(|| self.willingness(other));
+                    let answer = self.reaches(id, other).then(|| self.willingness(other, id));
                     let is_refused = self.process(other).is_none();
                     let delay = match answer.is_some() || is_refused {
                         true => self.delay(id, other) * 2,
@@ -199,7 +199,7 @@ impl World {
             let waited = if self.process(donor).is_some() { wait_max } else { delay };
             return self.later(waited, id, Progress::Failed(donor));
         }
-        let (gives, is_online) = (self.willingness(donor).gives(), self.is_online(donor));
+        let (gives, is_online) = (self.willingness(donor, id).gives(), self.is_online(donor));
         let process = self.process_mut(donor).expect("it was reached");
         let Some(base) = process.node.base_at(process.ledger.index).filter(|_| gives) else {
             return self.begin_search(id);
@@ -270,7 +270,7 @@ impl World {
         self.has_database(id) && self.status(id).has_quorum
     }
 
-    fn willingness(&self, id: u64) -> Willingness {
+    fn willingness(&self, id: u64, asker: u64) -> Willingness {
         let process = self.process(id).expect("it was reached");
         let activity = match process.is_applying {
             false => Activity::Down,
@@ -278,7 +278,12 @@ impl World {
             true if self.bug == Some(Bug::OnlyOnlineDonors) => Activity::Changing,
             true => Activity::Applying(process.ledger.index),
         };
-        Willingness::of(activity, self.now < process.giving_until, &process.node.transfer_view([]))
+        Willingness::towards(
+            MemberId(asker),
+            activity,
+            self.now < process.giving_until,
+            &process.node.transfer_view([]),
+        )
     }
 
     /// Whether a stream between the two works.

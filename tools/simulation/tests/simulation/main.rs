@@ -8,6 +8,7 @@ mod losses;
 mod membership;
 mod old_disks;
 mod reads;
+mod replicas;
 mod restarts;
 mod transfers;
 

@@ -3,6 +3,7 @@
 
 use interlock_changes::Change;
 use interlock_changes::schema::{Name, Schema, Statement};
+use interlock_link::{Answer, Ask};
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, Oid};
 
@@ -17,7 +18,7 @@ use crate::pg::catalog::{self, Class, null};
 use crate::pg::error::refuse;
 use crate::pg::tree::Tree;
 use crate::pg::utility::Utility;
-use crate::pg::{compat, isolation};
+use crate::pg::{compat, isolation, link};
 use crate::schema::claims::footprint::{self, Mark, Trace};
 use crate::schema::claims::{self, discards, fences, table_locks, weak_locks};
 use crate::schema::online::index;
@@ -42,7 +43,7 @@ pub fn lock(utility: &Utility) {
     let lock = tree.get::<pg_sys::LockStmt>().expect("it is a LOCK TABLE");
     let (mode, may_wait) = (lock.mode as u32, !lock.nowait);
     if mode < pg_sys::ShareLock {
-        if is_dump(mode) {
+        if stays_on_member(mode) {
             utility.run();
             // It may have written before it became read-only.
             if transaction::has_changes() {
@@ -83,11 +84,13 @@ pub fn lock(utility: &Utility) {
 }
 
 /// `pg_dump` locks tables only to keep their definitions, for which its own member's lock is enough.
-/// A lock in the group could be lost, and would take the dump with it.
-fn is_dump(mode: u32) -> bool {
+/// A lock in the group could be lost, and would take the dump with it. A replica takes none in the group.
+fn stays_on_member(mode: u32) -> bool {
     // SAFETY: a plain global.
     let is_read_only = unsafe { pg_sys::XactReadOnly };
-    mode == pg_sys::AccessShareLock && is_read_only && !isolation::is_read_committed()
+    let is_dump = is_read_only && !isolation::is_read_committed();
+    mode == pg_sys::AccessShareLock
+        && (is_dump || matches!(link::ask(&Ask::IsReplica), Answer::IsReplica(true)))
 }
 
 /// The tables that a `LOCK TABLE` has just locked.

@@ -127,6 +127,7 @@ impl Client {
     fn settle(&mut self, world: &mut World) {
         let standing = Standing::Online;
         let conditions = Conditions {
+            is_replica: false,
             now: NOW,
             standing,
             readable: true,

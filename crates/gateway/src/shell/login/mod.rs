@@ -262,7 +262,9 @@ async fn admit<'a>(
     if doubt.is_some() && !local {
         return Err(not_now("stalled"));
     }
-    if standing != Standing::Online {
+    if attachment.replicator.is_replica() {
+        opened.parameters = opened.parameters.of_standby();
+    } else if standing != Standing::Online {
         // This is how libpq tells where to go with `target_session_attrs=read-write`.
         opened.parameters.set(b"default_transaction_read_only", b"on");
     }

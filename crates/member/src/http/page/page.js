@@ -128,7 +128,8 @@ function memberCard({ id, status }, leader, sample) {
   const state = status?.state === "online" && status.stall ? "stalled" : (status?.state ?? "silent");
   setSignal(card.querySelector(".state"), ASPECTS[state] ?? "caution", state);
   set(".name", `Member ${id}`);
-  set(".role", id === leader?.id ? "leader" : leader?.learners.includes(id) ? "learner" : "");
+  const nonVoter = leader?.replicas.includes(id) ? "replica" : leader?.learners.includes(id) ? "learner" : "";
+  set(".role", id === leader?.id ? "leader" : nonVoter);
   set(".commits", formatNumber(sample.commitsOf.get(id)));
   set(".clients", formatNumber(status?.gateway.clients));
   set(".applied", formatNumber(status?.replication?.applied));
