@@ -61,6 +61,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [jobs](jobs.md): every member tries a schema change beside the sales, and votes, before it commits.
 - [large-transactions](large-transactions.md): millions of claims, and snapshots older than the certifier's history.
 - [lock-manager](lock-manager.md): one table of locks in a member's memory, and what the log must know of it.
+- [serializable](serializable.md): certifying reads, and why only SERIALIZABLE writers pay for it.
 - [yielding](yielding.md): how writers without locks give way to holders, which transactions need no locks, and why nobody starves.
 - [flow-control](flow-control.md): pacing by window or by rate, and who counts as lagging.
 

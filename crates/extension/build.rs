@@ -116,6 +116,7 @@ const UNGUARDED: &str = "
     EvalPlanQualEnd
     ExecCheckPermissions
     ExecCheckRTPerms
+    ExecReScan
     ExecStoreAllNullTuple
     ExecutorStart
     FreeErrorData

@@ -7,8 +7,8 @@ use interlock_writeset::Key;
 /// any table, such as the update of an extension.
 pub const SCHEMA_EPOCH: Key = Key::from_hash(0x9e37_79b9_7f4a_7c14);
 
-/// Shared by a convoy, whose riders read the catalogs at large. A schema change after which a name may
-/// mean something else aborts those in flight, but does not lose to earlier ones.
+/// Checked by a convoy and by a SERIALIZABLE writer, which read the catalogs at large. A schema change after which
+/// a name may mean something else aborts those in flight, but does not lose to earlier ones.
 pub const CATALOG: Key = Key::from_hash(0x1656_67b1_9e37_79f8);
 
 /// The scope of the keys that only schema changes claim, so that writers cannot starve them.
@@ -45,6 +45,12 @@ pub fn of_row_claimants(table: Key) -> [Key; 2] {
 /// Shared by a write set that only read this table; exclusive for a lock in `ACCESS EXCLUSIVE` mode.
 pub fn readers(table: Key) -> Key {
     within(table, b"readers")
+}
+
+/// Shared by a SERIALIZABLE writer of this table, as are the keys within it for its rows' leading index columns.
+/// One that has read those rows checks the key as if it were exclusive, and a job claims it so.
+pub fn all_rows(table: Key) -> Key {
+    within(table, b"all rows")
 }
 
 /// Exclusive for a change to a type or a function that this table's values depend on; shared by a

@@ -131,6 +131,7 @@ mod format_tests {
             ("ROLES", keys::ROLES),
             ("ROLE_ORDER", keys::ROLE_ORDER),
             ("UNTOLD", keys::UNTOLD),
+            ("all_rows", keys::all_rows(table)),
         ];
         interlock_golden::values("keys", keys.map(|(name, key)| (name, key.bits().to_be_bytes())));
     }

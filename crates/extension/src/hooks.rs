@@ -26,8 +26,8 @@ use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{SubXactEvent, XactEvent};
 use pgrx::{pg_guard, pg_sys};
 
-use crate::capture::convoy;
 use crate::capture::transaction::{self, statement};
+use crate::capture::{convoy, reads, serializable};
 use crate::commit::{self, hand_off, in_place};
 use crate::data::values::oid_watch;
 use crate::data::{findings, invalidations, position, sandbox};
@@ -502,6 +502,10 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             }
             if let Some(readied) = readied {
                 transaction::workers::after_start(&mut *query, readied);
+            }
+            // Only now is it known whether the query gets workers.
+            if serializable::is_watching() {
+                reads::watch_serializable(query, flags);
             }
         });
     }

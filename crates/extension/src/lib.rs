@@ -53,6 +53,7 @@ pub extern "C-unwind" fn _PG_init() {
     data::high_water::install(session::libraries::redirect_in_server);
     data::lost_pages::install(session::libraries::redirect_in_server);
     rows::duplicates::install();
+    capture::serializable::validation::install();
     rows::locks::install();
     rows::speculation::install();
     insert_guard::install();

@@ -26,6 +26,14 @@ pub fn conflict(table: Option<&str>) -> Diagnostic {
     serialization_failure("concurrent update", detail, table)
 }
 
+/// For a SERIALIZABLE transaction.
+pub fn stale_read(table: Option<&str>) -> Diagnostic {
+    let what = table.map_or("the schema".to_owned(), |table| describe(Some(table)));
+    let detail =
+        format!("This transaction has read {what}, and another committed a change to it first.");
+    serialization_failure("read/write dependencies among transactions", detail, table)
+}
+
 pub fn yielded(table: Option<&str>) -> Diagnostic {
     let what = describe(table);
     let detail =

@@ -384,8 +384,6 @@ impl<'a> Words<'a> {
         self.0.strip_prefix(&[sign]).map(|rest| self.0 = rest).is_some()
     }
 
-    /// The extension refuses SERIALIZABLE, but only with the block's first statement. After a BEGIN that
-    /// failed, what was sent behind it would stand alone, and no driver would roll a failed block back.
     fn begin(&mut self, tag: &'static str) -> Kind {
         const MODES: [&str; 7] = [
             "isolation level serializable",

@@ -34,7 +34,7 @@ pub struct WriteSet<'a> {
     /// Claims that are each checked from a position of their own. A schema change validates a
     /// table as it stands once locked, which may be long after the transaction's snapshot.
     pub late_claims: Vec<(Position, Claim)>,
-    /// Checked like `claims`, but not recorded: what the followers in a convoy read.
+    /// Checked like `claims`, but not recorded: what a SERIALIZABLE transaction or the followers in a convoy read.
     pub checks: Vec<Claim>,
     /// Set if the client asked for the transaction's name, so that its outcome is remembered.
     pub name: Option<TransactionId>,
@@ -65,6 +65,12 @@ impl WriteSet<'_> {
         self.snapshot = self.snapshot.min(position);
         let dated = self.late_claims.iter_mut().filter(|it| it.0 < Position::FUTURE_RESERVED);
         dated.for_each(|(since, _)| *since = position.min(*since));
+    }
+
+    /// Whether the claim with this number in a verdict is one of the checks.
+    pub fn is_check(&self, claim: u32) -> bool {
+        let first = self.claims.len() + self.late_claims.len();
+        (first..first + self.checks.len()).contains(&(claim as usize))
     }
 
     /// Every claim with the position it is checked from: `claims` first, then `late_claims`.

@@ -142,7 +142,7 @@ fn a_transaction_that_is_older_than_the_history_commits_unless_it_conflicts() {
     let group = Group::start(2);
     group.run(
         "CREATE TABLE filler (id int PRIMARY KEY); INSERT INTO filler SELECT generate_series(1, 64000);
-         CREATE TABLE seat (id int PRIMARY KEY); CREATE TABLE altered (n int)",
+         CREATE TABLE seat (id int PRIMARY KEY); CREATE TABLE altered (n int); CREATE TABLE note ()",
     );
     let [free, beaten, changer, loader, beaten_loader] = [1; 5].map(|id| group.synchronized(id));
     free.run("BEGIN; INSERT INTO seat VALUES (1)");
@@ -150,10 +150,20 @@ fn a_transaction_that_is_older_than_the_history_commits_unless_it_conflicts() {
     changer.run("BEGIN; ALTER TABLE altered ADD m int");
     loader.run(&format!("BEGIN; INSERT INTO seat SELECT generate_series(10, {MANY})"));
     beaten_loader.run(&format!("BEGIN; INSERT INTO seat SELECT generate_series(-{MANY}, -1)"));
+    let [reader, beaten_reader] = [0, 3].map(|seat| {
+        let reader = group.synchronized(1);
+        reader.run(&format!(
+            "BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL enable_seqscan = off;
+             SELECT FROM seat WHERE id = {seat}; INSERT INTO note DEFAULT VALUES"
+        ));
+        reader
+    });
     let other = group.synchronized(2);
-    other.run("INSERT INTO seat VALUES (2), (3), (-7)");
+    other.run("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO seat VALUES (2), (3), (-7); COMMIT");
     outlast_the_history(&group, &other);
 
+    reader.run("COMMIT");
+    assert!(beaten_reader.fails("COMMIT", "40001").detail.contains("has read table \"seat\""));
     [free, changer, loader].iter().for_each(|session| drop(session.run("COMMIT")));
     for loser in [beaten, beaten_loader] {
         assert!(loser.fails("COMMIT", "40001").detail.contains("table \"seat\""));

@@ -159,23 +159,18 @@ fn what_a_group_could_neither_keep_safe_nor_undo_is_not_imported() {
 }
 
 #[test]
-fn a_database_that_relies_on_serializable_is_not_imported() {
-    for (owner, says) in [
-        ("DATABASE interlock", "the database is SERIALIZABLE"),
-        ("ROLE app", "role app is SERIALIZABLE"),
-        ("ROLE app IN DATABASE interlock", "role app is SERIALIZABLE"),
-        ("SYSTEM", "its settings make SERIALIZABLE"),
-    ] {
+fn a_database_that_relies_on_serializable_keeps_that_level() {
+    let level = |sql: &str| start(sql).session("secret").value("SHOW transaction_isolation");
+    for owner in ["DATABASE interlock", "ROLE app", "ROLE app IN DATABASE interlock", "SYSTEM"] {
         let sql = format!("ALTER {owner} SET default_transaction_isolation = 'Serializable'");
-        import(&sql).1.fails_with(says);
+        assert_eq!(level(&sql), "serializable", "{owner}");
     }
-    let conf =
-        |sql| import(&format!("COPY (VALUES ('')) TO PROGRAM $$ cat >/dev/null; {sql} $$")).1;
+    let conf = |sql| level(&format!("COPY (VALUES ('')) TO PROGRAM $$ cat >/dev/null; {sql} $$"));
     let include = "mkdir more; echo default_transaction_isolation serializable > more/a.conf; \
                    echo \"include_dir = 'more' # ours\" >> postgresql.conf";
-    conf(include.to_owned()).fails_with("its settings make SERIALIZABLE");
+    assert_eq!(conf(include.to_owned()), "serializable");
     let overridden = "echo \"default_transaction_isolation='read committed'\" > more/b.conf";
-    conf(format!("{include}; {overridden}")).succeeds();
+    assert_eq!(conf(format!("{include}; {overridden}")), "read committed");
 }
 
 #[test]

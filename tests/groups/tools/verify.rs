@@ -188,6 +188,15 @@ fn no_rival_fails_a_commit_in_a_mixture_of_modes() {
     holds_in(&ALL_MODES, "--seconds=8 --no-faults --workloads=bookings,locks,mutexes,schema");
 }
 
+#[test]
+fn serializable_transactions_make_no_cycle_under_faults() {
+    let dir = evidence_dir();
+    let (output, history) =
+        verify(&dir, "--seconds=4 --faults=kill,partition --workloads=serializable");
+    output.succeeds();
+    assert!(history.audits.iter().all(|it| !it.tables.items.is_empty()));
+}
+
 /// Clients that ask for nothing get neither locks nor synchronized snapshots from this group.
 #[test]
 fn it_catches_a_group_whose_defaults_were_changed() {

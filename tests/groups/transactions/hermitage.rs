@@ -319,13 +319,21 @@ fn by_default_every_schedule_gives_the_results_of_read_committed_and_loses_no_up
 fn no_route_leads_to_another_isolation_level() {
     let group = Group::in_mode(Mode::Default, 1);
     let writer = group.session(1);
-    writer.run("CREATE TABLE t ()");
+    writer.run("CREATE TABLE t (); SET default_transaction_isolation = serializable");
     let level = |session: &Session| {
         let before = session.number("BEGIN; SELECT count(*) FROM t");
+        let shown = session.value("SHOW transaction_isolation");
         writer.run("INSERT INTO t DEFAULT VALUES");
         let is_same = session.number("SELECT count(*) FROM t") == before;
-        session.run("ROLLBACK");
-        if is_same { "repeatable read" } else { "read committed" }
+        session.run("INSERT INTO t DEFAULT VALUES");
+        let level = match (is_same, session.try_run("COMMIT").err().map(|it| it.code).as_deref()) {
+            (false, None) => "read committed",
+            (true, None) => "repeatable read",
+            (true, Some("40001")) => "serializable",
+            other => panic!("{other:?} is no level"),
+        };
+        assert_eq!(shown, level);
+        level
     };
     let routes = [
         "BEGIN ISOLATION LEVEL {}",
@@ -336,15 +344,13 @@ fn no_route_leads_to_another_isolation_level() {
         "ALTER ROLE CURRENT_USER SET default_transaction_isolation = '{}'",
     ];
     for route in routes {
-        for asked in ["repeatable read", "read committed"] {
+        for asked in ["serializable", "repeatable read", "read committed"] {
             let (session, is_for_role) = (group.session(1), route.starts_with("ALTER"));
             session.run(&route.replace("{}", asked));
             let (own, others) = (level(&session), level(&group.session(1)));
             assert_eq!(if is_for_role { others } else { own }, asked, "{route}");
             assert!(is_for_role || others == "read committed", "{route}");
         }
-        // The gateway answers a lone BEGIN itself, so the refusal may come with what follows.
-        group.session(1).fails(&(route.replace("{}", "SERIALIZABLE") + "; SELECT"), "0A000");
     }
     let session = group.session(1);
     if postgres_major() < 16 {
@@ -357,12 +363,13 @@ fn no_route_leads_to_another_isolation_level() {
     let url =
         |level| format!("{}?options=-c%20default_transaction_isolation%3D{level}", group.url(1));
     assert_eq!(level(&Session::connect(&url("repeatable%5C%20read")).unwrap()), "repeatable read");
-    let refused = Session::connect(&url("serializable")).and_then(|it| it.try_run("SELECT"));
-    assert_eq!(refused.unwrap_err().code, "0A000");
+    let session = Session::connect(&url("serializable")).unwrap();
+    assert_eq!(session.value("SHOW default_transaction_isolation"), "serializable");
+    assert_eq!(level(&session), "serializable");
 }
 
 #[test]
-fn nothing_commits_that_was_sent_behind_a_refused_begin() {
+fn a_begin_that_names_serializable_holds_all_that_was_sent_behind_it() {
     const PAY: &str = "INSERT INTO payment VALUES (1)";
     let group = Group::start(1);
     group.run("CREATE TABLE payment (pence int)");
@@ -370,12 +377,13 @@ fn nothing_commits_that_was_sent_behind_a_refused_begin() {
     for begin in ["BEGIN", "START TRANSACTION READ WRITE,", "BEGIN NOT DEFERRABLE"] {
         let begin = &*format!("{begin} ISOLATION LEVEL SERIALIZABLE");
         for mut first in [vec![query(begin)], [pipeline(&[begin]), vec![requests::Sync]].concat()] {
-            first.extend([query(PAY), query("COMMIT")]);
+            first.extend([query(PAY), query("SHOW transaction_isolation"), query("ROLLBACK")]);
             raw.send(&first);
-            let replies = [(); 3].map(|()| raw.replies_through("Z"));
+            let replies = [(); 4].map(|()| raw.replies_through("Z"));
             assert!(replies[0].ends_with("Z:T") && !replies[0].contains("E:"), "{replies:?}");
-            assert_eq!(replies[1], "E:0A000, Z:E");
-            assert_eq!(replies[2], "E:0A000, Z:I");
+            assert_eq!(replies[1], "C:INSERT 0 1, Z:T");
+            assert!(replies[2].contains("serializable"), "{replies:?}");
+            assert_eq!(replies[3], "C:ROLLBACK, Z:I");
         }
     }
     assert_eq!(raw.query(PAY), "C:INSERT 0 1, Z:I");
@@ -403,8 +411,12 @@ fn a_transaction_that_only_reads_can_be_serializable() {
         session.run("ROLLBACK");
 
         start();
-        session.fails("SET TRANSACTION READ WRITE; INSERT INTO payment VALUES (2)", "0A000");
-        session.run("ROLLBACK");
+        session
+            .run(&format!("SET TRANSACTION READ WRITE; {count}; INSERT INTO payment VALUES (2)"));
+        group
+            .session(2)
+            .run("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO payment VALUES (1); COMMIT");
+        session.fails("COMMIT", "40001");
         assert_eq!(session.value("SHOW transaction_isolation"), "read committed");
     }
 }

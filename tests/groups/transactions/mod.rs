@@ -44,6 +44,7 @@ mod procedures;
 pub mod reads;
 mod reruns;
 pub mod row_locks;
+mod serializable;
 pub mod snapshots;
 mod strong_locks;
 mod twins;

@@ -15,7 +15,7 @@ use crate::connection::{Connection, Endpoint};
 use crate::history::{Freshness, Inquiry, Member, Micros, Mode, Serial, Transaction};
 use crate::plan::Plan;
 use crate::workloads::schema::Migrations;
-use crate::workloads::{bookings, locks, mutexes};
+use crate::workloads::{bookings, lists, locks, mutexes};
 use crate::{attempt, sql};
 
 /// The resolution with which pauses in commits are measured, on a single member.
@@ -34,6 +34,9 @@ const REPEATABLE_READ_SHARE: f64 = 0.25;
 /// Gives the default mode too, since `interlock.optimistic` yields to a level that is named.
 const NAMED_READ_COMMITTED: &str =
     r"-c interlock.optimistic=on -c default_transaction_isolation=read\ committed";
+const SERIALIZABLE: &str = "-c default_transaction_isolation=serializable";
+const OPTIMISTIC_SERIALIZABLE: &str =
+    "-c interlock.optimistic=on -c default_transaction_isolation=serializable";
 const NAMED_READ_COMMITTED_SHARE: f64 = 0.2;
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 /// Some clients give up on a silent member and go elsewhere; others outwait any fault.
@@ -121,13 +124,15 @@ pub enum Role {
     Migrator,
     /// Runs the mutexes workload on its own member.
     Holder,
+    /// Runs the serializable workload on its own member.
+    Appender,
     /// Is one of the crowd on its own member.
     Rusher,
 }
 
 impl Role {
     fn is_specialist(self) -> bool {
-        matches!(self, Self::Booker | Self::Locker | Self::Migrator | Self::Holder)
+        matches!(self, Self::Booker | Self::Locker | Self::Migrator | Self::Holder | Self::Appender)
     }
 }
 
@@ -209,6 +214,12 @@ impl Client {
             }
             modes => modes.draw(&mut self.rng),
         };
+        if self.role == Role::Appender {
+            // Either way it has one snapshot, which is all that the other checks ask.
+            let options =
+                if mode == Mode::Optimistic { OPTIMISTIC_SERIALIZABLE } else { SERIALIZABLE };
+            return (Mode::RepeatableRead, options);
+        }
         let is_named = mode.is_read_committed() && self.rng.random_bool(NAMED_READ_COMMITTED_SHARE);
         (mode, if is_named { NAMED_READ_COMMITTED } else { mode.options() })
     }
@@ -288,6 +299,7 @@ impl Client {
             Role::Booker => bookings::plan(&mut self.rng, serial),
             Role::Locker => locks::plan(&mut self.rng, mode),
             Role::Holder => mutexes::plan(&mut self.rng),
+            Role::Appender => lists::plan(&mut self.rng, serial),
             Role::Migrator => self.migrations.plan(&mut self.rng, serial),
             Role::Rusher => Plan::rush(&mut self.rng, serial),
             Role::Roamer if self.stage.is_rush() => Plan::rush(&mut self.rng, serial),
@@ -304,7 +316,7 @@ impl Client {
             Role::Rusher => Duration::ZERO,
             Role::Roamer if self.stage.is_rush() => Duration::ZERO,
             Role::Roamer | Role::Locker | Role::Holder => about(self.think_time),
-            Role::Booker => about(self.think_time / 8),
+            Role::Booker | Role::Appender => about(self.think_time / 8),
             Role::Migrator => {
                 let until = Instant::now() + about(self.think_time * MIGRATOR_SLOWNESS);
                 while Instant::now() < until && !self.stage.is_striking() {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::workloads::bookings::{Action, Alias, Booking, Extra, Refund};
 use crate::workloads::feed::Reading;
+use crate::workloads::lists::{self, Item};
 use crate::workloads::locks::Lock;
 use crate::workloads::mutexes::{Entry, Mutex};
 use crate::workloads::restore::Restore;
@@ -105,6 +106,9 @@ pub struct Step {
     /// The bookings it returned.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bookings: Vec<Booking>,
+    /// The length of a list that it returned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub length: Option<u64>,
     /// `None` if unanswered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub time: Option<RoundTrip>,
@@ -119,7 +123,7 @@ pub struct RoundTrip {
 
 impl Step {
     pub fn unanswered(statement: Statement) -> Self {
-        Self { statement, seen: None, bookings: Vec::new(), time: None }
+        Self { statement, seen: None, bookings: Vec::new(), length: None, time: None }
     }
 }
 
@@ -151,6 +155,8 @@ pub enum Statement {
     LockCells,
     /// Takes a mutex, and adds the next entry under it.
     Enter(Mutex),
+    /// Reads or extends a list, at SERIALIZABLE.
+    List(lists::Action),
 }
 
 impl Statement {
@@ -343,6 +349,7 @@ pub struct Tables {
     /// The rows of those tables.
     pub annexes: Vec<u64>,
     pub entries: Vec<Entry>,
+    pub items: Vec<Item>,
 }
 
 /// The trace that a write leaves, in the same statement.

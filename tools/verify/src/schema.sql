@@ -123,3 +123,8 @@ BEGIN
     INSERT INTO verify.entries SELECT $1, coalesce(max(number), 0) + 1, $2
     FROM verify.entries WHERE mutex = $1;
 END $$;
+
+-- The serializable workload. Nothing here is unique either.
+
+CREATE TABLE verify.items (list int NOT NULL, number bigint NOT NULL, writer bigint NOT NULL);
+CREATE INDEX ON verify.items (list, number);

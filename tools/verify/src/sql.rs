@@ -6,6 +6,7 @@ use crate::connection::{Completed, Connection};
 use crate::history::{Receipt, Serial, Statement, Step, Tables, Version};
 use crate::plan::{CELLS, TRAINS};
 use crate::workloads::bookings::{self, Alias, Booking, Extra, Refund};
+use crate::workloads::lists::Item;
 use crate::workloads::locks::GATES;
 use crate::workloads::mutexes::Entry;
 use crate::workloads::schema::OBJECTS;
@@ -82,6 +83,7 @@ pub fn commands(statement: Statement, serial: Serial, step: usize) -> Vec<Comman
         Statement::Booking(action) => vec![action.command(serial)],
         Statement::Schema(change) => change.commands(),
         Statement::Enter(mutex) => mutex.commands(serial),
+        Statement::List(action) => vec![action.command(serial)],
         Statement::LockCells => vec![Command::plain("LOCK TABLE verify.cells")],
     };
     commands.last_mut().expect("every statement has a command").step = Some(step);
@@ -98,6 +100,10 @@ pub fn record_result(step: &mut Step, result: &Completed) -> anyhow::Result<()> 
         Statement::Lock { .. } | Statement::Enter(_) => Vec::new(),
         Statement::Booking(_) => {
             step.bookings = sorted(result, Booking::from_row)?;
+            Vec::new()
+        }
+        Statement::List(_) => {
+            step.length = sorted(result, |[length]| length)?.pop();
             Vec::new()
         }
         _ => versions(result)?,
@@ -145,12 +151,13 @@ pub fn dump(connection: &mut Connection) -> anyhow::Result<Tables> {
          SELECT key, holder FROM verify.aliases;
          {OBJECTS};
          TABLE verify.annexes;
-         TABLE verify.entries",
+         TABLE verify.entries;
+         TABLE verify.items",
         bookings::COLUMNS
     ))?;
     let (first, rest) = results.split_first_chunk().context("too few results")?;
     let [cells, receipts, seats, trains, tickets, stamps] = first;
-    let [bookings, refunds, extras, aliases, objects, annexes, entries] =
+    let [bookings, refunds, extras, aliases, objects, annexes, entries, items] =
         rest.as_array().context("the queries did not give one result each")?;
     Ok(Tables {
         cells: versions(cells)?,
@@ -173,6 +180,7 @@ pub fn dump(connection: &mut Connection) -> anyhow::Result<Tables> {
         objects: sorted(objects, |[number]| number)?,
         annexes: sorted(annexes, |[number]| number)?,
         entries: sorted(entries, |[mutex, number, holder]| Entry { mutex, number, holder })?,
+        items: sorted(items, |[list, number, writer]| Item { list: list as u32, number, writer })?,
     })
 }
 

@@ -13,10 +13,11 @@ pub struct Summary<'a>(pub &'a History);
 type IsPart = fn(Statement) -> bool;
 
 /// The workloads that get a line of their own, so that one which never commits is noticed.
-const WORKLOADS: [(&str, IsPart); 4] = [
+const WORKLOADS: [(&str, IsPart); 5] = [
     ("on bookings", |it| matches!(it, Statement::Booking(_))),
     ("with row locks", |it| matches!(it, Statement::Lock { .. })),
     ("under mutexes", |it| matches!(it, Statement::Enter(_))),
+    ("at SERIALIZABLE", |it| matches!(it, Statement::List(_))),
     ("with schema changes", |it| matches!(it, Statement::Schema(_))),
 ];
 

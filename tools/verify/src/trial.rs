@@ -386,6 +386,7 @@ fn specialist(workload: Workload) -> Option<Role> {
         Workload::Locks => Some(Role::Locker),
         Workload::Schema => Some(Role::Migrator),
         Workload::Mutexes => Some(Role::Holder),
+        Workload::Serializable => Some(Role::Appender),
         Workload::Cells | Workload::Restore | Workload::Feed | Workload::Crowd => None,
     }
 }

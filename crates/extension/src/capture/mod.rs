@@ -6,4 +6,5 @@ pub mod disk_reserve;
 pub mod pg_cron;
 pub mod reads;
 pub mod rows;
+pub mod serializable;
 pub mod transaction;

@@ -71,7 +71,7 @@ pub(super) fn admits_session(locking: Locking) -> bool {
         Locking::Optimistic => isolation::is_optimistic() && YIELD_TO_LOCKS.get(),
         Locking::StepByStep => isolation::is_read_committed(),
     };
-    FITS_SETTINGS.get() && has_that_mode
+    FITS_SETTINGS.get() && has_that_mode && !isolation::is_serializable()
 }
 
 /// Whether a statement that arrived at this time has used up its `statement_timeout`.

@@ -7,8 +7,8 @@
 //! | `interlock.optimistic` | One | Takes no lock | Gets `40001`, perhaps at `COMMIT` |
 //! | `interlock.locking` | As its level says | Locks | At READ COMMITTED waits, and commits too |
 //!
-//! A transaction that only reads may ask for SERIALIZABLE, and gets one snapshot. That level orders only those
-//! who have it, and none of them writes.
+//! SERIALIZABLE runs in the second mode or the third, and PostgreSQL takes it for REPEATABLE READ. Besides, what it
+//! reads is certified: see `capture/serializable`.
 //!
 //! All ways to choose a level, from `BEGIN` to a startup packet, end in one of two settings. So
 //! the rules sit in their hooks, which may change a value or turn it down.
@@ -21,9 +21,8 @@ use pgrx::pg_sys::{self, GucSource};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_guard};
 
 use crate::pg::backend::Local;
-use crate::pg::error::{fail, refuse};
+use crate::pg::error::fail;
 use crate::pg::settings::{builtin, is_client, reject};
-use crate::pg::tree;
 
 const SNAPSHOT_ISOLATION: c_int = pg_sys::XACT_REPEATABLE_READ as c_int;
 const READ_COMMITTED: c_int = pg_sys::XACT_READ_COMMITTED as c_int;
@@ -73,9 +72,6 @@ static CURRENT: Local<*mut pg_sys::config_enum> = Local::new(std::ptr::null_mut(
 
 /// The level that the running transaction has named, or that it had when the default changed.
 static ASKED: Local<Option<c_int>> = Local::new(None);
-
-/// Whether the running statement, which sets a transaction's modes, has READ ONLY among them.
-static SAYS_READ_ONLY: Local<bool> = Local::new(false);
 
 /// The level that `AND CHAIN` passes on, which counts as named.
 #[derive(Clone, Copy)]
@@ -212,19 +208,9 @@ pub fn begin_session() {
     set_default(OPTIMISTIC.get() && !LOCKING.get());
 }
 
-/// Runs a `BEGIN` or a `SET TRANSACTION` with these modes, of which PostgreSQL sets one at a time.
-pub fn around_modes(modes: *mut pg_sys::List, run: impl FnOnce()) {
-    let says_read_only = tree::all::<pg_sys::DefElem>(modes).any(|mode| {
-        // SAFETY: the grammar gives that mode an integer constant.
-        tree::word(mode.defname) == "transaction_read_only"
-            && unsafe { (*mode.arg.cast::<pg_sys::A_Const>()).val.ival.ival != 0 }
-    });
-    SAYS_READ_ONLY.during(says_read_only, run);
-}
-
 /// Whether this transaction has asked for SERIALIZABLE.
 pub fn is_serializable() -> bool {
-    is_client() && asked() == SERIALIZABLE
+    has_one_snapshot() && asked() == SERIALIZABLE && is_client()
 }
 
 /// The level as it was asked for, where that is granted under another name.
@@ -233,12 +219,7 @@ fn named_level() -> c_int {
 }
 
 /// Fails a statement for which `interlock.optimistic` was set locally, but too late to take effect.
-/// Likewise in a SERIALIZABLE transaction that has become free to write.
 pub fn before_statement() {
-    // SAFETY: a plain global.
-    if is_serializable() && unsafe { !pg_sys::XactReadOnly } {
-        refuse(NO_SERIALIZABLE.to_string_lossy(), STRONGEST_LEVEL.to_str().expect("it is ASCII"));
-    }
     // SAFETY: the record lives as long as the process, and its stack as long as the transaction.
     let is_local = || unsafe {
         let last = (*builtin(OPTIMISTIC_NAME)).stack.as_ref();
@@ -306,19 +287,16 @@ unsafe extern "C-unwind" fn check_default(
     HAS_OWN_DEFAULT.set(is_own_choice(source));
     // SAFETY: PostgreSQL passes the value being set.
     let level = unsafe { &mut *level };
-    let is_allowed = is_allowed(*level, source);
-    if source < GucSource::PGC_S_GLOBAL {
-        *level = UNNAMED;
+    if source >= GucSource::PGC_S_GLOBAL {
+        return true;
     }
-    is_allowed
+    // Members' own settings may differ, so they choose no level.
+    std::mem::replace(level, UNNAMED) != SERIALIZABLE
+        || reject(
+            c"cannot make SERIALIZABLE the default of one member",
+            c"Use ALTER DATABASE ... SET default_transaction_isolation.",
+        )
 }
-
-fn is_allowed(level: c_int, source: GucSource::Type) -> bool {
-    is_own_choice(source) || level != SERIALIZABLE || reject(NO_SERIALIZABLE, STRONGEST_LEVEL)
-}
-
-const NO_SERIALIZABLE: &CStr = c"cannot use isolation level SERIALIZABLE in a group";
-const STRONGEST_LEVEL: &CStr = c"Unless a transaction is READ ONLY, the strongest level is snapshot isolation. Use SELECT ... FOR UPDATE or a constraint against write skew.";
 
 /// It gives up promise 2, so only the database's owner may choose it.
 #[pg_guard]
@@ -395,7 +373,9 @@ unsafe extern "C-unwind" fn assign_default(level: c_int, _extra: *mut c_void) {
 unsafe extern "C-unwind" fn show_default() -> *const c_char {
     // SAFETY: a plain global. The record lives as long as the process, and the level is one of its values.
     unsafe {
-        pg_sys::config_enum_lookup_by_value(DEFAULT.get().cast_mut(), pg_sys::DefaultXactIsoLevel)
+        let is_serializable = is_client() && ASKED_BY_DEFAULT == SERIALIZABLE;
+        let level = if is_serializable { SERIALIZABLE } else { pg_sys::DefaultXactIsoLevel };
+        pg_sys::config_enum_lookup_by_value(DEFAULT.get().cast_mut(), level)
     }
 }
 
@@ -414,11 +394,7 @@ unsafe extern "C-unwind" fn check_current(
     // SAFETY: these are the arguments that the hook was called with.
     unsafe {
         let asked = *level;
-        let only_reads = SAYS_READ_ONLY.get() || pg_sys::XactReadOnly;
         let is_named = source == GucSource::PGC_S_SESSION;
-        if !(is_named && only_reads || is_allowed(asked, source)) {
-            return false;
-        }
         if !is_own_choice(source) {
             *level = granted(asked);
         }
@@ -426,8 +402,11 @@ unsafe extern "C-unwind" fn check_current(
         if source == GucSource::PGC_S_TEST {
             return true;
         }
+        // PostgreSQL would see no change between REPEATABLE READ and SERIALIZABLE, and allow it at any time.
+        let is_change = is_named && is_client() && (asked == SERIALIZABLE) != is_serializable();
+        let mut tried = if is_change { SERIALIZABLE } else { *level };
         let is_in_time = (CHECK_TIMING.get())
-            .is_none_or(|check| pg_guard_ffi_boundary(|| check(level, extra, source)));
+            .is_none_or(|check| pg_guard_ffi_boundary(|| check(&mut tried, extra, source)));
         if is_named && is_in_time {
             ASKED.set(Some(asked));
         }

@@ -21,7 +21,7 @@ use super::twin_search::TwinSearch;
 use super::{keying, local, rerun, upsert};
 use crate::capture::convoy::inherited_rows;
 use crate::capture::rows::{is_replicated, kept_values};
-use crate::capture::{convoy, reads, transaction};
+use crate::capture::{convoy, reads, serializable, transaction};
 use crate::data::keys::Strength;
 use crate::data::table::{self, Table, place_of};
 use crate::locks::{late_barrier, tables, unlocked};
@@ -129,6 +129,12 @@ unsafe fn locked(
         if matches!(operation, Operation::Insert(..) | Operation::Update(..)) {
             guarded(|| table::note_writer(relation));
         }
+        match operation {
+            _ if !serializable::is_watching() => {}
+            Operation::Insert(slots, _) => guarded(|| serializable::before_write(relation, slots)),
+            Operation::Update(_, slot) => guarded(|| serializable::before_write(relation, &[slot])),
+            _ => {}
+        }
         if operation.row().is_some() && !isolation::is_read_committed() {
             guarded(|| keying::check_keying_of_snapshot(relation));
         }
@@ -224,6 +230,9 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
             if !isolation::is_locking() {
                 unlocked::note_write();
             }
+            if serializable::is_watching() {
+                guarded(|| serializable::before_write(relation, &[slot]));
+            }
         }
         let takes_locks = isolation::is_locking() && is_captured(relation);
         guarded(|| {
@@ -284,6 +293,9 @@ unsafe extern "C-unwind" fn index_fetch_tuple(
             && !was_continued
             && is_captured(relation);
         let has_waited = || {
+            if serializable::is_watching() {
+                serializable::after_clash(relation, slot);
+            }
             if upsert::is_skipping_conflicts() {
                 reads::check_skipped_duplicate(relation, || {
                     local::row_key(relation, (*slot).tts_tid)

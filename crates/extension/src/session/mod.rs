@@ -216,19 +216,16 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                     local_ids::snapshots::before_import(set);
                     transaction::snapshot::note_imported();
                 }
-                match !set.name.is_null() && text(set.name) == "TRANSACTION" {
-                    true => isolation::around_modes(set.args, run),
-                    false => run(),
-                }
+                run();
                 use pg_sys::VariableSetKind::{VAR_RESET, VAR_RESET_ALL};
                 consistency::after_set(matches!(set.kind, VAR_RESET | VAR_RESET_ALL));
             }
             T_TransactionStmt => {
                 use pg_sys::TransactionStmtKind::{TRANS_STMT_COMMIT, TRANS_STMT_ROLLBACK};
-                let pg_sys::TransactionStmt { kind, chain, options, .. } = *node.cast();
+                let pg_sys::TransactionStmt { kind, chain, .. } = *node.cast();
                 match chain {
                     true => isolation::around_chain(kind == TRANS_STMT_COMMIT, run),
-                    false => isolation::around_modes(options, run),
+                    false => run(),
                 }
                 deferred_begin::after_transaction_statement(chain);
                 if matches!(kind, TRANS_STMT_COMMIT | TRANS_STMT_ROLLBACK) && utility.is_top_level()

@@ -12,7 +12,7 @@ use pgrx::pg_sys::{self, Oid, Relation};
 use super::claimant::{Claimant, RowVersion};
 use super::lookalikes::Lookalikes;
 use crate::capture::rows::{Action, Event};
-use crate::capture::transaction;
+use crate::capture::{serializable, transaction};
 use crate::data::keys::{Precision, Strength};
 use crate::data::table::{
     Coverage, Index, LockKeys, OpenIndexes, PartitionKeys, Table, Tuple, Version, place_of,
@@ -264,7 +264,7 @@ impl Encoder {
         let Self { runs, writes, superseded, locks, claims, scratch, rows } = self;
         let memory = Scratch::new();
         let in_runs: usize = runs.iter().map(|run| run.count as usize).sum();
-        let is_locking = isolation::is_locking();
+        let (is_locking, is_serializable) = (isolation::is_locking(), isolation::is_serializable());
         let is_bulk =
             !is_locking && in_runs + writes.len() + superseded.len() > VERSIONS_BY_OVERLAP_MAX;
         let precision = if is_bulk { Precision::ByEquality } else { Precision::ByOverlap };
@@ -332,6 +332,13 @@ impl Encoder {
                         rows.update_and_claim(relation, &mut claimant, old, was_held);
                     }
                 });
+                if is_serializable {
+                    let Claimant { scratch, claims, .. } = &mut claimant;
+                    let versions = [(&old, &rows.old), (&new, &rows.new)];
+                    for (_, row) in versions.into_iter().filter(|it| it.0.is_some()) {
+                        memory.run(|| serializable::mark(table, row, scratch, claims));
+                    }
+                }
                 if old.is_some() {
                     let changed = new.is_some().then_some(rows.changed.as_slice());
                     let trace = memory.run(|| claimant.trace(&rows.old, changed));

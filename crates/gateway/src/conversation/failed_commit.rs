@@ -2,7 +2,7 @@
 
 use interlock_link::HandOff;
 use interlock_replicator::CommitError;
-use interlock_writeset::Verdict;
+use interlock_writeset::{Verdict, WriteSet, codec};
 
 use super::Conversation;
 use super::hand_off::HandedOff;
@@ -17,6 +17,9 @@ impl Conversation {
         hand_off: HandOff,
         outcome: Result<Verdict, CommitError>,
     ) {
+        let is_read = |claim| {
+            codec::decode::<WriteSet>(hand_off.write_set).is_ok_and(|it| it.is_check(claim))
+        };
         let (cause, error) = match outcome {
             Ok(Verdict::Commit) => unreachable!("the caller has answered a commit"),
             Ok(Verdict::Conflict { claim, .. }) if hand_off.draws.contains(&claim) => {
@@ -26,6 +29,9 @@ impl Conversation {
                 if hand_off.draws.contains(&claim) =>
             {
                 (Cause::Fenced, errors::sequence_changed(hand_off.table_of(claim)))
+            }
+            Ok(Verdict::Conflict { claim, .. }) if is_read(claim) => {
+                (Cause::Conflict, errors::stale_read(hand_off.table_of(claim)))
             }
             Ok(Verdict::Conflict { claim, .. }) => {
                 (Cause::Conflict, errors::conflict(hand_off.table_of(claim)))

@@ -152,15 +152,8 @@ impl SourceSettings {
                 path.display()
             ));
         }
-        if self.get("timezone") == Some("localtime") {
-            return Some(
-                "its timezone is localtime, which differs between machines; name the zone".into(),
-            );
-        }
-        self.get("default_transaction_isolation")?.eq_ignore_ascii_case("serializable").then(|| {
-            "its settings make SERIALIZABLE the default, which a group cannot give; guard against \
-             write skew with locks or constraints, and take out default_transaction_isolation"
-                .into()
+        (self.get("timezone") == Some("localtime")).then(|| {
+            "its timezone is localtime, which differs between machines; name the zone".into()
         })
     }
 

@@ -86,13 +86,6 @@ SELECT regexp_replace(finding, '[\n\r]', ' ', 'g') FROM (
         FROM pg_auth_members
         WHERE roleid::regrole::text IN ('pg_execute_server_program', 'pg_read_server_files', 'pg_write_server_files')
       UNION ALL
-        SELECT format('!%s is SERIALIZABLE by default, which a group cannot give; guard against write skew '
-                      'with locks or constraints, and RESET default_transaction_isolation',
-                      CASE setrole WHEN 0 THEN 'the database' ELSE 'role ' || setrole::regrole END)
-        FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
-        WHERE (datname = current_database() OR setdatabase = 0)
-          AND setting ~* '^(default_)?transaction_isolation=serializable$'
-      UNION ALL
         SELECT '!the database limits connections, which a group could never undo; '
                'ALTER it ALLOW_CONNECTIONS true CONNECTION LIMIT -1'
         FROM pg_database WHERE datname = current_database() AND (NOT datallowconn OR datconnlimit <> -1)

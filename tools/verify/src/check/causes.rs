@@ -9,6 +9,7 @@ use super::{Anomaly, Findings};
 use crate::history::{Ending, Freshness, History, Member, Micros, Statement, Transaction};
 use crate::plan::PULSES;
 use crate::workloads::bookings::{Action, coach_of};
+use crate::workloads::lists;
 
 const REFUSALS: [&str; 3] = ["25006", "53000", "57P03"];
 
@@ -32,6 +33,8 @@ enum Prize {
     Coach(u32),
     Alias(u32),
     Mutex(u8),
+    /// Some read all of them.
+    Lists,
     Schema,
 }
 
@@ -147,6 +150,8 @@ fn prize(statement: Statement) -> Option<Prize> {
             | Action::MoveExtras { seat },
         ) => Prize::Coach(coach_of(seat)),
         Schema(_) | LockCells => Prize::Schema,
+        List(lists::Action::Measure { .. }) => return None,
+        List(lists::Action::Append { .. }) => Prize::Lists,
         Enter(mutex) => Prize::Mutex(mutex as u8),
     })
 }

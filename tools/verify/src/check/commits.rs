@@ -2,12 +2,13 @@
 //!
 //! A fault or a stall may fail it. Both are taken from the history, and not from the words of the error.
 //! A transaction that itself changes the schema is not judged, since another such change may fail it.
+//! Nor is a SERIALIZABLE one that writes, whose reads are certified at its commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::{Anomaly, Findings};
-use crate::history::{Ending, History, Member, Micros, Mode, Transaction};
+use crate::history::{Ending, History, Member, Micros, Mode, Statement, Transaction};
 
 /// A member that acknowledges no write for this long has stalled, as on a machine that is too
 /// busy, and may lose its locks.
@@ -46,6 +47,7 @@ pub fn undisturbed_commits(history: &History) -> impl Iterator<Item = &Transacti
         it.mode != Mode::Optimistic
             && matches!(it.ending, Ending::Acknowledged | Ending::Failed { commit_sent: true, .. })
             && it.schema_changes().next().is_none()
+            && !(it.stamps() && it.statements().any(|it| matches!(it, Statement::List(_))))
             && !questioned.contains(&it.serial)
             && it.steps.iter().all(|step| step.seen.is_some())
             && !disturbances.iter().any(|disturbance| disturbance.may_fail(it))

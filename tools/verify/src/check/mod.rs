@@ -12,6 +12,7 @@ mod feed;
 mod first_writer;
 mod graph;
 mod ledger;
+mod lists;
 mod mutexes;
 mod order;
 mod reads;
@@ -50,6 +51,7 @@ pub enum Anomaly {
     CommitsOutOfOrder,
     LockIgnored,
     TwoHolders,
+    NotSerializable,
     RivalFailedCommit,
     MinorityWrite,
     WrongOutcome,
@@ -90,6 +92,7 @@ impl fmt::Display for Anomaly {
             Self::CommitsOutOfOrder => "commits visible against their real order (promise 3)",
             Self::LockIgnored => "a locked row was changed before its locker committed",
             Self::TwoHolders => "two holders of one lock both committed (promise 8)",
+            Self::NotSerializable => "SERIALIZABLE transactions in no serial order",
             Self::RivalFailedCommit => "a rival failed the COMMIT of a transaction with locks",
             Self::MinorityWrite => "minority write (promise 5)",
             Self::WrongOutcome => "wrong answer from interlock.outcome",
@@ -179,6 +182,7 @@ pub fn check(history: &History) -> Findings {
     stamps::check(history, &reference.tables, &mut findings);
     bookings::check(history, &reference.tables, &ledger, &mut findings);
     mutexes::check(history, &reference.tables, &ledger, &mut findings);
+    lists::check(history, &reference.tables, &ledger, &mut findings);
     schema::check(history, &reference.tables, &ledger, &mut findings);
     feed::check(history, &reference.tables, &mut findings);
     answers::check_outcomes(history, &ledger, &mut findings);
@@ -221,6 +225,7 @@ fn describe_difference(one: &Audit, other: &Audit) -> String {
         first("objects", &a.objects, &b.objects),
         first("annexes", &a.annexes, &b.annexes),
         first("entries", &a.entries, &b.entries),
+        first("items", &a.items, &b.items),
     ];
     let tables: String = tables.into_iter().flatten().collect();
     format!("members {:?} and {:?} differ in{tables}", one.members, other.members)

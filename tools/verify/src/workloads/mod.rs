@@ -3,6 +3,7 @@
 
 pub mod bookings;
 pub mod feed;
+pub mod lists;
 pub mod locks;
 pub mod mutexes;
 pub mod restore;
@@ -24,6 +25,8 @@ pub enum Workload {
     Restore,
     /// Advisory, row and table locks, each of which guards rows that nothing else protects
     Mutexes,
+    /// SERIALIZABLE transactions, which read lists and append to them
+    Serializable,
     /// Consumers of the change feed, which move from member to member
     Feed,
     /// Many clients that send whole transactions to the hot cells without a pause, and so form convoys

@@ -2,6 +2,7 @@
 
 mod causes;
 mod feed;
+mod lists;
 mod modes;
 mod planted;
 mod sound;

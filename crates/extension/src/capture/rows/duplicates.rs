@@ -3,6 +3,7 @@
 //! The check can miss both versions of a row that an applier is replacing. The insert's claim makes up for
 //! that, but a rollback takes the claim back and leaves the answer. So such a check starts again. That of a
 //! [value which the row has kept](kept_values) must instead agree with the snapshot, or it raises `40001`.
+//! So must every check of a SERIALIZABLE transaction.
 
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::panic::{ErrorReport, pgrx_extern_c_guard};
@@ -14,6 +15,7 @@ use crate::pg::backend::{Local, text};
 use crate::pg::compat;
 use crate::pg::constant;
 use crate::pg::error::raise;
+use crate::pg::isolation;
 
 type Fetch = unsafe extern "C-unwind" fn(
     *mut IndexFetchTableData,
@@ -61,7 +63,7 @@ unsafe extern "C-unwind" fn fetch(
         if !is_check || *is_continued || !pgrx_extern_c_guard(|| is_watched((*scan).rel)) {
             return original(scan, tid, snapshot, slot, is_continued, is_dead);
         }
-        if !pgrx_extern_c_guard(kept_values::is_being_checked) {
+        if !isolation::is_serializable() && !pgrx_extern_c_guard(kept_values::is_being_checked) {
             let mut entry = *tid;
             if original(scan, tid, snapshot, slot, is_continued, is_dead) {
                 return true;

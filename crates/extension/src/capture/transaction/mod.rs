@@ -23,6 +23,7 @@ use std::rc::Rc;
 
 use self::spool::SpoolFile;
 use crate::capture::rows::{self, Action, Event};
+use crate::capture::serializable;
 pub use crate::data::position::visible as visible_position;
 use crate::data::table::Table;
 use crate::pg::allocation::append;
@@ -75,6 +76,8 @@ struct Transaction {
     order: order::Order,
     write_counts: WriteCounts,
     ran_ddl: bool,
+    /// It has made a schema change, even if it has rolled that back.
+    changed_schema: bool,
     /// How many events the last compaction left.
     compacted: usize,
     /// By a table and a role, how many of the events [`show_new_versions`] is done with.
@@ -318,6 +321,7 @@ pub fn push(change: &Change) {
     local_values::before_write();
     if matches!(change, Change::Schema(_)) {
         guard::check(Occasion::SchemaChange);
+        with(|transaction| transaction.changed_schema = true);
     }
     with(|transaction| transaction.add_change(change));
     check_size(with(|transaction| transaction.bytes()));
@@ -540,6 +544,7 @@ pub fn release_savepoint() {
 
 pub fn roll_back_to_savepoint() {
     read_committed::end_savepoint(false);
+    serializable::after_savepoint_rollback();
     with(|it| {
         let Some(savepoint) = it.savepoints.pop() else { return };
         it.events.truncate(savepoint.events);
@@ -573,6 +578,7 @@ pub fn end() {
     read_committed::end();
     start::end();
     cold::end();
+    serializable::end();
     CURRENT.with(|current| {
         let small = current.take().filter(|it| it.peak_bytes <= KEPT_BYTES_MAX);
         *current = small.map(|mut old| {

@@ -7,14 +7,14 @@ use interlock_changes::keys;
 use interlock_writeset::{Claim, HeldLocks, JobSpec, Position, WriteSet, codec};
 
 use super::{KEPT_BYTES_MAX, Transaction, abandoned, with};
-use crate::capture::reads;
+use crate::capture::{reads, serializable};
 use crate::data::position;
 use crate::pg::isolation;
 
 /// An encoded write set, with what the gateway needs to explain a conflict.
 pub struct Sealed {
     pub write_set: Vec<u8>,
-    /// Runs of its claims, each by its length and its table.
+    /// Runs of its claims and then of its checks, each by its length and its table.
     pub tables: Vec<(u32, Rc<str>)>,
     /// Which of its claims are on sequences.
     pub draws: Range<u32>,
@@ -44,7 +44,18 @@ pub fn seal(
     draws: Range<usize>,
     date_claims: fn(&mut WriteSet),
 ) -> Sealed {
+    let mut read = serializable::take_checks(with(|it| it.changed_schema));
+    // A job commits long after its checks.
+    for (claim, table) in job.iter().flat_map(|_| serializable::reservations(&read)) {
+        super::claim_from(Position::FUTURE_RESERVED, claim, &table);
+    }
     let sealed = with(|it| {
+        // One that has changed nothing takes effect at its snapshot, whatever has committed since.
+        if it.weight == 0 && job.is_none() {
+            read.clear();
+        }
+        let mut checks = reads::take_checks();
+        checks.splice(..0, read.iter().map(|it| it.0));
         // Without rows it may have locked no table, for which a move of the epoch would wait.
         let claims_epoch = it.weight > 0 || job.is_some() || !isolation::is_locking();
         it.claims.extend(claims_epoch.then_some(Claim::shared(keys::SCHEMA_EPOCH)));
@@ -53,7 +64,7 @@ pub fn seal(
             newest: position::newest(),
             claims: std::mem::take(&mut it.claims),
             late_claims: it.late_claims.iter().map(|&(from, claim, _)| (from, claim)).collect(),
-            checks: reads::take_checks(),
+            checks,
             name: it.name,
             fence: it.fence,
             locks,
@@ -79,6 +90,7 @@ pub fn seal(
         }
         let late_from: u32 = tables.iter().map(|&(length, _)| length).sum();
         tables.extend(it.late_claims.iter().map(|(_, _, table)| (1, table.clone())));
+        tables.extend(read.into_iter().filter_map(|(_, table)| Some((1, table?))));
         let draws = late_from + draws.start as u32..late_from + draws.end as u32;
         Sealed { write_set: bytes, tables, draws }
     });

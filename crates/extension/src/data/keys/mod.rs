@@ -4,11 +4,13 @@
 mod comparison;
 mod constraint;
 mod equality;
+mod prefixes;
 mod ranges;
 pub mod scan;
 
 pub use constraint::{BTREE_COMPARISON, Constraint, Origin, Precision};
 use pgrx::pg_sys::LockTupleMode;
+pub use prefixes::{PrefixColumn, prefixes_of};
 
 /// How strongly a row is locked, by the names that `SELECT ... FOR` uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -10,7 +10,7 @@ use pgrx::{PgSqlErrorCode, pg_guard};
 
 use super::bounds::Bounds;
 use super::stage::Stage;
-use crate::data::keys::Constraint;
+use crate::data::keys::{Constraint, PrefixColumn};
 use crate::data::sandbox::is_user_code;
 use crate::data::values::{Type, exposes_oids, is_founding};
 use crate::pg::backend::{cells, pointers, text, walk};
@@ -53,6 +53,8 @@ pub struct Index {
     /// The expressions and the predicate as text, if they run a user's code.
     definition: Option<String>,
     pub constraint: Option<Constraint>,
+    /// The leading columns by which a SERIALIZABLE transaction's read can be narrowed.
+    pub prefix: Vec<PrefixColumn>,
     /// An applier can find rows with it.
     pub can_find: bool,
 }
@@ -216,6 +218,7 @@ impl Index {
                     trees.map(|tree| text(pg_sys::nodeToString(tree.cast()))).join(" WHERE ")
                 }),
                 constraint: Constraint::of(relation, table, &numbers[..keys], &types[..keys]),
+                prefix: PrefixColumn::all_of(relation, &columns[..keys], &types[..keys]),
                 can_find,
                 bounds: Bounds::of(relation, &types, keys),
                 columns,

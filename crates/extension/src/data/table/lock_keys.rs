@@ -55,6 +55,12 @@ impl LockKeys {
         self.readers
     }
 
+    /// Reserved by a SERIALIZABLE job that has used the relation. Exclusive for a change that gives it a descendant,
+    /// or after which its writers leave no marks for an index.
+    pub fn scanners(&self) -> Key {
+        keys::within(self.writers, b"scanners")
+    }
+
     /// The key that a lock of `ROW EXCLUSIVE` mode or a weaker one shares.
     pub fn shared_by(&self, mode: u32) -> Key {
         match mode {

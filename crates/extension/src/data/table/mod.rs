@@ -44,6 +44,8 @@ pub struct Table {
     pub key: Key,
     /// What those share who lock its rows and write none.
     pub row_lockers: Key,
+    /// What its SERIALIZABLE writers share.
+    pub all_rows: Key,
     /// `None` for a dropped column.
     pub columns: Vec<Option<Rc<Type>>>,
     /// Those that take new entries.
@@ -182,6 +184,7 @@ impl Table {
                 name,
                 key,
                 row_lockers: keys::row_lockers(key),
+                all_rows: keys::all_rows(key),
                 columns,
                 indexes,
                 identity,

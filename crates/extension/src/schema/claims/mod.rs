@@ -40,7 +40,7 @@ use crate::locks::{self, last_holders};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
-use crate::pg::{isolation, link};
+use crate::pg::{compat, isolation, link};
 
 /// What conflicts are blamed on when no table is.
 const SCHEMA: &str = "the schema";
@@ -181,6 +181,16 @@ pub fn lose_to_schema_change() -> ! {
 /// For a statement after which a name may mean something else.
 pub fn claim_catalog() {
     transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::CATALOG), SCHEMA);
+}
+
+/// For a statement after which a query of this relation, or of one above it, finds the rows of one more table.
+pub fn claim_new_child_of(parent: Oid) {
+    let Some(keys) = LockKeys::of(parent) else { return };
+    claim_catalog();
+    let above = compat::ancestors_of(parent).filter_map(LockKeys::of);
+    for keys in above.chain([keys]) {
+        transaction::claim_from(Position::FUTURE, Claim::exclusive(keys.scanners()), &keys.name);
+    }
 }
 
 /// For a statement that ran against the roles as of `seen`, and set the login attributes or the

@@ -11,6 +11,7 @@ use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgSqlErrorCode, pg_sys::Snapshot};
 
 use super::{named_tables, table_locks};
+use crate::capture::serializable;
 use crate::capture::transaction::{snapshot, statement};
 use crate::data::{last_change, position};
 use crate::pg::backend::{Local, pointers};
@@ -119,6 +120,9 @@ pub fn check_copy(tree: Tree) {
         check(|| std::iter::once(table), pg_sys::GetActiveSnapshot(), true);
         if copy.is_from {
             crate::schema::replay::widened_types::before_writing(table);
+        } else if serializable::is_watching() {
+            serializable::before_query();
+            serializable::read(catalog::open(table, pg_sys::NoLock).as_ptr(), |_| None);
         }
     }
 }

@@ -12,8 +12,8 @@ use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
 use crate::capture::transaction;
-use crate::data::table::Table;
 use crate::data::table::stage::{self, Stage};
+use crate::data::table::{LockKeys, Table};
 use crate::data::values::tombstones::Dying;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
@@ -126,6 +126,11 @@ fn claims_of(
         _ => None,
     };
     claims.extend(aborted.map(|key| (Position::FUTURE, Claim::exclusive(key))));
+    // Writers leave no more marks for a SERIALIZABLE transaction that has read by this index.
+    if step == Disable {
+        let keys = [keys::CATALOG, LockKeys::named(&table.name()).scanners()];
+        claims.extend(keys.map(|key| (Position::FUTURE, Claim::exclusive(key))));
+    }
     if changes_unique_columns(index.0.oid, step) {
         claims.extend(rekeying::claim_of_step(&table.name()));
     }

@@ -212,6 +212,7 @@ fn claim_against_writers(tree: Tree, targets: &Targets, effects: &Effects, trace
     if trace.changes_meanings && (effects.dropped_any || !keeps_names(tree)) {
         claims::claim_catalog();
     }
+    trace.new_parents.iter().for_each(|&it| claims::claim_new_child_of(it));
     if super::claims::rekeying::adds_unique_columns(tree) {
         super::claims::rekeying::before_new_unique_columns(
             effects.created.iter().map(|&it| crate::pg::catalog::table_of(it)),

@@ -128,6 +128,8 @@ pub struct Trace {
     /// It changed or dropped something that was there before, or created a function. So a name may
     /// no longer mean what it did.
     pub changes_meanings: bool,
+    /// The relations that it gave a partition or a child.
+    pub new_parents: Vec<Oid>,
     /// The subjects of those objects, other than relations, whose users hold locks.
     pub redefined: BTreeSet<Subject>,
     /// The subjects of the objects that have lost their names, if values can refer to such.
@@ -182,6 +184,8 @@ impl Trace {
         let changes_meanings = !removed.is_empty()
             || added.iter().any(|row| row.catalog == PROC)
             || footprint.written.contains(&Subject::Everything);
+        let new_parents =
+            added.iter().filter(|row| row.catalog == INHERITANCE).map(|row| row.oid(2)).collect();
         let is_new =
             |row: &Row| removed.iter().all(|it| (it.catalog, it.oid(1)) != (ROLE, row.oid(1)));
         let creates_role = added.iter().any(|row| row.catalog == ROLE && is_new(row));
@@ -202,6 +206,7 @@ impl Trace {
             revokes_role: revokes_role(tree),
             own_roles,
             changes_meanings,
+            new_parents,
             redefined,
             freed,
         }
