@@ -25,6 +25,7 @@ use super::lease::{Lease, PoolRole, Refusal, Standby};
 use super::lock_waits::TableLock;
 use super::login::{self, Admitted, Doubt, Stream};
 use super::meter::{Meter, Reading};
+use super::overtaking::Overtaking;
 use super::turns::Contender;
 use super::waiting::Wait;
 use super::{Attachment, now};
@@ -118,6 +119,8 @@ pub(super) struct Client<'a> {
     pub contender: Contender,
     /// While its transaction is in a queue.
     pub wait: Option<Wait>,
+    /// While it may wait for a row's lock.
+    pub overtaking: Option<Overtaking>,
     lease: Option<Lease>,
     /// The lane that its transaction is in.
     pub lane: Option<Visit>,
@@ -176,6 +179,7 @@ impl<'a> Client<'a> {
             conversation,
             contender,
             wait: None,
+            overtaking: None,
             lease,
             lane: None,
             holdings: Holdings::default(),
@@ -229,6 +233,7 @@ impl<'a> Client<'a> {
                         self.conversation.go_ahead();
                     }
                 }
+                Need::Backend if self.parse_in_lane(role).await => {}
                 Need::Backend => {
                     if placement.is_due_to_move(&seat.home.shared) {
                         self.conversation.move_on();
@@ -251,7 +256,7 @@ impl<'a> Client<'a> {
                     // Boxed, or every idle client would carry the room that a commit takes.
                     Box::pin(self.commit(role)).await;
                 }
-                Need::Lane => self.ask_lane().await,
+                Need::Lane => self.ask_lane(None).await,
                 Need::Close => return,
                 Need::Nothing | Need::Release | Need::Convoy => {
                     unreachable!("these are dealt with where they arise")
@@ -365,6 +370,7 @@ impl<'a> Client<'a> {
         let mut progressed = self.read_backend(cx);
         self.read_client(cx);
         self.read_mailbox(conditions.now);
+        self.heed_overtaking();
         self.probe_client(cx);
         let (mut rounds, rounds_max) = (0, self.begin_quantum());
         let need = loop {
@@ -547,6 +553,7 @@ impl<'a> Client<'a> {
         }
         if mailbox.linger.take() {
             conversation.linger();
+            self.watch_for_overtaking(mailbox.backend_pid());
             self.meter = mailbox.backend_pid().and_then(|pid| Meter::start(pid, now));
             self.lease.iter_mut().for_each(|lease| lease.socket.roam());
         }
@@ -556,7 +563,7 @@ impl<'a> Client<'a> {
     }
 
     fn give_back(&mut self) {
-        self.meter = None;
+        (self.meter, self.overtaking) = (None, None);
         let (lease, backend) = (self.lease.take(), self.conversation.release());
         let lease = lease.expect("the conversation's backend came with a lease");
         match backend {

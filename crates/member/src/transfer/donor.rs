@@ -248,7 +248,8 @@ impl Upload {
             let done = sources.done_bytes.load(Relaxed);
             let copied_bytes = done - *done_at_first.get_or_insert(done);
             // A replica costs the group no member.
-            if !self.is_for_replica && aside::pays(wal_bytes, copied_bytes, Extent { done, total }) {
+            if !self.is_for_replica && aside::pays(wal_bytes, copied_bytes, Extent { done, total })
+            {
                 pays.send_replace(true);
             }
             if !segments.is_empty() {
