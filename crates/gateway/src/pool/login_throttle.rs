@@ -14,6 +14,11 @@ const WAIT_MAX: Duration = Duration::from_secs(1);
 /// The throttle ends once the queue has been short for this long.
 const CALM: Duration = Duration::from_secs(1);
 
+/// In any crowd some hang up for reasons of their own. Logins are slowed only if one does for so many
+/// refusals, of which the second figure are remembered.
+const REFUSALS_PER_WALK_OUT: usize = 4;
+const REFUSALS_MAX: usize = 64;
+
 /// What becomes of a login, and after how long.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Entry {
@@ -26,11 +31,24 @@ pub enum Entry {
 pub struct LoginThrottle {
     narrow_until: Duration,
     next_turn: Duration,
+    /// Recent refusals that no walk-out has been set against.
+    refusals: usize,
 }
 
 impl LoginThrottle {
+    pub fn count_refusals(&mut self, count: usize) {
+        self.refusals = REFUSALS_MAX.min(self.refusals + count);
+    }
+
     /// A client has hung up on being shed.
-    pub fn narrow(&mut self, now: Duration) {
+    pub fn count_walk_out(&mut self, now: Duration) {
+        match self.refusals.checked_sub(REFUSALS_PER_WALK_OUT) {
+            Some(left) => self.refusals = left,
+            None => self.narrow(now),
+        }
+    }
+
+    fn narrow(&mut self, now: Duration) {
         self.narrow_until = now + CALM;
     }
 

@@ -409,9 +409,9 @@ impl<B, C: Clone> Pool<B, C> {
         }
     }
 
-    /// Slows the role's logins. Called when one of its clients has hung up on being shed.
+    /// One of the role's clients has hung up on being shed. If many do, its logins are slowed.
     pub fn throttle_logins(&mut self, role: RoleId, now: Duration) {
-        self.role(role).queue.login_throttle.narrow(now);
+        self.role(role).queue.login_throttle.count_walk_out(now);
     }
 
     /// What becomes of a login under this name. It may be anyone's, so nothing is kept for it.
@@ -437,6 +437,7 @@ impl<B, C: Clone> Pool<B, C> {
         for id in self.waiting.clone() {
             let is_moving = self.role(id).is_moving(now);
             let shed = self.role(id).queue.tick(is_moving, now);
+            self.role(id).queue.login_throttle.count_refusals(shed.len());
             orders.extend(shed.into_iter().map(|client| (client, Order::Shed)));
             self.note_shortage(id, now);
             self.drop_if_served(id);

@@ -285,7 +285,7 @@ fn the_door_narrows_when_a_shed_client_walks_out_and_opens_when_the_queue_is_sho
         "shedding alone keeps nobody out"
     );
 
-    pool.role(ANN.role).queue.login_throttle.narrow(ms(60));
+    pool.throttle_logins(ANN.role, ms(60));
     (1..=10).for_each(|step| drop(pool.tick(ms(500 * step))));
     let entries = [(); 11].map(|()| pool.role(ANN.role).queue.login_throttle.knock(ms(5_000)));
     assert_eq!(entries[9..], [Entry::After(ms(900)), Entry::RefusedAfter(ms(1_000))]);
@@ -294,6 +294,19 @@ fn the_door_narrows_when_a_shed_client_walks_out_and_opens_when_the_queue_is_sho
     while admitted(&mut pool, ms(5_000)).is_some() {}
     pool.tick(ms(5_500));
     assert_eq!(pool.role(ANN.role).queue.login_throttle.knock(ms(6_000)), Entry::Now);
+}
+
+#[test]
+fn logins_are_slowed_only_if_many_of_those_who_are_shed_hang_up() {
+    let mut throttle = login_throttle::LoginThrottle::default();
+    let mut is_narrow_after = |refusals| {
+        for _ in 0..100 {
+            throttle.count_refusals(refusals);
+            throttle.count_walk_out(ms(0));
+        }
+        throttle.is_narrow(ms(0))
+    };
+    assert_eq!([100, 4, 3].map(&mut is_narrow_after), [false, false, true]);
 }
 
 #[test]
