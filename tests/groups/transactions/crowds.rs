@@ -108,3 +108,22 @@ fn a_parse_without_a_sync_evicts_no_waiter_for_a_row() {
         assert_eq!(preparer.exchange(&[bind(""), EXECUTE, Sync]), "2, D:on, C:SHOW, Z:T");
     }
 }
+
+#[test]
+fn more_waiters_for_a_row_than_a_lane_has_passes_keep_nobody_out_of_it() {
+    const HOLD: &str = "SELECT FROM seat WHERE id = 1 FOR UPDATE";
+    let settings = ["clients.loops=1", "clients.backends_max=192", "clients.force_lanes=true"];
+    let group = Group::start_with(1, &settings);
+    group.run(SEAT);
+    let (holder, other, observer) = (group.session(1), group.session(1), group.superuser(1));
+    holder.run(&format!("BEGIN; {HOLD}"));
+    let mut crowd = Vec::new();
+    while crowd.len() < 66 {
+        let buyer = group.session(1);
+        crowd.push((buyer.send(HOLD), buyer));
+        await_waiters(&observer, crowd.len());
+    }
+    other.run("INSERT INTO seat VALUES (2, 0)");
+    holder.run("ROLLBACK");
+    crowd.into_iter().for_each(|(waiting, _buyer)| drop(waiting.wait().unwrap()));
+}

@@ -251,7 +251,7 @@ impl<'a> Client<'a> {
                     // Boxed, or every idle client would carry the room that a commit takes.
                     Box::pin(self.commit(role)).await;
                 }
-                Need::Lane => self.ask_lane().await,
+                Need::Lane => self.ask_lane(None).await,
                 Need::Close => return,
                 Need::Nothing | Need::Release | Need::Convoy => {
                     unreachable!("these are dealt with where they arise")

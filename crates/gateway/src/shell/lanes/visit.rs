@@ -45,7 +45,7 @@ impl Client<'_> {
             lane.visits.update(|it| it + 1);
             self.lane = Some(Visit { lane, opening: Some(opening) });
             self.conversation.enter_lane();
-            self.ask_lane().await;
+            self.ask_lane(pass).await;
         }
         true
     }
@@ -69,11 +69,13 @@ impl Client<'_> {
         &self.lane.as_ref().expect("a transaction keeps its lane").lane
     }
 
-    pub(in crate::shell) async fn ask_lane(&mut self) {
+    /// A pass is given back before the statement waits for its locks, which takes no room in the lane.
+    pub(in crate::shell) async fn ask_lane(&mut self, pass: Option<LanePass<'_>>) {
         let lane = self.visited_lane().clone();
         let (number, question) = self.conversation.lane_question();
         let answer = lane.ask(question, now());
         let Some(answer) = self.during(Need::Lane, answer).await else { return };
+        drop(pass);
         let answer = match answer {
             Ok(Ok(answer)) => Ok(answer),
             Ok(Err(TimedOut)) if self.conversation.is_asking_lane(number) => {
