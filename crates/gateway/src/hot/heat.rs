@@ -113,6 +113,12 @@ struct Hits {
     writers: Writers,
 }
 
+impl Hits {
+    fn predict(&self) -> bool {
+        self.count >= HITS_MIN && 4 * self.count >= 3 * self.chances
+    }
+}
+
 #[derive(Default)]
 pub struct Heat {
     rows: FxHashMap<Key, Row>,
@@ -196,7 +202,11 @@ impl Heat {
         limits: &Limits,
         now: Duration,
     ) -> bool {
-        !self.is_held(keys) && self.queue(keys[0]).refuses(client, waited, limits, now)
+        let refuses =
+            !self.is_held(keys) && self.queue(keys[0]).refuses(client, waited, limits, now);
+        // Refusals keep waits short, and the row must not cool for that.
+        keys.iter().filter(|_| refuses).for_each(|&key| self.contended(key, now));
+        refuses
     }
 
     pub fn took_turn(&mut self, keys: &[Key]) {
@@ -215,6 +225,25 @@ impl Heat {
     /// rider makes its own, but nobody knows which, so a row counts for all if most claimed it.
     pub fn learn(&mut self, fingerprints: &[&Fingerprints], claims: &[Claim], now: Duration) {
         let written = claims.iter().filter(|it| it.mode() == Mode::Exclusive).map(|it| it.key());
+        if let [fingerprints] = fingerprints
+            && self.likely(fingerprints).next().is_none()
+            && let Some(lead) =
+                fingerprints.iter().next().and_then(|shape| self.leads.get_mut(&shape))
+        {
+            lead.clashes.count(&Vec::from_iter(written.take(BATCH_ROWS_MIN)));
+        }
+        self.count_leads(fingerprints, claims, now);
+    }
+
+    /// A transaction has waited for this row, and lost. In a crowd too few may commit to show who wants it.
+    pub fn learn_from_loss(&mut self, fingerprints: &Fingerprints, row: Key, now: Duration) {
+        if self.is_hot(row, now) {
+            self.count_leads(&[fingerprints], &[Claim::exclusive(row)], now);
+        }
+    }
+
+    fn count_leads(&mut self, fingerprints: &[&Fingerprints], claims: &[Claim], now: Duration) {
+        let written = claims.iter().filter(|it| it.mode() == Mode::Exclusive).map(|it| it.key());
         let mut hot = in_order(written.clone().filter(|&key| self.is_hot(key, now)));
         let claimed = |key| claims.iter().filter(|&&it| it == Claim::exclusive(key)).count();
         for key in &hot {
@@ -223,13 +252,6 @@ impl Heat {
         hot.retain(|&key| 4 * claimed(key) >= 3 * fingerprints.len());
         if fingerprints.len() > 1 {
             hot.iter().for_each(|&key| self.contended(key, now));
-        }
-        if let [fingerprints] = fingerprints
-            && self.likely(fingerprints).next().is_none()
-            && let Some(lead) =
-                fingerprints.iter().next().and_then(|shape| self.leads.get_mut(&shape))
-        {
-            lead.clashes.count(&Vec::from_iter(written.clone().take(BATCH_ROWS_MIN)));
         }
         for fingerprint in fingerprints.iter().flat_map(|fingerprints| fingerprints.iter()) {
             if !hot.is_empty() && self.leads.len() < LEADS_MAX {
@@ -263,10 +285,12 @@ impl Heat {
 
     fn likely(&self, fingerprints: &Fingerprints) -> impl Iterator<Item = Key> {
         let leads = fingerprints.iter().filter_map(|fingerprint| self.leads.get(&fingerprint));
-        let is_stranger =
-            |key| self.writers(fingerprints, key).is_some_and(|it| it.is_stranger(fingerprints));
+        let is_stranger = |key| {
+            self.hits_of_shape(fingerprints, key)
+                .is_some_and(|it| it.writers.is_stranger(fingerprints))
+        };
         (leads.flat_map(|lead| &lead.hits))
-            .filter(|it| it.count >= HITS_MIN && 4 * it.count >= 3 * it.chances)
+            .filter(|it| it.predict())
             .map(|it| it.key)
             .filter(move |&key| !is_stranger(key))
     }
@@ -274,14 +298,18 @@ impl Heat {
     /// Whether these rows have a long queue, and a transaction's shape is all that speaks for them although
     /// others like it do not write them.
     pub fn is_long_shot(&self, fingerprints: &Fingerprints, keys: &[Key], now: Duration) -> bool {
-        let is_guess = |&key| self.writers(fingerprints, key).is_some_and(|it| it.is_guess(now));
+        // A shape that does not predict the row has left that to a value.
+        let is_guess = |&key| {
+            let hits = self.hits_of_shape(fingerprints, key);
+            hits.is_some_and(|it| it.predict() && it.writers.is_guess(now))
+        };
         let queue = keys.first().and_then(|key| self.queues.get(key));
         queue.is_some_and(|it| it.is_long(now)) && keys.iter().all(is_guess)
     }
 
-    fn writers(&self, fingerprints: &Fingerprints, key: Key) -> Option<&Writers> {
+    fn hits_of_shape(&self, fingerprints: &Fingerprints, key: Key) -> Option<&Hits> {
         let lead = self.leads.get(&fingerprints.iter().next()?)?;
-        lead.hits.iter().find(|it| it.key == key).map(|it| &it.writers)
+        lead.hits.iter().find(|it| it.key == key)
     }
 
     /// The shape of a transaction whose rows cannot be told, if its like so often want the same that they
@@ -596,6 +624,37 @@ mod tests {
             (0..95).for_each(|_| heat.queue(MAP).leave());
             assert!(!is_guess(&heat, START));
         }
+    }
+
+    #[test]
+    fn a_train_that_few_buyers_get_through_to_is_no_guess_after_each_of_its_sales() {
+        let mut heat = with_hot(&[MAP]);
+        (0..100).for_each(|client| heat.queue(MAP).join(client));
+        for number in 0..10 {
+            (0..100).for_each(|train| run(&mut heat, 1, &sale(1 + train, 100 + train), &[PAYMENT]));
+            run(&mut heat, 1, &sale(0, number), &[MAP]);
+            run(&mut heat, 1, &sale(7, 99), &[PAYMENT]);
+            assert!(!heat.is_long_shot(&fingerprints(&sale(0, 50)), &[MAP], START));
+        }
+        assert_eq!(advice(&mut heat, &sale(0, 50)), [MAP]);
+    }
+
+    #[test]
+    fn losers_show_which_sales_want_a_row_although_none_commits() {
+        let mut heat = with_hot(&[MAP]);
+        for number in 0..HITS_MIN {
+            heat.learn_from_loss(&fingerprints(&sale(0, number)), MAP, START);
+        }
+        assert_eq!(advice(&mut heat, &sale(0, 50)), [MAP]);
+        assert_eq!(advice(&mut heat, &sale(7, 50)), []);
+    }
+
+    #[test]
+    fn a_row_stays_hot_while_its_buyers_are_refused() {
+        let (mut heat, limits) = (with_hot(&[MAP]), Limits::default());
+        (0..1000).for_each(|client| heat.queue(MAP).join(client));
+        assert!(heat.refuses(&[MAP], 0, Some(COOLS_AFTER), &limits, COOLS_AFTER / 2));
+        assert!(heat.is_hot(MAP, COOLS_AFTER));
     }
 
     #[test]

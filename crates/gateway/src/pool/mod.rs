@@ -396,6 +396,10 @@ impl<B, C: Clone> Pool<B, C> {
         self.roles.get(&role).is_some_and(|role| !self.backends(role).may_grow())
     }
 
+    pub fn has_crowd(&self, role: RoleId, now: Duration) -> bool {
+        self.roles.get(&role).is_some_and(|it| it.queue.shedding.has_crowd(now))
+    }
+
     /// A client was shed that has not been counted within [`HEAD_COUNT_PERIOD`].
     pub fn count_shed_client(&mut self, role: RoleId, now: Duration) {
         self.role(role).queue.shedding.count_head(now);

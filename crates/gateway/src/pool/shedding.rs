@@ -61,13 +61,17 @@ impl Shedding {
         since + TENURE <= self.crowd_formed(now)
     }
 
+    pub fn has_crowd(&self, now: Duration) -> bool {
+        self.crowd.contains(&now)
+    }
+
     pub fn note_crowd(&mut self, now: Duration) {
         self.crowd = self.crowd_formed(now)..now + LULL_MAX;
     }
 
     /// When the crowd formed, if there is one now.
     fn crowd_formed(&self, now: Duration) -> Duration {
-        if self.crowd.contains(&now) { self.crowd.start } else { now }
+        if self.has_crowd(now) { self.crowd.start } else { now }
     }
 
     pub fn count_grant(&mut self, has_time_to_spare: bool) {

@@ -173,6 +173,9 @@ impl Contender {
 
     pub fn lost(&mut self, hot: &HotRows, cause: Cause) {
         if matches!(cause, Cause::LocalConflict | Cause::Preempted) {
+            if let Some(row) = self.awaited.filter(|_| cause == Cause::LocalConflict) {
+                hot.with(|heat| heat.learn_from_loss(&self.fingerprints, row, now()));
+            }
             (self.fingerprints, self.retry) = (
                 Fingerprints::default(),
                 self.awaited.take().map_or(Retry::AfterLoss, Retry::AfterConflict),

@@ -9,8 +9,11 @@ use std::time::Duration;
 use interlock_writeset::Key;
 
 use super::client::Client;
+use super::event_loop::EventLoop;
 use super::{Attachment, now};
+use crate::Limits;
 use crate::conversation::Need;
+use crate::pool::RoleId;
 
 /// How often one that waits for a turn is held against its queue's limit.
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
@@ -35,6 +38,15 @@ impl Drop for RowTicket {
     }
 }
 
+/// While a role is a crowd, its queues for rows are a part of that, however short each is.
+fn row_limits(home: &EventLoop, role: RoleId) -> Limits {
+    let limits = home.shared.config.limits;
+    match home.pool.borrow().has_crowd(role, now()) {
+        true => Limits { queue_spared: 0, ..limits },
+        false => limits,
+    }
+}
+
 impl Client<'_> {
     /// Awaits a backend or a pass, like [`Self::during`].
     pub(super) async fn in_pools_queue<F: Future + Unpin>(&mut self, work: F) -> Option<F::Output> {
@@ -48,7 +60,8 @@ impl Client<'_> {
 
     /// Whether the transaction can expect to wait too long for these rows.
     pub(super) fn is_refused_at(&self, keys: &[Key]) -> bool {
-        let (client, limits) = (self.seat.cancel_key().pid, &self.seat.home.shared.config.limits);
+        let (client, limits) =
+            (self.seat.cancel_key().pid, &row_limits(&self.seat.home, self.role));
         self.may_be_refused()
             && self.attachment.hot.with(|heat| heat.refuses(keys, client, None, limits, now()))
     }
@@ -62,7 +75,7 @@ impl Client<'_> {
 
     pub(super) fn leave_row_queue(&mut self, ticket: RowTicket, is_served: bool) {
         let Some(Wait { since, is_given_up }) = self.wait.take() else { return };
-        let (limits, now) = (&self.seat.home.shared.config.limits, now());
+        let (limits, now) = (&row_limits(&self.seat.home, self.role), now());
         self.attachment.hot.with(|heat| match is_given_up {
             true if heat.is_held(&[ticket.key]) => {}
             true => heat.queue(ticket.key).note_departure(now - since, now),
@@ -78,10 +91,11 @@ impl Client<'_> {
         keys: &'a [Key],
     ) -> impl Future<Output = ()> + use<'a> {
         let (since, may_refuse) = (now(), self.may_be_refused());
-        let (client, limits) = (self.seat.cancel_key().pid, self.seat.home.shared.config.limits);
-        let hot = &ticket.attachment.hot;
-        let is_refused =
-            move |waited| hot.with(|heat| heat.refuses(keys, client, Some(waited), &limits, now()));
+        let (client, home, role) = (self.seat.cancel_key().pid, self.seat.home.clone(), self.role);
+        let is_refused = move |waited| {
+            let limits = row_limits(&home, role);
+            ticket.attachment.hot.with(|it| it.refuses(keys, client, Some(waited), &limits, now()))
+        };
         async move {
             loop {
                 tokio::time::sleep(CHECK_PERIOD).await;

@@ -15,6 +15,10 @@ use crate::CommitError;
 use crate::command::Command;
 use crate::state::{Shared, next_ticket};
 
+/// One that is sent away so often goes on without its turn. If all did so at once, they would queue for the row's
+/// lock, and make the next holders late too.
+const REQUESTS_MAX: usize = 4;
+
 /// The right to be the next to try for some hot rows. It ends when this is dropped, and the manager
 /// takes it away after about 100 ms, or later in a slow group.
 pub struct Turn {
@@ -26,6 +30,16 @@ pub struct Turn {
 
 impl Turn {
     pub(crate) async fn take(shared: &Arc<Shared>, keys: &[Key]) -> Result<Self, CommitError> {
+        for _ in 1..REQUESTS_MAX {
+            if let (turn, true) = Self::request(shared, keys).await? {
+                return Ok(turn);
+            }
+        }
+        Ok(Self::request(shared, keys).await?.0)
+    }
+
+    /// With it comes whether all was granted. The manager sends a member's waiters away when one of its holders is late.
+    async fn request(shared: &Arc<Shared>, keys: &[Key]) -> Result<(Self, bool), CommitError> {
         let owner = LockOwner { pid: 0, serial: next_ticket().0 };
         let locks = keys.iter().map(|&key| Lock { key, mode: LockMode::Turn }).collect();
         let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
@@ -33,10 +47,12 @@ impl Turn {
         // Made before the wait, so that giving that up leaves the queue.
         let mut turn = Self { shared: shared.clone(), owner, grant: None };
         match answer(shared, LockAsk::Acquire { request, timeout: None, log_after: None }).await {
-            LockAnswer::Granted(grant) => turn.grant = Some((grant.registration, grant.has_waited)),
-            _ => return Err(CommitError::Refused(shared.standing())),
+            LockAnswer::Granted(grant) => {
+                turn.grant = Some((grant.registration, grant.has_waited));
+                Ok((turn, grant.granted.len() == keys.len()))
+            }
+            _ => Err(CommitError::Refused(shared.standing())),
         }
-        Ok(turn)
     }
 
     /// Whether others were ahead in the queue, which shows that the row is still hot.
