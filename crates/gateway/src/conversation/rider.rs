@@ -89,6 +89,16 @@ impl Conversation {
     /// If the transaction that needs a backend has arrived whole and may ride, takes it. The
     /// conversation then needs [`Self::leave_convoy`].
     pub fn board(&mut self) -> Option<BatchedTransaction> {
+        let (trip, ride) = self.trip()?;
+        (self.phase, self.need) = (Phase::Riding(Box::new(ride)), Need::Convoy);
+        Some(trip)
+    }
+
+    pub fn can_board(&self) -> bool {
+        self.trip().is_some()
+    }
+
+    fn trip(&self) -> Option<(BatchedTransaction, Ride)> {
         let unit = self.unit.as_ref().filter(|it| it.start == self.cursor && !it.runs_alone)?;
         // So that a convoy's loss is never the one that its client is told of.
         if unit.retries >= RIDES_MAX.min(self.session.retries) || self.cursor.skip > 0 {
@@ -120,8 +130,7 @@ impl Conversation {
         }
         trip.begun_at = matches!(self.transaction, Transaction::Deferred).then_some(self.begun_at);
         trip.sequence_memory = self.session.sequence_memory().to_vec();
-        (self.phase, self.need) = (Phase::Riding(Box::new(ride)), Need::Convoy);
-        Some(trip)
+        Some((trip, ride))
     }
 
     fn simple_trip(&self, text: &[u8]) -> Option<(BatchedTransaction, Ride)> {

@@ -33,6 +33,17 @@ const TURN_TIME_MAX: Duration = Duration::from_millis(40);
 /// Likewise for a batch and its fence, which keeps others waiting for as long as it stands, and for a place.
 const FENCE_TIME_MAX: Duration = Duration::from_secs(2);
 
+/// How often one that waits for a turn looks whether it may get in line for a convoy instead.
+const RIDE_CHECK_PERIOD: Duration = Duration::from_millis(20);
+
+/// How a wait for turns has ended.
+enum Queued {
+    /// It goes on, with its turn or without.
+    Ended(Option<Turn>),
+    Overdue,
+    MayRide(Retry),
+}
+
 /// What all loops of a member know about hot rows.
 #[derive(Default)]
 pub struct HotRows {
@@ -54,6 +65,17 @@ impl HotRows {
             self.any.store(heat.any_hot(), Relaxed);
         }
         result
+    }
+
+    /// Ends with that retry once transactions with these fingerprints may ride.
+    async fn leave_to_ride(&self, would_ride: Option<(Fingerprints, Retry)>) -> Retry {
+        let Some((fingerprints, retry)) = would_ride else { return std::future::pending().await };
+        loop {
+            sleep(RIDE_CHECK_PERIOD).await;
+            if self.with(|heat| heat.may_ride(&fingerprints, now())) {
+                return retry;
+            }
+        }
     }
 
     /// Notes how long a commit has taken.
@@ -357,9 +379,10 @@ impl Client<'_> {
         }
         let mut rows =
             self.contender.starvation.rows_for(fingerprints.iter().next(), is_rerun).to_vec();
+        let would_ride = (!may_ride && self.conversation.can_board()).then(|| fingerprints.clone());
         self.contender.fingerprints = fingerprints;
         if takes_turns {
-            if !Box::pin(self.wait_for_turns(&keys)).await {
+            if !Box::pin(self.wait_for_turns(&keys, would_ride.map(|it| (it, retry)))).await {
                 return false;
             }
             if rows.is_empty() && !is_rerun {
@@ -384,7 +407,13 @@ impl Client<'_> {
     }
 
     /// If this fails, the member is out of service, which the transaction will be told in the usual way.
-    async fn wait_for_turns(&mut self, keys: &[Key]) -> bool {
+    ///
+    /// One that `would_ride` contends anew, as it did with that retry, once those with its fingerprints may.
+    async fn wait_for_turns(
+        &mut self,
+        keys: &[Key],
+        would_ride: Option<(Fingerprints, Retry)>,
+    ) -> bool {
         let attachment = self.attachment;
         let (began, ticket) = (now(), self.join_row_queue(keys));
         let overdue = self.overdue(&ticket, keys);
@@ -392,23 +421,28 @@ impl Client<'_> {
         let queued = async {
             tokio::select! {
                 biased;
-                turn = queue_for(attachment, keys) => Some(turn.ok()),
-                () = sleep(patience.unwrap_or_default()), if patience.is_some() => Some(None),
-                () = overdue => None,
+                turn = queue_for(attachment, keys) => Queued::Ended(turn.ok()),
+                () = sleep(patience.unwrap_or_default()), if patience.is_some() => Queued::Ended(None),
+                () = overdue => Queued::Overdue,
+                retry = attachment.hot.leave_to_ride(would_ride) => Queued::MayRide(retry),
             }
         };
         let waited = self.during(Need::Backend, pin!(queued)).await;
-        self.leave_row_queue(ticket, matches!(waited, Some(Some(Some(_)))));
+        self.leave_row_queue(ticket, matches!(waited, Some(Queued::Ended(Some(_)))));
         self.seat.home.record(Stage::Turn, now() - began);
         match waited {
-            Some(Some(Some(turn))) => {
+            Some(Queued::Ended(Some(turn))) => {
                 attachment.hot.with(|heat| heat.took_turn(keys));
                 turn.hurry(&self.seat.home.busy_poll);
                 self.contender.turn_began = Some(now());
                 self.contender.hold(attachment.hot.turn_time_max()).turn = Some(turn);
             }
-            Some(Some(None)) => {}
-            Some(None) => return !self.conversation.shed(),
+            Some(Queued::Ended(None)) => {}
+            Some(Queued::Overdue) => return !self.conversation.shed(),
+            Some(Queued::MayRide(retry)) => {
+                self.contender.retry = retry;
+                return false;
+            }
             None => return false,
         }
         true
