@@ -76,7 +76,7 @@ impl<B, C> Pool<B, C> {
 
 impl<C> Role<C> {
     /// Whether a transaction is of the crowd in an overload, and it is not the crowd's turn.
-    pub(super) fn is_behind_regulars(&self, purpose: Purpose, now: Duration) -> bool {
+    fn is_behind_regulars(&self, purpose: Purpose, now: Duration) -> bool {
         self.queue.shedding.is_overloaded(now)
             && purpose == Purpose::Transaction
             && self.queue.may_pass_over()

@@ -1,7 +1,7 @@
 //! The pool's limits on lanes, and on the transactions that enter them.
 //!
 //! A lane's backend is leased like any other. A transaction needs none there, but waits in its role's queue
-//! for a *pass*, which it keeps until its first statement has been answered.
+//! for a *pass*, which it keeps until the lane has answered its first statement.
 
 use std::time::Duration;
 
@@ -12,6 +12,13 @@ const LANES_MAX: usize = 9;
 
 /// Passes for each statement that may run on a backend. A lane gains from a batch, where backends lose.
 const PASSES_PER_RUNNING: usize = 16;
+
+/// With so many later statements under way on average, the loop and its lanes have all the batch that they gain
+/// from. More would only make every step of every transaction wait longer.
+const LATER_STATEMENTS_PER_RUNNING: f64 = 6.0;
+
+/// The same for all statements, while a crowd waits beside regulars. With fewer, batches are too small to keep the rate.
+const CROWDS_STATEMENTS_PER_RUNNING: f64 = 1.5;
 
 impl LeaseId {
     /// Is granted to a user that [enters a lane](super::User::enters_lane), who ends it by [`Pool::return_pass`].
@@ -24,13 +31,27 @@ impl<B, C> Pool<B, C> {
         LANES_MAX.min(self.limits.backends_max / 4)
     }
 
-    /// The rules are those for statements on backends, in `admission`.
+    /// A transaction's later statements do not queue, so newcomers must leave room for them.
     pub(super) fn has_pass(&self, role: &Role<C>, purpose: Purpose, now: Duration) -> bool {
-        let passes_max = PASSES_PER_RUNNING * self.limits.running_max;
-        (self.passes.running() < passes_max || role.passes.running() < passes_max / 2)
-            && self.may_commit(role)
-            && !(role.is_behind_regulars(purpose, now)
-                && role.passes.mean(now) >= self.limits.running_max as f64)
+        let (running_max, own) = (self.limits.running_max, role.passes.running());
+        let later = self.later_statements.mean(now);
+        let has_room = if role.leaves_lanes_to_regulars(purpose, now) {
+            own < running_max
+                && role.passes.mean(now) + later
+                    < CROWDS_STATEMENTS_PER_RUNNING * running_max as f64
+        } else if later < LATER_STATEMENTS_PER_RUNNING * running_max as f64 {
+            let passes_max = PASSES_PER_RUNNING * running_max;
+            self.passes.running() < passes_max || own < passes_max / 2
+        } else {
+            own == 0
+        };
+        has_room && self.may_commit(role)
+    }
+
+    /// Counts a later statement of a transaction that has been sent to its lane, or has been answered.
+    pub fn count_later_statements(&mut self, change: isize, now: Duration) {
+        let later = &mut self.later_statements;
+        later.set_running(later.running().strict_add_signed(change), now);
     }
 
     pub(super) fn grant_pass(&mut self, role: RoleId, now: Duration) -> Grant<B> {
@@ -47,5 +68,15 @@ impl<B, C> Pool<B, C> {
         for passes in [&mut self.passes, &mut role.passes] {
             passes.set_running(passes.running().strict_add_signed(change), now);
         }
+    }
+}
+
+impl<C> Role<C> {
+    /// Whether a transaction is of a crowd that has regulars beside it, and it is not the crowd's turn.
+    fn leaves_lanes_to_regulars(&self, purpose: Purpose, now: Duration) -> bool {
+        purpose == Purpose::Transaction
+            && self.queue.shedding.has_crowd(now)
+            && now < self.has_regulars_until
+            && self.queue.may_pass_over()
     }
 }

@@ -54,6 +54,9 @@ const TERMINATE_AFTER: Duration = Duration::from_millis(400);
 /// A backend unused for this long is closed, unless it is the last. A role is forgotten likewise.
 const IDLE_MAX: Duration = Duration::from_secs(30);
 
+/// Room in lanes is kept for a role's regulars for this long after one has come.
+const REGULARS_MEMORY: Duration = Duration::from_secs(1);
+
 /// Backends with equal keys are interchangeable.
 pub type RoleKey = u64;
 
@@ -187,6 +190,8 @@ struct Role<C> {
     blocked_until: Duration,
     /// When it was last granted a backend within its share, or had one evicted for it.
     last_progress: Duration,
+    /// Until then, it is remembered that a regular has asked for anything.
+    has_regulars_until: Duration,
     /// When it was last granted anything.
     last_grant: Duration,
 }
@@ -204,6 +209,7 @@ impl<C> Role<C> {
             short_since: None,
             blocked_until: Duration::ZERO,
             last_progress: Duration::ZERO,
+            has_regulars_until: Duration::ZERO,
             last_grant: Duration::ZERO,
         }
     }
@@ -226,6 +232,7 @@ pub struct Pool<B, C> {
     waiting: VecDeque<RoleId>,
     load: Load,
     passes: Load,
+    later_statements: Load,
     connecting: usize,
     pinned: usize,
     committing: usize,
@@ -243,6 +250,7 @@ impl<B, C: Clone> Pool<B, C> {
             waiting: VecDeque::new(),
             load: Load::default(),
             passes: Load::default(),
+            later_statements: Load::default(),
             connecting: 0,
             pinned: 0,
             committing: 0,
@@ -258,7 +266,11 @@ impl<B, C: Clone> Pool<B, C> {
         client: C,
         now: Duration,
     ) -> Result<Grant<B>, Ticket> {
-        let is_first = self.role(user.role).queue.is_empty();
+        let role = self.role(user.role);
+        if purpose == Purpose::Regular {
+            role.has_regulars_until = now + REGULARS_MEMORY;
+        }
+        let is_first = role.queue.is_empty();
         let role = &self.roles[&user.role];
         if self.waiting.is_empty() && self.admits(role, user, purpose, now) {
             return Ok(self.grant(user, client, now));
@@ -517,14 +529,18 @@ impl<B, C: Clone> Pool<B, C> {
     }
 
     fn grant(&mut self, user: User, client: C, now: Duration) -> Grant<B> {
-        let has_time_to_spare = !self.load.is_well_used(now) && !self.passes.is_well_used(now);
+        let loads = [&self.load, &self.passes, &self.later_statements];
+        let has_time_to_spare = !loads.iter().any(|it| it.is_well_used(now));
         let is_progress = !user.enters_lane && !self.is_short(user.role);
         let role = self.role(user.role);
         role.last_grant = now;
         if is_progress {
             role.last_progress = now;
         }
-        role.queue.shedding.count_grant(has_time_to_spare);
+        // A refusal costs half as much as a sale in a lane, so on a busy core none is worth giving early.
+        if has_time_to_spare || !user.enters_lane {
+            role.queue.shedding.count_grant(has_time_to_spare);
+        }
         if user.enters_lane {
             return self.grant_pass(user.role, now);
         }
@@ -567,5 +583,7 @@ impl<B, C: Clone> Pool<B, C> {
 
 #[cfg(test)]
 mod fairness_tests;
+#[cfg(test)]
+mod simulation;
 #[cfg(test)]
 mod tests;

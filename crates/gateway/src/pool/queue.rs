@@ -137,7 +137,8 @@ impl<C> Queue<C> {
 
     /// A crowd may stand just short of the deadline, so this does not wait for one to be missed.
     fn favors_regulars(&self, now: Duration) -> bool {
-        self.shedding.is_overloaded(now) || self.len() > self.spared && self.regulars <= self.spared
+        let has_crowd = self.len() > self.spared || self.shedding.has_crowd(now);
+        self.shedding.is_overloaded(now) || has_crowd && self.regulars <= self.spared
     }
 
     /// The oldest transaction, if its client is likely to leave before it is served.

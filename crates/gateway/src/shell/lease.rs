@@ -252,6 +252,24 @@ impl Drop for LanePass<'_> {
     }
 }
 
+/// Counts towards the later statements in lanes until it is dropped.
+pub struct LaterStatement<'a>(&'a EventLoop);
+
+impl<'a> LaterStatement<'a> {
+    pub fn begin(home: &'a EventLoop) -> Self {
+        home.pool.borrow_mut().count_later_statements(1, now());
+        Self(home)
+    }
+}
+
+impl Drop for LaterStatement<'_> {
+    fn drop(&mut self) {
+        let now = now();
+        self.0.pool.borrow_mut().count_later_statements(-1, now);
+        self.0.admit(now);
+    }
+}
+
 /// Queues if it must. Returns the grant and its time, unless the client is shed.
 async fn await_admission(
     seat: &Seat,

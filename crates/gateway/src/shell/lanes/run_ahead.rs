@@ -8,6 +8,7 @@ use crate::conversation::Need;
 use crate::lane::Opening;
 use crate::shell::barriers::{self, Depth};
 use crate::shell::client::Client;
+use crate::shell::lease::LaterStatement;
 use crate::shell::now;
 
 impl Client<'_> {
@@ -40,8 +41,10 @@ impl Client<'_> {
         let (home, attachment) = (&self.seat.home, self.attachment);
         let barrier = barriers::join(home, attachment, Depth::Certified);
         let (number, question) = self.conversation.lane_question();
+        let later = LaterStatement::begin(home);
         let answer = self.visited_lane().ask(question, now());
         let Some(Ok(Ok(answer))) = self.during(Need::Lane, answer).await else { return false };
+        drop(later);
         let Some(needs) = answer.done().map(|it| &it.needs) else { return false };
         let (seen, checks) = (needs.seen, &needs.checks.clone());
         let is_current = async {

@@ -10,7 +10,7 @@ use super::{Lane, Lanes, TimedOut};
 use crate::conversation::Need;
 use crate::lane::Opening;
 use crate::shell::client::Client;
-use crate::shell::lease::{LanePass, PoolRole};
+use crate::shell::lease::{LanePass, LaterStatement, PoolRole};
 use crate::shell::now;
 use crate::stats::Fallback;
 
@@ -72,10 +72,11 @@ impl Client<'_> {
     /// A pass is given back before the statement waits for its locks, which takes no room in the lane.
     pub(in crate::shell) async fn ask_lane(&mut self, pass: Option<LanePass<'_>>) {
         let lane = self.visited_lane().clone();
+        let later = pass.is_none().then(|| LaterStatement::begin(&self.seat.home));
         let (number, question) = self.conversation.lane_question();
         let answer = lane.ask(question, now());
         let Some(answer) = self.during(Need::Lane, answer).await else { return };
-        drop(pass);
+        drop((pass, later));
         let answer = match answer {
             Ok(Ok(answer)) => Ok(answer),
             Ok(Err(TimedOut)) if self.conversation.is_asking_lane(number) => {
