@@ -190,8 +190,8 @@ impl<'a> Clerk<'a> {
 
     async fn open_till(&self, member: usize) -> Result<Till, Error> {
         let is_synchronized = self.workload == Workload::SynchronizedEnquiry;
-        let client = self.railway.connect(member, is_synchronized).await?;
-        Ok(Till::new(client, self.railway.second_writer_commits()))
+        let (client, task) = self.railway.connect_with_task(member, is_synchronized).await?;
+        Ok(Till::new(client, task, self.railway.second_writer_commits()))
     }
 
     async fn go_home(&mut self) {
@@ -204,7 +204,8 @@ impl<'a> Clerk<'a> {
     async fn fail_over(&mut self) {
         let members = self.railway.members.len();
         self.member = (self.member + self.random.random_range(1..members.max(2))) % members;
-        if self.till.take().is_some() {
+        if let Some(till) = self.till.take() {
+            till.hang_up();
             self.meter.0.lock().tally.failovers += 1;
         } else {
             sleep(RECONNECT_PAUSE).await;

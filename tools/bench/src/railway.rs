@@ -14,7 +14,7 @@ use futures_util::future::try_join_all;
 use interlock_dev::{Mode, set_locking};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -192,6 +192,15 @@ impl Railway {
         member: usize,
         is_synchronized: bool,
     ) -> Result<Client, tokio_postgres::Error> {
+        Ok(self.connect_with_task(member, is_synchronized).await?.0)
+    }
+
+    /// With the client comes the task that has its socket. That outlives the client until all is answered.
+    pub async fn connect_with_task(
+        &self,
+        member: usize,
+        is_synchronized: bool,
+    ) -> Result<(Client, AbortHandle), tokio_postgres::Error> {
         let mut config = self.members[member].clone();
         let is_optimistic = self.is_optimistic.load(Ordering::Relaxed);
         let mode = if is_optimistic { Mode::Optimistic } else { Mode::Default }.options();
@@ -209,8 +218,7 @@ impl Railway {
         ));
         let tls = self.tls[member].clone();
         let (client, connection) = aside(async move { config.connect(tls).await }).await?;
-        tokio::spawn(connection);
-        Ok(client)
+        Ok((client, tokio::spawn(connection).abort_handle()))
     }
 
     /// Chooses the clients' mode and schema, and returns the schema's name.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::{join, join_all};
 use rand::Rng;
 use rand::rngs::SmallRng;
+use tokio::task::AbortHandle;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Error, Row, Statement};
 
@@ -134,6 +135,7 @@ impl Wish {
 /// A connection with its prepared statements.
 pub struct Till {
     pub client: Client,
+    task: AbortHandle,
     prepared: Vec<(&'static str, Statement)>,
     find_seat: &'static str,
     /// Set once the current try has sent its commit.
@@ -144,9 +146,9 @@ pub struct Till {
 type Parameters<'a> = &'a [&'a (dyn ToSql + Sync)];
 
 impl Till {
-    pub fn new(client: Client, second_writer_commits: bool) -> Self {
+    pub fn new(client: Client, task: AbortHandle, second_writer_commits: bool) -> Self {
         let find_seat = if second_writer_commits { FIND_AND_LOCK_SEAT } else { FIND_SEAT };
-        Self { client, prepared: Vec::new(), find_seat, committing: None, is_in_block: false }
+        Self { client, task, prepared: Vec::new(), find_seat, committing: None, is_in_block: false }
     }
 
     /// Makes one try. Returns the time that latency counts from, if that is not the arrival.
@@ -351,6 +353,11 @@ impl Till {
         let statement = self.client.prepare(sql).await?;
         self.prepared.push((sql, statement.clone()));
         Ok(statement)
+    }
+
+    /// Closes the socket, although an answer may still be due.
+    pub fn hang_up(self) {
+        self.task.abort();
     }
 
     pub fn is_closed(&self) -> bool {
