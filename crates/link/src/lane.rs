@@ -53,7 +53,7 @@ pub struct SnapshotId(pub u64);
 /// What `now()` returns in a transaction, as PostgreSQL stores it.
 pub type Timestamp = i64;
 
-/// `Run` and `FindBlockers` get one reply each, in any order. The others get none.
+/// `Run`, `FindBlockers` and `Describe` get one reply each, in any order. The others get none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request<'a> {
     /// Gives a statement a number. A parameter type of 0, or a missing one, is inferred.
@@ -71,6 +71,11 @@ pub enum Request<'a> {
     Release(Vec<SnapshotId>),
     /// Asks which transactions are in the way of an applier.
     FindBlockers,
+    /// Parses a statement outside any transaction, unless that has been done since the last schema change.
+    Describe {
+        statement: u32,
+        locking: Locking,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +116,8 @@ pub enum Reply<'a> {
     /// sequences, which that backend uses.
     FallBack(Reason, &'a [u8]),
     Blockers(Vec<SnapshotId>),
+    /// A ParameterDescription, and a RowDescription or NoData.
+    Described(&'a [u8]),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

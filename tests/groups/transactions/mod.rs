@@ -20,6 +20,7 @@ pub mod lane_answers;
 pub mod lane_backend;
 mod lane_bypasses;
 mod lane_locks;
+mod lane_parses;
 mod lane_rules;
 mod lane_run_ahead;
 mod libraries;

@@ -150,6 +150,13 @@ impl Lane {
             Request::FindBlockers => {
                 self.connection.send(ticket, &Reply::Blockers(self.transactions.blockers()));
             }
+            Request::Describe { statement, locking } => {
+                let reply = match self.describe(statement, locking) {
+                    Ok(()) => Reply::Described(&self.messages),
+                    Err(_) => Reply::FallBack(Reason::NotAdmitted, &[]),
+                };
+                self.connection.send(ticket, &reply);
+            }
             Request::Run(run) => {
                 let may_start =
                     restarts == 0 || restarts < RESTARTS_MAX && !admission::is_overdue(arrived_at);
@@ -170,6 +177,18 @@ impl Lane {
                 }
             }
         }
+    }
+
+    fn describe(&mut self, statement: u32, locking: Locking) -> Result<(), Stop> {
+        let Self { statements, transactions, attempts, messages, .. } = self;
+        let statement = statements.get_mut(&statement).ok_or(Reason::Error)?;
+        let (_, snapshot) = transactions.find_or_begin(None).ok_or(Reason::Error)?;
+        statement.check_not_refused(locking)?;
+        attempts.run(statement.is_warm(), || {
+            check_catalog(&snapshot)?;
+            statement.describe(&snapshot, messages)?;
+            check_catalog(&snapshot)
+        })
     }
 
     /// Runs a statement, and answers it if that succeeds.

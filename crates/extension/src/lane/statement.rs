@@ -113,6 +113,26 @@ impl Statement {
         conclude: impl FnOnce() -> Result<(), Stop>,
     ) -> Result<(), Stop> {
         messages.clear();
+        // SAFETY: its snapshot has been pushed.
+        self.with_prepared(snapshot, |it| unsafe { it.run(run, messages, conclude) })
+    }
+
+    /// Puts its description into `messages`, within an attempt.
+    pub fn describe(&mut self, snapshot: &Snapshot, messages: &mut Vec<u8>) -> Result<(), Stop> {
+        messages.clear();
+        self.with_prepared(snapshot, |it| {
+            // SAFETY: the source is saved, and a snapshot has been pushed. This locks its tables, and checks it.
+            unsafe { pg_sys::CachedPlanGetTargetList(it.source.0, null_mut()) };
+            it.signature.put_description(messages);
+            Ok(())
+        })
+    }
+
+    fn with_prepared(
+        &mut self,
+        snapshot: &Snapshot,
+        work: impl FnOnce(&mut Prepared) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
         // SAFETY: the snapshot is kept, and the rollback cleans up after a statement that stops.
         unsafe {
             pg_sys::AcceptInvalidationMessages();
@@ -121,7 +141,7 @@ impl Statement {
                     Some(prepared) => prepared,
                     none => none.insert(Prepared::new(&self.text, &self.declared_types)?),
                 };
-                prepared.run(run, messages, conclude)
+                work(prepared)
             })
         }
     }

@@ -123,23 +123,36 @@ impl Signature {
     /// Appends the messages that come before the rows.
     pub fn put_preamble(&self, out: &mut Vec<u8>, describes: bool) {
         if describes {
-            put_message(out, b't', |out| {
-                out.put_u16(self.parameters.len() as u16);
-                self.parameters.iter().for_each(|it| out.put_u32(it.of_type.to_u32()));
-            });
+            self.put_parameters(out);
         }
         put_message(out, b'2', |_| {});
-        match &self.columns {
-            _ if !describes => {}
-            None => put_message(out, b'n', |_| {}),
-            Some(columns) => put_message(out, b'T', |out| {
-                out.put_u16(columns.len() as u16);
-                for column in columns {
-                    out.put_slice(&column.description);
-                    out.put_u16(column.is_binary.into());
-                }
-            }),
+        if describes {
+            self.put_columns(out, |it| it.is_binary);
         }
+    }
+
+    /// Appends the answer to a Describe of the statement.
+    pub fn put_description(&self, out: &mut Vec<u8>) {
+        self.put_parameters(out);
+        self.put_columns(out, |_| false);
+    }
+
+    fn put_parameters(&self, out: &mut Vec<u8>) {
+        put_message(out, b't', |out| {
+            out.put_u16(self.parameters.len() as u16);
+            self.parameters.iter().for_each(|it| out.put_u32(it.of_type.to_u32()));
+        });
+    }
+
+    fn put_columns(&self, out: &mut Vec<u8>, is_binary: impl Fn(&Column) -> bool) {
+        let Some(columns) = &self.columns else { return put_message(out, b'n', |_| {}) };
+        put_message(out, b'T', |out| {
+            out.put_u16(columns.len() as u16);
+            for column in columns {
+                out.put_slice(&column.description);
+                out.put_u16(is_binary(column).into());
+            }
+        });
     }
 }
 

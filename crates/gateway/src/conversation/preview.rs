@@ -7,7 +7,7 @@ use crate::hot::Fingerprints;
 use crate::sql::{Head, Kind};
 
 /// Messages that are looked at. A longer pipeline is judged by its start.
-const MESSAGES_MAX: usize = 128;
+pub(super) const MESSAGES_MAX: usize = 128;
 
 impl Conversation {
     /// The messages from the cursor on that have arrived, each with its length.

@@ -7,6 +7,7 @@
 
 use interlock_wire::frontend::Request;
 
+use super::preview::MESSAGES_MAX;
 use super::requests::Step;
 use super::unwind::Ending;
 use super::{Conversation, Phase, Transaction};
@@ -14,8 +15,13 @@ use super::{Conversation, Phase, Transaction};
 impl Conversation {
     /// Whether the client only prepares statements up to its next Sync or Flush.
     pub fn can_use_spare(&self) -> bool {
+        self.fits_spare(self.input.from(self.cursor.at))
+    }
+
+    pub(super) fn fits_spare(&self, unread: &[u8]) -> bool {
+        let other = self.messages_in(unread).take(MESSAGES_MAX).find(|it| !prepares(it.0));
         matches!(self.transaction, Transaction::None | Transaction::Deferred)
-            && matches!(self.ahead().find(|it| !prepares(it.0)), Some((it, _)) if ends_batch(it))
+            && other.is_some_and(|it| ends_batch(it.0))
     }
 
     /// Says that the backend that it has just been lent is a spare one.

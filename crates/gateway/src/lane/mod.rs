@@ -4,6 +4,6 @@ mod multiplexer;
 mod predictor;
 mod snapshot;
 
-pub use self::multiplexer::{Answer, Multiplexer, Question};
+pub use self::multiplexer::{Answer, Multiplexer, Parse, Question};
 pub use self::predictor::{Opening, Predictor};
 pub use self::snapshot::Snapshot;

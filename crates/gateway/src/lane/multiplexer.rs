@@ -4,7 +4,7 @@
 use std::rc::Rc;
 use std::task::Waker;
 
-use interlock_link::lane::{Done, MESSAGE_TYPE, Reason, Reply, Request, Run, Ticket};
+use interlock_link::lane::{Done, Locking, MESSAGE_TYPE, Reason, Reply, Request, Run, Ticket};
 use interlock_wire::backend::{ERROR_RESPONSE, READY_FOR_QUERY};
 use interlock_wire::{Frame, Violation, put_message};
 use interlock_writeset::codec;
@@ -24,6 +24,14 @@ pub struct Question<'a> {
     pub types: &'a [u8],
     pub snapshot: Option<Snapshot>,
     pub run: Run<'a>,
+}
+
+/// A statement that a lane is only to parse.
+pub struct Parse<'a> {
+    pub digest: [u8; 16],
+    pub text: &'a [u8],
+    pub types: &'a [u8],
+    pub locking: Locking,
 }
 
 self_cell::self_cell!(
@@ -102,6 +110,14 @@ impl<W> Multiplexer<W> {
         let ticket = self.send(&Request::Run(Run { statement, snapshot: id, may_draw, ..run }));
         self.waiting
             .insert(ticket, Pending { waiter, snapshot, is_last: run.is_last, digest, may_draw });
+        self.ledger.wake();
+    }
+
+    pub fn describe(&mut self, Parse { digest, text, types, locking }: Parse, waiter: W) {
+        let (statement, _) = self.define(digest, text, types);
+        let ticket = self.send(&Request::Describe { statement, locking });
+        let pending = Pending { waiter, snapshot: None, is_last: true, digest, may_draw: false };
+        self.waiting.insert(ticket, pending);
         self.ledger.wake();
     }
 

@@ -417,6 +417,11 @@ impl<B, C: Clone> Pool<B, C> {
         self.role(role).queue.shedding.count_head(now);
     }
 
+    /// Whether the role is short of backends, or has lately had a crowd.
+    pub fn is_pressed(&self, role: RoleId, now: Duration) -> bool {
+        self.is_short(role) || self.has_crowd(role, now)
+    }
+
     /// A client has given up after waiting so long in its role's queue.
     pub fn note_departure(&mut self, role: RoleId, waited: Duration, now: Duration) {
         let role = self.role(role);

@@ -229,6 +229,7 @@ impl<'a> Client<'a> {
                         self.conversation.go_ahead();
                     }
                 }
+                Need::Backend if self.parse_in_lane(role).await => {}
                 Need::Backend => {
                     if placement.is_due_to_move(&seat.home.shared) {
                         self.conversation.move_on();

@@ -63,7 +63,7 @@ impl<'a> Source<'a> {
     }
 
     /// Whether it is a query that means the same whenever, and by whatever encoding, it is parsed.
-    fn can_be_shared(self) -> bool {
+    pub(super) fn can_be_shared(self) -> bool {
         let decide = |text: &[u8], kind| {
             matches!(kind, Kind::Select | Kind::Modify)
                 && text.len() <= BYTES_MAX

@@ -6,6 +6,7 @@
 
 mod execution;
 mod locks;
+mod parse;
 mod portal;
 mod results;
 mod run_ahead;
@@ -212,6 +213,10 @@ impl Conversation {
                 self.lane().state = State::Running(asked);
                 return Step::Wait(Need::Lane);
             }
+            // The shell knows whether the lane is to serve it.
+            None if self.parse_for_lane_in(message.unread).is_some() => {
+                return Step::Wait(Need::Backend);
+            }
             None => self.fall_back(Fallback::Message),
         }
         Step::Again
@@ -285,7 +290,9 @@ impl Conversation {
                 self.lane().drawn = drawn.into();
                 Err(Fallback::Refused(reason))
             }
-            lane::Reply::Blockers(_) => unreachable!("the multiplexer keeps those"),
+            lane::Reply::Blockers(_) | lane::Reply::Described(_) => {
+                unreachable!("those answer other requests")
+            }
         });
         outcome.inspect_err(|&reason| self.fall_back(reason)) == Ok(true)
     }

@@ -147,11 +147,19 @@ impl Lane {
         question: Question,
         now: Duration,
     ) -> oneshot::Receiver<Result<Answer, TimedOut>> {
+        self.send(now, |multiplexer, waiter| multiplexer.ask(question, waiter))
+    }
+
+    fn send(
+        &self,
+        now: Duration,
+        request: impl FnOnce(&mut Multiplexer<Waiter>, Waiter),
+    ) -> oneshot::Receiver<Result<Answer, TimedOut>> {
         let (client, answer) = oneshot::channel();
         if let Some(multiplexer) = &mut *self.multiplexer.borrow_mut()
             && !self.is_stalled.get()
         {
-            multiplexer.ask(question, Waiter { client: Some(client), since: now });
+            request(multiplexer, Waiter { client: Some(client), since: now });
             self.used_at.set(now);
         }
         answer

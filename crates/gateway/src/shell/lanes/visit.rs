@@ -5,10 +5,11 @@ use std::rc::Rc;
 
 use interlock_link::lane::Reason;
 use interlock_replicator::Standing;
+use tokio::sync::oneshot;
 
 use super::{Lane, Lanes, TimedOut};
 use crate::conversation::Need;
-use crate::lane::Opening;
+use crate::lane::{Answer, Opening};
 use crate::shell::client::Client;
 use crate::shell::lease::{LanePass, LaterStatement, PoolRole};
 use crate::shell::now;
@@ -50,12 +51,45 @@ impl Client<'_> {
         true
     }
 
+    /// Spares a client that only prepares a statement the backend, while those are scarce. Returns false if it needs one after all.
+    pub(in crate::shell) async fn parse_in_lane(&mut self, role: &PoolRole) -> bool {
+        if let Some((at, answer)) = self.ask_lane_to_parse(role) {
+            let Some(answer) = self.during(Need::Backend, answer).await else { return true };
+            if matches!(answer, Ok(Ok(it)) if self.conversation.lane_parsed(at, &it)) {
+                return true;
+            }
+        }
+        self.conversation.fall_back_to_parse();
+        false
+    }
+
+    fn ask_lane_to_parse(
+        &self,
+        role: &PoolRole,
+    ) -> Option<(u64, oneshot::Receiver<Result<Answer, TimedOut>>)> {
+        let (home, session) = (&self.seat.home, self.conversation.session());
+        let (at, parse) = self.conversation.parse_for_lane()?;
+        let opening = Opening::of((role.key, session.settings(), parse.text));
+        let is_repeated = home.lanes.predictor.borrow_mut().is_repeated(opening);
+        let is_worthwhile = home.shared.config.force_lanes
+            || is_repeated && home.pool.borrow().is_pressed(role.id, now());
+        let lane = match &self.lane {
+            _ if !is_worthwhile || !self.may_use_lanes(role) => None,
+            Some(visit) => Some(visit.lane.clone()),
+            None => Lanes::find(home, role, session, now()),
+        }?;
+        Some((at, lane.send(now(), |multiplexer, waiter| multiplexer.describe(parse, waiter))))
+    }
+
+    fn may_use_lanes(&self, role: &PoolRole) -> bool {
+        self.seat.home.shared.config.shared_lane
+            && role.other_database.is_none()
+            && self.attachment.replicator.standing() == Standing::Online
+    }
+
     fn choose_lane(&self, role: &PoolRole) -> Option<(Rc<Lane>, Opening)> {
         let (home, session) = (&self.seat.home, self.conversation.session());
-        let may_enter = home.shared.config.shared_lane
-            && role.other_database.is_none()
-            && !self.contender.needs_backend()
-            && self.attachment.replicator.standing() == Standing::Online;
+        let may_enter = self.may_use_lanes(role) && !self.contender.needs_backend();
         let (text, is_reusable) = may_enter.then(|| self.conversation.lane_opening())??;
         let opening = Opening::of((role.key, session.settings(), text));
         let mut predictor = home.lanes.predictor.borrow_mut();
