@@ -33,7 +33,7 @@ pub use lost::{Loss, Losses};
 pub use manager::{Health, Manager};
 pub use modes::{claims_of, conflicts};
 pub use protocol::{LocalWait, Note};
-pub use proxy::{Proxy, Surroundings};
+pub use proxy::{AwaitedWrite, Proxy, Surroundings};
 pub use screen::{EntryId, Screen, Unlocked};
 pub use screener::Log;
 

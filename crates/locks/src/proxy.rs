@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use interlock_certifier::{Epoch, Roster, RosterCommand};
 use interlock_link::{
     ClientPid, Grant, Lock, LockAnswer, LockListing, LockMode, LockRefusal, LockRelease,
-    LockRequest, LockReturn, LockScope, Thresholds,
+    LockRequest, LockReturn, LockScope, Thresholds, WaitPolicy,
 };
 use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registration};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -40,6 +40,14 @@ pub struct Surroundings {
     pub is_manager_up: bool,
 }
 
+/// A writer's wait for its row. Its statement has seen no commit after `since`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct AwaitedWrite {
+    pub row: Key,
+    pub table: Key,
+    pub since: Position,
+}
+
 /// What one owner holds and wants.
 struct Account<W> {
     holdings: Vec<Holding>,
@@ -48,6 +56,8 @@ struct Account<W> {
     left_unfolded: usize,
     /// The request that the manager has not decided.
     open: Option<(LockRequest, W)>,
+    /// See [`Proxy::date_request`].
+    open_since: Position,
     /// How many keep its locks for a write set, even if its backend exits.
     keepers: u32,
     /// The last request whose locks they keep.
@@ -70,6 +80,7 @@ impl<W> Default for Account<W> {
             lock_count: 0,
             left_unfolded: 0,
             open: None,
+            open_since: Position::default(),
             keepers: 0,
             last_kept: 0,
             has_exited: false,
@@ -325,16 +336,38 @@ impl<W> Proxy<W> {
         Some(locks)
     }
 
+    /// Notes that the open request of this owner came when no commit after `since` had been certified here.
+    pub fn date_request(&mut self, owner: LockOwner, since: Position) {
+        self.accounts.entry(owner).and_modify(|it| it.open_since = since);
+    }
+
+    /// The request of this process, if it waits to update or delete just one row, and not at its commit.
+    pub fn awaited_write(&self, pid: i32) -> Option<AwaitedWrite> {
+        let (_, account) =
+            self.accounts.iter().find(|it| it.0.pid == pid && it.1.open.is_some())?;
+        let (request, _) = account.open.as_ref()?;
+        let writes = |it: &&Lock| matches!(it.mode, LockMode::WriteNoKey | LockMode::WriteKey);
+        let mut rows = request.locks.iter().filter(writes);
+        let (row, table) = (rows.next()?.key, request.table?);
+        (rows.next().is_none() && request.policy == WaitPolicy::Block && !request.is_for_commit)
+            .then_some(AwaitedWrite { row, table, since: account.open_since })
+    }
+
     /// Turns away the open requests of transactions in lanes, whose owners have their clients' process ids.
     pub fn refuse_waits_in_lanes(&mut self) {
-        let in_lanes = self.accounts.iter_mut().filter(|it| ClientPid::parse(it.0.pid).is_some());
-        let open: Vec<_> = in_lanes.filter_map(|it| it.1.open.take()).collect();
+        self.refuse_waits(|pid| ClientPid::parse(pid).is_some(), &LockRefusal::LeaveLane);
+    }
+
+    /// Turns away the open requests of the processes that are meant.
+    pub fn refuse_waits(&mut self, is_meant: impl Fn(i32) -> bool, refusal: &LockRefusal) {
+        let meant = self.accounts.iter_mut().filter(|it| is_meant(it.0.pid));
+        let open: Vec<_> = meant.filter_map(|it| it.1.open.take()).collect();
         for (LockRequest { owner, scope, number, .. }, waiter) in open {
             let release =
                 LockRelease { owner, scope, requests: number..=number, is_barrier: false };
             self.channel.send(ToManager::Release(release));
             self.forget_if_idle(owner);
-            self.answers.push((waiter, LockAnswer::Refused(LockRefusal::LeaveLane)));
+            self.answers.push((waiter, LockAnswer::Refused(refusal.clone())));
         }
     }
 

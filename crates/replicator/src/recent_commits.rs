@@ -17,18 +17,26 @@ pub struct RecentCommits {
     slots: Box<[AtomicU64]>,
     /// The last commit that counts as a rival of every claim.
     last_sweeping: AtomicU64,
+    /// The last of the others. It is boxed, so that writing it does not slow the readers of those.
+    last: Box<AtomicU64>,
 }
 
 impl Default for RecentCommits {
     fn default() -> Self {
         let slots = std::iter::repeat_with(AtomicU64::default).take(SLOTS).collect();
-        Self { slots, last_sweeping: AtomicU64::default() }
+        Self { slots, last_sweeping: AtomicU64::default(), last: Box::default() }
     }
 }
 
 impl RecentCommits {
     pub fn record(&self, at: Position, claims: &[Claim]) {
         claims.iter().for_each(|&claim| self.slot(claim).store(at.0, Relaxed));
+        self.last.store(at.0, Relaxed);
+    }
+
+    /// No snapshot that was taken before this call has a later commit.
+    pub fn last(&self) -> Position {
+        Position(self.last.load(Relaxed).max(self.last_sweeping.load(Relaxed)))
     }
 
     /// Records a commit whose claims do not say all that it changes.

@@ -39,6 +39,7 @@ mod one_snapshot;
 mod optimistic;
 mod outcomes;
 mod outside_effects;
+mod overtaking;
 pub mod plain_locks;
 mod precedence;
 mod procedures;

@@ -403,6 +403,10 @@ fn raise_refusal(refusal: LockRefusal) -> ! {
             ErrorReport::new(ERRCODE_T_R_DEADLOCK_DETECTED, "deadlock detected", "interlock")
                 .set_detail(cycle),
         ),
+        // It was overtaken while it waited, and the heap would have told it the same.
+        LockRefusal::Failed { sqlstate, message } if &*sqlstate == "40001" => {
+            crate::pg::error::fail_as_postgresql(ERRCODE_T_R_SERIALIZATION_FAILURE, message)
+        }
         LockRefusal::Failed { sqlstate, message } => fail_with(&sqlstate, &message),
         LockRefusal::Lost => raise_lost(),
         LockRefusal::LeaveLane => unreachable!("only the gateway asks for the locks of a lane"),

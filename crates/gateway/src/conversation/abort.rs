@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use interlock_wire::{Diagnostic, Severity};
+use interlock_writeset::Key;
 
 use super::buffers::Cursor;
 use super::replies::Reply;
@@ -65,6 +66,11 @@ impl Conversation {
         if self.is_running() {
             self.roll_back(Cause::Displaced, errors::evicted());
         }
+    }
+
+    /// Its statement is about to fail without the lock that it has waited for.
+    pub fn note_overtaken(&mut self, row: Key) {
+        (self.contended, self.queued) = (Some(row), Some(row));
     }
 
     /// Whether the work in hand is being run again.

@@ -25,6 +25,7 @@ use super::lease::{Lease, PoolRole, Refusal, Standby};
 use super::lock_waits::TableLock;
 use super::login::{self, Admitted, Doubt, Stream};
 use super::meter::{Meter, Reading};
+use super::overtaking::Overtaking;
 use super::turns::Contender;
 use super::waiting::Wait;
 use super::{Attachment, now};
@@ -118,6 +119,8 @@ pub(super) struct Client<'a> {
     pub contender: Contender,
     /// While its transaction is in a queue.
     pub wait: Option<Wait>,
+    /// While it may wait for a row's lock.
+    pub overtaking: Option<Overtaking>,
     lease: Option<Lease>,
     /// The lane that its transaction is in.
     pub lane: Option<Visit>,
@@ -176,6 +179,7 @@ impl<'a> Client<'a> {
             conversation,
             contender,
             wait: None,
+            overtaking: None,
             lease,
             lane: None,
             holdings: Holdings::default(),
@@ -365,6 +369,7 @@ impl<'a> Client<'a> {
         let mut progressed = self.read_backend(cx);
         self.read_client(cx);
         self.read_mailbox(conditions.now);
+        self.heed_overtaking();
         self.probe_client(cx);
         let (mut rounds, rounds_max) = (0, self.begin_quantum());
         let need = loop {
@@ -547,6 +552,7 @@ impl<'a> Client<'a> {
         }
         if mailbox.linger.take() {
             conversation.linger();
+            self.watch_for_overtaking(mailbox.backend_pid());
             self.meter = mailbox.backend_pid().and_then(|pid| Meter::start(pid, now));
             self.lease.iter_mut().for_each(|lease| lease.socket.roam());
         }
@@ -556,7 +562,7 @@ impl<'a> Client<'a> {
     }
 
     fn give_back(&mut self) {
-        self.meter = None;
+        (self.meter, self.overtaking) = (None, None);
         let (lease, backend) = (self.lease.take(), self.conversation.release());
         let lease = lease.expect("the conversation's backend came with a lease");
         match backend {

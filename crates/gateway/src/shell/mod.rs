@@ -27,6 +27,7 @@ mod listener;
 mod lock_waits;
 mod login;
 mod meter;
+mod overtaking;
 mod patient_commit;
 mod pending_logins;
 mod precedence;

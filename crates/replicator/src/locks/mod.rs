@@ -10,6 +10,7 @@ pub mod lane_locks;
 pub mod local_waits;
 pub mod long_waits;
 pub mod missed_locks;
+pub mod overtaking;
 pub mod own_locks;
 pub mod places;
 pub mod requests;

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use interlock_link::{LockAnswer, LockAsk, LockRefusal, LockRelease, LockRequest};
+use interlock_link::{LockAnswer, LockAsk, LockRefusal, LockRelease, LockRequest, WaitPolicy};
 use interlock_locks::Proxy;
 use interlock_writeset::{HeldLocks, LockOwner, Registration};
 
@@ -164,8 +164,12 @@ async fn acquire(shared: &Shared, request: LockRequest) -> LockAnswer {
     let is_backend = request.owner.pid != 0;
     shared.locks.row_requests.fetch_add(request.table.is_some().into(), Relaxed);
     let host = shared.locks.guests.host_in_the_way_of(&request);
+    let (owner, may_wait) = (request.owner, request.policy == WaitPolicy::Block);
     let answer = shared.locks.ask(|proxy, waiter| {
         proxy.acquire(request, waiter);
+        if may_wait {
+            proxy.date_request(owner, shared.recent_commits.last());
+        }
         host.into_iter().for_each(|release| proxy.release(release));
     });
     // An advisory lock may guard anything, so its holder must see all that was acknowledged.

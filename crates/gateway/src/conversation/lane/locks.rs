@@ -245,6 +245,13 @@ impl Conversation {
             LockRefusal::Lost => {
                 return self.fail_in_lane(Some(Cause::LocalConflict), errors::locks_found_lost());
             }
+            // It was overtaken while it waited.
+            LockRefusal::Failed { sqlstate, .. } if &*sqlstate == "40001" => {
+                let table = answer.done().map_or("", |it| &it.needs.table);
+                let is_read_committed = self.lane().locks.mode == Locking::StepByStep;
+                let error = errors::second_writer(table, is_read_committed);
+                return self.fail_in_lane(Some(Cause::LocalConflict), error);
+            }
             LockRefusal::TimedOut => {
                 match answer.done().is_some_and(|it| is_lock_timeout_shorter(&it.needs)) {
                     true => errors::lock_timed_out(),

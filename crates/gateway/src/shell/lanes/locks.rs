@@ -87,7 +87,10 @@ impl Client<'_> {
             .await?;
             examine(&locks, &question, grant).await
         };
-        let Some(outcome) = self.still_during(Need::Lane, Box::pin(answer)).await else {
+        self.watch_for_overtaking(self.seat.mailbox.pid.get().map(|it| it.get()));
+        let outcome = self.still_during(Need::Lane, Box::pin(answer)).await;
+        self.overtaking = None;
+        let Some(outcome) = outcome else {
             self.conversation.drop_held_back_result();
             return false;
         };
