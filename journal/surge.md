@@ -73,19 +73,60 @@ Two more causes came to light. A lane that was silent for a second closed for an
 
 ## The scenario
 
-`interlock bench surge` has run only in a debug build, with five members and the driver on six cores that compilers shared. There a sale took about 60 ms at half the peak.
-**It missed every goal,** and these figures cannot say how much of that is the machine's. The audit passed.
+`interlock bench surge` [first sold 28% of the peak](lane-and-crowds-measured.md#the-surge) on a quiet machine. We ran it small, with three members and the driver on eight cores of a busy one, and traced every turn, place and backend.
+That showed these causes:
 
-| | Goal | `--seconds 42 --clients 100 --services 200` | `--services 400`, while the machine's load doubled |
-|---|---|---|---|
-| Sales within 5 s, against the peak | 90% | 39% of 1,160 a second | 11% of 3,430 |
-| Refusals | Within a second | 0.7 s at the median, 1.7 s at p99, 17 s at most | 0.7 s, 4.3 s and 18 s |
-| Normal again | After 5 s | Not in the 7 s that were left | Not in 15 s |
-| The hot train | | 1 to 16 sales a second | 1 to 2 |
+| Cause | What showed it |
+|---|---|
+| [The crowd prepared its statements in backends](#named-statements), and kiosks kept those | A third or less of the sales ran in lanes. |
+| [Lanes let the whole crowd in](bugs/lanes-admit-a-whole-crowd.md) | Once that was mended, a barrier took 70 to 130 ms, nearly all of it in the loop's own queue. |
+| [The hot train fell out of its turns](bugs/hot-train-falls-out-of-its-turns.md) | In 4 s, 56 of its buyers got a turn, and 275 took a place at the row. |
+| [One client that hung up slowed all logins](bugs/one-walk-out-slows-all-logins.md) | 300 to 1,400 logins were refused each second. |
+| The driver kept the connections that it had given up on | At full size it ran out of files. It now closes them. |
 
-What to look at next:
+### Room in a lane
 
-- A turn's holder has no precedence after its first statement. In an overload it outstays its turn, and the row saw 8 to 18 losses for each commit.
-- Only first statements need a pass for a lane, so nothing bounds how many transactions share a saturated core.
-- Many tries outlasted the 5 s after which a client moves to another member, so logins went on throughout.
-- At half the size the hot train has under 512 clients on each member, so only leavers could bound its queue. We suspect that the driver keeps a connection open after it has given up on it, so that none is seen.
+| Option | Why not |
+|---|---|
+| Count whole transactions | Those that think would have to be told from those whose sockets the loop has yet to read. |
+| Control the rate of admissions by the loop's lag | It needs a target in milliseconds, which a slow machine never meets. Not built. |
+| Let a crowd in only while under 3 statements are under way | The core was as busy, with smaller batches. Sales fell from 2,300 a second to 1,700, and regulars gained a seventh. |
+| Refuse early, once for each sale | A refusal is three round trips, or half a sale. Without them, sales rose from 1,530 to 1,720. |
+| **Count later statements: 24, and 6 for a crowd beside regulars** | Chosen. |
+
+Those are single small runs, whose peaks differed by up to an eighth.
+
+### Named statements
+
+| Option | Why not |
+|---|---|
+| Parse as a statement of the transaction, which keeps its table locks | It would take the snapshot, so the first statement could be neither run again nor given a turn. And a table that was only parsed would count as used. |
+| Always parse in a lane, apart from the transaction | A migration between a block's Parse and its Bind could fail it, where PostgreSQL has the migration wait. |
+| **Do so only while backends are short or there is a crowd** | Chosen. Spare backends already have that difference. |
+
+### At full size
+
+Single runs of `--seconds 42 --services 1000` on a quiet machine of 32 cores, which the members and the driver shared. They had all of the above, but losers did not yet teach who wants a row, and the driver kept its connections.
+
+| Statements for a crowd | Peak | Sales within 5 s | Refusals: p50, p99 | Hot train, before and after the kill |
+|---|--:|--:|--:|--:|
+| 6 | 12,184 | 67% | 67 ms, 5.8 s | 3 and 8 a second |
+| 4 | 13,996 | 68% | 537 ms, 10.6 s | 2 and 37 |
+
+Three more runs, one of the full length, ended without a report for lack of files. In all five, regular sales fell below 700 a second, and were not normal again within the run.
+Small, on eight cores, sales were 85 to 120% of the peak until the kill, refusals took under 0.6 s at p99, and the hot train sold 18 to 54 a second.
+
+### A sudden crowd
+
+`hot-sale` lost its first seconds to two things. Some 170 transactions queued for the row's lock, and heard of their losses one by one, each after a convoy of 45 ms. And reruns that could not ride yet queued for turns, with the convoys behind them.
+We saw up to 481 commits go unanswered for the driver's 5 s in that way, which explains the 28 of an earlier run. With both mended, 5 s on the quiet machine sold 1,839 a second on 20,000 seats and 1,983 on 200,000, against 1,286 and 1,651.
+
+A row whose riders all ran alone sold 10 to 20 a second there. Schema changes make convoys lose until their riders go alone, so that is the likely cause of [the ten a second beside schema changes](histories-with-the-lane-on.md). We did not run that again.
+
+### Open ends
+
+- **At full size the driver is starved.** Its threads ran on 4.5 cores, and 14 to 18 of them waited for one at any time. To a member such clients think, so it lets more in, and turns expire. Give the driver cores or machines of its own.
+- Regulars go first only at the door. In the loop and the lane their steps wait among the crowd's, so a sale takes over twice as long as at the peak, and their backlog grows. A regular that fails over joins the crowd.
+- A turn's holder has no precedence there either, so a hot train sells one seat in the time of a sale under load.
+- Enquiries with the text and the values of a hot train's first statement count against its prediction.
+- A convoy of `hot-sale` is bound by its one backend, at 0.4 to 0.5 ms a sale, with a flat profile. Step by step, nothing was tried, and turns and places are still two things.
