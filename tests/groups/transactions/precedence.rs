@@ -86,6 +86,53 @@ fn a_waiter_for_a_place_gives_its_backend_up_to_a_full_pool_and_loses_nothing() 
     assert_eq!(group.status(1).gateway.retries, 0);
 }
 
+/// The gateway runs Ann's sale again, with a place that would last for 30 s. Only that run comes to `wait`,
+/// which waits in her own PostgreSQL for what Cyd has got by `hold`.
+fn a_place_ends_at_a_local_wait(hold: &str, wait: &str) {
+    let group = start();
+    group.run(&format!(
+        "CREATE TABLE fare (pence int); INSERT INTO fare VALUES (0);
+         CREATE FUNCTION sell(sold_before int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+             IF sold > sold_before FROM train WHERE id = 100 THEN EXECUTE '{wait}'; END IF;
+             {SELL};
+         END $$"
+    ));
+    let ([ann, bob, cyd], observer) = ([1, 2, 1].map(|id| group.session(id)), group.superuser(1));
+    (0..8).for_each(|_| lose_to_a_holder(&group, &ann, &bob));
+    cyd.run(hold);
+    bob.run(&format!("BEGIN; {SELL}"));
+    let sale = blocked(&group, &ann, "BEGIN; SELECT sell(8)");
+    bob.run("COMMIT");
+    wait_until("she waits for Cyd", || {
+        observer.number("SELECT count(*) FROM pg_locks WHERE NOT granted") == 1
+    });
+
+    bob.run(&format!("BEGIN; SET LOCAL statement_timeout = '20s'; {SELL}"));
+    bob.run("ROLLBACK");
+    assert!(!sale.is_answered());
+    cyd.run("ROLLBACK");
+    sale.wait().unwrap();
+    ann.run("COMMIT");
+    assert_eq!(group.synchronized(2).number("SELECT sum(sold) FROM train"), 10);
+}
+
+#[test]
+fn a_place_ends_at_a_wait_for_an_advisory_lock_of_its_own_member() {
+    let lock = "SELECT pg_advisory_xact_lock(1)";
+    a_place_ends_at_a_local_wait(&format!("BEGIN; {lock}"), lock);
+}
+
+#[test]
+fn a_place_ends_at_a_wait_for_a_table() {
+    a_place_ends_at_a_local_wait("BEGIN; LOCK fare", "TABLE fare");
+}
+
+#[test]
+fn a_place_ends_at_a_wait_for_a_writer_without_locks() {
+    let write = "UPDATE fare SET pence = 1";
+    a_place_ends_at_a_local_wait(&format!("SET interlock.optimistic = on; BEGIN; {write}"), write);
+}
+
 const BATCH: &str = "BEGIN; UPDATE train SET sold = 0 WHERE id < 100";
 
 /// Twice, so that its next `BATCH` keeps others from the table.
