@@ -10,6 +10,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [search-at-b3742c03](search-at-b3742c03.md) and [tests-of-the-fixes](tests-of-the-fixes.md): what independent tests found, and their leads. [search-at-101aaba1](search-at-101aaba1.md) and [the tests after it](tests-of-the-fixes-after-101aaba1.md) go on from there, and then [search-at-ebcbdf90](search-at-ebcbdf90.md) and [its sequel](tests-of-the-fixes-after-ebcbdf90.md). The last is [search-at-c3616d4c](search-at-c3616d4c.md).
 - [cost-of-taking-every-lock](cost-of-taking-every-lock.md): sales, a hot row, loads and bulk updates, before and after those fixes.
 - [leads-from-the-fixes](leads-from-the-fixes.md): what to try next.
+- [checks-of-replicas-and-serializable](checks-of-replicas-and-serializable.md): what independent tests found in those and in the cheaper sale, and what is parked.
 - [suspicions](suspicions.md): what was seen once or only read, and what came of trying it.
 - [contradictions](contradictions.md): where the documents disagreed, and which was right.
 - [strict-checks](strict-checks.md): checks that could not fail, and what they demand now.

@@ -178,3 +178,10 @@ We then ran the old build's suite at a load of 40 to 110, and three times the 13
 | `riders_that_take_locks_get_the_replies_that_they_would_have_got_alone` | The test. A transaction that is run again after over a second gets a notice, as the manual says, and the test compares every reply. | The raw client leaves out that one notice, for all tests. A unit test and `ddl::objects` demand it where it is due. |
 
 **A wrong turn.** At first the recorded histories counted as three tests each, within their test group. nextest 0.9.143 then ended without having run those 18.
+
+Whole runs of `.ci/run` on clean clones, with 21 threads. They overlapped, at load averages of 50 to 125.
+
+| Commit | Tests | Their time |
+|---|---|---|
+| `4a9e7ea0` | All 2,826 passed, and 679 in lanes | 19 and 6 minutes |
+| `ef39938e` | All 2,899 passed | 18 minutes |
