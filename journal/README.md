@@ -35,6 +35,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [architecture](architecture.md): stock PostgreSQL behind a gateway, and why only the applier commits.
 - [change-feed](change-feed.md): slots that belong to the group, and why appliers record the feed in a table.
 - [replicas](replicas.md): members that the group never waits for, and what that costs their readers.
+- [standby-site](standby-site.md): a switch without a pause of its own, and a take-over that only an operator orders.
 - [moving-in](moving-in.md): following a running PostgreSQL, and why that is a client and no subscription.
 - [format-versions](format-versions.md): one number for all formats, migrations at the start, and testing them without the old build.
 - [no-rival-fails-a-commit](no-rival-fails-a-commit.md): locks in batches behind a bulk statement, and the two cases that remain.

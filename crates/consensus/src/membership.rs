@@ -67,6 +67,8 @@ pub enum Change {
     AddReplica(MemberId, String),
     /// Makes a replica a voter, if it keeps up.
     Promote(MemberId),
+    /// Makes a voter or a learner a replica.
+    Demote(MemberId),
 }
 
 /// Where a log restarts after a state transfer.
@@ -138,9 +140,11 @@ impl Membership {
             Change::Remove(member) => {
                 next.removed.extend(next.addresses.remove(member).map(|_| member));
                 next.replicas.remove(member);
-                if next.voters.remove(member) {
-                    next.was_whole = self.voters.len() >= self.size.max(3);
-                }
+                next.take_vote_from(*member);
+            }
+            Change::Demote(member) => {
+                next.replicas.extend(self.addresses.contains_key(member).then_some(member));
+                next.take_vote_from(*member);
             }
             Change::Resize(size) => {
                 next.size = (*size).clamp(1, MEMBERS_MAX);
@@ -149,6 +153,13 @@ impl Membership {
             Change::Promote(member) => next.voters.extend(next.replicas.take(member)),
         }
         next
+    }
+
+    fn take_vote_from(&mut self, member: MemberId) {
+        if self.voters.contains(&member) {
+            self.was_whole = self.voters.len() >= self.size.max(3);
+            self.voters.remove(&member);
+        }
     }
 
     /// What a forced recovery leaves.

@@ -1,11 +1,15 @@
-//! Compares each table's rows on the two sides. Nobody may write meanwhile.
+//! Compares each table's rows on the two sides.
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join;
+use postgres_protocol::escape::escape_literal;
 use tokio_postgres::Client;
 
+use crate::connect::Server;
 use crate::copy::Table;
-use crate::destination::Destination;
+use crate::destination::{Destination, Statement, Work};
+use crate::follow::{self, Until};
+use crate::replication::begin_at_new_slot;
 
 /// How many rows there are, and a sum of their hashes, which does not depend on their order.
 async fn digest(client: &Client, columns: &str, rows: &str) -> Result<(i64, Option<String>)> {
@@ -16,7 +20,50 @@ async fn digest(client: &Client, columns: &str, rows: &str) -> Result<(i64, Opti
     Ok((row.get(0), row.get(1)))
 }
 
-pub async fn rows(old: &Client, tables: &[Table], destination: &mut Destination) -> Result<()> {
+/// Compares while the old server is written: the group stays at one of its snapshots meanwhile.
+pub async fn under_load(
+    old: &Server,
+    publication: &str,
+    tables: &[Table],
+    destination: &mut Destination,
+) -> Result<()> {
+    note("NULL", destination).await?;
+    let reader = old.connect().await?;
+    let slot = format!("interlock_compare_{:x} TEMPORARY", rand::random::<u64>());
+    let lsn = begin_at_new_slot(old, &slot, &reader).await?;
+    follow::changes(old, publication, destination, Until::Exactly(lsn)).await?;
+    println!("Comparing the rows.");
+    rows(&reader, tables.iter(), destination).await?;
+    let sources = Vec::from_iter(tables.iter().map(|it| escape_literal(&source(it))));
+    note(&format!("ARRAY[{}]", sources.join(", ")), destination).await?;
+    println!("The rows agree, and --finish will not compare them again.");
+    Ok(())
+}
+
+/// What is moved of a table. If the publication changes that, an earlier comparison says nothing.
+fn source(Table { alone, columns, filter, .. }: &Table) -> String {
+    format!("SELECT {columns} FROM {alone} WHERE {filter}")
+}
+
+async fn note(compared: &str, destination: &mut Destination) -> Result<()> {
+    let sql = format!("UPDATE interlock_move.progress SET compared = {compared}");
+    destination.commit(Work::Statements(&[Statement::new(sql)]), destination.stage).await
+}
+
+/// Compares the tables that [`under_load`] has not, since they were copied.
+pub async fn the_rest(old: &Client, tables: &[Table], destination: &mut Destination) -> Result<()> {
+    let sql = "SELECT coalesce(compared, '{}') FROM interlock_move.progress";
+    let compared: Vec<String> =
+        destination.repeatably(async |group| Ok(group.query_one(sql, &[]).await?.get(0))).await?;
+    rows(old, tables.iter().filter(|it| !compared.contains(&source(it))), destination).await
+}
+
+/// The group must have exactly the commits that `old` sees.
+async fn rows(
+    old: &Client,
+    tables: impl Iterator<Item = &Table>,
+    destination: &mut Destination,
+) -> Result<()> {
     let mut differences = String::new();
     for Table { name, alone, columns, filter } in tables {
         let published = format!("{alone} WHERE {filter}");

@@ -29,11 +29,12 @@ const SETTINGS: &str = "SET session_replication_role = replica; SET interlock.op
 const CREATE: &str = "
     CREATE SCHEMA interlock_move;
     CREATE TABLE interlock_move.progress (
-        slot text PRIMARY KEY, run int8, connections int8, steps int8, lsn int8, changes int8, has_ended bool);
+        slot text PRIMARY KEY, run int8, connections int8, steps int8, lsn int8, changes int8,
+        has_ended bool, compared text[]);
     CREATE TABLE interlock_move.tables (name text);
     CREATE TABLE interlock_move.checks (statement text);
     INSERT INTO interlock_move.progress
-    VALUES ('interlock_move_' || left(md5(random()::text), 16), 0, 0, 0, NULL, NULL, false)";
+    VALUES ('interlock_move_' || left(md5(random()::text), 16), 0, 0, 0, NULL, NULL, false, NULL)";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -188,7 +189,7 @@ impl Destination {
     async fn try_step(&self, client: &Client, work: &Work<'_>, stage: Stage) -> Result<()> {
         let Self { run, steps, .. } = self;
         let change = match stage {
-            Stage::Copying => "lsn = NULL".into(),
+            Stage::Copying => "lsn = NULL, compared = NULL".into(),
             Stage::Following { lsn, changes } => {
                 format!("lsn = {}, changes = {changes}", lsn.cast_signed())
             }

@@ -61,7 +61,7 @@ impl Standstill {
     /// Every change must have been applied.
     pub async fn end(self, tables: &[Table], destination: &mut Destination) -> Result<()> {
         if destination.stage != Stage::Ended {
-            compare::rows(&self.client, tables, destination).await?;
+            compare::the_rest(&self.client, tables, destination).await?;
             let sequences =
                 self.sequences().await.context("could not read the old server's sequences")?;
             self.check().await?;

@@ -25,6 +25,7 @@ use interlock_link::explain_locking;
 use self::connect::Server;
 use self::destination::{Destination, Stage, Work};
 use self::finish::Standstill;
+use self::follow::Until;
 
 const IS_ENDING: &str = "this move is ending; run the command with --finish";
 
@@ -42,6 +43,9 @@ pub struct MoveIn {
     /// End the move, once writes to the old server have stopped: apply the rest, and set the sequences
     #[arg(long)]
     finish: bool,
+    /// Compare the rows while the old server is in use, and not in the pause of --finish
+    #[arg(long, conflicts_with = "finish")]
+    compare: bool,
     /// Empty the tables that this move has filled in the group, and copy them again
     #[arg(long, conflicts_with = "finish")]
     start_over: bool,
@@ -103,7 +107,11 @@ impl MoveIn {
                     .await
                     .context("could not copy the tables")?;
             }
-            follow::changes(&old, &self.publication, &mut destination, self.finish).await?;
+            if self.compare && destination.stage != Stage::Ended {
+                compare::under_load(&old, &self.publication, &tables, &mut destination).await?;
+            }
+            let until = if self.finish { Until::CaughtUp } else { Until::Ever };
+            follow::changes(&old, &self.publication, &mut destination, until).await?;
             standstill.context(IS_ENDING)?.end(&tables, &mut destination).await
         };
         match moved.await {

@@ -5,7 +5,7 @@ use std::process::{Child, Command, Stdio};
 use interlock_tests::{Group, Output, Plain, Session, executable, interlock, run, wait_until};
 
 /// A program in the background, which ends with this.
-struct Running(Child);
+pub struct Running(pub Child);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -364,6 +364,55 @@ fn it_is_not_complete_while_the_two_sides_differ() {
     moving.wait_until_following();
     assert!(moving.finish().succeeds().contains("The move is complete"));
     moving.assert_complete();
+}
+
+#[test]
+fn it_compares_while_the_old_server_is_written() {
+    let moving = Move::new(1);
+    moving.old.run(
+        "CREATE TABLE fare (price int PRIMARY KEY); INSERT INTO fare VALUES (7);
+         CREATE TABLE sale (id bigserial)",
+    );
+    moving.prepare();
+    let is_compared = "SELECT compared IS NOT NULL FROM interlock_move.progress";
+    let sell = "DO $$ BEGIN LOOP INSERT INTO sale DEFAULT VALUES; COMMIT; PERFORM pg_sleep(0.005); END LOOP; END $$";
+    let seller = Session::connect(&moving.server.url).unwrap();
+    let pid = seller.number("SELECT pg_backend_pid()");
+    let selling = std::thread::spawn(move || seller.try_run(sell).is_err());
+    let compare = |options: &[&str]| {
+        let running = Running(moving.with(options).spawn().unwrap());
+        moving.wait_for(1, is_compared);
+        moving.wait_for_rows(1, "sale");
+        moving.stop(running);
+    };
+    compare(&["--compare"]);
+
+    let new = moving.group.superuser(1);
+    new.run("UPDATE fare SET price = 8");
+    run(&mut moving.with(&["--compare"])).fails_with("fare has other values");
+    assert_eq!(new.value(is_compared), "f");
+    compare(&["--compare", "--start-over"]);
+
+    moving.old.run(&format!("SELECT pg_terminate_backend({pid}, 60000)"));
+    assert!(selling.join().unwrap());
+    // A finish that read the rows would notice this.
+    new.run("UPDATE fare SET price = 8");
+    moving.finish().succeeds();
+    new.run("UPDATE fare SET price = 7");
+    moving.assert_complete();
+}
+
+#[test]
+fn a_table_that_is_published_after_the_comparison_is_compared_at_the_finish() {
+    let moving = Move::new(1);
+    moving.old.run("CREATE TABLE seat (id int); CREATE TABLE booking AS SELECT 1 AS id");
+    moving.prepare();
+    moving.old.run("DROP PUBLICATION moving; CREATE PUBLICATION moving FOR TABLE seat");
+    let running = Running(moving.with(&["--compare", "--leave-behind"]).spawn().unwrap());
+    moving.wait_for(1, "SELECT compared IS NOT NULL FROM interlock_move.progress");
+    moving.stop(running);
+    moving.old.run("ALTER PUBLICATION moving ADD TABLE booking");
+    moving.finish().fails_with("booking has 1 rows there, and 0 in the group");
 }
 
 #[test]

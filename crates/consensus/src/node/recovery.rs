@@ -19,6 +19,41 @@ impl Node {
         self.hear_order(self.id, self.incarnation, order);
     }
 
+    /// Like [`Self::recover`], for an order that lapses unless it is given again within [`crate::Timing::order_life`].
+    pub fn take_over(&mut self, survivors: BTreeSet<MemberId>) {
+        if self.own_order().is_some() {
+            return;
+        }
+        self.orders_lapse_at.insert(self.id, self.now + self.timing.order_life());
+        let order = RecoveryOrder::new(survivors, &Membership::committed_in(self.outline()));
+        self.hear_order(self.id, self.incarnation, order);
+    }
+
+    /// A member that has been through so many forced recoveries turns this one away. If this log lacks one of them,
+    /// its group has gone on elsewhere, and this member takes no further part. Returns whether that is news.
+    pub fn hear_of_expulsion(&mut self, recoveries: u64) -> bool {
+        let is_news =
+            self.last_index() > 0 && recoveries > self.membership.recoveries.max(self.expelled_by);
+        if is_news {
+            (self.expelled_by, self.working_at) = (recoveries, None);
+            self.stand_down();
+        }
+        is_news
+    }
+
+    fn stand_down(&mut self) {
+        if self.leading.is_some() {
+            self.resign();
+        }
+        self.raft.become_follower(self.term(), raft::INVALID_ID);
+        self.settle();
+    }
+
+    /// It ends if an operator orders a recovery on this member too.
+    pub(super) fn is_expelled(&self) -> bool {
+        self.expelled_by > self.membership.recoveries
+    }
+
     /// Drops the orders of the members that `order` gives up, if they were silent before it was given.
     /// It is then the later one.
     pub(super) fn supersede_orders(&mut self, order: &RecoveryOrder, age: Duration) {
@@ -61,8 +96,10 @@ impl Node {
             .then_some(RecoveryOrder { survivors, recoveries })
     }
 
+    /// Unless it lapses.
     pub(super) fn own_order(&self) -> Option<RecoveryOrder> {
-        self.orders.get(&self.id).map(|(_, order)| order.clone())
+        let lasts = !self.orders_lapse_at.contains_key(&self.id);
+        self.orders.get(&self.id).filter(|_| lasts).map(|(_, order)| order.clone())
     }
 
     /// Whether a recovery that is under way goes on without `member`. Only its orders are heard then.
@@ -71,13 +108,32 @@ impl Node {
     }
 
     pub(super) fn tick_recovery(&mut self) {
-        let Some(order) = self.own_order() else { return };
+        self.drop_lapsed_orders();
+        let Some((_, order)) = self.orders.get(&self.id).cloned() else { return };
         let age = self.own_order_age.0 + (self.now - self.own_order_age.1);
+        let body = match self.orders_lapse_at.contains_key(&self.id) {
+            true => Body::TakeOver { order },
+            false => Body::Recover { order, age_ms: age.as_millis() as u64 },
+        };
         for member in self.others() {
-            self.send(
-                member,
-                Body::Recover { order: order.clone(), age_ms: age.as_millis() as u64 },
-            );
+            self.send(member, body.clone());
+        }
+    }
+
+    /// This member is then as a restart would leave it, which forgets such orders too.
+    fn drop_lapsed_orders(&mut self) {
+        let now = self.now;
+        if self.orders_lapse_at.values().all(|&at| now < at) {
+            return;
+        }
+        for (giver, _) in self.orders_lapse_at.extract_if(.., |_, at| *at <= now) {
+            self.orders.remove(&giver);
+        }
+        let joint = self.joint_order();
+        if joint != self.recovery {
+            self.is_told_of_no_growth = joint.is_some();
+            (self.recovery, self.membership_index) = (joint, 0);
+            self.stand_down();
         }
     }
 

@@ -166,10 +166,11 @@ impl Network {
     }
 
     /// Keeps a link to every member, and to any other that is calling this one, unless that was
-    /// removed.
+    /// removed or expelled. It then calls again, and is told so.
     pub fn tend_links(self: &Arc<Self>) {
         let state = &mut *self.state.lock();
-        state.callers.retain(|member, _| !state.membership.removed.contains(member));
+        let Membership { removed, expelled, .. } = &state.membership;
+        state.callers.retain(|member, _| !removed.contains(member) && !expelled.contains(member));
         let members = state.roster().addresses.keys().chain(state.callers.keys());
         let wanted: Vec<MemberId> = members.copied().filter(|&member| member != self.id).collect();
         state.links.retain(|member, link| {

@@ -41,7 +41,7 @@ use crate::sequences::SequenceService;
 use crate::state::{Applied, Shared};
 use crate::state_machine::{StateMachine, Step};
 use crate::voiding::{Event, PROOF_CHANNEL};
-use crate::{Failure, JobError, Standing, Tally, backend_rpc};
+use crate::{Branch, Failure, JobError, Standing, Tally, backend_rpc};
 
 /// Log read at one go. Certifying more than this between batches would leave appliers idle.
 const READ_BYTES: usize = 128 << 10;
@@ -124,6 +124,8 @@ struct ApplyLoop {
     last_record: Position,
     /// A replica applies nothing past this position.
     proven: Position,
+    /// When the last commit that was read had been proposed.
+    last_proposed_at: Option<i64>,
     workers: Workers,
     /// Entries that are not all applied yet, each with its last position.
     entries: VecDeque<(Position, Index)>,
@@ -180,6 +182,7 @@ impl ApplyLoop {
             found,
             last_record: Position::default(),
             proven: Position::default(),
+            last_proposed_at: None,
             workers: Workers::new(shared.clone(), blockers),
             shared,
             schedule,
@@ -275,6 +278,7 @@ impl ApplyLoop {
         let (mut has_news, mut is_other, mut has_new_roster) = (false, false, false);
         let term = self.machine.lineage.term;
         for entry in entries {
+            let timeline = self.machine.lineage.timeline;
             let read = self.machine.read(entry, |step| {
                 let Step { position, caller, member, proposed_at, mut effect } = step;
                 if self.shared.config.records_batches {
@@ -282,7 +286,9 @@ impl ApplyLoop {
                 }
                 is_other |= position == self.found.0
                     && !matches!(&effect.task, Some(Task::Apply(it)) if it.digest == self.found.1);
-                tasks += usize::from(effect.task.is_some());
+                if effect.task.is_some() {
+                    (tasks, self.last_proposed_at) = (tasks + 1, Some(proposed_at));
+                }
                 if let Some(roster) = &effect.roster {
                     has_new_roster = true;
                     self.locks.follow(roster);
@@ -325,6 +331,10 @@ impl ApplyLoop {
                 }
             });
             read?;
+            if self.machine.lineage.timeline != timeline {
+                let (position, proposed_at) = (self.machine.stored, self.last_proposed_at);
+                self.tally.last_branch = Some(Branch { position, proposed_at });
+            }
             if std::mem::take(&mut has_new_roster) {
                 self.shared.locks.with(|proxy| proxy.losses.date(self.machine.stored));
                 let registration = self.shared.locks.registration();
