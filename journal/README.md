@@ -27,7 +27,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [separate-machine-runs](separate-machine-runs.md): rates, faults and an hour's outage, on separate machines.
 - [one-machine-runs](one-machine-runs.md): peaks, faults, hot rows and contended workloads of the builds before the lane.
 - [lane-and-crowds-measured](lane-and-crowds-measured.md): sales, hot rows, loads, slow links and the surge with lanes on, beside `a630f14d`.
-- [cheaper-sales-measured](cheaper-sales-measured.md): sales, enquiries, nine members and hot rows at `234b762d`, beside `a630f14d`, PostgreSQL 18 and Galera.
+- [cheaper-sales-measured](cheaper-sales-measured.md): sales, enquiries, nine members, hot rows and contended workloads at `234b762d`, beside `a630f14d`, PostgreSQL 18 and Galera.
 - [headline-runs](headline-runs.md): the sale in both modes, beside earlier builds, PostgreSQL 18, Galera and Group Replication.
 - [contended-runs](contended-runs.md): workloads with locks and hot rows in each mode, beside quorum PostgreSQL 18.
 - [beyond-the-plain-sale](beyond-the-plain-sale.md): an ORM, enquiries, nine members, many groups, the change feed, and 1 ms between members.

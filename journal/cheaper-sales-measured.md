@@ -90,6 +90,35 @@ These were the further commands. Each driver had cores 25 to 31.
 - **Nine members** sold 0.76, 0.66 and 0.77 times as much as five. They were not tried with fewer clients, which a p99 within 50 ms would need.
 - Hot rows were not run on `a630f14d` again. It had [700, 376 and 200 a second](lane-and-crowds-measured.md#sales-and-hot-rows), the last on 40 services. Single statements and steps are no faster than at `1f548215`.
 
+## Contended workloads
+
+A third machine ran twelve of [the twenty workloads](contended-runs.md), with the settings given there. PostgreSQL 18 and `234b762d` took turns, with fresh servers in each round. Both ran at READ COMMITTED, but for `prepare-waits-for-turn`.
+**Each run counts only one second,** after one that is not counted. We asked the same of `interlock bench`, which refuses to run for under 3 s, so its eight workloads are missing. Every check passed. The host took under 2% from any run.
+
+    taskset -c 25-31 scripts/run-workload $URLS NAME 1
+    pgbench -iq -I dtGvp -s 10 URL
+    taskset -c 25-31 pgbench -n -M extended -c 20 -j 4 -T 2 --max-tries=100000 -l URL    # for each member; 100 and 20 for PostgreSQL
+
+TPC-B's balances and history were checked at every URL. Cells have commits a second, and in brackets p99 in ms.
+
+| | PostgreSQL | `234b762d` | Ratio of medians | At `00249686` |
+|---|--:|--:|--:|--:|
+| `skip-locked` | 3,051 (16.6) / 3,407 (13.6) / 2,944 (19.8) | 445 (197.9) / 457 (184.8) / 432 (197.0) | 0.15 | 0.43 |
+| `statements-under-lock` | 1,093 (3.5) / 1,003 (3.9) / 1,179 (3.1) | 414 (11.7) / 425 (10.7) / 382 (14.5) | 0.38 | 0.34 |
+| `lock-many-rows` | 2,068 (2.1) / 2,089 (2.0) / 2,405 (1.7) | 583 (9.7) / 591 (9.5) / 614 (8.2) | 0.28 | 0.37 |
+| `lock-one-row` | 1,996 (2.1) / 2,394 (1.9) / 2,335 (1.7) | 872 (5.2) / 908 (7.4) / 963 (4.9) | 0.39 | 0.38 |
+| `turns-that-lose` | 930 (294.5) / 1,127 (211.9) / 988 (260.4) | 452 (163.1) / 461 (179.2) / 450 (286.5) | 0.46 | 0.35 |
+| `hot-row-by-unique-key` | 1,620 (110.4) / 1,839 (98.3) / 1,806 (102.2) | 2,255 (25.2) / 2,493 (22.3) / 2,398 (21.8) | 1.33 | 1.81 |
+| `prepare-waits-for-turn` | 519 (240.7) / 536 (219.0) / 621 (232.7) | 356 (226.3) / 367 (243.6) / 306 (293.0) | 0.66 | 0.92 |
+| `batch-fences-table` | 12,541 (6.1) / 14,364 (3.1) / 13,347 (4.3) | 5,307 (51.0) / 5,074 (51.9) / 5,087 (53.1) | 0.38 | 0.30 |
+| `many-small-statements` | 1,706 (2.2) / 2,003 (1.9) / 1,931 (2.0) | 669 (7.6) / 660 (7.7) / 619 (8.5) | 0.34 | 0.34 |
+| `costly-indexes` | 2,041 (1.9) / 1,972 (2.2) / 1,909 (2.2) | 639 (8.9) / 677 (8.2) / 621 (9.3) | 0.32 | 0.52 |
+| `planned-every-time` | 14,101 (0.3) / 13,859 (0.3) / 13,153 (0.3) | 4,825 (0.8) / 4,690 (0.9) / 4,577 (1.0) | 0.34 | 0.38 |
+| TPC-B | 2,860 (171.1) / 3,196 (135.0) / 3,051 (163.4) | 807 (572.0) / 927 (477.5) / 798 (577.5) | 0.26 | 0.33 |
+
+The median is 0.36, where the same twelve had 0.38 without lanes. So the lanes' gain does not reach them.
+**`skip-locked` has become much slower.** It had 1,186 / 1,036 / 438 a second, with a p99 of 41 to 111 ms. We have not looked for the cause, nor run `a630f14d` on it.
+
 ## Not measured
 
-The twenty contended workloads, 36 groups, the first version `1e46318`, loads, slow links, the surge, and a trained build.
+The eight contended workloads of `interlock bench`, 36 groups, the first version `1e46318`, loads, slow links, the surge, and a trained build.

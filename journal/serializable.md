@@ -45,3 +45,17 @@ The code that finds the scans is shared with convoys and the lane. It now notes 
   those who committed. `multiple-row-versions` was too large for the time given, and the two that prepare transactions or notify were left out.
 - **Its regression suite** on one member, with SERIALIZABLE as the default, differed from a run at REPEATABLE READ in no answer that the level could explain but the level's name.
 - **`verify --workloads serializable`** found no cycle among 5,900 such transactions under nine faults. With its clients at REPEATABLE READ it found 144 in five seconds.
+
+## What it costs
+
+`scripts/run-workload URLS capacity-rule` counts the bookings of one of 1,000 trains, and then sells or refunds. Its control runs at REPEATABLE READ. These are the medians of three runs of 6 s,
+on five members of five cores each, on one quiet machine. Retries are included. The goal was 0.7.
+
+| Clients | REPEATABLE READ, a second | p99 | SERIALIZABLE, a second | p99 | Ratio |
+|---|--:|--:|--:|--:|--:|
+| 64 | 8,906 | 13.5 ms | 8,378 | 16.7 ms | 0.94 |
+| 240 | 13,722 | 37.4 ms | 11,845 | 55.6 ms | 0.86 |
+| 64, optimistic | 13,323 | 7.9 ms | 10,772 | 12.9 ms | 0.81 |
+
+Each run at REPEATABLE READ found a train overfilled 190 to 1,046 times, and none at SERIALIZABLE did. Only the optimistic control can use a lane.
+The plain sale was not measured beside the commit before. It pays a few branches for each statement and row.

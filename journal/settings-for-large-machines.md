@@ -24,3 +24,18 @@ One member with a quarter of its 1.8 GB in memory, at `13201e79`, with checkpoin
 - **The price** is a longer start after a crash under load. Replay ran at about 50,000 sales a second, so a crash at the peak costs up to five minutes. No commit is lost by it.
 - **A gap in the LSNs** is twice `max_wal_size`, and at least 16 GB. It goes by the most that the default could be, since the free disk differs between two starts.
 - **The warning that a group could not lose a member** showed 0.69 in the hour that the disks limited. It now counts a core that waits for the disk as busy. A disk's own "busy" share says nothing of one that serves many requests at once.
+
+## On separate machines
+
+Five members of `eead7020` applied the same [opening](the-opening.md) at 7,000 sales a second, each with settings of its own, in 3 GB of memory. The figures are of two minutes, so they hold no second long checkpoint, which flatters those.
+Then two were killed, and started at once under the load.
+
+| Buffers | Checkpoints | Reads a second | Writes a second | MB/s written | WAL, MB/s | Online after a kill |
+|---|---|--:|--:|--:|--:|--:|
+| A quarter | 30 s | 9,600 | 8,100 | 90 | 19.0 | |
+| A quarter | 5 minutes | 9,800 | 8,200 | 80 | 6.8 | 46 s, with about 150 s of sales to replay |
+| Half | 30 s | 8,100 | 6,000 | 81 | 19.9 | 20 s |
+| Half; two members | 5 minutes | 7,500 and 8,300 | 5,800 and 6,300 | 55 and 61 | 6.0 and 6.4 | |
+
+Long checkpoints cut the WAL by two thirds, and larger buffers cut reads by 18% and writes by 26%. That is less than above, since here the pages in use did not fit the buffers.
+Over the hour that followed, with whole checkpoints and more data, the WAL was 12.5 MB/s.

@@ -301,6 +301,8 @@ pub enum LockAsk {
     Return(LockReturn),
     /// Gives the locks of a transaction that leaves its lane to its backend, as if request `number` had got them.
     Inherit { from: HeldLocks, to: LockOwner, number: u64 },
+    /// Ends the places that are lent to this backend, which is about to wait in PostgreSQL. Answered like `Release`.
+    LeavePlaces { pid: i32 },
 }
 
 /// How long a commit waits out a fault, if its client would take an error for success. Meanwhile it keeps a

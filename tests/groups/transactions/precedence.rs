@@ -86,6 +86,64 @@ fn a_waiter_for_a_place_gives_its_backend_up_to_a_full_pool_and_loses_nothing() 
     assert_eq!(group.status(1).gateway.retries, 0);
 }
 
+/// The gateway runs Ann's sale again, with a place that would last for 30 s. Only that run comes to `wait`,
+/// which waits in her own PostgreSQL for what Cyd has got by `hold`.
+fn a_place_ends_at_a_local_wait(hold: &str, wait: &str) {
+    let group = start();
+    group.run(&format!(
+        "CREATE TABLE fare (pence int); INSERT INTO fare VALUES (0);
+         CREATE FUNCTION sell(sold_before int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+             PERFORM pg_advisory_xact_lock(2);
+             IF sold > sold_before FROM train WHERE id = 100 THEN EXECUTE '{wait}'; END IF;
+             {SELL};
+         END $$"
+    ));
+    let [ann, bob, cyd, gate] = [1, 2, 1, 2].map(|id| group.session(id));
+    let observer = group.superuser(1);
+    let await_wait = |mode| {
+        let condition = format!("mode = '{mode}' AND NOT granted");
+        wait_until("she waits in the group", || has_lock(&observer, &condition));
+    };
+    (0..8).for_each(|_| lose_to_a_holder(&group, &ann, &bob));
+    cyd.run(hold);
+    // Her first run may have a place too. It ends at the gate, so that she loses.
+    gate.run("BEGIN; SELECT pg_advisory_xact_lock(2)");
+    let sale = ann.send("BEGIN; SELECT sell(8)");
+    await_wait("advisory exclusive");
+    bob.run(&format!("BEGIN; {SELL}"));
+    gate.run("ROLLBACK");
+    await_wait("update");
+    bob.run("COMMIT");
+    wait_until("she waits for Cyd", || {
+        observer.number("SELECT count(*) FROM pg_locks WHERE NOT granted") == 1
+    });
+
+    bob.run(&format!("BEGIN; SET LOCAL statement_timeout = '20s'; {SELL}"));
+    bob.run("ROLLBACK");
+    assert!(!sale.is_answered());
+    cyd.run("ROLLBACK");
+    sale.wait().unwrap();
+    ann.run("COMMIT");
+    assert_eq!(group.synchronized(2).number("SELECT sum(sold) FROM train"), 10);
+}
+
+#[test]
+fn a_place_ends_at_a_wait_for_an_advisory_lock_of_its_own_member() {
+    let lock = "SELECT pg_advisory_xact_lock(1)";
+    a_place_ends_at_a_local_wait(&format!("BEGIN; {lock}"), lock);
+}
+
+#[test]
+fn a_place_ends_at_a_wait_for_a_table() {
+    a_place_ends_at_a_local_wait("BEGIN; LOCK fare", "TABLE fare");
+}
+
+#[test]
+fn a_place_ends_at_a_wait_for_a_writer_without_locks() {
+    let write = "UPDATE fare SET pence = 1";
+    a_place_ends_at_a_local_wait(&format!("SET interlock.optimistic = on; BEGIN; {write}"), write);
+}
+
 const BATCH: &str = "BEGIN; UPDATE train SET sold = 0 WHERE id < 100";
 
 /// Twice, so that its next `BATCH` keeps others from the table.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use interlock_changes::keys;
-use interlock_link::{LockMode, Report, WaitPolicy};
+use interlock_link::{LockAsk, LockMode, Report, WaitPolicy};
 use interlock_writeset::Claim;
 use pgrx::pg_getarg;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, LOCKMODE, LOCKTAG, LockAcquireResult};
@@ -159,11 +159,14 @@ impl Lock {
         if LOCKING_STATEMENT.with(|known| std::mem::replace(known, statement)) != statement {
             SESSION_LOCKS.with(|held| held.values_mut().for_each(|it| it.count_before = it.count));
         }
-        // SAFETY: the tag is copied.
-        let got =
-            unsafe { pg_sys::LockAcquire(&self.tag, self.mode, scope == Session, manner == Try) };
-        if got == LockAcquireResult::LOCKACQUIRE_NOT_AVAIL {
-            return false;
+        if !self.take_locally(scope, Try) {
+            if manner == Try {
+                return false;
+            }
+            // The holder may want a row at which we have a place.
+            // SAFETY: a plain global.
+            locks::tell(&LockAsk::LeavePlaces { pid: unsafe { pg_sys::MyProcPid } });
+            self.take_locally(scope, Wait);
         }
         let tentative = Tentative(self, scope);
         let policy =
@@ -178,6 +181,13 @@ impl Lock {
         std::mem::forget(tentative);
         last_holders::claim_lock(self.claim());
         true
+    }
+
+    fn take_locally(&self, scope: Scope, manner: Manner) -> bool {
+        // SAFETY: the tag is copied.
+        let got =
+            unsafe { pg_sys::LockAcquire(&self.tag, self.mode, scope == Session, manner == Try) };
+        got != LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
     }
 
     fn in_group(&self) -> interlock_link::Lock {

@@ -6,6 +6,7 @@ use std::time::Instant;
 use interlock_locks::{LocalWait, Proxy};
 
 use super::deputy::Deputy;
+use super::places;
 use crate::Failure;
 use crate::postgres::Connection;
 use crate::state::Shared;
@@ -16,8 +17,8 @@ const LOCAL_WAITS_SQL: &str = "
     SELECT unnest(interlock.waits())
      WHERE EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event_type = 'Lock')";
 
-/// Does what the manager wants of this member's PostgreSQL: holds the group's table locks there, and tells
-/// who waits for whom. If PostgreSQL does not answer, it is asked again.
+/// Does what the manager wants of this member's PostgreSQL: holds the group's table locks there, tells
+/// who waits for whom, and ends the waiters' places. If PostgreSQL does not answer, it is asked again.
 pub async fn answer_manager(shared: Arc<Shared>) -> Result<(), Failure> {
     let (mut probes, mut connection) = (shared.locks.probes.subscribe(), None);
     let mut deputy = Deputy::new(shared.clone());
@@ -25,6 +26,7 @@ pub async fn answer_manager(shared: Arc<Shared>) -> Result<(), Failure> {
         let probe = tokio::select! {
             Ok(()) = probes.changed() => Some(*probes.borrow_and_update()),
             () = deputy.due() => None,
+            () = shared.locks.lent_places.due() => None,
         };
         let asked = async {
             shared.locks.unanswered_since.lock().get_or_insert_with(Instant::now);
@@ -38,6 +40,7 @@ pub async fn answer_manager(shared: Arc<Shared>) -> Result<(), Failure> {
             };
             // A user that has ended must not be taken for its backend's next transaction, which may wait.
             deputy.tend(&mut open).await?;
+            places::end_for_waiters(&shared, &mut open).await?;
             let mut pids = Vec::new();
             if probe.is_some() {
                 // The last probe has found these queues in a cycle.

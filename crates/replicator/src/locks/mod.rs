@@ -36,6 +36,7 @@ pub use self::inbox::Inbox;
 use crate::locks::closed_tables::Guests;
 use crate::locks::hand_offs::HandOffs;
 use crate::locks::missed_locks::MissedLocks;
+use crate::locks::places::LentPlaces;
 use crate::locks::slow_commits::SlowCommits;
 use crate::{CommitError, JobError, ReplicatorConfig};
 
@@ -73,6 +74,7 @@ pub struct Locks {
     pub hand_offs: Arc<HandOffs>,
     pub slow_commits: SlowCommits,
     pub guests: Guests,
+    lent_places: LentPlaces,
     pub missed: Mutex<MissedLocks>,
     /// A backend has been granted a lock after a wait, since flow control last looked.
     pub has_waited: AtomicBool,
@@ -102,6 +104,7 @@ impl Locks {
             workers: Mutex::default(),
             hand_offs: Arc::default(),
             guests: Guests::default(),
+            lent_places: LentPlaces::default(),
             missed: Mutex::default(),
             slow_commits: SlowCommits::default(),
             has_waited: AtomicBool::new(false),

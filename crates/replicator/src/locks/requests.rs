@@ -28,6 +28,11 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
             confirm(shared).await;
             return LockAnswer::Released;
         }
+        LockAsk::LeavePlaces { pid } => {
+            super::places::end_for(shared, pid);
+            confirm(shared).await;
+            return LockAnswer::Released;
+        }
         LockAsk::Inherit { from, to, number } => {
             let locks = shared.locks.with(|proxy| proxy.pass_on(&from, to, number));
             return locks.map_or(LockAnswer::Refused(LockRefusal::Lost), LockAnswer::Inherited);
@@ -48,6 +53,7 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
             LockAsk::Registration { .. }
             | LockAsk::Release(_)
             | LockAsk::Return(_)
+            | LockAsk::LeavePlaces { .. }
             | LockAsk::Inherit { .. }
             | LockAsk::Outlast { .. } => {
                 unreachable!("it was answered above")
