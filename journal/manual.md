@@ -47,3 +47,47 @@ for lack of the internet; the workflow passes `actionlint`.
   their machines, with no reboot, resume by themselves.
 - `pg_terminate_backend` over a role's rows in `pg_stat_activity` acts as `interlock.terminate_sessions` within an hour of an `ALTER ROLE`, on a member
   that has not restarted since.
+
+## The second cut, for 0.2.0
+
+The manual had grown back to 34,000 words, and many sentences had been squeezed until only their writer could read them. The goal was 28,000, with room for new pages.
+
+| Option | Why, or why not |
+|---|---|
+| Squeeze every sentence further | That is what had made it hard to read. |
+| Merge or shorten the promises, which are a fifth of it | Each is cited by number in checks and audits, and a shorter wording is easily a weaker one. They keep their words, and the glossary explains more of those. |
+| **Keep what most readers need, in whole sentences, and move the rest** | Chosen. The cost is that the package, which has only the manual, lacks more of the rare cases. Emergency steps therefore stayed. |
+
+| What | Where it is now |
+|---|---|
+| Rare cases and thresholds of commands and faults | [The corner cases of operating](../crates/interlock/corner-cases.md) |
+| Those of SQL, lanes, SERIALIZABLE, the feed and later versions | [The extension's corner cases](../crates/extension/corner-cases.md) |
+| Defects with their old figures, and suspicions | [smaller-defects](smaller-defects.md) |
+| Where the design narrows the customer's promises | [promise-audit](promise-audit.md#where-the-documents-weaken-the-customers-promises) |
+| The changelog's 300 lines, one for each change | `git show ff31651c:CHANGELOG.md`, and [a file for each bug](bugs/README.md) |
+
+The cut found three statements that were no longer true: that a member two relays from the leader stays out of service, that a transaction is rolled back after one idle second in a
+full pool, and that a session which keeps its backend does not queue for a hot row. No test checks what a sentence means.
+
+### Sizing for data larger than memory
+
+These figures
+are for each member, with data up to four times memory and sales of three rows. The *opening* sells new seats beside
+a large history. The *long haul* also refunds and deletes old rows, which is the worst case.
+
+| A second | [Measured opening](the-opening.md): 14 GB, 7,000 sales | Extrapolated: 800 GB, 30,000 | [Measured long haul](the-hour.md): 9 GB, 4,000 | Extrapolated: 800 GB, 30,000 |
+|---|--:|--:|--:|--:|
+| Memory | 3 GB | 200 GB | 2 GB | 200 GB |
+| Reads | 9,000, or 89 MB | 39,000, or 380 MB | 15,000, or 154 MB | 113,000, or 1.2 GB |
+| Writes | 8,400, or 85 MB | 36,000, or 360 MB | 11,500, or 139 MB | 86,000, or 1.0 GB |
+| WAL, within those | 13 MB | 54 MB | 35 MB | 260 MB |
+| Busy cores | 3.5 | 15 | 3.9 | 29 |
+
+The long haul peaked at 70% of the operations that its disks could give. So at 30,000 sales, allow 200,000 operations a
+second for an opening and 400,000 for the worst case, or enough memory for the rows and indexes in use. Nothing has been
+tested at that size. Try your own machines with `interlock bench opening` and `long-haul`.
+
+### PostgreSQL's own tests
+
+On PostgreSQL 18, 142 of the regression suite's 231 files matched. The isolation specs ran without SERIALIZABLE. Of the 23 that did not end as on one server, twelve use a refused
+feature or inspect one server's internals, and most of the rest wait in another order, or fail a transaction that one server would commit.

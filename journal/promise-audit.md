@@ -378,3 +378,21 @@ These eleven allowed more at `b3742c03` than at `ed69019`.
 | D41 | A group that is short of its size waits for `vouch` after a power cut. | **Known issue.** To resume would break D138. |
 | D59 | A table's owner can break its constraints, as on PostgreSQL. | **Known issue:** [falsely-immutable-function-breaks-its-index](bugs/falsely-immutable-function-breaks-its-index.md). |
 | D62 | A `local` login on a member that is cut off may read with a withdrawn password. | **Known issue:** [withdrawn-password-reads](bugs/withdrawn-password-reads.md). That member cannot know of the change. |
+
+## Where the documents weaken the customer's promises
+
+A documented exception still breaks the promise as the customer worded it. These come on top of the open bugs in the verdicts.
+
+| Promise | Exception | Where |
+|---|---|---|
+| B3 | "Concurrent" is narrowed, by D71. So two transactions that overlap in time may both write a row and commit. | Arch, "Promises" |
+| B4 | After `08007`, or a connection that closes during `COMMIT`, the client must ask, and the answer may be `unknown`. | apps, "Unanswered commits" |
+| B5 | Write skew is allowed below SERIALIZABLE. There a seat needs a constraint, a common row or a lock. | apps, "Write skew" |
+| B5, B7 | Superusers and their code are trusted, and so is a table's owner with its constraints. | SECURITY.md |
+| B7 | `xmin`, `ctid`, transaction ids and most OIDs differ between members, and an index can be invalid on some only. | diffs; defects |
+| B15 | After a power cut on all, a member that has not caught up votes, and may lead. One that is fetching a database votes by its log. | Arch, promise 6 |
+| B16, B17 | A role that has logged in can stall all writes while its session lasts. An upgrade from a format before 10 stops the whole group. | SECURITY.md; upgrading |
+| B17 | One hung member holds up a table lock, or the waiters for its locks, for 3 to 5 s. | apps, "Row locks"; locks |
+| B18 | A member that stays slow stops taking writes, and after a whole retention of backlog fetches another's database. | ops, "Sizing" |
+| B19 | A hot row takes one commit at a time, unless its transactions arrive whole. | apps, "Hot rows" |
+| B20 | With data that is far larger than memory, catching up may never end. An hour's outage was run at 24,000 a second, and never at 800 GB. | journal/scenario-runs.md; README |

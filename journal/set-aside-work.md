@@ -42,7 +42,7 @@ Relays were merged on, since they looked confined to optimistic sales of a hot r
 The first whole run of the merge failed three tests of 2,604. Two were the checks of the extension's imports, after a mend of hangs had added an upward one.
 The third, `a_large_schema_change_that_fails_only_at_its_commit_is_voided_and_saved_whole`, had kept a trial waiting by a bug that the same mend removed. It now rehearses a lost table lock, with the same assertions.
 
-The lane is in, and off. A trial showed that it bypassed five fixes, which are now mended in it too, and it has [bugs of its own](../docs/known-defects.md#shared-lanes).
+The lane is in, and off. A trial showed that it bypassed five fixes, which are now mended in it too, and it has [bugs of its own](smaller-defects.md#shared-lanes).
 
 Entries of this journal that came with `13201e79` describe its builds, with those parts. The commits that they name are not in the history.
 

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::{files, read, repository};
 
-const WORDS_MAX: usize = 40_000;
+const WORDS_MAX: usize = 28_000;
 
 /// Settings of the extension that only a member sets. Those for tests begin with `rehearse_`.
 const INTERNAL_SETTINGS: [&str; 7] = [
