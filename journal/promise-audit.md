@@ -37,7 +37,7 @@ The name of a crate or a module stands for its README. *Row locks*, without quot
 
 | | Promise | Source | A test | Verdict |
 |---|---|---|---|---|
-| B8 | A read that is requested as synchronized reflects every commit acknowledged before it began. | needs, promise 4 | [read-older-than-its-barrier](bugs/read-older-than-its-barrier.md) | **Broken:** [machine-goes-back-with-its-memory](bugs/machine-goes-back-with-its-memory.md), [file-written-while-postgres-runs](bugs/file-written-while-postgres-runs.md), [a stale last value](../docs/known-defects.md#wrong-answers). |
+| B8 | A read that is requested as synchronized reflects every commit acknowledged before it began. | needs, promise 4 | [read-older-than-its-barrier](bugs/read-older-than-its-barrier.md) | **Broken:** [machine-goes-back-with-its-memory](bugs/machine-goes-back-with-its-memory.md), [file-written-while-postgres-runs](bugs/file-written-while-postgres-runs.md), [a stale last value](smaller-defects.md#wrong-answers). |
 | B9 | No read shows uncommitted data. | needs, promise 4 | | Held. |
 | B10 | Reads never go backward on one connection. | needs, promise 4 | | Held. |
 | B11 | A client can fail over to any surviving member without losing or contradicting committed data. | needs, first sentence | [founders-old-disk](bugs/founders-old-disk.md) | **Broken:** [machine-goes-back-with-its-memory](bugs/machine-goes-back-with-its-memory.md), [stale-reader-misses-a-sale](bugs/stale-reader-misses-a-sale.md), [local-numbers-pass-for-the-groups](bugs/local-numbers-pass-for-the-groups.md), [old-drivers-stop-at-a-refusal](bugs/old-drivers-stop-at-a-refusal.md), [two old drivers](../README.md#known-issues). |
@@ -123,7 +123,7 @@ The name of a crate or a module stands for its README. *Row locks*, without quot
 |---|---|---|---|---|
 | D35 | A sequence never gives the same value twice, on any member and across any fault, unless `setval`, `RESTART` or `CYCLE` asks for that. | diffs, "Sequences"; sequences; changes | [autoinc-repeats-numbers](bugs/autoinc-repeats-numbers.md) | **Broken as first worded:** [old-maximum-sets-back-an-untied-sequence](bugs/old-maximum-sets-back-an-untied-sequence.md). [Reworded](#promises-that-became-weaker). |
 | D36 | Listeners on every member hear each committed notification once, in commit order, and no other. | diffs, "Notifications" | [notifications-vanish](bugs/notifications-vanish.md) | Held. |
-| D37 | Settings, the role, prepared statements, `currval` and `lastval` follow a client from backend to backend and through a rerun, and reach no other client. | diffs, "Sessions"; gateway | [client-inherits-a-statement](bugs/client-inherits-a-statement.md) | **Broken:** [a granted setting is dropped](../docs/known-defects.md#wrong-answers). |
+| D37 | Settings, the role, prepared statements, `currval` and `lastval` follow a client from backend to backend and through a rerun, and reach no other client. | diffs, "Sessions"; gateway | [client-inherits-a-statement](bugs/client-inherits-a-statement.md) | **Broken:** [a granted setting is dropped](smaller-defects.md#wrong-answers). |
 | D38 | A session is moved only in place of the first statement of a transaction, which has not run, and never if it keeps its backend or has `interlock.load_balance=off`. | apps, "Spreading clients" | [commit-is-denied](bugs/commit-is-denied.md) | Held. |
 | D39 | A cancel or a pre-emption hits only the transaction that it was meant for. | gateway, "Cancel and pre-emption" | [late-timeout-strikes-next-client](bugs/late-timeout-strikes-next-client.md) | Held. |
 
@@ -236,7 +236,7 @@ The name of a crate or a module stands for its README. *Row locks*, without quot
 | | Promise | Source | A test | Verdict |
 |---|---|---|---|---|
 | D107 | Without `CACHE`, a sequence's values rise in the order of the calls, through any members. | diffs, "Sequences"; sequences | `data::sequences_order` | Held. |
-| D108 | `last_value` is never behind a value that was given out, nor is it in a dump or a backup. | diffs, "Sequences"; sequences, "The ceiling" | | **Broken:** [a stale last value](../docs/known-defects.md#wrong-answers). |
+| D108 | `last_value` is never behind a value that was given out, nor is it in a dump or a backup. | diffs, "Sequences"; sequences, "The ceiling" | | **Broken:** [a stale last value](smaller-defects.md#wrong-answers). |
 | D109 | A `setval` or a `RESTART` that has been answered counts for every later `nextval` on every member, and ends the leases of `CACHE`. | sequences, "Order"; changes | `data::sequences_set` | Held. |
 | D110 | A `setval` that was canceled never takes effect later, and only `08007` or a lost connection leaves that unknown. | diffs, "Sequences"; changes | `data::sequences_set` | Held. |
 | D111 | A range that is reserved under a lock by `nextval` and `setval` holds no number that was drawn, through whichever connections. | changes | `data::sequences_ranges` | No known bug. |

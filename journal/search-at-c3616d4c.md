@@ -1,6 +1,6 @@
 # The search at `c3616d4c`, and its fixes
 
-Three independent tests found twelve bugs. Six are mended, three have expected failures, and three are only in [known-defects.md](../docs/known-defects.md#wrong-answers).
+Three independent tests found twelve bugs. Six are mended, three have expected failures, and three are only in [known-defects.md](smaller-defects.md#wrong-answers).
 
 ## The test of the fixes
 
