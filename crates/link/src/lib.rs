@@ -25,6 +25,7 @@ pub mod lane;
 mod lane_locks;
 mod locales;
 mod lock;
+mod lock_mode;
 mod locking;
 mod report;
 pub mod resumed;
@@ -46,8 +47,10 @@ pub use draw::{Draw, Drawn, ValueBatch, Wish};
 pub use locales::LOCALES_IN_USE_SQL;
 pub use lock::{
     COMMIT_PATIENCE, Grant, LOCK_SOCKET_NAME, LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk,
-    LockListing, LockMode, LockRefusal, LockRelease, LockRequest, LockReturn, LockScope, TableMode,
-    WaitPolicy,
+    LockListing, LockRefusal, LockRelease, LockRequest, LockReturn, LockScope, WaitPolicy,
+};
+pub use lock_mode::{
+    LockMode, RowPurpose, RowStrength, SchemaUse, Sharing, TableMode, TablePurpose,
 };
 pub use locking::{SECOND_WRITER_HINT, explain_locking, locking_sql};
 pub use report::{

@@ -9,174 +9,22 @@ use std::time::Duration;
 use interlock_writeset::{Claim, HeldLocks, Key, LockOwner, MemberId, Position, Registration};
 use serde::{Deserialize, Serialize};
 
+use crate::LockMode;
+
 /// The socket's name within PostgreSQL's `unix_socket_directories`.
 pub const LOCK_SOCKET_NAME: &str = "locks";
 
 /// The most locks in one request.
 pub const LOCKS_PER_REQUEST_MAX: usize = 1024;
 
-/// Modes of different kinds (row, all rows, table, advisory, turn, completion) never conflict, even on one key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum LockMode {
-    // PostgreSQL's row modes, weakest first. The key is the row's, which its writers claim.
-    KeyShare,
-    Share,
-    NoKeyUpdate,
-    Update,
-    // The last two again, for one who writes the row and does not only lock it.
-    WriteNoKey,
-    WriteKey,
-    /// On a unique value. It conflicts with those who write it or its row, and not with mere lockers.
-    UniqueValue,
-    /// For an update of a row without a key, which gives it another identity. It is as strong as
-    /// [`Update`](Self::Update), but for the next mode.
-    Rename,
-    /// `FOR KEY SHARE` that cannot wait, of a row that is being renamed.
-    KeyShareAtOnce,
-    /// Goes with a row's lock, on the key of its table.
-    TableShared,
-    /// Stands in for the locks of all of a table's rows, for a statement that changes very many.
-    TableExclusive,
-    AdvisoryShared,
-    AdvisoryExclusive,
-    /// The right to be the next to try for a hot row. It is taken before the snapshot.
-    Turn,
-    /// Held by the transaction of a job, as one of PostgreSQL holds a lock on its own id. By it the
-    /// search for deadlocks knows who waits for that job's workers.
-    Running,
-    /// Waits until nobody holds the key as [`Running`](Self::Running).
-    Completion,
-    /// Orders the transactions that lock a table against writers, in whichever of PostgreSQL's modes.
-    StrongTable,
-    /// PostgreSQL's lock on a table. From `SHARE` mode up, it is granted once every member holds it too and
-    /// has entered those who are in its way.
-    Table(TableMode),
-    /// Is granted once every member has entered those who are in the way of that mode. It conflicts with
-    /// nothing.
-    TableSurvey(TableMode),
-    /// Is held, on the [ticket](crate::ticket) of such a request, for each of those.
-    TableUser,
-    /// Waits for those who are in the way of that mode now. It is never held, and nobody queues behind it.
-    TableHolders(TableMode),
-    /// A place at the head of a row's queue, which is taken before the snapshot. It is as strong as
-    /// [`NoKeyUpdate`](Self::NoKeyUpdate), and gives way to the backend that it is lent to.
-    Place,
-    /// On a part of the schema that a transaction relies on. It conflicts only with the next mode.
-    SchemaRead,
-    /// On a part of the schema that a transaction changes. It does not conflict with itself.
-    SchemaWrite,
-}
-
-/// PostgreSQL's modes for a table, weakest first, and then one of ours.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum TableMode {
-    AccessShare,
-    RowShare,
-    RowExclusive,
-    ShareUpdateExclusive,
-    Share,
-    ShareRowExclusive,
-    Exclusive,
-    AccessExclusive,
-    /// `Exclusive`, but it does not wait for `ShareUpdateExclusive`.
-    AllRows,
-}
-
-impl TableMode {
-    pub const ALL: [Self; 9] = [
-        Self::AccessShare,
-        Self::RowShare,
-        Self::RowExclusive,
-        Self::ShareUpdateExclusive,
-        Self::Share,
-        Self::ShareRowExclusive,
-        Self::Exclusive,
-        Self::AccessExclusive,
-        Self::AllRows,
-    ];
-
-    pub fn conflicts_with(self, other: Self) -> bool {
-        let stronger = self.max(other);
-        match self.min(other) {
-            Self::AccessShare => stronger == Self::AccessExclusive,
-            Self::RowShare => stronger >= Self::Exclusive,
-            Self::RowExclusive => stronger >= Self::Share,
-            Self::ShareUpdateExclusive => stronger != Self::AllRows,
-            Self::Share => stronger > Self::Share,
-            _ => true,
-        }
-    }
-
-    fn name(self) -> &'static str {
-        match self {
-            Self::AccessShare => "ACCESS SHARE",
-            Self::RowShare => "ROW SHARE",
-            Self::RowExclusive => "ROW EXCLUSIVE",
-            Self::ShareUpdateExclusive => "SHARE UPDATE EXCLUSIVE",
-            Self::Share => "SHARE",
-            Self::ShareRowExclusive => "SHARE ROW EXCLUSIVE",
-            Self::Exclusive | Self::AllRows => "EXCLUSIVE",
-            Self::AccessExclusive => "ACCESS EXCLUSIVE",
-        }
-    }
-}
-
-impl LockMode {
-    pub fn is_advisory(self) -> bool {
-        matches!(self, Self::AdvisoryShared | Self::AdvisoryExclusive)
-    }
-
-    /// The mode of `SELECT ... FOR` that is as strong as a writer's. Any other is returned as it is.
-    pub fn without_write(self) -> Self {
-        match self {
-            Self::WriteNoKey | Self::UniqueValue | Self::Place => Self::NoKeyUpdate,
-            Self::WriteKey | Self::Rename => Self::Update,
-            Self::KeyShareAtOnce => Self::KeyShare,
-            mode => mode,
-        }
-    }
-
-    /// PostgreSQL's mode, if this is one of its locks on a table.
-    pub fn on_table(self) -> Option<TableMode> {
-        match self {
-            Self::Table(mode) | Self::TableHolders(mode) => Some(mode),
-            Self::TableUser => Some(TableMode::AccessExclusive),
-            _ => None,
-        }
-    }
-
-    /// What messages and the view `interlock.locks` call it.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::KeyShare | Self::KeyShareAtOnce => "FOR KEY SHARE",
-            Self::Share => "FOR SHARE",
-            Self::NoKeyUpdate => "FOR NO KEY UPDATE",
-            Self::Update => "FOR UPDATE",
-            Self::WriteNoKey | Self::Rename => "update",
-            Self::WriteKey => "key update or delete",
-            Self::UniqueValue => "unique value",
-            Self::TableShared => "some rows",
-            Self::TableExclusive => "all rows",
-            Self::AdvisoryShared => "advisory shared",
-            Self::AdvisoryExclusive => "advisory exclusive",
-            Self::Turn => "turn",
-            Self::Place => "place",
-            Self::SchemaRead => "schema in use",
-            Self::SchemaWrite => "schema change",
-            Self::Running => "running",
-            Self::Completion => "completion",
-            Self::StrongTable => "table lock",
-            Self::TableUser => "table in use",
-            Self::Table(mode) | Self::TableSurvey(mode) | Self::TableHolders(mode) => mode.name(),
-        }
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lock {
     pub key: Key,
     pub mode: LockMode,
 }
+
+// A bulk statement holds millions.
+const _: () = assert!(size_of::<Lock>() == 16);
 
 /// What a lock lasts for, unless it is released sooner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,11 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use interlock_link::{Lock, LockMode};
+use interlock_link::{Lock, LockMode, Sharing, TablePurpose};
 use interlock_writeset::{Key, LockOwner, MemberId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::modes::{Kind, kind};
 use crate::protocol::LocalWait;
 use crate::table::{Blockers, Party, Table};
 
@@ -48,7 +47,7 @@ impl Graph {
                 self.queued.entry(party(waiter)).or_default().push(party(blocker));
             }
             LocalWait::Worker { key, worker } => {
-                for holder in table.holders(Lock { key, mode: LockMode::Running }) {
+                for holder in table.holders(Lock { key, mode: LockMode::Job(Sharing::Exclusive) }) {
                     self.workers.entry(holder).or_insert((key, Vec::new())).1.push(party(worker));
                     // A worker keeps its locks until the job ends, which takes every other worker.
                     self.reported.entry(holder).or_default().push(party(worker));
@@ -56,7 +55,7 @@ impl Graph {
                 }
             }
             LocalWait::Behind { key, worker } => {
-                for holder in table.holders(Lock { key, mode: LockMode::Running }) {
+                for holder in table.holders(Lock { key, mode: LockMode::Job(Sharing::Exclusive) }) {
                     self.reported.entry(holder).or_default().push(party(worker));
                 }
             }
@@ -69,8 +68,8 @@ impl Graph {
         let mut waiters: Vec<_> = table.waiters_since(self.waits).collect();
         waiters.sort_by_key(|&party| {
             let mode = table.wanted(party, self.waits).map(|it| it.mode);
-            let is_for_users =
-                party.owner.pid >= 0 && matches!(mode, Some(LockMode::TableHolders(_)));
+            let is_for_users = party.owner.pid >= 0
+                && matches!(mode, Some(LockMode::Table(_, TablePurpose::AwaitHolders)));
             (is_for_users, std::cmp::Reverse(table.waiting_since(party)))
         });
         for party in waiters {
@@ -95,7 +94,7 @@ impl Graph {
                 continue;
             }
             let wants_place = |&&party: &&Party| {
-                table.wanted(party, self.waits).is_some_and(|it| it.mode == LockMode::Place)
+                table.wanted(party, self.waits).is_some_and(|it| it.mode == LockMode::PLACE)
             };
             // Its transaction has not begun, and can do without.
             if let Some(&party) = cycle.iter().find(wants_place) {
@@ -126,7 +125,7 @@ impl Graph {
     fn waits_for_rows(&self, table: &Table, party: Party) -> bool {
         table
             .wanted(party, self.waits)
-            .is_some_and(|it| matches!(kind(it.mode), Kind::Row | Kind::Table))
+            .is_some_and(|it| matches!(it.mode, LockMode::Row(..) | LockMode::AllRows(_)))
     }
 
     /// The transactions and keys of the jobs that wait for themselves: one of their workers waits for
@@ -214,7 +213,8 @@ mod tests {
 
     const MEMBER: MemberId = MemberId(1);
     const SALE: Key = Key::from_hash(2);
-    const SUBJECT: Lock = Lock { key: Key::from_hash(4), mode: LockMode::AdvisoryExclusive };
+    const SUBJECT: Lock =
+        Lock { key: Key::from_hash(4), mode: LockMode::Advisory(Sharing::Exclusive) };
     const CLOSER: i32 = 1;
     const USER: i32 = 2;
 
@@ -233,7 +233,12 @@ mod tests {
         let (mut table, mut duties) = (Table::default(), Duties::default());
         let (mode, ticket) = (TableMode::AccessExclusive, ticket(owner(CLOSER), 2));
         earlier.iter().for_each(|&lock| ask(&mut table, CLOSER, 1, lock));
-        ask(&mut table, CLOSER, 2, Lock { key: SALE, mode: LockMode::Table(mode) });
+        ask(
+            &mut table,
+            CLOSER,
+            2,
+            Lock { key: SALE, mode: LockMode::Table(mode, TablePurpose::Hold) },
+        );
         let (member, tables) = (MEMBER, vec![(SALE, mode)]);
         duties.add(TableRequest { ticket, member, owner: owner(CLOSER), is_survey: false, tables });
 
@@ -245,7 +250,12 @@ mod tests {
                 table.declare(Party { member, owner }, holding);
             }
         }
-        ask(&mut table, CLOSER, 3, Lock { key: ticket, mode: LockMode::TableHolders(mode) });
+        ask(
+            &mut table,
+            CLOSER,
+            3,
+            Lock { key: ticket, mode: LockMode::Table(mode, TablePurpose::AwaitHolders) },
+        );
         ask(&mut table, USER, 1, wanted);
 
         let mut graph = Graph::new(table.waits());
@@ -262,17 +272,23 @@ mod tests {
     #[test]
     fn the_user_of_a_closed_table_is_the_victim_if_it_waits_for_an_earlier_lock_of_the_closer() {
         assert_eq!(refused(&[SUBJECT], SUBJECT), [USER]);
-        let queue = Lock { key: SALE, mode: LockMode::StrongTable };
-        let weaker = Lock { key: SALE, mode: LockMode::Table(TableMode::ShareUpdateExclusive) };
+        let queue = Lock { key: SALE, mode: LockMode::TableQueue };
+        let weaker = Lock {
+            key: SALE,
+            mode: LockMode::Table(TableMode::ShareUpdateExclusive, TablePurpose::Hold),
+        };
         assert_eq!(refused(&[queue, weaker], queue), [USER]);
     }
 
     #[test]
     fn the_closer_gives_way_if_the_cycle_is_only_through_its_closing() {
-        let queue = Lock { key: SALE, mode: LockMode::StrongTable };
+        let queue = Lock { key: SALE, mode: LockMode::TableQueue };
         assert_eq!(refused(&[queue], queue), [CLOSER]);
         assert_eq!(
-            refused(&[], Lock { key: SALE, mode: LockMode::Table(TableMode::RowShare) }),
+            refused(
+                &[],
+                Lock { key: SALE, mode: LockMode::Table(TableMode::RowShare, TablePurpose::Hold) }
+            ),
             [CLOSER]
         );
     }

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use interlock_link::{
-    LocalTransaction, Lock, LockMode, LockRelease, LockRequest, LockScope, TableMode, TableRequest,
-    WaitPolicy, ticket,
+    LocalTransaction, Lock, LockMode, LockRelease, LockRequest, LockScope, TableMode, TablePurpose,
+    TableRequest, WaitPolicy, ticket,
 };
 use interlock_writeset::{Key, LockOwner};
 
@@ -35,7 +35,9 @@ pub struct Progress {
 /// The mode in which a lock concerns every member, if it does.
 fn mode_everywhere(lock: Lock) -> Option<TableMode> {
     match lock.mode {
-        LockMode::Table(mode) | LockMode::TableSurvey(mode) if mode >= TableMode::Share => {
+        LockMode::Table(mode, TablePurpose::Hold) | LockMode::Table(mode, TablePurpose::Survey)
+            if mode >= TableMode::Share =>
+        {
             Some(mode)
         }
         _ => None,
@@ -48,7 +50,7 @@ impl Requests {
         let tables = locks.iter().filter_map(|&it| Some((it.key, mode_everywhere(it)?)));
         let tables: Vec<_> = tables.collect();
         if !tables.is_empty() {
-            let is_survey = matches!(locks[0].mode, LockMode::TableSurvey(_));
+            let is_survey = matches!(locks[0].mode, LockMode::Table(_, TablePurpose::Survey));
             let ticket = ticket(owner, number);
             self.all.insert(ticket, TableRequest { ticket, member, owner, is_survey, tables });
             self.version += 1;
@@ -165,7 +167,7 @@ pub(crate) fn stand_in_for_job(key: Key) -> (LockOwner, LocalWait<LockOwner>) {
 }
 
 fn declare_user((ticket, user): (Key, LocalTransaction), number: u64) -> ToManager {
-    let locks = vec![Lock { key: ticket, mode: LockMode::TableUser }];
+    let locks = vec![Lock { key: ticket, mode: LockMode::TABLE_USER }];
     let holding =
         Holding { number, scope: LockScope::Transaction, locks, table: None, folds: Vec::new() };
     ToManager::Declare(stand_in(user, Role::User), holding)
@@ -173,7 +175,7 @@ fn declare_user((ticket, user): (Key, LocalTransaction), number: u64) -> ToManag
 
 fn enter_waiter((waiter, key, mode): (LocalTransaction, Key, TableMode), number: u64) -> ToManager {
     let (owner, scope) = (stand_in(waiter, Role::Waiter), LockScope::Transaction);
-    let locks = vec![Lock { key, mode: LockMode::TableHolders(mode) }];
+    let locks = vec![Lock { key, mode: LockMode::Table(mode, TablePurpose::AwaitHolders) }];
     ToManager::Acquire(LockRequest::new(owner, number, scope, WaitPolicy::Block, locks))
 }
 
@@ -314,7 +316,10 @@ mod tests {
     use super::*;
 
     const PARTY: Party = Party { member: MemberId(1), owner: LockOwner { pid: 7, serial: 1 } };
-    const LOCK: Lock = Lock { key: Key::from_hash(2), mode: LockMode::Table(TableMode::Share) };
+    const LOCK: Lock = Lock {
+        key: Key::from_hash(2),
+        mode: LockMode::Table(TableMode::Share, TablePurpose::Hold),
+    };
 
     /// Passes on to a member what the manager has to tell it.
     fn tell(requests: &Requests, progress: &mut Progress, duties: &mut Duties) {

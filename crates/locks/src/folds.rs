@@ -8,7 +8,7 @@ use interlock_link::{Lock, LockMode, Thresholds};
 use interlock_writeset::Key;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::modes::{Kind, conflicts, kind};
+use crate::modes::conflicts;
 use crate::protocol::{Folding, Holding};
 use crate::table::Party;
 
@@ -24,7 +24,7 @@ pub fn fold_half(holdings: &mut [Holding]) -> (Vec<Folding>, usize) {
     let mut counts = std::collections::BTreeMap::<_, usize>::new();
     for holding in &*holdings {
         let Some(table) = holding.table else { continue };
-        for lock in holding.locks.iter().filter(|it| kind(it.mode) == Kind::Row) {
+        for lock in holding.locks.iter().filter(|it| it.mode.is_on_row()) {
             *counts.entry((table, lock.mode)).or_default() += 1;
         }
     }
@@ -59,9 +59,9 @@ pub fn fold_half(holdings: &mut [Holding]) -> (Vec<Folding>, usize) {
 /// The locks that go with a fold. Nobody asks for them, but their claims have writers without locks yield.
 pub fn screen_locks(table: Key, mode: LockMode) -> impl Iterator<Item = Lock> {
     let only_meets_writers =
-        mode == LockMode::UniqueValue || mode.without_write() == LockMode::KeyShare;
+        mode == LockMode::UNIQUE_VALUE || mode.without_write() == LockMode::FOR_KEY_SHARE;
     let lockers = (!only_meets_writers).then(|| keys::row_lockers(table));
-    [table].into_iter().chain(lockers).map(|key| Lock { key, mode: LockMode::NoKeyUpdate })
+    [table].into_iter().chain(lockers).map(|key| Lock { key, mode: LockMode::FOR_NO_KEY_UPDATE })
 }
 
 /// Tells the folds of one table apart.
@@ -89,7 +89,7 @@ impl Fold {
     }
 
     fn is_against(&self, party: Party, mode: LockMode) -> bool {
-        self.id.party != party && kind(mode) == Kind::Row && conflicts(self.id.mode, mode)
+        self.id.party != party && mode.is_on_row() && conflicts(self.id.mode, mode)
     }
 }
 
@@ -182,7 +182,6 @@ impl Folds {
 
 #[cfg(test)]
 mod tests {
-    use interlock_link::LockMode::{KeyShare, UniqueValue, Update, WriteNoKey};
     use interlock_link::{LockRelease, LockRequest, LockScope, WaitPolicy};
     use interlock_writeset::{LockOwner, MemberId};
 
@@ -234,12 +233,12 @@ mod tests {
     #[test]
     fn a_fold_keeps_out_just_those_whom_its_locks_did() {
         let table = &mut table();
-        load(table, 1, WriteNoKey, &[1, 2, 3]);
-        ask(table, 2, WaitPolicy::Block, Update, &[1]);
-        fold(table, 1, WriteNoKey);
-        ask(table, 3, WaitPolicy::Block, Update, &[2]);
-        ask(table, 4, SKIP, Update, &[3, 4]);
-        ask(table, 5, WaitPolicy::Block, KeyShare, &[3]);
+        load(table, 1, LockMode::WRITE_NO_KEY, &[1, 2, 3]);
+        ask(table, 2, WaitPolicy::Block, LockMode::FOR_UPDATE, &[1]);
+        fold(table, 1, LockMode::WRITE_NO_KEY);
+        ask(table, 3, WaitPolicy::Block, LockMode::FOR_UPDATE, &[2]);
+        ask(table, 4, SKIP, LockMode::FOR_UPDATE, &[3, 4]);
+        ask(table, 5, WaitPolicy::Block, LockMode::FOR_KEY_SHARE, &[3]);
         assert_eq!(answers(table), [(4, Some(1)), (5, Some(1))]);
         end(table, 1);
         assert_eq!(answers(table).len(), 2);
@@ -249,19 +248,19 @@ mod tests {
     #[test]
     fn the_last_try_after_a_timeout_does_not_wait_for_a_coarse_fold() {
         let table = &mut table();
-        load(table, 1, Update, &[1, 2, 3, 4, 5]);
-        fold(table, 1, Update);
-        ask(table, 3, WaitPolicy::AllOrNone, Update, &[6, 7]);
+        load(table, 1, LockMode::FOR_UPDATE, &[1, 2, 3, 4, 5]);
+        fold(table, 1, LockMode::FOR_UPDATE);
+        ask(table, 3, WaitPolicy::AllOrNone, LockMode::FOR_UPDATE, &[6, 7]);
         assert_eq!(answers(table), [(3, Some(0))]);
     }
 
     #[test]
     fn a_coarse_fold_has_no_free_row_skipped() {
         let table = &mut table();
-        load(table, 1, Update, &[1, 2, 3, 4, 5]);
-        load(table, 2, Update, &[6]);
-        fold(table, 1, Update);
-        ask(table, 3, SKIP, Update, &[6, 7]);
+        load(table, 1, LockMode::FOR_UPDATE, &[1, 2, 3, 4, 5]);
+        load(table, 2, LockMode::FOR_UPDATE, &[6]);
+        fold(table, 1, LockMode::FOR_UPDATE);
+        ask(table, 3, SKIP, LockMode::FOR_UPDATE, &[6, 7]);
         assert_eq!(answers(table), []);
         end(table, 1);
         assert_eq!(answers(table), [(3, Some(1))]);
@@ -270,11 +269,11 @@ mod tests {
     #[test]
     fn loads_that_are_too_large_together_take_turns() {
         let table = &mut table();
-        load(table, 1, UniqueValue, &[1, 2, 3, 4, 5]);
-        load(table, 2, UniqueValue, &[11, 12, 13, 14, 15]);
-        [1, 2].into_iter().for_each(|pid| fold(table, pid, UniqueValue));
-        ask(table, 2, WaitPolicy::Block, UniqueValue, &[16]);
-        load(table, 1, UniqueValue, &[6]);
+        load(table, 1, LockMode::UNIQUE_VALUE, &[1, 2, 3, 4, 5]);
+        load(table, 2, LockMode::UNIQUE_VALUE, &[11, 12, 13, 14, 15]);
+        [1, 2].into_iter().for_each(|pid| fold(table, pid, LockMode::UNIQUE_VALUE));
+        ask(table, 2, WaitPolicy::Block, LockMode::UNIQUE_VALUE, &[16]);
+        load(table, 1, LockMode::UNIQUE_VALUE, &[6]);
         end(table, 1);
         assert_eq!(answers(table), [(2, Some(1))]);
     }
@@ -282,11 +281,11 @@ mod tests {
     #[test]
     fn one_who_waits_at_a_coarse_fold_is_the_victim_of_its_deadlock() {
         let table = &mut table();
-        load(table, 1, UniqueValue, &[1, 2, 3, 4, 5]);
-        load(table, 2, UniqueValue, &[6]);
-        fold(table, 1, UniqueValue);
-        ask(table, 2, WaitPolicy::Block, UniqueValue, &[7]);
-        ask(table, 1, WaitPolicy::Block, UniqueValue, &[6]);
+        load(table, 1, LockMode::UNIQUE_VALUE, &[1, 2, 3, 4, 5]);
+        load(table, 2, LockMode::UNIQUE_VALUE, &[6]);
+        fold(table, 1, LockMode::UNIQUE_VALUE);
+        ask(table, 2, WaitPolicy::Block, LockMode::UNIQUE_VALUE, &[7]);
+        ask(table, 1, WaitPolicy::Block, LockMode::UNIQUE_VALUE, &[6]);
         Graph::new(u64::MAX).break_cycles_through(table, party(1));
         assert_eq!(answers(table), [(2, None)]);
     }

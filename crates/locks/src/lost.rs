@@ -1,6 +1,8 @@
 //! What a member's transactions held when their locks were taken away, so that one can ask for the same again.
 
-use interlock_link::{Lock, LockMode, LockRequest, LockScope, TableMode, WaitPolicy};
+use interlock_link::{
+    Lock, LockMode, LockRequest, LockScope, SchemaUse, Sharing, TableMode, TablePurpose, WaitPolicy,
+};
 use interlock_writeset::{HeldLocks, LockOwner, Position, Registration};
 use rustc_hash::FxHashMap;
 
@@ -12,7 +14,8 @@ const LOSSES_MAX: usize = 1024;
 const LOCKS_MAX: usize = 256;
 
 /// Stands for the transaction's weak table locks, which were in its member's PostgreSQL alone.
-const TABLES: Lock = Lock { key: ANY_TABLE, mode: LockMode::Table(TableMode::RowExclusive) };
+const TABLES: Lock =
+    Lock { key: ANY_TABLE, mode: LockMode::Table(TableMode::RowExclusive, TablePurpose::Hold) };
 
 /// The registration under which a transaction had those, if this is its request to have them back.
 pub(crate) fn lost_registration(request: &LockRequest) -> Option<Registration> {
@@ -106,9 +109,17 @@ impl Losses {
 
 /// Whether the certifier would find a rival that has had these locks meanwhile, and has committed.
 fn is_backed_by_claims(holding: &Holding) -> bool {
-    use LockMode::*;
-    let is_claimed =
-        |mode| matches!(mode, KeyShare | Share | NoKeyUpdate | Update | TableShared | SchemaRead);
+    let is_claimed = |mode| {
+        matches!(
+            mode,
+            LockMode::FOR_KEY_SHARE
+                | LockMode::FOR_SHARE
+                | LockMode::FOR_NO_KEY_UPDATE
+                | LockMode::FOR_UPDATE
+                | LockMode::AllRows(Sharing::Shared)
+                | LockMode::Schema(SchemaUse::Read)
+        )
+    };
     holding.scope == LockScope::Transaction
         && holding.folds.is_empty()
         && holding.locks.iter().all(|&it| it == TABLES || is_claimed(it.mode.without_write()))

@@ -5,7 +5,10 @@ use std::ops::DerefMut;
 
 use interlock_certifier::{Certifier, Roster, RosterCommand, ScreeningSwitch};
 use interlock_changes::keys;
-use interlock_link::{Lock, LockMode, LockRelease, LockRequest, TableMode, Thresholds, WaitPolicy};
+use interlock_link::{
+    Lock, LockMode, LockRelease, LockRequest, Sharing, TableMode, TablePurpose, Thresholds,
+    WaitPolicy,
+};
 use interlock_writeset::{Claim, MemberId, Position, Registration};
 
 use crate::absences::Absences;
@@ -543,12 +546,14 @@ fn last_commit(certifier: &Certifier, lock: Lock, applied: Position) -> Option<P
     let last = |claim| Some(certifier.last_rival(claim, applied)?.max(last_job));
     let (row, reference) = (lock.key, || keys::reference(lock.key));
     match lock.mode.without_write() {
-        LockMode::KeyShare => last(Claim::shared(reference())),
-        LockMode::Share | LockMode::TableShared => last(Claim::shared(row)),
-        LockMode::NoKeyUpdate | LockMode::Turn => last(Claim::exclusive(row)),
+        LockMode::FOR_KEY_SHARE => last(Claim::shared(reference())),
+        LockMode::FOR_SHARE | LockMode::AllRows(Sharing::Shared) => last(Claim::shared(row)),
+        LockMode::FOR_NO_KEY_UPDATE | LockMode::Turn => last(Claim::exclusive(row)),
         // Every release that conflicts with these is dated.
-        LockMode::Table(mode) if mode <= TableMode::RowExclusive => Some(Position::default()),
-        LockMode::Update => {
+        LockMode::Table(mode, TablePurpose::Hold) if mode <= TableMode::RowExclusive => {
+            Some(Position::default())
+        }
+        LockMode::FOR_UPDATE => {
             Some(last(Claim::exclusive(row))?.max(last(Claim::exclusive(reference()))?))
         }
         _ => None,
@@ -597,10 +602,10 @@ mod tests {
     #[test]
     fn a_grant_waits_for_all_that_was_acknowledged_before_the_last_release() {
         for mode in [
-            LockMode::AdvisoryExclusive,
-            LockMode::Update,
-            LockMode::WriteKey,
-            LockMode::StrongTable,
+            LockMode::Advisory(Sharing::Exclusive),
+            LockMode::FOR_UPDATE,
+            LockMode::WRITE_KEY,
+            LockMode::TableQueue,
         ] {
             let (mut log, mut proxy) = (Certifier::default(), Proxy::new(MEMBER, 1));
             log.change_roster(MEMBER, RosterCommand::Register { life: 1 });
@@ -643,7 +648,7 @@ mod tests {
         exchange(&mut proxy, &mut manager, &log);
         assert!(manager.wants_read_index());
         manager.date_releases(log.position());
-        let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::Update }];
+        let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::FOR_UPDATE }];
         let (owner, scope, policy) = (owner(1), LockScope::Transaction, WaitPolicy::Block);
         proxy.acquire(LockRequest::new(owner, 1, scope, policy, locks), ());
         assert!(matches!(exchange(&mut proxy, &mut manager, &log)[..], [LockAnswer::Granted(_)]));
@@ -691,7 +696,7 @@ mod tests {
         seen: Position,
     ) -> Option<bool> {
         let (proxy, manager, log, _) = it;
-        let locks = vec![Lock { key: Key::from_hash(key), mode: LockMode::WriteNoKey }];
+        let locks = vec![Lock { key: Key::from_hash(key), mode: LockMode::WRITE_NO_KEY }];
         let (scope, policy) = (LockScope::Transaction, WaitPolicy::IfUnchanged { seen });
         let request = LockRequest::new(owner(2), 1, scope, policy, locks);
         proxy
@@ -801,7 +806,7 @@ mod tests {
     }
 
     fn ask(manager: &mut Manager, pid: i32, policy: WaitPolicy) {
-        let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::Update }];
+        let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::FOR_UPDATE }];
         let (owner, scope) = (owner(pid), LockScope::Transaction);
         let request = LockRequest::new(owner, 1, scope, policy, locks);
         manager.take(MEMBER, ToManager::Acquire(request));
@@ -818,7 +823,7 @@ mod tests {
         manager.follow(certifier.roster());
         manager.take(MEMBER, ToManager::Declared);
         let skip = |manager: &mut Manager, member, pid, row| {
-            let locks = vec![Lock { key: Key::from_hash(row), mode: LockMode::Update }];
+            let locks = vec![Lock { key: Key::from_hash(row), mode: LockMode::FOR_UPDATE }];
             let (scope, policy) = (LockScope::Transaction, WaitPolicy::Skip { granted_max: 1 });
             manager.take(
                 member,
@@ -874,7 +879,7 @@ mod tests {
         let (mut manager, _) = start();
         let key = |job: i32| Key::from_hash(2 * job as u64);
         for job in 1..=3 {
-            let locks = vec![Lock { key: key(job), mode: LockMode::Running }];
+            let locks = vec![Lock { key: key(job), mode: LockMode::Job(Sharing::Exclusive) }];
             let (owner, scope, policy) = (owner(job), LockScope::Transaction, WaitPolicy::Block);
             let request = LockRequest::new(owner, 1, scope, policy, locks);
             manager.take(MEMBER, ToManager::Acquire(request));

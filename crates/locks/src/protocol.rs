@@ -7,7 +7,6 @@ use interlock_writeset::{Key, LockOwner, MemberId, Position, Registration};
 use serde::{Deserialize, Serialize};
 
 use crate::channel::{Message, Packet};
-use crate::modes::{Kind, kind};
 
 /// A packet of the channel between one registration and the manager of one epoch. It is dropped
 /// if the receiver knows of no such channel.
@@ -55,7 +54,10 @@ pub struct Holding {
 impl Holding {
     pub fn is_on_rows(&self) -> bool {
         !self.folds.is_empty()
-            || self.locks.iter().any(|it| matches!(kind(it.mode), Kind::Row | Kind::Table))
+            || self
+                .locks
+                .iter()
+                .any(|it| matches!(it.mode, LockMode::Row(..) | LockMode::AllRows(_)))
     }
 }
 

@@ -208,7 +208,7 @@ impl<W> Proxy<W> {
             let release = account.logged_release.as_ref();
             let stands = |it: &&Holding| !release.is_some_and(|by| by.covers(it.scope, it.number));
             // The new manager would not know whom a place is lent to, or whether that has used it.
-            let is_place = |it: &Holding| it.locks.iter().any(|it| it.mode == LockMode::Place);
+            let is_place = |it: &Holding| it.locks.iter().any(|it| it.mode == LockMode::PLACE);
             for holding in account.holdings.iter().filter(stands).filter(|it| !is_place(it)) {
                 self.channel.send(ToManager::Declare(owner, holding.clone()));
             }
@@ -346,7 +346,7 @@ impl<W> Proxy<W> {
         let (_, account) =
             self.accounts.iter().find(|it| it.0.pid == pid && it.1.open.is_some())?;
         let (request, _) = account.open.as_ref()?;
-        let writes = |it: &&Lock| matches!(it.mode, LockMode::WriteNoKey | LockMode::WriteKey);
+        let writes = |it: &&Lock| it.mode.is_row_write();
         let mut rows = request.locks.iter().filter(writes);
         let (row, table) = (rows.next()?.key, request.table?);
         (rows.next().is_none() && request.policy == WaitPolicy::Block && !request.is_for_commit)
@@ -707,6 +707,7 @@ impl<W> Proxy<W> {
 #[cfg(test)]
 mod tests {
     use interlock_certifier::Certifier;
+    use interlock_link::Sharing;
     use interlock_link::WaitPolicy;
 
     use super::*;
@@ -746,14 +747,15 @@ mod tests {
 
     #[test]
     fn a_member_that_lags_gives_up_a_lock_on_all_rows_of_a_table() {
-        let (mut proxy, ..) = holding(LockMode::TableExclusive);
+        let (mut proxy, ..) = holding(LockMode::AllRows(Sharing::Exclusive));
         proxy.give_up_row_locks();
         assert_eq!(proxy.lock_count, 0);
     }
 
     #[test]
     fn a_write_set_whose_locks_were_given_up_is_refused_each_time() {
-        let (mut proxy, _, LockRelease { owner, .. }) = holding(LockMode::TableExclusive);
+        let (mut proxy, _, LockRelease { owner, .. }) =
+            holding(LockMode::AllRows(Sharing::Exclusive));
         proxy.give_up_row_locks();
         let registration = proxy.registration().unwrap();
         let held = HeldLocks {
@@ -769,14 +771,14 @@ mod tests {
 
     #[test]
     fn locks_that_are_passed_on_keep_their_tables_and_their_folds() {
-        let (mut proxy, _, LockRelease { owner, .. }) = holding(LockMode::Update);
+        let (mut proxy, _, LockRelease { owner, .. }) = holding(LockMode::FOR_UPDATE);
         let [seats, sales] = [4, 6].map(|it| Some(Key::from_hash(it)));
         let account = proxy.accounts.get_mut(&owner).unwrap();
         let first = account.holdings.remove(0);
         account.holdings = vec![
             Holding { table: seats, ..first.clone() },
             Holding { number: 2, table: sales, ..first.clone() },
-            Holding { number: 3, table: seats, folds: vec![LockMode::Share], ..first },
+            Holding { number: 3, table: seats, folds: vec![LockMode::FOR_SHARE], ..first },
         ];
         (proxy.lock_count, account.lock_count) = (3, 3);
         let held = HeldLocks {
@@ -815,7 +817,7 @@ mod tests {
             (share, LOCKS_PER_OWNER_MIN, false),
             (share, LOCKS_PER_LARGE_OWNER_MIN, true),
         ] {
-            let (mut proxy, _, LockRelease { owner, scope, .. }) = holding(LockMode::Update);
+            let (mut proxy, _, LockRelease { owner, scope, .. }) = holding(LockMode::FOR_UPDATE);
             let (account, table) =
                 (proxy.accounts.get_mut(&owner).unwrap(), Some(Key::from_hash(4)));
             let first = account.holdings.remove(0);
@@ -834,7 +836,7 @@ mod tests {
 
     #[test]
     fn a_new_manager_is_not_told_of_locks_that_the_log_has_released() {
-        let (mut proxy, mut certifier, release) = holding(LockMode::Update);
+        let (mut proxy, mut certifier, release) = holding(LockMode::FOR_UPDATE);
         let registration = proxy.registration().unwrap();
         proxy.follow_release(registration, &release);
         certifier.change_roster(MemberId(1), RosterCommand::TakeOver { registration, from: None });

@@ -6,8 +6,7 @@
 
 use std::collections::VecDeque;
 
-use interlock_link::LockMode::{self, *};
-use interlock_link::{Lock, TableMode};
+use interlock_link::{Lock, LockMode, Sharing, TableMode, TablePurpose};
 use interlock_writeset::{Key, Position};
 use rustc_hash::FxHashMap;
 
@@ -21,19 +20,19 @@ const ROUNDS_MAX: usize = 1 << 18;
 
 /// The modes under which a client can do work. Turns and waits for a job guard nothing.
 const GUARDS: [LockMode; 9] = [
-    KeyShare,
-    Share,
-    NoKeyUpdate,
-    Update,
-    TableShared,
-    TableExclusive,
-    AdvisoryShared,
-    AdvisoryExclusive,
-    StrongTable,
+    LockMode::FOR_KEY_SHARE,
+    LockMode::FOR_SHARE,
+    LockMode::FOR_NO_KEY_UPDATE,
+    LockMode::FOR_UPDATE,
+    LockMode::AllRows(Sharing::Shared),
+    LockMode::AllRows(Sharing::Exclusive),
+    LockMode::Advisory(Sharing::Shared),
+    LockMode::Advisory(Sharing::Exclusive),
+    LockMode::TableQueue,
 ];
 
 fn guards() -> impl Iterator<Item = LockMode> {
-    GUARDS.into_iter().chain(TableMode::ALL.map(Table))
+    GUARDS.into_iter().chain(TableMode::ALL.map(|it| LockMode::Table(it, TablePurpose::Hold)))
 }
 
 /// Stands for whichever table has been closed to writers. Nobody holds it in a strong mode.
@@ -72,7 +71,9 @@ impl Releases {
         if !guards().any(|it| it == lock.mode) {
             return;
         }
-        if lock.key != ANY_TABLE && matches!(lock.mode, Table(it) if it >= TableMode::Share) {
+        if lock.key != ANY_TABLE
+            && matches!(lock.mode, LockMode::Table(it, TablePurpose::Hold) if it >= TableMode::Share)
+        {
             self.record(by, Lock { key: ANY_TABLE, ..lock });
         }
         let last = self.find(lock);
@@ -146,7 +147,7 @@ mod tests {
     }
 
     fn lock(key: usize) -> Lock {
-        Lock { key: Key::from_hash(2 * key as u64), mode: LockMode::AdvisoryExclusive }
+        Lock { key: Key::from_hash(2 * key as u64), mode: LockMode::Advisory(Sharing::Exclusive) }
     }
 
     #[test]

@@ -96,7 +96,7 @@ impl Screener {
         for changes in changes.collect::<Vec<_>>().chunks(CHANGES_AT_ONCE) {
             let mut screen = screen();
             for &(party, mode, claim, is_held) in changes {
-                if mode == LockMode::UniqueValue {
+                if mode == LockMode::UNIQUE_VALUE {
                     screen.set_value_held(party, claim.key(), is_held);
                 }
                 screen.set_held(party, claim, is_held);

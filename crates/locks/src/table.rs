@@ -4,15 +4,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 
 use interlock_link::{
-    Lock, LockListing, LockMode, LockRelease, LockRequest, LockReturn, LockScope, TableMode,
-    WaitPolicy, ticket,
+    Lock, LockListing, LockMode, LockRelease, LockRequest, LockReturn, LockScope, Sharing,
+    TableMode, TablePurpose, WaitPolicy, ticket,
 };
 use interlock_writeset::{Claim, Key, LockOwner, MemberId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::everywhere::Requests;
 use crate::folds::{FoldId, Folds, screen_locks};
-use crate::modes::{Kind, claims_of, conflicts, kind};
+use crate::modes::{Queue, claims_of, conflicts, queue_of};
 use crate::protocol::{Folding, Holding};
 use crate::releases::Releases;
 
@@ -64,14 +64,14 @@ const TURN_LOOKS_MAX: u32 = 8;
 /// While the log stands still it is late only at this one.
 const TURN_LOOKS_STALLED_MAX: u32 = 40;
 
-type Resource = (Kind, Key);
+type Resource = (Queue, Key);
 
 fn resource(lock: Lock) -> Resource {
-    (kind(lock.mode), lock.key)
+    (queue_of(lock.mode), lock.key)
 }
 
 fn is_on_rows(lock: Lock) -> bool {
-    kind(lock.mode) == Kind::Row || lock.mode == LockMode::TableExclusive
+    lock.mode.is_on_row() || lock.mode == LockMode::AllRows(Sharing::Exclusive)
 }
 
 fn is_in_the_way((one, its): (Party, LockMode), (other, mode): (Party, LockMode)) -> bool {
@@ -80,7 +80,7 @@ fn is_in_the_way((one, its): (Party, LockMode), (other, mode): (Party, LockMode)
 
 /// Whether it only waits for a lock's present holders.
 fn stands_aside(mode: LockMode) -> bool {
-    matches!(mode, LockMode::TableHolders(_))
+    matches!(mode, LockMode::Table(_, TablePurpose::AwaitHolders))
 }
 
 /// Exists while anybody holds or wants its resource.
@@ -144,7 +144,7 @@ impl Entry {
         mode: LockMode,
         place: usize,
     ) -> impl Iterator<Item = Party> {
-        let passes = kind(mode) == Kind::Row || stands_aside(mode) || self.is_held_by(party);
+        let passes = mode.is_on_row() || stands_aside(mode) || self.is_held_by(party);
         let ahead = self.queue.iter().take(if passes { 0 } else { place });
         ahead.filter(move |&&it| is_in_the_way(it, (party, mode))).map(|it| it.0)
     }
@@ -169,7 +169,7 @@ impl Entry {
         if stands_aside(mode) {
             self.found.insert(party, self.conflicting_holders(party, mode).collect());
         }
-        let passes = mode == LockMode::Place && !std::mem::replace(&mut self.is_passed, true);
+        let passes = mode == LockMode::PLACE && !std::mem::replace(&mut self.is_passed, true);
         let place = place.or(passes.then_some(0));
         self.queue.insert(place.unwrap_or_else(|| self.place_for(party, mode)), (party, mode));
     }
@@ -311,7 +311,9 @@ impl Table {
             return false;
         };
         let mode = match wanted.mode {
-            LockMode::StrongTable => LockMode::Table(TableMode::ShareUpdateExclusive),
+            LockMode::TableQueue => {
+                LockMode::Table(TableMode::ShareUpdateExclusive, TablePurpose::Hold)
+            }
             mode => mode,
         };
         let held = self.held.get(&closer).into_iter().flatten();
@@ -344,7 +346,7 @@ impl Table {
             return self.settle();
         };
         // No queue moves between the end of a place and the grant to its backend.
-        let rivals = request.locks.iter().filter(|it| conflicts(it.mode, LockMode::Place));
+        let rivals = request.locks.iter().filter(|it| conflicts(it.mode, LockMode::PLACE));
         let used: FxHashSet<_> = rivals.map(|it| it.key).collect();
         self.drop_held(lender, false, |held| used.contains(&held.lock.key));
         self.start(party, request, is_skipped);
@@ -382,8 +384,8 @@ impl Table {
     /// Ends the places that are in the way of a request. Nobody has asked for their rows, so whoever
     /// does not wait must find those free.
     fn end_places(&mut self, party: Party, request: &LockRequest) {
-        for lock in request.locks.iter().filter(|it| conflicts(it.mode, LockMode::Place)) {
-            let place = Lock { mode: LockMode::Place, ..*lock };
+        for lock in request.locks.iter().filter(|it| conflicts(it.mode, LockMode::PLACE)) {
+            let place = Lock { mode: LockMode::PLACE, ..*lock };
             let holder = self.holders(place).find(|&it| it != party);
             if let Some(holder) = holder {
                 self.drop_held(holder, false, |held| held.lock == place);
@@ -494,7 +496,7 @@ impl Table {
     /// still: its end is probably in there, and those who went ahead could only lose to it.
     pub fn expire_turns(&mut self) {
         let wanted = self.waiting.values().map(|it| resource(it.request.locks[it.next]));
-        let wanted: FxHashSet<_> = wanted.filter(|it| it.0 == Kind::Turn).collect();
+        let wanted: FxHashSet<_> = wanted.filter(|it| it.0 == Queue::Turn).collect();
         let in_the_way: FxHashSet<_> =
             wanted.iter().filter_map(|&turn| self.turn_in_the_way(turn)).collect();
         for turn in wanted {
@@ -639,9 +641,7 @@ impl Table {
             row(party, lock, waiting.request.table.or_else(|| self.table_of(party, lock)), blockers)
         });
         let held = self.held.iter().flat_map(move |(&party, held)| {
-            let listed = held
-                .iter()
-                .filter(|it| !matches!(kind(it.lock.mode), Kind::Relation | Kind::Survey));
+            let listed = held.iter().filter(|it| !matches!(it.lock.mode, LockMode::Table(..)));
             listed.map(move |it| row(party, it.lock, it.table, Vec::new()))
         });
         wanted.chain(held)
@@ -686,7 +686,7 @@ impl Table {
                 break;
             }
             // Whoever has all rows of a table may yet ask for the very row that this request has got.
-            if lock.mode == LockMode::TableShared {
+            if lock.mode == LockMode::AllRows(Sharing::Shared) {
                 self.drop_held(party, false, |held| held.number == request.number);
             }
             let entry = self.entries.entry(resource(lock)).or_default();
@@ -714,7 +714,7 @@ impl Table {
         }
         let lock = request.locks[next];
         self.hold(party, Held::of(&request, lock));
-        let from = if lock.mode == LockMode::TableShared { 0 } else { next + 1 };
+        let from = if lock.mode == LockMode::AllRows(Sharing::Shared) { 0 } else { next + 1 };
         self.advance(party, request, from, Some(arrival));
     }
 
@@ -744,7 +744,7 @@ impl Table {
             entry.remove_holder(party, lock.mode);
             self.row_changes.extend(is_on_rows(lock).then_some((party, lock, false)));
             self.everywhere.remove(party, number, lock);
-            if lock.mode == LockMode::NoKeyUpdate
+            if lock.mode == LockMode::FOR_NO_KEY_UPDATE
                 && self.folds.remove(lock.key, party, number)
                 && is_barrier
             {
@@ -756,7 +756,7 @@ impl Table {
             }
             // Those who only use a table would otherwise have to look for its lockers' claims.
             if is_barrier
-                || matches!(lock.mode, LockMode::Table(it) if it > TableMode::RowExclusive)
+                || matches!(lock.mode, LockMode::Table(it, TablePurpose::Hold) if it > TableMode::RowExclusive)
             {
                 self.releases.record(party, lock);
             }
@@ -789,7 +789,7 @@ impl Table {
                     break;
                 };
                 entry.queue.remove(at);
-                entry.is_passed &= mode == LockMode::Place && !entry.queue.is_empty();
+                entry.is_passed &= mode == LockMode::PLACE && !entry.queue.is_empty();
                 entry.found.remove(&party);
                 let waiting = self.waiting.remove(&party).expect("a party in a queue waits");
                 self.grant(party, waiting);
@@ -835,9 +835,9 @@ mod tests {
             let request = LockRequest::new(owner, 0, scope, WaitPolicy::Block, locks);
             table.acquire(MemberId(serial / 10), request);
         };
-        let rows = LockMode::Table(TableMode::RowShare);
+        let rows = LockMode::Table(TableMode::RowShare, TablePurpose::Hold);
         [21, 22].into_iter().for_each(|serial| ask(&mut table, serial, rows));
-        ask(&mut table, 12, LockMode::TableHolders(TableMode::Exclusive));
+        ask(&mut table, 12, LockMode::Table(TableMode::Exclusive, TablePurpose::AwaitHolders));
         end(&mut table, 21);
         [21, 31].into_iter().for_each(|serial| ask(&mut table, serial, rows));
         assert_eq!(answered(&mut table), [21, 22, 21, 31]);
@@ -849,7 +849,7 @@ mod tests {
 
     /// Asks for rows in one mode. Owner 21 is the first of member 2, and its process id is its number.
     fn ask_rows(table: &mut Table, serial: u64, mode: LockMode, keys: &[u64]) -> Party {
-        let pid = if mode == LockMode::Place { 0 } else { serial as i32 };
+        let pid = if mode == LockMode::PLACE { 0 } else { serial as i32 };
         let party = Party { member: MemberId(serial / 10), owner: LockOwner { pid, serial } };
         let locks = keys.iter().map(|&key| Lock { key: Key::from_hash(key), mode }).collect();
         let (owner, scope, policy) = (party.owner, LockScope::Transaction, WaitPolicy::Block);
@@ -865,12 +865,13 @@ mod tests {
     #[test]
     fn a_place_passes_the_queue_once_and_gives_way_to_its_backend() {
         let mut table = Table::default();
-        let [first, second] = [11, 12].map(|it| ask_rows(&mut table, it, LockMode::Update, &[2]));
-        let place = ask_rows(&mut table, 21, LockMode::Place, &[2]);
+        let [first, second] =
+            [11, 12].map(|it| ask_rows(&mut table, it, LockMode::FOR_UPDATE, &[2]));
+        let place = ask_rows(&mut table, 21, LockMode::PLACE, &[2]);
         release_rows(&mut table, first);
         table.lend(place, 22);
-        let backend = ask_rows(&mut table, 22, LockMode::WriteNoKey, &[2]);
-        let next_place = ask_rows(&mut table, 31, LockMode::Place, &[2]);
+        let backend = ask_rows(&mut table, 22, LockMode::WRITE_NO_KEY, &[2]);
+        let next_place = ask_rows(&mut table, 31, LockMode::PLACE, &[2]);
         [backend, second, next_place].into_iter().for_each(|it| release_rows(&mut table, it));
         assert_eq!(answered(&mut table), [11, 21, 22, 12, 31]);
         assert!(table.entries.is_empty() && table.lenders.is_empty());
@@ -879,15 +880,15 @@ mod tests {
     #[test]
     fn a_place_is_in_no_deadlock() {
         let mut table = Table::default();
-        ask_rows(&mut table, 11, LockMode::Update, &[2]);
-        let place = ask_rows(&mut table, 21, LockMode::Place, &[4]);
+        ask_rows(&mut table, 11, LockMode::FOR_UPDATE, &[2]);
+        let place = ask_rows(&mut table, 21, LockMode::PLACE, &[4]);
         table.lend(place, 22);
-        ask_rows(&mut table, 11, LockMode::Update, &[4]);
-        ask_rows(&mut table, 22, LockMode::Update, &[2]);
+        ask_rows(&mut table, 11, LockMode::FOR_UPDATE, &[4]);
+        ask_rows(&mut table, 22, LockMode::FOR_UPDATE, &[2]);
         assert_eq!(answered(&mut table), [11, 21, 11]);
 
-        ask_rows(&mut table, 31, LockMode::Place, &[6, 2]);
-        let closer = ask_rows(&mut table, 11, LockMode::Update, &[6]);
+        ask_rows(&mut table, 31, LockMode::PLACE, &[6, 2]);
+        let closer = ask_rows(&mut table, 11, LockMode::FOR_UPDATE, &[6]);
         crate::deadlock::Graph::new(u64::MAX).break_cycles_through(&mut table, closer);
         assert!(
             matches!(&table.decisions[..], [it] if it.party.owner.serial == 31 && it.outcome.is_err())

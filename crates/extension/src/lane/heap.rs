@@ -15,7 +15,7 @@ use super::attempt::stop;
 use super::executor;
 use super::log::{self, Action};
 use super::scans::{self, scan_begin, scan_getnextslot};
-use crate::data::keys::Strength;
+use crate::data::keys::{Strength, strength_of};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of, tid_of};
 use crate::locks::lane_rows;
 use crate::pg::backend::Local;
@@ -304,7 +304,7 @@ unsafe extern "C-unwind" fn tuple_lock(
             if wait != LockWaitPolicy::LockWaitBlock {
                 stop(Reason::NotAdmitted);
             }
-            check_free(relation, *tid, Strength::of(mode));
+            check_free(relation, *tid, strength_of(mode));
             let (place, is_check) = (place_of(*tid).0, pg_sys::InNoForceRLSOperation());
             log::push((*relation).rd_id, Action::Locked { place, mode, is_check }, &[]);
         });

@@ -7,7 +7,7 @@ use pgrx::pg_sys;
 
 use super::heap;
 use super::log::{self, Action, Entry};
-use crate::data::keys::{Precision, Strength};
+use crate::data::keys::{Precision, strength_of};
 use crate::data::last_change;
 use crate::data::table::{LockKeys, OpenIndexes, Table, Tuple, Version, tid_of};
 use crate::locks::tables::table_mode;
@@ -63,7 +63,7 @@ impl LockFinder {
             let pinned = [(entry.old(), &mut *old), (entry.new, &mut *new)]
                 .map(|(place, row)| heap::read(relation, tid_of(place?), row));
             let operation = match (entry.action, entry.old(), entry.new) {
-                (Action::Locked { mode, .. }, ..) => Buffered::Lock(old, Strength::of(mode)),
+                (Action::Locked { mode, .. }, ..) => Buffered::Lock(old, strength_of(mode)),
                 (_, None, _) => Buffered::Insert(new),
                 (_, _, None) => Buffered::Delete(old),
                 _ => Buffered::Update(old, new),

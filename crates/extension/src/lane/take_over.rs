@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use super::log::{self, Action, Entry, Log};
 use crate::capture::rows::{self, Event};
 use crate::capture::transaction::{self, overtaken, snapshot};
-use crate::data::keys::Strength;
+use crate::data::keys::{Strength, strength_of};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of, tid_of};
 use crate::data::{last_change, position};
 use crate::pg::backend::{self, Local};
@@ -174,7 +174,7 @@ unsafe fn redo(log: &Log, entry: &Entry, places: &mut FxHashMap<Place, Place>) {
             }
             Action::Locked { place, mode, is_check } => with_slot(&|table, slot| {
                 if isolation::is_locking() || !is_check {
-                    displace_debtors(table, in_heap(place), Strength::of(mode));
+                    displace_debtors(table, in_heap(place), strength_of(mode));
                 }
                 let flags = if is_check { pg_sys::SECURITY_NOFORCE_RLS } else { 0 };
                 backend::as_role(pg_sys::GetUserId(), flags, || {

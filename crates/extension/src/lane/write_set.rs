@@ -10,7 +10,7 @@ use super::attempt::stop;
 use super::heap;
 use super::log::{self, Action, Entry};
 use crate::capture::transaction::order::{self, Need};
-use crate::data::keys::Strength;
+use crate::data::keys::{Strength, strength_of};
 use crate::data::table::{LockKeys, Tuple, Version, tid_of};
 use crate::pg::catalog::{self, Class};
 use crate::write_set::encoder::{Buffered, Encoder};
@@ -140,7 +140,7 @@ impl Buffered for [Entry] {
 
     fn locks(&self) -> impl Iterator<Item = (Place, Strength)> {
         self.iter().filter_map(|it| match it.action {
-            Action::Locked { place, mode, .. } => Some((Place(place), Strength::of(mode))),
+            Action::Locked { place, mode, .. } => Some((Place(place), strength_of(mode))),
             _ => None,
         })
     }

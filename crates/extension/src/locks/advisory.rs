@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use interlock_changes::keys;
-use interlock_link::{LockAsk, LockMode, Report, WaitPolicy};
+use interlock_link::{LockAsk, LockMode, Report, Sharing, WaitPolicy};
 use interlock_writeset::Claim;
 use pgrx::pg_getarg;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, LOCKMODE, LOCKTAG, LockAcquireResult};
@@ -192,9 +192,9 @@ impl Lock {
 
     fn in_group(&self) -> interlock_link::Lock {
         let mode = if self.mode == SHARED {
-            LockMode::AdvisoryShared
+            LockMode::Advisory(Sharing::Shared)
         } else {
-            LockMode::AdvisoryExclusive
+            LockMode::Advisory(Sharing::Exclusive)
         };
         interlock_link::Lock { key: self.claim().key(), mode }
     }

@@ -4,7 +4,9 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use indexmap::IndexMap;
-use interlock_link::{Grant, LOCKS_PER_REQUEST_MAX, Lock, LockMode, WaitPolicy};
+use interlock_link::{
+    Grant, LOCKS_PER_REQUEST_MAX, Lock, LockMode, Sharing, TablePurpose, WaitPolicy,
+};
 use interlock_writeset::{Claim, Key, Mode, Position};
 use pgrx::pg_sys::{self, SubTransactionId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -80,7 +82,7 @@ pub fn forget_some() {
         if held.len() > limit {
             crate::capture::transaction::audit::give_up();
             let middle = limit / 4 + 1..count - limit / 4 - 1;
-            held.retain(|lock, it| !(is_on_row(lock) && middle.contains(&it.ordinal)));
+            held.retain(|lock, it| !(lock.mode.is_on_row() && middle.contains(&it.ordinal)));
         }
     });
 }
@@ -102,10 +104,8 @@ pub fn last_release() -> Position {
 
 /// Whether it holds a row, or a table by `LOCK TABLE`. A schema change's tables stay locked by its trials.
 pub fn has_guards() -> bool {
-    use LockMode::*;
     let is_guard = |lock: &Lock| {
-        let mode = lock.mode.without_write();
-        matches!(mode, KeyShare | Share | NoKeyUpdate | Update | Table(_))
+        matches!(lock.mode, LockMode::Row(..) | LockMode::Table(_, TablePurpose::Hold))
     };
     HELD.with(|held| held.keys().any(is_guard)) || super::tables::has_guards()
 }
@@ -117,14 +117,11 @@ pub fn all() -> Vec<Lock> {
 
 /// What was visible when it first locked each row or value, or all rows of each table.
 pub fn dates() -> FxHashMap<Key, Position> {
-    let counts = |lock: &Lock| is_on_row(lock) || lock.mode == LockMode::TableExclusive;
+    let counts =
+        |lock: &Lock| lock.mode.is_on_row() || lock.mode == LockMode::AllRows(Sharing::Exclusive);
     HELD.with(|held| {
         held.iter().rev().filter(|it| counts(it.0)).map(|(lock, it)| (lock.key, it.at)).collect()
     })
-}
-
-fn is_on_row(lock: &Lock) -> bool {
-    lock.mode.without_write() <= LockMode::Update
 }
 
 /// Keeps only the first locks.
@@ -137,16 +134,32 @@ fn truncate(count: usize) {
 
 /// Whether it holds this lock, or a stronger one.
 pub fn covers(lock: Lock) -> bool {
-    use LockMode::*;
+    use LockMode as M;
     let strong_enough: &[_] = match lock.mode {
-        KeyShare => {
-            &[WriteNoKey, WriteKey, Update, NoKeyUpdate, Share, KeyShare, Rename, KeyShareAtOnce]
+        M::FOR_KEY_SHARE => &[
+            M::WRITE_NO_KEY,
+            M::WRITE_KEY,
+            M::FOR_UPDATE,
+            M::FOR_NO_KEY_UPDATE,
+            M::FOR_SHARE,
+            M::FOR_KEY_SHARE,
+            M::RENAME,
+            M::KEY_SHARE_AT_ONCE,
+        ],
+        M::FOR_SHARE => &[
+            M::WRITE_NO_KEY,
+            M::WRITE_KEY,
+            M::FOR_UPDATE,
+            M::FOR_NO_KEY_UPDATE,
+            M::FOR_SHARE,
+            M::RENAME,
+        ],
+        M::FOR_NO_KEY_UPDATE => {
+            &[M::WRITE_NO_KEY, M::WRITE_KEY, M::FOR_UPDATE, M::FOR_NO_KEY_UPDATE, M::RENAME]
         }
-        Share => &[WriteNoKey, WriteKey, Update, NoKeyUpdate, Share, Rename],
-        NoKeyUpdate => &[WriteNoKey, WriteKey, Update, NoKeyUpdate, Rename],
-        Update => &[WriteKey, Update],
-        WriteNoKey => &[WriteNoKey, WriteKey],
-        UniqueValue => &[WriteNoKey, WriteKey, UniqueValue],
+        M::FOR_UPDATE => &[M::WRITE_KEY, M::FOR_UPDATE],
+        M::WRITE_NO_KEY => &[M::WRITE_NO_KEY, M::WRITE_KEY],
+        M::UNIQUE_VALUE => &[M::WRITE_NO_KEY, M::WRITE_KEY, M::UNIQUE_VALUE],
         mode => &[mode],
     };
     HELD.with(|held| strong_enough.iter().any(|&mode| held.contains_key(&Lock { mode, ..lock })))
@@ -269,6 +282,10 @@ pub fn roll_back_to(subtransaction: SubTransactionId) {
 
 /// The lock that keeps out the rivals of a claim.
 pub fn lock_for(claim: &Claim) -> Lock {
-    let mode = if claim.mode() == Mode::Shared { LockMode::Share } else { LockMode::NoKeyUpdate };
+    let mode = if claim.mode() == Mode::Shared {
+        LockMode::FOR_SHARE
+    } else {
+        LockMode::FOR_NO_KEY_UPDATE
+    };
     Lock { key: claim.key(), mode }
 }

@@ -35,7 +35,7 @@ use std::time::Duration;
 
 use interlock_link::{
     Grant, LOCK_SOCKET_NAME, Lock, LockAnswer, LockAsk, LockListing, LockMode, LockRefusal,
-    LockRelease, LockRequest, LockReturn, LockScope, Report, WaitPolicy,
+    LockRelease, LockRequest, LockReturn, LockScope, Report, RowStrength, Sharing, WaitPolicy,
 };
 use interlock_writeset::{HeldLocks, Key, LockOwner, Registration, codec};
 use pgrx::PgSqlErrorCode::*;
@@ -224,13 +224,11 @@ pub fn while_awaiting_table<R>(wait: impl FnOnce() -> R) -> R {
 }
 
 fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
-    let is_to_write = |lock: &&Lock| {
-        matches!(lock.mode.without_write(), LockMode::NoKeyUpdate | LockMode::Update)
-    };
+    let is_to_write = |lock: &&Lock| lock.mode.is_on_row_from(RowStrength::NoKeyUpdate);
     if let Some(lock) = locks.iter().find(is_to_write).filter(|_| grant.has_waited) {
         report_contention(|| lock.key);
     }
-    let is_on_row = |lock: &&Lock| lock.mode.without_write() <= LockMode::Update;
+    let is_on_row = |lock: &&Lock| lock.mode.is_on_row();
     if let Some(lock) = locks.iter().find(is_on_row).filter(|_| grant.has_waited) {
         crate::pg::link::tell_gateway(&Report::Queued(lock.key));
     }
@@ -775,7 +773,7 @@ impl Connection {
 /// and they for the readers in their way. Returns the key for [`JobSpec::running`].
 pub fn begin_wait_for_workers() -> Option<Key> {
     let key = Key::from_hash(crate::pg::backend::random());
-    let lock = Lock { key, mode: LockMode::Running };
+    let lock = Lock { key, mode: LockMode::Job(Sharing::Exclusive) };
     acquire(&[lock], WaitPolicy::Block);
     Some(key)
 }

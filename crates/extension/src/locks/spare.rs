@@ -4,7 +4,7 @@
 //! They are all from the transaction's last request, which is never folded. They go back before any other
 //! request, and before any wait for another transaction. `README.md` has the argument.
 
-use interlock_link::{Lock, LockMode, WaitPolicy};
+use interlock_link::{Lock, WaitPolicy};
 use interlock_writeset::{Claim, Key, Position};
 use rustc_hash::FxHashSet;
 
@@ -52,7 +52,7 @@ fn unrivalled(table: Key, granted: &[Lock]) -> (Position, FxHashSet<Key>) {
 
 /// Whether it is the lock of a row that is updated or deleted.
 pub fn is_for_write(lock: &Lock) -> bool {
-    matches!(lock.mode, LockMode::WriteNoKey | LockMode::WriteKey)
+    lock.mode.is_row_write()
 }
 
 /// Whether it is known that no rival has committed this row since the transaction began.

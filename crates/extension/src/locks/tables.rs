@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use interlock_link::{
     Answer, Ask, Grant, LOCKS_PER_REQUEST_MAX, Lock, LockMode, LockRefusal, LockScope, TableMode,
-    WaitPolicy,
+    TablePurpose, WaitPolicy,
 };
 use interlock_writeset::{Key, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
@@ -125,7 +125,7 @@ pub fn lock(locks: &[TableLock], purpose: Purpose, may_wait: bool) -> bool {
         && super::while_awaiting_table(|| {
             commit_timer::limit(|| lock_everywhere(&strong, purpose, Awaited::All, may_wait))
         });
-    take(&weak, LockMode::Table, may_wait) || has_waited
+    take(&weak, held_mode, may_wait) || has_waited
 }
 
 /// The locks on the tables that have these names now. The deputies lock by name, so one who went by an old OID would
@@ -249,8 +249,8 @@ fn await_users(locks: &[TableLock], may_wait: bool) -> bool {
     for locks in locks.chunks(LOCKS_PER_REQUEST_MAX) {
         let before = super::last_ask();
         // This is no wait for a holder, so `lock_timeout` does not count. A member that is silent is evicted.
-        let ended = ask(&in_group(locks, LockMode::TableSurvey), WaitPolicy::Block, None).and_then(
-            |(survey, _)| {
+        let ended =
+            ask(&in_group(locks, survey_mode), WaitPolicy::Block, None).and_then(|(survey, _)| {
                 let users = [users_of(survey, locks)];
                 super::request_in_time(
                     None,
@@ -259,8 +259,7 @@ fn await_users(locks: &[TableLock], may_wait: bool) -> bool {
                     policy(may_wait),
                     super::timeout(),
                 )
-            },
-        );
+            });
         let (_, grant) = ended.unwrap_or_else(|refusal| super::raise_refusal(refusal));
         super::release_after(before);
         if grant.granted.is_empty() {
@@ -286,13 +285,13 @@ fn close(locks: &[TableLock], awaited: Awaited, patience: Duration) -> Option<Ve
     };
     let have_left = |locks: &[TableLock]| {
         let deadline = Instant::now() + patience / 4;
-        let (survey, _) = ask_in_time(&in_group(locks, LockMode::TableSurvey), deadline)?;
+        let (survey, _) = ask_in_time(&in_group(locks, survey_mode), deadline)?;
         let ended = ask_in_time(&[users_of(survey, locks)], deadline);
         super::release_after(survey - 1);
         ended
     };
     let close_some = |locks: &[TableLock]| {
-        let (request, _) = ask_in_time(&in_group(locks, LockMode::Table), deadline)?;
+        let (request, _) = ask_in_time(&in_group(locks, held_mode), deadline)?;
         let is_clear = ask_in_time(&[users_of(request, locks)], deadline).is_some()
             || awaited == Awaited::Writers && have_left(&awaited.in_the_way_of(locks)).is_some();
         is_clear.then_some(request)
@@ -303,7 +302,18 @@ fn close(locks: &[TableLock], awaited: Awaited, patience: Duration) -> Option<Ve
 /// The lock that waits for those whom the members have found in the way of a request.
 fn users_of(request: u64, locks: &[TableLock]) -> Lock {
     let strongest = locks.iter().map(|it| it.mode).max().expect("it asked for some");
-    Lock { key: super::ticket(request), mode: LockMode::TableHolders(table_mode(strongest)) }
+    Lock {
+        key: super::ticket(request),
+        mode: LockMode::Table(table_mode(strongest), TablePurpose::AwaitHolders),
+    }
+}
+
+fn held_mode(strength: TableMode) -> LockMode {
+    LockMode::Table(strength, TablePurpose::Hold)
+}
+
+fn survey_mode(strength: TableMode) -> LockMode {
+    LockMode::Table(strength, TablePurpose::Survey)
 }
 
 fn in_group(locks: &[TableLock], kind: fn(TableMode) -> LockMode) -> Vec<Lock> {
@@ -330,7 +340,7 @@ pub fn queue(locks: &[TableLock], may_wait: bool) -> bool {
     let mut locks = locks.to_vec();
     locks.retain(|it| !it.is_for_rows);
     locks.sort_unstable_by_key(|it| it.key);
-    take(&locks, |_| LockMode::StrongTable, may_wait)
+    take(&locks, |_| LockMode::TableQueue, may_wait)
 }
 
 fn take(locks: &[TableLock], kind: fn(TableMode) -> LockMode, may_wait: bool) -> bool {

@@ -33,7 +33,7 @@ static BARRIER_PASSED_IN: Local<pg_sys::TimestampTz> = Local::new(0);
 static HAS_INHERITED: Local<bool> = Local::new(false);
 
 fn lock_on(key: Key) -> Lock {
-    Lock { key, mode: LockMode::UniqueValue }
+    Lock { key, mode: LockMode::UNIQUE_VALUE }
 }
 
 /// Whether a new value of this index may be put off. Not if rows are locked and claimed by it,
@@ -165,12 +165,12 @@ unsafe fn keys_of(index: Relation, (values, nulls): (*const Datum, *const bool))
 
 /// What a delete or an update shares in place of the lock on a value that cannot be told from others.
 pub fn removal(value: Lock) -> Lock {
-    Lock { key: keys::removals(value.key), mode: LockMode::Share }
+    Lock { key: keys::removals(value.key), mode: LockMode::FOR_SHARE }
 }
 
 /// What keeps out the writers of the rows whose values share this lock.
 pub fn against_removals(value: Lock) -> Lock {
-    Lock { mode: LockMode::NoKeyUpdate, ..removal(value) }
+    Lock { mode: LockMode::FOR_NO_KEY_UPDATE, ..removal(value) }
 }
 
 /// Waits for those writers.

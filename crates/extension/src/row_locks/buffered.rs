@@ -1,7 +1,7 @@
 //! The locks of an operation that a lane has buffered. They are those that `rows.rs` takes for it, in a
 //! table that has a primary key and whose constraints all have exact keys.
 
-use interlock_link::{Lock, LockMode};
+use interlock_link::{Lock, LockMode, Sharing};
 
 use super::rows::{Intent, Values, lock_value};
 use crate::data::keys::Strength;
@@ -44,7 +44,7 @@ pub fn locks_of(operation: Buffered, claimant: &mut Claimant) -> Values {
         }
     }
     if strength > Strength::KeyShare {
-        locks.insert(Lock { key: table.key, mode: LockMode::TableShared });
+        locks.insert(Lock { key: table.key, mode: LockMode::AllRows(Sharing::Shared) });
     }
     locks
 }

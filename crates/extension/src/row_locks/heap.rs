@@ -22,7 +22,7 @@ use super::{keying, local, rerun, upsert};
 use crate::capture::convoy::inherited_rows;
 use crate::capture::rows::{is_replicated, kept_values};
 use crate::capture::{convoy, reads, serializable, transaction};
-use crate::data::keys::Strength;
+use crate::data::keys::{Strength, strength_of};
 use crate::data::table::{self, Table, place_of};
 use crate::locks::{late_barrier, tables, unlocked};
 use crate::pg::backend::{Local, text};
@@ -430,7 +430,7 @@ unsafe extern "C-unwind" fn lock_everywhere(
     failure: *mut TM_FailureData,
 ) -> TM_Result::Type {
     use LockWaitPolicy::{LockWaitBlock, LockWaitError, LockWaitSkip};
-    let (strength, is_locking) = (Strength::of(mode), isolation::is_locking());
+    let (strength, is_locking) = (strength_of(mode), isolation::is_locking());
     // Only `SELECT ... FOR` passes this flag, and the checks of foreign keys are such queries.
     let is_selected = u32::from(flags) & pg_sys::TUPLE_LOCK_FLAG_LOCK_UPDATE_IN_PROGRESS != 0;
     // SAFETY: these are the caller's arguments, and this frame owns nothing.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use indexmap::IndexSet;
 use interlock_changes::keys;
-use interlock_link::{Lock, LockMode};
+use interlock_link::{Lock, LockMode, RowPurpose, Sharing};
 use interlock_writeset::{Claim, Key, Mode, Position};
 use pgrx::pg_sys::{self, ItemPointerData, LockWaitPolicy, Relation, TM_Result, TupleTableSlot};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
@@ -69,9 +69,9 @@ pub enum Intent {
 impl Intent {
     pub(super) fn mode(self, strength: Strength) -> LockMode {
         match (self, strength) {
-            (Self::Write, Strength::NoKeyUpdate) => LockMode::WriteNoKey,
-            (Self::Write, Strength::Update) => LockMode::WriteKey,
-            (Self::Check, _) => LockMode::UniqueValue,
+            (Self::Write, Strength::NoKeyUpdate) => LockMode::WRITE_NO_KEY,
+            (Self::Write, Strength::Update) => LockMode::WRITE_KEY,
+            (Self::Check, _) => LockMode::UNIQUE_VALUE,
             _ => mode_of(strength),
         }
     }
@@ -528,16 +528,11 @@ fn timing_in_bulk(table: &Table, operation: Operation) -> Timing {
 }
 
 fn all_rows(table: &Table) -> Lock {
-    Lock { key: table.key, mode: LockMode::TableExclusive }
+    Lock { key: table.key, mode: LockMode::AllRows(Sharing::Exclusive) }
 }
 
 pub fn mode_of(strength: Strength) -> LockMode {
-    match strength {
-        Strength::KeyShare => LockMode::KeyShare,
-        Strength::Share => LockMode::Share,
-        Strength::NoKeyUpdate => LockMode::NoKeyUpdate,
-        Strength::Update => LockMode::Update,
-    }
+    LockMode::Row(strength, RowPurpose::Hold)
 }
 
 /// Adds the locks on what a version has in one index.
@@ -545,7 +540,7 @@ pub(super) fn lock_value(claimant: &mut Claimant, at: usize, version: &Tuple, lo
     let (kept, is_exact) = (claimant.claims.len(), claimant.table.indexes[at].has_exact_keys());
     claimant.new_value(at, version);
     let values = claimant.claims.drain(kept..).map(|claim| lock_for(&claim));
-    let as_unique = |lock| Lock { mode: LockMode::UniqueValue, ..lock };
+    let as_unique = |lock| Lock { mode: LockMode::UNIQUE_VALUE, ..lock };
     locks.extend(values.map(|lock| if is_exact { as_unique(lock) } else { lock }));
 }
 
@@ -793,7 +788,7 @@ impl Needs {
                 held::release_since(mark);
             }
             if outcome == Outcome::Unasked {
-                let weakest = |lock| Lock { mode: LockMode::KeyShare, ..lock };
+                let weakest = |lock| Lock { mode: LockMode::FOR_KEY_SHARE, ..lock };
                 self.was_held = self.row_lock.map(weakest).is_some_and(held::covers);
             }
             if let Some(row) = self.row_lock.filter(|_| self.gate.is_some())
@@ -801,7 +796,7 @@ impl Needs {
             {
                 held::acquire(
                     table.key,
-                    &mut vec![Lock { mode: LockMode::KeyShareAtOnce, ..row }],
+                    &mut vec![Lock { mode: LockMode::KEY_SHARE_AT_ONCE, ..row }],
                     false,
                 );
             }
@@ -858,7 +853,7 @@ impl Needs {
     /// The lock on the table that goes with that on the row, and keeps a bulk statement waiting.
     fn table_lock(&self, table: &Table) -> Option<Lock> {
         (self.strength > Some(Strength::KeyShare))
-            .then_some(Lock { key: table.key, mode: LockMode::TableShared })
+            .then_some(Lock { key: table.key, mode: LockMode::AllRows(Sharing::Shared) })
     }
 
     fn reset(&mut self) {
@@ -1096,10 +1091,10 @@ impl Needs {
         let origin = twins::origin(table, place_of(newest)).filter(|_| self.is_own);
         let Some(key) = self.row_lock.map(|it| it.key).or(origin) else { return };
         let reference = keys::reference(key);
-        let is_kept_out = held::covers(Lock { key, mode: LockMode::Update });
+        let is_kept_out = held::covers(Lock { key, mode: LockMode::FOR_UPDATE });
         match operation {
             Operation::Update(_, slot) if keeps_key && !is_kept_out => {
-                self.row_lock = self.row_lock.map(|it| Lock { mode: LockMode::Rename, ..it });
+                self.row_lock = self.row_lock.map(|it| Lock { mode: LockMode::RENAME, ..it });
                 self.renamed = Some((key, slot));
                 if is_numbered && twins::has_room_for_origin() {
                     let before = self.claims.len();
@@ -1116,7 +1111,7 @@ impl Needs {
                 twins::note_stand_in(table, place_of(tid), place_of(newest));
             }
             _ if self.strength == Some(Strength::Update) => {
-                self.row_lock = Some(Lock { key, mode: LockMode::Update });
+                self.row_lock = Some(Lock { key, mode: LockMode::FOR_UPDATE });
                 self.claims.push(Claim::exclusive(reference));
             }
             _ => {}

@@ -100,7 +100,7 @@ impl TwinSearch {
         };
         let mut number = first_free(mode_of(strength));
         if number.is_none() && strength == Strength::KeyShare && isolation::is_locking() {
-            number = first_free(LockMode::KeyShareAtOnce);
+            number = first_free(LockMode::KEY_SHARE_AT_ONCE);
         }
         Some(Self { query, set, end, number, mark, has_met_twins })
     }

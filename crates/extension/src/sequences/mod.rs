@@ -196,7 +196,7 @@ fn await_change(sequence: &PgRelation) {
     // rollback to a savepoint has only begun to lift.
     if !has_used_it {
         let key = class_of(sequence).name().key();
-        locks::await_free(Lock { key, mode: LockMode::StrongTable });
+        locks::await_free(Lock { key, mode: LockMode::TableQueue });
     }
 }
 

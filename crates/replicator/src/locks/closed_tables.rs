@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use interlock_link::{
     LOCKS_PER_REQUEST_MAX, Lock, LockMode, LockRelease, LockRequest, LockScope, TableMode,
-    WaitPolicy, ticket,
+    TablePurpose, WaitPolicy, ticket,
 };
 use interlock_writeset::{Key, LockOwner};
 use parking_lot::Mutex;
@@ -36,7 +36,7 @@ impl ClosedTables {
         tables: &[Key],
         job: Option<&SlowCommit>,
     ) -> Option<Self> {
-        let lock = |&key| Lock { key, mode: LockMode::Table(MODE) };
+        let lock = |&key| Lock { key, mode: LockMode::Table(MODE, TablePurpose::Hold) };
         let locks: Vec<_> = tables.iter().take(LOCKS_PER_REQUEST_MAX).map(lock).collect();
         let own = OwnLocks::new(shared);
         job.inspect(|it| it.let_pass(ticket(own.owner, 0)));
@@ -45,8 +45,10 @@ impl ClosedTables {
         }
         let closed = Self { own, locks };
         let are_visible = async {
-            let users =
-                Lock { key: ticket(closed.own.owner, 0), mode: LockMode::TableHolders(MODE) };
+            let users = Lock {
+                key: ticket(closed.own.owner, 0),
+                mode: LockMode::Table(MODE, TablePurpose::AwaitHolders),
+            };
             closed.own.take(1, vec![users], None).await;
             shared.barrier().await;
         };
@@ -94,7 +96,10 @@ impl Guests {
 
     /// The release that must follow a request.
     pub fn host_in_the_way_of(&self, request: &LockRequest) -> Option<LockRelease> {
-        request.locks.first().filter(|it| matches!(it.mode, LockMode::Table(_)))?;
+        request
+            .locks
+            .first()
+            .filter(|it| matches!(it.mode, LockMode::Table(_, TablePurpose::Hold)))?;
         let mut guests = self.0.lock();
         let guest = guests.iter_mut().find(|it| it.pid == request.owner.pid)?;
         guest.successor.get_or_insert((request.owner, request.number));

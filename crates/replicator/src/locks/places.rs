@@ -31,7 +31,7 @@ impl Place {
     pub(crate) async fn take(shared: &Arc<Shared>, rows: &[Key]) -> Option<Self> {
         let own = OwnLocks::new(shared);
         for (number, rows) in (0..).zip(rows.chunks(LOCKS_PER_REQUEST_MAX)) {
-            let locks = rows.iter().map(|&key| Lock { key, mode: LockMode::Place }).collect();
+            let locks = rows.iter().map(|&key| Lock { key, mode: LockMode::PLACE }).collect();
             own.take(number, locks, None).await.then_some(())?;
         }
         Some(Self(own))

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use interlock_changes::keys;
 use interlock_link::{
-    Lock, LockAnswer, LockMode, LockRefusal, LockRelease, LockRequest, LockScope, WaitPolicy,
+    Lock, LockAnswer, LockMode, LockRefusal, LockRelease, LockRequest, LockScope, Sharing,
+    WaitPolicy,
 };
 use interlock_locks::Proxy;
 use interlock_writeset::{
@@ -127,7 +128,6 @@ impl Client {
     }
 
     fn begin(&mut self, at: &mut Surface) {
-        use LockMode::*;
         let dice = &mut at.world.dice;
         let mut rows: Vec<_> = (0..dice.within(1..=4)).map(|_| dice.below(ROWS)).collect();
         if at.rules.is_ordered {
@@ -139,8 +139,16 @@ impl Client {
             let (some, more) = rest.split_at(dice.below(rest.len()) + 1);
             let lock = |&row: &usize| {
                 let mode = match row < ADVISORY_ROWS {
-                    true => dice.pick(&[AdvisoryShared, AdvisoryExclusive]),
-                    false => dice.pick(&[KeyShare, Share, NoKeyUpdate, Update]),
+                    true => dice.pick(&[
+                        LockMode::Advisory(Sharing::Shared),
+                        LockMode::Advisory(Sharing::Exclusive),
+                    ]),
+                    false => dice.pick(&[
+                        LockMode::FOR_KEY_SHARE,
+                        LockMode::FOR_SHARE,
+                        LockMode::FOR_NO_KEY_UPDATE,
+                        LockMode::FOR_UPDATE,
+                    ]),
                 };
                 Lock { key: key_of(row), mode }
             };
@@ -161,7 +169,7 @@ impl Client {
     fn begin_unlocked(&mut self, at: &mut Surface) {
         if at.world.now() >= at.rules.lockless_until && at.world.dice.percent(20) {
             let row = ADVISORY_ROWS + at.world.dice.below(ROWS - ADVISORY_ROWS);
-            let mode = at.world.dice.pick(&[LockMode::Share, LockMode::Update]);
+            let mode = at.world.dice.pick(&[LockMode::FOR_SHARE, LockMode::FOR_UPDATE]);
             self.steps.push(Step::Lock(vec![Lock { key: key_of(row), mode }], WaitPolicy::Block));
         }
         self.state = State::Running;
@@ -272,9 +280,11 @@ impl Client {
         let (mut increments, mut late_claims) = (Vec::new(), Vec::new());
         for &(Lock { key, mode }, visible, value) in &self.granted {
             let claims = match mode {
-                LockMode::KeyShare => vec![Claim::shared(keys::reference(key))],
-                LockMode::Share | LockMode::AdvisoryShared => vec![Claim::shared(key)],
-                LockMode::Update => {
+                LockMode::FOR_KEY_SHARE => vec![Claim::shared(keys::reference(key))],
+                LockMode::FOR_SHARE | LockMode::Advisory(Sharing::Shared) => {
+                    vec![Claim::shared(key)]
+                }
+                LockMode::FOR_UPDATE => {
                     vec![Claim::exclusive(key), Claim::exclusive(keys::reference(key))]
                 }
                 _ => vec![Claim::exclusive(key)],

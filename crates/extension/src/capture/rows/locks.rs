@@ -8,7 +8,7 @@ use pgrx::pg_sys::{self, LockTupleMode, Relation, TM_Result, TupleTableSlot};
 
 use super::{Action, Event};
 use crate::capture::transaction;
-use crate::data::keys::Strength;
+use crate::data::keys::strength_of;
 use crate::data::table::place_of;
 use crate::pg::backend::Local;
 use crate::pg::constant;
@@ -78,7 +78,7 @@ unsafe fn note_lock(relation: Relation, slot: *mut TupleTableSlot, mode: LockTup
     // SAFETY: as the caller promises.
     let (table, tid, is_replicated) =
         unsafe { ((*relation).rd_id, (*slot).tts_tid, super::is_replicated(relation)) };
-    let strength = Strength::of(mode);
+    let strength = strength_of(mode);
     if is_replicated {
         transaction::note(Event::new(table, Action::Locked(strength, place_of(tid))));
     }

@@ -9,25 +9,16 @@ mod ranges;
 pub mod scan;
 
 pub use constraint::{BTREE_COMPARISON, Constraint, Origin, Precision};
+pub use interlock_link::RowStrength as Strength;
 use pgrx::pg_sys::LockTupleMode;
 pub use prefixes::{PrefixColumn, prefixes_of};
 
-/// How strongly a row is locked, by the names that `SELECT ... FOR` uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Strength {
-    KeyShare,
-    Share,
-    NoKeyUpdate,
-    Update,
-}
-
-impl Strength {
-    pub fn of(mode: LockTupleMode::Type) -> Self {
-        match mode {
-            LockTupleMode::LockTupleKeyShare => Self::KeyShare,
-            LockTupleMode::LockTupleShare => Self::Share,
-            LockTupleMode::LockTupleNoKeyExclusive => Self::NoKeyUpdate,
-            _ => Self::Update,
-        }
+/// The strength that PostgreSQL means by this mode.
+pub fn strength_of(mode: LockTupleMode::Type) -> Strength {
+    match mode {
+        LockTupleMode::LockTupleKeyShare => Strength::KeyShare,
+        LockTupleMode::LockTupleShare => Strength::Share,
+        LockTupleMode::LockTupleNoKeyExclusive => Strength::NoKeyUpdate,
+        _ => Strength::Update,
     }
 }

@@ -7,7 +7,7 @@
 
 use interlock_changes::footprint::Subject;
 use interlock_changes::keys;
-use interlock_link::{Lock, LockMode};
+use interlock_link::{Lock, LockMode, SchemaUse};
 use interlock_writeset::{Claim, Key, Mode, Position};
 use pgrx::pg_sys;
 use rustc_hash::FxHashSet;
@@ -29,11 +29,11 @@ fn is_protected() -> bool {
 }
 
 pub fn reader(key: Key) -> Lock {
-    Lock { key, mode: LockMode::SchemaRead }
+    Lock { key, mode: LockMode::Schema(SchemaUse::Read) }
 }
 
 pub fn writer(key: Key) -> Lock {
-    Lock { key, mode: LockMode::SchemaWrite }
+    Lock { key, mode: LockMode::Schema(SchemaUse::Write) }
 }
 
 fn key_of(claim: Claim) -> Key {
@@ -72,7 +72,7 @@ fn own_rank() -> u8 {
 pub fn claim_by_rank(claims: &[(Position, Claim)]) {
     let own = own_rank();
     claim_with(claims, |Lock { key, mode }| {
-        let highest = if mode == LockMode::SchemaWrite { SUPERUSER } else { own };
+        let highest = if mode == LockMode::Schema(SchemaUse::Write) { SUPERUSER } else { own };
         (own..=highest).map(move |rank| Lock { key: keys::within(key, &[rank]), mode })
     });
 }
@@ -86,8 +86,8 @@ pub fn claim_footprint(claims: &[(Position, Claim)], trace: &Trace) {
     let own = own_rank();
     claim_with(claims, |Lock { key, mode }| {
         let ranks = match mode {
-            LockMode::SchemaRead if own_roles.contains(&key) => own..=own,
-            LockMode::SchemaWrite if globals.contains(&key) => {
+            LockMode::Schema(SchemaUse::Read) if own_roles.contains(&key) => own..=own,
+            LockMode::Schema(SchemaUse::Write) if globals.contains(&key) => {
                 (if trace.revokes_role { own } else { 0 })..=SUPERUSER
             }
             _ => SUPERUSER..=SUPERUSER,

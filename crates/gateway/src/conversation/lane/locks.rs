@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use interlock_link::lane::{Done, Locking, Needs, Reason};
-use interlock_link::{Consistency, Lock, LockMode, LockRefusal, Writes};
+use interlock_link::{Consistency, Lock, LockMode, LockRefusal, RowStrength, Writes};
 use interlock_wire::Diagnostic;
 use interlock_writeset::{HeldLocks, Key, Position, codec};
 
@@ -192,7 +192,8 @@ impl Conversation {
         };
         self.note_grant(&locked, needs);
         let is_replaced = |key| {
-            let writes = [LockMode::WriteNoKey, LockMode::WriteKey].map(|mode| Lock { key, mode });
+            let writes =
+                [LockMode::WRITE_NO_KEY, LockMode::WRITE_KEY].map(|mode| Lock { key, mode });
             needs.locks.iter().any(|it| writes.contains(&it.1))
         };
         // With `interlock.locking` the statement has one snapshot, and only a backend can go past a rival.
@@ -230,12 +231,11 @@ impl Conversation {
         self.block.has_locked |= self.is_in_lane_block();
         if locked.has_waited {
             let first_from = |weakest| {
-                let modes = weakest..=LockMode::Update;
                 let mut locks = needs.locks.iter().map(|it| it.1);
-                locks.find(|it| modes.contains(&it.mode.without_write())).map(|it| it.key)
+                locks.find(|it| it.mode.is_on_row_from(weakest)).map(|it| it.key)
             };
-            self.contended = first_from(LockMode::NoKeyUpdate);
-            self.queued = first_from(LockMode::KeyShare);
+            self.contended = first_from(RowStrength::NoKeyUpdate);
+            self.queued = first_from(RowStrength::KeyShare);
         }
     }
 
