@@ -4,7 +4,7 @@
 
 use std::num::NonZeroU64;
 
-use interlock_changes::net::{Place, Write, net_effects};
+use interlock_changes::net::{PackedTid, Write, net_effects};
 use interlock_changes::{Change, Field, Row, stream};
 
 macro_rules! read_and_check {
@@ -32,7 +32,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
 
     // Even histories that cannot happen, with forks and cycles, must end.
-    let place = |byte: u8| NonZeroU64::new(byte.into()).map(Place);
+    let place = |byte: u8| NonZeroU64::new(byte.into()).map(PackedTid);
     let pairs = bytes.as_chunks().0.iter();
     net_effects(&mut pairs.map(|&[old, new]| Write { old: place(old), new: place(new) }).collect());
 });

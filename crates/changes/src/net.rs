@@ -6,15 +6,15 @@
 
 use std::num::NonZeroU64;
 
-/// Where a version of a row lies in this member's copy of its table.
+/// A TID in one number: where a version of a row lies in this member's copy of its table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Place(pub NonZeroU64);
+pub struct PackedTid(pub NonZeroU64);
 
 /// An insert has no `old`, and a delete has no `new`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Write {
-    pub old: Option<Place>,
-    pub new: Option<Place>,
+    pub old: Option<PackedTid>,
+    pub new: Option<PackedTid>,
 }
 
 /// The writes to one table whose new version a later write replaced or deleted. Sorts `writes`.
@@ -56,7 +56,7 @@ pub fn net_effects(writes: &mut Vec<Write>) {
     writes.sort_unstable_by_key(|write| (write.new, write.old));
 }
 
-impl Place {
+impl PackedTid {
     /// The place this many slots further on the same page.
     #[must_use]
     pub fn plus(self, slots: u32) -> Self {
@@ -74,7 +74,7 @@ pub struct Run {
 impl Run {
     /// The write at this distance from the first.
     pub fn nth(self, distance: u32) -> Write {
-        let step = |place: Option<Place>| place.map(|it| it.plus(distance));
+        let step = |place: Option<PackedTid>| place.map(|it| it.plus(distance));
         Write { old: step(self.first.old), new: step(self.first.new) }
     }
 
@@ -87,14 +87,14 @@ impl Run {
 /// `writes`. Each write in the runs that remain is its row's net effect already.
 pub fn untangle(runs: &mut Vec<Run>, writes: &mut Vec<Write>) {
     // Each version is made once and replaced once, so the spans of one list do not overlap.
-    let spans = |side: fn(&Run) -> Option<Place>| {
+    let spans = |side: fn(&Run) -> Option<PackedTid>| {
         let mut spans: Vec<_> =
             runs.iter().filter_map(|run| side(run).map(|it| (it, it.plus(run.count)))).collect();
         spans.sort_unstable();
         spans
     };
     let (made, replaced) = (spans(|run| run.first.new), spans(|run| run.first.old));
-    let meets = |spans: &[(Place, Place)], start: Option<Place>, count| {
+    let meets = |spans: &[(PackedTid, PackedTid)], start: Option<PackedTid>, count| {
         start.is_some_and(|start| {
             let next = spans.get(spans.partition_point(|&(_, end)| end <= start));
             next.is_some_and(|&(other, _)| other < start.plus(count))
@@ -125,8 +125,8 @@ mod tests {
 
     use super::*;
 
-    fn place(number: u64) -> Option<Place> {
-        NonZeroU64::new(number).map(Place)
+    fn place(number: u64) -> Option<PackedTid> {
+        NonZeroU64::new(number).map(PackedTid)
     }
 
     /// Gives each row a history: whether it existed, how often it was updated, whether it is gone.

@@ -187,6 +187,6 @@ pub struct Sequence {
     pub name: Name,
     pub last_value: i64,
     pub is_called: bool,
-    /// Members must give up the values they have leased. False for a raise of the ceiling.
+    /// Members must give up the values that they have cached. False for a raise of the ceiling.
     pub voids_leases: bool,
 }

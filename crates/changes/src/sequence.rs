@@ -136,7 +136,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn leases_give_the_values_of_one_server(
+        fn ranges_give_the_values_of_one_server(
             mut bounds in [edge(), edge(), edge()],
             increment in prop_oneof![-3i64..4, edge()].prop_filter("moves", |step| *step != 0),
             cycle: bool,

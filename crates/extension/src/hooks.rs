@@ -212,7 +212,7 @@ unsafe extern "C-unwind" fn process_utility(
         write_set::before_utility(&utility);
         transaction::statement::around_utility(&utility, locks::advisory::after_statement, || {
             sandbox::before_utility();
-            locks::owed::end_streak();
+            locks::owed::flush();
             // The session goes outside, so that its barrier comes before the statement takes any lock.
             session::around_utility(&utility, || schema::run(&utility));
             // A follower's debts last until the hand-off, so that it can roll back without them.
@@ -593,7 +593,7 @@ fn after_statement_work() {
     if running::query().is_null() && !transaction::statement::is_in_utility() {
         transaction::caught_conflicts::before_success();
         if !transaction::statement::is_at_commit() {
-            locks::doubt();
+            locks::recheck_before_next_statement();
         }
     }
 }

@@ -63,7 +63,7 @@ pub extern "C-unwind" fn _PG_init() {
         rerun::forgo();
     };
     locks::pings::install(when_ready, session::after_answer);
-    pg::compiled::BEFORE_HANDLED_BLOCK.set(locks::owed::end_streak);
+    pg::compiled::BEFORE_HANDLED_BLOCK.set(locks::owed::flush);
     capture::transaction::caught_conflicts::RECODE_CATCHABLE_ERROR
         .set(session::new_names::on_catchable_error);
     rows::CHECK_NEW_VERSION.set(write_set::encoder::rehearsal::check);

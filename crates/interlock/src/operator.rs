@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
 use clap::{Args, Subcommand};
-use interlock_member::setup::{self, Founding, Invitation, Login, Origin, Place, Recovery};
+use interlock_member::setup::{self, Founding, Installation, Invitation, Login, Origin, Recovery};
 use interlock_member::{Owner, secret};
 use interlock_writeset::MemberId;
 
@@ -16,7 +16,7 @@ use crate::{CONFIG_FILE, ConfigFile};
 const PACKAGED_UNIT: &str = "/lib/systemd/system/interlock.service";
 
 #[derive(Args)]
-pub struct PlaceArgs {
+pub struct InstallationArgs {
     #[command(flatten)]
     file: ConfigFile,
     /// Where the member keeps its database and its log
@@ -30,14 +30,14 @@ pub struct PlaceArgs {
     http: SocketAddr,
 }
 
-impl PlaceArgs {
-    fn place(self) -> Place {
+impl InstallationArgs {
+    fn place(self) -> Installation {
         let Self { file, data_dir, port, http } = self;
-        Place { config_file: file.config, data_dir, client_port: port, http }
+        Installation { config_file: file.config, data_dir, client_port: port, http }
     }
 }
 
-fn say_how_to_start(place: &Place) {
+fn say_how_to_start(place: &Installation) {
     let file = &place.config_file;
     match file == Path::new(CONFIG_FILE) && Path::new(PACKAGED_UNIT).exists() {
         true => println!("Start it with: systemctl enable --now interlock"),
@@ -72,7 +72,7 @@ pub struct Init {
     #[command(flatten)]
     restore: crate::archive::RestoreArgs,
     #[command(flatten)]
-    place: PlaceArgs,
+    place: InstallationArgs,
 }
 
 impl Init {
@@ -134,7 +134,7 @@ pub struct Join {
     /// The file that `interlock member add` wrote
     invitation: PathBuf,
     #[command(flatten)]
-    place: PlaceArgs,
+    place: InstallationArgs,
 }
 
 impl Join {

@@ -1,10 +1,12 @@
 //! Proposes a write set to the group's log, and waits for the apply loop to answer it.
+//!
+//! A sale goes through `commit`, `commit_for_client`, `commit_under_locks`, `propose` and `append_and_await`, which stand here in that order.
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use interlock_link::Writes;
-use interlock_writeset::{Verdict, WriteSet, codec};
+use interlock_writeset::{HeldLocks, Verdict, WriteSet, codec};
 
 use crate::command::Command;
 use crate::error::CommitError;
@@ -41,7 +43,45 @@ impl Replicator {
         rows: Option<Undecided>,
     ) -> Result<Verdict, CommitError> {
         let manner = Manner { writes, patient_until: Duration::ZERO };
-        self.commit_unless_missed(write_set, manner, began, turn, rows).await
+        self.commit_for_client(write_set, manner, began, turn, rows).await
+    }
+
+    /// Commits a client's write set under this member's registration, unless it has overlapped a
+    /// [missed table lock](crate::locks::missed_locks).
+    pub(crate) async fn commit_for_client(
+        &self,
+        write_set: Bytes,
+        manner: Manner,
+        began: Instant,
+        mut turn: Option<Turn>,
+        mut rows: Option<Undecided>,
+    ) -> Result<Verdict, CommitError> {
+        let (mut set, mut _table_user) = (decode(&write_set)?, None);
+        let has_locks = set.locks.is_some();
+        loop {
+            let mut named = write_set.clone();
+            if !has_locks {
+                let Some(registration) = self.await_registration().await? else {
+                    return Ok(Verdict::LocksLost);
+                };
+                set.locks = Some(HeldLocks {
+                    registration,
+                    owner: NOBODY,
+                    last_request: 0,
+                    has_advisory_locks: false,
+                    guards_work: false,
+                });
+                named = codec::encode(&set).into();
+            }
+            if let Some(verdict) = self.lose_to_missed_lock(&named, began) {
+                return Ok(verdict);
+            }
+            let verdict = self.commit_under_locks(named, manner, turn.take(), rows.take()).await?;
+            if has_locks || verdict != Verdict::LocksLost {
+                return Ok(verdict);
+            }
+            _table_user = Some(self.shared.locks.slow_commits.enter(&set));
+        }
     }
 
     /// Like [`commit`](Self::commit), for a write set that a backend makes on its own account.
@@ -50,10 +90,11 @@ impl Replicator {
         write_set: Bytes,
     ) -> Result<Verdict, CommitError> {
         let manner = Manner { writes: Writes::Locked, patient_until: Duration::ZERO };
-        self.commit_until(write_set, manner, None, None).await
+        self.commit_under_locks(write_set, manner, None, None).await
     }
 
-    pub(crate) async fn commit_until(
+    /// Keeps the locks of a write set, has the log decide it, and releases them.
+    async fn commit_under_locks(
         &self,
         write_set: Bytes,
         manner: Manner,
@@ -92,7 +133,7 @@ impl Replicator {
         Ok(verdict)
     }
 
-    /// Submits a write set again for as long as the leader cannot screen it.
+    /// Proposes a write set. One without locks is proposed again for as long as the leader cannot screen it.
     pub(crate) async fn propose(
         &self,
         write_set: Bytes,
@@ -101,7 +142,9 @@ impl Replicator {
         locks: Option<KeptLocks>,
     ) -> Result<Verdict, CommitError> {
         if writes == Writes::Locked {
-            return self.propose_once(Command::Write(&write_set), turn, locks, patient_until).await;
+            return self
+                .append_and_await(Command::Write(&write_set), turn, locks, patient_until)
+                .await;
         }
         let mut backoff = Backoff::FIRST;
         loop {
@@ -109,14 +152,15 @@ impl Replicator {
                 return Ok(Verdict::LocksLost);
             };
             let command = Command::UnlockedWrite(&write_set);
-            match self.propose_once(command, turn.take(), locks, patient_until).await? {
+            match self.append_and_await(command, turn.take(), locks, patient_until).await? {
                 Verdict::Unscreened => backoff.wait().await,
                 verdict => return Ok(verdict),
             }
         }
     }
 
-    async fn propose_once(
+    /// Sends a command to the leader, and waits until the apply loop answers it.
+    async fn append_and_await(
         &self,
         command: Command<'_>,
         turn: Option<Turn>,

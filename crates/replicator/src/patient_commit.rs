@@ -30,7 +30,7 @@ impl Replicator {
         loop {
             let manner = Manner { writes, patient_until: deadline };
             let outcome = self
-                .commit_unless_missed(write_set.clone(), manner, began, turn.take(), rows.take())
+                .commit_for_client(write_set.clone(), manner, began, turn.take(), rows.take())
                 .await;
             let is_fault = matches!(
                 outcome,

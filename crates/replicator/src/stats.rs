@@ -70,7 +70,7 @@ pub struct Tally {
     pub horizon: Position,
     /// The last position that has been read.
     pub certified: Position,
-    /// The end of the last batch that was applied, unless it only leased sequence values.
+    /// The end of the last batch that was applied, unless it only raised sequences' ceilings.
     pub last_commit: Position,
 }
 

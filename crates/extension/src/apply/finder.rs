@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ptr::null_mut;
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use pgrx::itemptr::item_pointer_get_block_number_no_check as place_block;
 use pgrx::pg_sys::{self, Relation, ScanDirection, ScanKeyData, Snapshot};
 use rustc_hash::FxHashMap;
@@ -42,9 +42,9 @@ pub struct Finder {
 #[derive(Default)]
 struct Wanted {
     count: usize,
-    found: Vec<Place>,
+    found: Vec<PackedTid>,
     /// Those that it has passed over because clients hold them.
-    held: Vec<Place>,
+    held: Vec<PackedTid>,
 }
 
 enum Scan {
@@ -88,7 +88,7 @@ impl Finder {
     }
 
     /// The row with this primary key.
-    pub fn find(&mut self, table: &Table, identity: &[u8]) -> Option<Place> {
+    pub fn find(&mut self, table: &Table, identity: &[u8]) -> Option<PackedTid> {
         self.restart(table, identity);
         self.next(0)
     }
@@ -100,7 +100,7 @@ impl Finder {
         &mut self,
         table: &Table,
         identities: &[&'a [u8]],
-    ) -> FxHashMap<&'a [u8], Vec<Place>> {
+    ) -> FxHashMap<&'a [u8], Vec<PackedTid>> {
         let mut wanted: FxHashMap<&[u8], Wanted> = FxHashMap::default();
         identities.iter().for_each(|identity| wanted.entry(identity).or_default().count += 1);
         let (mut missing, mut taken) = (identities.len(), BTreeSet::new());
@@ -215,7 +215,7 @@ impl Finder {
         });
     }
 
-    fn next(&mut self, turn: usize) -> Option<Place> {
+    fn next(&mut self, turn: usize) -> Option<PackedTid> {
         let forward = ScanDirection::ForwardScanDirection;
         // SAFETY: the scan is open, and the slot is of its table.
         unsafe {

@@ -4,7 +4,7 @@
 //! much the same order. A snapshot sees only one row with a primary key, so a visible row with the very
 //! bytes of that key is the one that the index would give.
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use pgrx::pg_sys::{self, HeapTupleData, Relation, Snapshot};
 
 use crate::data::table::{Table, Tuple, place_of, tid_of};
@@ -17,7 +17,7 @@ const BACKOFF_ROWS_MAX: u32 = 64;
 
 #[derive(Default)]
 pub struct Nearby {
-    last: Option<Place>,
+    last: Option<PackedTid>,
     /// Rows to seek by the index alone, and how many that will be after the next miss.
     skips: u32,
     backoff: u32,
@@ -36,8 +36,8 @@ impl Nearby {
         table: &Table,
         snapshot: Snapshot,
         identity: &[u8],
-        by_index: impl FnOnce() -> Option<Place>,
-    ) -> Option<Place> {
+        by_index: impl FnOnce() -> Option<PackedTid>,
+    ) -> Option<PackedTid> {
         let mut found = None;
         if self.skips > 0 {
             self.skips -= 1;

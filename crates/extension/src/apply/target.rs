@@ -5,7 +5,7 @@ use std::ffi::CString;
 use std::ptr::null_mut;
 use std::rc::Rc;
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use interlock_changes::{Row, Rows, stream};
 use pgrx::pg_sys::{self, Oid, Relation, Snapshot};
 
@@ -204,7 +204,7 @@ impl Target {
     }
 
     /// Locks a row as its writer had, which the update that follows leaves on the old version.
-    fn hold_for_update(&mut self, place: Place) {
+    fn hold_for_update(&mut self, place: PackedTid) {
         // SAFETY: the snapshot sees the version at `place`.
         unsafe {
             let version = Version::pin(self.relation, place);
@@ -239,7 +239,7 @@ impl Target {
         run.clear();
     }
 
-    fn write(&mut self, place: Option<Place>, row: Row, entries: &[(&str, &[u8])]) {
+    fn write(&mut self, place: Option<PackedTid>, row: Row, entries: &[(&str, &[u8])]) {
         let (relation, table) = (self.relation, &*self.table);
         // SAFETY: the snapshot sees the version at `place`, and the values read fit the table.
         unsafe {
@@ -444,7 +444,7 @@ impl Target {
     ///
     /// # Safety
     /// A live snapshot sees the version at `place`.
-    unsafe fn prefetch_entries(&mut self, place: Place, changed: &[u8], has_room: bool) {
+    unsafe fn prefetch_entries(&mut self, place: PackedTid, changed: &[u8], has_room: bool) {
         let table = self.table.clone();
         let is_indexed = |at| table.indexes.iter().any(|it| it.can_find && it.reads_any(&[at]));
         let mut indexed = fields(changed).filter(|&(column, _)| is_indexed(column)).peekable();

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::mem::offset_of;
 
-use interlock_changes::net::{Place, Write};
+use interlock_changes::net::{PackedTid, Write};
 use interlock_changes::schema::Name;
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid};
@@ -139,7 +139,7 @@ unsafe fn lock_job(jobs: &Class, function: Oid, job: Option<Datum>) -> u64 {
 }
 
 /// The rows of `table` that this transaction has deleted in `command` or later.
-fn deleted_since(table: Oid, command: pg_sys::CommandId) -> Vec<Place> {
+fn deleted_since(table: Oid, command: pg_sys::CommandId) -> Vec<PackedTid> {
     let mut deleted = Vec::new();
     // SAFETY: the snapshot is static, and each row's page is pinned while it is visited. A row that
     // we have deleted is changed by nobody else.

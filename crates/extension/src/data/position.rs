@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use interlock_link::{COMMITTING_VARIABLE, Report};
 use interlock_writeset::Position;
 use pgrx::PgSqlErrorCode;
@@ -75,7 +75,7 @@ impl Mark {
 static SHARED: Local<*const Shared> = Local::new(std::ptr::null());
 
 /// What this applier's transaction will have done once it commits.
-static STORED: Local<Option<(TransactionId, Position, Place, u32)>> = Local::new(None);
+static STORED: Local<Option<(TransactionId, Position, PackedTid, u32)>> = Local::new(None);
 
 static IS_ANNOUNCING: Local<bool> = Local::new(false);
 static HAS_ANNOUNCED: Local<bool> = Local::new(false);
@@ -211,7 +211,7 @@ pub fn with_table<R>(lock: u32, use_it: impl FnOnce(Relation) -> R) -> R {
     }
 }
 
-unsafe fn read_row(table: Relation, snapshot: Snapshot) -> (Position, Place) {
+unsafe fn read_row(table: Relation, snapshot: Snapshot) -> (Position, PackedTid) {
     // SAFETY: the table is open, and its first column is a `bigint`.
     unsafe {
         let snapshot = pg_sys::RegisterSnapshot(snapshot);
@@ -272,7 +272,7 @@ pub fn store(position: Position, digest: u64) {
     // moved the row to another file.
     let (place, file) = with_table(pg_sys::RowExclusiveLock, |table| unsafe {
         let file = compat::file_number(table);
-        let remembered = shared.row_place.load(SeqCst).try_into().ok().map(Place);
+        let remembered = shared.row_place.load(SeqCst).try_into().ok().map(PackedTid);
         let remembered = remembered.filter(|_| shared.row_file.load(SeqCst) == file);
         let mut old =
             tid_of(remembered.unwrap_or_else(|| read_row(table, pg_sys::GetLatestSnapshot()).1));

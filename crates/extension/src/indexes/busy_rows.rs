@@ -14,7 +14,7 @@ use std::ptr::null_mut;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use pgrx::pg_guard;
 use pgrx::pg_sys::panic::pgrx_extern_c_guard as guarded;
 use pgrx::pg_sys::{
@@ -145,7 +145,8 @@ unsafe fn search(
     test: impl Fn(&mut HeapTupleData) -> bool,
 ) -> Option<ItemPointerData> {
     let hint = set_of(key).iter().find(|hint| hint.key.load(Relaxed) == key)?;
-    let places = hint.places.iter().filter_map(|it| it.load(Relaxed).try_into().ok().map(Place));
+    let places =
+        hint.places.iter().filter_map(|it| it.load(Relaxed).try_into().ok().map(PackedTid));
     // SAFETY: as the caller promises. The heap's search takes any offset on a page that exists.
     places.map(tid_of).find(|&root| unsafe {
         let block = pgrx::itemptr::item_pointer_get_both(root).0;
@@ -412,7 +413,7 @@ unsafe extern "C-unwind" fn insert(
         } else {
             add(check)
         };
-        if !(*(*index).rd_index).indimmediate && is_client() && !isolation::is_locking() {
+        if !(*(*index).rd_index).indimmediate && is_client() && !isolation::takes_write_locks() {
             let check = || {
                 crate::locks::values::after_unlocked_check(
                     (table, index),

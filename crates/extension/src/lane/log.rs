@@ -4,7 +4,7 @@
 
 use std::num::NonZeroU64;
 
-use interlock_changes::net::{Place, Write};
+use interlock_changes::net::{PackedTid, Write};
 use interlock_link::lane::Reason;
 use interlock_writeset::{Position, codec};
 use pgrx::itemptr::{item_pointer_get_both, item_pointer_set_all};
@@ -44,7 +44,7 @@ pub struct Entry {
     pub relation: Oid,
     pub action: Action,
     /// The place of the version that it adds.
-    pub new: Option<Place>,
+    pub new: Option<PackedTid>,
     /// Where that lies among the log's bytes.
     span: (usize, usize),
     /// None for an entry of an earlier statement.
@@ -53,16 +53,16 @@ pub struct Entry {
 
 impl Entry {
     /// The place of the version that it replaces, deletes or locks.
-    pub fn old(&self) -> Option<Place> {
+    pub fn old(&self) -> Option<PackedTid> {
         match self.action {
-            Action::Locked { place, .. } => Some(Place(place)),
+            Action::Locked { place, .. } => Some(PackedTid(place)),
             _ => self.write()?.old,
         }
     }
 
     pub fn write(&self) -> Option<Write> {
         let Action::Wrote { old, .. } = self.action else { return None };
-        Some(Write { old: old.map(Place), new: self.new })
+        Some(Write { old: old.map(PackedTid), new: self.new })
     }
 }
 
@@ -153,13 +153,13 @@ impl Log {
     }
 
     /// The version that has come of an own one, unless the row has been deleted.
-    pub fn last_version(&self, place: Place) -> Option<Place> {
+    pub fn last_version(&self, place: PackedTid) -> Option<PackedTid> {
         let mut writes = self.entries.iter().filter_map(Entry::write);
         writes.try_fold(place, |last, it| if it.old == Some(last) { it.new } else { Some(last) })
     }
 
     /// A copy of the version at an [own](is_own) place, in PostgreSQL's current memory.
-    pub fn version(&self, place: Place) -> pg_sys::HeapTuple {
+    pub fn version(&self, place: PackedTid) -> pg_sys::HeapTuple {
         let t_self = tid_of(place);
         let Entry { relation, span, .. } = self.entries[usize::from(t_self.ip_posid) - 1];
         let bytes = &self.bytes[span.0..span.1];
@@ -199,7 +199,7 @@ pub fn load(bytes: &[u8], seen: Position) {
 }
 
 /// Returns the place of the new version, if there is one.
-pub fn push(relation: Oid, action: Action, version: &[u8]) -> Option<Place> {
+pub fn push(relation: Oid, action: Action, version: &[u8]) -> Option<PackedTid> {
     if with(|log| log.entries.len() == ENTRIES_MAX || log.bytes.len() > BYTES_MAX) {
         stop(Reason::Slow);
     }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ffi::c_int;
 use std::ptr::null_mut;
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use interlock_link::lane::Reason;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::panic::pgrx_extern_c_guard as guarded;
@@ -57,7 +57,7 @@ pub unsafe fn sees_writes(table: pg_sys::Oid, snapshot: Snapshot) -> bool {
     snapshot.is_some_and(|it| log::with(|log| log.writes(table, it).next().is_some()))
 }
 
-unsafe fn is_replaced(table: Relation, snapshot: Snapshot, place: Place) -> bool {
+unsafe fn is_replaced(table: Relation, snapshot: Snapshot, place: PackedTid) -> bool {
     // SAFETY: the caller passes an open table and a live snapshot.
     unsafe {
         log::with(|log| log.writes((*table).rd_id, &*snapshot).any(|it| it.old == Some(place)))
@@ -65,7 +65,7 @@ unsafe fn is_replaced(table: Relation, snapshot: Snapshot, place: Place) -> bool
 }
 
 /// The versions in the log that the snapshot sees.
-unsafe fn own_versions(table: Relation, snapshot: Snapshot) -> Vec<Place> {
+unsafe fn own_versions(table: Relation, snapshot: Snapshot) -> Vec<PackedTid> {
     // SAFETY: the caller passes an open table and a live snapshot.
     unsafe {
         let mut places: Vec<_> = log::with(|log| {
@@ -364,7 +364,7 @@ pub unsafe fn is_taken(
     table: Relation,
     index: &Index,
     entry: &Entry,
-    replaced: Option<Place>,
+    replaced: Option<PackedTid>,
 ) -> bool {
     // SAFETY: as the caller promises. The copy of the snapshot shares its arrays.
     unsafe {

@@ -3,7 +3,7 @@
 
 use std::ptr::null_mut;
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use interlock_link::Lock;
 use interlock_link::lane::{Continuation, Timestamp};
 use interlock_writeset::{HeldLocks, codec};
@@ -150,11 +150,12 @@ fn import((pid, mut bytes): (i32, Vec<u8>), began: Timestamp) {
 }
 
 /// `places` says where each of the log's versions has come to lie in the heap.
-unsafe fn redo(log: &Log, entry: &Entry, places: &mut FxHashMap<Place, Place>) {
-    let in_heap = |place| tid_of(places.get(&Place(place)).copied().unwrap_or(Place(place)));
+unsafe fn redo(log: &Log, entry: &Entry, places: &mut FxHashMap<PackedTid, PackedTid>) {
+    let in_heap =
+        |place| tid_of(places.get(&PackedTid(place)).copied().unwrap_or(PackedTid(place)));
     // SAFETY: the relation is locked, and a slot is used only with its table.
     unsafe {
-        let with_slot = |run: &dyn Fn(Relation, *mut TupleTableSlot) -> Option<Place>| {
+        let with_slot = |run: &dyn Fn(Relation, *mut TupleTableSlot) -> Option<PackedTid>| {
             let table = catalog::open(entry.relation, pg_sys::NoLock);
             let slot = pg_sys::table_slot_create(table.as_ptr(), null_mut());
             let place = run(table.as_ptr(), slot);
@@ -173,7 +174,7 @@ unsafe fn redo(log: &Log, entry: &Entry, places: &mut FxHashMap<Place, Place>) {
                 None
             }
             Action::Locked { place, mode, is_check } => with_slot(&|table, slot| {
-                if isolation::is_locking() || !is_check {
+                if isolation::takes_write_locks() || !is_check {
                     displace_debtors(table, in_heap(place), strength_of(mode));
                 }
                 let flags = if is_check { pg_sys::SECURITY_NOFORCE_RLS } else { 0 };
@@ -187,7 +188,7 @@ unsafe fn redo(log: &Log, entry: &Entry, places: &mut FxHashMap<Place, Place>) {
                     .new
                     .inspect(|&it| pg_sys::ExecForceStoreHeapTuple(log.version(it), slot, true));
                 let (old, new) = (old.map(in_heap), entry.new.map(|_| slot));
-                if let Some(old) = old.filter(|_| isolation::is_locking()) {
+                if let Some(old) = old.filter(|_| isolation::takes_write_locks()) {
                     displace_debtors(table, old, strength_of_write(table, old, new));
                 }
                 write(table, old, new)
@@ -256,7 +257,7 @@ unsafe fn write(
     table: Relation,
     old: Option<ItemPointerData>,
     new: Option<*mut TupleTableSlot>,
-) -> Option<Place> {
+) -> Option<PackedTid> {
     let (mut failure, mut mode, mut reindex) = Default::default();
     // SAFETY: the caller passes a locked table, a version of it and a full slot.
     unsafe {

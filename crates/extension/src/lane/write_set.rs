@@ -1,7 +1,7 @@
 //! Turns a transaction's log into the parts of its write set, one for each relation and one for the change feed.
 
 use interlock_changes::keys::UNTOLD;
-use interlock_changes::net::{self, Place, Write};
+use interlock_changes::net::{self, PackedTid, Write};
 use interlock_link::lane::{Locking, Part, Reason, Run};
 use interlock_writeset::Claim;
 use pgrx::pg_sys::{self, Oid};
@@ -138,14 +138,14 @@ impl Buffered for [Entry] {
         self.iter().filter_map(Entry::write)
     }
 
-    fn locks(&self) -> impl Iterator<Item = (Place, Strength)> {
+    fn locks(&self) -> impl Iterator<Item = (PackedTid, Strength)> {
         self.iter().filter_map(|it| match it.action {
-            Action::Locked { place, mode, .. } => Some((Place(place), strength_of(mode))),
+            Action::Locked { place, mode, .. } => Some((PackedTid(place), strength_of(mode))),
             _ => None,
         })
     }
 
-    fn was_held_for_update(&self, mut version: Place) -> bool {
+    fn was_held_for_update(&self, mut version: PackedTid) -> bool {
         // The log has the updates of a row in their order.
         self.iter().any(|entry| match (entry.action, entry.new) {
             (Action::Wrote { old, changes_key }, Some(new)) if old == Some(version.0) => {
@@ -156,14 +156,14 @@ impl Buffered for [Entry] {
         })
     }
 
-    fn is_own(&self, version: Place) -> bool {
+    fn is_own(&self, version: PackedTid) -> bool {
         log::is_own(tid_of(version))
     }
 
     unsafe fn read(
         &self,
         relation: pg_sys::Relation,
-        place: Place,
+        place: PackedTid,
         row: &mut Tuple,
     ) -> Option<Version> {
         // SAFETY: as the caller promises.

@@ -92,7 +92,7 @@ functions! {
 
 sql_function!("interlock_advisory_unlock_all", unlock_all);
 fn unlock_all(_: FunctionCallInfo) -> Datum {
-    locks::owed::end_streak();
+    locks::owed::flush();
     claim_held();
     locks::check_not_lost(true);
     // SAFETY: as PostgreSQL's function of this name does.
@@ -153,7 +153,7 @@ impl Lock {
             refuse("cannot take an advisory lock outside a client's session", "Remove the call.");
         }
         crate::capture::convoy::refuse_at_once();
-        locks::owed::end_streak();
+        locks::owed::flush();
         crate::pg::databases::require_access_to_own();
         let statement = Some(statement_start());
         if LOCKING_STATEMENT.with(|known| std::mem::replace(known, statement)) != statement {
@@ -231,7 +231,7 @@ impl Lock {
     }
 
     fn unlock(self) -> bool {
-        locks::owed::end_streak();
+        locks::owed::flush();
         let claim = self.claim();
         if SESSION_LOCKS.with(|held| held.contains_key(&claim)) {
             last_holders::claim_lock(claim);

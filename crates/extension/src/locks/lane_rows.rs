@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use pgrx::pg_sys::{self, Oid};
 use rustc_hash::FxBuildHasher;
 
@@ -34,19 +34,19 @@ pub fn attach_memory() {
     NOTES.set(unsafe { attach_zeroed(c"interlock rows of lanes", SLOTS) });
 }
 
-fn slot_and_tag(table: Oid, place: Place) -> (&'static AtomicU64, u64) {
+fn slot_and_tag(table: Oid, place: PackedTid) -> (&'static AtomicU64, u64) {
     let hash = FxBuildHasher.hash_one((table.to_u32(), place));
     (&NOTES.get()[hash as usize % SLOTS], hash & !TIME_MASK)
 }
 
 /// A statement in this lane is about to write or lock this version.
-pub fn note(table: Oid, place: Place) {
+pub fn note(table: Oid, place: PackedTid) {
     let (slot, tag) = slot_and_tag(table, place);
     slot.store(tag | (now().as_millis() as u64 + 1), SeqCst);
 }
 
 /// Whether a lane has noted this version, and still has a transaction that had begun by then.
-pub fn may_be_held(table: Oid, place: Place) -> bool {
+pub fn may_be_held(table: Oid, place: PackedTid) -> bool {
     let (slot, tag) = slot_and_tag(table, place);
     let note = slot.load(SeqCst);
     note & !TIME_MASK == tag

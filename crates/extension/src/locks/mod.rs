@@ -149,7 +149,7 @@ pub fn inherit(from: HeldLocks, unused: &[Lock]) {
         state.first_requests.push((subtransaction, number));
         state.registration = Some(from.registration);
     });
-    if crate::pg::isolation::is_locking() {
+    if crate::pg::isolation::takes_write_locks() {
         values::note_inherited();
     }
     let (unused, used): (Vec<_>, _) = match ask(&LockAsk::Inherit { from, to, number }) {
@@ -460,11 +460,11 @@ fn is_any_lost(is_exact: bool) -> bool {
 }
 
 /// Has the next statement check the locks, though it is part of the same message.
-pub fn doubt() {
+pub fn recheck_before_next_statement() {
     STATE.with(|state| state.checked_in = 0);
 }
 
-/// Checks the locks, unless that has been done in this message with no [`doubt`] since. A convoy's
+/// Checks the locks, unless that has been done in this message with no [`recheck_before_next_statement`] since. A convoy's
 /// riders hear nothing before its verdict.
 pub fn before_statement(has_passed_barrier: bool) {
     if STATE.with(|state| state.checked_in != message_start())

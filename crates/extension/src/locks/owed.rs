@@ -47,7 +47,7 @@ static FOLLOWERS_LAST_DEBT: Local<Option<usize>> = Local::new(None);
 
 /// For the rest of the transaction, code may act outside it, read the clock or catch an error without our hearing of that.
 pub fn forbid() {
-    end_streak();
+    flush();
     // From now on it would not notice that it needs what an earlier rider owes.
     if convoy::is_following() {
         settle();
@@ -176,7 +176,7 @@ pub fn settle() {
 pub unsafe fn at_edge_of(query: &pg_sys::QueryDesc, flags: i32) {
     // SAFETY: as the caller promises.
     if !unsafe { super::running::is_for_foreign_key(query, flags) } && !catalog::is_querying() {
-        end_streak();
+        flush();
     }
 }
 
@@ -184,7 +184,7 @@ pub unsafe fn at_edge_of(query: &pg_sys::QueryDesc, flags: i32) {
 ///
 /// A snapshot that is yet to be read with moves, so as to see what the locks' last holder did through another
 /// connection. Any other would miss that on PostgreSQL too.
-pub fn end_streak() {
+pub fn flush() {
     STREAK.set(0);
     if COUNT.get() > 0 && !convoy::is_following() {
         settle();

@@ -437,5 +437,5 @@ pub unsafe fn locks_selected_rows(planned: &pg_sys::PlannedStmt) -> bool {
 /// Whether `FOR KEY SHARE` is now the check of a foreign key, with locking off.
 pub fn is_unlocked_check() -> bool {
     // SAFETY: it only reads a global, which the queries behind a foreign key set.
-    !isolation::is_locking() && unsafe { pg_sys::InNoForceRLSOperation() }
+    !isolation::takes_write_locks() && unsafe { pg_sys::InNoForceRLSOperation() }
 }

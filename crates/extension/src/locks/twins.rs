@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use indexmap::IndexMap;
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock};
 use interlock_writeset::{Claim, Key, consolidate};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
@@ -28,7 +28,7 @@ const DEFERRED_MAX: usize = 128 << 10;
 #[derive(Default)]
 struct Twins {
     /// Each row's number, with how many locks the transaction held when the row got it.
-    numbers: IndexMap<(Key, Place), (usize, usize), FxBuildHasher>,
+    numbers: IndexMap<(Key, PackedTid), (usize, usize), FxBuildHasher>,
     /// For each set, which numbers its rows have.
     is_used: FxHashMap<Key, Vec<bool>>,
     /// Whether a `SKIP LOCKED` has searched among equal rows.
@@ -40,13 +40,13 @@ struct Twins {
     /// The locks by which that cut waits for `FOR KEY SHARE`, before it locks any set.
     gates: Vec<Lock>,
     /// By table and place, the key under which each version of the transaction's own was first locked.
-    origins: FxHashMap<(Key, Place), Key>,
+    origins: FxHashMap<(Key, PackedTid), Key>,
     /// Those keys. `FOR KEY SHARE` may have passed their updates.
     renamed: FxHashSet<Key>,
     /// It may have removed one of those rows without locking it.
     has_lost_track: bool,
     /// By table and place, the newer version that was locked in the group for one that `FOR KEY SHARE` returned.
-    stand_ins: FxHashMap<(Key, Place), Place>,
+    stand_ins: FxHashMap<(Key, PackedTid), PackedTid>,
 }
 
 static TWINS: Local<Option<Twins>> = Local::new(None);
@@ -62,7 +62,7 @@ impl Twins {
         (0..).filter(|&number| is_used.get(number) != Some(&true))
     }
 
-    fn assign(&mut self, set: Key, place: Place, number: usize, held: usize) {
+    fn assign(&mut self, set: Key, place: PackedTid, number: usize, held: usize) {
         let is_used = self.is_used.entry(set).or_default();
         is_used.resize(is_used.len().max(number + 1), false);
         is_used[number] = true;
@@ -71,16 +71,16 @@ impl Twins {
 }
 
 /// The number of the row at `place` within its set, unless the transaction has too many.
-pub fn number(set: Key, place: Place) -> Option<usize> {
+pub fn number(set: Key, place: PackedTid) -> Option<usize> {
     number_within(threshold(NUMBERED_MAX), set, place)
 }
 
 /// Numbers a row that is about to get a lock of its own.
-pub fn number_selected(set: Key, place: Place) {
+pub fn number_selected(set: Key, place: PackedTid) {
     number_within(SELECTED_MAX, set, place);
 }
 
-fn number_within(limit: usize, set: Key, place: Place) -> Option<usize> {
+fn number_within(limit: usize, set: Key, place: PackedTid) -> Option<usize> {
     let held = held::count();
     with(|it| match it.numbers.get(&(set, place)) {
         Some(&(number, _)) => Some(number),
@@ -145,7 +145,7 @@ pub fn lose_track() {
 }
 
 /// An update of the row that is locked as `origin` has put its new version at `place`.
-pub fn note_origin(table: &Table, place: Place, origin: Key) {
+pub fn note_origin(table: &Table, place: PackedTid, origin: Key) {
     if with(|it| it.origins.len() >= SELECTED_MAX) {
         return lose_track();
     }
@@ -158,12 +158,12 @@ pub fn is_renamed(key: Key) -> bool {
 }
 
 /// What others know the row by, of which the transaction has written the version at `place`.
-pub fn origin(table: &Table, place: Place) -> Option<Key> {
+pub fn origin(table: &Table, place: PackedTid) -> Option<Key> {
     TWINS.with(|twins| twins.as_ref()?.origins.get(&(table.key, place)).copied())
 }
 
 /// The version at `place` is about to be locked `FOR KEY SHARE` under the key of that at `newest`.
-pub fn note_stand_in(table: &Table, place: Place, newest: Place) {
+pub fn note_stand_in(table: &Table, place: PackedTid, newest: PackedTid) {
     with(|it| {
         if newest != place && it.stand_ins.len() < SELECTED_MAX {
             it.stand_ins.insert((table.key, place), newest);
@@ -172,7 +172,7 @@ pub fn note_stand_in(table: &Table, place: Place, newest: Place) {
 }
 
 /// The version whose claims stand for a lock `FOR KEY SHARE` on that at `place`.
-pub fn stand_in(table: &Table, place: Place) -> Place {
+pub fn stand_in(table: &Table, place: PackedTid) -> PackedTid {
     TWINS.with(|it| it.as_ref()?.stand_ins.get(&(table.key, place)).copied()).unwrap_or(place)
 }
 
@@ -201,7 +201,8 @@ pub fn claim_sets() {
     let open = deferred.iter().filter(|it| !super::tables::has_every_row(it.0.key));
     let locks = open.flat_map(|(table, claims)| claims.iter().map(|it| (table.key, lock_for(it))));
     let (mut locks, mut sets): (Vec<_>, Vec<_>) = locks.partition(|it| gates.contains(&it.1));
-    if isolation::is_locking() || with(|it| it.has_searched) && sets.len() <= LOCKS_PER_REQUEST_MAX
+    if isolation::takes_write_locks()
+        || with(|it| it.has_searched) && sets.len() <= LOCKS_PER_REQUEST_MAX
     {
         sets.sort_unstable_by_key(|&(table, lock)| (table, lock.key));
         locks.append(&mut sets);
@@ -219,7 +220,7 @@ pub fn claim_sets() {
 }
 
 /// Whether the row at `place` has a number within its set.
-pub fn is_numbered(set: Key, place: Place) -> bool {
+pub fn is_numbered(set: Key, place: PackedTid) -> bool {
     with(|it| it.numbers.contains_key(&(set, place)))
 }
 
@@ -232,6 +233,6 @@ pub fn begin_search(set: Key, count: usize) -> Vec<usize> {
 }
 
 /// Gives a row the number that a search has locked. The transaction held `held` locks before that.
-pub fn assign(set: Key, place: Place, number: usize, held: usize) {
+pub fn assign(set: Key, place: PackedTid, number: usize, held: usize) {
     with(|it| it.assign(set, place, number, held));
 }

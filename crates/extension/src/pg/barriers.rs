@@ -18,5 +18,5 @@ pub fn is_each_statement_synchronized() -> bool {
     // SAFETY: a plain global.
     let level = unsafe { LEVEL };
     level == SYNCHRONIZED && isolation::is_read_committed()
-        || level != LOCAL && isolation::is_locking_on()
+        || level != LOCAL && isolation::allows_lost_updates()
 }

@@ -145,7 +145,7 @@ fn has_one_snapshot() -> bool {
 }
 
 /// Whether this transaction's writes take locks in the group.
-pub fn is_locking() -> bool {
+pub fn takes_write_locks() -> bool {
     is_client() && (!is_optimistic() || WRITE_LOCKS.get() == WriteLocks::Taken)
 }
 
@@ -173,7 +173,7 @@ pub fn first_writer_wins() -> bool {
 }
 
 /// Whether `interlock.locking` is on for this client's database.
-pub fn is_locking_on() -> bool {
+pub fn allows_lost_updates() -> bool {
     LOCKING.get() && is_client()
 }
 

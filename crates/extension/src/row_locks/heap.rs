@@ -138,7 +138,7 @@ unsafe fn locked(
         if operation.row().is_some() && !isolation::is_read_committed() {
             guarded(|| keying::check_keying_of_snapshot(relation));
         }
-        let is_locking = isolation::is_locking();
+        let is_locking = isolation::takes_write_locks();
         let write = || {
             if !is_locking {
                 unlocked::note_write();
@@ -227,14 +227,14 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
     unsafe {
         if is_captured(relation) {
             guarded(|| table::note_writer(relation));
-            if !isolation::is_locking() {
+            if !isolation::takes_write_locks() {
                 unlocked::note_write();
             }
             if serializable::is_watching() {
                 guarded(|| serializable::before_write(relation, &[slot]));
             }
         }
-        let takes_locks = isolation::is_locking() && is_captured(relation);
+        let takes_locks = isolation::takes_write_locks() && is_captured(relation);
         guarded(|| {
             let insert = Operation::Insert(&[slot], OnDuplicate::GoesOn);
             let attempt = takes_locks.then(|| rows::begin(relation, insert).suspend());
@@ -430,7 +430,7 @@ unsafe extern "C-unwind" fn lock_everywhere(
     failure: *mut TM_FailureData,
 ) -> TM_Result::Type {
     use LockWaitPolicy::{LockWaitBlock, LockWaitError, LockWaitSkip};
-    let (strength, is_locking) = (strength_of(mode), isolation::is_locking());
+    let (strength, is_locking) = (strength_of(mode), isolation::takes_write_locks());
     // Only `SELECT ... FOR` passes this flag, and the checks of foreign keys are such queries.
     let is_selected = u32::from(flags) & pg_sys::TUPLE_LOCK_FLAG_LOCK_UPDATE_IN_PROGRESS != 0;
     // SAFETY: these are the caller's arguments, and this frame owns nothing.

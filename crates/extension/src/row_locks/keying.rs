@@ -57,7 +57,7 @@ pub unsafe fn check_keying_of_snapshot(relation: Relation) {
 /// A deferred trigger that takes locks loses to nobody who has only locked its row, since it would fail the `COMMIT`.
 fn has_locker(table: Oid) -> bool {
     last_change::of_locker(table) > start::position()
-        && !(statement::is_at_commit() && isolation::is_locking())
+        && !(statement::is_at_commit() && isolation::takes_write_locks())
 }
 
 fn lose_to_keying(table: &Table) -> ! {

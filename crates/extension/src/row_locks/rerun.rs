@@ -12,7 +12,7 @@ use std::ffi::c_int;
 use std::panic::AssertUnwindSafe;
 use std::ptr::null_mut;
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use pgrx::PgSqlErrorCode::{ERRCODE_QUERY_CANCELED, ERRCODE_T_R_SERIALIZATION_FAILURE};
 use pgrx::PgTryBuilder;
 use pgrx::pg_sys::panic::CaughtError;
@@ -35,7 +35,7 @@ const FORWARD: ScanDirection::Type = ScanDirection::ForwardScanDirection;
 static STARTED: Local<Option<(*mut QueryDesc, usize)>> = Local::new(None);
 
 /// Row versions, each with its table, and whether the second run has taken it too.
-type Versions = FxHashMap<(Oid, Place), bool>;
+type Versions = FxHashMap<(Oid, PackedTid), bool>;
 
 /// What is seen of one run of a query, and of all that it calls.
 #[derive(Clone, Copy, Default)]

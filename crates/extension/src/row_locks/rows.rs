@@ -279,7 +279,7 @@ pub unsafe fn begin(relation: Relation, operation: Operation) -> Attempt {
     let (is_wanted, mark) = (needs.timing == Timing::First, held::mark());
     needs.is_deferred = is_wanted
         && statement::is_at_commit()
-        && isolation::is_locking()
+        && isolation::takes_write_locks()
         && operation.row().is_some()
         && !needs.is_reference;
     let replaces = matches!(operation, Operation::Update(..) | Operation::Delete(_));
@@ -305,7 +305,7 @@ pub unsafe fn begin(relation: Relation, operation: Operation) -> Attempt {
         || is_recent()
     {
         // SAFETY: as the caller promises.
-        attempt.outcome = unsafe { needs.meet(relation, &table, operation) };
+        attempt.outcome = unsafe { needs.acquire(relation, &table, operation) };
         if let Operation::Update(tid, _) | Operation::Delete(tid) = operation
             && may_be_second()
         {
@@ -491,7 +491,7 @@ fn timing_of(table: &Table, operation: Operation) -> Timing {
         Operation::Delete(_) => Some(Strength::Update),
         Operation::Lock(.., strength, _) => Some(strength),
     };
-    let may_escalate = strength >= Some(Strength::NoKeyUpdate) && isolation::is_locking();
+    let may_escalate = strength >= Some(Strength::NoKeyUpdate) && isolation::takes_write_locks();
     if may_escalate && held::covers(all_rows(table)) {
         return timing_in_bulk(table, operation);
     }
@@ -650,7 +650,10 @@ impl Needs {
                 table,
                 &new.chain(&self.vacancies).copied().map(Claim::exclusive).collect::<Vec<_>>(),
             );
-        } else if !isolation::is_read_committed() && isolation::is_locking() && !self.is_reference {
+        } else if !isolation::is_read_committed()
+            && isolation::takes_write_locks()
+            && !self.is_reference
+        {
             let from_grant = if attempt.is_recent { self.row_claims } else { 0 };
             let vacancies = self.vacancies.iter().copied().map(Claim::exclusive);
             let claims = self.claims[from_grant..].iter().copied().chain(vacancies);
@@ -739,7 +742,12 @@ impl Needs {
     ///
     /// # Safety
     /// As for [`begin`], and `table` describes `relation`.
-    unsafe fn meet(&mut self, relation: Relation, table: &Table, operation: Operation) -> Outcome {
+    unsafe fn acquire(
+        &mut self,
+        relation: Relation,
+        table: &Table,
+        operation: Operation,
+    ) -> Outcome {
         // SAFETY: as the caller promises.
         let newest = || operation.row().map(|tid| unsafe { newest_version(relation, tid) });
         let (mark, mut outcome, mut version) = (held::mark(), Outcome::Unasked, newest());
@@ -813,7 +821,9 @@ impl Needs {
             match asked {
                 Outcome::Unasked => return outcome,
                 // It wrote the row without a lock, and would overlook its own work. The claims decide.
-                Outcome::Refused if self.is_own && !isolation::is_locking() => return outcome,
+                Outcome::Refused if self.is_own && !isolation::takes_write_locks() => {
+                    return outcome;
+                }
                 Outcome::Refused => {
                     self.check_not_taken(table);
                     return Outcome::Refused;
@@ -1013,7 +1023,7 @@ impl Needs {
             }
         }
         self.replaced = written.len();
-        let is_in_doubt = !isolation::is_locking() && !self.is_twin && !operation.may_wait();
+        let is_in_doubt = !isolation::takes_write_locks() && !self.is_twin && !operation.may_wait();
         self.local_lock = is_in_doubt.then(|| super::local::own_lock(&version)).flatten();
         let intent = match operation {
             // Only a partial index or an exclusion constraint can find a duplicate in such a row.
@@ -1024,7 +1034,7 @@ impl Needs {
         // Whoever wrote a version has kept out all but `FOR KEY SHARE` already.
         // In a convoy that may be an earlier rider, who still owes the lock.
         let is_covered = self.is_twin
-            || isolation::is_locking()
+            || isolation::takes_write_locks()
                 && strength < Strength::Update
                 && !(has_row_key && owed::is_until_hand_off());
         let lock = Lock { key: row.key, mode: intent.mode(strength) };
@@ -1074,7 +1084,7 @@ impl Needs {
         let keeps_key = matches!(operation, Operation::Update(..))
             && !table.referable.iter().any(|it| changed.contains(it));
         version.release();
-        if self.is_twin && isolation::is_locking() {
+        if self.is_twin && isolation::takes_write_locks() {
             self.for_twin(table, operation, newest, (keeps_key, row.is_numbered));
         }
     }

@@ -99,7 +99,7 @@ impl TwinSearch {
             })
         };
         let mut number = first_free(mode_of(strength));
-        if number.is_none() && strength == Strength::KeyShare && isolation::is_locking() {
+        if number.is_none() && strength == Strength::KeyShare && isolation::takes_write_locks() {
             number = first_free(LockMode::KEY_SHARE_AT_ONCE);
         }
         Some(Self { query, set, end, number, mark, has_met_twins })

@@ -22,7 +22,8 @@ pub fn is_skipping_conflicts() -> bool {
                     == pg_sys::OnConflictAction::ONCONFLICT_NOTHING
         };
         let planned = &*query.plannedstmt;
-        isolation::is_locking() && pointers(planned.subplans).chain([planned.planTree]).any(skips)
+        isolation::takes_write_locks()
+            && pointers(planned.subplans).chain([planned.planTree]).any(skips)
     }
 }
 

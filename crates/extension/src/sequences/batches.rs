@@ -104,7 +104,7 @@ pub(super) fn refill(sequence: &PgRelation) -> Result<i64, Reserved> {
     };
     let unused = last.map(|it| it.rest.batch);
     let rest = counter::draw(sequence, used_before.clamp(1, BATCH_VALUES_MAX), unused)?;
-    if convoy::is_running() && isolation::is_locking() {
+    if convoy::is_running() && isolation::takes_write_locks() {
         UNSEEN.with(|all| all.insert(sequence.oid().to_u32(), rest.clone()));
     }
     let mut held =

@@ -1,5 +1,5 @@
-//! The values that this member has leased of sequences with `CACHE n`. On PostgreSQL each session has
-//! such a lease. Here a member's sessions share one, since they share its backends.
+//! The ranges of values that this member keeps of sequences with `CACHE n`. On PostgreSQL each session has
+//! such a range. Here a member's sessions share one, since they share its backends.
 //!
 //! They are kept in shared memory only, so no crash, old disk or copied directory can bring back a
 //! value that was already used.
@@ -15,41 +15,41 @@ use super::{Reserved, batches, class_of, counter, draws, names};
 use crate::pg::backend::{Local, now};
 use crate::pg::link;
 
-/// Sequences in use at once, in sets of [`WAYS`]. Past it the oldest lease goes, leaving a gap.
+/// Sequences in use at once, in sets of [`WAYS`]. Past it the oldest range goes, leaving a gap.
 const SETS: usize = 256;
 const WAYS: usize = 8;
 
 #[derive(Clone, Copy, Default)]
 struct Slot {
     sequence: Oid,
-    /// `ALTER SEQUENCE` gives the sequence a new file, and so ends its leases.
+    /// `ALTER SEQUENCE` gives the sequence a new file, and so ends its ranges.
     file: Oid,
     values: Values,
     granted_at: Duration,
 }
 
-struct Leases([[Slot; WAYS]; SETS]);
+struct Ranges([[Slot; WAYS]; SETS]);
 
 // SAFETY: plain data.
-unsafe impl PGRXSharedMemory for Leases {}
+unsafe impl PGRXSharedMemory for Ranges {}
 
 // SAFETY: the name is ours alone.
-static LEASES: PgLwLock<Leases> = unsafe { PgLwLock::new(c"interlock_leases") };
+static RANGES: PgLwLock<Ranges> = unsafe { PgLwLock::new(c"interlock_ranges") };
 
-/// The [message](batches::message) in which the transaction last passed a barrier for the leases' sake.
+/// The [message](batches::message) in which the transaction last passed a barrier for the ranges' sake.
 static SYNCHRONIZED_IN: Local<Option<batches::Message>> = Local::new(None);
 
 pub fn request_memory() {
     // SAFETY: called from the hook that is meant for it.
-    unsafe { LEASES.on_shmem_request() };
+    unsafe { RANGES.on_shmem_request() };
 }
 
 pub fn attach_memory() {
     // SAFETY: called from the hook that is meant for it.
-    unsafe { LEASES.on_shmem_startup(Leases([[Slot::default(); WAYS]; SETS])) };
+    unsafe { RANGES.on_shmem_startup(Ranges([[Slot::default(); WAYS]; SETS])) };
 }
 
-impl Leases {
+impl Ranges {
     fn set(&mut self, sequence: Oid) -> &mut [Slot; WAYS] {
         &mut self.0[sequence.to_u32() as usize % SETS]
     }
@@ -68,9 +68,9 @@ impl Leases {
     }
 }
 
-/// The next value of this member's lease, which is renewed with `size` values when it is used up.
+/// The next value of this member's range, which is renewed with `size` values when it is used up.
 pub(super) fn draw(sequence: &PgRelation, size: u64) -> Result<i64, Reserved> {
-    // A `setval` that has been answered may have yet to end the lease here.
+    // A `setval` that has been answered may have yet to end the range here.
     if SYNCHRONIZED_IN.get() != Some(batches::message()) {
         link::ask(&Ask::Synchronize);
         SYNCHRONIZED_IN.set(Some(batches::message()));
@@ -91,26 +91,26 @@ pub(super) fn draw(sequence: &PgRelation, size: u64) -> Result<i64, Reserved> {
 
 fn pop(sequence: &PgRelation) -> Option<i64> {
     let (oid, file) = (sequence.oid(), class_of(sequence).0.relfilenode);
-    let value = LEASES.exclusive().find(oid).filter(|it| it.file == file)?.values.pop_front()?;
+    let value = RANGES.exclusive().find(oid).filter(|it| it.file == file)?.values.pop_front()?;
     draws::note(oid, || names::committed(sequence));
     Some(value)
 }
 
-/// The slot is reserved first, so that a lease which is granted just before a `setval` is not kept after it.
+/// The slot is reserved first, so that a range which is granted just before a `setval` is not kept after it.
 fn renew(sequence: &PgRelation, size: u64) -> Result<i64, Reserved> {
     let (oid, file) = (sequence.oid(), class_of(sequence).0.relfilenode);
-    let reserved_at = LEASES.exclusive().reserve(oid, file);
+    let reserved_at = RANGES.exclusive().reserve(oid, file);
     let mut values = counter::draw(sequence, size, None)?.batch.values;
     let value = values.pop_front().expect("no batch is empty");
-    if let Some(slot) = LEASES.exclusive().find(oid).filter(|it| it.granted_at == reserved_at) {
+    if let Some(slot) = RANGES.exclusive().find(oid).filter(|it| it.granted_at == reserved_at) {
         slot.values = values;
     }
     Ok(value)
 }
 
-/// Gives up this member's lease, since the sequence has been set.
+/// Gives up this member's range, since the sequence has been set.
 pub(super) fn void(sequence: Oid) {
-    if let Some(slot) = LEASES.exclusive().find(sequence) {
+    if let Some(slot) = RANGES.exclusive().find(sequence) {
         *slot = Slot::default();
     }
 }

@@ -53,7 +53,7 @@ pub fn pass_own_setval(sequence: Oid) {
 
 /// Called when the transaction is handed off.
 pub fn claim() {
-    let is_locking = isolation::is_locking() && unlocked::writes() != Writes::Unlocked;
+    let is_locking = isolation::takes_write_locks() && unlocked::writes() != Writes::Unlocked;
     DRAWS.with(|all| {
         for Drawn { keys, since, set_at } in all.values() {
             transaction::claim_from(*since, Claim::shared(keys.drawers()), &keys.name);

@@ -158,7 +158,7 @@ fn nextval(call: FunctionCallInfo) -> Datum {
 }
 
 fn setval(call: FunctionCallInfo) -> Datum {
-    crate::locks::owed::end_streak();
+    crate::locks::owed::flush();
     when_free(call, try_setval)
 }
 
@@ -257,8 +257,8 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
         write_set::before_immediate_effect();
         // The value may rest on a table lock, or on row locks that were never taken. Only the
         // transaction's verdict shows that nobody came between.
-        let lacks_locks =
-            !isolation::is_locking() && set::relies_on_row_locks(sequence, (value, is_called));
+        let lacks_locks = !isolation::takes_write_locks()
+            && set::relies_on_row_locks(sequence, (value, is_called));
         if lacks_locks || table_locks::holds_any() || private::is_locked(sequence) {
             private::take(sequence);
         }

@@ -53,7 +53,7 @@ pub(super) fn pop(sequence: &PgRelation) -> Option<i64> {
     Some(value)
 }
 
-/// Whether its values come from a member's lease, and not straight from the counter.
+/// Whether its values come from a member's cached range, and not straight from the counter.
 pub fn is_cached(sequence: &PgRelation) -> bool {
     page::cache_size(sequence) > 1
 }

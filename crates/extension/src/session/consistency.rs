@@ -111,7 +111,7 @@ pub fn define() {
 pub fn of(settings: &Settings) -> Option<Consistency> {
     let value = settings.get(CONSISTENCY_NAME);
     let level = LEVELS.iter().find(|(name, _)| **name == *value).and_then(|&(_, level)| level);
-    level.or(isolation::is_locking_on().then_some(Consistency::Synchronized))
+    level.or(isolation::allows_lost_updates().then_some(Consistency::Synchronized))
 }
 
 pub fn retries_of(settings: &Settings) -> u32 {
@@ -212,7 +212,7 @@ pub fn before_statement(reads: impl FnOnce() -> Reads) {
     let reads = || if is_asked_for { Reads::Tables } else { reads() };
     if follows_set && level == SYNCHRONIZED || is_synchronized && barriers::is_due(reads) {
         pass_barrier();
-        locks::doubt();
+        locks::recheck_before_next_statement();
         let _ = snapshot::advance();
     }
     isolation::before_statement();
@@ -231,7 +231,7 @@ pub fn before_direct_read() -> bool {
         pass_barrier();
         // It stands for the rest of this statement, and for no later one.
         barriers::note_work();
-        locks::doubt();
+        locks::recheck_before_next_statement();
         let _ = snapshot::advance();
         // SAFETY: a barrier is due only if a snapshot is active.
         unsafe { snapshot::note_read_with(pg_sys::GetActiveSnapshot()) };

@@ -463,8 +463,8 @@ fn describe(settings: Settings, sequences: Memory) -> Session {
     Session {
         parsing: settings.parsing(),
         consistency: consistency::of(&settings),
-        locking: isolation::is_locking_on(),
-        optimistic: !isolation::is_locking_on()
+        locking: isolation::allows_lost_updates(),
+        optimistic: !isolation::allows_lost_updates()
             && matches!(settings.get(isolation::OPTIMISTIC_NAME).to_bytes(), b"on" | b"true"),
         retries: consistency::retries_of(&settings),
         idle_timeout_ms: timeout::idle_ms_of(&settings),

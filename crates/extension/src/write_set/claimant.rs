@@ -1,7 +1,7 @@
 //! Says which keys a written or locked row claims. `data/keys/README.md` argues why they are enough.
 
 use interlock_changes::keys::{reference, removals, twin, vacated, within};
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use interlock_writeset::{Claim, Key};
 
 use crate::capture::transaction::read_committed;
@@ -13,14 +13,14 @@ use crate::pg::isolation;
 
 /// What a claim must know of a version, besides its values.
 pub trait RowVersion {
-    fn place(&self) -> Place;
+    fn place(&self) -> PackedTid;
 
     /// Whether the transaction has written it.
     fn is_own(&self) -> bool;
 }
 
 impl RowVersion for Version {
-    fn place(&self) -> Place {
+    fn place(&self) -> PackedTid {
         place_of(self.tid)
     }
 
@@ -136,7 +136,7 @@ impl Claimant<'_> {
     }
 
     /// Claims a version that others can name.
-    fn lock_known(&mut self, tuple: &Tuple, place: Place, strength: Strength) -> LockedRow {
+    fn lock_known(&mut self, tuple: &Tuple, place: PackedTid, strength: Strength) -> LockedRow {
         let (row, before) = (self.row_key(tuple), self.claims.len());
         let claim = if strength > Strength::Share { Claim::exclusive } else { Claim::shared };
         let (mut key, mut is_numbered) = (row, false);
@@ -197,7 +197,7 @@ impl Claimant<'_> {
             // Identical rows may be inserted at will, but an applier must not look for one early.
             let row = self.row_key(new);
             // A writer that locks the set at its cut neither fails the delete of an equal row, nor loses to it.
-            let locks_set = || isolation::is_locking() && self.table.may_have_twins(new);
+            let locks_set = || isolation::takes_write_locks() && self.table.may_have_twins(new);
             self.claim_set(Claim::shared(row), was_numbered || locks_set());
         }
         for (at, index) in self.table.indexes.iter().enumerate() {
@@ -227,7 +227,9 @@ impl Claimant<'_> {
             // A writer that takes locks looks for its value itself, and claims the kept ones only if it finds it.
             match origin {
                 Origin::Kept => self.claims.push(Claim::shared(removals(key))),
-                Origin::New if isolation::is_locking() => self.claims.push(Claim::exclusive(key)),
+                Origin::New if isolation::takes_write_locks() => {
+                    self.claims.push(Claim::exclusive(key))
+                }
                 Origin::New => self.claims.extend([key, removals(key)].map(Claim::exclusive)),
             }
         } else if let Some(constraint) = &index.constraint

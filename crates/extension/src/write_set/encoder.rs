@@ -4,7 +4,7 @@ pub mod rehearsal;
 
 use std::rc::Rc;
 
-use interlock_changes::net::{self, Place, Run, Write};
+use interlock_changes::net::{self, PackedTid, Run, Write};
 use interlock_changes::{Change, Row, Rows, keys};
 use interlock_writeset::{Claim, Position, consolidate};
 use pgrx::pg_sys::{self, Oid, Relation};
@@ -45,7 +45,7 @@ pub struct Encoder {
     writes: Vec<Write>,
     superseded: Vec<Write>,
     /// Each with how many rows from that place on.
-    locks: Vec<(Place, u32, Strength)>,
+    locks: Vec<(PackedTid, u32, Strength)>,
     claims: Vec<Claim>,
     scratch: Vec<u8>,
     rows: RowWriter,
@@ -73,29 +73,30 @@ struct RowWriter {
 pub trait Buffered {
     fn writes(&self) -> impl Iterator<Item = Write>;
 
-    fn locks(&self) -> impl Iterator<Item = (Place, Strength)>;
+    fn locks(&self) -> impl Iterator<Item = (PackedTid, Strength)>;
 
     /// Like [`Version::was_held_for_update`], for all the updates of the row that had this version.
-    fn was_held_for_update(&self, version: Place) -> bool;
+    fn was_held_for_update(&self, version: PackedTid) -> bool;
 
     /// Whether the transaction has written this version.
-    fn is_own(&self, version: Place) -> bool;
+    fn is_own(&self, version: PackedTid) -> bool;
 
     /// Reads a version, and returns it if it is one of the heap's.
     ///
     /// # Safety
     /// As for [`Version::read`].
-    unsafe fn read(&self, relation: Relation, place: Place, row: &mut Tuple) -> Option<Version>;
+    unsafe fn read(&self, relation: Relation, place: PackedTid, row: &mut Tuple)
+    -> Option<Version>;
 }
 
 /// A version that a [`Buffered`] names.
 struct BufferedVersion {
-    place: Place,
+    place: PackedTid,
     is_own: bool,
 }
 
 impl RowVersion for BufferedVersion {
-    fn place(&self) -> Place {
+    fn place(&self) -> PackedTid {
         self.place
     }
 
@@ -264,7 +265,8 @@ impl Encoder {
         let Self { runs, writes, superseded, locks, claims, scratch, rows } = self;
         let memory = Scratch::new();
         let in_runs: usize = runs.iter().map(|run| run.count as usize).sum();
-        let (is_locking, is_serializable) = (isolation::is_locking(), isolation::is_serializable());
+        let (is_locking, is_serializable) =
+            (isolation::takes_write_locks(), isolation::is_serializable());
         let is_bulk =
             !is_locking && in_runs + writes.len() + superseded.len() > VERSIONS_BY_OVERLAP_MAX;
         let precision = if is_bulk { Precision::ByEquality } else { Precision::ByOverlap };

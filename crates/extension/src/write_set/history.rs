@@ -1,7 +1,7 @@
 //! Tells the change feed what the transaction did, write by write. `crates/feed/README.md` has the argument.
 
 use interlock_changes::history::{History, LogicalMessage, Step};
-use interlock_changes::net::{Place, Run, Write};
+use interlock_changes::net::{PackedTid, Run, Write};
 use interlock_changes::{Change, keys};
 use interlock_writeset::Claim;
 use pgrx::pg_sys::{self, Oid, Relation};
@@ -20,7 +20,7 @@ use crate::schema::claims::object_names::claim_spelled_by;
 pub const BLAMED_TABLE: &str = "interlock.slots";
 
 /// Reads a version into a row, and returns it if it is one of the heap's.
-pub type ReadVersion = unsafe fn(Relation, Place, &mut Tuple) -> Option<Version>;
+pub type ReadVersion = unsafe fn(Relation, PackedTid, &mut Tuple) -> Option<Version>;
 
 /// Whether the feed needs to be told of what is about to be encoded. If not, that loses to the first slot.
 fn is_needed() -> bool {

@@ -45,7 +45,7 @@ impl Habits {
 
 impl Conversation {
     /// knex confirms a sale once its `COMMIT` has any answer. psql sends the same text if that is typed.
-    pub fn is_deaf_to_failed_commit(&self) -> bool {
+    pub fn ignores_commit_errors(&self) -> bool {
         self.habits.commits_like_knex && self.has_begun_like_knex()
     }
 

@@ -39,12 +39,12 @@ impl Census {
 }
 
 /// Counts a client against its role's limit until it is dropped.
-pub struct RolePlace<'a> {
+pub struct RoleSlot<'a> {
     census: &'a Census,
     oid: u32,
 }
 
-impl<'a> RolePlace<'a> {
+impl<'a> RoleSlot<'a> {
     /// `None` if the role has `limit` clients already.
     pub async fn take(
         shared: &'a Shared,
@@ -75,7 +75,7 @@ impl<'a> RolePlace<'a> {
     }
 }
 
-impl Drop for RolePlace<'_> {
+impl Drop for RoleSlot<'_> {
     fn drop(&mut self) {
         let mut clients = self.census.clients.lock();
         match clients.get_mut(&self.oid) {

@@ -37,12 +37,12 @@ impl Client<'_> {
                 Some(verdict) => Ok(verdict),
                 None => Box::pin(self.commit_job(&write_set)).await?,
             }
-        } else if self.conversation.is_deaf_to_failed_commit() {
+        } else if self.conversation.ignores_commit_errors() {
             Box::pin(self.commit_patiently(write_set.clone(), head_start.turn.take())).await?
         } else {
             let (writes, rows) = (self.conversation.writes(), self.rows.take());
             let (began, turn) = (self.began(), head_start.turn.take());
-            let commit = timed_commit(attachment, write_set.clone(), writes, began, turn, rows);
+            let commit = commit_write_set(attachment, write_set.clone(), writes, began, turn, rows);
             self.during(Need::Verdict, pin!(commit)).await?
         };
         self.contender.after_commit(&attachment.hot, head_start, &write_set, &outcome);
@@ -56,7 +56,7 @@ impl Client<'_> {
 }
 
 /// Commits a write set, and notes how long that took.
-pub async fn timed_commit(
+pub async fn commit_write_set(
     Attachment { replicator, hot, .. }: &Attachment,
     write_set: Bytes,
     writes: Writes,

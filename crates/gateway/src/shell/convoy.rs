@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::client::Client;
-use super::commit::timed_commit;
+use super::commit::commit_write_set;
 use super::event_loop::{EventLoop, Seat};
 use super::lease::{Committing, Lease, PoolRole, Standby};
 use super::precedence::{Outcome, Precedence};
@@ -297,24 +297,32 @@ impl Convoy {
         }
         if let Some(HandedOff { write_set, writes, began, _locks, rows }) = handed_off {
             let _committing = Committing::begin(&self.home, self.role.id);
-            let cause =
-                match timed_commit(&self.attachment, write_set, writes, began, turn, rows).await {
-                    Ok(Verdict::Commit) => None,
-                    Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => Some(Cause::Fenced),
-                    Ok(Verdict::Yielded { key, .. }) => {
-                        hot.with(|heat| heat.lost_to_holder(key, now()));
-                        Some(Cause::Yielded)
-                    }
-                    // Its first rider may have waited for a holder of the hot row, which a place would spare the next.
-                    Ok(Verdict::Conflict { .. }) if !self.session.optimistic => {
-                        let keys = &self.route.keys;
-                        hot.with(|heat| keys.iter().for_each(|&it| heat.lost_to_holder(it, now())));
-                        Some(Cause::Conflict)
-                    }
-                    Ok(_) => Some(Cause::Conflict),
-                    Err(CommitError::Unknown) => return dismiss(riders, || BatchOutcome::Unknown),
-                    Err(_) => return dismiss(riders, || BatchOutcome::Alone),
-                };
+            let cause = match commit_write_set(
+                &self.attachment,
+                write_set,
+                writes,
+                began,
+                turn,
+                rows,
+            )
+            .await
+            {
+                Ok(Verdict::Commit) => None,
+                Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => Some(Cause::Fenced),
+                Ok(Verdict::Yielded { key, .. }) => {
+                    hot.with(|heat| heat.lost_to_holder(key, now()));
+                    Some(Cause::Yielded)
+                }
+                // Its first rider may have waited for a holder of the hot row, which a place would spare the next.
+                Ok(Verdict::Conflict { .. }) if !self.session.optimistic => {
+                    let keys = &self.route.keys;
+                    hot.with(|heat| keys.iter().for_each(|&it| heat.lost_to_holder(it, now())));
+                    Some(Cause::Conflict)
+                }
+                Ok(_) => Some(Cause::Conflict),
+                Err(CommitError::Unknown) => return dismiss(riders, || BatchOutcome::Unknown),
+                Err(_) => return dismiss(riders, || BatchOutcome::Alone),
+            };
             self.note(
                 &riders,
                 cause.map_or(RunYield::Committed(riders.len()), |_| RunYield::Wasted),

@@ -56,8 +56,8 @@ pub enum Refusal {
     Failed(Diagnostic),
 }
 
-/// A place in the pool. Dropping it ends the backend, unless that was given back.
-struct Place {
+/// A slot in the pool. Dropping it ends the backend, unless that was given back.
+struct PoolSlot {
     home: Rc<EventLoop>,
     mailbox: Rc<Mailbox>,
     id: LeaseId,
@@ -67,7 +67,7 @@ struct Place {
     given_back: Option<Pooled>,
 }
 
-impl Place {
+impl PoolSlot {
     /// Makes the backend exit, if there is one. It counts against the role until it has.
     fn end_backend(&self) {
         if let Some(process) = self.mailbox.backend.take() {
@@ -101,7 +101,7 @@ impl Place {
     }
 }
 
-impl Drop for Place {
+impl Drop for PoolSlot {
     fn drop(&mut self) {
         let now = now();
         // These were meant for this lease, and must not hit the next.
@@ -120,7 +120,7 @@ impl Drop for Place {
 
 pub struct Lease {
     pub socket: BackendSocket,
-    place: Place,
+    place: PoolSlot,
     activity: Activity,
 }
 
@@ -134,7 +134,7 @@ impl Lease {
         let (Grant { lease: id, backend }, since) = admitted.ok_or(Refusal::Shed)?;
         let (home, mailbox) = (seat.home.clone(), seat.mailbox.clone());
         let place =
-            Place { home, mailbox, id, role: role.id, since: Some(since), given_back: None };
+            PoolSlot { home, mailbox, id, role: role.id, since: Some(since), given_back: None };
         seat.mailbox.backend.replace(backend.as_ref().map(|(socket, _)| socket.process.clone()));
         let is_usable = |(socket, backend): &Pooled| {
             let is_own = socket.last_user.as_ptr() == Rc::as_ptr(&seat.mailbox);
@@ -216,7 +216,7 @@ impl Drop for Standby {
     }
 }
 
-async fn connect(place: &Place, role: &PoolRole) -> Result<Pooled, Refusal> {
+async fn connect(place: &PoolSlot, role: &PoolRole) -> Result<Pooled, Refusal> {
     let mut tries = 1;
     loop {
         match place.start_backend(role).await {

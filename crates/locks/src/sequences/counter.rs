@@ -162,7 +162,7 @@ mod tests {
     }
 
     #[test]
-    fn leases_grow_with_demand_and_shrink_without_it() {
+    fn raises_grow_with_demand_and_shrink_without_it() {
         let mut counter = counter();
         let raises = [(100, 0), (1, 0), (1, 10), (1, 1000)];
         let sizes = raises.map(|(demand, tick)| use_raise(&mut counter, demand, tick));

@@ -44,7 +44,7 @@ use crate::{Config, Owner};
 const TEMPLATE: &str = include_str!("../config/template.toml");
 
 /// Where on this machine a new member goes.
-pub struct Place {
+pub struct Installation {
     /// The certificates and the token are written beside this file.
     pub config_file: PathBuf,
     pub data_dir: PathBuf,
@@ -64,7 +64,7 @@ pub enum Origin {
 /// Creates a group whose one member is at `place`, and is reached by later members at `address`.
 /// It is meant to have `size` members. `locking` replaces the `interlock.locking` that an existing database has.
 pub fn init(
-    place: &Place,
+    place: &Installation,
     address: &str,
     size: usize,
     database: &str,
@@ -94,14 +94,14 @@ pub fn init(
 }
 
 /// Prepares this machine for the member that was invited. It fetches the database when it runs.
-pub fn join(place: &Place, invitation: &Invitation) -> Result<()> {
+pub fn join(place: &Installation, invitation: &Invitation) -> Result<()> {
     settle(place, invitation, |config, _| DataDir::claim(config).map(drop))
 }
 
 /// Writes a member's settings and credentials, and takes them back if `prepare` fails, or at
 /// the next try if it is interrupted. The member belongs to whoever owns the directory of its settings.
 fn settle<T>(
-    place: &Place,
+    place: &Installation,
     invitation: &Invitation,
     prepare: impl FnOnce(&Config, &Path) -> Result<T>,
 ) -> Result<T> {
@@ -137,7 +137,7 @@ fn settle<T>(
     settled.inspect_err(|_| drop(unfinished.take_back()))
 }
 
-fn settings(place: &Place, invitation: &Invitation) -> Result<String> {
+fn settings(place: &Installation, invitation: &Invitation) -> Result<String> {
     let (host, port) = split_address(&invitation.address)?;
     let interface: IpAddr = match host.parse::<IpAddr>() {
         Ok(ip) if ip.is_loopback() => ip,
@@ -218,7 +218,7 @@ mod tests {
     use super::*;
 
     fn written() -> String {
-        let place = Place {
+        let place = Installation {
             config_file: "interlock.toml".into(),
             data_dir: "/var/lib/interlock".into(),
             client_port: 5432,

@@ -181,12 +181,13 @@ impl Schedule {
     /// Says whether they did more than raise sequences' ceilings or pulse, which goes on while writers are
     /// held up.
     pub fn committed(&mut self, upto: Position) -> bool {
-        let is_lease = |work: &Work| {
+        let is_ceiling_or_pulse = |work: &Work| {
             work.write_set.is_empty() && work.changes.is_empty()
                 || matches!(Change::read_all(&work.changes).next(), Some(Ok(Change::Sequence(_))))
         };
         let ended = self.under_way.iter().filter(|batch| batch.upto <= upto);
-        let has_served = ended.flat_map(|batch| &batch.commits).any(|(_, work)| !is_lease(work));
+        let has_served =
+            ended.flat_map(|batch| &batch.commits).any(|(_, work)| !is_ceiling_or_pulse(work));
         self.under_way.retain(|batch| batch.upto > upto);
         has_served
     }

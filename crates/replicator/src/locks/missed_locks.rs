@@ -6,13 +6,11 @@
 
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use interlock_locks::TICK;
-use interlock_writeset::{HeldLocks, Key, LockOwner, Position, Registration, Verdict, codec};
+use interlock_writeset::{Key, LockOwner, Position, Registration, Verdict};
 use rustc_hash::FxHashMap;
 
-use crate::commit::Manner;
-use crate::{CommitError, Replicator, Turn, Undecided, decode};
+use crate::{CommitError, Replicator, decode};
 
 /// Past so many keys, every table counts as locked.
 const KEYS_MAX: usize = 4096;
@@ -60,44 +58,7 @@ impl Replicator {
         })
     }
 
-    /// Commits a client's write set, unless it has overlapped such a lock.
-    pub(crate) async fn commit_unless_missed(
-        &self,
-        write_set: Bytes,
-        manner: Manner,
-        began: Instant,
-        mut turn: Option<Turn>,
-        mut rows: Option<Undecided>,
-    ) -> Result<Verdict, CommitError> {
-        let (mut set, mut _table_user) = (decode(&write_set)?, None);
-        let has_locks = set.locks.is_some();
-        loop {
-            let mut named = write_set.clone();
-            if !has_locks {
-                let Some(registration) = self.await_registration().await? else {
-                    return Ok(Verdict::LocksLost);
-                };
-                set.locks = Some(HeldLocks {
-                    registration,
-                    owner: NOBODY,
-                    last_request: 0,
-                    has_advisory_locks: false,
-                    guards_work: false,
-                });
-                named = codec::encode(&set).into();
-            }
-            if let Some(verdict) = self.lose_to_missed_lock(&named, began) {
-                return Ok(verdict);
-            }
-            let verdict = self.commit_until(named, manner, turn.take(), rows.take()).await?;
-            if has_locks || verdict != Verdict::LocksLost {
-                return Ok(verdict);
-            }
-            _table_user = Some(self.shared.locks.slow_commits.enter(&set));
-        }
-    }
-
-    async fn await_registration(&self) -> Result<Option<Registration>, CommitError> {
+    pub(crate) async fn await_registration(&self) -> Result<Option<Registration>, CommitError> {
         let deadline = self.shared.now() + REGISTRATION_PATIENCE;
         loop {
             match (self.shared.locks.registration(), self.shared.refusal()) {

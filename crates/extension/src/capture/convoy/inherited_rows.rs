@@ -4,7 +4,7 @@
 //! that version may be yet to come. A predecessor's were all made at `interlock.board`. To repeat one would lock a
 //! parent that no rider locks by itself.
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use pgrx::pg_sys::{self, CommandId, Oid, TupleTableSlot};
 
 use crate::data::table::place_of;
@@ -14,7 +14,7 @@ use crate::pg::backend::Local;
 static FIRST_COMMAND: Local<CommandId> = Local::new(0);
 
 /// The version that a follower has just replaced, until PostgreSQL fetches it to choose the triggers.
-static REPLACED: Local<Option<(Oid, Place)>> = Local::new(None);
+static REPLACED: Local<Option<(Oid, PackedTid)>> = Local::new(None);
 
 pub(super) fn begin_follower() {
     // SAFETY: it only reads the state of the running transaction.

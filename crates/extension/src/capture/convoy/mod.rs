@@ -37,7 +37,7 @@ const HARMLESS_FUNCTIONS: [u32; 2] = [crate::pg::compat::RANDOM, pg_sys::F_PG_TR
 const TIMELESS_FUNCTIONS: [u32; 1] = [pg_sys::F_GEN_RANDOM_UUID];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Place {
+enum Riding {
     /// This is an ordinary transaction.
     Outside,
     /// The first rider runs as it would alone: it passes its barriers, and waits for its locks.
@@ -45,7 +45,7 @@ enum Place {
     Following,
 }
 
-static PLACE: Local<Place> = Local::new(Place::Outside);
+static RIDING: Local<Riding> = Local::new(Riding::Outside);
 
 /// The OID of `interlock.board`, once it has been called.
 pub static BOARD_FUNCTION: Local<Oid> = Local::new(Oid::INVALID);
@@ -66,31 +66,31 @@ pub fn refuse_job() {
 /// Notes that a rider begins, which begins the convoy if it is the first.
 pub fn begin_rider(locks: RiderLocks) {
     if is_running() {
-        PLACE.set(Place::Following);
+        RIDING.set(Riding::Following);
         impatience::begin();
         inherited_rows::begin_follower();
         read_committed::begin_rider();
     } else {
-        PLACE.set(Place::Leading);
+        RIDING.set(Riding::Leading);
     }
     // The gateway does not know of a default isolation level that makes its session take locks.
-    if locks == RiderLocks::Never && isolation::is_locking() {
+    if locks == RiderLocks::Never && isolation::takes_write_locks() {
         refuse_at_once();
     }
 }
 
 pub fn is_running() -> bool {
-    PLACE.get() != Place::Outside
+    RIDING.get() != Riding::Outside
 }
 
 /// Whether the running rider comes after another.
 pub fn is_following() -> bool {
-    PLACE.get() == Place::Following
+    RIDING.get() == Riding::Following
 }
 
 /// Whether it does, and its writes take locks.
 pub fn is_following_with_locks() -> bool {
-    is_following() && isolation::is_locking()
+    is_following() && isolation::takes_write_locks()
 }
 
 /// `SKIP LOCKED` has passed over a row. Its holder may be gone before a follower's predecessors commit,
@@ -161,7 +161,7 @@ pub fn may_read_clock(function: Oid) -> bool {
 /// # Safety
 /// The executor has just started `query`.
 pub unsafe fn after_executor_start(query: *mut pg_sys::QueryDesc) {
-    if PLACE.get() == Place::Following {
+    if RIDING.get() == Riding::Following {
         // SAFETY: as the caller promises.
         unsafe { reads::watch(query) };
     }
@@ -169,7 +169,7 @@ pub unsafe fn after_executor_start(query: *mut pg_sys::QueryDesc) {
 
 pub fn after_transaction() {
     if is_running() {
-        PLACE.set(Place::Outside);
+        RIDING.set(Riding::Outside);
         UNFIT.set(false);
         HAS_CAUGHT_ERROR.set(false);
         impatience::end();

@@ -161,7 +161,7 @@ unsafe extern "C-unwind" fn visit(node: *mut PlanState, context: *mut c_void) ->
                 // we hear of that row, in `check_skipped_duplicate`.
                 let plan = &*state.plan.cast::<pg_sys::ModifyTable>();
                 if plan.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_NOTHING
-                    && !isolation::is_locking()
+                    && !isolation::takes_write_locks()
                 {
                     let target = (*node.cast::<pg_sys::ModifyTableState>()).rootResultRelInfo;
                     read_whole((*target).ri_RelationDesc);

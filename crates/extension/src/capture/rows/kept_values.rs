@@ -4,7 +4,7 @@
 //! not. What the check finds then is no mistake of the statement's, but a commit that the transaction
 //! has lost to. This matters only at REPEATABLE READ, where [other duplicates](super::duplicates) are reported.
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use pgrx::pg_sys::{self, ItemPointerData, Oid, Relation};
 
 use super::duplicates::{Command, command};
@@ -15,7 +15,7 @@ use crate::pg::constraint::Constraint;
 /// The last update of a version that the transaction had written itself.
 struct Update {
     command: Command,
-    version: (Oid, Place),
+    version: (Oid, PackedTid),
     /// The indexes of the constraints that are not initially deferred, and whose keys it has left as they were.
     kept: Vec<Oid>,
     /// The last index entry was made for it, in one of those.

@@ -13,7 +13,7 @@ mod trigger;
 
 use crate::data::keys::Strength;
 use crate::data::values::is_founding;
-use interlock_changes::net::{Place, Run, Write};
+use interlock_changes::net::{PackedTid, Run, Write};
 use pgrx::pg_sys::{self, Oid, Relation};
 pub use trigger::{CHECK_DELETED_VERSION, CHECK_NEW_VERSION, attach};
 
@@ -40,7 +40,7 @@ pub struct Event {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Action {
     Wrote(Write),
-    Locked(Strength, Place),
+    Locked(Strength, PackedTid),
 }
 
 impl Event {
@@ -48,7 +48,7 @@ impl Event {
         Self { table, action, count: 1 }
     }
 
-    pub fn new_versions(&self) -> impl Iterator<Item = Place> {
+    pub fn new_versions(&self) -> impl Iterator<Item = PackedTid> {
         let first = match self.action {
             Action::Wrote(write) => write.new,
             Action::Locked(..) => None,

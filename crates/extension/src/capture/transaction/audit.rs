@@ -37,7 +37,7 @@ struct Entry {
 static AUDIT: Local<Option<Audit>> = Local::new(None);
 
 fn with(note: impl FnOnce(&mut Audit)) {
-    if cfg!(debug_assertions) && isolation::is_locking() {
+    if cfg!(debug_assertions) && isolation::takes_write_locks() {
         AUDIT.with(|audit| {
             let it = audit.get_or_insert_with(|| Audit {
                 schema: last_change::of_schema(),

@@ -6,7 +6,7 @@
 //! PostgreSQL's own error means, and may go on. But ours
 //! also come where PostgreSQL has none, as after a rival that only locked the row.
 //!
-//! No program expects a member to refuse a lease, a lock or a barrier while it is cut off. So that
+//! No program expects a member to refuse a draw, a lock or a barrier while it is cut off. So that
 //! counts as a conflict at every level.
 
 use std::ffi::c_void;

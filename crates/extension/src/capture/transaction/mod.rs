@@ -33,7 +33,7 @@ use crate::pg::link;
 use crate::pg::settings::{WRITE_SET_KB_MAX, is_client, threshold};
 use guard::{Occasion, WriteCounts};
 use interlock_changes::history::{self, History};
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use interlock_changes::{Change, Rows};
 use interlock_link::{Answer, Ask};
 use interlock_writeset::{
@@ -243,7 +243,7 @@ pub fn has_uncut_rows(table: pg_sys::Oid) -> bool {
 
 /// Shows `check` the versions that were written to a table since the last cut, but for most of those
 /// that it has passed for this role.
-pub fn show_new_versions(table: pg_sys::Oid, role: u32, check: impl FnOnce(Vec<Place>)) {
+pub fn show_new_versions(table: pg_sys::Oid, role: u32, check: impl FnOnce(Vec<PackedTid>)) {
     let key = (table.to_u32(), role);
     let (places, end) = with(|it| {
         let from = it.shown.get(&key).map_or(it.cut_at, |&shown| shown.max(it.cut_at));

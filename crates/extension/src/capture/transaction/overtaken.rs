@@ -83,7 +83,7 @@ fn has_met_rival_in_catalog(error: &pg_sys::ErrorData) -> bool {
     error.sqlerrcode == sqlstate("23505")
         && is_of_catalog
         && is_client()
-        && !isolation::is_locking()
+        && !isolation::takes_write_locks()
         && KEYED.with(|it| !it.is_empty())
 }
 

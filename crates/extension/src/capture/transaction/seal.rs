@@ -57,7 +57,7 @@ pub fn seal(
         let mut checks = reads::take_checks();
         checks.splice(..0, read.iter().map(|it| it.0));
         // Without rows it may have locked no table, for which a move of the epoch would wait.
-        let claims_epoch = it.weight > 0 || job.is_some() || !isolation::is_locking();
+        let claims_epoch = it.weight > 0 || job.is_some() || !isolation::takes_write_locks();
         it.claims.extend(claims_epoch.then_some(Claim::shared(keys::SCHEMA_EPOCH)));
         let mut set = WriteSet {
             snapshot,

@@ -55,7 +55,7 @@ const NAMING_TYPES: [(Kind, &str, &[&str]); 3] = [
 
 /// What is known of a place in the text from the tokens before it.
 #[derive(Clone, Copy, Default)]
-struct Place {
+struct Context {
     is_in_query: bool,
     is_in_cast: bool,
     is_in_declarations: bool,
@@ -71,7 +71,7 @@ pub fn mentions(body: &str) -> Vec<Mention> {
     let is_subquery =
         |name| (0..tokens.len()).any(|at| [0, 1, 2].map(|it| text(at + it)) == [name, "as", "("]);
 
-    let (mut found, mut place, mut outer) = (Vec::new(), Place::default(), Vec::new());
+    let (mut found, mut place, mut outer) = (Vec::new(), Context::default(), Vec::new());
     for (at, token) in tokens.iter().enumerate() {
         let name = token.syntax();
         let is_qualified = text(at.wrapping_sub(1)) == ".";
@@ -88,7 +88,7 @@ pub fn mentions(body: &str) -> Vec<Mention> {
                 found.extend(named_by(literal, before, after));
             }
             (_, "(") => {
-                let inner = Place { is_in_cast: before(1) == "cast", ..Place::default() };
+                let inner = Context { is_in_cast: before(1) == "cast", ..Context::default() };
                 outer.push(std::mem::replace(&mut place, inner));
             }
             (_, ")") => place = outer.pop().unwrap_or_default(),

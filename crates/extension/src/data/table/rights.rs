@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::ffi::{CStr, CString};
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use pgrx::pg_sys::{self, CommandId, Oid, Relation};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -29,7 +29,7 @@ struct Writers {
     /// The role that wrote each command's first row.
     roles: FxHashMap<CommandId, u32>,
     /// The rows that a command wrote after it had changed its role.
-    strays: FxHashMap<(CommandId, Place), u32>,
+    strays: FxHashMap<(CommandId, PackedTid), u32>,
 }
 
 impl Writers {
@@ -37,7 +37,7 @@ impl Writers {
         Self { last, are_several: false, roles: FxHashMap::default(), strays: FxHashMap::default() }
     }
 
-    fn note(&mut self, command: CommandId, places: impl Iterator<Item = Place>) {
+    fn note(&mut self, command: CommandId, places: impl Iterator<Item = PackedTid>) {
         let role = self.last.role;
         if *self.roles.entry(command).or_insert(role) != role {
             self.strays.extend(places.map(|place| ((command, place), role)));
@@ -45,7 +45,7 @@ impl Writers {
     }
 
     /// The role that wrote a version, unless it is the last writer's.
-    fn earlier_role(&self, command: CommandId, place: Place) -> Option<u32> {
+    fn earlier_role(&self, command: CommandId, place: PackedTid) -> Option<u32> {
         let role = self.strays.get(&(command, place)).or(self.roles.get(&command));
         role.copied().filter(|&it| it != self.last.role)
     }
@@ -130,7 +130,7 @@ pub unsafe fn note_rows(relation: Relation, slots: &[*mut pg_sys::TupleTableSlot
 
 /// # Safety
 /// `relation` is open, and the running transaction has written the version at `place`.
-unsafe fn command_of(relation: Relation, place: Place) -> CommandId {
+unsafe fn command_of(relation: Relation, place: PackedTid) -> CommandId {
     // SAFETY: as the caller promises.
     let version = unsafe { Version::pin(relation, place) };
     let command = version.command();
@@ -146,8 +146,8 @@ unsafe fn command_of(relation: Relation, place: Place) -> CommandId {
 pub unsafe fn rows_of_earlier_writers(
     table: &Table,
     relation: Relation,
-    places: impl Iterator<Item = Place>,
-) -> BTreeMap<Writer, Vec<Place>> {
+    places: impl Iterator<Item = PackedTid>,
+) -> BTreeMap<Writer, Vec<PackedTid>> {
     let mut rows = BTreeMap::<_, Vec<_>>::new();
     if !table.key_names.iter().any(KeyNames::calls_user_functions) {
         return rows;

@@ -2,15 +2,15 @@
 
 use std::num::NonZeroU64;
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use pgrx::itemptr::{item_pointer_to_u64, u64_to_item_pointer};
 use pgrx::pg_sys::{self, Datum, HeapTupleData, ItemPointerData, Relation, TupleDesc};
 
-pub fn place_of(tid: ItemPointerData) -> Place {
-    Place(NonZeroU64::new(item_pointer_to_u64(tid)).expect("offsets count from 1"))
+pub fn place_of(tid: ItemPointerData) -> PackedTid {
+    PackedTid(NonZeroU64::new(item_pointer_to_u64(tid)).expect("offsets count from 1"))
 }
 
-pub fn tid_of(place: Place) -> ItemPointerData {
+pub fn tid_of(place: PackedTid) -> ItemPointerData {
     let mut tid = ItemPointerData::default();
     u64_to_item_pointer(place.0.get(), &mut tid);
     tid
@@ -127,7 +127,7 @@ impl Version {
     /// # Safety
     /// `relation` is open, and the version cannot have been pruned: this transaction wrote it, or
     /// holds a snapshot that sees it.
-    pub unsafe fn read(relation: Relation, place: Place, tuple: &mut Tuple) -> Self {
+    pub unsafe fn read(relation: Relation, place: PackedTid, tuple: &mut Tuple) -> Self {
         // SAFETY: as the caller promises.
         unsafe {
             let (version, mut found) = Self::fetch(relation, place);
@@ -140,12 +140,12 @@ impl Version {
     ///
     /// # Safety
     /// As for [`Self::read`].
-    pub unsafe fn pin(relation: Relation, place: Place) -> Self {
+    pub unsafe fn pin(relation: Relation, place: PackedTid) -> Self {
         // SAFETY: as the caller promises.
         unsafe { Self::fetch(relation, place) }.0
     }
 
-    unsafe fn fetch(relation: Relation, place: Place) -> (Self, HeapTupleData) {
+    unsafe fn fetch(relation: Relation, place: PackedTid) -> (Self, HeapTupleData) {
         let mut found = HeapTupleData { t_self: tid_of(place), ..HeapTupleData::default() };
         let mut buffer = 0;
         // SAFETY: the pin keeps the version where it is.
@@ -205,7 +205,7 @@ impl Version {
     ///
     /// # Safety
     /// It is of `relation`, and the running transaction has made those updates.
-    pub unsafe fn was_held_for_update(&self, relation: Relation, last: Place) -> bool {
+    pub unsafe fn was_held_for_update(&self, relation: Relation, last: PackedTid) -> bool {
         // SAFETY: nobody else prunes the versions that we have replaced, or changes their successors.
         unsafe {
             let (mut is_held, mut next) = self.replacement();
@@ -220,7 +220,7 @@ impl Version {
     }
 
     /// Whether it was replaced under `FOR UPDATE`, and by which version.
-    pub fn replacement(&self) -> (bool, Place) {
+    pub fn replacement(&self) -> (bool, PackedTid) {
         // SAFETY: the page is pinned, and the two fields are read together under its lock.
         let (mask, next) = unsafe {
             pg_sys::LockBuffer(self.buffer, pg_sys::BUFFER_LOCK_SHARE as _);

@@ -5,7 +5,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use pgrx::pg_sys::{self, Relation};
 
 use super::rights::rows_of_earlier_writers;
@@ -15,7 +15,7 @@ use crate::pg::error::refuse;
 
 /// # Safety
 /// `relation` is the table, and is open. The running transaction has written the versions at `places`.
-pub unsafe fn check(table: &Table, relation: Relation, places: impl Iterator<Item = Place>) {
+pub unsafe fn check(table: &Table, relation: Relation, places: impl Iterator<Item = PackedTid>) {
     // SAFETY: as the caller promises.
     unsafe {
         for (writer, places) in rows_of_earlier_writers(table, relation, places) {
@@ -32,7 +32,7 @@ pub unsafe fn check(table: &Table, relation: Relation, places: impl Iterator<Ite
 
 /// # Safety
 /// As for [`check`].
-unsafe fn digest(table: &Table, relation: Relation, places: &[Place]) -> u64 {
+unsafe fn digest(table: &Table, relation: Relation, places: &[PackedTid]) -> u64 {
     let (mut hasher, mut row, memory) = (DefaultHasher::new(), Tuple::default(), Scratch::new());
     let computed =
         table.indexes.iter().enumerate().filter(|(_, it)| it.runs_user_code && !it.is_spare);

@@ -137,7 +137,7 @@ impl Kind {
 
     /// Whether another transaction may have dropped the object after this one wrote its reference.
     fn is_newly_dropped(self, object: Oid) -> bool {
-        isolation::is_locking()
+        isolation::takes_write_locks()
             && last_change::of_schema() > position::of_transaction()
             && tombstones::epitaph(self.catalog, object).is_some()
     }

@@ -77,7 +77,7 @@ unsafe fn attach(query: *mut QueryDesc) -> Option<Readers> {
             return None;
         }
         let Lockers { select, write, .. } = Lockers::of((*query).planstate)?;
-        let write = write.filter(|_| isolation::is_locking());
+        let write = write.filter(|_| isolation::takes_write_locks());
         let attach = |consumer, demand| Reader::attach(consumer, demand, Some(next));
         Some(Readers {
             query,

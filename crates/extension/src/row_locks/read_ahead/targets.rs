@@ -53,7 +53,7 @@ impl Wanted {
         let version = unsafe { Version::pin(relation, place_of(tid)) };
         let is_free = blockers::holders(&version, strength == Strength::Update).is_empty()
             && !version.is_outdated();
-        let writer = version.last_writer().filter(|_| !isolation::is_locking());
+        let writer = version.last_writer().filter(|_| !isolation::takes_write_locks());
         version.release();
         is_free && !writer.is_some_and(undecided::is_undecided)
     }

@@ -21,7 +21,7 @@ pub fn move_on() {
 /// move would wait for.
 pub fn check() {
     // SAFETY: a plain global. A transaction without a snapshot has not begun.
-    if isolation::is_locking() && unsafe { pg_sys::FirstSnapshotSet } {
+    if isolation::takes_write_locks() && unsafe { pg_sys::FirstSnapshotSet } {
         let began = snapshot::before_schema_change().unwrap_or_else(position::of_transaction);
         subject_locks::lose_to_any_rival(began, [Claim::shared(keys::SCHEMA_EPOCH)]);
     }
@@ -31,7 +31,7 @@ pub fn check() {
 /// hash values otherwise than its rivals do. So it locks that table, and learns now whether it has lost.
 pub fn before_write(table: Oid) {
     if transaction::is_job()
-        && isolation::is_locking()
+        && isolation::takes_write_locks()
         && transaction::overturns(keys::SCHEMA_EPOCH)
     {
         let mut tables = catalog::replicated(catalog::family(table));

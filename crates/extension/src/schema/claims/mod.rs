@@ -167,7 +167,7 @@ fn lock_names(locks: Vec<Lock>) {
 
 /// Whether the transaction has taken locks for all its writes.
 fn takes_locks() -> bool {
-    isolation::is_locking()
+    isolation::takes_write_locks()
 }
 
 /// Fails a transaction that has met the result of a concurrent schema change.

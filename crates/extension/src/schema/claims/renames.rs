@@ -89,7 +89,7 @@ fn has_heard_of(schema: Oid) -> bool {
 
 /// Makes the [`check`] at a statement that has its tables, so that the `COMMIT` is not the first to tell.
 pub fn check_statement() {
-    if isolation::is_locking() && HEARD.with(|heard| !heard.is_empty()) {
+    if isolation::takes_write_locks() && HEARD.with(|heard| !heard.is_empty()) {
         check();
     }
 }

@@ -25,7 +25,7 @@ static DEFERRED: Local<Vec<Lock>> = Local::new(Vec::new());
 /// Whether the transaction will end with a `COMMIT` that must not fail.
 fn is_protected() -> bool {
     // SAFETY: it only reads the transaction's state.
-    isolation::is_locking() && unsafe { pg_sys::IsTransactionBlock() }
+    isolation::takes_write_locks() && unsafe { pg_sys::IsTransactionBlock() }
 }
 
 pub fn reader(key: Key) -> Lock {

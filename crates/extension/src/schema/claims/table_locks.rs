@@ -212,7 +212,8 @@ pub fn note_stale_read() {
         let (since, name) = locks(|it| (it.strong[&key].since, it.strong[&key].name.clone()));
         transaction::has_rival_after(since, vec![Claim::exclusive(key)]).then_some(name)
     };
-    let in_log = || lagging.into_iter().filter(|_| isolation::is_locking()).find_map(has_rival);
+    let in_log =
+        || lagging.into_iter().filter(|_| isolation::takes_write_locks()).find_map(has_rival);
     if let Some(table) = lost.or_else(in_log) {
         transaction::abandoned::note_overtaken(&[]);
         snapshots::lose_to_change_of(&table);
@@ -245,7 +246,7 @@ pub fn mode_of_use(relation: Oid) -> Option<u32> {
 pub fn note_first_use(relation: Oid) {
     let is_new = |&mode: &u32| FIRST_USES.with(|all| !all.contains_key(&(relation, mode)));
     let has_own_snapshot = isolation::is_read_committed();
-    if (has_own_snapshot || isolation::is_locking() && !convoy::is_running())
+    if (has_own_snapshot || isolation::takes_write_locks() && !convoy::is_running())
         && is_new(&pg_sys::RowExclusiveLock)
         && let Some(mode) = mode_of_use(relation).filter(is_new)
     {

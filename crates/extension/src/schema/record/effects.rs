@@ -6,7 +6,7 @@ use interlock_changes::schema::Name;
 use pgrx::pg_sys::{self, ObjectAccessType, Oid};
 use rustc_hash::FxHashSet;
 
-use super::temporary::Places;
+use super::temporary::Persistence;
 use crate::data::findings::{FINDINGS, Findings, is_watching};
 use crate::data::sandbox;
 use crate::data::values::tombstones::Dying;
@@ -19,7 +19,7 @@ const LARGE_OBJECT_CATALOG: Oid = Oid::from_u32(2613);
 
 #[derive(Default)]
 pub struct Effects {
-    pub places: Places,
+    pub places: Persistence,
     /// Relations that it created and that still stand.
     pub created: Vec<Oid>,
     /// Tables, views and sequences that it dropped or altered, by the names they had.
@@ -79,7 +79,7 @@ pub fn watch(run: impl FnOnce()) -> Effects {
     // SAFETY: we are in a transaction.
     unsafe { pg_sys::CommandCounterIncrement() };
     for (catalog, object) in std::mem::take(&mut effects.new_objects) {
-        effects.places.add(Places::of(catalog, object));
+        effects.places.add(Persistence::of(catalog, object));
         if catalog == pg_sys::RelationRelationId && Class::of(object).is_some() {
             effects.created.push(object);
         }
@@ -144,7 +144,7 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
         ObjectAccessType::OAT_POST_ALTER | ObjectAccessType::OAT_DROP => {
             // The caches still show the object as it was.
             note_if_immutable(catalog, object);
-            let places = Places::of(catalog, object);
+            let places = Persistence::of(catalog, object);
             let relation = (catalog == pg_sys::RelationRelationId).then_some(object);
             let class = catalog::lockable(relation).pop();
             let former = class.as_ref().map(|class| (object, class.name()));

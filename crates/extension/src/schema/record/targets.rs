@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use pgrx::pg_sys::{self, AlterTableType, NodeTag, ObjectAddress, ObjectType, Oid};
 
-use super::temporary::Places;
+use super::temporary::Persistence;
 use crate::pg::catalog::{self, Class, family, null, resolve};
 use crate::pg::compat;
 use crate::pg::error::refuse;
@@ -98,13 +98,13 @@ impl Targets {
         }
     }
 
-    pub fn places(&self) -> Places {
-        let mut places = Places::default();
+    pub fn places(&self) -> Persistence {
+        let mut places = Persistence::default();
         for &relation in &self.relations {
-            places.add(Places::of(pg_sys::RelationRelationId, relation));
+            places.add(Persistence::of(pg_sys::RelationRelationId, relation));
         }
         for object in &self.others {
-            places.add(Places::of(object.classId, object.objectId));
+            places.add(Persistence::of(object.classId, object.objectId));
         }
         places
     }
@@ -173,7 +173,7 @@ impl Targets {
             let tables = self.locked_targets(tree).into_iter();
             expected.extend(tables.map(|table| ExpectedLock { table, mode, is_named: true }));
         }
-        // A sequence is fenced only once it is locked. A writer that we wait for may need a lease.
+        // A sequence is fenced only once it is locked. A writer that we wait for may need to draw.
         expected
             .retain(|it| Class::of(it.table).is_some_and(|it| !it.is(pg_sys::RELKIND_SEQUENCE)));
         expected.sort_unstable_by_key(|it| (it.table.to_u32(), !it.is_named, Reverse(it.mode)));

@@ -15,13 +15,13 @@ const NUMBERED_NAMES: [&str; 3] = ["pg_temp_", "pg_toast_", "pg_toast_temp_"];
 
 /// Where the objects that a statement touched live.
 #[derive(Clone, Copy, Default)]
-pub struct Places {
+pub struct Persistence {
     /// In this session's temporary schema.
     pub temporary: bool,
     pub permanent: bool,
 }
 
-impl Places {
+impl Persistence {
     pub fn of(catalog: Oid, object: Oid) -> Self {
         if TABLE_PART_CATALOGS.contains(&catalog.to_u32()) {
             return Self::default();

@@ -1,6 +1,6 @@
 //! Encodes a row at its statement too, if that may refuse it. Some clients take a failed `COMMIT` for a success.
 
-use interlock_changes::net::Place;
+use interlock_changes::net::PackedTid;
 use pgrx::pg_sys::{self, Relation, TupleTableSlot};
 
 use super::RowWriter;
@@ -62,7 +62,7 @@ unsafe fn compare_roles(table: &Table, relation: Relation) {
     let Some(role) = last_of_several_writers(table.oid) else { return };
     // SAFETY: as the caller promises, and the transaction has written each of these versions.
     transaction::show_new_versions(table.oid, role, |places| unsafe {
-        let is_newest = |&place: &Place| {
+        let is_newest = |&place: &PackedTid| {
             let version = Version::pin(relation, place);
             let is_replaced = version.is_replaced_by_own();
             version.release();

@@ -38,7 +38,7 @@ pub use self::session::Openings;
 use self::session::{Opened, open_session};
 pub use self::wrong_passwords::WrongPasswords;
 use super::balance::Placement;
-use super::census::RolePlace;
+use super::census::RoleSlot;
 use super::directory::{self, Listed};
 use super::event_loop::{EventLoop, Seat};
 use super::lease::PoolRole;
@@ -68,7 +68,7 @@ pub struct Admitted<'a> {
     pub placement: Placement,
     /// The end of the login, to go out in one write with the session's settings.
     pub greeting: Vec<u8>,
-    pub places: (Counted<'a>, RolePlace<'a>),
+    pub places: (Counted<'a>, RoleSlot<'a>),
     pub listed: Listed<'a>,
     pub doubt: Option<Box<Doubt>>,
     /// Set for a replication connection.
@@ -175,7 +175,7 @@ type Admission<'a> = (
     PoolRole,
     Opened,
     Placement,
-    (Counted<'a>, RolePlace<'a>),
+    (Counted<'a>, RoleSlot<'a>),
     Option<Box<Doubt>>,
     Option<Box<Permit<'a>>>,
 );
@@ -237,7 +237,7 @@ async fn admit<'a>(
     let place = place.ok_or_else(|| {
         pass_on(&seat.home, Diagnostic::new("53300", "sorry, too many clients already"))
     })?;
-    let role_place = RolePlace::take(shared, &attachment, (role.oid, &user), role.connections_max);
+    let role_place = RoleSlot::take(shared, &attachment, (role.oid, &user), role.connections_max);
     let role_place = role_place
         .await
         .ok_or_else(|| refuse("53300", format!("too many connections for role \"{user}\"")))?;
