@@ -37,7 +37,7 @@ use crate::pg::sys::unguarded::{
     standard_ExecutorFinish, standard_ExecutorStart, standard_planner,
 };
 use crate::pg::utility::{self, Utility};
-use crate::pg::{compat, rethrow, running};
+use crate::pg::{compat, lifetime, rethrow, running};
 use crate::row_locks::{self, rerun};
 use crate::schema::claims::kept_queries;
 use crate::session::local_ids::{addresses, system_columns};
@@ -660,10 +660,8 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             session::terminate::at_commit();
             position::at_commit();
             // The steps above finish the commit. Those below forget the transaction.
+            lifetime::end_transaction();
             transaction::end();
-            locks::last_holders::end();
-            sequences::on_transaction_end();
-            lane::take_over::on_transaction_end();
             if !schema::claims::fences::outlasts_commit() {
                 row_locks::end();
             }
@@ -677,14 +675,12 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             sequences::batches::at_abort();
             sequences::supplied::forget();
             crate::data::last_change::at_abort();
-            // This tells the gateway of state that `transaction::end` clears.
+            // This tells the gateway of state that is reset below.
             row_locks::report_batch();
             transaction::abandoned::at_abort();
             transaction::statement::at_abort();
+            lifetime::end_transaction();
             transaction::end();
-            locks::last_holders::end();
-            sequences::on_transaction_end();
-            lane::take_over::on_transaction_end();
             row_locks::end();
             schema::on_transaction_end();
             session::after_transaction(false);

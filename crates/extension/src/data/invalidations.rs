@@ -5,9 +5,10 @@ use pgrx::pg_sys::{self, TimestampTz};
 
 use super::position;
 use crate::pg::backend::Local;
+use crate::pg::lifetime::PerTransaction;
 
 /// How often the transaction has heard news of the catalog, and the start of the message in which it last did.
-pub static NEWS: Local<(u64, Option<TimestampTz>)> = Local::new((0, None));
+pub static NEWS: PerTransaction<(u64, Option<TimestampTz>)> = PerTransaction::new((0, None));
 
 /// The position that had been announced when news last came.
 pub static LAST_HEARD: Local<Position> = Local::new(Position(0));

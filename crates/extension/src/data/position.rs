@@ -19,6 +19,7 @@ use pgrx::pg_sys::{self, Datum, Relation, Snapshot, TransactionId};
 use crate::data::table::{Tuple, place_of, tid_of};
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::require_applier;
 use crate::pg::{compat, link, sys};
 use crate::sql_function;
@@ -123,7 +124,7 @@ pub fn newest() -> Position {
 }
 
 /// What [`of_first_statement`] has found for the running transaction.
-pub static OF_FIRST_STATEMENT: Local<Option<Position>> = Local::new(None);
+pub static OF_FIRST_STATEMENT: PerTransaction<Option<Position>> = PerTransaction::new(None);
 
 /// The position of a READ COMMITTED transaction's first statement, for all claims that have no better one.
 pub fn of_first_statement() -> Position {

@@ -17,9 +17,11 @@ use crate::capture::transaction::{self, overtaken, snapshot};
 use crate::data::keys::{Strength, strength_of};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of, tid_of};
 use crate::data::{last_change, position};
-use crate::pg::backend::{self, Local};
+use crate::pg::backend::{self};
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
+use crate::pg::lifetime::PerClient;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::sys::unguarded::index_insert;
 use crate::pg::{compat, isolation, rethrow};
 use crate::row_locks::local::displace_debtors;
@@ -36,10 +38,10 @@ struct Expected {
     statement_snapshot: Option<Vec<u8>>,
 }
 
-static EXPECTED: Local<Option<Expected>> = Local::new(None);
+static EXPECTED: PerClient<Option<Expected>> = PerClient::new(None);
 
 /// The snapshot with which the transaction's next statement began in the lane, until that starts here.
-static STATEMENT_SNAPSHOT: Local<Option<Vec<u8>>> = Local::new(None);
+static STATEMENT_SNAPSHOT: PerTransaction<Option<Vec<u8>>> = PerTransaction::new(None);
 
 /// Says what the next transaction goes on from, if anything.
 pub(super) fn expect(transaction: Option<Continuation>) {
@@ -121,10 +123,6 @@ pub unsafe fn before_query(query: &pg_sys::QueryDesc) {
         }
         pg_sys::PopActiveSnapshot();
     }
-}
-
-pub fn on_transaction_end() {
-    STATEMENT_SNAPSHOT.set(None);
 }
 
 /// Has the transaction begin with this snapshot, which it leaves active.

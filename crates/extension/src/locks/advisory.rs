@@ -15,6 +15,7 @@ use crate::capture::transaction;
 use crate::locks::{self, last_holders};
 use crate::pg::backend::Local;
 use crate::pg::error::refuse;
+use crate::pg::lifetime::PerClient;
 use crate::pg::settings::is_client;
 use crate::sql_function;
 
@@ -35,10 +36,10 @@ struct Hold {
 }
 
 /// When the client's message began whose running statement has taken a lock.
-static LOCKING_STATEMENT: Local<Option<pg_sys::TimestampTz>> = Local::new(None);
+static LOCKING_STATEMENT: PerClient<Option<pg_sys::TimestampTz>> = PerClient::new(None);
 
 /// What that was when the client's last statement ended.
-static LAST_STATEMENT: Local<Option<pg_sys::TimestampTz>> = Local::new(None);
+static LAST_STATEMENT: PerClient<Option<pg_sys::TimestampTz>> = PerClient::new(None);
 
 /// Whether the transaction has reached its commit.
 static IS_COMMITTING: Local<bool> = Local::new(false);

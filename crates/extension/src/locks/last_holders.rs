@@ -9,20 +9,20 @@ use pgrx::pg_sys;
 use crate::capture::transaction::{
     self, claims_from_snapshot, has_rival, known_rival, raise_missed_holder, snapshot, start,
 };
-use crate::pg::backend::Local;
+use crate::pg::lifetime::PerTransaction;
 
 /// Advisory locks that a transaction claims one by one. With more it claims them all at once, and
 /// so conflicts with every writer that holds any.
 const LOCK_CLAIMS_MAX: usize = 16 << 10;
 
 /// Every advisory lock that the running transaction has held.
-static CLAIMS: Local<BTreeSet<Claim>> = Local::new(BTreeSet::new());
+static CLAIMS: PerTransaction<BTreeSet<Claim>> = PerTransaction::new(BTreeSet::new());
 
 /// Locks that it has taken, and whose last holder its snapshot may miss.
-static UNCHECKED: Local<Vec<Claim>> = Local::new(Vec::new());
+static UNCHECKED: PerTransaction<Vec<Claim>> = PerTransaction::new(Vec::new());
 
 /// Those that another session released after the snapshot.
-static LATE: Local<BTreeSet<Claim>> = Local::new(BTreeSet::new());
+static LATE: PerTransaction<BTreeSet<Claim>> = PerTransaction::new(BTreeSet::new());
 
 /// An advisory lock has been granted, and its earlier holders' commits are visible on this member.
 /// The snapshot moves past them if it can. `released_at` covers what they may have committed
@@ -112,11 +112,4 @@ pub fn add_claims() {
             transaction::claim(lock, "pg_locks");
         }
     }
-}
-
-/// Forgets the locks of the transaction that has ended.
-pub fn end() {
-    CLAIMS.set(BTreeSet::new());
-    UNCHECKED.set(Vec::new());
-    LATE.set(BTreeSet::new());
 }

@@ -6,13 +6,13 @@
 use pgrx::pg_sys::{ItemPointerData, Relation};
 
 use crate::data::table::{Table, Version, place_of};
-use crate::pg::backend::Local;
+use crate::pg::lifetime::PerClient;
 
 /// A trigger's `INSERT` has begun without its barrier.
-static IS_OWED: Local<bool> = Local::new(false);
+static IS_OWED: PerClient<bool> = PerClient::new(false);
 
 /// A value of an exclusion constraint has been locked, and its check has yet to find another's row.
-static IS_EXCLUSION_IN_DOUBT: Local<bool> = Local::new(false);
+static IS_EXCLUSION_IN_DOUBT: PerClient<bool> = PerClient::new(false);
 
 pub fn is_owed() -> bool {
     IS_OWED.get()

@@ -13,12 +13,13 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use super::tables::{self, TableLock};
 use crate::pg::backend::Local;
 use crate::pg::catalog;
+use crate::pg::lifetime::PerClient;
 use crate::pg::tree::{Tree, word};
 
 /// A statement's user, its kind, and a hash of the client's message.
 type Statement = (Oid, pg_sys::NodeTag, u64);
 
-static RUNNING: Local<Option<Statement>> = Local::new(None);
+static RUNNING: PerClient<Option<Statement>> = PerClient::new(None);
 
 /// This backend's last statement that failed with locks that it had missed, and the mode of each of its locks.
 static FAILED: Local<Option<(Statement, FxHashMap<Oid, u32>)>> = Local::new(None);

@@ -17,6 +17,7 @@ use crate::capture::convoy;
 use crate::capture::transaction::snapshot;
 use crate::data::table::Table;
 use crate::pg::backend::Local;
+use crate::pg::lifetime::PerClient;
 use crate::pg::{catalog, isolation, lock_queue};
 
 /// What the operations of one subtransaction in one table have gone ahead without.
@@ -36,7 +37,7 @@ static DEBTS: Local<Vec<Debt>> = Local::new(Vec::new());
 static COUNT: Local<usize> = Local::new(0);
 
 /// Operations on rows since a query last began or ended, other than one behind a foreign key.
-static STREAK: Local<usize> = Local::new(0);
+static STREAK: PerClient<usize> = PerClient::new(0);
 
 const TOP_SUBTRANSACTION: SubTransactionId = 1;
 

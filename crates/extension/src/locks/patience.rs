@@ -12,7 +12,8 @@ use pgrx::pg_sys;
 
 use super::STATE;
 use crate::capture::transaction::statement;
-use crate::pg::backend::{Local, now};
+use crate::pg::backend::now;
+use crate::pg::lifetime::PerClient;
 
 #[derive(Clone, Copy, Default)]
 struct Block {
@@ -22,7 +23,7 @@ struct Block {
 }
 
 /// The running block, if it is such a client's.
-static BLOCK: Local<Option<Block>> = Local::new(None);
+static BLOCK: PerClient<Option<Block>> = PerClient::new(None);
 
 pub fn begin_block(is_patient: bool) {
     BLOCK.set(is_patient.then(Block::default));

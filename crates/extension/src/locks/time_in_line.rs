@@ -5,9 +5,9 @@ use std::time::Duration;
 use interlock_link::{Lock, Queued};
 use interlock_writeset::{Key, codec};
 
-use crate::pg::backend::Local;
+use crate::pg::lifetime::PerClient;
 
-static QUEUED: Local<Option<(Vec<Key>, Duration)>> = Local::new(None);
+static QUEUED: PerClient<Option<(Vec<Key>, Duration)>> = PerClient::new(None);
 
 /// Takes in what an adoption says of the next transaction.
 pub fn adopt(queued: Option<Queued>) {

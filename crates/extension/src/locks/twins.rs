@@ -13,8 +13,8 @@ use super::held::{self, lock_for};
 use crate::capture::{convoy, transaction};
 use crate::data::position;
 use crate::data::table::Table;
-use crate::pg::backend::Local;
 use crate::pg::isolation;
+use crate::pg::lifetime::PerClient;
 use crate::pg::settings::threshold;
 
 /// Rows that a transaction numbers for its writes, and for `SELECT ... FOR`. Further ones share number 0,
@@ -49,7 +49,7 @@ struct Twins {
     stand_ins: FxHashMap<(Key, PackedTid), PackedTid>,
 }
 
-static TWINS: Local<Option<Twins>> = Local::new(None);
+static TWINS: PerClient<Option<Twins>> = PerClient::new(None);
 
 fn with<R>(use_it: impl FnOnce(&mut Twins) -> R) -> R {
     TWINS.with(|twins| use_it(twins.get_or_insert_default()))

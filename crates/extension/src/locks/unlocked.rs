@@ -4,11 +4,11 @@
 use interlock_link::{Report, Writes};
 
 use crate::capture::convoy;
-use crate::pg::backend::Local;
+use crate::pg::lifetime::PerClient;
 use crate::pg::link;
 use crate::pg::settings::{YIELD_TO_LOCKS, is_client};
 
-static HAS_WRITTEN: Local<bool> = Local::new(false);
+static HAS_WRITTEN: PerClient<bool> = PerClient::new(false);
 
 /// An optimistic transaction is about to write a row, or to lock one on behalf of a write.
 pub fn note_write() {

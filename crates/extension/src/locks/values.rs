@@ -15,22 +15,23 @@ use super::held::{self, Outcome};
 use crate::capture::transaction::read_committed;
 use crate::data::position;
 use crate::data::table::{Entry, Table, place_of};
-use crate::pg::backend::{Local, message_start};
+use crate::pg::backend::message_start;
+use crate::pg::lifetime::PerClient;
 use crate::pg::settings::threshold;
 
 /// Past so many values that are put off, further ones are waited for at once.
 const PUT_OFF_MAX: usize = 8 << 10;
 
 /// A rollback to a savepoint leaves them, since it can make a check due again.
-static PUT_OFF: Local<FxHashSet<Key>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
+static PUT_OFF: PerClient<FxHashSet<Key>> = PerClient::new(FxHashSet::with_hasher(FxBuildHasher));
 
 /// The deferrable values that a transaction without locks has found taken, and whose checks are not yet due.
-static UNCHECKED: Local<FxHashSet<Key>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
+static UNCHECKED: PerClient<FxHashSet<Key>> = PerClient::new(FxHashSet::with_hasher(FxBuildHasher));
 
 /// When the client's message began in which such a value was last checked.
-static BARRIER_PASSED_IN: Local<pg_sys::TimestampTz> = Local::new(0);
+static BARRIER_PASSED_IN: PerClient<pg_sys::TimestampTz> = PerClient::new(0);
 
-static HAS_INHERITED: Local<bool> = Local::new(false);
+static HAS_INHERITED: PerClient<bool> = PerClient::new(false);
 
 fn lock_on(key: Key) -> Lock {
     Lock { key, mode: LockMode::UNIQUE_VALUE }

@@ -22,6 +22,8 @@ use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_gua
 
 use crate::pg::backend::Local;
 use crate::pg::error::fail;
+use crate::pg::lifetime::PerClient;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::{builtin, is_client, reject};
 
 const SNAPSHOT_ISOLATION: c_int = pg_sys::XACT_REPEATABLE_READ as c_int;
@@ -41,7 +43,7 @@ pub const OPTIMISTIC_NAME: &CStr = c"interlock.optimistic";
 static OPTIMISTIC: GucSetting<bool> = GucSetting::<bool>::new(false);
 
 /// What that was for the running transaction, if it has been set too late to count.
-static WAS_OPTIMISTIC: Local<Option<bool>> = Local::new(None);
+static WAS_OPTIMISTIC: PerTransaction<Option<bool>> = PerTransaction::new(None);
 
 /// `interlock.locking`. On, the second writer of a row waits and then commits, as on PostgreSQL, so that
 /// programs which never retry after `40001` work. How many retries that saves was not measured.
@@ -53,7 +55,7 @@ static WAS_OPTIMISTIC: Local<Option<bool>> = Local::new(None);
 static LOCKING: GucSetting<bool> = GucSetting::<bool>::new(false);
 
 /// What the gateway has last said about the locks of its client's writes.
-pub static WRITE_LOCKS: Local<WriteLocks> = Local::new(WriteLocks::ByMode);
+pub static WRITE_LOCKS: PerClient<WriteLocks> = PerClient::new(WriteLocks::ByMode);
 
 /// Whether this process, which serves no client, has chosen its own default level.
 static HAS_OWN_DEFAULT: Local<bool> = Local::new(false);
@@ -71,7 +73,7 @@ static DEFAULT: Local<*const pg_sys::config_enum> = Local::new(std::ptr::null())
 static CURRENT: Local<*mut pg_sys::config_enum> = Local::new(std::ptr::null_mut());
 
 /// The level that the running transaction has named, or that it had when the default changed.
-static ASKED: Local<Option<c_int>> = Local::new(None);
+static ASKED: PerTransaction<Option<c_int>> = PerTransaction::new(None);
 
 /// The level that `AND CHAIN` passes on, which counts as named.
 #[derive(Clone, Copy)]
@@ -84,7 +86,7 @@ struct Chain {
     next: Option<(c_int, bool)>,
 }
 
-static CHAIN: Local<Chain> = Local::new(Chain { running: None, last: None, next: None });
+static CHAIN: PerClient<Chain> = PerClient::new(Chain { running: None, last: None, next: None });
 
 pub fn enforce() {
     GucRegistry::define_bool_guc(
@@ -237,11 +239,6 @@ fn asked() -> c_int {
     ASKED.get().or(CHAIN.get().running).unwrap_or(unsafe { ASKED_BY_DEFAULT })
 }
 
-pub fn after_transaction() {
-    ASKED.set(None);
-    WAS_OPTIMISTIC.set(None);
-}
-
 /// Runs a COMMIT or a ROLLBACK with `AND CHAIN`. The transaction itself ends only afterwards.
 pub fn around_chain(is_commit: bool, run: impl FnOnce()) {
     // SAFETY: these only read the transaction's state.
@@ -258,7 +255,7 @@ pub fn around_chain(is_commit: bool, run: impl FnOnce()) {
 
 /// PL/pgSQL is about to commit or roll back with `AND CHAIN`, or has done so. That passes no other hook.
 pub fn on_chain_in_procedure(is_done: bool) {
-    static LEVEL: Local<c_int> = Local::new(UNNAMED);
+    static LEVEL: PerClient<c_int> = PerClient::new(UNNAMED);
     match is_done {
         false => LEVEL.set(named_level()),
         true => CHAIN.with(|chain| chain.running = Some(LEVEL.get())),

@@ -15,6 +15,7 @@ pub mod deputy;
 pub mod disk_reads;
 pub mod error;
 pub mod isolation;
+pub mod lifetime;
 pub mod link;
 pub mod lock_queue;
 pub mod lock_timeout;

@@ -24,6 +24,7 @@ use crate::data::table::place_of;
 use crate::locks::held;
 use crate::pg::backend::{Local, cells};
 use crate::pg::error::fail;
+use crate::pg::lifetime::PerClient;
 use crate::pg::sys::unguarded::{ExecutorStart, SetTuplestoreDestReceiverParams};
 use crate::pg::tree::Tree;
 use crate::pg::{catalog, compat, isolation, rethrow, running};
@@ -32,7 +33,7 @@ use crate::schema::claims::fresh_plans::may_lack_partition;
 const FORWARD: ScanDirection::Type = ScanDirection::ForwardScanDirection;
 
 /// The query that was started last, if it locks rows, with how many relations had been used before.
-static STARTED: Local<Option<(*mut QueryDesc, usize)>> = Local::new(None);
+static STARTED: PerClient<Option<(*mut QueryDesc, usize)>> = PerClient::new(None);
 
 /// Row versions, each with its table, and whether the second run has taken it too.
 type Versions = FxHashMap<(Oid, PackedTid), bool>;

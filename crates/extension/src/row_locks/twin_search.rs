@@ -11,7 +11,7 @@ use super::rows::{is_outdated, mode_of};
 use crate::data::keys::Strength;
 use crate::data::table::{Table, Tuple, Version, place_of};
 use crate::locks::{held, twins};
-use crate::pg::backend::Local;
+use crate::pg::lifetime::PerClient;
 use crate::pg::{isolation, running};
 
 /// Sets whose skipped rows are remembered.
@@ -20,7 +20,7 @@ const SKIPPED_SETS_MAX: usize = 256 << 10;
 /// The rows that each query has skipped, by their set.
 type Skipped = FxHashMap<(*mut QueryDesc, Key), Vec<ItemPointerData>>;
 
-static SKIPPED: Local<Skipped> = Local::new(Skipped::with_hasher(FxBuildHasher));
+static SKIPPED: PerClient<Skipped> = PerClient::new(Skipped::with_hasher(FxBuildHasher));
 
 /// Forgets the rows that an earlier query at this address has skipped. The address is only
 /// compared.

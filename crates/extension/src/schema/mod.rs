@@ -15,10 +15,7 @@ use interlock_changes::schema::Schema;
 use interlock_link::Attempt;
 use pgrx::pg_sys;
 
-use self::claims::{
-    fences, footprint, fresh_plans, named_tables, outdated_plans, renames, snapshots, table_locks,
-    weak_locks,
-};
+use self::claims::{fences, named_tables, outdated_plans, renames, snapshots, table_locks};
 use self::kinds::Kind;
 pub use self::online::index::{keep_user_code_in_process, set_aside};
 use self::online::{index, maintenance, rebuilt, worker};
@@ -163,23 +160,9 @@ pub fn after_locks_released() {
 
 pub fn on_transaction_end() {
     type_oids::on_transaction_end();
-    at_commit::on_transaction_end();
-    claims::on_transaction_end();
     fences::on_transaction_end();
-    footprint::on_transaction_end();
-    fresh_plans::on_transaction_end();
-    maintenance::on_transaction_end();
-    named_tables::on_transaction_end();
-    outdated_plans::on_transaction_end();
     rebuilt::roll_back_to(0);
-    redefined::on_transaction_end();
     renames::on_transaction_end();
-    contents::forget_locks();
-    weak_locks::on_transaction_end();
-    snapshots::on_transaction_end();
-    widened_types::on_transaction_end();
-    table_locks::on_transaction_end();
-    sequences::private::on_transaction_end();
 }
 
 /// Applies a certified change.

@@ -18,6 +18,7 @@ use crate::data::position;
 use crate::locks;
 use crate::pg::backend::{Local, now};
 use crate::pg::isolation;
+use crate::pg::lifetime::PerTransaction;
 
 /// Values in one batch. A statement that others draw beside skips at most so many.
 const BATCH_VALUES_MAX: u64 = 16 << 10;
@@ -70,10 +71,10 @@ impl Occasion {
     }
 }
 
-static HELD: Local<BTreeMap<u32, Held>> = Local::new(BTreeMap::new());
+static HELD: PerTransaction<BTreeMap<u32, Held>> = PerTransaction::new(BTreeMap::new());
 
 /// The last batch, whole, that a convoy with locks has got of each sequence. Its riders hear nothing without a hand-off.
-static UNSEEN: Local<BTreeMap<u32, Named>> = Local::new(BTreeMap::new());
+static UNSEEN: PerTransaction<BTreeMap<u32, Named>> = PerTransaction::new(BTreeMap::new());
 
 impl Held {
     fn is_current(&self) -> bool {
@@ -148,9 +149,4 @@ pub fn before_hand_off() {
 /// A convoy that has run in vain gives back all that it has drawn.
 pub fn at_abort() {
     UNSEEN.with(std::mem::take).into_values().for_each(counter::give_back_unseen);
-}
-
-pub(super) fn on_transaction_end() {
-    UNSEEN.with(BTreeMap::clear);
-    HELD.with(BTreeMap::clear);
 }

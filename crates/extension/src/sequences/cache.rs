@@ -12,7 +12,8 @@ use pgrx::pg_sys::{self, Oid};
 use pgrx::{PGRXSharedMemory, PgLwLock, PgRelation, PgSharedMemoryInitialization};
 
 use super::{Reserved, batches, class_of, counter, draws, names};
-use crate::pg::backend::{Local, now};
+use crate::pg::backend::now;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::link;
 
 /// Sequences in use at once, in sets of [`WAYS`]. Past it the oldest range goes, leaving a gap.
@@ -37,7 +38,7 @@ unsafe impl PGRXSharedMemory for Ranges {}
 static RANGES: PgLwLock<Ranges> = unsafe { PgLwLock::new(c"interlock_ranges") };
 
 /// The [message](batches::message) in which the transaction last passed a barrier for the ranges' sake.
-static SYNCHRONIZED_IN: Local<Option<batches::Message>> = Local::new(None);
+static SYNCHRONIZED_IN: PerTransaction<Option<batches::Message>> = PerTransaction::new(None);
 
 pub fn request_memory() {
     // SAFETY: called from the hook that is meant for it.
@@ -113,8 +114,4 @@ pub(super) fn void(sequence: Oid) {
     if let Some(slot) = RANGES.exclusive().find(sequence) {
         *slot = Slot::default();
     }
-}
-
-pub(super) fn on_transaction_end() {
-    SYNCHRONIZED_IN.set(None);
 }

@@ -13,8 +13,8 @@ use crate::capture::transaction;
 use crate::data::last_change;
 use crate::data::table::LockKeys;
 use crate::locks::unlocked;
-use crate::pg::backend::Local;
 use crate::pg::isolation;
+use crate::pg::lifetime::PerTransaction;
 
 struct Drawn {
     keys: LockKeys,
@@ -24,7 +24,8 @@ struct Drawn {
     set_at: Position,
 }
 
-static DRAWS: Local<FxHashMap<u32, Drawn>> = Local::new(FxHashMap::with_hasher(FxBuildHasher));
+static DRAWS: PerTransaction<FxHashMap<u32, Drawn>> =
+    PerTransaction::cleared_by(FxHashMap::with_hasher(FxBuildHasher), FxHashMap::clear);
 
 /// A value has been drawn. `committed` gives a position, and the sequence's name as of that.
 pub fn note(sequence: Oid, committed: impl FnOnce() -> (Position, Name)) {
@@ -66,8 +67,4 @@ pub fn claim() {
             }
         }
     });
-}
-
-pub fn on_transaction_end() {
-    DRAWS.with(FxHashMap::clear);
 }

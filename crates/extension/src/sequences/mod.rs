@@ -69,12 +69,6 @@ pub fn before_commit() {
     private::ship_changed();
 }
 
-pub fn on_transaction_end() {
-    draws::on_transaction_end();
-    batches::on_transaction_end();
-    cache::on_transaction_end();
-}
-
 fn arguments<'a>(call: FunctionCallInfo) -> &'a [pg_sys::NullableDatum] {
     // SAFETY: PostgreSQL made the call record. The functions are strict.
     unsafe { (*call).args.as_slice((*call).nargs as _) }

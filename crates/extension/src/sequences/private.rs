@@ -14,9 +14,9 @@ use pgrx::pg_sys::{self, Oid};
 use super::set::{self, Cause};
 use super::{class_of, page};
 use crate::capture::transaction;
-use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::compat;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::is_client;
 use crate::schema::claims::{self, fences};
 use crate::write_set;
@@ -26,7 +26,8 @@ use crate::write_set;
 const DRAWS_PER_SPARE_VALUE: u64 = 4;
 
 /// Sequences that may be private, each with whether it changed since its state was last shipped.
-static TOUCHED: Local<Vec<(Oid, bool)>> = Local::new(Vec::new());
+static TOUCHED: PerTransaction<Vec<(Oid, bool)>> =
+    PerTransaction::cleared_by(Vec::new(), Vec::clear);
 
 /// A private copy that one server would not have made. No rollback may take back what is drawn from
 /// it, so the shared page's ceiling is kept ahead of it.
@@ -39,7 +40,7 @@ struct Taken {
     draws: u64,
 }
 
-static TAKEN: Local<BTreeMap<u32, Taken>> = Local::new(BTreeMap::new());
+static TAKEN: PerTransaction<BTreeMap<u32, Taken>> = PerTransaction::new(BTreeMap::new());
 
 pub fn is_private(sequence: &PgRelation) -> bool {
     compat::has_file_of_this_transaction(sequence)
@@ -143,9 +144,4 @@ pub(super) fn created() -> impl Iterator<Item = Class> {
 /// The rollback may have dropped a shipped state, but does not take back the values drawn.
 pub fn on_savepoint_rollback() {
     TOUCHED.with(|touched| touched.iter_mut().for_each(|it| it.1 = true));
-}
-
-pub fn on_transaction_end() {
-    TOUCHED.with(Vec::clear);
-    TAKEN.with(BTreeMap::clear);
 }

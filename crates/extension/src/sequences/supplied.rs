@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{class_of, counter, draws, open, page};
 use crate::data::last_change;
 use crate::pg::backend::Local;
+use crate::pg::lifetime::PerClient;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Value {
@@ -32,7 +33,7 @@ type Supplier = fn(&PgRelation) -> i64;
 pub static SUPPLIER: Local<Option<Supplier>> = Local::new(None);
 
 /// What a lane had drawn for the statement that this backend now runs instead.
-static INHERITED: Local<Vec<Value>> = Local::new(Vec::new());
+static INHERITED: PerClient<Vec<Value>> = PerClient::new(Vec::new());
 
 pub fn inherit(values: Vec<Value>) {
     INHERITED.set(values);

@@ -20,6 +20,8 @@ use crate::locks;
 use crate::pg::backend::{Local, message_start};
 use crate::pg::barriers::{LEVEL, LOCAL, SYNCHRONIZED, is_each_statement_synchronized};
 use crate::pg::error::{fail, raise};
+use crate::pg::lifetime::PerClient;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::{builtin, is_client};
 use crate::pg::{isolation, link};
 
@@ -36,26 +38,26 @@ const LEVELS: [(&CStr, Option<Consistency>); 3] = [
 static RETRIES: GucSetting<i32> = GucSetting::<i32>::new(20);
 
 /// Whether this transaction asked for synchronized reads, and has not yet waited for the group.
-static BARRIER_DUE: Local<bool> = Local::new(false);
+static BARRIER_DUE: PerTransaction<bool> = PerTransaction::new(false);
 
 /// Whether it has asked for them at any time, and the gateway has yet to hear of that.
-static IS_UNTOLD: Local<bool> = Local::new(false);
+static IS_UNTOLD: PerTransaction<bool> = PerTransaction::new(false);
 
 /// Whether the gateway passes barriers anyway: for the session, and for this transaction.
 static IS_SESSION_SYNCHRONIZED: Local<bool> = Local::new(false);
-static HAS_TOLD: Local<bool> = Local::new(false);
+static HAS_TOLD: PerTransaction<bool> = PerTransaction::new(false);
 
 /// When the message began whose `SET` has waited for the group, until the next query.
-static SET_IN: Local<Option<pg_sys::TimestampTz>> = Local::new(None);
+static SET_IN: PerTransaction<Option<pg_sys::TimestampTz>> = PerTransaction::new(None);
 
 /// Whether the query string goes on after the `COMMIT` or `ROLLBACK` that is ending this transaction.
-static ANOTHER_FOLLOWS: Local<bool> = Local::new(false);
+static ANOTHER_FOLLOWS: PerClient<bool> = PerClient::new(false);
 
 /// Whether the wait before this transaction failed, so that it may read nothing.
-static BARRIER_FAILED: Local<bool> = Local::new(false);
+static BARRIER_FAILED: PerClient<bool> = PerClient::new(false);
 
 /// Whether this transaction began beyond the staleness bound, in a session that is not `synchronized`.
-static STALE: Local<Option<Stale>> = Local::new(None);
+static STALE: PerClient<Option<Stale>> = PerClient::new(None);
 
 #[derive(Clone, Copy)]
 enum Stale {
@@ -72,7 +74,7 @@ pub(super) const BARRIER_PATIENCE: Duration = Duration::from_secs(30);
 static COPIED: Local<Option<(i64, bool)>> = Local::new(None);
 
 /// The start of the statement after which the running transaction has passed a barrier to commit.
-static PASSED_IN: Local<pg_sys::TimestampTz> = Local::new(0);
+static PASSED_IN: PerTransaction<pg_sys::TimestampTz> = PerTransaction::new(0);
 
 pub fn define() {
     let entry = |name, val| pg_sys::config_enum_entry { name, val, hidden: false };
@@ -362,15 +364,7 @@ pub fn before_copy(needs_group: bool) {
 }
 
 /// The gateway knows the setting of a session that it has just moved here.
-pub fn changed_client() {
+pub fn after_install() {
     IS_UNTOLD.set(false);
-    BARRIER_DUE.set(false);
-}
-
-pub fn after_transaction() {
-    HAS_TOLD.set(false);
-    IS_UNTOLD.set(false);
-    PASSED_IN.set(0);
-    SET_IN.set(None);
     BARRIER_DUE.set(false);
 }

@@ -7,13 +7,13 @@ use interlock_link::{DOUBTFUL_NAME_REMARK, Report, UNKNOWN_STATEMENT_SQLSTATE, W
 use pgrx::{PgSqlErrorCode, pg_sys};
 
 use super::pins;
-use crate::pg::backend::Local;
 use crate::pg::error::fail_as_postgresql;
+use crate::pg::lifetime::PerClient;
 use crate::pg::link::{self, VerdictSocket, is_pooled, tell_gateway};
 use crate::pg::utility::Utility;
 
 /// When the last message began that has deallocated something.
-static LAST_IN: Local<pg_sys::TimestampTz> = Local::new(0);
+static LAST_IN: PerClient<pg_sys::TimestampTz> = PerClient::new(0);
 
 pub fn around(utility: &Utility, name: Option<&CStr>, run: impl FnOnce()) {
     // SAFETY: it only reads a global.

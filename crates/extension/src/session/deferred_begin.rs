@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use interlock_link::Begun;
 
-use crate::pg::backend::{Local, timestamp_of};
+use crate::pg::backend::timestamp_of;
 use crate::pg::compat;
+use crate::pg::lifetime::PerClient;
 
 /// What the last adoption has said of the next block.
-pub static NEXT: Local<Option<Begun>> = Local::new(None);
+pub static NEXT: PerClient<Option<Begun>> = PerClient::new(None);
 
 /// A `BEGIN` has run, or the `COMMIT AND CHAIN` that the gateway sends behind it for a chained block.
 pub fn after_transaction_statement(chains: bool) {

@@ -10,6 +10,7 @@ use pgrx::pg_sys::{self, GucSource, Oid};
 use pgrx::{GucContext, GucFlags, GucRegistry, pg_guard};
 
 use crate::pg::backend::{Local, text};
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::{LOGIN_ROLE, builtin, is_client};
 use crate::pg::sys;
 use crate::pg::tree::c_text;
@@ -23,7 +24,7 @@ const BY_NAME: char = '=';
 static CHECK_AUTHORIZATION: Local<pg_sys::GucStringCheckHook> = Local::new(None);
 
 /// The roles that the running transaction has created. The applier will give them other OIDs.
-static CREATED: Local<Vec<Oid>> = Local::new(Vec::new());
+static CREATED: PerTransaction<Vec<Oid>> = PerTransaction::cleared_by(Vec::new(), Vec::clear);
 
 static AFTER_AUTHENTICATION: Local<sys::ClientAuthentication_hook_type> = Local::new(None);
 
@@ -118,10 +119,6 @@ pub fn holds_role(setting: &CStr) -> bool {
 
 pub fn note_created(role: Oid) {
     CREATED.with(|created| created.push(role));
-}
-
-pub fn after_transaction() {
-    CREATED.with(Vec::clear);
 }
 
 /// The form in which a role travels with a session. `name` is what it was set by.

@@ -57,11 +57,12 @@ use crate::locks::{self, advisory, last_holders, unlocked};
 use crate::pg::backend::{self, Local, text};
 use crate::pg::catalog::{self, C_LANGUAGE};
 use crate::pg::error::{fail, sqlstate};
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::link::{self, is_pooled, tell_gateway};
 use crate::pg::parser_settings::OF_PARSING;
 use crate::pg::settings::is_client;
 use crate::pg::utility::Utility;
-use crate::pg::{compiled, isolation};
+use crate::pg::{compiled, isolation, lifetime};
 use crate::row_locks::rerun;
 use crate::sequences::currval::{self, Memory};
 
@@ -86,10 +87,10 @@ static BACKEND: Local<Backend> =
 
 /// Whether the running transaction may have changed a setting for good. This and its like in the
 /// other modules keep everything here off the path of an ordinary transaction.
-static SETTINGS_TOUCHED: Local<bool> = Local::new(false);
+static SETTINGS_TOUCHED: PerTransaction<bool> = PerTransaction::new(false);
 
 /// Whether the running transaction installs another session's settings.
-static IS_CHANGING_CLIENT: Local<bool> = Local::new(false);
+static IS_CHANGING_CLIENT: PerTransaction<bool> = PerTransaction::new(false);
 
 pub fn define() {
     compiled::watch_settings();
@@ -105,7 +106,7 @@ pub fn define() {
 fn open(startup_packet: &[u8]) {
     forget();
     startup::apply(startup_packet);
-    consistency::changed_client();
+    consistency::after_install();
     settle(Settings::read());
     report_if_changed();
 }
@@ -128,13 +129,12 @@ fn adopt(argument: &[u8]) -> Option<Duty<'_>> {
     };
     let Adoption { write_locks, is_another_client, state, begun, lane, queued } =
         codec::decode(argument).unwrap_or_else(|it| malformed(it));
+    if is_another_client {
+        end_client();
+    }
     isolation::WRITE_LOCKS.set(write_locks);
     deferred_begin::NEXT.set(begun);
     crate::locks::time_in_line::adopt(queued);
-    if is_another_client {
-        compiled::changed_client();
-        inlined::changed_reading();
-    }
     let Some(bytes) = state else { return lane };
     let state = match bytes {
         [] => State { settings: Settings::NONE, sequences: Memory::default() },
@@ -143,7 +143,7 @@ fn adopt(argument: &[u8]) -> Option<Duty<'_>> {
     currval::restore(state.sequences);
     if forget().as_ref() != Some(&state.settings) {
         state.settings.install();
-        consistency::changed_client();
+        consistency::after_install();
     }
     let has_role_by_name = state.settings.has_role_by_name();
     settle(if has_role_by_name { state.settings.read_again() } else { state.settings });
@@ -154,11 +154,18 @@ fn adopt(argument: &[u8]) -> Option<Duty<'_>> {
     lane
 }
 
+/// The backend passes to another client. Besides our own state, that ends what PostgreSQL has compiled for the last.
+fn end_client() {
+    lifetime::end_client();
+    compiled::changed_client();
+    inlined::changed_reading();
+}
+
 fn forget() -> Option<Settings> {
     IS_CHANGING_CLIENT.set(true);
     isolation::begin_session();
     timeout::disarm();
-    placeholders::changed_client();
+    placeholders::before_install();
     if !is_pooled() {
         timeout::shield_adoptions();
         plans::watch_names();
@@ -391,20 +398,14 @@ pub fn before_hand_off() -> Option<Session> {
 
 /// The transaction has committed here, or has been rolled back.
 pub fn after_transaction(committed: bool) {
-    SETTINGS_TOUCHED.set(false);
-    IS_CHANGING_CLIENT.set(false);
     if !transaction::statement::is_committing_in_place() {
         isolation::follow_chain(committed);
     }
     if !committed {
         deferred_begin::NEXT.set(None);
     }
-    notify::clear();
     advisory::after_transaction();
-    identity::after_transaction();
     local_ids::after_transaction(committed);
-    terminate::after_transaction();
-    consistency::after_transaction();
     plans::after_transaction();
     compiled::after_transaction();
     timeout::after_transaction();

@@ -12,8 +12,8 @@ use rustc_hash::FxHashSet;
 
 use super::local_ids::pids;
 use crate::capture::transaction;
-use crate::pg::backend::Local;
 use crate::pg::error::fail;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::{LISTENER_LAG_KB_MAX, is_client};
 use crate::pg::{compat, sys};
 
@@ -32,13 +32,13 @@ struct Pending {
     bytes: usize,
 }
 
-static PENDING: Local<Vec<Pending>> = Local::new(Vec::new());
+static PENDING: PerTransaction<Vec<Pending>> = PerTransaction::new(Vec::new());
 
 /// Whether this applier's transaction has looked at the queue.
-static HAS_MADE_ROOM: Local<bool> = Local::new(false);
+static HAS_MADE_ROOM: PerTransaction<bool> = PerTransaction::new(false);
 
 /// The pid of the client whose notifications this applier's transaction raises.
-static SENDER: Local<Option<i32>> = Local::new(None);
+static SENDER: PerTransaction<Option<i32>> = PerTransaction::new(None);
 
 pub(super) fn record(channel: &str, payload: &str) {
     // SAFETY: a plain global.
@@ -76,12 +76,6 @@ pub(super) fn roll_back_to(savepoint: pg_sys::SubTransactionId) {
     PENDING.with(|pending| {
         pending.truncate(pending.partition_point(|earlier| earlier.savepoint < savepoint));
     });
-}
-
-pub(super) fn clear() {
-    PENDING.set(Vec::new());
-    HAS_MADE_ROOM.set(false);
-    SENDER.set(None);
 }
 
 pub(super) fn add_to_write_set() {

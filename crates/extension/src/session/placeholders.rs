@@ -28,7 +28,7 @@ pub fn are_new() -> bool {
 }
 
 /// The running transaction installs another session, so what it makes says nothing about that one.
-pub fn changed_client() {
+pub fn before_install() {
     COUNTS.set(None);
 }
 

@@ -198,7 +198,6 @@ fn report_reading() {
 }
 
 pub fn after_transaction() {
-    PLANNING_IN.set(None);
     if HAS_MIXED_DOMAIN.with(std::mem::take) {
         // SAFETY: the callbacks only mark their caches, as for an invalidation message.
         unsafe { pg_sys::CallSyscacheCallbacks(pg_sys::SysCacheIdentifier::CONSTROID as _, 0) };

@@ -53,7 +53,7 @@ impl Kept {
         if let Some(settings) = self.settings {
             settings.install();
             // The verdict has come after every commit that was acknowledged before.
-            consistency::changed_client();
+            consistency::after_install();
             let settings = settings.read_again();
             BACKEND.with(|backend| backend.pending = Some(settings));
         }

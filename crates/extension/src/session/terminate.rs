@@ -15,8 +15,9 @@ use pgrx::{IntoDatum, pg_getarg};
 
 use super::identity::name_of;
 use crate::capture::transaction;
-use crate::pg::backend::{Local, random, text};
+use crate::pg::backend::{random, text};
 use crate::pg::error::fail;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::is_client;
 use crate::pg::tree::{Tree, c_text};
 use crate::pg::utility::Utility;
@@ -49,7 +50,7 @@ struct Pending {
 
 const NOTHING: Pending = Pending { events: Vec::new(), may_have_locked_out: false, token: None };
 
-static PENDING: Local<Pending> = Local::new(NOTHING);
+static PENDING: PerTransaction<Pending> = PerTransaction::new(NOTHING);
 
 fn note(event: RoleEvent) {
     PENDING.with(|pending| pending.events.push(event));
@@ -106,10 +107,6 @@ pub fn at_commit() {
             pgrx::warning!("could not tell the member about changed roles: {error}");
         }
     }
-}
-
-pub fn after_transaction() {
-    PENDING.set(NOTHING);
 }
 
 /// The roles that have a row of their own in `pg_stat_activity`.

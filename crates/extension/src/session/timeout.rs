@@ -17,6 +17,8 @@ use pgrx::pg_sys;
 
 use super::settings::Settings;
 use crate::pg::backend::Local;
+use crate::pg::lifetime::PerClient;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::sys::unguarded::StatementCancelHandler;
 use crate::pg::{compat, sys};
 
@@ -44,7 +46,7 @@ pub fn leave_idle_sessions_to_gateway() {
 static SESSION_MS: Local<u32> = Local::new(0);
 
 /// In a session without one, the timeout that this transaction has last told the gateway of.
-static TOLD_MS: Local<u32> = Local::new(0);
+static TOLD_MS: PerTransaction<u32> = PerTransaction::new(0);
 
 pub fn settle(settings: &Settings) {
     SESSION_MS.set(statement_ms_of(settings));
@@ -67,7 +69,7 @@ pub fn after_answer() {
 
 /// A commit is about to run a query. PostgreSQL does not time that, and nor must the gateway.
 pub fn before_deferred_check() {
-    static TOLD_IN: Local<pg_sys::TimestampTz> = Local::new(0);
+    static TOLD_IN: PerClient<pg_sys::TimestampTz> = PerClient::new(0);
     // SAFETY: it only reads a global.
     let message = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };
     let is_timed = SESSION_MS.get() > 0 || TOLD_MS.get() > 0;
@@ -152,7 +154,6 @@ pub fn drop_unserved() {
 
 pub fn after_transaction() {
     HAS_CALLED_ANOTHER.store(false, Relaxed);
-    TOLD_MS.set(0);
     // SAFETY: a plain global. A statement that commits on its way, as a procedure may, has a portal.
     if unsafe { pg_sys::ActivePortal.is_null() } && crate::pg::link::is_pooled() {
         drop_unserved();

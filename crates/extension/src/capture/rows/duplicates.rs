@@ -16,6 +16,7 @@ use crate::pg::compat;
 use crate::pg::constant;
 use crate::pg::error::raise;
 use crate::pg::isolation;
+use crate::pg::lifetime::PerClient;
 
 type Fetch = unsafe extern "C-unwind" fn(
     *mut IndexFetchTableData,
@@ -111,7 +112,7 @@ struct Restart {
     _running: [Vec<pg_sys::TransactionId>; 2],
 }
 
-static RESTART: Local<Option<Restart>> = Local::new(None);
+static RESTART: PerClient<Option<Restart>> = PerClient::new(None);
 
 impl Restart {
     fn note() {

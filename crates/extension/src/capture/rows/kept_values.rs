@@ -11,6 +11,7 @@ use super::duplicates::{Command, command};
 use crate::data::table::{Index, OpenIndexes, Table, Tuple, Version, place_of};
 use crate::pg::backend::{Local, Scratch};
 use crate::pg::constraint::Constraint;
+use crate::pg::lifetime::PerClient;
 
 /// The last update of a version that the transaction had written itself.
 struct Update {
@@ -22,7 +23,7 @@ struct Update {
     is_being_checked: bool,
 }
 
-static UPDATE: Local<Option<Update>> = Local::new(None);
+static UPDATE: PerClient<Option<Update>> = PerClient::new(None);
 
 /// Notes an update whose new version is about to get its index entries.
 ///

@@ -16,8 +16,9 @@ use super::{convoy, transaction};
 use crate::data::keys::prefixes_of;
 use crate::data::table::{Index, LockKeys, Table, Tuple, Version, place_of};
 use crate::data::values::is_founding;
-use crate::pg::backend::{Local, Scratch};
+use crate::pg::backend::Scratch;
 use crate::pg::isolation;
+use crate::pg::lifetime::PerTransaction;
 
 #[derive(Default)]
 struct State {
@@ -28,7 +29,7 @@ struct State {
 }
 
 /// It is there once the transaction has run a query.
-static STATE: Local<Option<State>> = Local::new(None);
+static STATE: PerTransaction<Option<State>> = PerTransaction::new(None);
 
 fn with<R>(use_it: impl FnOnce(&mut State) -> R) -> R {
     STATE.with(|state| use_it(state.get_or_insert_default()))
@@ -193,8 +194,4 @@ pub fn reservations(checks: &[(Claim, Option<Rc<str>>)]) -> Vec<(Claim, Rc<str>)
     let scanned = used.into_iter().filter_map(LockKeys::of);
     let of_tables = checks.iter().filter_map(|(check, table)| Some((*check, table.clone()?)));
     of_tables.chain(scanned.map(|it| (Claim::shared(it.scanners()), it.name))).collect()
-}
-
-pub fn end() {
-    STATE.set(None);
 }

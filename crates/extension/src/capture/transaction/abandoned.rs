@@ -10,14 +10,16 @@ use rustc_hash::FxHashMap;
 use super::snapshot;
 use crate::data::last_change;
 use crate::data::table::{LockKeys, Table};
-use crate::pg::backend::{Local, pointers};
+use crate::pg::backend::pointers;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::{compat, link};
 
 /// Whether the transaction has begun to write, and has not been handed off.
-static WRITING: Local<bool> = Local::new(false);
+static WRITING: PerTransaction<bool> = PerTransaction::new(false);
 
 /// Tables that the transaction had used, and whose writers kept its snapshot from moving.
-static OVERTAKEN: Local<Vec<(u32, Key)>> = Local::new(Vec::new());
+static OVERTAKEN: PerTransaction<Vec<(u32, Key)>> =
+    PerTransaction::cleared_by(Vec::new(), Vec::clear);
 
 /// The transaction is about to fail, because it used a busy table before it took a table lock. It
 /// would do so at every try, unless that table were fenced from the start. `former` has the names
@@ -48,17 +50,13 @@ pub unsafe fn prepare(query: *mut pg_sys::QueryDesc) {
     }
 }
 
-pub fn forget() {
-    WRITING.set(false);
-    OVERTAKEN.with(Vec::clear);
-}
-
 /// A write set with so many claims is about to be handed off, and may yet lose.
 pub fn before_hand_off(claims: usize) {
     if claims >= BATCH_ROWS_MIN && !crate::capture::convoy::is_running() {
         at_abort();
     }
-    forget();
+    WRITING.set(false);
+    OVERTAKEN.with(Vec::clear);
 }
 
 /// Whether the transaction may have been a batch that has written, and has not been handed off.

@@ -21,6 +21,7 @@ use crate::pg::backend::{Local, text};
 use crate::pg::compiled::plugin;
 use crate::pg::error::raise;
 use crate::pg::isolation;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::is_client;
 
 /// After this many, the transaction is taken to be retrying in a loop, which cannot succeed under
@@ -28,10 +29,10 @@ use crate::pg::settings::is_client;
 const CAUGHT_MAX: u32 = 100;
 
 /// Conflicts that the transaction has met within subtransactions.
-static CAUGHT: Local<u32> = Local::new(0);
+static CAUGHT: PerTransaction<u32> = PerTransaction::new(0);
 
 /// The running statement has caught a `40001`, of which its client knows nothing.
-static IS_UNTOLD: Local<bool> = Local::new(false);
+static IS_UNTOLD: PerTransaction<bool> = PerTransaction::new(false);
 
 /// Who else is told of each error within a subtransaction, while it is being reported.
 pub static ON_CATCHABLE_ERROR: Local<unsafe fn()> = Local::new(|| ());
@@ -152,8 +153,6 @@ pub fn on_uncaught_error() {
 }
 
 pub fn forget() {
-    IS_UNTOLD.set(false);
-    CAUGHT.set(0);
     if let Some(replaced) = REPLACED.with(Option::take) {
         // SAFETY: the variable exists by now, so finding it cannot fail.
         unsafe { plugin().write(replaced) };

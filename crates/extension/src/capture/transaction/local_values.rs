@@ -4,12 +4,12 @@
 //! can travel through variables and through the client, so no expression is followed: a transaction may
 //! read one or write, and is refused at whichever comes second.
 
-use crate::pg::backend::Local;
 use crate::pg::error::refuse;
+use crate::pg::lifetime::PerTransaction;
 
 /// The last function that gave this transaction such a value.
-static SOURCE: Local<Option<&'static str>> = Local::new(None);
-static HAS_WRITTEN: Local<bool> = Local::new(false);
+static SOURCE: PerTransaction<Option<&'static str>> = PerTransaction::new(None);
+static HAS_WRITTEN: PerTransaction<bool> = PerTransaction::new(false);
 
 /// The transaction is about to get such a value from this function.
 pub fn before_read(function: &'static str) {
@@ -35,9 +35,4 @@ fn refuse_to_mix(function: &str) -> ! {
         "Name a transaction with interlock.transaction_id(). \
          Read an outbox by deleting or marking its rows, with FOR UPDATE SKIP LOCKED.",
     )
-}
-
-pub fn after_transaction() {
-    SOURCE.set(None);
-    HAS_WRITTEN.set(false);
 }

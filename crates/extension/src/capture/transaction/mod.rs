@@ -570,15 +570,8 @@ pub fn end() {
     }
     statement::forget();
     snapshot::forget();
-    abandoned::forget();
     caught_conflicts::forget();
-    overtaken::forget();
-    crate::data::table::forget_writers();
-    crate::pg::isolation::after_transaction();
-    read_committed::end();
-    start::end();
     cold::end();
-    serializable::end();
     CURRENT.with(|current| {
         let small = current.take().filter(|it| it.peak_bytes <= KEPT_BYTES_MAX);
         *current = small.map(|mut old| {

@@ -13,8 +13,8 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 use super::snapshot;
 use crate::data::last_change;
 use crate::data::table::Table;
-use crate::pg::backend::Local;
 use crate::pg::error::sqlstate;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::is_client;
 use crate::pg::{compat, isolation};
 
@@ -22,7 +22,8 @@ pub const SCHEMA_CONFLICT: &CStr = c"could not serialize access due to concurren
 
 /// The tables with a unique or exclusion constraint that the transaction has inserted into. In any
 /// other, PostgreSQL has no rival wait either.
-static KEYED: Local<FxHashSet<Oid>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
+static KEYED: PerTransaction<FxHashSet<Oid>> =
+    PerTransaction::cleared_by(FxHashSet::with_hasher(FxBuildHasher), FxHashSet::clear);
 
 /// A client has inserted a row. The catalog cannot be read any more once an error is reported.
 ///
@@ -34,10 +35,6 @@ pub unsafe fn note_insert(relation: Relation) {
     if table.indexes.iter().any(|index| index.constraint.is_some()) {
         KEYED.with(|keyed| keyed.insert(oid));
     }
-}
-
-pub fn forget() {
-    KEYED.with(FxHashSet::clear);
 }
 
 /// An error is ending the client's statement. It may well be true, so the detail tells it.

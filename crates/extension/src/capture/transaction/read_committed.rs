@@ -11,8 +11,8 @@ use rustc_hash::FxBuildHasher;
 use super::start;
 use crate::data::position;
 use crate::data::table::{Index, Table};
-use crate::pg::backend::Local;
 use crate::pg::isolation;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::threshold;
 
 /// Claims with positions of their own, of a transaction and of one of its tables. The further
@@ -49,7 +49,7 @@ struct Use {
     full_xmin: pg_sys::TransactionId,
 }
 
-static POSITIONS: Local<Option<Positions>> = Local::new(None);
+static POSITIONS: PerTransaction<Option<Positions>> = PerTransaction::new(None);
 
 fn with<R>(use_it: impl FnOnce(&mut Positions) -> R) -> R {
     POSITIONS.with(|positions| use_it(positions.get_or_insert_default()))
@@ -261,9 +261,4 @@ pub fn release_snapshot() {
         // SAFETY: it was registered with this owner.
         unsafe { pg_sys::UnregisterSnapshotFromOwner(kept, pg_sys::TopTransactionResourceOwner) };
     }
-}
-
-pub fn end() {
-    POSITIONS.set(None);
-    position::OF_FIRST_STATEMENT.set(None);
 }

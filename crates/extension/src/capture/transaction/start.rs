@@ -8,8 +8,8 @@ use pgrx::pg_sys::{self, Snapshot, TransactionId};
 
 use super::{read_committed, snapshot};
 use crate::data::position;
-use crate::pg::backend::Local;
 use crate::pg::isolation;
+use crate::pg::lifetime::PerTransaction;
 
 struct Start {
     position: Position,
@@ -23,7 +23,7 @@ struct Start {
     is_left_behind: bool,
 }
 
-static START: Local<Option<Start>> = Local::new(None);
+static START: PerTransaction<Option<Start>> = PerTransaction::new(None);
 
 impl Start {
     /// # Safety
@@ -133,9 +133,4 @@ pub fn is_before(writer: TransactionId) -> bool {
             && !pg_sys::TransactionIdIsCurrentTransactionId(writer)
     };
     START.with(|it| it.as_ref().is_some_and(is_before))
-}
-
-/// The transaction has ended.
-pub fn end() {
-    START.set(None);
 }

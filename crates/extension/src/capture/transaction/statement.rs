@@ -8,6 +8,7 @@ use pgrx::pg_sys::{self, CmdType, CommandTag, NodeTag};
 
 use super::{guard, is_capturing, start, with};
 use crate::pg::backend::{Local, text};
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::{builtin, is_client};
 use crate::pg::utility::Utility;
 use crate::pg::{isolation, link, parser_settings};
@@ -104,7 +105,7 @@ pub fn keeping_last<R>(analyze: impl FnOnce() -> R) -> R {
 }
 
 /// Whether a savepoint that has been rolled back had its own settings for parsing.
-static HAD_OWN_PARSING: Local<bool> = Local::new(false);
+static HAD_OWN_PARSING: PerTransaction<bool> = PerTransaction::new(false);
 
 /// The rollback of a block begins with its savepoints, whose settings are gone by [`at_abort`].
 pub fn at_savepoint_abort() {
@@ -124,7 +125,6 @@ pub fn at_abort() {
 
 /// The next commit may come with no statement of its own, and must not repeat this one's chain.
 pub fn forget() {
-    HAD_OWN_PARSING.set(false);
     LAST.set(NONE);
 }
 
@@ -319,7 +319,8 @@ fn holds_no_statement(mut sql: &[u8]) -> bool {
 }
 
 /// The subtransaction in which the planner was entered, while it runs. An error jumps over its exit.
-pub static PLANNING_IN: Local<Option<pg_sys::SubTransactionId>> = Local::new(None);
+pub static PLANNING_IN: PerTransaction<Option<pg_sys::SubTransactionId>> =
+    PerTransaction::new(None);
 
 pub fn is_planning() -> bool {
     PLANNING_IN.get().is_some()

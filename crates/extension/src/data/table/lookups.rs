@@ -15,8 +15,8 @@ use pgrx::{FromDatum, pg_guard};
 use super::mentions::{Kind, Mention, mentions};
 use crate::data::sandbox::is_user_code;
 use crate::data::values::{Type, is_founding};
-use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Memo};
+use crate::pg::lifetime::PerClient;
 use crate::pg::sys;
 use crate::pg::tree::{Tree, c_text, each, word};
 
@@ -67,7 +67,7 @@ pub fn is_polymorphic(function: Oid) -> bool {
 static KNOWN: Memo<Lookups, Call> = Memo::new();
 
 /// The innermost function of the last call under the fixed path, if that has failed over a name.
-static FAILED: Local<Option<Oid>> = Local::new(None);
+static FAILED: PerClient<Option<Oid>> = PerClient::new(None);
 
 pub fn note_failure(function: Oid) {
     FAILED.set(FAILED.get().or(Some(function)));

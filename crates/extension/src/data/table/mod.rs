@@ -33,7 +33,7 @@ pub use lock_keys::LockKeys;
 pub use partition_keys::PartitionKeys;
 use pgrx::pg_sys::{self, Datum, Oid, Relation};
 use pgrx::{PgSqlErrorCode, pg_guard};
-pub use rights::{forget_writers, has_writers, last_of_several_writers, note_rows, note_writer};
+pub use rights::{has_writers, last_of_several_writers, note_rows, note_writer};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 pub use tuple::{Tuple, Version, place_of, tid_of};
 

@@ -15,12 +15,14 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use super::lookups::{FIXED_PATH, path_of};
 use super::{KeyNames, Table, Version, place_of};
 use crate::data::sandbox;
-use crate::pg::backend::{Local, as_role, with_search_path};
+use crate::pg::backend::{as_role, with_search_path};
 use crate::pg::compiled;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::{is_applier, is_client};
 
 /// Those of each table with users' functions that the running transaction has written.
-static WRITERS: Local<FxHashMap<Oid, Writers>> = Local::new(FxHashMap::with_hasher(FxBuildHasher));
+static WRITERS: PerTransaction<FxHashMap<Oid, Writers>> =
+    PerTransaction::cleared_by(FxHashMap::with_hasher(FxBuildHasher), FxHashMap::clear);
 
 struct Writers {
     last: Writer,
@@ -163,10 +165,6 @@ pub unsafe fn rows_of_earlier_writers(
         }
     }
     rows
-}
-
-pub fn forget_writers() {
-    WRITERS.with(FxHashMap::clear);
 }
 
 impl Table {

@@ -15,6 +15,7 @@ use crate::pg::backend::{Local, as_role};
 use crate::pg::catalog::with_settings;
 use crate::pg::error::{fail, refuse};
 use crate::pg::isolation;
+use crate::pg::lifetime::PerTransaction;
 
 /// A name must be spelled alike in every session, since it may identify a row.
 const SPELLING: [(&str, &str); 2] =
@@ -28,7 +29,8 @@ pub static BEFORE_SPELLING: Local<Option<Observer>> = Local::new(None);
 type Observer = fn(Oid, Oid);
 
 /// The dropped objects that the transaction's write set spells, each by its catalog and its OID.
-static STAND_INS: Local<BTreeMap<(u32, u32), StandIn>> = Local::new(BTreeMap::new());
+static STAND_INS: PerTransaction<BTreeMap<(u32, u32), StandIn>> =
+    PerTransaction::new(BTreeMap::new());
 
 /// What takes the place of a dropped object's name.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,10 +42,6 @@ enum StandIn {
 /// Whether an earlier cut has spelled a dropped object.
 pub fn has_stand_ins() -> bool {
     STAND_INS.with(|all| !all.is_empty())
-}
-
-pub fn on_transaction_end() {
-    STAND_INS.with(BTreeMap::clear);
 }
 
 /// # Safety

@@ -18,6 +18,8 @@ use pgrx::pg_sys::{self, Datum, NodeTag, PlannedStmt, PortalData, QueryDesc, Tim
 use crate::capture::transaction::statement;
 use crate::data::{last_change, position};
 use crate::pg::backend::{Local, cells, message_start, pointers};
+use crate::pg::lifetime::PerClient;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::{catalog, parser_settings};
 use crate::schema::claims;
 
@@ -25,7 +27,7 @@ use crate::schema::claims;
 static KNOWN: Local<Position> = Local::new(Position(0));
 
 /// The last news of each function that the transaction has heard beyond that, by the hash of its OID.
-static HEARD: Local<BTreeMap<u32, News>> = Local::new(BTreeMap::new());
+static HEARD: PerTransaction<BTreeMap<u32, News>> = PerTransaction::new(BTreeMap::new());
 static NEWS_COUNT: Local<u64> = Local::new(0);
 
 #[derive(Clone, Copy)]
@@ -39,10 +41,10 @@ struct News {
 static BEGUN_IN: Local<[TimestampTz; 2]> = Local::new([0; 2]);
 
 /// The count of news when a `DECLARE` or an `EXECUTE` began, until it starts its query.
-static PLANNING_SINCE: Local<Option<u64>> = Local::new(None);
+static PLANNING_SINCE: PerClient<Option<u64>> = PerClient::new(None);
 
 /// The settings that a statement's text was read by, before any of its parts could change them.
-static FIRST_PART_READ: Local<u64> = Local::new(0);
+static FIRST_PART_READ: PerClient<u64> = PerClient::new(0);
 
 /// How things stood when a query began to start.
 #[derive(Clone, Copy)]
@@ -62,7 +64,7 @@ fn bounds(snapshot: &pg_sys::SnapshotData) -> Bounds {
 }
 
 /// The snapshot that the transaction last caught up with. An old one's position is slow to find.
-static CAUGHT_UP: Local<Option<Bounds>> = Local::new(None);
+static CAUGHT_UP: PerTransaction<Option<Bounds>> = PerTransaction::new(None);
 
 /// PostgreSQL's hash for all entries of a cache. It also stands for those past [`HEARD_MAX`].
 const ALL: u32 = 0;
@@ -99,11 +101,6 @@ pub fn after_analysis() {
     }
     // SAFETY: a plain global.
     HAS_READ_ESCAPES.with(|it| *it |= unsafe { !pg_sys::standard_conforming_strings });
-}
-
-pub fn on_transaction_end() {
-    HEARD.with(BTreeMap::clear);
-    CAUGHT_UP.set(None);
 }
 
 /// A statement of any kind begins, or is taken up again.

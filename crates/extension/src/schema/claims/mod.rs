@@ -37,9 +37,9 @@ use crate::data::table::LockKeys;
 use crate::locks::subjects::GaveUp;
 use crate::locks::tables::{self, Purpose, TableLock, have_stood_since};
 use crate::locks::{self, last_holders};
-use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::fail;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::{compat, isolation, link};
 
 /// What conflicts are blamed on when no table is.
@@ -66,7 +66,7 @@ struct Stopped {
     savepoint: pg_sys::SubTransactionId,
 }
 
-static HELD: Local<Option<Held>> = Local::new(None);
+static HELD: PerTransaction<Option<Held>> = PerTransaction::new(None);
 
 fn held<R>(use_it: impl FnOnce(&mut Held) -> R) -> R {
     HELD.with(|held| use_it(held.get_or_insert_default()))
@@ -369,10 +369,4 @@ pub fn on_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
             held.covered = Covered::default();
         }
     });
-}
-
-pub fn on_transaction_end() {
-    HELD.set(None);
-    object_names::on_transaction_end();
-    subject_locks::on_transaction_end();
 }

@@ -18,32 +18,36 @@ use super::table_locks;
 use crate::capture::transaction::{self, snapshot, statement};
 use crate::data::position;
 use crate::data::table::LockKeys;
-use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::compat;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::tree::{self, Tree};
 
 /// The tables that were named after the last statement that used rows, by OID, and since when.
-static RECENT: Local<BTreeMap<u32, Position>> = Local::new(BTreeMap::new());
+static RECENT: PerTransaction<BTreeMap<u32, Position>> = PerTransaction::new(BTreeMap::new());
 
 /// Those that were named before such a statement, but not by it. What it read may depend on their locks.
-static RELIED_ON: Local<BTreeMap<u32, Position>> = Local::new(BTreeMap::new());
+static RELIED_ON: PerTransaction<BTreeMap<u32, Position>> = PerTransaction::new(BTreeMap::new());
 
 /// The modes in which each relation has been found locked, or is known to be pruned.
-static FOUND: Local<FxHashMap<Oid, u8>> = Local::new(FxHashMap::with_hasher(FxBuildHasher));
+static FOUND: PerTransaction<FxHashMap<Oid, u8>> =
+    PerTransaction::cleared_by(FxHashMap::with_hasher(FxBuildHasher), |all| {
+        all.clear();
+        all.shrink_to(KEPT_RELATIONS_MAX);
+    });
 
 /// [`FOUND`] keeps room for so many between transactions.
 const KEPT_RELATIONS_MAX: usize = 64;
 
 /// The locks that are yet to be found were taken after this position.
-static LOOKED_AT: Local<Option<Position>> = Local::new(None);
+static LOOKED_AT: PerTransaction<Option<Position>> = PerTransaction::new(None);
 
 /// The start of the last message in which rows were used.
-static LOOKED_IN: Local<Option<TimestampTz>> = Local::new(None);
+static LOOKED_IN: PerTransaction<Option<TimestampTz>> = PerTransaction::new(None);
 
 /// The text of the last plan that had children and no values for parameters, and those children.
-static GENERIC: Local<(*const c_char, Vec<(Oid, u32)>)> =
-    Local::new((std::ptr::null(), Vec::new()));
+static GENERIC: PerTransaction<(*const c_char, Vec<(Oid, u32)>)> =
+    PerTransaction::cleared_by((std::ptr::null(), Vec::new()), |it| it.1 = Vec::new());
 
 fn is_users(relation: Oid) -> bool {
     relation.to_u32() >= pg_sys::FirstNormalObjectId
@@ -261,16 +265,4 @@ pub fn claim() {
             }
         }
     }
-}
-
-pub fn on_transaction_end() {
-    FOUND.with(|all| {
-        all.clear();
-        all.shrink_to(KEPT_RELATIONS_MAX);
-    });
-    LOOKED_AT.set(None);
-    LOOKED_IN.set(None);
-    GENERIC.with(|it| it.1 = Vec::new());
-    RECENT.with(BTreeMap::clear);
-    RELIED_ON.with(BTreeMap::clear);
 }

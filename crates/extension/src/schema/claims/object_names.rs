@@ -15,15 +15,16 @@ use super::subject_locks::{lock_as_writer, reader, writer};
 use super::{SCHEMA, footprint, lock_names, lock_subjects, renames};
 use crate::capture::transaction;
 use crate::data::values::names;
-use crate::pg::backend::Local;
+use crate::pg::lifetime::PerClient;
+use crate::pg::lifetime::PerTransaction;
 
 /// The objects that the rows being encoded have named so far, each by its catalog and its OID.
-static SPELLED: Local<BTreeSet<(u32, u32)>> = Local::new(BTreeSet::new());
+static SPELLED: PerClient<BTreeSet<(u32, u32)>> = PerClient::new(BTreeSet::new());
 
 /// The locks on the names that the transaction has freed.
-static FREED: Local<Vec<Lock>> = Local::new(Vec::new());
+static FREED: PerTransaction<Vec<Lock>> = PerTransaction::new(Vec::new());
 
-static IS_COMMITTING: Local<bool> = Local::new(false);
+static IS_COMMITTING: PerTransaction<bool> = PerTransaction::new(false);
 
 /// Claims the names that `encode` spells.
 pub fn claim_spelled_by(encode: impl FnOnce()) {
@@ -70,10 +71,4 @@ pub fn claim_freed(freed: &BTreeSet<Subject>) {
 pub fn before_commit() {
     IS_COMMITTING.set(true);
     lock_names(FREED.with(std::mem::take));
-}
-
-pub fn on_transaction_end() {
-    IS_COMMITTING.set(false);
-    FREED.set(Vec::new());
-    names::on_transaction_end();
 }

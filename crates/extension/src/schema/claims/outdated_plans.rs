@@ -17,19 +17,21 @@ use crate::capture::transaction::{self, statement};
 use crate::data::invalidations::{LAST_HEARD, NEWS, news_count, note_news};
 use crate::data::last_change;
 use crate::data::table::LockKeys;
-use crate::pg::backend::{Local, pointers};
+use crate::pg::backend::pointers;
 use crate::pg::catalog::{self, Class};
+use crate::pg::lifetime::PerTransaction;
 use crate::schema::claims;
 
 /// The start of the last message in which news came while a query was being planned.
-static PLANNED_AMID_NEWS: Local<Option<TimestampTz>> = Local::new(None);
+static PLANNED_AMID_NEWS: PerTransaction<Option<TimestampTz>> = PerTransaction::new(None);
 
 /// The tables that it has named to write or to lock rows, by OID and mode.
-static NAMED: Local<BTreeMap<(u32, u32), Known>> = Local::new(BTreeMap::new());
+static NAMED: PerTransaction<BTreeMap<(u32, u32), Known>> = PerTransaction::new(BTreeMap::new());
 
 /// For such a table and mode, the start of the last message that planned its use, and a position whose
 /// schema changes had been heard of before the first such plan.
-static PLANNED: Local<BTreeMap<(u32, u32), (TimestampTz, Position)>> = Local::new(BTreeMap::new());
+static PLANNED: PerTransaction<BTreeMap<(u32, u32), (TimestampTz, Position)>> =
+    PerTransaction::new(BTreeMap::new());
 
 /// What had been heard when the planner began.
 #[derive(Clone, Copy)]
@@ -207,11 +209,4 @@ fn is_hidden(table: &Class, position: Position) -> bool {
 /// A savepoint's locks have been released, and its statements undone.
 pub fn forget_released() {
     NAMED.with(|all| all.retain(|&(table, mode), _| catalog::holds_lock(table.into(), mode)));
-}
-
-pub fn on_transaction_end() {
-    NEWS.set((0, None));
-    PLANNED_AMID_NEWS.set(None);
-    PLANNED.with(BTreeMap::clear);
-    NAMED.with(BTreeMap::clear);
 }

@@ -14,20 +14,22 @@ use super::{named_tables, table_locks};
 use crate::capture::serializable;
 use crate::capture::transaction::{snapshot, statement};
 use crate::data::{last_change, position};
-use crate::pg::backend::{Local, pointers};
+use crate::pg::backend::pointers;
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::error::raise;
 use crate::pg::isolation;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::running;
 use crate::pg::tree::Tree;
 
 /// Relations that the transaction uses although they were redefined after its snapshot, each with
 /// the position of that change and, if it had not used them before, the one to claim them from.
-static ADOPTED: Local<Vec<(Oid, Position, Option<Position>)>> = Local::new(Vec::new());
+static ADOPTED: PerTransaction<Vec<(Oid, Position, Option<Position>)>> =
+    PerTransaction::cleared_by(Vec::new(), Vec::clear);
 
 /// The transaction has met a schema change that its snapshot could not move past. That change may
 /// have moved rows between any tables, so it may now use only those that are the same as before.
-static IS_BEHIND: Local<bool> = Local::new(false);
+static IS_BEHIND: PerTransaction<bool> = PerTransaction::new(false);
 
 /// The position from which the transaction claims this relation, if that is after its snapshot.
 pub fn adopted_at(relation: Oid) -> Option<Position> {
@@ -39,7 +41,7 @@ fn known_definition(relation: Oid) -> Option<Position> {
     ADOPTED.with(|all| all.iter().rfind(|it| it.0 == relation).map(|it| it.1))
 }
 
-pub fn on_transaction_end() {
+fn forget() {
     IS_BEHIND.set(false);
     ADOPTED.with(Vec::clear);
 }
@@ -205,7 +207,7 @@ fn catch_up(relations: &[Class], seen: Position) {
     };
     let must_move = !redefined.is_empty() || relations.iter().any(|it| would_lose(it.0.oid));
     if (has_new_locks || must_move) && snapshot::advance() {
-        on_transaction_end();
+        forget();
         return table_locks::note_caught_up();
     }
     let has_changed = |class: &Class| last_change::of_rows(class.0.oid) > seen;

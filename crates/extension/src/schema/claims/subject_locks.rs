@@ -16,11 +16,11 @@ use super::footprint::Trace;
 use super::{SCHEMA, await_subjects, epoch, lock_subjects, lose_to_schema_change};
 use crate::capture::transaction;
 use crate::data::last_change;
-use crate::pg::backend::Local;
 use crate::pg::isolation;
+use crate::pg::lifetime::PerTransaction;
 
 /// The writers' locks that the transaction will take as it commits.
-static DEFERRED: Local<Vec<Lock>> = Local::new(Vec::new());
+static DEFERRED: PerTransaction<Vec<Lock>> = PerTransaction::new(Vec::new());
 
 /// Whether the transaction will end with a `COMMIT` that must not fail.
 fn is_protected() -> bool {
@@ -149,8 +149,4 @@ pub fn before_commit() {
     if DEFERRED.with(|all| !all.is_empty()) {
         lock_subjects(DEFERRED.with(std::mem::take));
     }
-}
-
-pub fn on_transaction_end() {
-    DEFERRED.set(Vec::new());
 }

@@ -13,9 +13,9 @@ use crate::capture::convoy;
 use crate::capture::transaction::{self, snapshot};
 use crate::data::table::{LockKeys, Table};
 use crate::data::{findings, last_change, position};
-use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::isolation;
+use crate::pg::lifetime::PerTransaction;
 
 /// A key that the transaction will claim exclusively, for a lock that keeps writers out.
 struct Strong {
@@ -49,21 +49,22 @@ struct Locks {
     make_it_a_write: bool,
 }
 
-static LOCKS: Local<Option<Locks>> = Local::new(None);
+static LOCKS: PerTransaction<Option<Locks>> = PerTransaction::new(None);
 
 /// The position at which each relation was first used in each mode, unless the transaction is optimistic.
 /// The mode `NoLock` has the oldest position at which its rows were read, whatever has become of the locks.
-static FIRST_USES: Local<FxHashMap<(Oid, u32), Position>> =
-    Local::new(FxHashMap::with_hasher(rustc_hash::FxBuildHasher));
+static FIRST_USES: PerTransaction<FxHashMap<(Oid, u32), Position>> =
+    PerTransaction::cleared_by(FxHashMap::with_hasher(rustc_hash::FxBuildHasher), FxHashMap::clear);
 
 /// The locks of first use whose statements had older snapshots, each with that snapshot's position.
-static AFTER_SNAPSHOTS: Local<Vec<(Oid, u32, Position)>> = Local::new(Vec::new());
+static AFTER_SNAPSHOTS: PerTransaction<Vec<(Oid, u32, Position)>> =
+    PerTransaction::cleared_by(Vec::new(), Vec::clear);
 
 /// Whether any of the strong locks may not be settled.
-static ANY_UNSETTLED: Local<bool> = Local::new(false);
+static ANY_UNSETTLED: PerTransaction<bool> = PerTransaction::new(false);
 
 /// The running schema change has itself read a table that changed after the snapshot.
-static STATEMENT_READ_STALE: Local<bool> = Local::new(false);
+static STATEMENT_READ_STALE: PerTransaction<bool> = PerTransaction::new(false);
 
 fn locks<R>(use_it: impl FnOnce(&mut Locks) -> R) -> R {
     LOCKS.with(|locks| use_it(locks.get_or_insert_default()))
@@ -370,14 +371,6 @@ pub fn on_savepoint_rollback(savepoint: SubTransactionId) {
             locks.renamed.retain(|it| it.2 < savepoint);
         }
     });
-}
-
-pub fn on_transaction_end() {
-    LOCKS.set(None);
-    FIRST_USES.with(FxHashMap::clear);
-    AFTER_SNAPSHOTS.with(Vec::clear);
-    ANY_UNSETTLED.set(false);
-    STATEMENT_READ_STALE.set(false);
 }
 
 /// Raises `40001` if a change to a function has doomed the transaction's rows in this table. Computing their

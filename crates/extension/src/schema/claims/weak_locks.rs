@@ -13,12 +13,12 @@ use pgrx::pg_sys::{self, Oid};
 use super::table_locks;
 use crate::capture::transaction;
 use crate::data::table::LockKeys;
-use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::isolation;
+use crate::pg::lifetime::PerTransaction;
 
 /// Each lock's table and mode. The rollback to a savepoint may have released it.
-static TAKEN: Local<BTreeSet<(u32, u32)>> = Local::new(BTreeSet::new());
+static TAKEN: PerTransaction<BTreeSet<(u32, u32)>> = PerTransaction::new(BTreeSet::new());
 
 /// A statement has just locked these tables.
 pub fn note(tables: &[Class], mode: u32) {
@@ -60,8 +60,4 @@ pub fn claim() {
         let name = class.name();
         table_locks::claim_weak(table, mode, claim_for(&name, mode), &name.relation);
     }
-}
-
-pub fn on_transaction_end() {
-    TAKEN.with(BTreeSet::clear);
 }

@@ -10,12 +10,13 @@ use pgrx::{PgSqlErrorCode, pg_guard};
 use super::running;
 use crate::data::table::mentions::Kind;
 use crate::data::table::{Fault, lookups};
-use crate::pg::backend::{Local, text};
+use crate::pg::backend::text;
 use crate::pg::catalog::null;
 use crate::pg::error::refuse;
+use crate::pg::lifetime::PerClient;
 
 /// The names that the running calls have failed to find, within blocks that may catch that.
-static MISSED: Local<Vec<(Oid, Kind, String)>> = Local::new(Vec::new());
+static MISSED: PerClient<Vec<(Oid, Kind, String)>> = PerClient::new(Vec::new());
 
 /// Hears of such errors during `run`, which must be free to fail. A client's backend always hears of them.
 pub fn listening(run: impl FnOnce()) {

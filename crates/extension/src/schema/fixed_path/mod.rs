@@ -25,6 +25,7 @@ use crate::pg::backend::{Local, set_search_path};
 use crate::pg::catalog::{self, Class, Memo};
 use crate::pg::compiled::Scope;
 use crate::pg::error::raise;
+use crate::pg::lifetime::PerClient;
 use crate::pg::sys::{self, unguarded};
 
 /// How a function that computes keys gets the path.
@@ -54,7 +55,7 @@ enum Rule {
 static RULE: Local<Rule> = Local::new(Rule::Checked);
 
 /// The error that is passing is our refusal of a name.
-static IS_REFUSING: Local<bool> = Local::new(false);
+static IS_REFUSING: PerClient<bool> = PerClient::new(false);
 
 static NEXT_HOOK: Local<pg_sys::post_parse_analyze_hook_type> = Local::new(None);
 

@@ -14,6 +14,8 @@ use crate::data::table::stage::{self, Stage};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, resolve};
 use crate::pg::compat;
+use crate::pg::lifetime::PerClient;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::MEMBER_ID;
 use crate::pg::tree::{self, Tree, all, c_text, option_is_on};
 use crate::pg::utility::Utility;
@@ -23,10 +25,10 @@ use crate::schema::replay::at_commit;
 use crate::write_set;
 
 /// The tables of each `ANALYZE` that has passed for a transaction of its own, as one in a pipeline does.
-static ANALYZED: Local<Vec<Name>> = Local::new(Vec::new());
+static ANALYZED: PerTransaction<Vec<Name>> = PerTransaction::cleared_by(Vec::new(), Vec::clear);
 
 /// The indexes that only the log may make valid, of the table that `VACUUM FULL` is rewriting.
-static UNFINISHED: Local<Vec<Oid>> = Local::new(Vec::new());
+static UNFINISHED: PerClient<Vec<Oid>> = PerClient::new(Vec::new());
 static IS_REWRITING: Local<bool> = Local::new(false);
 
 fn this_member() -> MemberId {
@@ -88,10 +90,6 @@ pub fn before_hand_off() {
     if !tables.is_empty() {
         record::push(Schema::Maintain { tables, vacuum: false, analyze: true, done_by: None });
     }
-}
-
-pub fn on_transaction_end() {
-    ANALYZED.with(Vec::clear);
 }
 
 /// Runs `VACUUM FULL` for one table at a time, while every member holds that table.

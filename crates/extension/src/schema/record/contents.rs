@@ -16,6 +16,7 @@ use crate::locks::tables::{self, Purpose, TableLock};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::error::refuse;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::tree::Tree;
 use crate::pg::utility::Utility;
 use crate::pg::{compat, isolation, link};
@@ -31,7 +32,7 @@ use crate::write_set::{self, encoder, history};
 static FILLING: Local<bool> = Local::new(false);
 
 /// The tables that `LOCK TABLE` has closed to readers since the transaction's last schema change.
-static LOCKED: Local<Vec<Name>> = Local::new(Vec::new());
+static LOCKED: PerTransaction<Vec<Name>> = PerTransaction::cleared_by(Vec::new(), Vec::clear);
 
 pub fn is_filling() -> bool {
     FILLING.get()

@@ -6,7 +6,7 @@ use pgrx::pg_sys;
 
 use super::redefined;
 use crate::data::{last_change, position};
-use crate::pg::backend::Local;
+use crate::pg::lifetime::PerTransaction;
 use crate::schema::claims;
 use crate::schema::online::worker::{self, Chore};
 
@@ -19,8 +19,8 @@ enum Changed {
     Schema,
 }
 
-static CHANGED: Local<Changed> = Local::new(Changed::Nothing);
-static CHORES: Local<Vec<Chore>> = Local::new(Vec::new());
+static CHANGED: PerTransaction<Changed> = PerTransaction::new(Changed::Nothing);
+static CHORES: PerTransaction<Vec<Chore>> = PerTransaction::cleared_by(Vec::new(), Vec::clear);
 
 /// Asks for maintenance of a table, which others may not be able to see before the commit.
 pub fn note_chore(chore: Chore) {
@@ -54,9 +54,4 @@ pub fn before_commit(position: Position) {
         CHORES.with(std::mem::take).into_iter().for_each(worker::request);
         worker::wake();
     }
-}
-
-pub fn on_transaction_end() {
-    CHANGED.set(Changed::Nothing);
-    CHORES.with(Vec::clear);
 }

@@ -8,17 +8,17 @@ use interlock_writeset::Position;
 use pgrx::pg_sys::{self, AlterTableType, ObjectAccessType, Oid};
 
 use crate::data::last_change;
-use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::compat;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::tree::Tree;
 use crate::schema::subcommands;
 
 /// Relations, functions and schemas, each with the position that a snapshot must have reached to
 /// use it. [`Position::FUTURE`] stands for this commit's. `None` if nothing is redefined.
-static OBJECTS: Local<Option<Vec<(Oid, Position)>>> = Local::new(None);
+static OBJECTS: PerTransaction<Option<Vec<(Oid, Position)>>> = PerTransaction::new(None);
 
-static HAS_CHANGED_FUNCTION: Local<bool> = Local::new(false);
+static HAS_CHANGED_FUNCTION: PerTransaction<bool> = PerTransaction::new(false);
 
 /// Whether a function has been created, altered or dropped.
 pub fn has_changed_function() -> bool {
@@ -102,9 +102,4 @@ pub fn all() -> Vec<(Oid, Position)> {
     });
     objects.extend(more.into_iter().map(|object| (object, Position::FUTURE)));
     objects
-}
-
-pub fn on_transaction_end() {
-    OBJECTS.set(None);
-    HAS_CHANGED_FUNCTION.set(false);
 }

@@ -11,18 +11,19 @@ use pgrx::pg_sys::{self, Oid};
 
 use super::resend;
 use crate::data::table::Table;
-use crate::pg::backend::{Local, cells};
+use crate::pg::backend::cells;
 use crate::pg::catalog::{self, Class};
 use crate::pg::compat;
 use crate::pg::error::refuse;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::settings::is_client;
 use crate::write_set;
 
 /// The row types that this transaction has widened.
-static TYPES: Local<Vec<Oid>> = Local::new(Vec::new());
+static TYPES: PerTransaction<Vec<Oid>> = PerTransaction::cleared_by(Vec::new(), Vec::clear);
 
 /// The tables that have been prepared since it last widened one.
-static PREPARED: Local<Vec<Oid>> = Local::new(Vec::new());
+static PREPARED: PerTransaction<Vec<Oid>> = PerTransaction::cleared_by(Vec::new(), Vec::clear);
 
 /// Notes that a table or a composite type is gaining a column.
 pub fn note(relation: Oid) {
@@ -33,11 +34,6 @@ pub fn note(relation: Oid) {
 
 /// The new files may have gone with the savepoint.
 pub fn on_savepoint_rollback() {
-    PREPARED.with(Vec::clear);
-}
-
-pub fn on_transaction_end() {
-    TYPES.with(Vec::clear);
     PREPARED.with(Vec::clear);
 }
 

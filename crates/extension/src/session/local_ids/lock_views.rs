@@ -10,7 +10,8 @@ use rustc_hash::FxHashMap;
 
 use super::Builtin;
 use super::holders::{self, Holders, Served};
-use crate::pg::backend::{Local, now};
+use crate::pg::backend::now;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::result_rows::Row;
 
 pub(super) const WRAPPERS: &[(u32, Builtin)] =
@@ -23,11 +24,7 @@ struct Scan {
     holders: Holders,
 }
 
-static SCANS: Local<Vec<Scan>> = Local::new(Vec::new());
-
-pub(super) fn after_transaction() {
-    SCANS.with(Vec::clear);
-}
+static SCANS: PerTransaction<Vec<Scan>> = PerTransaction::cleared_by(Vec::new(), Vec::clear);
 
 #[pg_guard]
 unsafe extern "C-unwind" fn lock_status(call: FunctionCallInfo) -> Datum {

@@ -61,9 +61,5 @@ pub fn are_hidden() -> bool {
 }
 
 pub fn after_transaction(committed: bool) {
-    pids::after_transaction();
-    lock_views::after_transaction();
-    crate::capture::transaction::local_values::after_transaction();
-    system_columns::after_transaction();
     addresses::after_transaction(committed);
 }

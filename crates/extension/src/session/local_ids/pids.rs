@@ -12,8 +12,9 @@ use pgrx::{IntoDatum, pg_getarg, pg_guard};
 
 use super::{Builtin, holders};
 use crate::capture::convoy;
-use crate::pg::backend::{Local, now};
+use crate::pg::backend::now;
 use crate::pg::error::fail;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::{link, settings};
 use crate::session::terminate;
 
@@ -24,7 +25,7 @@ pub(super) const WRAPPERS: &[(u32, Builtin)] =
 const EXIT_POLL_SECONDS: f64 = 0.02;
 
 /// A backend changes hands only between transactions.
-static OWN: Local<Option<ClientPid>> = Local::new(None);
+static OWN: PerTransaction<Option<ClientPid>> = PerTransaction::new(None);
 
 /// The pid of the client that this backend serves. The gateway is asked only when it is wanted, so
 /// other transactions pay nothing.
@@ -38,10 +39,6 @@ pub fn own() -> Option<ClientPid> {
         }
     }
     OWN.get()
-}
-
-pub(super) fn after_transaction() {
-    OWN.set(None);
 }
 
 #[pg_guard]

@@ -13,10 +13,11 @@ use pgrx::pg_sys::{self, Node, NodeTag, Oid, PlanInvalItem};
 
 use super::addresses::{Address, addresses_in, is_address_type, probes};
 use super::transaction_ids::{ONLY_COMPARED, is_own_id};
-use crate::pg::backend::{Local, pointers};
+use crate::pg::backend::pointers;
 use crate::pg::catalog::{self, Class, SQL_LANGUAGE};
 use crate::pg::compat;
 use crate::pg::error::refuse;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::tree::{Tree, all, append, each, make};
 
 pub(super) const CTID: i16 = pg_sys::SelfItemPointerAttributeNumber as i16;
@@ -34,7 +35,7 @@ const FIRST_RESULT_COLUMN: i32 = -100;
 const FIRST_CONSTANT: i32 = -10_000;
 
 /// An error may leave it set until the transaction ends, which costs only speed.
-static FORBIDS_INLINING: Local<bool> = Local::new(false);
+static FORBIDS_INLINING: PerTransaction<bool> = PerTransaction::new(false);
 
 /// What [`examine`] has found in a query.
 #[derive(Clone, Copy)]
@@ -180,10 +181,6 @@ pub fn before_run(plan: &pg_sys::PlannedStmt) {
             );
         }
     }
-}
-
-pub(super) fn after_transaction() {
-    FORBIDS_INLINING.set(false);
 }
 
 impl Examination {

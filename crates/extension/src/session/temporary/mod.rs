@@ -19,6 +19,7 @@ pub use self::values::note_created;
 use crate::pg::backend::{Local, note_temporary_access};
 use crate::pg::catalog::{self, Class};
 use crate::pg::compat;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::tree::Tree;
 use crate::pg::utility::Utility;
 
@@ -28,7 +29,8 @@ static PENDING: Local<Option<bool>> = Local::new(None);
 
 /// The tables that the running transaction has created `ON COMMIT DELETE ROWS`. PostgreSQL keeps
 /// that in no catalog, and forgets it at a rollback.
-static EMPTIED_ON_COMMIT: Local<Vec<Oid>> = Local::new(Vec::new());
+static EMPTIED_ON_COMMIT: PerTransaction<Vec<Oid>> =
+    PerTransaction::cleared_by(Vec::new(), Vec::clear);
 
 pub fn any() -> bool {
     COMMITTED.get()
@@ -74,8 +76,6 @@ pub fn before_local_commit() {
 }
 
 pub fn after_transaction(committed: bool) {
-    EMPTIED_ON_COMMIT.with(Vec::clear);
-    values::forget();
     if let Some(any) = PENDING.with(Option::take).filter(|_| committed) {
         COMMITTED.set(any);
     }

@@ -11,15 +11,15 @@ use pgrx::pg_sys::{self, Datum, Oid};
 use super::catalog_copy::{Image, Object};
 use crate::data::table::Tuple;
 use crate::data::values::Type;
-use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class, null};
 use crate::pg::compat;
 use crate::pg::error::refuse;
+use crate::pg::lifetime::PerTransaction;
 
 const PG_REWRITE: Oid = Oid::from_u32(2618);
 
 /// The objects that the running transaction has created, by OID. Some may be gone again.
-static CREATED: Local<BTreeMap<u32, Object>> = Local::new(BTreeMap::new());
+static CREATED: PerTransaction<BTreeMap<u32, Object>> = PerTransaction::new(BTreeMap::new());
 
 pub fn note_created(catalog: Oid, id: Oid) {
     let object = Object { catalog: catalog.to_u32(), id: id.to_u32() };
@@ -41,10 +41,6 @@ fn is_replaced(object: Object) -> bool {
 /// Whether the running transaction has created it. [`check`] forgets that.
 pub fn is_created(object: Object) -> bool {
     CREATED.with(|created| created.contains_key(&object.id))
-}
-
-pub fn forget() {
-    CREATED.with(BTreeMap::clear);
 }
 
 /// Refuses the transaction if a row of these tables holds such an OID. A snapshot must be active.

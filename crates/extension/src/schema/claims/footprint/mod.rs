@@ -27,7 +27,6 @@ use self::rows::{Difference, Row};
 use self::subjects::{
     Address, CLASS, MEMBERSHIP, NAMESPACE, PROC, ROLE, Subjects, TYPE, referenced,
 };
-pub use self::waiting::on_transaction_end;
 use crate::data::values::is_founding;
 use crate::data::values::names::Kind;
 use crate::data::values::tombstones::arguments_of;

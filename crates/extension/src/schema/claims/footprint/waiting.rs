@@ -7,12 +7,12 @@
 use interlock_writeset::Key;
 use pgrx::pg_sys::{self, LockAcquireResult};
 
-use crate::pg::backend::Local;
+use crate::pg::lifetime::PerTransaction;
 
 /// The locks that one job takes at most. They come out of the table that its real locks need.
 pub const LOCKS_MAX: usize = 64;
 
-static HELD: Local<usize> = Local::new(0);
+static HELD: PerTransaction<usize> = PerTransaction::new(0);
 
 fn tag(key: Key) -> pg_sys::LOCKTAG {
     pg_sys::LOCKTAG {
@@ -50,8 +50,4 @@ pub fn wait_for(keys: impl Iterator<Item = Key>) -> bool {
         unsafe { pg_sys::LockRelease(&tag(key), pg_sys::ShareLock as _, false) };
     }
     has_waited
-}
-
-pub fn on_transaction_end() {
-    HELD.set(0);
 }

@@ -23,13 +23,14 @@ use crate::data::table::{Version, place_of};
 use crate::pg::backend::Local;
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::refuse;
+use crate::pg::lifetime::PerTransaction;
 use crate::pg::tree::Tree;
 use crate::pg::{rethrow, running};
 
 static GIVEN: Local<Given> = Local::new(Given::new());
 
 /// Sessions that share a snapshot are on one member, and may share addresses too.
-static SHARES_SNAPSHOT: Local<bool> = Local::new(false);
+static SHARES_SNAPSHOT: PerTransaction<bool> = PerTransaction::new(false);
 
 pub(super) const WRAPPERS: &[(u32, Builtin)] = &[(CARRIER, run_probe)];
 
@@ -52,7 +53,6 @@ pub fn before_commit() {
 }
 
 pub(super) fn after_transaction(committed: bool) {
-    SHARES_SNAPSHOT.set(false);
     // A procedure stays on its member, and may loop over addresses with a commit in each round.
     if !((committed || statement::is_committing_in_place()) && statement::is_in_procedure()) {
         GIVEN.with(Given::clear);
