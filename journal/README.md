@@ -6,6 +6,8 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 ## The design as a whole
 
 - [architecture](architecture.md): stock PostgreSQL behind a gateway, and why only the applier commits.
+- [lock-modes](lock-modes.md): a lock's mode as an object, a strength and a purpose, and how we know that no conflict changed.
+- [lifetimes](lifetimes.md): the extension's state by how long it lasts, and what outlives a client.
 - [right-by-default](right-by-default.md): READ COMMITTED for real, and why the first writer still wins.
 - [read-committed-rule](read-committed-rule.md): why one snapshot broke programs for READ COMMITTED, and the claims and errors that mend them.
 - [no-rival-fails-a-commit](no-rival-fails-a-commit.md): locks in batches behind a bulk statement, and the two cases that remain.
