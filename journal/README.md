@@ -56,6 +56,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 ## Locks
 
 - [lock-manager](lock-manager.md): one table of locks in a member's memory, and what the log must know of it.
+- [lock-modes](lock-modes.md): a lock's mode as an object, a strength and a purpose, and how we know that no conflict changed.
 - [row-locks](row-locks.md): locking rows across members, and READ COMMITTED for programs that never retry.
 - [yielding](yielding.md): how writers without locks give way to holders, which transactions need no locks, and why nobody starves.
 - [equal-rows](equal-rows.md): counting the equal rows of a table without a key, so that `SKIP LOCKED` hands them out one by one.

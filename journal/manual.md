@@ -55,7 +55,7 @@ The manual had grown back to 34,000 words, and many sentences had been squeezed 
 | Option | Why, or why not |
 |---|---|
 | Squeeze every sentence further | That is what had made it hard to read. |
-| Merge or shorten the promises, which are a fifth of it | Each is cited by number in checks and audits, and a shorter wording is easily a weaker one. They keep their words, and the glossary explains more of those. |
+| Merge or shorten the promises, which are a fifth of it | Each is cited by number in checks and audits, and a shorter wording is easily a weaker one. They keep their words but for one term in D109, and the glossary explains more of those. |
 | **Keep what most readers need, in whole sentences, and move the rest** | Chosen. The cost is that the package, which has only the manual, lacks more of the rare cases. Emergency steps therefore stayed. |
 
 | What | Where it is now |
