@@ -17,7 +17,7 @@ An applier gives a function that needs a path the one that format 5 did: the tab
 
 **Test.** `operations::upgrades::a_member_that_was_down_for_the_upgrade_ends_like_the_others`, on a group that de37ec2 stored.
 
-**Cost.** Some 20 bytes in each logged statement. Formats 5 to 7 cannot be told apart in a log. So a member that stayed down through two upgrades may still end with other rights on two functions, which `interlock check` shows and a repeated `GRANT` or `REVOKE` ends.
+**Cost.** Some 20 bytes in each logged statement. Formats 5 to 7 cannot be told apart in a log. So at first a member that stayed down through two upgrades could still end with other rights on two functions.
 
 **Looked at again, and left.** It takes a database of format 5, and a log that still holds a `GRANT` or `REVOKE ... ON ALL FUNCTIONS IN SCHEMA interlock` of format 6 or 7.
 
@@ -29,3 +29,11 @@ What would work is one logged statement, after the upgrade, that gives every mem
 
 **A second reader would not build it.** Every group that upgrades would run a job of its own making, beside its users' grants and event triggers, for a member that has missed two releases with that statement in its log.
 The rights on `hold_tables` decide nothing, since it refuses all but an applier. `keys_to_mend` only reads. No build of today writes such a log, so no test can tell the story from the stored groups that we have.
+
+**Mended for two upgrades.** The statements do differ. Each lists the keys of the first 64 objects that it changed, in every format. One that lists either function cannot be of format 5, and one that changed neither has the same effect under both guesses.
+So no job is needed, and no migration changes.
+
+The test showed a second case. A database that goes from 5 straight to 10 labels both functions 10, so a statement that named format 8 or 9 left them out too. They now count as being of format 6.
+
+`a_member_that_was_down_for_several_upgrades_ends_with_the_same_rights` has a group that `de37ec2`, `4a285c3` and `f25b1de` ran in turn.
+What remains is one statement of format 6 or 7 that also changed dozens of functions in a schema whose name sorts earlier, so that its list is full before ours. `interlock check` shows that, and repeating the statement ends it.

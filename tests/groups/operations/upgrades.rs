@@ -107,6 +107,21 @@ fn a_member_that_was_down_for_the_upgrade_ends_like_the_others() {
     sessions.iter().for_each(|it| _ = it.fails("INSERT INTO payment VALUES (1, 'PAID')", "23505"));
 }
 
+/// The others ran formats 7 and 8 meanwhile, and under each granted all our functions to one more role.
+#[test]
+fn a_member_that_was_down_for_several_upgrades_ends_with_the_same_rights() {
+    let mut group = OldGroup::unpack_under("long-behind-5", "/tmp/interlock-stored-behind.lock");
+    group.start();
+    group.assert_holds(&group.contents);
+    let sessions = group.sessions();
+    for session in &sessions {
+        let rights = "SELECT has_function_privilege('under_' || it, 'interlock.hold_tables'::regproc, 'EXECUTE')
+                      FROM unnest('{5,7,8}'::int[]) it";
+        assert_eq!(session.run(rights), ["f", "t", "t"]);
+        assert_eq!(session.run(OUR_OBJECTS), sessions[0].run(OUR_OBJECTS));
+    }
+}
+
 #[test]
 fn a_migration_that_is_interrupted_at_each_step_runs_again() {
     let mut group = OldGroup::unpack("group-5");

@@ -135,7 +135,7 @@ fn author_of(statement: &Statement) -> pg_sys::Oid {
 
 fn run(statement: &Statement, build: Build) {
     validation::mark_valid(&statement.validated);
-    let format = origin_format::of(&statement.settings);
+    let format = origin_format::of(statement);
     let (effects, mark) = with_settings(statement, || {
         let source = c_text(&statement.text);
         let raw = tree::parse(source).expect("the originating member parsed this text");

@@ -4,7 +4,8 @@
 //! A statement names its format among its settings, from format 8 on. A migration labels each object that it
 //! adds with the format that it leads to, in `pg_seclabel`.
 
-use interlock_changes::schema::{Setting, Settings};
+use interlock_changes::footprint::Subject;
+use interlock_changes::schema::{Setting, Statement};
 use interlock_writeset::FORMAT_ROLLING;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
@@ -13,6 +14,8 @@ use crate::pg::tree::Tree;
 
 /// PostgreSQL knows no such setting.
 pub const SETTING: &str = "interlock.format";
+
+const FUNCTIONS_OF_FORMAT_6: [&str; 2] = ["hold_tables", "keys_to_mend"];
 
 /// Until an upgrade is finalized, the database is of an earlier format than the build. A maintenance
 /// database names none.
@@ -23,15 +26,26 @@ pub fn setting() -> Setting {
     Setting { name: SETTING.into(), value: format.to_string(), needs_superuser: false }
 }
 
-/// One that names none is taken to be of the format from which this database was upgraded. 7 stands for 6 too.
-pub fn of(settings: &Settings) -> u32 {
-    let named = settings.current.iter().find(|it| it.name == SETTING);
+/// One that names none is taken to be of the format from which this database was upgraded, unless it has
+/// changed a function that format 5 lacked. 7 stands for 6 too.
+pub fn of(statement: &Statement) -> u32 {
+    let named = statement.settings.current.iter().find(|it| it.name == SETTING);
     named.and_then(|it| it.value.parse().ok()).unwrap_or_else(|| {
-        let added_by_format_6 = c"
-            SELECT objoid FROM pg_seclabel JOIN pg_proc p ON (classoid, objoid) = (p.tableoid, p.oid)
-            WHERE provider = 'interlock' AND prosrc = 'interlock_hold_tables'";
-        if catalog::query_oids(added_by_format_6, &[]).is_empty() { 7 } else { 5 }
+        let changed = statement.outline.as_ref().map_or(&[][..], |it| &it.changed);
+        let has_changed = |name: &&str| {
+            let function = Subject::Object { schema: "interlock".into(), name: (*name).into() };
+            changed.contains(&function.key())
+        };
+        let is_later = FUNCTIONS_OF_FORMAT_6.iter().any(has_changed) || added_since_5().is_empty();
+        if is_later { 7 } else { 5 }
     })
+}
+
+/// The functions of format 6, if they have labels. Those say which format the database went to from 5.
+fn added_since_5() -> Vec<Oid> {
+    let sql = c"SELECT objoid FROM pg_seclabel JOIN pg_proc p ON (classoid, objoid) = (p.tableoid, p.oid)
+                WHERE provider = 'interlock' AND prosrc IN ('interlock_hold_tables', 'interlock_keys_to_mend')";
+    catalog::query_oids(sql, &[])
 }
 
 /// Replays a statement of this `format`. If it grants or revokes on all objects in a schema, our later
@@ -43,9 +57,13 @@ pub fn without_later_objects<R>(format: u32, tree: Tree, run: impl FnOnce() -> R
     }
     let sql = c"SELECT objoid FROM pg_seclabel
                 WHERE classoid = $1[1] AND CASE provider WHEN 'interlock' THEN label::oid > $1[2] END";
+    let known = if format >= 6 { added_since_5() } else { Vec::new() };
     let mut hidden = Vec::new();
     for catalog in [pg_sys::ProcedureRelationId, pg_sys::RelationRelationId] {
-        for object in catalog::query_oids(sql, &[catalog, format.into()]) {
+        let later = catalog::query_oids(sql, &[catalog, format.into()]).into_iter();
+        for object in
+            later.filter(|it| catalog != pg_sys::ProcedureRelationId || !known.contains(it))
+        {
             hidden.push((
                 catalog,
                 object,
