@@ -55,7 +55,7 @@ Just before, four members had held 8,000 a second for twenty seconds, and worked
 - **The return by a copy** took 125 s. The donor served on, and sent 12.3 GB and 1.6 GB of WAL in 72 s.
 - **Windows.** The best had a p99 of 118 ms, the median 276 and the worst 3,981. Twenty-six of the 360 were over a second. The longest pause was 481 ms.
 - **The audit of the data passed** for 25,186,257 sales, with equal tables on all five. The members had their memory back for it.
-- **The run failed on service.** 13,643 buyers were refused with `53000`, or one in 1,850, and 100 commits went unanswered. Members stepped aside as `lagging` 39 times, and clients moved 25,897 times. We did not trace the refusals.
+- **The run failed on service.** 13,643 buyers were refused with `53000`, or one in 1,850, and 100 commits went unanswered. Members stepped aside as `lagging` 39 times, and clients moved 25,897 times. We did not trace the refusals, which [now say their cause](bugs/refusal-keeps-a-client-on-a-lagging-member.md).
 
 ## Where the time goes
 

@@ -8,6 +8,8 @@ use interlock_link::SECOND_WRITER_HINT;
 use interlock_replicator::{CommitError, Standing};
 use interlock_wire::{Diagnostic, Violation};
 
+use crate::Overload;
+
 const RETRY: &str = "Retry the transaction.";
 const ELSEWHERE: &str = "Connect to another member.";
 
@@ -116,8 +118,17 @@ pub fn running_again(error: &Diagnostic, after: Duration) -> Diagnostic {
         .hint("Set interlock.retries to 0 to get an error instead.")
 }
 
-pub fn overloaded() -> Diagnostic {
-    Diagnostic::new("53000", "could not start the transaction because this member is overloaded")
+pub fn overloaded(cause: Overload) -> Diagnostic {
+    let cause = match cause {
+        Overload::Crowd => "a crowd waits for backends",
+        Overload::Departures => "others have given up waiting for backends",
+        Overload::HotRow => "too many wait for one row",
+        Overload::RowWait => "its turn at a row did not come",
+        Overload::Logins => "refused clients keep logging in again",
+    };
+    let message =
+        format!("could not start the transaction because this member is overloaded: {cause}");
+    Diagnostic::new("53000", message)
         .detail("Too many are waiting already. Nothing of it has run.")
         .hint("Retry after a pause.")
 }

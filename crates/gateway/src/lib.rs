@@ -24,4 +24,4 @@ mod terminations;
 pub use config::{GatewayConfig, Limits, OtherDatabase, OtherDatabases, Tls};
 pub use pool::RESERVED_BACKENDS;
 pub use shell::{Draining, Freeze, Gateway, SAMPLE_PERIOD, StartError, Watchdog};
-pub use stats::{Cause, Histogram, PoolStats, Stage, Stats};
+pub use stats::{Cause, Histogram, Overload, PoolStats, Stage, Stats};

@@ -33,6 +33,8 @@ pub struct Stats {
     pub lane_runs_in_vain: u64,
     /// Every attempt that failed, whether or not its client was told.
     pub aborts: BTreeMap<Cause, u64>,
+    /// Transactions and logins that were turned away for overload.
+    pub refusals: BTreeMap<String, u64>,
     pub conflicts_by_table: BTreeMap<String, u64>,
     /// Aborts that the gateway ran again, unseen by the client.
     pub retries: u64,
@@ -105,6 +107,33 @@ impl Cause {
                 | Displaced
                 | LocksLost
         )
+    }
+}
+
+/// Why a transaction or a login is turned away with 53000.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overload {
+    /// More than [`crate::Limits::queue_spared`] wait for a backend or a lane.
+    Crowd,
+    /// Fewer wait there, but others have hung up or canceled before they were served.
+    Departures,
+    /// The queue for a hot row is too long, by either measure.
+    HotRow,
+    /// It has waited for its turn at a row for as long as any may.
+    RowWait,
+    /// Clients answer their refusals by logging in again.
+    Logins,
+}
+
+impl Overload {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Crowd => "crowd",
+            Self::Departures => "departures",
+            Self::HotRow => "hot_row",
+            Self::RowWait => "row_wait",
+            Self::Logins => "logins",
+        }
     }
 }
 
@@ -214,6 +243,10 @@ impl Stats {
         *self.lane_fallbacks.entry(reason.name().into()).or_default() += 1;
     }
 
+    pub(crate) fn record_refusal(&mut self, cause: Overload) {
+        *self.refusals.entry(cause.name().into()).or_default() += 1;
+    }
+
     pub(crate) fn record_loss(&mut self, loss: Loss) {
         *self.aborts.entry(loss.cause).or_default() += 1;
         self.retries += u64::from(loss.retried);
@@ -238,6 +271,9 @@ impl Stats {
         self.lane_runs_in_vain += other.lane_runs_in_vain;
         for (reason, count) in &other.lane_fallbacks {
             *self.lane_fallbacks.entry(reason.clone()).or_default() += count;
+        }
+        for (cause, count) in &other.refusals {
+            *self.refusals.entry(cause.clone()).or_default() += count;
         }
         self.retries += other.retries;
         for (&cause, count) in &other.aborts {

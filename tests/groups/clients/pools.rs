@@ -100,6 +100,7 @@ fn a_crowd_is_shed_before_it_runs_and_a_few_hundred_wait() {
     let count = |wanted: &str| replies.iter().filter(|it| *it == wanted).count();
     let done = count("C:INSERT 0 1, Z:I");
     assert_eq!((count("E:53000, Z:I"), done + count("E:57014, Z:I")), (40, SPARED));
+    assert_eq!(Vec::from_iter(group.status(1).gateway.refusals), [("crowd".to_owned(), 40)]);
     assert_eq!(group.session(1).number("SELECT count(*) FROM t"), done as i64);
 }
 

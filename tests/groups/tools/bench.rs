@@ -269,11 +269,15 @@ fn sales_are_optimistic_unless_the_default_mode_is_asked_for() {
 }
 
 #[test]
-fn the_demo_sells_in_the_default_mode() {
-    let group = Group::in_mode(Mode::Default, 3);
-    let probe = "SELECT 1 / (current_setting('transaction_isolation') = 'read committed')::int";
-    let mut demo = bench_command(&group, "demo --seconds=6 --rate=50 --any-speed");
-    run(demo.args(["--damage", probe])).succeeds();
+fn the_demo_sells_in_the_default_mode_unless_it_is_asked_to_be_optimistic() {
+    for (option, level) in [("", "read committed"), (" --optimistic", "repeatable read")] {
+        let group = Group::in_mode(Mode::Default, 3);
+        let probe =
+            format!("SELECT 1 / (current_setting('transaction_isolation') = '{level}')::int");
+        let mut demo =
+            bench_command(&group, &format!("demo --seconds=6 --rate=50 --any-speed{option}"));
+        run(demo.args(["--damage", &probe])).succeeds();
+    }
 }
 
 /// Each audit must notice the damage that its workload could suffer.

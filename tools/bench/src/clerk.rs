@@ -43,7 +43,8 @@ pub struct Clerk<'a> {
 enum Failure {
     Conflict,
     Deadlock,
-    Shed,
+    /// With the cause that the member gave.
+    Shed(String),
     /// The member will not take this now, and did not commit it.
     Refused,
     /// The member is gone or silent, or cannot tell what became of the commit.
@@ -61,7 +62,10 @@ impl From<Error> for Failure {
         match answer.code().code() {
             "40001" => Self::Conflict,
             "40P01" => Self::Deadlock,
-            "53000" | "53300" => Self::Shed,
+            "53000" | "53300" => {
+                let message = answer.message();
+                Self::Shed(message.split_once(": ").map_or(message, |it| it.1).to_owned())
+            }
             "25006" | "57P01" | "57P03" => Self::Refused,
             "08000" | "08003" | "08006" | "08007" => Self::LostContact,
             code => Self::Unexpected(format!("{code} {}", answer.message())),
@@ -144,8 +148,8 @@ impl<'a> Clerk<'a> {
                     self.meter.0.lock().tally.aborts += 1;
                     tries += 1;
                 }
-                Err(Failure::Shed) => {
-                    return self.meter.0.lock().tally.record_shed(taken_up.elapsed());
+                Err(Failure::Shed(cause)) => {
+                    return self.meter.0.lock().tally.record_shed(cause, taken_up.elapsed());
                 }
                 Err(Failure::LostContact) if let Some(effect) = committing => {
                     self.railway.ledger.lock().unknown.add(effect);

@@ -54,6 +54,11 @@ pub struct Options {
     /// Leave a group's defaults: READ COMMITTED, row locks and synchronized reads [default: interlock.optimistic]
     #[arg(long, conflicts_with = "locking")]
     default_mode: bool,
+    // It repeats the runs of those scenarios that were recorded before they sold in the default mode.
+    // See `journal/separate-machine-runs.md`.
+    /// Sell with interlock.optimistic, also in demo, surge, long-haul and opening
+    #[arg(long, conflicts_with_all = ["default_mode", "locking"])]
+    optimistic: bool,
     // It measures what programs that never retry get. It is off because the setting is: the plain
     // sale ran at 0.44 to 0.6 of its rate with it. Give it to compare with PostgreSQL at READ
     // COMMITTED. See `journal/lock-manager.md`.
@@ -72,9 +77,9 @@ pub struct Options {
 }
 
 impl Options {
-    /// Sells as a program that sets nothing would, unless locking was asked for.
+    /// Sells as a program that sets nothing would, unless another mode was asked for.
     pub fn prefer_default_mode(&mut self) {
-        self.default_mode = !self.locking;
+        self.default_mode = !self.locking && !self.optimistic;
     }
 }
 

@@ -65,6 +65,8 @@ pub struct Figures {
     pub tries_max: u32,
     pub longest_gap_ms: f64,
     pub shed: u64,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub shed_by_cause: BTreeMap<String, u64>,
     pub slowest_shed_ms: f64,
     pub unknown: u64,
     pub failed: u64,
@@ -96,6 +98,7 @@ impl Figures {
             tries_max: tally.tries_max,
             longest_gap_ms: tally.gap_max.as_secs_f64() * 1e3,
             shed: tally.shed,
+            shed_by_cause: tally.shed_by_cause.clone(),
             slowest_shed_ms: tally.shed_ms(1.0),
             unknown: tally.unknown,
             failed: tally.failed,
@@ -194,6 +197,9 @@ impl fmt::Display for Report {
                     writeln!(f, "; by client {} to {}", grouped(least), grouped(most))?
                 }
                 None => writeln!(f)?,
+            }
+            for (cause, &count) in &stream.total.shed_by_cause {
+                writeln!(f, "  {} shed: {cause}", grouped(count))?;
             }
             for (message, count) in &stream.unexpected_errors {
                 writeln!(f, "  UNEXPECTED, {count} times: {message}")?;

@@ -114,7 +114,7 @@ mod tests {
         let second = |&ms: &u64| {
             let mut tally = Tally::default();
             match ms {
-                0 => tally.record_shed(Duration::ZERO),
+                0 => tally.record_shed(String::new(), Duration::ZERO),
                 _ => tally.record_latency(Duration::from_millis(ms)),
             }
             tally

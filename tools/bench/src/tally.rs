@@ -1,5 +1,6 @@
 //! What became of the transactions of one stream in some stretch of time.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
@@ -16,6 +17,7 @@ pub struct Tally {
     pub aborts: u64,
     /// Turned away with 53000. Such a buyer does not try again.
     pub shed: u64,
+    pub shed_by_cause: BTreeMap<String, u64>,
     /// Commits that were sent and never answered.
     pub unknown: u64,
     /// Out of tries or patience, or never taken up before the end.
@@ -37,6 +39,7 @@ impl Default for Tally {
             useful: 0,
             aborts: 0,
             shed: 0,
+            shed_by_cause: BTreeMap::new(),
             unknown: 0,
             failed: 0,
             failovers: 0,
@@ -53,8 +56,9 @@ impl Tally {
         self.latency_micros.record(latency.as_micros() as u64).expect("the histogram grows");
     }
 
-    pub fn record_shed(&mut self, after: Duration) {
+    pub fn record_shed(&mut self, cause: String, after: Duration) {
         self.shed += 1;
+        *self.shed_by_cause.entry(cause).or_default() += 1;
         self.shed_micros.record(after.as_micros() as u64).expect("the histogram grows");
     }
 
@@ -79,6 +83,9 @@ impl Tally {
             sum.useful += tally.useful;
             sum.aborts += tally.aborts;
             sum.shed += tally.shed;
+            for (cause, count) in &tally.shed_by_cause {
+                *sum.shed_by_cause.entry(cause.clone()).or_default() += count;
+            }
             sum.unknown += tally.unknown;
             sum.failed += tally.failed;
             sum.failovers += tally.failovers;

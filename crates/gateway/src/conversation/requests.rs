@@ -14,7 +14,7 @@ use super::{
     Conditions, Conversation, Drain, Need, OUTPUT_BYTES_MAX, Phase, Skip, Transaction, Unit,
 };
 use crate::sql::{self, Head, Kind};
-use crate::{Cause, errors};
+use crate::{Cause, Overload, errors};
 
 /// Messages kept because they may have to be sent again. Past it a unit can no longer be run
 /// again, and a pipeline waits for its replies.
@@ -443,16 +443,21 @@ impl Conversation {
 
     /// The message that waits for a backend has lost its place in the queue. It gets 53000 only if
     /// nothing of it has run. Returns false if it must queue again instead.
-    pub fn shed(&mut self) -> bool {
+    ///
+    /// A member that has stepped aside meanwhile says that instead, since its client should not wait here.
+    pub fn shed(&mut self, cause: Overload, standing: Standing) -> bool {
         if !self.may_shed() {
             return false;
         }
-        let error = match self.postponed.as_deref() {
-            Some(error) => error.clone(),
-            None if self.has_run_before() => errors::too_busy_to_retry(),
-            None => errors::overloaded(),
-        };
-        self.refuse(Some(Cause::Shed), |_| error);
+        let (postponed, has_run) = (self.postponed.as_deref().cloned(), self.has_run_before());
+        self.refuse(Some(Cause::Shed), |kind| match postponed {
+            Some(error) => error,
+            None if has_run => errors::too_busy_to_retry(),
+            None if standing == Standing::Lagging => {
+                errors::unavailable(standing, kind == Kind::Select)
+            }
+            None => errors::overloaded(cause),
+        });
         true
     }
 

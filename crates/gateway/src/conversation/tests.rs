@@ -141,6 +141,10 @@ impl Script {
         self.conversation.synchronized(self.conversation.received());
     }
 
+    fn shed(&mut self) -> bool {
+        self.conversation.shed(crate::Overload::Crowd, self.conditions.standing)
+    }
+
     fn client_gets(&mut self) -> String {
         self.need();
         drain(self.conversation.for_client())
@@ -460,20 +464,20 @@ fn only_what_has_never_run_is_told_that_it_was_shed() {
     let mut bytes = Vec::new();
     Request::Query { text: b"UPDATE" }.put(&mut bytes);
     it.conversation.receive_from_client(&bytes);
-    assert!(queues(&mut it) && it.conversation.shed());
+    assert!(queues(&mut it) && it.shed());
     assert_eq!(it.client_gets(), "E53000 ZI");
 
     it.query("UPDATE");
     it.backend_gets();
     it.backend_says("i ZI");
     it.decide(Ok(Verdict::SnapshotTooOld));
-    assert!(queues(&mut it) && it.conversation.shed());
+    assert!(queues(&mut it) && it.shed());
     assert_eq!(it.client_gets(), "E40001 ZI");
 
     it.conversation.receive_from_client(&bytes);
     assert!(queues(&mut it));
     it.conversation.unit.as_mut().unwrap().runs_alone = true;
-    assert!(it.conversation.shed());
+    assert!(it.shed());
     assert_eq!(it.client_gets(), "E40001 ZI");
 
     let mut it = Script::in_block();
@@ -482,7 +486,7 @@ fn only_what_has_never_run_is_told_that_it_was_shed() {
     bytes.clear();
     [STATEMENT[0], Request::Sync].iter().for_each(|request| request.put(&mut bytes));
     it.conversation.receive_from_client(&bytes);
-    assert!(queues(&mut it) && it.conversation.shed());
+    assert!(queues(&mut it) && it.shed());
     assert_eq!(it.client_gets(), "E40001 ZE");
 
     // The rest of a query string, after a COMMIT in it, waits for as long as it takes.
@@ -492,7 +496,20 @@ fn only_what_has_never_run_is_told_that_it_was_shed() {
     bytes.clear();
     Request::Query { text: b"ROLLBACK; UPDATE" }.put(&mut bytes);
     it.conversation.receive_from_client(&bytes);
-    assert!(queues(&mut it) && !it.conversation.shed() && queues(&mut it));
+    assert!(queues(&mut it) && !it.shed() && queues(&mut it));
+}
+
+#[test]
+fn a_member_that_has_stepped_aside_sends_those_whom_it_sheds_elsewhere() {
+    for (text, answer) in [("UPDATE", "E25006 ZI"), ("SELECT", "E57P03 ZI")] {
+        let (mut it, mut bytes) = (Script::local(), Vec::new());
+        Request::Query { text: text.as_bytes() }.put(&mut bytes);
+        it.conversation.receive_from_client(&bytes);
+        assert_eq!(it.conversation.advance(&it.conditions), Need::Backend);
+        it.conditions.standing = Standing::Lagging;
+        assert!(it.shed());
+        assert_eq!(it.client_gets(), answer);
+    }
 }
 
 #[test]
@@ -598,7 +615,7 @@ fn a_reset_is_neither_shed_nor_sent_away_and_does_not_count_as_the_first_read() 
     assert_eq!(it.need(), Need::Barrier);
     it.conversation.miss_barrier(Standing::Online);
     assert_eq!(it.conversation.advance(&it.conditions), Need::Backend);
-    assert!(!it.conversation.shed());
+    assert!(!it.shed());
     it.backend_gets();
     it.backend_says("CSELECT CRESET ZI");
     assert_eq!(it.client_gets(), "C C ZI");

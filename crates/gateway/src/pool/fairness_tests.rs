@@ -141,6 +141,8 @@ fn one_roles_crowd_gets_no_other_role_shed_or_throttled() {
     (0..1_000).for_each(|client| assert!(pool.request(HOG, Transaction, client, ms(1)).is_err()));
     let shed = pool.tick(ms(600));
     assert!(shed.len() == 744 && shed.iter().all(|&(client, _)| client != SALE));
+    pool.throttle_logins(HOG.role, ms(600));
+    assert_eq!(pool.login_entry(HOG.role, ms(600)), Entry::Now, "one walk-out is not many");
     shed.iter().for_each(|_| pool.throttle_logins(HOG.role, ms(600)));
     assert_ne!(pool.login_entry(HOG.role, ms(600)), Entry::Now);
     assert_eq!(pool.login_entry(SELLER.role, ms(600)), Entry::Now);

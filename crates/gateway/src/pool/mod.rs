@@ -35,7 +35,7 @@ pub use self::patience::{Patience, QUEUE_LENGTH_MIN};
 use self::queue::{Position, Queue, Waiter};
 pub use self::share::Usage;
 pub use self::shedding::HEAD_COUNT_PERIOD;
-use crate::PoolStats;
+use crate::{Overload, PoolStats};
 
 /// A statement that has run this long is waiting for something, or is long enough for the kernel
 /// to share the core fairly. It stops counting as running.
@@ -137,7 +137,7 @@ pub struct Grant<B> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Order {
     /// It has lost its place in the queue.
-    Shed,
+    Shed(Overload),
     /// Roll back and release the backend.
     Evict,
     /// Its statement has turned out to be a long one.
@@ -459,7 +459,7 @@ impl<B, C: Clone> Pool<B, C> {
             let is_moving = self.role(id).is_moving(now);
             let shed = self.role(id).queue.tick(is_moving, now);
             self.role(id).queue.login_throttle.count_refusals(shed.len());
-            orders.extend(shed.into_iter().map(|client| (client, Order::Shed)));
+            orders.extend(shed.into_iter().map(|(client, cause)| (client, Order::Shed(cause))));
             self.note_shortage(id, now);
             self.drop_if_served(id);
             if let Some(victim) = self.victim(id, now) {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use super::login_throttle::LoginThrottle;
 use super::shedding::Shedding;
 use super::{PoolLimits, Purpose, QUEUE_LENGTH_MIN, User};
+use crate::Overload;
 
 /// A crowd gets a turn after being passed over this many times, so that nobody is shut out.
 const PASSED_OVER_MAX: usize = 7;
@@ -116,10 +117,14 @@ impl<C> Queue<C> {
     }
 
     /// Removes and returns the clients that are shed now.
-    pub fn tick(&mut self, is_moving: bool, now: Duration) -> Vec<C> {
-        let mut shed: Vec<_> = std::iter::from_fn(|| self.shed(now)).collect();
+    pub fn tick(&mut self, is_moving: bool, now: Duration) -> Vec<(C, Overload)> {
+        let mut shed =
+            Vec::from_iter(std::iter::from_fn(|| self.shed(now)).map(|it| (it, Overload::Crowd)));
         if is_moving {
-            shed.extend(std::iter::from_fn(|| self.shed_latecomer(now)));
+            shed.extend(
+                std::iter::from_fn(|| self.shed_latecomer(now))
+                    .map(|it| (it, Overload::Departures)),
+            );
         }
         if self.len() > self.spared {
             self.shedding.note_crowd(now);

@@ -84,13 +84,19 @@ fn a_long_queue_is_shed_by_age_and_a_short_one_never() {
         assert!(pool.request(ANN, Transaction, client, ms(client.into())).is_err())
     });
     assert_eq!(pool.tick(ms(500)), []);
-    assert_eq!(pool.tick(ms(600)), [(1, Order::Shed), (2, Order::Shed)]);
+    assert_eq!(
+        pool.tick(ms(600)),
+        [(1, Order::Shed(Overload::Crowd)), (2, Order::Shed(Overload::Crowd))]
+    );
     assert_eq!(pool.tick(ms(60_000)), []);
 }
 
 #[test]
 fn a_short_queue_whose_clients_keep_leaving_is_shed_unless_it_stands_behind_a_holder() {
-    for (backends, shed) in [(10, vec![(1, Order::Shed), (2, Order::Shed)]), (1, vec![])] {
+    for (backends, shed) in [
+        (10, vec![(1, Order::Shed(Overload::Departures)), (2, Order::Shed(Overload::Departures))]),
+        (1, vec![]),
+    ] {
         let mut pool = Pool::new(PoolLimits { queue_spared: 200, ..pool(backends).limits });
         start(&mut pool, 0, Activity::AwaitingClient, ms(0));
         (0..2).for_each(|_| pool.begin_commit(ANN.role));
@@ -117,7 +123,7 @@ fn crowded(clients: std::ops::RangeInclusive<u32>) -> TestPool {
 fn the_newest_goes_first_only_while_others_are_shed() {
     for (shed_at, served_at, first) in [(50, 60, 3), (50, 150, 2), (90, 100, 2)] {
         let mut pool = crowded(1..=3);
-        assert_eq!(pool.tick(ms(shed_at)), [(1, Order::Shed)]);
+        assert_eq!(pool.tick(ms(shed_at)), [(1, Order::Shed(Overload::Crowd))]);
         pool.end_commit(ANN.role);
         assert_eq!(admitted(&mut pool, ms(served_at)), Some(first));
     }
@@ -188,7 +194,7 @@ fn clients_that_retry_at_once_cannot_keep_the_loop_refusing() {
 /// A loop that has just shed somebody, and has `regulars` and then two others in its queue.
 fn overloaded(regulars: Range<u32>) -> TestPool {
     let mut pool = crowded(1..=3);
-    assert_eq!(pool.tick(ms(50)), [(1, Order::Shed)]);
+    assert_eq!(pool.tick(ms(50)), [(1, Order::Shed(Overload::Crowd))]);
     regulars.for_each(|client| assert!(pool.request(ANN, Regular, client, ms(50)).is_err()));
     pool
 }
@@ -231,7 +237,7 @@ fn in_an_overload_a_lull_on_a_full_core_is_left_to_regulars() {
     let leases = [8, 9].map(|client| start(&mut pool, client, Activity::Executing, ms(20)));
     (1..=3).for_each(|client| assert!(pool.request(ANN, Transaction, client, ms(0)).is_err()));
     leases.iter().for_each(|&lease| pool.set_activity(lease, Activity::AwaitingClient, ms(50)));
-    assert_eq!(pool.tick(ms(50)), [(1, Order::Shed)]);
+    assert_eq!(pool.tick(ms(50)), [(1, Order::Shed(Overload::Crowd))]);
     assert_eq!(admitted(&mut pool, ms(51)), None);
     assert!(pool.request(ANN, Regular, 4, ms(51)).is_err());
     assert_eq!([51, 51, 70].map(|now| admitted(&mut pool, ms(now))), [Some(4), None, Some(3)]);
@@ -270,7 +276,7 @@ fn a_stampede_does_not_become_regular_by_lasting_or_by_a_lull() {
 fn a_login_is_neither_shed_nor_overtaken() {
     let mut pool = crowded(1..=2);
     assert!(pool.request(ANN, Login, 3, ms(0)).is_err());
-    assert_eq!(pool.tick(ms(50)), [(1, Order::Shed)]);
+    assert_eq!(pool.tick(ms(50)), [(1, Order::Shed(Overload::Crowd))]);
     pool.end_commit(ANN.role);
     assert_eq!(admitted(&mut pool, ms(50)), Some(3));
 }

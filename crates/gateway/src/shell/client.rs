@@ -31,7 +31,7 @@ use super::waiting::Wait;
 use super::{Attachment, now};
 use crate::conversation::{Backend, Conditions, Conversation, Need};
 use crate::pool::{HEAD_COUNT_PERIOD, Purpose, RoleId};
-use crate::{Stage, errors};
+use crate::{Overload, Stage, errors};
 
 /// How long a client that is being closed may take to read its last bytes.
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(2);
@@ -273,7 +273,7 @@ impl<'a> Client<'a> {
             let taking = pin!(Lease::take(self.seat, role, purpose));
             let mut standby = match self.in_pools_queue(taking).await {
                 Some(Ok(leased)) => Standby::new(leased),
-                Some(Err(Refusal::Shed)) => return self.shed(),
+                Some(Err(Refusal::Shed(cause))) => return self.shed(cause),
                 Some(Err(Refusal::Failed(error))) => return self.conversation.close(Some(&error)),
                 None => return,
             };
@@ -513,8 +513,18 @@ impl<'a> Client<'a> {
         }
     }
 
-    pub(super) fn shed(&mut self) {
-        self.conversation.shed();
+    /// Returns false if the transaction must go on all the same.
+    pub(super) fn turn_away(&mut self, cause: Overload) -> bool {
+        let is_refused = self.conversation.shed(cause, self.attachment.replicator.standing());
+        if is_refused {
+            self.seat.home.stats().record_refusal(cause);
+        }
+        is_refused
+    }
+
+    /// It has lost its place in the pool's queue.
+    pub(super) fn shed(&mut self, cause: Overload) {
+        self.turn_away(cause);
         let now = now();
         self.shed_at = Some(now);
         if self.counted_at.is_none_or(|at| now - at >= HEAD_COUNT_PERIOD) {

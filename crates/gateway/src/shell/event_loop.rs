@@ -30,7 +30,7 @@ use super::sessions::Presence;
 use super::watchdog::{Freeze, Heartbeat};
 use super::{LoopHandle, Shared, client, directory, now};
 use crate::pool::{Grant, Order, Pool, PoolLimits, Retired, RoleId};
-use crate::{Stage, Stats};
+use crate::{Overload, Stage, Stats};
 
 /// How often the pool is looked over while it has work, and otherwise.
 const BUSY_TICK: Duration = Duration::from_millis(5);
@@ -68,8 +68,8 @@ pub struct Mailbox {
     pub presence: Presence,
     /// The backend that it holds.
     pub backend: RefCell<Option<Rc<Process>>>,
-    /// Its turn in the queue, or `None` inside if it was shed.
-    pub turn: Cell<Option<Option<Grant<Pooled>>>>,
+    /// Its turn in the queue, or why it was shed.
+    pub turn: Cell<Option<Result<Grant<Pooled>, Overload>>>,
     pub backlogged: Cell<Backlogged>,
     pub cancel: Cell<bool>,
     pub evict: Cell<bool>,
@@ -195,7 +195,7 @@ impl EventLoop {
     pub fn admit(&self, now: Duration) {
         let mut pool = self.pool.borrow_mut();
         while let Some((client, grant)) = pool.next_grant(now) {
-            client.turn.set(Some(Some(grant)));
+            client.turn.set(Some(Ok(grant)));
             client.wake();
         }
         if self.quiet.take() {
@@ -278,7 +278,7 @@ impl EventLoop {
             let orders = self.pool.borrow_mut().tick(now);
             for (client, order) in orders {
                 match order {
-                    Order::Shed => client.turn.set(Some(None)),
+                    Order::Shed(cause) => client.turn.set(Some(Err(cause))),
                     Order::Evict => client.evict.set(true),
                     Order::Linger => client.linger.set(true),
                     Order::Terminate => client.terminate_backend(),

@@ -11,9 +11,9 @@ use interlock_wire::Diagnostic;
 use super::backend_socket::BackendSocket;
 use super::event_loop::{EventLoop, Mailbox, Seat};
 use super::now;
-use crate::Stage;
 use crate::conversation::Backend;
 use crate::pool::{Activity, Grant, LeaseId, Purpose, RoleId, RoleKey, Ticket, User};
+use crate::{Overload, Stage};
 
 /// PostgreSQL may be at a connection limit only because backends are idle in other loops, or have
 /// not quite exited. So they are closed, and it is asked this many times, this far apart.
@@ -51,7 +51,7 @@ impl PoolRole {
 }
 
 pub enum Refusal {
-    Shed,
+    Shed(Overload),
     /// No backend could be started.
     Failed(Diagnostic),
 }
@@ -131,7 +131,7 @@ impl Lease {
         purpose: Purpose,
     ) -> Result<(Self, Box<Backend>), Refusal> {
         let admitted = await_admission(seat, role.user(), purpose).await;
-        let (Grant { lease: id, backend }, since) = admitted.ok_or(Refusal::Shed)?;
+        let (Grant { lease: id, backend }, since) = admitted.map_err(Refusal::Shed)?;
         let (home, mailbox) = (seat.home.clone(), seat.mailbox.clone());
         let place =
             PoolSlot { home, mailbox, id, role: role.id, since: Some(since), given_back: None };
@@ -238,9 +238,9 @@ pub struct LanePass<'a> {
 
 impl<'a> LanePass<'a> {
     /// There is none for a client that is shed.
-    pub async fn take(seat: &'a Seat, role: &PoolRole, purpose: Purpose) -> Option<Self> {
+    pub async fn take(seat: &'a Seat, role: &PoolRole, purpose: Purpose) -> Result<Self, Overload> {
         await_admission(seat, User { enters_lane: true, ..role.user() }, purpose).await?;
-        Some(Self { home: &seat.home, role: role.id })
+        Ok(Self { home: &seat.home, role: role.id })
     }
 }
 
@@ -275,7 +275,7 @@ async fn await_admission(
     seat: &Seat,
     user: User,
     purpose: Purpose,
-) -> Option<(Grant<Pooled>, Duration)> {
+) -> Result<(Grant<Pooled>, Duration), Overload> {
     let (home, asked) = (&seat.home, now());
     let requested = home.pool.borrow_mut().request(user, purpose, seat.mailbox.clone(), asked);
     home.admit(asked);
@@ -284,7 +284,7 @@ async fn await_admission(
         Err(ticket) => (Queued { seat, role: user.role, ticket }.turn().await?, now()),
     };
     home.record(Stage::Queue, since - asked);
-    Some((grant, since))
+    Ok((grant, since))
 }
 
 struct Queued<'a> {
@@ -294,7 +294,7 @@ struct Queued<'a> {
 }
 
 impl Queued<'_> {
-    async fn turn(self) -> Option<Grant<Pooled>> {
+    async fn turn(self) -> Result<Grant<Pooled>, Overload> {
         poll_fn(|_| self.seat.mailbox.turn.take().map_or(Poll::Pending, Poll::Ready)).await
     }
 }
@@ -303,7 +303,7 @@ impl Drop for Queued<'_> {
     fn drop(&mut self) {
         let home = &self.seat.home;
         home.pool.borrow_mut().withdraw(self.ticket);
-        match self.seat.mailbox.turn.take().flatten() {
+        match self.seat.mailbox.turn.take().and_then(Result::ok) {
             Some(Grant { lease: LeaseId::PASS, .. }) => drop(LanePass { home, role: self.role }),
             Some(Grant { lease, backend }) => {
                 let now = now();

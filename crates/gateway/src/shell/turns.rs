@@ -23,7 +23,7 @@ use crate::hot::{
     COOLS_AFTER, FenceEscalation, Fingerprints, Heat, Lines, PLACE_PATIENCE, Pace, Retry,
     Starvation,
 };
-use crate::{Cause, Stage};
+use crate::{Cause, Overload, Stage};
 
 /// A transaction that has not reached its commit by then goes on without its turns. Other members
 /// take a turn away only later, and that empties this member's whole queue. See
@@ -40,7 +40,7 @@ const RIDE_CHECK_PERIOD: Duration = Duration::from_millis(20);
 enum Queued {
     /// It goes on, with its turn or without.
     Ended(Option<Turn>),
-    Overdue,
+    Overdue(Overload),
     MayRide(Retry),
 }
 
@@ -359,7 +359,7 @@ impl Client<'_> {
         // With locking it queues for the row itself, and need not keep others waiting before that.
         let takes_turns = !keys.is_empty() && !self.conversation.session().locking;
         if takes_turns && self.is_refused_at(&keys) {
-            return !self.conversation.shed();
+            return !self.turn_away(Overload::HotRow);
         }
         if !keys.is_empty()
             && may_ride
@@ -423,7 +423,7 @@ impl Client<'_> {
                 biased;
                 turn = queue_for(attachment, keys) => Queued::Ended(turn.ok()),
                 () = sleep(patience.unwrap_or_default()), if patience.is_some() => Queued::Ended(None),
-                () = overdue => Queued::Overdue,
+                cause = overdue => Queued::Overdue(cause),
                 retry = attachment.hot.leave_to_ride(would_ride) => Queued::MayRide(retry),
             }
         };
@@ -438,7 +438,7 @@ impl Client<'_> {
                 self.contender.hold(attachment.hot.turn_time_max()).turn = Some(turn);
             }
             Some(Queued::Ended(None)) => {}
-            Some(Queued::Overdue) => return !self.conversation.shed(),
+            Some(Queued::Overdue(cause)) => return !self.turn_away(cause),
             Some(Queued::MayRide(retry)) => {
                 self.contender.retry = retry;
                 return false;

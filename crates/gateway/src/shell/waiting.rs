@@ -11,9 +11,9 @@ use interlock_writeset::Key;
 use super::client::Client;
 use super::event_loop::EventLoop;
 use super::{Attachment, now};
-use crate::Limits;
 use crate::conversation::Need;
 use crate::pool::RoleId;
+use crate::{Limits, Overload};
 
 /// How often one that waits for a turn is held against its queue's limit.
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
@@ -89,7 +89,7 @@ impl Client<'_> {
         &self,
         ticket: &'a RowTicket,
         keys: &'a [Key],
-    ) -> impl Future<Output = ()> + use<'a> {
+    ) -> impl Future<Output = Overload> + use<'a> {
         let (since, may_refuse) = (now(), self.may_be_refused());
         let (client, home, role) = (self.seat.cancel_key().pid, self.seat.home.clone(), self.role);
         let is_refused = move |waited| {
@@ -100,8 +100,10 @@ impl Client<'_> {
             loop {
                 tokio::time::sleep(CHECK_PERIOD).await;
                 let waited = now() - since;
-                if waited >= TURN_WAIT_MAX || may_refuse && is_refused(waited) {
-                    return;
+                if waited >= TURN_WAIT_MAX {
+                    return Overload::RowWait;
+                } else if may_refuse && is_refused(waited) {
+                    return Overload::HotRow;
                 }
             }
         }

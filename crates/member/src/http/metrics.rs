@@ -164,6 +164,8 @@ fn gateway(page: &mut Page, stats: &GatewayStats) {
     page.one("sessions_moved_total", help, stats.sessions_moved);
     page.one("commits_total", "Commits by this member's clients.", stats.commits);
     page.each("aborts_total", "Their attempts that failed.", "cause", aborts);
+    let help = "Transactions and logins that were turned away for overload.";
+    page.each("refusals_total", help, "cause", &stats.refusals);
     page.each("conflicts_total", "Their conflicts.", "table", &stats.conflicts_by_table);
     page.one("retries_total", "Aborts that were run again unseen.", stats.retries);
     page.one("convoys_total", "Convoys that committed.", stats.convoys);

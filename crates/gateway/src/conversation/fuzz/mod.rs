@@ -252,7 +252,9 @@ impl Client {
             4 | 5 => conversation.displace(),
             6 | 7 => conversation.cancel(),
             8 | 9 => conversation.linger(),
-            10 if conversation.need == Need::Backend => _ = conversation.shed(),
+            10 if conversation.need == Need::Backend => {
+                _ = conversation.shed(crate::Overload::Crowd, Standing::Online)
+            }
             11 => {
                 self.has_hung_up = true;
                 conversation.hang_up();

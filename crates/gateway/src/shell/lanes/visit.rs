@@ -39,14 +39,14 @@ impl Client<'_> {
         let Some((lane, opening)) = self.choose_lane(role) else { return false };
         let pass = LanePass::take(self.seat, role, self.purpose());
         let Some(pass) = self.in_pools_queue(pin!(pass)).await else { return true };
-        if pass.is_none() {
-            self.shed();
+        if let Err(cause) = pass {
+            self.shed(cause);
         } else if self.conversation.fits_lane() {
             // That is asked again, since a cancel may have put the client's next transaction in this one's place.
             lane.visits.update(|it| it + 1);
             self.lane = Some(Visit { lane, opening: Some(opening) });
             self.conversation.enter_lane();
-            self.ask_lane(pass).await;
+            self.ask_lane(pass.ok()).await;
         }
         true
     }

@@ -45,6 +45,7 @@ use super::lease::PoolRole;
 use super::replication::{self, Permit};
 use super::roles::{Account, Role};
 use super::{Attachment, Counted, Shared, now};
+use crate::Overload;
 use crate::conversation::Drain;
 use crate::errors;
 use crate::pool::Entry;
@@ -314,7 +315,10 @@ async fn pass_door(home: &EventLoop, user: &str) -> Result<(), Failure> {
     }
     match entry {
         Entry::Now | Entry::After(_) => Ok(()),
-        Entry::RefusedAfter(_) => Err(pass_on(home, errors::overloaded())),
+        Entry::RefusedAfter(_) => {
+            home.stats().record_refusal(Overload::Logins);
+            Err(pass_on(home, errors::overloaded(Overload::Logins)))
+        }
     }
 }
 

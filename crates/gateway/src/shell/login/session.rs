@@ -50,7 +50,7 @@ pub(super) async fn open_session(
     };
     let (mut lease, mut backend) =
         Lease::take(seat, role, Purpose::Login).await.map_err(|refusal| match refusal {
-            Refusal::Shed => failed(errors::overloaded()),
+            Refusal::Shed(cause) => failed(errors::overloaded(cause)),
             Refusal::Failed(error) => failed(error),
         })?;
     // Someone who was ahead in the queue may have done it meanwhile.
