@@ -48,6 +48,24 @@ fn a_member_finishes_its_transactions_before_it_is_removed() {
 }
 
 #[test]
+fn a_leader_whose_client_never_finishes_is_removed_just_after_a_member_was_added() {
+    let group = Group::start(3);
+    let leader = group.leader();
+    let (sale, asker) = (open_sale(&group, leader), group.others(&[leader])[0]);
+    let newcomer = group.dev().add_member().unwrap().0;
+    std::thread::scope(|scope| {
+        let removal = scope.spawn(|| group.admin(asker).remove_member(MemberId(leader)));
+        group.wait_for_state(leader, State::Draining);
+        group.wait_online(&[newcomer]);
+        removal.join().unwrap().unwrap();
+    });
+    assert!(group.log(leader).contains("ending the sessions that have outlasted a drain"));
+    assert!(sale.try_run("COMMIT").is_err());
+    assert!(!group.status(asker).voters.contains(&MemberId(leader)));
+    eventually(|| group.try_session(newcomer)?.try_run("INSERT INTO sale VALUES (1)"));
+}
+
+#[test]
 fn a_member_serves_again_if_its_removal_is_interrupted() {
     let group = Group::start(3);
     let sale = open_sale(&group, 3);

@@ -75,6 +75,11 @@ impl Draining {
     /// Gives transactions in flight a last few seconds, and ends the sessions that are left.
     pub async fn end_sessions(&self) {
         if !self.finish_within(LAST_WAIT_MAX).await {
+            let (left, seconds) =
+                (self.shared.clients.load(Relaxed), (now() - self.since).as_secs());
+            tracing::warn!(
+                "ending the sessions that have outlasted a drain of {seconds} s: {left}"
+            );
             directory::terminate_all(&self.shared).await;
             self.wait_for_no_clients(GRACE).await;
         }
