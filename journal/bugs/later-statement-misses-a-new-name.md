@@ -36,10 +36,14 @@ and a schema that is renamed or granted into the search path. The statement then
 and a `40001` that is caught fails its statement. A second reader had left both, since programs look for their temporary tables so, and each look now costs a round trip. But so does every later statement that uses a table.
 At first a cancel during that wait came out as `40001`, as an independent test found. The error now stays, and the cancel is served before the handler (`a_cancel_of_the_wait_before_a_handler_is_reported_as_a_cancel`).
 
-**What remains.** A new name that hides an older one on the search path, a better overload, a name that is looked up only while a statement without a table runs, and a trigger's `INSERT`.
+**Mended for a table or a view that hides an older one** (`schema/claims/hidden_tables.rs`). After a later statement's barrier, if the schema has changed since its transaction began, the names of its plan's relations are looked up again.
+If one now leads to a relation that is that new, and may stand in the text without a schema, the statement gets `40001`. A first statement pays nothing for that, and a later one compares two positions.
+The same for functions was not built. A plan names them only by hashes, and a replaced function cannot be told from a new one, so deployments would fail statements that are planned again today.
+
+**What remains.** A new function or type that hides an older one on the search path, a better overload, a name that is looked up only while a statement without a table runs, and a trigger's `INSERT`.
 Only a barrier before every analysis would mend those, a pool's reset and each assignment in PL/pgSQL included. All need a schema change that is acknowledged while the same message, or pipeline, is running.
 
-**Test.** `open::schema::a_later_statement_reads_a_new_table_that_hides_an_older_one`. In `transactions::reads` are `a_later_statement_that_tests_for_a_name_finds_one_that_has_just_been_created`,
+**Test.** `open::schema::a_later_statement_calls_a_new_function_that_hides_an_older_one`. In `transactions::reads` are `a_later_statement_reads_a_new_table_that_hides_an_older_one`, `a_later_statement_reads_a_hidden_table_by_its_whole_name_or_through_a_view`, `a_later_statement_that_tests_for_a_name_finds_one_that_has_just_been_created`,
 `a_handler_is_told_that_a_table_is_missing_only_if_it_is`, `a_query_string_is_run_again_for_a_table_that_has_just_been_created`,
 `a_function_does_not_report_that_a_new_function_is_missing` and, against false alarms, `a_later_statement_reports_a_name_that_no_member_has` and `a_later_statement_reports_a_missing_name_beside_a_change_of_other_names`.
 

@@ -456,6 +456,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
 
             // Settle the snapshot. A barrier, or a query that locks rows, may move it forward.
             session::before_settings_are_used();
+            let is_later = !session::barriers::has_just_passed();
             session::before_query(
                 (*query).plannedstmt.as_ref(),
                 running::is_for_foreign_key(&*query, flags),
@@ -467,6 +468,9 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
 
             // That snapshot may see a migration which the plan lacks. Then plan again, or fail.
             if is_client() {
+                if is_later && session::barriers::has_just_passed() {
+                    schema::claims::hidden_tables::after_late_barrier(&*query);
+                }
                 schema::claims::snapshots::before_start(&*query);
                 schema::claims::renames::refresh();
                 plan_start = schema::claims::fresh_plans::before_start(&mut *query, plan_start);

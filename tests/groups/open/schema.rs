@@ -51,10 +51,10 @@ fn a_new_key_loses_to_the_delete_of_another_that_came_before_a_rename() {
 }
 
 #[test]
-fn a_later_statement_reads_a_new_table_that_hides_an_older_one() {
-    let schema = "CREATE TABLE fare AS SELECT 'old'; CREATE SCHEMA AUTHORIZATION CURRENT_USER";
-    let change = "CREATE TABLE fare AS SELECT 'new'";
-    let rows = crate::transactions::reads::run_behind(schema, change, "TABLE fare").unwrap();
+fn a_later_statement_calls_a_new_function_that_hides_an_older_one() {
+    let schema = "CREATE FUNCTION fare() RETURNS text RETURN 'old'; CREATE SCHEMA AUTHORIZATION CURRENT_USER";
+    let change = "CREATE FUNCTION fare() RETURNS text RETURN 'new'";
+    let rows = crate::transactions::reads::run_behind(schema, change, "SELECT fare()").unwrap();
     expect_open("later-statement-misses-a-new-name", rows.last().unwrap() == "old");
 }
 

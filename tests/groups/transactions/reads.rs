@@ -254,6 +254,25 @@ fn a_query_string_is_run_again_for_a_table_that_has_just_been_created() {
     assert_eq!(rows.last().unwrap(), "7");
 }
 
+const OLD_FARE: &str = "CREATE TABLE fare AS SELECT 'old' kind; CREATE VIEW tariff AS TABLE fare;
+    CREATE SCHEMA AUTHORIZATION CURRENT_USER";
+const NEW_FARE: &str = "CREATE TABLE fare AS SELECT 'new' kind";
+
+#[test]
+fn a_later_statement_reads_a_new_table_that_hides_an_older_one() {
+    let gate = "FROM pg_relation_size('pg_publication')";
+    let rows = run_past_gate_with(1, OLD_FARE, NEW_FARE, &format!("SELECT {gate}; TABLE Fare"));
+    assert_eq!(rows.unwrap().last().unwrap(), "new");
+    let block = format!("DO $$ BEGIN PERFORM {gate}; ASSERT (TABLE fare) = 'new'; END $$");
+    run_past_gate_with(1, OLD_FARE, NEW_FARE, &block).unwrap();
+}
+
+#[test]
+fn a_later_statement_reads_a_hidden_table_by_its_whole_name_or_through_a_view() {
+    let rows = run_behind(OLD_FARE, NEW_FARE, "TABLE public.fare UNION TABLE tariff").unwrap();
+    assert_eq!(rows.last().unwrap(), "old");
+}
+
 #[test]
 fn a_function_does_not_report_that_a_new_function_is_missing() {
     let sql = "DO $$ BEGIN PERFORM pg_relation_size('pg_publication'); PERFORM price(); END $$";

@@ -5,6 +5,7 @@ pub mod epoch;
 pub mod fences;
 pub mod footprint;
 pub mod fresh_plans;
+pub mod hidden_tables;
 pub mod holders;
 pub mod in_flight;
 pub mod kept_queries;

@@ -199,7 +199,7 @@ fn claims_on_values(table: Oid, since: Position) -> Vec<(Position, Claim, String
 }
 
 /// Whether its name has come to lead to another table after `position`.
-fn is_hidden(table: &Class, position: Position) -> bool {
+pub(super) fn is_hidden(table: &Class, position: Position) -> bool {
     // SAFETY: a look-up on the search path, of a name that ends with a NUL.
     let found = unsafe { pg_sys::RelnameGetRelid(table.0.relname.data.as_ptr()) };
     ![Oid::INVALID, table.0.oid].contains(&found)
