@@ -2,7 +2,9 @@
 
 use std::thread;
 
-use interlock_tests::{Group, Load, Raw, Session, SqlError, optimistic_groups, wait_until};
+use interlock_tests::{
+    Group, Load, Raw, Session, SqlError, eventually, optimistic_groups, wait_until,
+};
 
 const SEAT: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text)";
 
@@ -345,6 +347,22 @@ fn a_timeout_that_comes_too_late_for_its_statement_strikes_no_other() {
     for _ in 0..10 {
         let _ = ann.try_run(&comment);
         bob.run("SELECT 1");
+    }
+}
+
+#[test]
+fn a_timeout_that_comes_too_late_for_its_statement_does_not_hang_the_next_of_its_block() {
+    let group = Group::in_mode(interlock_tests::Mode::Default, 1);
+    let ann = group.session(1);
+    let comment = format!("/*{}*/", " * ".repeat(1 << 20));
+    for _ in 0..10 {
+        ann.run("BEGIN; SELECT 1");
+        // Each may run out of time by itself, which fails the block.
+        for sql in ["SET LOCAL statement_timeout = 1", &comment, "SELECT 1"] {
+            let code = ann.try_run(sql).err().map(|it| it.code);
+            assert!(matches!(code.as_deref(), None | Some("57014" | "25P02")), "{code:?}");
+        }
+        eventually(|| ann.try_run("ROLLBACK"));
     }
 }
 

@@ -7,7 +7,7 @@
 //!
 //! A timer may also expire after its statement's last check for interrupts. PostgreSQL then commits,
 //! says that it is ready, and fails the next message instead, whoever sends it. So such a timeout is
-//! dropped when its transaction ends.
+//! dropped when its transaction ends, or the backend is ready.
 
 use std::ffi::{CStr, c_int};
 use std::sync::atomic::AtomicBool;
@@ -141,6 +141,18 @@ pub fn disarm() {
 /// The statement that ends the transaction has run, and is past being timed out.
 pub fn drop_unserved() {
     compat::stop_transaction_timer();
+    drop_those_of_statement();
+}
+
+/// The next message may be a Flush of the gateway's. After an error there, PostgreSQL would ignore a Query.
+pub fn before_ready() {
+    // SAFETY: a plain global.
+    if unsafe { pg_sys::QueryCancelPending } != 0 {
+        drop_those_of_statement();
+    }
+}
+
+fn drop_those_of_statement() {
     // SAFETY: it is for this backend to say when its timers no longer count.
     unsafe {
         for timer in [sys::TimeoutId::STATEMENT_TIMEOUT, sys::TimeoutId::LOCK_TIMEOUT] {
