@@ -9,8 +9,7 @@ Everything that was known to be wrong or slow at `ff31651c`, worst first, with i
 The worst are among the README's [known issues](../README.md#known-issues). These are the rest:
 
 - `move-in` says "complete" after [some schema changes during the move](../docs/moving-in.md#limits), such as a changed view between two major versions. Change no schema meanwhile, and compare `pg_dump --schema-only` of both sides.
-- A member that is down through two upgrades may get other rights on two of our functions. `interlock check` shows it. Repeat the `GRANT` or `REVOKE`.
-- A client that itself calls `interlock.board`, which is meant for the gateway, and rolls back may get the numbers again that it drew from a sequence.
+- A member of format 5 that is down through two upgrades [may get other rights](bugs/upgraded-member-replays-by-new-rules.md) on two of our functions, if one `GRANT` or `REVOKE ... ON ALL` of format 6 or 7 changed them and dozens in another schema. `interlock check` shows it. Repeat the `GRANT` or `REVOKE`.
 
 ## Shared lanes
 
@@ -102,7 +101,6 @@ The worst are among the README's [known issues](../README.md#known-issues). Thes
 These come of reading the code, or of a run that was not followed up. None has a test.
 
 - Once, under `interlock fuzz` with a slot, a member that was catching up [found a table to differ](change-feed.md#a-replay-that-failed-once) after a schema change, and stopped. One possible cause is mended.
-- Once, under faults, a leader that was asked to leave [drained for 90 s and was not removed](checks-of-replicas-and-serializable.md#recorded-histories).
 - A table lock passes a commit that has waited half a second for its verdict. If a fault has kept that commit from the log until then, it may get `40001`.
 - A member that was away [can still fail to replay](bugs/voters-agree-on-an-oid-by-chance.md) a change whose function computes with OIDs. It then fetches the database.
 

@@ -46,6 +46,7 @@ pub extern "C-unwind" fn _PG_init() {
     pg::pulse::start();
     pg::allocation::set_reserve_aside();
     apply::fault_injection::define();
+    commit::riders::define();
     session::define();
     settings::protect_builtins();
     isolation::enforce();
@@ -60,6 +61,7 @@ pub extern "C-unwind" fn _PG_init() {
     heap::install();
     let when_ready = || {
         session::barriers::note_passed();
+        session::drop_late_timeout();
         rerun::forgo();
     };
     locks::pings::install(when_ready, session::after_answer);

@@ -100,7 +100,7 @@ pub const BATCH_ROWS_MIN: usize = 64;
 /// Runs before each rider of a convoy, and after the last.
 pub const BOARD_SQL: &str = "SELECT interlock.board($1) /* gateway */";
 
-/// What the gateway makes of that text if a client sends it. This call's argument is ignored.
+/// What the gateway makes of that text if a client sends it. It is refused, unless a test rehearses a convoy.
 pub const CLIENTS_BOARD_SQL: &str = "SELECT interlock.board($1)";
 
 /// How that fails if the rider before it did something that could reach the next. PostgreSQL

@@ -1,14 +1,14 @@
 //! Logins, and what a session may say about itself.
 
 use interlock_tests::{
-    Group, Session, Stopped, block_on, eventually, script_shows_bug, wait_until,
+    Group, Mode, Session, SqlError, Stopped, block_on, eventually, script_shows_bug, wait_until,
 };
 
 use super::{PARTNER, on_all, partner};
 
 #[test]
 fn a_client_cannot_set_its_own_currval() {
-    let group = Group::start(1);
+    let group = Group::start_with(1, &[crate::transactions::hot_rows::CONDUCTED]);
     group.run(&format!("{PARTNER}; CREATE SEQUENCE numbers; GRANT SELECT ON numbers TO partner"));
     let kiosk = partner(&group, 1);
     let sequence = kiosk.number("SELECT 'numbers'::regclass::int");
@@ -21,6 +21,26 @@ fn a_client_cannot_set_its_own_currval() {
         kiosk.fails("SELECT currval('numbers')", "55000");
         kiosk.run("ROLLBACK");
     }
+}
+
+/// A convoy that is rolled back gives its numbers back, since none of its riders has seen them.
+#[test]
+fn a_client_cannot_run_a_convoy_and_so_draws_no_number_twice() {
+    let group = Group::in_mode(Mode::Default, 1);
+    group.run("CREATE SEQUENCE numbers");
+    let (kiosk, memory) = (group.session(1), [0u8; 3].as_slice());
+    let mut drawn = Vec::new();
+    for text in ["SELECT interlock.board($1)", "SELECT interlock.board($1) /* gateway */"] {
+        kiosk.run("BEGIN");
+        let refusal = block_on(kiosk.client().execute(text, &[&memory])).err();
+        if refusal.is_some() {
+            kiosk.run("ROLLBACK; BEGIN");
+        }
+        let number = kiosk.number("SELECT nextval('numbers')");
+        kiosk.run("ROLLBACK");
+        drawn.push((refusal.map(|it| SqlError::from(it).code), number));
+    }
+    assert_eq!(drawn, [1, 2].map(|number| (Some("42501".to_owned()), number)));
 }
 
 #[test]

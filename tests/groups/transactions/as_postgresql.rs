@@ -6,7 +6,7 @@ use super::row_locks::blocked;
 
 /// A group with these tables, and a session on each of two members whose conflicts are not hidden.
 fn start(locking: &str, tables: &str) -> (Group, Session, Session) {
-    let group = Group::start(3);
+    let group = Group::start_with(3, &[super::hot_rows::CONDUCTED]);
     group.superuser(1).run(&format!("ALTER DATABASE interlock SET interlock.locking = {locking}"));
     group.run(tables);
     let [ann, bob] = [1, 2].map(|id| group.synchronized(id));

@@ -13,8 +13,11 @@ use parking_lot::Mutex;
 
 const CLIENTS: u64 = 18;
 
+/// The setting that [`board`] needs.
+pub const CONDUCTED: &str = "postgres.settings.interlock.rehearse_convoys=on";
+
 pub fn start(schema: &str) -> Group {
-    let group = Group::start(3);
+    let group = Group::start_with(3, &[CONDUCTED]);
     group.run("CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0)");
     group.run(schema);
     group
@@ -856,7 +859,7 @@ fn a_batch_gets_through_a_thousand_busy_rows() {
 
 #[test]
 fn a_rider_leaves_no_session_lock_behind_in_its_convoy() {
-    let group = Group::start(3);
+    let group = Group::start_with(3, &[CONDUCTED]);
     let conductor = group.optimistic(1);
     conductor.run("BEGIN");
     board(&conductor).unwrap();

@@ -261,7 +261,7 @@ fn a_holder_that_leaves_its_lane_is_in_no_deadlock_with_a_bulk_statement_that_ha
 
 #[test]
 fn a_holder_that_leaves_its_lane_does_not_time_out_behind_a_follower_that_has_passed_it() {
-    let group = start(1, &[]);
+    let group = start(1, &[super::hot_rows::CONDUCTED]);
     let (holder, conductor, observer) = (group.session(1), group.session(1), group.superuser(1));
     holder.run("SET lock_timeout = 500");
     let has_outwaited = "SELECT count(*) FROM pg_locks

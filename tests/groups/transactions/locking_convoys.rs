@@ -444,7 +444,7 @@ fn a_wait_for_a_row_that_a_convoy_only_owes_does_not_time_out() {
 fn a_follower_stops_at_a_row_that_is_held_in_a_lane() {
     use super::lane_bypasses::{begin, start, tell};
 
-    let group = start(1, &[]);
+    let group = start(1, &[super::hot_rows::CONDUCTED]);
     let (holder, conductor) = (group.session(1), group.session(1));
     tell(&group, 1, |coach| {
         let hold = format!("SELECT FROM {coach} WHERE id = 1 FOR UPDATE");
@@ -491,7 +491,7 @@ fn a_reference_at_repeatable_read_is_certified_from_before_its_owed_lock() {
     deleter.run("DELETE FROM seat WHERE id = 2");
     let commit = conductor.send("COMMIT");
     drop(appliers);
-    commit.wait().unwrap_err();
+    assert_eq!(commit.wait().unwrap_err().code, "40001");
     assert_eq!(group.session(3).run("SELECT seat FROM ticket"), ["1"]);
     group.assert_identical();
 }

@@ -14,7 +14,7 @@ mod equality;
 mod first_writer;
 mod gone_holders;
 mod hermitage;
-mod hot_rows;
+pub mod hot_rows;
 pub mod lane;
 pub mod lane_answers;
 pub mod lane_backend;

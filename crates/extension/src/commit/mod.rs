@@ -10,7 +10,7 @@
 
 pub mod hand_off;
 pub mod in_place;
-mod riders;
+pub mod riders;
 
 use crate::capture::transaction::{self, statement};
 use crate::locks::{self, advisory};

@@ -5,7 +5,7 @@ use std::ffi::CStr;
 use interlock_link::{BOARD_SQL, CLIENTS_BOARD_SQL, Rider, RiderLocks};
 use interlock_writeset::codec;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
-use pgrx::{IntoDatum, PgSqlErrorCode, pg_getarg};
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, IntoDatum, PgSqlErrorCode, pg_getarg};
 
 use crate::capture::convoy::{
     BOARD_FUNCTION, UNFIT, begin_rider, is_running, refuse_at_once, refuse_caught_error, refuse_job,
@@ -21,16 +21,31 @@ crate::sql_function!("interlock_board", board);
 
 static BOARDING: Local<bool> = Local::new(false);
 
+/// Lets a test run a convoy step by step, as a client. It gains nothing else, and is off because such a client sees
+/// what no rider may, as numbers that will be drawn again. See `journal/bugs/client-runs-a-convoy.md`.
+static IS_OPEN_TO_CLIENTS: GucSetting<bool> = GucSetting::<bool>::new(false);
+
+pub fn define() {
+    GucRegistry::define_bool_guc(
+        c"interlock.rehearse_convoys",
+        c"Clients may call interlock.board.",
+        c"",
+        &IS_OPEN_TO_CLIENTS,
+        GucContext::Sighup,
+        GucFlags::default(),
+    );
+}
+
 /// Takes the next rider, and returns the last one's sequence memory if that has changed.
 unsafe fn board(call: FunctionCallInfo) -> Datum {
     // SAFETY: plain globals, and the function is strict and takes a `bytea`.
     let next = unsafe {
         let sql = pg_sys::debug_query_string;
-        // Deferred triggers may be fired only at the top level. There, a client that makes this
-        // call itself affects nothing but its own transaction.
+        // Deferred triggers may be fired only at the top level.
         if sql.is_null()
             || !(is_gateways_call()
-                || CStr::from_ptr(sql).to_bytes() == CLIENTS_BOARD_SQL.as_bytes())
+                || IS_OPEN_TO_CLIENTS.get()
+                    && CStr::from_ptr(sql).to_bytes() == CLIENTS_BOARD_SQL.as_bytes())
             || BOARDING.get()
             || pg_sys::IsSubTransaction()
         {

@@ -3,7 +3,7 @@
 use interlock_tests::{Group, Mode, Session, Stopped, wait_until};
 
 use super::{assert_is_stale, commit_after, serializable};
-use crate::transactions::hot_rows::board;
+use crate::transactions::hot_rows::{CONDUCTED, board};
 
 const SCHEMA: &str = "
     CREATE TABLE note (n int);
@@ -41,6 +41,9 @@ fn a_transaction_that_changes_nothing_never_loses() {
         "SELECT interlock.transaction_id()",
         "SAVEPOINT it; INSERT INTO note VALUES (2); ROLLBACK TO it",
         "SAVEPOINT it; CREATE TABLE scratch (); ROLLBACK TO it; SELECT FROM note FOR SHARE",
+        "CREATE TABLE IF NOT EXISTS note (n int)",
+        "CREATE SEQUENCE IF NOT EXISTS booking_id_seq",
+        "CREATE SCHEMA IF NOT EXISTS public",
     ] {
         let before = ann.number(&format!("BEGIN; {COUNT}"));
         bob.run(BOOK);
@@ -48,6 +51,32 @@ fn a_transaction_that_changes_nothing_never_loses() {
         assert_eq!(ann.number(COUNT), before);
         ann.run("COMMIT");
     }
+}
+
+#[test]
+fn if_not_exists_does_not_go_by_what_only_its_member_still_has() {
+    let group = Group::start_with(3, &[crate::transactions::snapshots::PATIENT]);
+    group.run(&format!("{SCHEMA}; CREATE SCHEMA office"));
+    let behind = group.follower();
+    let (ann, bob) = (serializable(&group, behind), group.session(group.leader()));
+    let (create, observer) = ("CREATE SCHEMA IF NOT EXISTS office", group.backdoor(behind));
+    ann.run("BEGIN; SELECT FROM booking");
+    bob.run("BEGIN; DROP SCHEMA office");
+    group.slow(behind, 1);
+    let writer = group.session(group.leader());
+    (0..100).for_each(|_| drop(writer.run("INSERT INTO note DEFAULT VALUES")));
+    bob.run("COMMIT");
+    let migration = ann.send(&format!("{create}; COMMIT"));
+    let waits =
+        "SELECT FROM pg_stat_activity WHERE query ^@ 'CREATE SCHEMA IF' AND wait_event IS NOT NULL";
+    wait_until("it waits", || migration.is_answered() || !observer.run(waits).is_empty());
+    group.slow(behind, 0);
+    if let Err(error) = migration.wait() {
+        assert_eq!(error.code, "40001");
+        ann.run("ROLLBACK");
+        ann.run(create);
+    }
+    bob.run("SELECT 'office'::regnamespace");
 }
 
 #[test]
@@ -156,7 +185,7 @@ fn an_open_job_turns_away_writers_of_what_it_has_read() {
 
 #[test]
 fn the_first_rider_of_a_convoy_has_its_reads_certified() {
-    let (ann, bob, _group) = start(&[]);
+    let (ann, bob, _group) = start(&[CONDUCTED]);
     let error = commit_after(&ann, "SELECT", || {
         board(&ann).unwrap();
         ann.run(COUNT);

@@ -38,6 +38,7 @@ use crate::data::position;
 use crate::pg::backend::{self, Local, as_role};
 use crate::pg::catalog::{self, Class};
 use crate::pg::error::refuse;
+use crate::pg::isolation;
 use crate::pg::tree::{self, Tree};
 use crate::pg::utility::Utility;
 use crate::schema::subcommands;
@@ -75,6 +76,7 @@ pub fn define(utility: &Utility) {
 
     // The change loses to a related one after this position. So whatever decides how it is
     // replicated must be read from the catalogs after here.
+    let changes_seen = position::announced_schema_changes();
     let seen = claims::settled_position();
     let targets = Targets::of(original);
     let mut places = targets.places();
@@ -115,6 +117,9 @@ pub fn define(utility: &Utility) {
     if is_temporary || original.tag() == NodeTag::T_DropStmt && !effects.dropped_any {
         return;
     }
+    if isolation::is_serializable() && is_skipped_everywhere(original, mark, changes_seen) {
+        return;
+    }
     if places.temporary || mention.is_some() {
         refuse_temporary(original, mention);
     }
@@ -141,6 +146,19 @@ pub fn define(utility: &Utility) {
         claim_against_writers(original, &targets, &effects, &trace);
         roles::claim(original, &effects);
     }
+}
+
+/// Whether `IF NOT EXISTS` has found its object, and not just because this member is behind. Were that logged, a
+/// SERIALIZABLE transaction would count as a writer, and could lose for what it has read.
+fn is_skipped_everywhere(tree: Tree, mark: Mark, changes_seen: u64) -> bool {
+    let may_skip = (tree.get::<pg_sys::CreateStmt>().map(|it| it.if_not_exists))
+        .or(tree.get::<pg_sys::CreateSeqStmt>().map(|it| it.if_not_exists))
+        .or(tree.get::<pg_sys::CreateSchemaStmt>().map(|it| it.if_not_exists));
+    if may_skip != Some(true) || footprint::alters_replicated(mark) {
+        return false;
+    }
+    crate::locks::patience::synchronize();
+    position::schema_changes() == changes_seen
 }
 
 /// Adds to `statement` the values that it computed, or a digest of them. Returns the tables whose
