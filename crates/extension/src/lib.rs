@@ -61,10 +61,9 @@ pub extern "C-unwind" fn _PG_init() {
     heap::install();
     let when_ready = || {
         session::barriers::note_passed();
-        session::drop_late_timeout();
         rerun::forgo();
     };
-    locks::pings::install(when_ready, session::after_answer);
+    locks::pings::install(when_ready, session::after_answer, session::drop_late_timeout);
     pg::compiled::BEFORE_HANDLED_BLOCK.set(locks::owed::flush);
     capture::transaction::caught_conflicts::RECODE_CATCHABLE_ERROR
         .set(session::new_names::on_catchable_error);

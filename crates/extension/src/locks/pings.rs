@@ -23,11 +23,13 @@ const READY_FOR_QUERY: u8 = b'Z';
 static SOCKET: Local<*const PQcommMethods> = Local::new(std::ptr::null());
 
 static WHEN_READY: Local<fn()> = Local::new(|| {});
+static WHEN_FINISHED: Local<fn()> = Local::new(|| {});
 static WHEN_ANSWERED: Local<fn()> = Local::new(|| {});
 
 /// `when_ready` is called before each ReadyForQuery, and must raise no error. `when_answered` follows
-/// the last reply to each statement.
-pub fn install(when_ready: fn(), when_answered: fn()) {
+/// the last reply to each statement. `when_finished` is like the first, and also precedes each CommandComplete.
+pub fn install(when_ready: fn(), when_answered: fn(), when_finished: fn()) {
+    WHEN_FINISHED.set(when_finished);
     WHEN_ANSWERED.set(when_answered);
     WHEN_READY.set(when_ready);
     // SAFETY: the methods are static, and the postmaster has one thread.
@@ -44,6 +46,9 @@ unsafe extern "C-unwind" fn putmessage(kind: c_char, body: *const c_char, length
     unsafe {
         if matches!(kind as u8, EMPTY_QUERY_RESPONSE | FUNCTION_CALL_RESPONSE) {
             pgrx_extern_c_guard(|| before_reply(kind as u8));
+        }
+        if matches!(kind as u8, COMMAND_COMPLETE | READY_FOR_QUERY) {
+            WHEN_FINISHED.get()();
         }
         if kind as u8 == READY_FOR_QUERY {
             WHEN_READY.get()();

@@ -51,7 +51,7 @@ pub use self::plans::{
 pub use self::saved::Kept;
 use self::settings::Settings;
 pub use self::temporary::note_created;
-pub use self::timeout::{after_answer, before_ready as drop_late_timeout};
+pub use self::timeout::{after_answer, drop_late_timeout};
 use crate::capture::transaction::{self, statement};
 use crate::locks::{self, advisory, last_holders, unlocked};
 use crate::pg::backend::{self, Local, text};

@@ -7,7 +7,7 @@
 //!
 //! A timer may also expire after its statement's last check for interrupts. PostgreSQL then commits,
 //! says that it is ready, and fails the next message instead, whoever sends it. So such a timeout is
-//! dropped when its transaction ends, or the backend is ready.
+//! dropped when its statement or its transaction has ended.
 
 use std::ffi::{CStr, c_int};
 use std::sync::atomic::AtomicBool;
@@ -144,8 +144,9 @@ pub fn drop_unserved() {
     drop_those_of_statement();
 }
 
-/// The next message may be a Flush of the gateway's. After an error there, PostgreSQL would ignore a Query.
-pub fn before_ready() {
+/// A statement or a message has finished. The next may be a Flush or a Close of the gateway's, and after an
+/// error there PostgreSQL would ignore a Query.
+pub fn drop_late_timeout() {
     // SAFETY: a plain global.
     if unsafe { pg_sys::QueryCancelPending } != 0 {
         drop_those_of_statement();

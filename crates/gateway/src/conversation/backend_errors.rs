@@ -26,8 +26,9 @@ impl Conversation {
             return self.terminate(&error);
         }
         let Some(&Expected { at, ref reply }) = front else { return self.on_flush_error(frame) };
-        let (was_begin, was_parse) =
-            (matches!(reply, Reply::Begin { .. }), matches!(reply, Reply::Parse { .. }));
+        // A timeout that expired within the BEGIN may be served at the Close behind it.
+        let was_begin = matches!(reply, Reply::Begin { .. } | Reply::BeginClosed);
+        let was_parse = matches!(reply, Reply::Parse { .. });
         let was_sync = matches!(reply, Reply::Sync);
         let was_preparing = matches!(reply, Reply::Prepare(_) | Reply::Refusal(_));
         let refusal = match reply {
@@ -51,7 +52,7 @@ impl Conversation {
             // A stand-in lacks what the doomed transaction had created, so its errors mislead.
             _ => self.postponed.as_deref().cloned(),
         };
-        let begins = self.is_beginning() && self.running().deferred;
+        let begins = (was_begin || self.is_beginning()) && self.running().deferred;
         let shift = self.shift();
         let skipped = self.skip_to_sync();
         if field(b'R') == Some(errors::REVALIDATING_ROUTINE.as_bytes()) {

@@ -302,6 +302,21 @@ fn a_cancel_that_hits_the_deferred_begin_still_fails_the_block() {
 }
 
 #[test]
+fn a_timeout_that_is_served_just_behind_the_deferred_begin_is_followed_by_a_ready() {
+    let mut it = Script::local();
+    it.query("BEGIN");
+    it.query("UPDATE");
+    it.client_gets();
+    assert_eq!(it.backend_gets(), "B E C Q");
+    it.backend_says("2 CBEGIN E57014");
+    assert_eq!(it.backend_gets(), "E S");
+    it.backend_says("ZE");
+    assert_eq!(it.backend_gets(), "Q");
+    it.backend_says("CROLLBACK ZI");
+    assert_eq!(it.client_gets(), "E57014 ZE");
+}
+
+#[test]
 fn nothing_is_shown_or_submitted_after_a_failed_adoption() {
     let mut it = Script::local();
     it.idle.as_mut().unwrap().session = None;
