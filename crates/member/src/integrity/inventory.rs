@@ -261,6 +261,7 @@ impl Keeper {
     }
 
     /// Call it once PostgreSQL has recovered. Until then it may write older pages over newer ones.
+    /// Remove the orphans first: a new relation can get one's name, and would seem to have been emptied.
     pub fn follow_pages(&self) {
         self.has_recovered.store(true, Relaxed);
     }

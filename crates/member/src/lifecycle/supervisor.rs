@@ -384,7 +384,9 @@ impl Supervisor {
                 checked.map_err(|error| Trouble::Passing(error.to_string()))
             }
             hang = watch_for_hang(&member.postgres, silent) => Err(Trouble::Hang(hang)),
-        }
+        }?;
+        self.server.as_ref().expect("PostgreSQL has started").keeper.follow_pages();
+        Ok(())
     }
 
     /// What to make of it when PostgreSQL does not start, and its files are not to blame.

@@ -123,7 +123,6 @@ impl Server {
                 }
                 if status.trim() == "ready" {
                     self.output.set_serving(true);
-                    self.keeper.follow_pages();
                     if let Some(mark) = self.high_water.take() {
                         mark.validate(&self.dir.path(PG));
                     }
