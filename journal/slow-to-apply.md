@@ -33,3 +33,11 @@ The applier that filled a list emptied it, and [all later commits waited](bugs/s
 While that works, PostgreSQL lets no inserter clean. The limit stays, so a worker that is busy elsewhere leaves things as they were. The gain was not timed.
 
 Rejected: appliers that skip the list, which makes every insert slower; and a member that polls, which costs every group something.
+
+## On PostgreSQL 18
+
+Both tests of cold data failed there, for two causes.
+
+- Its workers read for a scan, so the kernel's count of the backend's reads stayed at zero. A member now sets `io_method = sync`, which reads as 17 does. What that costs a large scan was not measured.
+- It makes every read in a critical section, where a lane left reads alone, and so neither put a statement aside nor counted its wait. Now the wait counts, and a statement with a few cold pages goes to a backend.
+  It is still not put aside, since PostgreSQL 18 would log each read that we refuse. So with data beyond memory a lane waits for the disk there, which was not measured either.

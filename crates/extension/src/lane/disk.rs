@@ -45,11 +45,13 @@ unsafe extern "C" fn read(file: c_int, bytes: *mut c_void, count: usize, at: lib
     unsafe {
         let is_of_table =
             *pg_sys::my_wait_event_info == pg_sys::WaitEventIO::WAIT_EVENT_DATA_FILE_READ;
-        if is_of_table && pg_sys::CritSectionCount == 0 {
+        // PostgreSQL 18 makes every read in a critical section, and logs each one that fails.
+        let may_stop = MAY_STOP.get() && pg_sys::CritSectionCount == 0;
+        if is_of_table {
             match read_cached(file, bytes, count, at) {
                 Some(copied) if copied == count as isize => return copied,
                 Some(_) => {}
-                None if MAY_STOP.get() => {
+                None if may_stop => {
                     libc::posix_fadvise(file, at, count as _, libc::POSIX_FADV_WILLNEED);
                     let last_byte = at + count as libc::off_t - 1;
                     attempt::expect_error(Stop::NeedsPage(Page { file, last_byte }));

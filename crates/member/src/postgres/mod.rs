@@ -94,7 +94,7 @@ impl Postgres {
         files::replace(&self.dir.path(LIB).join("interlock.so"), &library)?;
         let etc = self.dir.path(ETC);
         files::replace(&etc.join("pg_hba.conf"), settings::pg_hba_conf().as_bytes())?;
-        let conf = settings::postgresql_conf(config, &self.dir, self.installation.has_lz4());
+        let conf = settings::postgresql_conf(config, &self.dir, &self.installation);
         files::replace(&etc.join("postgresql.conf"), conf.as_bytes())
     }
 

@@ -7,6 +7,7 @@ use toml::Value;
 
 use super::PORT;
 use super::checkpoints::Checkpoints;
+use super::installation::Installation;
 use crate::config::{Config, Size, Sizing};
 use crate::storage::data_dir::{DataDir, ETC, LIB, RUN};
 
@@ -131,7 +132,7 @@ pub fn is_built_in(name: &str, value: &str) -> bool {
     FIXED.iter().chain(DEFAULTS).any(|&it| it == (name, value))
 }
 
-pub fn postgresql_conf(config: &Config, dir: &DataDir, has_lz4: bool) -> String {
+pub fn postgresql_conf(config: &Config, dir: &DataDir, installation: &Installation) -> String {
     let sizing = Sizing::of(config);
     let Sizing { is_dedicated, memory, appliers, backends_max, loops, .. } = sizing;
     let pooled = backends_max + loops * interlock_gateway::RESERVED_BACKENDS;
@@ -164,7 +165,7 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir, has_lz4: bool) -> String 
         ("maintenance_work_mem", share(32, 16, 1024)),
         ("wal_buffers", share(128, 1, 64)),
         // Just after a checkpoint begins, nearly every write logs a whole page.
-        ("wal_compression", if has_lz4 { "lz4" } else { "off" }.to_owned()),
+        ("wal_compression", if installation.has_lz4() { "lz4" } else { "off" }.to_owned()),
         // Members write the same WAL, so with equal settings they would all checkpoint at once,
         // and vacuum at once. One at a time, the others make up for it.
         ("autovacuum_naptime", format!("{}s", 60 + 7 * stagger)),
@@ -178,6 +179,10 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir, has_lz4: bool) -> String 
         FIXED.iter().chain(DEFAULTS).chain(writer).map(|&(name, value)| (name, value.to_owned()));
     let mut settings: BTreeMap<String, String> =
         listed.chain(derived).map(|(name, value)| (name.to_owned(), value)).collect();
+    if installation.major >= 18 {
+        // A backend must do its own reads, to tell whether its rows came from the disk.
+        settings.insert("io_method".to_owned(), "sync".to_owned());
+    }
     if is_preloaded(config, "pg_cron") {
         settings.insert("cron.database_name".to_owned(), config.database.clone());
     }
