@@ -612,6 +612,7 @@ unsafe extern "C-unwind" fn executor_end(query: *mut pg_sys::QueryDesc) {
         }
         if running::query().is_null() {
             sequences::supplied::forget();
+            lane::take_over::after_statement();
         }
         match PREVIOUS.get().executor_end {
             Some(next) => pg_guard_ffi_boundary(|| next(query)),

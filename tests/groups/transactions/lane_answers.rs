@@ -149,6 +149,25 @@ fn with_locking_on_a_lane_serves_and_the_second_writer_commits_too() {
 }
 
 #[test]
+fn a_lone_statement_that_leaves_its_lane_commits() {
+    let settings = ["clients.loops=1", "clients.shared_lane=true"];
+    let group = Group::found_in(Mode::Locking, 2, &settings, &[]);
+    let (ann, bob) = (group.session(1), group.session(2));
+    let rivals = || group.status(2).gateway.lane_fallbacks.get("rival").copied();
+    tell(&group, 1, |seat| {
+        let sale = format!("UPDATE {seat} SET n = n + 1");
+        bob.run(&sale);
+        ann.run(&format!("BEGIN; {sale}"));
+        let before = rivals();
+        let waiting = blocked(&group, &bob, &sale);
+        ann.run("COMMIT");
+        waiting.wait().unwrap();
+        assert_eq!(ann.number(&format!("SELECT n FROM {seat}")), 3);
+        rivals() > before
+    });
+}
+
+#[test]
 fn an_optimistic_loser_is_told_at_its_next_statement() {
     let group = start(1, &[]);
     let (loser, winner) = (group.optimistic(1), group.session(1));

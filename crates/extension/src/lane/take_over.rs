@@ -43,6 +43,9 @@ static EXPECTED: PerClient<Option<Expected>> = PerClient::new(None);
 /// The snapshot with which the transaction's next statement began in the lane, until that starts here.
 static STATEMENT_SNAPSHOT: PerTransaction<Option<Vec<u8>>> = PerTransaction::new(None);
 
+/// Whether the running transaction began in a lane.
+static IS_TAKEN_OVER: PerTransaction<bool> = PerTransaction::new(false);
+
 /// Says what the next transaction goes on from, if anything.
 pub(super) fn expect(transaction: Option<Continuation>) {
     let drawn = transaction.and_then(|it| codec::decode(it.drawn).ok());
@@ -101,6 +104,7 @@ pub fn after_utility() {
         pg_sys::PopActiveSnapshot();
     }
     STATEMENT_SNAPSHOT.set(statement_snapshot);
+    IS_TAKEN_OVER.set(true);
 }
 
 /// Gives a statement that has waited in the lane the snapshot that it had there. PostgreSQL then goes on as
@@ -122,6 +126,13 @@ pub unsafe fn before_query(query: &pg_sys::QueryDesc) {
             (*query.snapshot).xmin = (*earlier).xmin;
         }
         pg_sys::PopActiveSnapshot();
+    }
+}
+
+/// The gateway's statement that took over has begun a pipeline, which a client's lone Query must still commit.
+pub fn after_statement() {
+    if IS_TAKEN_OVER.get() {
+        compat::end_pipeline_block();
     }
 }
 

@@ -46,6 +46,16 @@ pub use self::transaction_timeout::*;
 use crate::pg::backend::Local;
 use crate::pg::sys::{self, unguarded};
 
+/// Ends the implicit block in which PostgreSQL 18 runs whatever follows an Execute, and which a Query
+/// would leave open. That commits nothing, and any further message begins the block again.
+pub fn end_pipeline_block() {
+    // SAFETY: in any other state than an implicit block it does nothing.
+    #[cfg(not(pg_before = "18"))]
+    unsafe {
+        pg_sys::EndImplicitTransactionBlock();
+    }
+}
+
 /// Sets the counter of OIDs, and returns what it was.
 ///
 /// # Safety
