@@ -17,6 +17,14 @@ const OFFICE: &str = "
         AS $$ BEGIN EXECUTE format('SET LOCAL ROLE %I', who); RETURN office.phone(); END $$;
     CREATE TEXT SEARCH CONFIGURATION office.names (COPY = english)";
 
+/// The statement after which `web` has the rights of `staff` only by `SET ROLE`.
+fn disinherit() -> &'static str {
+    match interlock_tests::postgres_major() {
+        15 => "ALTER ROLE web NOINHERIT",
+        _ => "GRANT staff TO web WITH INHERIT FALSE",
+    }
+}
+
 fn web(group: &Group) -> Session {
     Session::connect(&group.url_as(1, "web", "secret")).unwrap()
 }
@@ -50,7 +58,7 @@ fn a_shared_plan_does_not_keep_the_right_by_which_it_inlined_a_function() {
 #[test]
 fn a_new_login_lacks_a_right_that_was_revoked() {
     let group = one_loop(OFFICE);
-    for revoke in ["REVOKE staff FROM web", "ALTER ROLE web NOINHERIT"] {
+    for revoke in ["REVOKE staff FROM web", disinherit()] {
         group.run("GRANT staff TO web");
         assert_eq!(web(&group).value("SELECT compiled()"), "555");
         group.run(revoke);
@@ -97,7 +105,7 @@ fn a_session_keeps_its_default_role_after_it_has_set_its_authorization() {
 
 #[test]
 fn a_session_keeps_a_setting_that_took_another_roles_right() {
-    let group = one_loop(&format!("{OFFICE}; ALTER ROLE web NOINHERIT"));
+    let group = one_loop(&format!("{OFFICE}; {}", disinherit()));
     for after in ["", "RESET ROLE"] {
         let client = web(&group);
         client.run(&format!(

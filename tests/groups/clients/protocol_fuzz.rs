@@ -53,19 +53,18 @@ const STATEMENTS: &[&str] = &[
 /// such changes conflict.
 fn script(random: &mut StdRng, changes_schema: bool) -> Vec<u8> {
     let mut bytes = Vec::new();
-    let (mut has_executed, mut is_mixed) = (false, false);
+    let mut has_executed = false;
     let mut send = |requests: &[Request]| {
         for request in requests {
             match request {
                 Request::Execute { .. } => has_executed = true,
-                Request::Query { .. } => is_mixed |= has_executed,
-                // Plain PostgreSQL 18 would lose the transaction here, and is no guide. The gateway
-                // does better, which `protocol.rs` tests.
-                Sync if is_mixed && interlock_tests::postgres_major() >= 18 => {
-                    [parse("empty", ""), Request::Close(Target::Statement(b"empty"))]
-                        .iter()
-                        .for_each(|it| it.put(&mut bytes));
-                    (has_executed, is_mixed) = (false, false);
+                // Plain PostgreSQL 18 stays in the pipeline's block through a Query, can then lose the
+                // transaction, and so is no guide. `protocol.rs` tests what the gateway does.
+                Request::Query { .. }
+                    if has_executed && interlock_tests::postgres_major() >= 18 =>
+                {
+                    Sync.put(&mut bytes);
+                    has_executed = false;
                 }
                 Sync => has_executed = false,
                 _ => {}

@@ -8,11 +8,20 @@ use std::process::Command;
 
 use interlock_member::Config;
 use interlock_tests::{
-    Group, Machine, MemberId, Output, Session, State, eventually, interlock, run, scratch_dir,
+    Group, Machine, MemberId, Output, Session, State, eventually, interlock, postgres_major, run,
+    scratch_dir,
 };
 use tempfile::TempDir;
 
 use super::operator::plain_postgres;
+
+/// The statements that put `dba` in the first role's place. From PostgreSQL 16 on, that stays a superuser.
+fn retire_first_role() -> String {
+    let demotion = if postgres_major() < 16 { "NOSUPERUSER" } else { "" };
+    format!(
+        "CREATE ROLE dba SUPERUSER LOGIN PASSWORD 'secret'; ALTER ROLE CURRENT_USER {demotion} NOLOGIN"
+    )
+}
 
 /// Runs `init` on a plain PostgreSQL whose superuser has run `sql`.
 pub fn import(sql: &str) -> (Machine, Output) {
@@ -360,10 +369,7 @@ fn a_superusers_overload_of_a_function_that_we_replace_is_kept() {
 
 #[test]
 fn a_database_is_migrated_whatever_its_owners_have_changed() {
-    let machine = start(
-        "CREATE ROLE dba SUPERUSER LOGIN PASSWORD 'secret'; DROP EXTENSION plpgsql;
-         ALTER ROLE CURRENT_USER NOSUPERUSER NOLOGIN",
-    );
+    let machine = start(&format!("DROP EXTENSION plpgsql; {}", retire_first_role()));
     let session = machine.session("secret");
     let owners = "SELECT DISTINCT proowner FROM pg_proc WHERE probin = 'interlock'";
     assert_eq!(session.run(owners), ["10"]);
@@ -373,16 +379,17 @@ fn a_database_is_migrated_whatever_its_owners_have_changed() {
 
 #[test]
 fn a_maintenance_database_takes_logins_though_the_first_role_is_no_superuser() {
-    let machine = start(
-        "CREATE ROLE dba SUPERUSER LOGIN PASSWORD 'secret';
-         ALTER ROLE CURRENT_USER NOSUPERUSER NOLOGIN",
-    );
+    let machine = start(&retire_first_role());
     let url = machine.url("secret").replace("/interlock", "/template1");
     assert_eq!(Session::connect(&url).unwrap().value("SELECT current_database()"), "template1");
 }
 
 #[test]
 fn an_unlogged_partitioned_table_is_not_imported() {
+    // PostgreSQL 18 has no such tables.
+    if postgres_major() >= 18 {
+        return;
+    }
     let sql = "CREATE UNLOGGED TABLE booking (seat int PRIMARY KEY) PARTITION BY HASH (seat)";
     import(sql).1.fails_with("partitioned table public.booking is unlogged");
 }
@@ -429,6 +436,7 @@ fn a_source_is_not_copied_into_itself() {
 
 #[test]
 fn an_index_that_would_mean_something_else_in_a_group_is_not_imported() {
+    // The functions have a path only while their indexes are built, which PostgreSQL 17 does without one.
     let (_machine, output) = import(
         "CREATE EXTENSION citext; CREATE TEXT SEARCH CONFIGURATION de (COPY = german);
          CREATE TABLE booking AS SELECT 1 AS seat, 'SOLD'::citext AS status, 'de' AS language;
@@ -436,13 +444,16 @@ fn an_index_that_would_mean_something_else_in_a_group_is_not_imported() {
          CREATE FUNCTION is(anyelement) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT $1 = '1'$$;
          CREATE UNIQUE INDEX polymorphic ON empty (seat) WHERE public.is(status);
          CREATE INDEX harmless ON booking (seat) WHERE public.is(seat);
-         CREATE FUNCTION words(text) RETURNS tsvector IMMUTABLE LANGUAGE sql AS $$SELECT to_tsvector('de', $1)$$;
+         CREATE FUNCTION words(text) RETURNS tsvector IMMUTABLE LANGUAGE sql SET search_path = public
+             AS $$SELECT to_tsvector('de', $1)$$;
          CREATE INDEX literal ON empty USING gin (words(language));
-         CREATE FUNCTION own_words(text) RETURNS tsvector IMMUTABLE LANGUAGE sql AS 'SELECT to_tsvector($1::regconfig, $1)';
+         CREATE FUNCTION own_words(text) RETURNS tsvector IMMUTABLE LANGUAGE sql SET search_path = public
+             AS 'SELECT to_tsvector($1::regconfig, $1)';
          CREATE INDEX named_by_rows ON booking USING gin (own_words(language));
-         CREATE FUNCTION is_sold(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+         CREATE FUNCTION is_sold(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql SET search_path = public
              AS $$DECLARE it public.booking.status%TYPE := $1; BEGIN RETURN it = 'sold'; END$$;
-         CREATE UNIQUE INDEX borrowed_type ON booking (seat) WHERE is_sold(status)",
+         CREATE UNIQUE INDEX borrowed_type ON booking (seat) WHERE is_sold(status);
+         ALTER FUNCTION words RESET ALL; ALTER FUNCTION own_words RESET ALL; ALTER FUNCTION is_sold RESET ALL",
     );
     for index in ["polymorphic", "literal", "named_by_rows", "borrowed_type"] {
         assert!(output.stderr.contains(&format!("index public.{index}: ")), "{index}: {output:?}");

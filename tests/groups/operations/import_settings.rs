@@ -255,9 +255,12 @@ fn a_standby_is_imported_with_the_commits_that_followed_a_failover() {
     let (scratch, primary) = source(&[], "SET ROLE app; CREATE TABLE booking (seat int)");
     let standby = scratch.path().join("standby");
     copy(&primary, &standby);
-    let single =
-        ["--single", "-F", "-c", "exit_on_error=on", "-c", "restore_command=false", "interlock"];
-    plain_postgres(&primary, "postgres", &single, &shell("touch recovery.signal"));
+    let single = ["--single", "-F", "-c", "exit_on_error=on", "interlock"];
+    plain_postgres(&primary, "postgres", &single, &shell("touch standby.signal"));
+    let options = format!("-F -c listen_addresses= -k {}", primary.display());
+    for step in [&["start", "-l", "/dev/null", "-o", &options][..], &["promote"], &["stop"]] {
+        plain_postgres(&primary, "pg_ctl", step, "");
+    }
     plain_postgres(&primary, "postgres", &single, "INSERT INTO booking VALUES (7)");
     fs::remove_dir_all(standby.join("pg_wal")).unwrap();
     fs::rename(primary.join("pg_wal"), standby.join("pg_wal")).unwrap();

@@ -198,9 +198,11 @@ fn indexes_that_were_swapped_in_a_backup_of_format_4_are_built_again() {
                 WHERE a.indrelid = 'public.sale'::regclass AND b.indrelid = a.indrelid
                   AND b.indexrelid <> a.indexrelid";
     let arguments = ["--single", "-j", "-F", "-c", "exit_on_error=on", "interlock"];
-    super::operator::plain_postgres(&backup, "postgres", &arguments, swap);
+    let postgres = format!("/usr/lib/postgresql/{STORED_MAJOR}/bin/postgres");
+    super::operator::plain_postgres(&backup, &postgres, &arguments, swap);
     fs::write(backup.join("accept-copy"), "").unwrap();
     let mut machine = Machine::bare();
+    machine.postgres_major = Some(STORED_MAJOR);
     machine.init(&["--from", backup.to_str().unwrap()]).succeeds();
     allow_other_locales(&machine);
     machine.start();

@@ -130,5 +130,8 @@ fn a_view_that_lends_no_right_takes_no_role_from_the_owner() {
          CREATE VIEW feeds AS SELECT subname FROM pg_subscription; ALTER VIEW feeds OWNER TO author;
          GRANT SELECT ON names, pretence, feeds TO reader",
     );
+    if interlock_tests::postgres_major() >= 16 {
+        group.superuser(1).run("GRANT reader TO app WITH ADMIN TRUE, INHERIT FALSE, SET FALSE");
+    }
     group.session(1).run("ALTER ROLE reader NOLOGIN; GRANT reader TO CURRENT_USER");
 }
