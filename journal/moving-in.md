@@ -39,6 +39,19 @@ A large transaction is applied in several steps, and the row counts the changes 
 An independent check found two ways in which a move ended as complete with wrong data. `session_replication_role` does not stop a trigger that is enabled `ALWAYS`, so its rows were doubled. Such triggers and rules
 are now refused. And an update of nothing but a column `GENERATED ALWAYS AS IDENTITY` had nothing to set, and was dropped. It now stops the move, as it did with other columns beside it.
 
+## A later major version
+
+A move from one group to another was possible, but its last step compared all rows, so its pause grew with the data. `--compare` does that earlier. It makes a temporary slot for a snapshot
+of the old server, applies exactly the commits before that, and holds the group there while both sides are read. That finds a wrong copy, and a kind of change that is applied wrongly if one has occurred by then.
+It cannot cover what follows, so it is a choice and not the default. Comparing only the rows that changed since would close that gap, and was not tried.
+
+The schema is dumped with the old version's programs, against PostgreSQL's advice. 15.20 keeps a column option, `pg_attver`, that only a `pg_dump` of the same month leaves out: that of 18.6 wrote it, and 18.6 refused it.
+And `pg_dumpall` gives no password from its URL to `pg_dump`, so it dumps only the roles.
+
+One run from three members of 15.20 to three of 18.6, with a million rows and up to 300 transactions a second, by debug builds on a busy machine: copied and compared after 27 s, and `--finish` took 1.6 s.
+With 300 tables, 300 views and 300 sequences, on 32 cores under a load of over 100, it took 21 s while it probed every expression again, and 11 s once the first run noted those that agree.
+9 of those came after the comparison of schemas, probably since each `setval` is a commit of its own. That has not been measured on a quiet machine.
+
 ## Figures
 
 Three members, the old server, pgbench and a debug build of the command shared four busy cores. One run, at pgbench's scale 10:

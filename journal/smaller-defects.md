@@ -8,7 +8,6 @@ Everything that was known to be wrong or slow at `ff31651c`, worst first, with i
 
 The worst are among the README's [known issues](../README.md#known-issues). These are the rest:
 
-- `move-in` says "complete" after [some schema changes during the move](../docs/moving-in.md#limits), such as a changed view between two major versions. Change no schema meanwhile, and compare `pg_dump --schema-only` of both sides.
 - A member of format 5 that is down through two upgrades [may get other rights](bugs/upgraded-member-replays-by-new-rules.md) on two of our functions, if one `GRANT` or `REVOKE ... ON ALL` of format 6 or 7 changed them and dozens in another schema. `interlock check` shows it. Repeat the `GRANT` or `REVOKE`.
 
 ## Shared lanes

@@ -16,4 +16,4 @@
 
 **Cost.** Writes stay stopped while both sides read all their rows, at the same time.
 
-**Not taken.** Comparing before writes stop, at a snapshot that both sides share. That would keep the pause short, but would not cover the changes after it. Comparing the exact text of expressions: a dump and a restore can change it, as for `IN` on a `varchar`, so ordinary schemas would be refused. Casts, parentheses and spaces are left out instead.
+**Not taken.** Comparing before writes stop, at a snapshot that both sides share. That would keep the pause short, but would not cover the changes after it. It has since become [an option](../moving-in.md#a-later-major-version). Comparing the exact text of expressions: a dump and a restore can change it, as for `IN` on a `varchar`, so ordinary schemas would be refused. [The group now prints both](move-misses-schema-changes.md).

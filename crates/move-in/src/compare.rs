@@ -1,11 +1,15 @@
-//! Compares each table's rows on the two sides. Nobody may write meanwhile.
+//! Compares each table's rows on the two sides.
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join;
+use postgres_protocol::escape::escape_literal;
 use tokio_postgres::Client;
 
+use crate::connect::Server;
 use crate::copy::Table;
-use crate::destination::Destination;
+use crate::destination::{Destination, Statement, Work};
+use crate::follow::{self, Until};
+use crate::replication::begin_at_new_slot;
 
 /// How many rows there are, and a sum of their hashes, which does not depend on their order.
 async fn digest(client: &Client, columns: &str, rows: &str) -> Result<(i64, Option<String>)> {
@@ -16,7 +20,63 @@ async fn digest(client: &Client, columns: &str, rows: &str) -> Result<(i64, Opti
     Ok((row.get(0), row.get(1)))
 }
 
-pub async fn rows(old: &Client, tables: &[Table], destination: &mut Destination) -> Result<()> {
+/// Compares while the old server is written: the group stays at one of its snapshots meanwhile.
+pub async fn under_load(
+    old: &Server,
+    publication: &str,
+    tables: &[Table],
+    destination: &mut Destination,
+) -> Result<()> {
+    note("NULL", destination).await?;
+    let reader = old.connect().await?;
+    let slot = format!("interlock_compare_{:x} TEMPORARY", rand::random::<u64>());
+    let lsn = begin_at_new_slot(old, &slot, &reader).await?;
+    let sources = sources(&reader, tables).await?;
+    follow::changes(old, publication, destination, Until::Exactly(lsn)).await?;
+    println!("Comparing the rows.");
+    rows(&reader, tables.iter(), destination).await?;
+    let sources = Vec::from_iter(sources.iter().map(|it| escape_literal(it)));
+    note(&format!("ARRAY[{}]", sources.join(", ")), destination).await?;
+    println!("The rows agree, and --finish will not compare them again.");
+    Ok(())
+}
+
+/// For each table, what is moved of it, and the versions of its definition and of the publications. A change to
+/// any of those can change rows that are not sent, so an earlier comparison then says nothing.
+async fn sources(old: &Client, tables: &[Table]) -> Result<Vec<String>> {
+    let sql = "
+        SELECT concat(source, ' ', md5(concat(
+            (SELECT string_agg(concat_ws(' ', c.oid, c.xmin, a.xmin), ',' ORDER BY c.oid, attnum)
+             FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid
+             WHERE c.oid = ANY (name::regclass || ARRAY(SELECT relid FROM pg_partition_tree(name::regclass)))),
+            ARRAY(SELECT xmin FROM pg_publication ORDER BY oid),
+            ARRAY(SELECT objid FROM pg_depend WHERE refclassid = 'pg_publication'::regclass ORDER BY 1))))
+        FROM unnest($1::text[], $2::text[]) WITH ORDINALITY _(name, source, number) ORDER BY number";
+    let moved = |it: &Table| format!("SELECT {} FROM {} WHERE {}", it.columns, it.alone, it.filter);
+    let (names, moved): (Vec<_>, Vec<_>) = tables.iter().map(|it| (&it.name, moved(it))).unzip();
+    Ok(old.query(sql, &[&names, &moved]).await?.iter().map(|it| it.get(0)).collect())
+}
+
+async fn note(compared: &str, destination: &mut Destination) -> Result<()> {
+    let sql = format!("UPDATE interlock_move.progress SET compared = {compared}");
+    destination.commit(Work::Statements(&[Statement::new(sql)]), destination.stage).await
+}
+
+/// Compares the tables that [`under_load`] has not, since they were copied.
+pub async fn the_rest(old: &Client, tables: &[Table], destination: &mut Destination) -> Result<()> {
+    let sql = "SELECT coalesce(compared, '{}') FROM interlock_move.progress";
+    let compared: Vec<String> =
+        destination.repeatably(async |group| Ok(group.query_one(sql, &[]).await?.get(0))).await?;
+    let sources = tables.iter().zip(sources(old, tables).await?);
+    rows(old, sources.filter(|it| !compared.contains(&it.1)).map(|it| it.0), destination).await
+}
+
+/// The group must have exactly the commits that `old` sees.
+async fn rows(
+    old: &Client,
+    tables: impl Iterator<Item = &Table>,
+    destination: &mut Destination,
+) -> Result<()> {
     let mut differences = String::new();
     for Table { name, alone, columns, filter } in tables {
         let published = format!("{alone} WHERE {filter}");

@@ -2,15 +2,14 @@
 
 use std::pin::pin;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
 use tokio_postgres::Client;
-use tokio_postgres::types::PgLsn;
 
 use crate::checks;
 use crate::connect::Server;
 use crate::destination::{Destination, Stage, Statement, Work, check_inert};
-use crate::replication::{Replication, drop_slot};
+use crate::replication::{begin_at_new_slot, drop_slot};
 
 /// Rows are committed in chunks of about this size. One is kept in memory until it has committed.
 const CHUNK_BYTES: usize = 8 << 20;
@@ -106,23 +105,13 @@ pub async fn all(old: &Server, tables: &[Table], destination: &mut Destination) 
     statements.extend(tables.iter().map(note));
     destination.commit(Work::Statements(&statements), Stage::Copying).await?;
 
-    let mut replication = Replication::connect(old).await?;
-    let create = format!("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput", destination.slot);
-    let [_, start, snapshot] = replication.row(&create).await?;
-    let begin = format!(
-        "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot}'"
-    );
-    reader.batch_execute(&begin).await?;
+    let lsn = begin_at_new_slot(old, &destination.slot, &reader).await?;
     for table in tables {
         let rows = copy(&reader, table, destination).await.with_context(|| table.name.clone())?;
         println!("Copied {rows} rows of {}.", table.name);
     }
-    let start: PgLsn =
-        start.parse().map_err(|_| anyhow!("the old server gave no starting point"))?;
     let checks = checks::put_back(destination).await?;
-    destination
-        .commit(Work::Statements(&checks), Stage::Following { lsn: start.into(), changes: 0 })
-        .await
+    destination.commit(Work::Statements(&checks), Stage::Following { lsn, changes: 0 }).await
 }
 
 async fn copy(reader: &Client, table: &Table, destination: &mut Destination) -> Result<u64> {

@@ -15,6 +15,7 @@ use tokio_postgres::config::LoadBalanceHosts;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::connect::{CONNECT_TIME_MAX, Server};
+use crate::definitions::Alike;
 
 /// A member that takes longer over a step is left for another, which gets twice as long.
 const STEP_TIME_MAX: Duration = Duration::from_secs(20);
@@ -29,11 +30,13 @@ const SETTINGS: &str = "SET session_replication_role = replica; SET interlock.op
 const CREATE: &str = "
     CREATE SCHEMA interlock_move;
     CREATE TABLE interlock_move.progress (
-        slot text PRIMARY KEY, run int8, connections int8, steps int8, lsn int8, changes int8, has_ended bool);
+        slot text PRIMARY KEY, run int8, connections int8, steps int8, lsn int8, changes int8,
+        has_ended bool, compared text[]);
     CREATE TABLE interlock_move.tables (name text);
     CREATE TABLE interlock_move.checks (statement text);
+    CREATE TABLE interlock_move.alike (pairs int8[]);
     INSERT INTO interlock_move.progress
-    VALUES ('interlock_move_' || left(md5(random()::text), 16), 0, 0, 0, NULL, NULL, false)";
+    VALUES ('interlock_move_' || left(md5(random()::text), 16), 0, 0, 0, NULL, NULL, false, NULL)";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -82,6 +85,12 @@ pub async fn has_begun(group: &Client) -> Result<bool> {
         .query_one("SELECT to_regclass('interlock_move.progress') IS NOT NULL", &[])
         .await?
         .get(0))
+}
+
+/// What the first run has noted.
+pub async fn alike(group: &Client) -> Result<Alike> {
+    let rows = group.query("SELECT unnest(pairs) FROM interlock_move.alike", &[]).await?;
+    Ok(rows.iter().map(|it| it.get(0)).collect())
 }
 
 /// Fails if a write to this table would fire a trigger or a rule, whose effects the old server sends too.
@@ -188,7 +197,7 @@ impl Destination {
     async fn try_step(&self, client: &Client, work: &Work<'_>, stage: Stage) -> Result<()> {
         let Self { run, steps, .. } = self;
         let change = match stage {
-            Stage::Copying => "lsn = NULL".into(),
+            Stage::Copying => "lsn = NULL, compared = NULL".into(),
             Stage::Following { lsn, changes } => {
                 format!("lsn = {}, changes = {changes}", lsn.cast_signed())
             }
@@ -271,6 +280,12 @@ impl Destination {
             Ok(is_on)
         })
         .await
+    }
+
+    pub async fn note_alike(&mut self, alike: &Alike) -> Result<()> {
+        let pairs = Vec::from_iter(alike.iter().map(i64::to_string)).join(",");
+        let sql = format!("INSERT INTO interlock_move.alike VALUES ('{{{pairs}}}')");
+        self.commit(Work::Statements(&[Statement::new(sql)]), self.stage).await
     }
 
     pub async fn forget(&mut self) -> Result<()> {

@@ -51,7 +51,9 @@ impl Standstill {
                    AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
         ensure!(self.client.execute(sql, &[]).await? == 0, STILL_WRITTEN);
         if self.is_group {
-            // A writer may be waiting on another member.
+            // A writer may be waiting on another member. The group hears of that a moment after the member does.
+            let sql = "SELECT FROM interlock.lock_waits WHERE mode = 'RowExclusiveLock'";
+            ensure!(self.client.execute(sql, &[]).await? == 0, STILL_WRITTEN);
             let sql = "SELECT FROM interlock.locks WHERE NOT granted AND pg_backend_pid() = ANY (blocking_pids)";
             ensure!(self.client.execute(sql, &[]).await? == 0, STILL_WRITTEN);
         }
@@ -61,7 +63,7 @@ impl Standstill {
     /// Every change must have been applied.
     pub async fn end(self, tables: &[Table], destination: &mut Destination) -> Result<()> {
         if destination.stage != Stage::Ended {
-            compare::rows(&self.client, tables, destination).await?;
+            compare::the_rest(&self.client, tables, destination).await?;
             let sequences =
                 self.sequences().await.context("could not read the old server's sequences")?;
             self.check().await?;

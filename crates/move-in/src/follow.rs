@@ -25,12 +25,20 @@ const BYTES_MAX: usize = 8 << 20;
 /// Progress that changes no row is stored this often. The old server keeps its WAL until then.
 const IDLE_STEP_TIME: Duration = Duration::from_secs(1);
 
-/// Follows for ever or, with `ends`, until all that the old server has committed by now is applied.
+#[derive(Clone, Copy)]
+pub enum Until {
+    Ever,
+    /// All that the old server has committed by now is applied.
+    CaughtUp,
+    /// All commits before this address are applied, and no other.
+    Exactly(u64),
+}
+
 pub async fn changes(
     old: &Server,
     publication: &str,
     destination: &mut Destination,
-    ends: bool,
+    until: Until,
 ) -> Result<()> {
     let Stage::Following { lsn, changes: skipped } = destination.stage else { return Ok(()) };
     let client = old.connect().await?;
@@ -38,7 +46,11 @@ pub async fn changes(
     check_slot(&client, &destination.slot, lsn).await?;
     drop(client);
     let mut replication = Replication::connect(old).await?;
-    let goal = if ends { end_of_commits(old).await? } else { u64::MAX };
+    let (goal, limit) = match until {
+        Until::Ever => (u64::MAX, u64::MAX),
+        Until::CaughtUp => (end_of_commits(old).await?, u64::MAX),
+        Until::Exactly(lsn) => (lsn, lsn),
+    };
     // The replication commands know no escapes but doubled quotes.
     let publication = escape_identifier(publication).replace('\'', "''");
     let (slot, start) = (&destination.slot, PgLsn::from(lsn));
@@ -46,11 +58,13 @@ pub async fn changes(
         "START_REPLICATION SLOT {slot} LOGICAL {start} (proto_version '1', publication_names '{publication}')"
     );
     replication.send(Request::Query { text: command.as_bytes() }).await?;
-    println!("Following the old server's changes.");
+    if !matches!(until, Until::Exactly(_)) {
+        println!("Following the old server's changes.");
+    }
 
-    let mut stream = Stream { lsn, skipped, ..Stream::default() };
+    let mut stream = Stream { lsn, skipped, limit, ..Stream::default() };
     let (mut stored, mut stored_at) = (lsn, Instant::now());
-    while stream.lsn < goal {
+    while stream.lsn < goal && !stream.is_at_limit {
         let deadline = Instant::now() + GATHER_TIME;
         while stream.has_room() {
             let message = match stream.is_in_commit {
@@ -117,6 +131,9 @@ struct Stream {
     is_in_commit: bool,
     /// An earlier run has applied so many changes of the first commit.
     skipped: u64,
+    /// No commit is taken from this address on, and whether one has come.
+    limit: u64,
+    is_at_limit: bool,
     statements: Vec<Statement>,
     bytes: usize,
 }
@@ -124,7 +141,9 @@ struct Stream {
 impl Stream {
     fn has_room(&self) -> bool {
         let share = if self.is_in_commit { 1 } else { 2 };
-        self.statements.len() < STATEMENTS_MAX / share && self.bytes < BYTES_MAX / share
+        !self.is_at_limit
+            && self.statements.len() < STATEMENTS_MAX / share
+            && self.bytes < BYTES_MAX / share
     }
 
     async fn take(&mut self, message: &[u8], destination: &mut Destination) -> Result<()> {
@@ -137,7 +156,10 @@ impl Stream {
         // Two addresses and a time.
         fields.take(24)?;
         match fields.byte()? {
-            b'B' => self.is_in_commit = true,
+            b'B' => {
+                self.is_at_limit = fields.u64()? >= self.limit;
+                self.is_in_commit = !self.is_at_limit;
+            }
             b'C' => {
                 let (_flags, _commit, end) = (fields.byte()?, fields.u64()?, fields.u64()?);
                 self.skipped = self.skipped.saturating_sub(self.changes);

@@ -23,8 +23,10 @@ use clap::builder::BoolishValueParser;
 use interlock_link::explain_locking;
 
 use self::connect::Server;
+use self::definitions::Alike;
 use self::destination::{Destination, Stage, Work};
 use self::finish::Standstill;
+use self::follow::Until;
 
 const IS_ENDING: &str = "this move is ending; run the command with --finish";
 
@@ -42,6 +44,9 @@ pub struct MoveIn {
     /// End the move, once writes to the old server have stopped: apply the rest, and set the sequences
     #[arg(long)]
     finish: bool,
+    /// Compare the rows while the old server is in use, and not in the pause of --finish
+    #[arg(long, conflicts_with = "finish")]
+    compare: bool,
     /// Empty the tables that this move has filled in the group, and copy them again
     #[arg(long, conflicts_with = "finish")]
     start_over: bool,
@@ -78,10 +83,13 @@ impl MoveIn {
         };
         let mut left = left_behind::list(&old, &group, &tables).await?;
         // In between, the group may lack constraints that the first copy has set aside.
+        let mut alike = Alike::new();
         if !has_begun || self.finish {
-            left.extend(
-                definitions::missing(&old.connect().await?, &group.connect().await?).await?,
-            );
+            let (old, group) = (old.connect().await?, group.connect().await?);
+            if has_begun {
+                alike = destination::alike(&group).await?;
+            }
+            left.extend(definitions::differences(&old, &group, &mut alike).await?);
         }
         let left: String = left.iter().flat_map(|it| ["\n  ", it]).collect();
         ensure!(
@@ -94,6 +102,9 @@ impl MoveIn {
         let mut destination = Destination::take_over(group).await?;
         println!("{}", explain_locking(destination.choose_locking(self.locking).await?));
         let moved = async {
+            if !has_begun {
+                destination.note_alike(&alike).await?;
+            }
             if self.start_over {
                 ensure!(destination.stage != Stage::Ended, IS_ENDING);
                 destination.commit(Work::Statements(&[]), Stage::Copying).await?;
@@ -103,7 +114,11 @@ impl MoveIn {
                     .await
                     .context("could not copy the tables")?;
             }
-            follow::changes(&old, &self.publication, &mut destination, self.finish).await?;
+            if self.compare && destination.stage != Stage::Ended {
+                compare::under_load(&old, &self.publication, &tables, &mut destination).await?;
+            }
+            let until = if self.finish { Until::CaughtUp } else { Until::Ever };
+            follow::changes(&old, &self.publication, &mut destination, until).await?;
             standstill.context(IS_ENDING)?.end(&tables, &mut destination).await
         };
         match moved.await {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use interlock_wire::frontend::Request;
 use interlock_wire::startup::Startup;
 use interlock_wire::{Diagnostic, Fields, Frame, backend, put_message};
@@ -13,6 +13,7 @@ use tokio::net::{TcpStream, UnixStream};
 use tokio_postgres::Client;
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::tls::{MakeTlsConnect, TlsConnect};
+use tokio_postgres::types::PgLsn;
 
 use crate::connect::{NO_TIMEOUTS, Server};
 
@@ -42,6 +43,20 @@ pub async fn drop_slot(old: &Client, slot: &str) -> Result<()> {
     let sql =
         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1";
     Ok(old.execute(sql, &[&slot]).await.map(drop)?)
+}
+
+/// Makes a slot, whose name may be followed by `TEMPORARY`, and returns the address at which it begins.
+/// `reader` is left in a transaction that sees exactly the commits before that.
+pub async fn begin_at_new_slot(old: &Server, slot: &str, reader: &Client) -> Result<u64> {
+    let mut replication = Replication::connect(old).await?;
+    let create = format!("CREATE_REPLICATION_SLOT {slot} LOGICAL pgoutput");
+    let [_, start, snapshot] = replication.row(&create).await?;
+    let begin = format!(
+        "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot}'"
+    );
+    reader.batch_execute(&begin).await?;
+    let start: PgLsn = start.parse().ok().context("the old server gave no starting point")?;
+    Ok(start.into())
 }
 
 /// Opens a stream to the server's one host.

@@ -5,7 +5,7 @@ mod formats;
 mod histories;
 mod manual;
 mod messages;
-mod moving_in;
+pub mod moving_in;
 mod protocol;
 mod random;
 mod slots;

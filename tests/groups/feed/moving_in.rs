@@ -5,7 +5,7 @@ use std::process::{Child, Command, Stdio};
 use interlock_tests::{Group, Output, Plain, Session, executable, interlock, run, wait_until};
 
 /// A program in the background, which ends with this.
-struct Running(Child);
+pub struct Running(pub Child);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -27,6 +27,7 @@ impl Move {
     /// The old database is `shop`, and has this locale.
     fn with_locale(members: u64, locale: &str) -> Self {
         let (group, mut server) = (Group::start(members), Plain::publisher());
+        group.superuser(1).run("CREATE ROLE plain SUPERUSER");
         let create = format!("CREATE DATABASE shop TEMPLATE template0 {locale}");
         Session::connect(&server.url).unwrap().run(&create);
         server.url = server.url.strip_suffix("postgres").unwrap().to_owned() + "shop";
@@ -185,9 +186,9 @@ fn a_large_commit_is_taken_up_in_its_middle() {
     moving.old.run("CREATE TABLE stamp (n int); INSERT INTO stamp VALUES (0)");
     moving.prepare();
     let root = moving.group.superuser(1);
-    root.run("ALTER TABLE stamp ADD CONSTRAINT obstacle CHECK (n <> 5000)");
     let mut running = moving.follow();
     moving.wait_until_following();
+    root.run("ALTER TABLE stamp ADD CONSTRAINT obstacle CHECK (n <> 5000)");
     moving.old.run("INSERT INTO stamp SELECT generate_series(1, 7000)");
     assert!(!running.0.wait().unwrap().success());
     assert!(root.number("SELECT count(*) FROM stamp") > 1);
@@ -240,6 +241,7 @@ fn it_logs_in_to_the_old_server_by_password_and_tls() {
          CREATE TABLE seat (id serial PRIMARY KEY); ALTER TABLE seat OWNER TO owner; INSERT INTO seat DEFAULT VALUES",
     );
     wait_until("it offers TLS", || moving.old.value("SHOW ssl") == "on");
+    moving.group.superuser(1).run("CREATE ROLE owner LOGIN REPLICATION");
     moving.prepare();
     let move_in = |password: &str| {
         let old = moving.server.url.replace("plain@", &format!("owner:{password}@"));
@@ -364,6 +366,55 @@ fn it_is_not_complete_while_the_two_sides_differ() {
     moving.wait_until_following();
     assert!(moving.finish().succeeds().contains("The move is complete"));
     moving.assert_complete();
+}
+
+#[test]
+fn it_compares_while_the_old_server_is_written() {
+    let moving = Move::new(1);
+    moving.old.run(
+        "CREATE TABLE fare (price int PRIMARY KEY); INSERT INTO fare VALUES (7);
+         CREATE TABLE sale (id bigserial)",
+    );
+    moving.prepare();
+    let is_compared = "SELECT compared IS NOT NULL FROM interlock_move.progress";
+    let sell = "DO $$ BEGIN LOOP INSERT INTO sale DEFAULT VALUES; COMMIT; PERFORM pg_sleep(0.005); END LOOP; END $$";
+    let seller = Session::connect(&moving.server.url).unwrap();
+    let pid = seller.number("SELECT pg_backend_pid()");
+    let selling = std::thread::spawn(move || seller.try_run(sell).is_err());
+    let compare = |options: &[&str]| {
+        let running = Running(moving.with(options).spawn().unwrap());
+        moving.wait_for(1, is_compared);
+        moving.wait_for_rows(1, "sale");
+        moving.stop(running);
+    };
+    compare(&["--compare"]);
+
+    let new = moving.group.superuser(1);
+    new.run("UPDATE fare SET price = 8");
+    run(&mut moving.with(&["--compare"])).fails_with("fare has other values");
+    assert_eq!(new.value(is_compared), "f");
+    compare(&["--compare", "--start-over"]);
+
+    moving.old.run(&format!("SELECT pg_terminate_backend({pid}, 60000)"));
+    assert!(selling.join().unwrap());
+    // A finish that read the rows would notice this.
+    new.run("UPDATE fare SET price = 8");
+    moving.finish().succeeds();
+    new.run("UPDATE fare SET price = 7");
+    moving.assert_complete();
+}
+
+#[test]
+fn a_table_that_is_published_after_the_comparison_is_compared_at_the_finish() {
+    let moving = Move::new(1);
+    moving.old.run("CREATE TABLE seat (id int); CREATE TABLE booking AS SELECT 1 AS id");
+    moving.prepare();
+    moving.old.run("DROP PUBLICATION moving; CREATE PUBLICATION moving FOR TABLE seat");
+    let running = Running(moving.with(&["--compare", "--leave-behind"]).spawn().unwrap());
+    moving.wait_for(1, "SELECT compared IS NOT NULL FROM interlock_move.progress");
+    moving.stop(running);
+    moving.old.run("ALTER PUBLICATION moving ADD TABLE booking");
+    moving.finish().fails_with("booking has 1 rows there, and 0 in the group");
 }
 
 #[test]
@@ -500,7 +551,7 @@ fn rows_that_break_a_constraint_which_is_not_valid_arrive() {
     moving.prepare();
     let root = moving.group.superuser(1);
     root.run("ALTER TABLE fare ADD CONSTRAINT obstacle CHECK (id <> 1) NOT VALID");
-    run(&mut moving.step(2)).fails_with("obstacle");
+    run(&mut moving.with(&["--leave-behind"])).fails_with("violates check constraint \"obstacle\"");
     root.run("ALTER TABLE fare DROP CONSTRAINT obstacle");
     let _running = moving.follow();
     moving.wait_until_following();
@@ -613,6 +664,92 @@ fn it_tells_a_changed_expression_from_one_that_a_dump_has_rewritten() {
     refused.fails_with("would leave behind");
     moving.finish().succeeds();
     moving.assert_complete();
+}
+
+/// Objects whose text differs after a restore, or between versions.
+pub const SCHEMA: &str = "
+    CREATE SCHEMA fares; CREATE DOMAIN code AS varchar(9) DEFAULT 'a' CHECK (VALUE IN ('a', 'b'));
+    CREATE TYPE stop AS (name text, minute int); CREATE TYPE span AS RANGE (subtype = float8);
+    CREATE TABLE fare (id serial PRIMARY KEY, class varchar(9) CHECK (class IN ('first', 'second')), a int, b int,
+        half numeric GENERATED ALWAYS AS (a / 2) STORED, CONSTRAINT sane CHECK (a BETWEEN 1 AND 9 AND b > 0),
+        CONSTRAINT once UNIQUE (a, b));
+    CREATE INDEX by_class ON fare (lower(class) DESC, a) INCLUDE (b) WHERE class IN ('first', 'second');
+    CREATE VIEW total AS SELECT id, (a + b) * 2 AS sum, 'it (is)' AS note FROM fare WHERE class IN ('first', 'second');
+    CREATE VIEW share AS SELECT a / b AS part FROM fare UNION SELECT 0;
+    CREATE POLICY own ON fare USING (class IN ('first', 'second') AND a IN (SELECT sum FROM total));
+    CREATE FUNCTION firsts() RETURNS int8 BEGIN ATOMIC SELECT count(a) FROM fare WHERE class IN ('first', 'x'); END;
+    CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+    CREATE TRIGGER noted BEFORE UPDATE ON fare FOR EACH ROW WHEN (new.class IN ('first', 'x')) EXECUTE FUNCTION note();
+    CREATE RULE keep AS ON DELETE TO total DO INSTEAD DELETE FROM fare WHERE id = old.id AND class IN ('first', 'x');
+    CREATE TABLE trip (day date PRIMARY KEY) PARTITION BY RANGE (day); CREATE TABLE any_trip PARTITION OF trip DEFAULT;
+    CREATE AGGREGATE product (int) (sfunc = int4mul, stype = int, initcond = '1')";
+
+/// Changes to [`SCHEMA`], each with what the command must name.
+pub const CHANGES: [(&str, &str); 14] = [
+    (
+        "CREATE OR REPLACE VIEW total AS SELECT id, a + b * 2 AS sum, 'it (is)' AS note FROM fare WHERE class IN ('first', 'second')",
+        "view public.total",
+    ),
+    (
+        "CREATE OR REPLACE VIEW share AS SELECT (a::numeric / b)::int AS part FROM fare UNION SELECT 0",
+        "view public.share",
+    ),
+    ("ALTER TABLE fare ALTER class SET DEFAULT 'first'", "public.fare.class"),
+    ("ALTER TABLE fare DROP CONSTRAINT sane, ADD CONSTRAINT sane CHECK (a > 0)", "constraint sane"),
+    ("ALTER TABLE fare DROP CONSTRAINT once", "absence of the table constraint once"),
+    ("ALTER POLICY own ON fare USING (a > 0)", "policy own"),
+    ("ALTER TABLE fare DISABLE TRIGGER noted", "trigger noted"),
+    ("CREATE OR REPLACE FUNCTION firsts() RETURNS int8 RETURN 0", "public.firsts()"),
+    ("CREATE OR REPLACE RULE keep AS ON DELETE TO total DO INSTEAD NOTHING", "rule keep"),
+    ("ALTER DOMAIN code SET DEFAULT 'b'", "type public.code"),
+    ("CREATE ROLE auditor", "role auditor"),
+    ("ALTER TYPE stop OWNER TO auditor", "type public.stop"),
+    ("GRANT USAGE ON SCHEMA fares TO PUBLIC", "schema fares"),
+    (
+        "CREATE OPERATOR ** (leftarg = int, rightarg = int, function = int4mul)",
+        "operator public.**",
+    ),
+];
+
+/// Each of [`CHANGES`] stops the finish, until the group has it too.
+pub fn finish_after_changes(old: &Session, new: &Session, finish: impl Fn() -> Output) {
+    CHANGES.iter().for_each(|(change, _)| _ = old.run(change));
+    let refused = finish();
+    for (change, name) in CHANGES {
+        assert!(refused.stderr.contains(name), "{name}: {}", refused.stderr);
+        new.run(change);
+    }
+    refused.fails_with("would leave behind");
+    assert!(finish().succeeds().contains("The move is complete"));
+}
+
+#[test]
+fn no_change_to_the_schema_goes_unnoticed() {
+    let moving = Move::new(1);
+    moving.old.run(SCHEMA);
+    moving.prepare();
+    let _running = moving.follow();
+    moving.wait_until_following();
+    finish_after_changes(&moving.old, &moving.group.superuser(1), || moving.finish());
+}
+
+#[test]
+fn rows_that_change_unsent_after_the_comparison_are_compared_at_the_finish() {
+    let unpublished = [
+        "ALTER PUBLICATION moving SET (publish = 'insert')",
+        "UPDATE fare SET price = 8",
+        "ALTER PUBLICATION moving SET (publish = 'insert, update, delete, truncate')",
+    ];
+    for changes in [&["ALTER TABLE fare ALTER price TYPE int USING 8"][..], &unpublished] {
+        let moving = Move::new(1);
+        moving.old.run("CREATE TABLE fare (price int PRIMARY KEY); INSERT INTO fare VALUES (7)");
+        moving.prepare();
+        let running = Running(moving.with(&["--compare"]).spawn().unwrap());
+        moving.wait_for(1, "SELECT compared IS NOT NULL FROM interlock_move.progress");
+        moving.stop(running);
+        changes.iter().for_each(|it| _ = moving.old.run(it));
+        moving.finish().fails_with("fare has other values");
+    }
 }
 
 #[test]

@@ -1,4 +1,5 @@
 //! The major versions of PostgreSQL: which one a member runs, and what the later ones have added.
 
 mod choice;
+mod major_upgrade;
 mod newer_features;
