@@ -37,6 +37,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [compressing-the-log](compressing-the-log.md): what LZ4 would gain, and why it is left out.
 - [flow-control](flow-control.md): pacing by window or by rate, and who counts as lagging.
 - [replicas](replicas.md): members that the group never waits for, and what that costs their readers.
+- [standby-site](standby-site.md): a switch without a pause of its own, and a take-over that only an operator orders.
 
 ## Certifying and applying
 

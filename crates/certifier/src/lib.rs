@@ -170,6 +170,13 @@ impl Certifier {
         losers.into_iter().map(|(loser, key)| (loser, loss(key))).collect()
     }
 
+    /// Commits exclusive claims on `keys` unexamined, so that all who have seen less and claim one of them lose.
+    pub fn overrule(&mut self, keys: &[Key]) -> Position {
+        let at = self.advance();
+        self.record(at, keys.iter().copied().map(Claim::exclusive), None);
+        at
+    }
+
     /// Ends a job's reservation without a trace. It takes no position of its own.
     pub fn abort(&mut self, job: JobId) {
         self.reservations.remove(job);

@@ -98,6 +98,11 @@ pub fn slot(name: &str) -> Key {
     within(table("interlock", "slots"), name.as_bytes())
 }
 
+/// Shared by a change to a slot; exclusive for a take-over, which changes them all.
+pub fn all_slots() -> Key {
+    slot("")
+}
+
 /// The key of something that `bytes` tell apart from all else in `scope`.
 ///
 /// The hash is one-way. Otherwise a role could work out a row for a table of its own that has the key

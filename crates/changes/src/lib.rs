@@ -54,6 +54,11 @@ pub enum Change<'a> {
     /// What the change feed records, in place of the net effects.
     #[serde(borrow)]
     History(history::History<'a>),
+    /// A site has taken over at this position, and may lack commits: sequences skip ahead, and all slots are lost.
+    TakeOver {
+        at: Position,
+        skipped_values: u64,
+    },
 }
 
 /// An order to end a role's sessions on every member.
@@ -132,6 +137,7 @@ mod format_tests {
             ("ROLE_ORDER", keys::ROLE_ORDER),
             ("UNTOLD", keys::UNTOLD),
             ("all_rows", keys::all_rows(table)),
+            ("all_slots", keys::all_slots()),
         ];
         interlock_golden::values("keys", keys.map(|(name, key)| (name, key.bits().to_be_bytes())));
     }

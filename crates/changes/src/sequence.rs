@@ -30,6 +30,13 @@ impl Limits {
         (self.successor(state) - self.successor(other)).signum() == self.increment.signum().into()
     }
 
+    /// The state after up to `count` more values. Most are left of those that fit into a column which holds up to `column_max`.
+    pub fn skip(self, state: State, count: u64, column_max: i64) -> State {
+        let (min, max) = (self.min.max(-column_max - 1), self.max.min(column_max));
+        let limits = if (min..=max).contains(&state.0) { Self { min, max, ..self } } else { self };
+        Values::after(state, limits, count).filter(|_| count > 0).map_or(state, |it| it.end())
+    }
+
     /// The value that follows, whether or not it is within bounds.
     fn successor(&self, (last_value, is_called): State) -> i128 {
         i128::from(last_value) + if is_called { self.increment.into() } else { 0 }
@@ -128,6 +135,17 @@ mod tests {
         }
         state.1 = true;
         Some(state.0)
+    }
+
+    #[test]
+    fn a_loss_skips_no_more_than_a_small_part_of_what_a_column_can_hold() {
+        let up = Limits { increment: 1, min: 1, max: i64::MAX, cycle: false };
+        assert_eq!(up.skip((7, true), 100_000_000, i64::MAX), (100_000_007, true));
+        assert_eq!(up.skip((1, false), 100_000_000, 32_767), (2_047, true));
+        assert_eq!(up.skip((i64::MAX, true), 100_000_000, 32_767), (i64::MAX, true));
+        assert_eq!(up.skip((7, true), 0, i64::MAX), (7, true));
+        let down = Limits { increment: -2, min: i64::MIN, max: -1, cycle: false };
+        assert_eq!(down.skip((-1, true), 100_000_000, i64::MAX), (-200_000_001, true));
     }
 
     fn edge() -> impl Strategy<Value = i64> {

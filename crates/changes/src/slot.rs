@@ -19,7 +19,7 @@ pub enum Stage {
     /// Commits are being recorded, but the slot has no starting point yet. It ends with its holder.
     Creating,
     Ready,
-    /// It fell too far behind, and its commits are no longer kept.
+    /// It fell too far behind, or another site has taken over. Its commits are no longer kept.
     Lost,
 }
 

@@ -35,6 +35,9 @@ pub struct Membership {
     /// Members that follow the log, and are not made voters.
     #[serde(skip)]
     pub replicas: BTreeSet<MemberId>,
+    /// If the last forced recovery was a take-over, how many values each sequence skips for it.
+    #[serde(skip)]
+    pub skipped_values: Option<u64>,
 }
 
 /// An operator's word that all members but `survivors` are gone for good.
@@ -67,6 +70,8 @@ pub enum Change {
     AddReplica(MemberId, String),
     /// Makes a replica a voter, if it keeps up.
     Promote(MemberId),
+    /// Makes a voter or a learner a replica.
+    Demote(MemberId),
 }
 
 /// Where a log restarts after a state transfer.
@@ -138,9 +143,11 @@ impl Membership {
             Change::Remove(member) => {
                 next.removed.extend(next.addresses.remove(member).map(|_| member));
                 next.replicas.remove(member);
-                if next.voters.remove(member) {
-                    next.was_whole = self.voters.len() >= self.size.max(3);
-                }
+                next.take_vote_from(*member);
+            }
+            Change::Demote(member) => {
+                next.replicas.extend(self.addresses.contains_key(member).then_some(member));
+                next.take_vote_from(*member);
             }
             Change::Resize(size) => {
                 next.size = (*size).clamp(1, MEMBERS_MAX);
@@ -149,6 +156,13 @@ impl Membership {
             Change::Promote(member) => next.voters.extend(next.replicas.take(member)),
         }
         next
+    }
+
+    fn take_vote_from(&mut self, member: MemberId) {
+        if self.voters.contains(&member) {
+            self.was_whole = self.voters.len() >= self.size.max(3);
+            self.voters.remove(&member);
+        }
     }
 
     /// What a forced recovery leaves.
@@ -168,8 +182,11 @@ impl Membership {
 
     pub(crate) fn entry(&self) -> Entry {
         let mut body = codec::encode(&(self, self.recoveries, self.size, self.was_whole));
-        if !self.replicas.is_empty() {
+        if !self.replicas.is_empty() || self.skipped_values.is_some() {
             codec::encode_into(&self.replicas, &mut body);
+        }
+        if let Some(count) = &self.skipped_values {
+            codec::encode_into(count, &mut body);
         }
         Entry {
             pinned: true,
@@ -188,8 +205,11 @@ impl Membership {
         };
         let ((recoveries, size, was_whole), rest) =
             codec::decode_prefix(rest).ok().or_else(of_format_5)?;
-        let replicas = if rest.is_empty() { BTreeSet::new() } else { codec::decode(rest).ok()? };
-        Some(Self { recoveries, size, was_whole, replicas, ..first }).filter(Self::is_valid)
+        let (replicas, rest) =
+            if rest.is_empty() { Default::default() } else { codec::decode_prefix(rest).ok()? };
+        let skipped_values = if rest.is_empty() { None } else { Some(codec::decode(rest).ok()?) };
+        Some(Self { recoveries, size, was_whole, replicas, skipped_values, ..first })
+            .filter(Self::is_valid)
     }
 }
 
@@ -218,6 +238,13 @@ mod tests {
     fn a_logged_membership_ends_in_its_recoveries_and_its_size() {
         let group = without(&whole(5), 2);
         assert_eq!(group.entry().body, [codec::encode(&group), vec![0, 5, 1]].concat());
+        assert_eq!(Membership::decode(&group.entry().body), Some(group));
+    }
+
+    #[test]
+    fn a_take_over_is_logged_after_the_replicas() {
+        let group = Membership { skipped_values: Some(9), ..whole(3) };
+        assert_eq!(group.entry().body, [codec::encode(&group), vec![0, 3, 0, 0, 9]].concat());
         assert_eq!(Membership::decode(&group.entry().body), Some(group));
     }
 

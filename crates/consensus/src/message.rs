@@ -156,6 +156,11 @@ pub enum Body {
     InTerm(TermAnswer),
     /// A learner tells the leader that its database works.
     Serving,
+    /// Like `Recover`, for an order that lapses unless it is repeated.
+    TakeOver {
+        order: RecoveryOrder,
+        skipped_values: u64,
+    },
 }
 
 /// Answers [`Body::AskTerm`].
@@ -220,7 +225,7 @@ impl Body {
             Self::VoteGranted { term, order, .. } => {
                 is_term(term) && order.as_ref().is_none_or(is_order)
             }
-            Self::Recover { order, .. } => is_order(order),
+            Self::Recover { order, .. } | Self::TakeOver { order, .. } => is_order(order),
             Self::Serving
             | Self::Resign { .. }
             | Self::Read { .. }

@@ -16,6 +16,13 @@ pub struct Timing {
     pub replaces_slow_leader: bool,
 }
 
+impl Timing {
+    /// For how long an order to take over holds after it was last given or heard.
+    pub fn order_life(&self) -> Duration {
+        4 * self.silence
+    }
+}
+
 impl Default for Timing {
     fn default() -> Self {
         Self {

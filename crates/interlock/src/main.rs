@@ -7,6 +7,7 @@ mod eject;
 mod generate;
 mod logging;
 mod operator;
+mod site;
 mod status;
 mod upgrade;
 mod void;
@@ -48,6 +49,9 @@ enum Command {
     /// Add, remove or replace members while the group runs
     #[command(subcommand)]
     Member(operator::MemberCommand),
+    /// Move the group to its standby site, as planned or after a loss
+    #[command(subcommand)]
+    Site(site::SiteCommand),
     /// Renew the members' certificates while the group runs
     #[command(subcommand)]
     Certificate(certificate::CertificateCommand),
@@ -138,6 +142,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Status(status) => status.run(),
         Command::Inspect(inspect) => inspect.run(),
         Command::Member(command) => command.run(),
+        Command::Site(command) => command.run(),
         Command::Certificate(command) => command.run(),
         Command::Check(check) => check.run(),
         Command::Backup(backup) => backup.run(),

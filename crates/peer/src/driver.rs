@@ -12,9 +12,9 @@ use interlock_writeset::MemberId;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use crate::PeerStatus;
 use crate::shared::{Read, Requests, Shared};
 use crate::storage::read_log;
+use crate::{PeerStatus, offline};
 
 /// Events that may wait for the core. Past it, sockets are not read.
 pub const EVENTS_MAX: usize = 256;
@@ -29,6 +29,10 @@ const REVIEW_EVERY: Duration = Duration::from_millis(100);
 pub enum Event {
     Message(MemberId, Message),
     Disconnected(MemberId),
+    /// A member that has been through so many forced recoveries has turned this one away.
+    Expelled {
+        recoveries: u64,
+    },
     Flushed(usize),
     Fetched(Vec<Entry>),
     Failed(String),
@@ -104,6 +108,17 @@ impl Driver {
             ) if self.node.membership().removed.contains(&id) => {}
             Event::Message(from, message) => self.node.receive(from, message),
             Event::Disconnected(member) => self.node.disconnected(member),
+            Event::Expelled { recoveries } if self.node.hear_of_expulsion(recoveries) => {
+                tracing::error!(
+                    "the group has gone on without this member, which takes no more writes"
+                );
+                let directory = self.shared.storage.directory.clone();
+                tokio::task::spawn_blocking(move || {
+                    let warn = |error| tracing::warn!("could not record the expulsion: {error}");
+                    offline::note_expulsion(&*directory, recoveries).unwrap_or_else(warn);
+                });
+            }
+            Event::Expelled { .. } => {}
             Event::Flushed(count) => self.node.flushed(count),
             Event::Fetched(entries) => self.node.fetched(entries),
             Event::Failed(reason) => self.shared.fail(reason),
@@ -177,6 +192,7 @@ impl Driver {
             let reason = "the group has gone on without some of the commits in this member's log";
             self.shared.fail(format!("{reason}, which is set aside"));
         }
+        self.shared.network.set_has_quorum(status.has_quorum);
         self.status = status;
         self.shared.network.tend_links();
         self.publish_status();

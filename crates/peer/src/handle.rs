@@ -1,5 +1,6 @@
 //! The peer as the rest of the member uses it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
@@ -7,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use interlock_consensus::transfer::View;
-use interlock_consensus::{Change, MEMBERS_MAX, Node, RecoveryOrder, Stamper};
+use interlock_consensus::{Change, MEMBERS_MAX, Node, RecoveryOrder, Stamper, Timing};
 use interlock_logstore::{Log, LogError};
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
@@ -85,6 +86,11 @@ impl Peer {
         let generation = storage.generations.known().get(&config.id).copied();
         if generation.is_some() {
             node.set_informed([].into());
+        }
+        if let Some(recoveries) =
+            offline::read_expulsion(&*storage.directory).map_err(LogError::Io)?
+        {
+            node.hear_of_expulsion(recoveries);
         }
         let age = offline::age_of_order(&config.log_dir);
         order.iter().for_each(|order| node.recover(order.clone(), age));
@@ -381,6 +387,36 @@ impl Peer {
         let request = move |node: &mut Node| node.change(Change::Promote(id));
         let is_done = |status: &PeerStatus| status.voters.contains(&id);
         self.insist("promote the replica", CHANGE_WAIT_MAX, request, is_done).await
+    }
+
+    /// Returns once `id` is a replica. It is not made one if that would leave no working majority.
+    pub async fn demote(&self, id: MemberId) -> Result<(), PeerError> {
+        let request = move |node: &mut Node| node.change(Change::Demote(id));
+        let is_done = |status: &PeerStatus| status.replicas.contains(&id);
+        self.insist("make the member a replica", CHANGE_WAIT_MAX, request, is_done).await
+    }
+
+    /// Gives the order of a forced recovery while this member runs, and returns once the `survivors` commit.
+    /// If this fails, the order has lapsed.
+    pub async fn take_over(
+        &self,
+        survivors: BTreeSet<MemberId>,
+        skipped_values: u64,
+    ) -> Result<(), PeerError> {
+        let voters = Vec::from_iter(survivors.iter().copied());
+        let request = move |node: &mut Node| node.take_over(survivors, skipped_values);
+        let is_done = |status: &PeerStatus| status.has_quorum && status.voters == voters;
+        let purpose = "elect one of these members";
+        if self.insist(purpose, CHANGE_WAIT_MAX, request, is_done).await.is_ok() {
+            return Ok(());
+        }
+        // It lapses here first, and then on the others.
+        self.insist(purpose, 3 * Timing::default().order_life(), |_: &mut Node| (), is_done).await
+    }
+
+    /// See [`crate::Visitor::call`].
+    pub async fn call_anyone_at(&self, address: &str) -> Result<Option<Stream>, String> {
+        self.shared.network.call_anyone_at(address).await
     }
 
     async fn add(&self, id: MemberId, address: &String, change: Change) -> Result<(), PeerError> {

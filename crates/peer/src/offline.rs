@@ -22,6 +22,9 @@ const STAMP: &str = "survivors.stamp";
 /// A snapshot keeps the stamp, but is seldom put back so soon.
 const ORDER_AGE_MAX: Duration = Duration::from_secs(3600);
 
+/// Holds the number of forced recoveries that a member had been through which turned this one away.
+const EXPELLED: &str = "expelled";
+
 /// Names the token of a group that was founded short of its size, until its first start.
 const FOUNDED: &str = "founded";
 
@@ -190,6 +193,15 @@ pub(crate) fn read_order(
         return remove_order(disk).map(|()| None);
     }
     codec::decode(&bytes).map(Some).map_err(io::Error::other)
+}
+
+pub(crate) fn note_expulsion(disk: &dyn Disk, recoveries: u64) -> io::Result<()> {
+    write_file(disk, EXPELLED, &codec::encode(&recoveries))
+}
+
+pub(crate) fn read_expulsion(disk: &dyn Disk) -> io::Result<Option<u64>> {
+    let decode = |bytes: Vec<u8>| codec::decode(&bytes).map_err(io::Error::other);
+    read_file(disk, EXPELLED)?.map(decode).transpose()
 }
 
 /// The stamp may stay, since it fits no other file.

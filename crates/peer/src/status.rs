@@ -135,6 +135,11 @@ fn join(ids: &[MemberId]) -> String {
 }
 
 fn describe(waiting: &Waiting, recovering: bool) -> String {
+    if *waiting == Waiting::Expelled {
+        return "an operator, because the group has gone on without this member; save any commits \
+                that only it has, and wipe it"
+            .into();
+    }
     if *waiting == Waiting::Forming {
         return "word from other members, because the group is short of its size, and these disks \
                 may date from before they joined; if none has, run `interlock vouch`"

@@ -75,7 +75,7 @@ pub use locks::places::Place;
 pub use locks::turn::Turn;
 pub use run_ahead::Lead;
 pub use signals::{end_backend, signal_backend};
-pub use stats::{MemberProgress, SlowApplier, Stats, Tally};
+pub use stats::{Branch, MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
 pub use unapplied::count_unapplied;
 pub use voiding::{Crashes, Lives, StuckCommit, VoidError, tell_absence};

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use interlock_certifier::{Certifier, Roster, Screening, ScreeningSwitch, Stamp};
-use interlock_changes::Change;
+use interlock_changes::{Change, keys};
 use interlock_link::LockRelease;
 use interlock_peer::{Committed, Index, Repeats};
 use interlock_writeset::{
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::apply::{Task, Work, confirmation_of};
-use crate::command::{Caller, Command, Reply};
+use crate::command::{Caller, Command, Reply, Ticket};
 use crate::format::screening_state;
 use crate::jobs::{Board, Ending, Proposer};
 use crate::timeline::Lineage;
@@ -103,6 +103,9 @@ impl StateMachine {
     ) -> Result<(), codec::Malformed> {
         assert!(entry.index > self.index, "entry {} is not after {}", entry.index, self.index);
         self.index = entry.index;
+        if let Some(skipped_values) = self.lineage.take_over_at(entry) {
+            each(self.take_over(entry, skipped_values));
+        }
         self.lineage.read(entry);
         let Some(proposal) = entry.proposal.as_ref().filter(|it| self.repeats.admit(it)) else {
             return Ok(());
@@ -151,6 +154,28 @@ impl StateMachine {
             each(step(position, effect));
         }
         Ok(())
+    }
+
+    /// The first commit of a site that has taken over. It comes of the membership itself, so no client gets in before it.
+    fn take_over(&mut self, entry: &Committed, skipped_values: u64) -> Step {
+        // A job, a counter or a consumer could otherwise put back what it had read before.
+        let jobs = Vec::from_iter(self.jobs.open().iter().map(|it| it.id()));
+        let abort = |job| self.jobs.abort(&mut self.certifier, job, Ok(Verdict::LocksLost));
+        let endings = jobs.into_iter().filter_map(abort).collect();
+        let position = self.certifier.overrule(&[keys::SCHEMA_EPOCH, keys::all_slots()]);
+
+        let name = [position.0, entry.index, entry.term].map(u64::to_le_bytes);
+        self.digest = xxh3_64_with_seed(name.as_flattened(), self.digest) >> 1;
+        self.stored = position;
+        let changes = codec::encode(&Change::TakeOver { at: position, skipped_values }).into();
+        let work = Work { changes, alone: true, digest: self.digest, ..Work::default() };
+        Step {
+            position,
+            caller: Caller { incarnation: 0, ticket: Ticket(0) },
+            member: MemberId(0),
+            proposed_at: 0,
+            effect: Effect { task: Some(Task::Apply(work)), endings, ..Effect::default() },
+        }
     }
 
     fn decide(

@@ -72,6 +72,17 @@ pub struct Tally {
     pub certified: Position,
     /// The end of the last batch that was applied, unless it only raised sequences' ceilings.
     pub last_commit: Position,
+    /// Where the history ended that the last take-over went on from.
+    #[serde(default)]
+    pub last_branch: Option<Branch>,
+}
+
+/// The last commit that a new timeline goes on from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branch {
+    pub position: Position,
+    /// By its member's clock, in microseconds since 1970. Unknown if it lies before the checkpoint.
+    pub proposed_at: Option<i64>,
 }
 
 /// A backend whose batch has been under way for long enough to be looked at.

@@ -21,6 +21,12 @@ impl Lineage {
         Self { timeline: Timeline::of_group(group), ..Self::default() }
     }
 
+    /// If a site takes over with `entry`, which is the next to be read: how many values each sequence skips.
+    pub fn take_over_at(&self, entry: &Committed) -> Option<u64> {
+        let (_, membership) = entry.membership.as_ref()?;
+        membership.skipped_values.filter(|_| !membership.expelled.is_subset(&self.expelled))
+    }
+
     /// Starts a new timeline if commits may be missing before `entry`. Consensus shows that by a gap
     /// in the terms. In a log of format 5, a forced recovery shows only by the members that it expels.
     pub fn read(&mut self, entry: &Committed) {

@@ -20,5 +20,6 @@ mod operator;
 mod replicas;
 mod rolling_upgrades;
 mod stalls;
+mod standby;
 mod status_page;
 mod upgrades;

@@ -65,7 +65,7 @@ struct Nemesis {
     sides: (Vec<u64>, Vec<u64>),
     request_gap: Duration,
     large_percent: u64,
-    /// The share of the changes of membership that add or promote a replica.
+    /// The share of the changes of membership that make or unmake a replica.
     replica_percent: u64,
     /// Set if clients take locks too.
     locking: Option<Locking>,
@@ -361,7 +361,10 @@ impl Nemesis {
             self.world.order(through, |node| {
                 let is_member = node.membership().addresses.contains_key(&member);
                 node.change(match (is_member, is_about_replica) {
-                    (true, true) => Change::Promote(member),
+                    (true, true) if node.membership().replicas.contains(&member) => {
+                        Change::Promote(member)
+                    }
+                    (true, true) => Change::Demote(member),
                     (true, false) => Change::Remove(member),
                     (false, true) => Change::AddReplica(member, String::new()),
                     (false, false) => Change::Add(member, String::new()),

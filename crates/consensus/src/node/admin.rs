@@ -205,7 +205,7 @@ impl Node {
 
     pub(super) fn log_change(&mut self, change: &Change) {
         let next = self.membership.with(change);
-        if *change == Change::Remove(self.id) {
+        if matches!(*change, Change::Remove(member) | Change::Demote(member) if member == self.id) {
             self.start_hand_over(None);
         } else if next != self.membership && self.could_work(change, &next) {
             self.log_membership(next);
@@ -217,7 +217,7 @@ impl Node {
     fn could_work(&self, change: &Change, next: &Membership) -> bool {
         let works = |voter| match change {
             _ if voter == self.id => true,
-            Change::Promote(_) => self.keeps_up_from_afar(voter),
+            Change::Promote(_) | Change::Demote(_) => self.keeps_up_from_afar(voter),
             _ => self.keeps_up(voter),
         };
         next.is_valid()

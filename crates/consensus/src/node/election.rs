@@ -122,6 +122,7 @@ impl Node {
         self.membership.voters.contains(&self.id)
             && may_win
             && !self.has_forked
+            && !self.is_expelled()
             && !self.is_full()
             && (!is_behind && !self.may_have_been_joined() || self.recovery.is_some())
     }

@@ -105,8 +105,12 @@ pub struct Node {
     /// Set during a forced recovery, which overrides the logged membership.
     recovery: Option<RecoveryOrder>,
     orders: recovery::Orders,
+    /// How many forced recoveries the group had been through, by a member that had expelled this one.
+    expelled_by: u64,
     /// How old the order that was given here was, and when.
     own_order_age: (Duration, Duration),
+    /// The orders that lapse, by the member on which each was given.
+    take_overs: BTreeMap<MemberId, recovery::TakeOver>,
     contacts: BTreeMap<MemberId, Contact>,
     /// Where each member's log ended when it last stood, and when that was.
     shown_logs: BTreeMap<MemberId, ((Index, Term), Duration)>,
@@ -179,7 +183,9 @@ impl Node {
             membership_index: 0,
             recovery: None,
             orders: BTreeMap::new(),
+            expelled_by: 0,
             own_order_age: Default::default(),
+            take_overs: BTreeMap::new(),
             contacts: BTreeMap::new(),
             shown_logs: BTreeMap::new(),
             now: Duration::ZERO,
@@ -222,7 +228,7 @@ impl Node {
         let Message { incarnation, trust, body } = message;
         let is_stranger =
             from == self.id || from.0 == 0 || self.membership.expelled.contains(&from);
-        if is_stranger || self.has_forked || !body.is_well_formed() {
+        if is_stranger || self.has_forked || self.is_expelled() || !body.is_well_formed() {
             return;
         }
         let previous =
@@ -235,6 +241,10 @@ impl Node {
             self.supersede_orders(order, Duration::from_millis(*age_ms));
         }
         if let Body::Recover { order, .. } | Body::VoteGranted { order: Some(order), .. } = &body {
+            self.take_overs.remove(&from);
+            self.hear_order(from, incarnation, order.clone());
+        } else if let Body::TakeOver { order, skipped_values } = &body {
+            self.note_take_over(from, *skipped_values);
             self.hear_order(from, incarnation, order.clone());
         }
         if self.leaves_out(from) {
@@ -270,7 +280,8 @@ impl Node {
             Body::ReadAt { .. }
             | Body::HandOver { .. }
             | Body::Vouch { .. }
-            | Body::Recover { .. } => {}
+            | Body::Recover { .. }
+            | Body::TakeOver { .. } => {}
         }
         self.settle();
     }

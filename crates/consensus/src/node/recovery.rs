@@ -11,12 +11,58 @@ use crate::{Body, Index, MEMBERS_MAX, Membership, RecoveryOrder, Term};
 /// The orders that stand, by the member on which each was given, with that member's incarnation.
 pub type Orders = BTreeMap<MemberId, (u64, RecoveryOrder)>;
 
+/// What an order to take over has beyond any other.
+pub struct TakeOver {
+    lapses_at: Duration,
+    skipped_values: u64,
+}
+
 impl Node {
     /// An operator says that all members but the survivors are gone for good. Those are told, elect
     /// the one with the longest log, and log a membership without the others. The order was given `age` ago.
     pub fn recover(&mut self, order: RecoveryOrder, age: Duration) {
         self.own_order_age = (age, self.now);
         self.hear_order(self.id, self.incarnation, order);
+    }
+
+    /// Like [`Self::recover`], for an order that lapses unless it is given again within [`crate::Timing::order_life`].
+    pub fn take_over(&mut self, survivors: BTreeSet<MemberId>, skipped_values: u64) {
+        if self.own_order().is_some() {
+            return;
+        }
+        self.note_take_over(self.id, skipped_values);
+        let order = RecoveryOrder::new(survivors, &Membership::committed_in(self.outline()));
+        self.hear_order(self.id, self.incarnation, order);
+    }
+
+    pub(super) fn note_take_over(&mut self, giver: MemberId, skipped_values: u64) {
+        let lapses_at = self.now + self.timing.order_life();
+        self.take_overs.insert(giver, TakeOver { lapses_at, skipped_values });
+    }
+
+    /// A member that has been through so many forced recoveries turns this one away. If this log lacks one of them,
+    /// its group has gone on elsewhere, and this member takes no further part. Returns whether that is news.
+    pub fn hear_of_expulsion(&mut self, recoveries: u64) -> bool {
+        let is_news =
+            self.last_index() > 0 && recoveries > self.membership.recoveries.max(self.expelled_by);
+        if is_news {
+            (self.expelled_by, self.working_at) = (recoveries, None);
+            self.stand_down();
+        }
+        is_news
+    }
+
+    fn stand_down(&mut self) {
+        if self.leading.is_some() {
+            self.resign();
+        }
+        self.raft.become_follower(self.term(), raft::INVALID_ID);
+        self.settle();
+    }
+
+    /// It ends if an operator orders a recovery on this member too.
+    pub(super) fn is_expelled(&self) -> bool {
+        self.expelled_by > self.membership.recoveries
     }
 
     /// Drops the orders of the members that `order` gives up, if they were silent before it was given.
@@ -61,8 +107,10 @@ impl Node {
             .then_some(RecoveryOrder { survivors, recoveries })
     }
 
+    /// Unless it lapses.
     pub(super) fn own_order(&self) -> Option<RecoveryOrder> {
-        self.orders.get(&self.id).map(|(_, order)| order.clone())
+        let lasts = !self.take_overs.contains_key(&self.id);
+        self.orders.get(&self.id).filter(|_| lasts).map(|(_, order)| order.clone())
     }
 
     /// Whether a recovery that is under way goes on without `member`. Only its orders are heard then.
@@ -71,13 +119,32 @@ impl Node {
     }
 
     pub(super) fn tick_recovery(&mut self) {
-        let Some(order) = self.own_order() else { return };
+        self.drop_lapsed_orders();
+        let Some((_, order)) = self.orders.get(&self.id).cloned() else { return };
         let age = self.own_order_age.0 + (self.now - self.own_order_age.1);
+        let body = match self.take_overs.get(&self.id) {
+            Some(&TakeOver { skipped_values, .. }) => Body::TakeOver { order, skipped_values },
+            None => Body::Recover { order, age_ms: age.as_millis() as u64 },
+        };
         for member in self.others() {
-            self.send(
-                member,
-                Body::Recover { order: order.clone(), age_ms: age.as_millis() as u64 },
-            );
+            self.send(member, body.clone());
+        }
+    }
+
+    /// This member is then as a restart would leave it, which forgets such orders too.
+    fn drop_lapsed_orders(&mut self) {
+        let now = self.now;
+        if self.take_overs.values().all(|it| now < it.lapses_at) {
+            return;
+        }
+        for (giver, _) in self.take_overs.extract_if(.., |_, it| it.lapses_at <= now) {
+            self.orders.remove(&giver);
+        }
+        let joint = self.joint_order();
+        if joint != self.recovery {
+            self.is_told_of_no_growth = joint.is_some();
+            (self.recovery, self.membership_index) = (joint, 0);
+            self.stand_down();
         }
     }
 
@@ -98,7 +165,9 @@ impl Node {
         let Some(order) = self.recovery.as_ref().filter(|_| self.leading.is_some()) else { return };
         let base = self.logged_memberships().find(|(_, it)| !order.is_spent(it));
         if let Some((_, base)) = base.filter(|_| self.lacks_recovery(Index::MAX)) {
-            self.append(vec![base.reduced_to(order).entry()]);
+            let mut reduced = base.reduced_to(order);
+            reduced.skipped_values = self.take_overs.values().map(|it| it.skipped_values).max();
+            self.append(vec![reduced.entry()]);
         }
     }
 

@@ -54,6 +54,8 @@ pub enum Waiting {
     Databases { lacking: Vec<MemberId> },
     /// This member hears a leader that cannot commit yet, or that does not hear this member.
     Commit,
+    /// The group has gone on without this member, after a forced recovery.
+    Expelled,
 }
 
 impl Node {
@@ -88,6 +90,9 @@ impl Node {
     }
 
     pub(super) fn waiting(&self) -> Waiting {
+        if self.is_expelled() {
+            return Waiting::Expelled;
+        }
         if self.leader().is_some_and(|leader| leader != self.id) {
             return Waiting::Commit;
         }

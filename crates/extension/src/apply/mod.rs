@@ -204,6 +204,10 @@ impl<'a> Applier<'a> {
                 Change::NotifiedBy(pid) => session::notify::apply_sender(pid),
                 Change::Upgrade(script) => upgrade::run(script),
                 Change::Slot(name, slot) => feed::slot_table::apply(name, slot.as_ref()),
+                Change::TakeOver { at, skipped_values } => {
+                    sequences::page::skip_ahead(at, skipped_values);
+                    feed::slot_table::lose_all();
+                }
                 Change::History(history) => self.record_history(history),
                 Change::Void(commit) => voided::record(&commit),
                 Change::ConfirmVoid { at, commits } => voided::confirm(at, commits),

@@ -95,3 +95,11 @@ pub fn apply(name: &str, new: Option<&Slot>) {
         }
     }
 }
+
+/// A site has taken over. Any consumer may have had commits that it lacks, and their positions are used again.
+pub fn lose_all() {
+    for (name, slot) in read(&View::newest()) {
+        let slot = slot.abandoned().map(|it| Slot { stage: Stage::Lost, ..it });
+        apply(&name, slot.as_ref());
+    }
+}

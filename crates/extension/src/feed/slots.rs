@@ -61,6 +61,7 @@ fn change_from(
             || new.as_ref().is_some_and(|it| it.stage == Stage::Creating);
         let changes = &codec::encode(&Change::Slot(name, new.clone()));
         let (mut claims, newest) = (vec![Claim::exclusive(keys::slot(name))], position::newest());
+        claims.push(Claim::shared(keys::all_slots()));
         claims.extend(source.map(|it| Claim::shared(keys::slot(it))));
         let set = WriteSet { snapshot, newest, claims, alone, changes, ..WriteSet::default() };
         if commits(&set) {
@@ -122,7 +123,7 @@ fn usable(name: &str, slot: Option<Slot>) -> Slot {
         let message = format!("can no longer get changes from replication slot \"{name}\"");
         raise(
             ErrorReport::new(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE, message, "interlock")
-                .set_detail("It fell further behind than replication.slot_retention allows."),
+                .set_detail("It fell further behind than replication.slot_retention allows, or a standby site has taken over."),
         );
     }
     slot

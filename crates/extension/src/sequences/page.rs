@@ -2,6 +2,7 @@
 
 use interlock_changes::schema::Sequence;
 use interlock_changes::sequence::{Limits, State};
+use interlock_writeset::Position;
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, SysCacheIdentifier};
 
@@ -78,11 +79,39 @@ pub fn apply(change: &Sequence, is_job: bool) {
 /// which PostgreSQL's `setval` would. No other change can drop the file, since this is applied alone.
 pub fn apply_past_lock(change: &Sequence) {
     let sequence = catalog::open_named(&change.name, pg_sys::NoLock);
+    write_in_place(&sequence, 0, |_| (change.last_value, change.is_called));
+}
+
+/// Moves every sequence past the values that a lost site may have handed out.
+pub fn skip_ahead(at: Position, count: u64) {
+    // With each, the bytes of the narrowest integer column that it is the default of.
+    let sql = c"SELECT c.oid || ' ' || coalesce(min(attlen), 8) FROM pg_class c
+        LEFT JOIN (pg_depend JOIN pg_attrdef d ON (classid, objid) = (d.tableoid, d.oid)
+                   JOIN pg_class t ON t.oid = adrelid AND t.relpersistence <> 't'
+                   JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) AND attlen IN (2, 4))
+             ON (refclassid, refobjid) = (c.tableoid, c.oid)
+        WHERE c.relkind = 'S' AND c.relpersistence = 'p' GROUP BY c.oid";
+    for row in catalog::query(sql, &[]) {
+        let (oid, bytes) = row.split_once(' ').expect("it has two numbers");
+        let [oid, bytes] = [oid, bytes].map(|it| it.parse::<u32>().expect("it is a number"));
+        let sequence = catalog::open(oid.into(), pg_sys::NoLock);
+        let (limits, column_max) = (limits(&sequence), i64::MAX >> (64 - 8 * bytes));
+        write_in_place(&sequence, -at.0.cast_signed(), |it| limits.skip(it, count, column_max));
+    }
+}
+
+/// No rollback undoes this. So a `stamp` other than 0 stays in the page, and keeps a second try from moving it again.
+/// It goes in `log_cnt`, where PostgreSQL takes a negative number for none.
+fn write_in_place(sequence: &PgRelation, stamp: i64, next: impl FnOnce(State) -> State) {
     // SAFETY: the page is locked exclusively, and is logged whole within a critical section.
-    with_row(&sequence, pg_sys::BUFFER_LOCK_EXCLUSIVE, |buffer, row| unsafe {
+    with_row(sequence, pg_sys::BUFFER_LOCK_EXCLUSIVE, |buffer, row| unsafe {
+        if stamp != 0 && (*row).log_cnt == stamp {
+            return;
+        }
+        let state = next(((*row).last_value, (*row).is_called));
         pg_sys::CritSectionCount += 1;
-        ((*row).last_value, (*row).is_called) = (change.last_value, change.is_called);
-        (*row).log_cnt = 0;
+        ((*row).last_value, (*row).is_called) = state;
+        (*row).log_cnt = stamp;
         pg_sys::MarkBufferDirty(buffer);
         pg_sys::log_newpage_buffer(buffer, true);
         pg_sys::CritSectionCount -= 1;

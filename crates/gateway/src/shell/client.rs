@@ -29,6 +29,7 @@ use super::overtaking::Overtaking;
 use super::turns::Contender;
 use super::waiting::Wait;
 use super::{Attachment, now};
+use crate::conversation::Drain;
 use crate::conversation::{Backend, Conditions, Conversation, Need};
 use crate::pool::{HEAD_COUNT_PERIOD, Purpose, RoleId};
 use crate::{Overload, Stage, errors};
@@ -152,6 +153,8 @@ pub(super) struct Client<'a> {
     /// Nothing has been left to do for the present need, unless the mailbox's bell has rung since.
     is_at_rest: bool,
     logged_in_at: Duration,
+    /// Otherwise it may want to write, and is sent away if this member becomes a replica.
+    has_chosen_replica: bool,
     /// When it was last shed, and when the pool last counted it for that.
     shed_at: Option<Duration>,
     counted_at: Option<Duration>,
@@ -169,6 +172,7 @@ impl<'a> Client<'a> {
         Self {
             seat,
             role,
+            has_chosen_replica: attachment.replicator.is_replica(),
             doubt: None,
             listed: None,
             awaited_lock: None,
@@ -348,6 +352,7 @@ impl<'a> Client<'a> {
         bell.take_has_rung();
         self.is_at_rest = false;
         let replicator = &self.attachment.replicator;
+        let is_sent_away = replicator.is_replica() && !self.has_chosen_replica;
         let conditions = Conditions {
             now: now(),
             standing: match replicator.standing() {
@@ -358,8 +363,8 @@ impl<'a> Client<'a> {
             is_replica: replicator.is_replica(),
             readable: replicator.readable(),
             fresh: replicator.fresh(),
-            drain: self.seat.home.shared.drain(),
-            is_staying: self.seat.home.shared.is_staying(),
+            drain: if is_sent_away { Drain::Closing } else { self.seat.home.shared.drain() },
+            is_staying: !is_sent_away && self.seat.home.shared.is_staying(),
             slots_changed_at: replicator.slots_changed_at(),
         };
         if let Some(Reading { elapsed, work }) =

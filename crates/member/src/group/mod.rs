@@ -5,5 +5,8 @@ pub mod enrolment;
 pub mod extensions;
 pub mod peer_rpc;
 pub mod removal;
+pub mod silence;
 pub mod slots;
+pub mod switch;
+pub mod take_over;
 pub mod upgrade;

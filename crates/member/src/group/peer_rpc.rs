@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::{extensions, removal};
+use super::{extensions, removal, take_over};
 use crate::error::{Context, Error, Result, failed};
 use crate::member::Member;
 use crate::{Status, check, transfer};
@@ -51,6 +51,14 @@ pub enum Request {
     /// A further stream for an offer that stands.
     Pieces {
         offer: u64,
+    },
+    /// See `take_over`.
+    ObjectionToTakeOver {
+        members: Vec<MemberId>,
+    },
+    TakeOver {
+        members: Vec<MemberId>,
+        skipped_values: u64,
     },
 }
 
@@ -101,6 +109,15 @@ async fn answer(member: Arc<Member>, from: MemberId, mut stream: Stream) -> Resu
         Request::OfferEvenIfHalted => transfer::donate(&member, from, true, stream).await,
         Request::Drain => removal::step_aside(member, stream).await,
         Request::Pieces { offer } => transfer::serve_pieces(&member, from, offer, stream).await,
+        Request::ObjectionToTakeOver { members } => {
+            send(&mut stream, &take_over::objection(&member, &members).await?).await
+        }
+        Request::TakeOver { members, skipped_values } => {
+            let order =
+                take_over::give_order(&member, members.into_iter().collect(), skipped_values);
+            let outcome = within(take_over::WAIT_MAX, order).await;
+            send(&mut stream, &outcome.map_err(|it| it.to_string())).await
+        }
         Request::Digests { token } => check::take_part(&member, token, stream).await,
     }
 }

@@ -50,7 +50,9 @@ impl Slots {
         self.list.iter().filter_map(|SlotStatus { name, is_lost, retained_bytes, .. }| {
             let percent = retained_bytes * 100 / self.retention_bytes.max(1);
             let trouble = match percent {
-                _ if *is_lost => "fell too far behind and is lost; drop it".into(),
+                _ if *is_lost => {
+                    "fell too far behind or predates a take-over, and is lost; drop it".into()
+                }
                 50.. => format!("holds back {percent}% of replication.slot_retention"),
                 _ => return None,
             };

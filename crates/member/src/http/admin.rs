@@ -1,5 +1,6 @@
 //! Administrative calls, and a blocking client for a member's HTTP address.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
@@ -46,6 +47,13 @@ pub(crate) enum Call {
     Promote {
         id: MemberId,
     },
+    Demote {
+        id: MemberId,
+    },
+    TakeOver {
+        members: BTreeSet<MemberId>,
+        skipped_values: u64,
+    },
     RemoveMember {
         id: MemberId,
     },
@@ -74,6 +82,7 @@ impl Call {
             Self::Slow { .. } | Self::Block { .. } => Duration::from_secs(1),
             Self::StopHazard => STATUS_WAIT_MAX,
             Self::RemoveMember { .. } => crate::group::removal::WAIT_MAX,
+            Self::TakeOver { .. } => crate::group::take_over::WAIT_MAX,
             // It reads every row, and notices by itself when a member falls silent.
             Self::Check => Duration::from_secs(7 * 24 * 3600),
             _ => CALL_WAIT_MAX,
@@ -155,6 +164,20 @@ impl Client {
     /// Makes a replica that is online a voter.
     pub fn promote(&self, id: MemberId) -> Result<()> {
         self.call(&Call::Promote { id })
+    }
+
+    /// Makes a voter a replica.
+    pub fn demote(&self, id: MemberId) -> Result<()> {
+        self.call(&Call::Demote { id })
+    }
+
+    /// Declares all others gone for good, and makes these running members the whole group.
+    pub fn take_over(
+        &self,
+        members: &BTreeSet<MemberId>,
+        skipped_values: u64,
+    ) -> Result<crate::TakenOver> {
+        self.call(&Call::TakeOver { members: members.clone(), skipped_values })
     }
 
     pub fn remove_member(&self, id: MemberId) -> Result<()> {

@@ -7,7 +7,7 @@ use serde_json::Value;
 use super::admin::Call;
 use crate::config::is_address;
 use crate::error::{Error, Result, failed};
-use crate::group::{certificates, removal, upgrade};
+use crate::group::{certificates, removal, take_over, upgrade};
 use crate::member::Member;
 use crate::status::promotion_obstacle;
 use crate::{check, stop_hazard, transfer};
@@ -42,6 +42,13 @@ async fn answer(member: &Arc<Member>, call: Call) -> Result<Value> {
                 return Err(Error::Refused(obstacle));
             }
             member.peer()?.promote(id).await.map_err(failed("promote the replica"))?;
+        }
+        Call::Demote { id } => {
+            member.peer()?.demote(id).await.map_err(failed("demote the member"))?;
+        }
+        Call::TakeOver { members, skipped_values } => {
+            let outcome = take_over::take_over(member, members, skipped_values).await?;
+            return Ok(serde_json::json!(outcome));
         }
         Call::RequireUnused { id } => {
             let peer = member.peer()?;

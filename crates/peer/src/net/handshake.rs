@@ -60,7 +60,7 @@ pub enum Refusal {
     #[error("another process is already running as this member")]
     Duplicate,
     #[error("this member was left out by a forced recovery, and must be wiped and added anew")]
-    Expelled,
+    Expelled { recoveries: u64 },
     #[error("this member is blocked there")]
     Blocked,
     #[error("this member was removed from the group")]

@@ -169,7 +169,12 @@ impl Network {
         } else if hello.from == self.id || state.callers.get(&hello.from).is_some_and(is_rival) {
             Err(Refusal::Duplicate)
         } else if state.membership.expelled.contains(&hello.from) {
-            Err(Refusal::Expelled)
+            match state.blocked.contains(&neighbor) {
+                true => Err(Refusal::Blocked),
+                // A recovery that only this member knows of must not stop a group that has gone on.
+                false if !state.has_quorum => Err(Refusal::Expelled { recoveries: 0 }),
+                false => Err(Refusal::Expelled { recoveries: state.membership.recoveries }),
+            }
         } else if state.roster().removed.contains(&hello.from) {
             Err(Refusal::Removed)
         } else if !is_lane && state.blocked.contains(&neighbor) {

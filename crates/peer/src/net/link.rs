@@ -192,6 +192,10 @@ impl Link {
         let is_removed = matches!(error, Some(DialError::Refused(Refusal::Removed)));
         self.tells_of_removal.store(is_removed, Relaxed);
 
+        if let Some(&DialError::Refused(Refusal::Expelled { recoveries })) = error {
+            let _ = network.events.try_send(Event::Expelled { recoveries });
+        }
+
         let is_duplicate = matches!(error, Some(DialError::Refused(Refusal::Duplicate)));
         let since = self.duplicate_since.lock().unwrap_or_else(Instant::now);
         *self.duplicate_since.lock() = is_duplicate.then_some(since);

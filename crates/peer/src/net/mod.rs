@@ -59,6 +59,7 @@ struct State {
     membership: Membership,
     /// The group as another member described it. It stands in for an empty or old log.
     hearsay: Membership,
+    has_quorum: bool,
     advertised: Option<String>,
     links: BTreeMap<MemberId, Arc<Link>>,
     callers: BTreeMap<MemberId, inbound::Caller>,
@@ -140,6 +141,10 @@ impl Network {
         self.state.lock().membership = membership.clone();
     }
 
+    pub fn set_has_quorum(&self, has_quorum: bool) {
+        self.state.lock().has_quorum = has_quorum;
+    }
+
     pub fn reload_certificates(&self) -> Result<(), PeerError> {
         self.tls.as_ref().map_or(Ok(()), tls::Context::reload)
     }
@@ -166,10 +171,11 @@ impl Network {
     }
 
     /// Keeps a link to every member, and to any other that is calling this one, unless that was
-    /// removed.
+    /// removed or expelled. It then calls again, and is told so.
     pub fn tend_links(self: &Arc<Self>) {
         let state = &mut *self.state.lock();
-        state.callers.retain(|member, _| !state.membership.removed.contains(member));
+        let Membership { removed, expelled, .. } = &state.membership;
+        state.callers.retain(|member, _| !removed.contains(member) && !expelled.contains(member));
         let members = state.roster().addresses.keys().chain(state.callers.keys());
         let wanted: Vec<MemberId> = members.copied().filter(|&member| member != self.id).collect();
         state.links.retain(|member, link| {

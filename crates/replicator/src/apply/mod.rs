@@ -41,7 +41,7 @@ use crate::sequences::SequenceService;
 use crate::state::{Applied, Shared};
 use crate::state_machine::{StateMachine, Step};
 use crate::voiding::{Event, PROOF_CHANNEL};
-use crate::{Failure, JobError, Standing, Tally, backend_rpc};
+use crate::{Branch, Failure, JobError, Standing, Tally, backend_rpc};
 
 /// Log read at one go. Certifying more than this between batches would leave appliers idle.
 const READ_BYTES: usize = 128 << 10;
@@ -124,6 +124,8 @@ struct ApplyLoop {
     last_record: Position,
     /// A replica applies nothing past this position.
     proven: Position,
+    /// When the last commit that was read had been proposed.
+    last_proposed_at: Option<i64>,
     workers: Workers,
     /// Entries that are not all applied yet, each with its last position.
     entries: VecDeque<(Position, Index)>,
@@ -180,6 +182,7 @@ impl ApplyLoop {
             found,
             last_record: Position::default(),
             proven: Position::default(),
+            last_proposed_at: None,
             workers: Workers::new(shared.clone(), blockers),
             shared,
             schedule,
@@ -275,6 +278,10 @@ impl ApplyLoop {
         let (mut has_news, mut is_other, mut has_new_roster) = (false, false, false);
         let term = self.machine.lineage.term;
         for entry in entries {
+            if self.machine.lineage.take_over_at(entry).is_some() {
+                let (position, proposed_at) = (self.machine.stored, self.last_proposed_at);
+                self.tally.last_branch = Some(Branch { position, proposed_at });
+            }
             let read = self.machine.read(entry, |step| {
                 let Step { position, caller, member, proposed_at, mut effect } = step;
                 if self.shared.config.records_batches {
@@ -282,7 +289,10 @@ impl ApplyLoop {
                 }
                 is_other |= position == self.found.0
                     && !matches!(&effect.task, Some(Task::Apply(it)) if it.digest == self.found.1);
-                tasks += usize::from(effect.task.is_some());
+                if effect.task.is_some() {
+                    tasks += 1;
+                    self.last_proposed_at = Some(proposed_at).filter(|&it| it > 0);
+                }
                 if let Some(roster) = &effect.roster {
                     has_new_roster = true;
                     self.locks.follow(roster);
@@ -418,7 +428,7 @@ impl ApplyLoop {
         self.tally.batches += 1;
         let lone = self.schedule.last_handed_out().filter(|work| work.alone);
         let first = lone.and_then(|work| Change::read_all(&work.changes).next());
-        if matches!(first, Some(Ok(Change::Slot(..)))) {
+        if matches!(first, Some(Ok(Change::Slot(..) | Change::TakeOver { .. }))) {
             self.shared.slots_changed_at.store(batch.upto.0, Relaxed);
         }
         if let cap @ 1.. = self.cap {

@@ -122,16 +122,21 @@ impl Deputy {
 
     /// Brings PostgreSQL's locks into line with the lock manager's, and tells that what it finds.
     pub async fn tend(&mut self, connection: &mut Connection) -> Result<(), Failure> {
-        let (wanted, victims) = self.shared.locks.with(|proxy| {
+        let (mut wanted, victims) = self.shared.locks.with(|proxy| {
             (proxy.duties.requests().cloned().collect::<Vec<_>>(), proxy.duties.take_victims())
         });
         // A member that is cut off cannot show a waiter what it has waited for, and must answer `local` reads.
         let serves = matches!(self.shared.standing(), Standing::Online | Standing::Lagging);
         self.is_behind |= !wanted.is_empty();
-        if self.duties.is_empty() && !(serves && self.is_behind) {
+        let is_replica = self.shared.is_replica();
+        if self.duties.is_empty() && !(serves && self.is_behind && !is_replica) {
             return Ok(());
         }
         let has_requests = !wanted.is_empty();
+        // No manager tells a replica of the end of the requests that it had as a voter.
+        if is_replica {
+            wanted.clear();
+        }
         self.follow(wanted);
         let seen_at = monotonic_nanos();
         let caught_up: Vec<_> = self.duties.values().map(Duty::has_caught_up).collect();
