@@ -58,6 +58,23 @@ fn the_promises_hold_while_a_member_is_half_alive() {
 }
 
 #[test]
+fn the_promises_hold_for_the_readers_of_replicas_and_across_a_switch() {
+    let dir = evidence_dir();
+    for fault in ["replicas", "switch"] {
+        let options = "--members=3 --replicas=1 --seconds=2 --rate=100 --seed=1 --pause-max=60 --workloads=mutexes,feed --mode=default";
+        let mut arguments =
+            vec!["verify", "--faults", fault, "--out", dir.path().to_str().unwrap()];
+        arguments.extend(options.split(' '));
+        interlock(&arguments).succeeds();
+
+        let history = History::load(&dir.path().join("history.jsonl")).unwrap();
+        let mut on_replica = history.transactions.iter().filter(|it| it.member == 4);
+        assert!(on_replica.clone().any(Transaction::is_fresh_read));
+        assert_eq!(on_replica.any(Transaction::is_acknowledged_write), fault == "switch");
+    }
+}
+
+#[test]
 fn members_come_back_with_their_databases_after_shortages_and_a_clock_that_is_set_back() {
     let dir = evidence_dir();
     for fault in ["full-disk", "out-of-memory", "stall", "clock"] {

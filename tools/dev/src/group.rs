@@ -189,6 +189,18 @@ impl DevGroup {
         Ok(answers.filter(|s| s.leader).max_by_key(|s| s.term).map(|status| status.id))
     }
 
+    /// As the member sees them whose term is the latest, and preferably the leader.
+    pub fn replicas(&self) -> Result<Vec<MemberId>> {
+        let answers = self.status()?.into_iter().filter_map(|member| member.answer);
+        Ok(answers.max_by_key(|s| (s.term, s.leader)).map(|s| s.replicas).unwrap_or_default())
+    }
+
+    /// Makes these members the voters, and all others replicas.
+    pub fn switch(&self, voters: &[MemberId]) -> Result<()> {
+        let admin = self.admin(self.online_member(None)?)?;
+        Ok(interlock_member::switch(&admin, &voters.iter().copied().collect(), drop)?)
+    }
+
     /// Private memory of the member's own process, and of all its PostgreSQL's processes together.
     pub fn private_bytes(&self, id: MemberId) -> (u64, u64) {
         let Some(head) = self.process(id) else { return (0, 0) };

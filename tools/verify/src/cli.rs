@@ -25,6 +25,9 @@ pub struct Verify {
     /// Members of the group that is started for the run
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u64).range(3..=9))]
     members: u64,
+    /// Replicas beside those, whose clients only read
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(..=7))]
+    replicas: u64,
     /// For how long new faults begin
     #[arg(long, default_value_t = 60)]
     seconds: u64,
@@ -60,7 +63,7 @@ pub struct Verify {
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<Setting>,
     /// Use this running `interlock dev` group instead. It will be wiped, member by member
-    #[arg(long, conflicts_with_all = ["members", "settings"])]
+    #[arg(long, conflicts_with_all = ["members", "replicas", "settings"])]
     dir: Option<PathBuf>,
     /// Where to keep the history and the members' logs [default: verify-SEED]
     #[arg(long, value_name = "DIR")]
@@ -88,8 +91,12 @@ impl Verify {
                 let settings = self.settings.clone();
                 let is_needed = |rig: &Rig| self.kinds().iter().any(|it| it.rigs().contains(rig));
                 let rigs = Rig::value_variants().iter().copied().filter(is_needed).collect();
-                let group =
-                    DevGroup::up(&Plan { settings, rigs, ..Plan::small(dir, self.members) })?;
+                let group = DevGroup::up(&Plan {
+                    settings,
+                    rigs,
+                    replicas: self.replicas,
+                    ..Plan::small(dir, self.members)
+                })?;
                 let history = self.record(&group, seed, &out);
                 group.down().and(history)
             }
@@ -114,6 +121,8 @@ impl Verify {
     }
 
     fn record(&self, group: &DevGroup, seed: u64, out: &Path) -> Result<History> {
+        let needs_replicas = self.faults.iter().any(|kind| kind.needs_replicas());
+        ensure!(!needs_replicas || !group.replicas()?.is_empty(), "these faults need --replicas");
         if self.modes() == Modes::Only(Mode::Locking) {
             set_locking(&endpoints(group)?[0], true)?;
         }
@@ -147,12 +156,15 @@ impl Verify {
         let is_possible = |kind: &Kind| kind.rigs().iter().all(|&rig| group.has_rig(rig));
         let mut kinds = self.kinds().to_vec();
         kinds.retain(|kind| !self.faults.is_empty() || is_possible(kind));
+        if trial.voters_and_replicas().1.is_empty() {
+            kinds.retain(|kind| !kind.needs_replicas());
+        }
         trial.limit_pauses(Duration::from_secs(self.pause_max));
         let members = members_of(group);
         if kinds.iter().any(|kind| kind.needs_disk_copies()) {
             trial.endure(group, &Fault::CopyDisk(members.clone()), Duration::ZERO)?;
         }
-        let mut nemesis = Nemesis::new(seed, members.clone(), kinds);
+        let mut nemesis = Nemesis::new(seed, kinds);
         let mut wants_backup = self.workloads().contains(&Workload::Restore);
         let start = Instant::now();
         while start.elapsed().as_secs() < self.seconds {
@@ -164,7 +176,8 @@ impl Verify {
             if std::mem::take(&mut wants_backup) {
                 trial.back_up(group, members[seed as usize % members.len()])?;
             }
-            if let Some((fault, length)) = nemesis.draw(leader_of(group)) {
+            let (voters, replicas) = trial.voters_and_replicas();
+            if let Some((fault, length)) = nemesis.draw(&voters, &replicas, leader_of(group)) {
                 println!("{:6.1} s  {fault}", start.elapsed().as_secs_f64());
                 trial.endure(group, &fault, length)?;
             }

@@ -55,15 +55,18 @@ pub struct Stage {
     pub has_locking_commit: AtomicBool,
     /// When the newest fault began to strike.
     pub struck: AtomicU64,
-    /// For each endpoint, when its newest acknowledged write began.
+    /// Their clients only read.
+    pub replicas: Mutex<Vec<Member>>,
+    /// For each endpoint, when its newest acknowledged write began. On a replica a fresh read counts.
     newest_writes: Vec<AtomicU64>,
     serials: AtomicU64,
     start: Instant,
 }
 
 impl Stage {
-    pub fn new(endpoints: Vec<Endpoint>, modes: Modes) -> Self {
+    pub fn new(endpoints: Vec<Endpoint>, replicas: Vec<Member>, modes: Modes) -> Self {
         Self {
+            replicas: Mutex::new(replicas),
             newest_writes: endpoints.iter().map(|_| AtomicU64::new(0)).collect(),
             endpoints,
             modes,
@@ -79,6 +82,14 @@ impl Stage {
 
     pub fn now(&self) -> Micros {
         self.start.elapsed().as_micros() as Micros
+    }
+
+    pub fn voters(&self) -> impl Iterator<Item = &Endpoint> {
+        self.endpoints.iter().filter(|it| !self.is_replica(it.member))
+    }
+
+    fn is_replica(&self, member: Member) -> bool {
+        self.replicas.lock().contains(&member)
     }
 
     /// The members that have acknowledged a write that began after `time`.
@@ -235,7 +246,12 @@ impl Client {
         let member = stage.endpoints[self.home].member;
         while !stage.stopping.load(SeqCst) {
             let serial = stage.serials.fetch_add(1, SeqCst);
-            let plan = self.plan(serial, member, mode);
+            let only_reads = stage.is_replica(member);
+            let plan = if only_reads {
+                Plan::enquiry(&mut self.rng)
+            } else {
+                self.plan(serial, member, mode)
+            };
             let freshness = match (freshness, std::mem::take(&mut is_new)) {
                 _ if plan.synchronizes => Freshness::Synchronized,
                 (Freshness::Client, true) => Freshness::Opening,
@@ -272,6 +288,8 @@ impl Client {
                 stage.newest_writes[self.home].fetch_max(began, SeqCst);
                 stage.commits.fetch_add(1, SeqCst);
                 stage.has_locking_commit.fetch_or(mode == Mode::Locking, SeqCst);
+            } else if only_reads && transaction.is_fresh_read() {
+                stage.newest_writes[self.home].fetch_max(began, SeqCst);
             } else if let Some(name) = attempt.name.filter(|_| transaction.is_in_doubt()) {
                 question(&name);
             }

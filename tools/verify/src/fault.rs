@@ -11,7 +11,7 @@ use rand::Rng;
 
 use crate::connection::{Connection, Endpoint};
 use crate::history::{Member, ServerError};
-use crate::trial::PATIENCE;
+use crate::trial::{PATIENCE, wait};
 use crate::{disk, shortages};
 
 /// Longer than an election timeout, so that a flapping member has time to want one.
@@ -93,6 +93,8 @@ pub enum Fault {
     },
     /// Changes the schema of the busiest tables through this member.
     Migrate(Member),
+    /// Makes these members the voters, and all others replicas. It is never lifted.
+    Switch(Vec<Member>),
     /// Faults that are each lifted at once, and followed by the next before the group has
     /// recovered. The time is how long each lasts, and how long the calm after it does.
     Storm(Vec<(Fault, Duration)>),
@@ -179,6 +181,11 @@ impl Fault {
                 group.start(MemberId(*forgetful)).map(|()| sleep(AMNESIA_STEP_TIME))
             }
             Self::Migrate(member) => migrate(group, *member),
+            // It refuses while a member lags.
+            Self::Switch(voters) => {
+                let voters = Vec::from_iter(voters.iter().copied().map(MemberId));
+                wait(|| group.switch(&voters).err().map(|error| format!("no switch ({error:#})")))
+            }
             Self::Storm(faults) => faults.iter().try_for_each(|(fault, time)| {
                 fault.strike(group).map(|()| sleep(*time))?;
                 fault.lift(group).map(|()| sleep(*time))
@@ -232,6 +239,7 @@ impl Fault {
             | Self::KillBackend(_)
             | Self::Stutter
             | Self::Migrate(_)
+            | Self::Switch(_)
             | Self::Storm(_) => Ok(()),
             Self::Both(first, second) => second.lift(group).and_then(|()| first.lift(group)),
         }
@@ -373,6 +381,7 @@ impl fmt::Display for Fault {
                 write!(f, "old disk of {forgetful} while only {} remember, frozen", list(keepers))
             }
             Self::Migrate(member) => write!(f, "change schema through {member}"),
+            Self::Switch(voters) => write!(f, "switch to {}", list(voters)),
             Self::Storm(faults) => {
                 let names: Vec<_> = faults.iter().map(|(fault, _)| fault.to_string()).collect();
                 write!(f, "in quick succession: {}", names.join("; "))
@@ -384,6 +393,10 @@ impl fmt::Display for Fault {
 
 pub fn members_of(group: &DevGroup) -> Vec<Member> {
     group.members().iter().map(|id| id.0).collect()
+}
+
+pub fn replicas_of(group: &DevGroup) -> Result<Vec<Member>> {
+    Ok(group.replicas()?.iter().map(|id| id.0).collect())
 }
 
 pub fn leader_of(group: &DevGroup) -> Option<Member> {

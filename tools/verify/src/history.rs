@@ -263,6 +263,13 @@ impl Transaction {
         self.ending == Ending::Acknowledged && self.writes()
     }
 
+    /// Whether it was answered, only read, and had to see every commit so far.
+    pub fn is_fresh_read(&self) -> bool {
+        self.ending == Ending::Acknowledged
+            && !self.changes_anything()
+            && matches!(self.freshness, Freshness::Synchronized | Freshness::ByDefault)
+    }
+
     /// Whether the client was left not knowing if it committed.
     pub fn is_in_doubt(&self) -> bool {
         let Ending::Failed { error, commit_sent: true } = &self.ending else { return false };

@@ -66,6 +66,10 @@ pub enum Kind {
     Stall,
     /// Clocks are set back before a power cut
     Clock,
+    /// All replicas die, hang or fall behind at once
+    Replicas,
+    /// The replicas become voters, and as many voters replicas
+    Switch,
 }
 
 impl Kind {
@@ -79,6 +83,10 @@ impl Kind {
         }
     }
 
+    pub fn needs_replicas(self) -> bool {
+        matches!(self, Self::Replicas | Self::Switch)
+    }
+
     pub fn needs_disk_copies(self) -> bool {
         matches!(
             self,
@@ -89,19 +97,23 @@ impl Kind {
 
 pub struct Nemesis {
     rng: StdRng,
-    members: Vec<Member>,
     kinds: Vec<Kind>,
     /// Kinds are dealt like cards, so that a short run repeats none and a long one has all.
     deck: Vec<Kind>,
 }
 
 impl Nemesis {
-    pub fn new(seed: u64, members: Vec<Member>, kinds: Vec<Kind>) -> Self {
-        Self { rng: StdRng::seed_from_u64(seed), members, kinds, deck: Vec::new() }
+    pub fn new(seed: u64, kinds: Vec<Kind>) -> Self {
+        Self { rng: StdRng::seed_from_u64(seed), kinds, deck: Vec::new() }
     }
 
     /// The next fault, and how long it should last at least.
-    pub fn draw(&mut self, leader: Option<Member>) -> Option<(Fault, Duration)> {
+    pub fn draw(
+        &mut self,
+        voters: &[Member],
+        replicas: &[Member],
+        leader: Option<Member>,
+    ) -> Option<(Fault, Duration)> {
         if self.deck.is_empty() {
             self.deck.clone_from(&self.kinds);
             self.deck.shuffle(&mut self.rng);
@@ -109,7 +121,7 @@ impl Nemesis {
         let kind = self.deck.pop()?;
         let rng = &mut self.rng;
 
-        let mut victims = self.members.clone();
+        let mut victims = voters.to_vec();
         victims.shuffle(rng);
         if rng.random_bool(0.7) {
             victims.sort_by_key(|&member| Some(member) != leader);
@@ -185,6 +197,21 @@ impl Nemesis {
                     _ => Fault::HangDisk(first),
                 };
                 return Some((fault, LASTING_TIME));
+            }
+            (Kind::Replicas, roll) => {
+                let each = replicas.iter().map(|&replica| match roll {
+                    0 => Fault::Kill(vec![replica]),
+                    1 => Fault::Pause(vec![replica]),
+                    2 => Fault::Partition(vec![replica]),
+                    3 => Fault::FreezePostgres(replica),
+                    4 => Fault::Slow(replica),
+                    _ => Fault::Wipe(replica),
+                });
+                each.reduce(Fault::and)?
+            }
+            (Kind::Switch, _) => {
+                let candidates = replicas.iter().chain(victims.iter().rev());
+                Fault::Switch(candidates.copied().take(voters.len()).collect())
             }
             (Kind::Storm, _) => {
                 Fault::Storm((0..STORM_FAULTS).map(|_| gust(rng, &victims)).collect())

@@ -67,6 +67,12 @@ impl Plan {
         Self::one_shot(Statement::Read { first: 0, last: CELLS - 1 })
     }
 
+    /// What a replica takes.
+    pub fn enquiry(rng: &mut impl Rng) -> Self {
+        let reads = (0..rng.random_range(1..=3)).map(|_| read(rng)).collect();
+        Self::of(any_shape(rng), reads, rng)
+    }
+
     /// What queues for a hot row, and may share a verdict with its neighbours in the queue.
     pub fn rush(rng: &mut impl Rng, serial: Serial) -> Self {
         let cell = rng.random_range(HOT);

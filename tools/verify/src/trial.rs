@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::clients::{Client, Inquirer, Role, Stage};
 use crate::connection::{Connection, Endpoint};
-use crate::fault::{Fault, leader_of, members_of};
+use crate::fault::{Fault, leader_of, members_of, replicas_of};
 use crate::history::{Audit, Episode, Freshness, History, Member, Micros, Tables, Transaction};
 use crate::pauses::{Spell, long_pauses};
 use crate::sql;
@@ -54,8 +54,11 @@ pub struct Trial {
     pause_max: Duration,
 }
 
+/// The voters come first.
 pub fn endpoints(group: &DevGroup) -> Result<Vec<Endpoint>> {
-    group.members().iter().map(|&id| Endpoint::new(id.0, &group.url(id)?)).collect()
+    let (mut members, replicas) = (group.members(), group.replicas()?);
+    members.sort_by_key(|id| replicas.contains(id));
+    members.iter().map(|&id| Endpoint::new(id.0, &group.url(id)?)).collect()
 }
 
 /// Creates the workload's tables afresh, in the schema `verify`.
@@ -96,7 +99,8 @@ impl Trial {
         prepare(&endpoints[0])?;
         let consumers = workloads.contains(&Workload::Feed).then(|| Consumers::start(group));
         let consumers = consumers.transpose().context("could not make a slot")?;
-        let mut trial = Self::start_with(workloads, modes, endpoints, seed, rate)?;
+        let mut trial =
+            Self::start_with(workloads, modes, endpoints, replicas_of(group)?, seed, rate)?;
         trial.consumers = consumers;
         trial.group = Some(group.clone());
         Ok(trial)
@@ -104,13 +108,14 @@ impl Trial {
 
     /// Returns once every endpoint has acknowledged a write.
     pub fn start(endpoints: Vec<Endpoint>, seed: u64, rate: u32) -> Result<Self> {
-        Self::start_with(&[], Modes::Only(Mode::Optimistic), endpoints, seed, rate)
+        Self::start_with(&[], Modes::Only(Mode::Optimistic), endpoints, Vec::new(), seed, rate)
     }
 
     fn start_with(
         workloads: &[Workload],
         modes: Modes,
         endpoints: Vec<Endpoint>,
+        replicas: Vec<Member>,
         seed: u64,
         rate: u32,
     ) -> Result<Self> {
@@ -125,7 +130,7 @@ impl Trial {
             let fits = is_on == (mode == Mode::Locking);
             ensure!(fits, "cannot run in this mode while interlock.locking is {state}");
         }
-        let stage = Arc::new(Stage::new(endpoints, modes));
+        let stage = Arc::new(Stage::new(endpoints, replicas, modes));
         let mut rng = StdRng::seed_from_u64(seed);
         let think_time = Duration::from_secs((members * ROAMERS_PER_MEMBER) as u64) / rate;
 
@@ -205,7 +210,12 @@ impl Trial {
         let distrusts_before = distrusts();
         let struck = fault.strike(group);
         let (in_force, until) = (self.stage.now(), Instant::now() + length);
-        let endured = struck.and_then(|()| self.writes_by(&fault.spared(&all), in_force));
+        if let Fault::Switch(voters) = fault {
+            *self.stage.replicas.lock() =
+                all.iter().copied().filter(|it| !voters.contains(it)).collect();
+        }
+        let (voters, _) = self.voters_and_replicas();
+        let endured = struck.and_then(|()| self.writes_by(&fault.spared(&voters), in_force));
         sleep(until.saturating_duration_since(Instant::now()));
 
         let lifted = self.stage.now();
@@ -221,7 +231,7 @@ impl Trial {
         self.spells.push(Spell {
             fault: name.clone(),
             time: in_force..lifted,
-            spared: fault.spared(&all),
+            spared: fault.spared(&voters),
         });
         self.history.commits_min += COMMITS_PER_EPISODE_MIN;
         self.history.episodes.push(Episode {
@@ -230,7 +240,7 @@ impl Trial {
             in_force,
             lifted,
             recovered: self.stage.now(),
-            cut_off: fault.cut_off(&all),
+            cut_off: fault.cut_off(&voters),
         });
         let result = result.and_then(|()| self.enough_commits());
         self.note(result)
@@ -240,6 +250,11 @@ impl Trial {
     pub fn await_writes(&mut self, members: &[Member]) -> Result<()> {
         let result = self.writes_by(members, self.stage.now());
         self.note(result)
+    }
+
+    pub fn voters_and_replicas(&self) -> (Vec<Member>, Vec<Member>) {
+        let voters = self.stage.voters().map(|it| it.member).collect();
+        (voters, self.stage.replicas.lock().clone())
     }
 
     /// By the history's clock.
@@ -258,7 +273,7 @@ impl Trial {
     /// Turns `interlock.locking` on for a while, so that the sessions which begin meanwhile have it.
     /// The first time, it stays on until one of them has committed.
     pub fn admit_locking(&mut self, length: Duration) -> Result<()> {
-        let endpoint = self.stage.endpoints[0].clone();
+        let endpoint = self.stage.voters().next().expect("a group has voters").clone();
         let result = set_locking(&endpoint, true).and_then(|()| {
             sleep(length);
             let has_committed = || self.stage.has_locking_commit.load(SeqCst);
