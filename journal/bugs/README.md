@@ -53,7 +53,7 @@ Worst first, as in the README's [known issues](../../README.md#known-issues), wh
 - [A commit that is slow to apply delays all later ones on its member](slow-commit-delays-later-ones.md)
 - [Waiters for a row fill the pool](waiters-for-a-row-fill-the-pool.md)
 - [A very large load holds up the other writers of its table](very-large-load-holds-up-its-table.md)
-- [`SKIP LOCKED` pays a round trip for each row that it skips](skip-locked-asks-for-each-row.md)
+- [`SKIP LOCKED` can pay a round trip for each row that it skips](skip-locked-asks-for-each-row.md)
 - [A member that applies slowly slows the lock queues of its clients](slow-member-slows-its-lock-queues.md)
 - [In a table without any unique index, two kinds of statement wait where PostgreSQL's do not](rows-without-a-key-wait-needlessly.md)
 - [A unique value is waited for where PostgreSQL would not wait](unique-values-wait-needlessly.md)

@@ -267,6 +267,15 @@ mod tests {
     }
 
     #[test]
+    fn a_search_among_many_rows_gets_none_at_a_coarse_fold() {
+        let table = &mut table();
+        load(table, 1, LockMode::FOR_UPDATE, &[1, 2, 3, 4, 5]);
+        fold(table, 1, LockMode::FOR_UPDATE);
+        ask(table, 3, WaitPolicy::Skip { granted_max: 1 }, LockMode::FOR_UPDATE, &[6, 7]);
+        assert_eq!(answers(table), [(3, Some(0))]);
+    }
+
+    #[test]
     fn loads_that_are_too_large_together_take_turns() {
         let table = &mut table();
         load(table, 1, LockMode::UNIQUE_VALUE, &[1, 2, 3, 4, 5]);

@@ -6,7 +6,7 @@ use crate::transactions::crowds::await_waiters;
 use crate::transactions::distant_locks::{move_away, start};
 
 #[test]
-fn skip_locked_passes_many_rows_in_a_few_round_trips() {
+fn skip_locked_passes_many_rows_of_a_filtered_scan_in_a_few_round_trips() {
     let (group, far) = start();
     let (term, [holder, buyer]) =
         (group.status(far).term, [group.leader(), far].map(|id| group.session(id)));
@@ -14,7 +14,8 @@ fn skip_locked_passes_many_rows_in_a_few_round_trips() {
     holder.run("BEGIN; SELECT FROM seat FOR UPDATE");
     move_away(&group, far, &buyer);
     buyer.run("SET statement_timeout = '2s'");
-    let error = buyer.try_run("SELECT FROM seat FOR UPDATE SKIP LOCKED").err();
+    let search = "SELECT FROM seat WHERE n IS NULL LIMIT 1 FOR UPDATE SKIP LOCKED";
+    let error = buyer.try_run(search).err();
     // After an election the buyer's own member may be the manager.
     expect_open("skip-locked-asks-for-each-row", error.is_some() || group.status(far).term != term);
 }

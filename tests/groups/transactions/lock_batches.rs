@@ -103,6 +103,43 @@ fn a_statement_has_locked_just_the_rows_that_it_came_to() {
 }
 
 #[test]
+fn skip_locked_passes_many_rows_in_a_few_round_trips_and_locks_no_further_one() {
+    for locking in ["off", "on"] {
+        let (group, ann, bob) = start(locking);
+        let carl = group.synchronized(1);
+        ann.run("BEGIN; SELECT FROM seat WHERE id <= 1000 AND id % 300 <> 0 FOR UPDATE");
+        for (clauses, taken, next) in [
+            ("ORDER BY id LIMIT 1", "300", "600"),
+            ("LIMIT 4", "300 600 900 1001", "1002"),
+            ("ORDER BY id + n OFFSET 2 LIMIT 3", "900 1001 1002", "1003"),
+            ("WHERE id % 2 = 0 AND id <= 1002", "300 600 900 1002", "1001"),
+        ] {
+            bob.run("BEGIN");
+            let search = format!("SELECT id FROM seat {clauses} FOR UPDATE SKIP LOCKED");
+            let count = requests(&group, || assert_eq!(bob.run(&search).join(" "), taken));
+            assert!(count < 20, "{count} requests for {search}");
+            let first = "SELECT id FROM seat ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+            assert_eq!(carl.value(first), next, "{search}");
+            bob.run("ROLLBACK");
+        }
+    }
+}
+
+#[test]
+fn skip_locked_counts_its_own_rows_and_meets_no_error_past_its_limit() {
+    let (_group, ann, bob) = start("off");
+    ann.run("BEGIN; SELECT FROM seat WHERE id < 100 FOR UPDATE");
+    bob.run("BEGIN; SELECT FROM seat WHERE id = 101 FOR UPDATE");
+    for search in [
+        "SELECT id FROM seat ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED",
+        "SELECT id FROM seat WHERE 1000 / (103 - id) > 0 LIMIT 3 FOR UPDATE SKIP LOCKED",
+    ] {
+        assert_eq!(bob.run(search), ["100", "101", "102"], "{search}");
+    }
+    ann.run("SELECT FROM seat WHERE id = 103 FOR UPDATE NOWAIT");
+}
+
+#[test]
 fn a_statement_that_waits_holds_only_the_rows_before() {
     for locking in ["off", "on"] {
         let (group, ann, bob) = start(locking);
