@@ -157,6 +157,7 @@ const UNGUARDED: &str = "
     relation_close
     RelationGetNumberOfBlocksInFork
     RelationIncrementReferenceCount
+    ReleaseAndReadBuffer
     ReleaseBuffer
     ReScanExprContext
     ReThrowError

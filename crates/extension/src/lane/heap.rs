@@ -4,6 +4,7 @@ use std::ffi::c_int;
 use std::ptr::null_mut;
 
 use interlock_link::lane::Reason;
+use pgrx::itemptr::item_pointer_get_block_number_no_check;
 use pgrx::pg_guard;
 use pgrx::pg_sys::panic::pgrx_extern_c_guard as guarded;
 use pgrx::pg_sys::{
@@ -19,6 +20,7 @@ use crate::data::keys::{Strength, strength_of};
 use crate::data::table::{OpenIndexes, Table, Tuple, Version, place_of, tid_of};
 use crate::locks::lane_rows;
 use crate::pg::backend::Local;
+use crate::pg::sys::unguarded::ReleaseAndReadBuffer;
 use crate::pg::{compat, constant};
 
 /// A row of this size fits a page as it is.
@@ -342,6 +344,20 @@ unsafe extern "C-unwind" fn tuple_satisfies_snapshot(
     }
 }
 
+/// A fetch prunes a full page that it has had to pin itself, and so would pass over all its rows after each update.
+/// An applier prunes only once it needs the room.
+///
+/// # Safety
+/// The scan is of a heap, and the caller owns nothing.
+unsafe fn pin_without_pruning(scan: *mut pg_sys::IndexFetchTableData, tid: ItemPointerData) {
+    // SAFETY: such a scan owns the pin in `xs_cbuf`.
+    unsafe {
+        let pinned = &mut (*scan.cast::<pg_sys::IndexFetchHeapData>()).xs_cbuf;
+        let block = item_pointer_get_block_number_no_check(tid);
+        *pinned = ReleaseAndReadBuffer(*pinned, (*scan).rel, block);
+    }
+}
+
 unsafe extern "C-unwind" fn index_fetch_tuple(
     scan: *mut pg_sys::IndexFetchTableData,
     tid: ItemPointer,
@@ -353,6 +369,7 @@ unsafe extern "C-unwind" fn index_fetch_tuple(
     // SAFETY: these are the caller's arguments, and this frame owns nothing.
     unsafe {
         if !log::is_own(*tid) {
+            pin_without_pruning(scan, *tid);
             return heap!(index_fetch_tuple)(scan, tid, snapshot, slot, is_continued, is_dead);
         }
         store_own(*tid, slot);
