@@ -16,6 +16,7 @@ mod hba;
 mod hot;
 mod lane;
 mod pool;
+mod prefetch;
 mod shell;
 mod sql;
 mod stats;

@@ -39,6 +39,10 @@ impl ReplayBuffer {
         self.bytes.extend_from_slice(bytes);
     }
 
+    pub fn prefetch(&self) {
+        crate::prefetch::end_of(&self.bytes);
+    }
+
     pub fn len(&self) -> usize {
         self.bytes.len()
     }

@@ -77,6 +77,7 @@ use self::transaction::{Begin, BoundEnding, Running, Transaction, Unit};
 use crate::conversation::unwind::Ending;
 use crate::errors;
 use crate::pool::Activity;
+use crate::prefetch;
 use crate::stats::Loss;
 
 /// Unread input past which the client's socket is left alone, unless one message is longer.
@@ -300,6 +301,14 @@ impl Conversation {
         conversation.output.bytes = greeting;
         conversation.ready();
         conversation
+    }
+
+    /// Has the processor fetch what [`Self::advance`] mostly uses outside of this struct.
+    pub fn prefetch(&self) {
+        self.lane.as_deref().into_iter().for_each(prefetch::value);
+        prefetch::value(&*self.session);
+        self.input.prefetch();
+        prefetch::end_of(&self.output.bytes);
     }
 
     /// Does all that can be done without the shell. Call it after every input.

@@ -32,7 +32,7 @@ use super::{Attachment, now};
 use crate::conversation::Drain;
 use crate::conversation::{Backend, Conditions, Conversation, Need};
 use crate::pool::{HEAD_COUNT_PERIOD, Purpose, RoleId};
-use crate::{Overload, Stage, errors};
+use crate::{Overload, Stage, errors, prefetch};
 
 /// How long a client that is being closed may take to read its last bytes.
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(2);
@@ -347,6 +347,8 @@ impl<'a> Client<'a> {
     /// Moves bytes until none will move, or until the conversation needs something else.
     /// Whatever may change that rings the mailbox's bell.
     pub fn poll_until_not(&mut self, current: Need) -> Poll<Need> {
+        prefetch::value(&*self.seat.mailbox);
+        self.conversation.prefetch();
         let bell = &self.seat.mailbox.bell;
         let cx = &mut Context::from_waker(bell.waker());
         bell.take_has_rung();

@@ -1,7 +1,9 @@
 //! One thread, its clients and its pool.
 
 use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -30,7 +32,7 @@ use super::sessions::Presence;
 use super::watchdog::{Freeze, Heartbeat};
 use super::{LoopHandle, Shared, client, directory, now};
 use crate::pool::{Grant, Order, Pool, PoolLimits, Retired, RoleId};
-use crate::{Overload, Stage, Stats};
+use crate::{Overload, Stage, Stats, prefetch};
 
 /// How often the pool is looked over while it has work, and otherwise.
 const BUSY_TICK: Duration = Duration::from_millis(5);
@@ -237,7 +239,12 @@ impl EventLoop {
             Command::Serve(socket) => {
                 let this = self.clone();
                 tokio::task::spawn_local(async move {
-                    client::serve(&this, socket).await;
+                    let mut serve = pin!(client::serve(&this, socket));
+                    poll_fn(|cx| {
+                        prefetch::value(&*serve);
+                        serve.as_mut().poll(cx)
+                    })
+                    .await;
                     this.handle().connections.fetch_sub(1, Relaxed);
                 });
             }
@@ -316,7 +323,7 @@ pub struct Seat {
 impl Seat {
     /// Must be called by the task that is to be woken.
     pub async fn take(home: Rc<EventLoop>) -> Self {
-        let waker = std::future::poll_fn(|cx| std::task::Poll::Ready(cx.waker().clone())).await;
+        let waker = poll_fn(|cx| std::task::Poll::Ready(cx.waker().clone())).await;
         let (backend, turn, backlogged, cancel, evict, displace, linger, preempt) =
             Default::default();
         let secret = rand::random();
