@@ -13,6 +13,9 @@ TARGET = $(or $(CARGO_TARGET_DIR),target)
 RELEASE = $(TARGET)/release
 # The extension for another version than 15 is compiled apart, by scripts/build-extension.
 PRODUCT = -p interlock $(if $(filter 15,$(PG)),-p interlock-extension)
+# Release builds are optimized by a profile, which scripts/record-profile makes. A function that has
+# changed since is compiled as if there were none. See journal/profile-guided-builds.md.
+PROFILE_FLAGS = -Cprofile-use=.cargo/release.profdata -Cllvm-args=-no-pgo-warn-mismatch
 
 .PHONY: build test check lints deny advisories test-programs release-programs test-debug test-lanes test-release record-formats audit demo package
 
@@ -56,6 +59,8 @@ advisories:
 test-programs:
 	scripts/build-tests
 
+release-programs: export RUSTC = $(CURDIR)/scripts/profiled-rustc
+release-programs: export RUSTFLAGS += $(PROFILE_FLAGS)
 release-programs:
 	$(CARGO) build --release --locked $(PRODUCT)
 	scripts/build-extension $(PG) release
