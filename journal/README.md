@@ -138,7 +138,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [pinning](pinning.md): pinned loops and real-time priority by default, and the workload that pinning hurt.
 - [memory](memory.md): why a member grew although what it held did not.
 - [memory-and-the-tail](memory-and-the-tail.md): huge pages for code, and two causes of slow seconds.
-- [profile-guided-builds](profile-guided-builds.md): what a profile gained, and why builds use none.
+- [profile-guided-builds](profile-guided-builds.md): why release builds use a profile that lies in the repository.
 
 ## Running a member
 
@@ -184,6 +184,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 ## Measurements on one machine
 
 - [cheaper-sales-measured](cheaper-sales-measured.md): sales, enquiries, nine members, hot rows and contended workloads at `234b762d`, beside `a630f14d`, PostgreSQL 18 and Galera.
+- [older-figures](older-figures.md): loads, distant members, the surge and other work, on builds before `234b762d`.
 - [lane-and-crowds-measured](lane-and-crowds-measured.md): sales, hot rows, loads, slow links and the surge with lanes on, beside `a630f14d`.
 - [lane-on-five-members](lane-on-five-members.md): what the lane gains in each mode on a quiet machine, and the goals that it misses.
 - [headline-runs](headline-runs.md): the sale in both modes, beside earlier builds, PostgreSQL 18, Galera and Group Replication.

@@ -58,7 +58,7 @@ It gained 18% with 700 clients and 6% with 800. The servers' time for a sale fel
 |---|---|
 | Keep a profile in the repository | It is binary, and goes stale with each change. |
 | Train in `make build` | That would take over twice as long, start a group, and need `llvm-profdata`. |
-| **A script beside it** | Chosen for now. Packages do not use it yet. The test suite has not been run on such a build, and no other workload has been timed. |
+| **A script beside it** | Chosen then. Since then [the profile lies in the repository](profile-guided-builds.md), and the script is `scripts/record-profile`. |
 
 ## What failed
 
