@@ -12,6 +12,6 @@
 
 **Fix.** At that level, a `CREATE TABLE`, `SEQUENCE` or `SCHEMA` with `IF NOT EXISTS` that has written no row of a catalog passes a barrier. It is not logged if no schema change has been applied since it began. Otherwise it is logged as before.
 
-**Test.** `a_transaction_that_changes_nothing_never_loses` and, for the barrier, `if_not_exists_does_not_go_by_what_only_its_member_still_has`, in `transactions::serializable::rivals`.
+**Test.** `a_transaction_that_changes_nothing_never_loses` and, for the barrier, `a_skipped_creation_waits_until_its_member_has_caught_up`, in `transactions::serializable::rivals`. The second passes on the earlier build too, where the statement already waited for its member, so our barrier may be redundant. No test has it bring a `DROP`, since a `DROP` waited for the slow member however we arranged it.
 
 **Cost.** A barrier in place of a job. Other skipped statements still count as schema changes, such as `CREATE INDEX IF NOT EXISTS`, which locks its table. So does one of these three beside another's schema change.

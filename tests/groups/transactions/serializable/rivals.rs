@@ -53,30 +53,26 @@ fn a_transaction_that_changes_nothing_never_loses() {
     }
 }
 
+/// What it has found may be gone on the other members.
 #[test]
-fn if_not_exists_does_not_go_by_what_only_its_member_still_has() {
+fn a_skipped_creation_waits_until_its_member_has_caught_up() {
     let group = Group::start_with(3, &[crate::transactions::snapshots::PATIENT]);
-    group.run(&format!("{SCHEMA}; CREATE SCHEMA office"));
+    group.run(SCHEMA);
     let behind = group.follower();
     let (ann, bob) = (serializable(&group, behind), group.session(group.leader()));
-    let (create, observer) = ("CREATE SCHEMA IF NOT EXISTS office", group.backdoor(behind));
+    let observer = group.backdoor(behind);
+    ann.run("TABLE booking; SET interlock.consistency = local");
     ann.run("BEGIN; SELECT FROM booking");
-    bob.run("BEGIN; DROP SCHEMA office");
-    group.slow(behind, 1);
-    let writer = group.session(group.leader());
-    (0..100).for_each(|_| drop(writer.run("INSERT INTO note DEFAULT VALUES")));
-    bob.run("COMMIT");
-    let migration = ann.send(&format!("{create}; COMMIT"));
-    let waits =
-        "SELECT FROM pg_stat_activity WHERE query ^@ 'CREATE SCHEMA IF' AND wait_event IS NOT NULL";
-    wait_until("it waits", || migration.is_answered() || !observer.run(waits).is_empty());
-    group.slow(behind, 0);
-    if let Err(error) = migration.wait() {
-        assert_eq!(error.code, "40001");
-        ann.run("ROLLBACK");
-        ann.run(create);
-    }
-    bob.run("SELECT 'office'::regnamespace");
+    let appliers = Stopped::appliers(&group, &[behind]);
+    bob.run(BOOK);
+    let creation = ann.send("CREATE SCHEMA IF NOT EXISTS public");
+    let waits = "SELECT FROM pg_stat_activity WHERE query ^@ 'CREATE SCHEMA IF' AND wait_event_type = 'Extension'";
+    wait_until("it ends or waits", || creation.is_answered() || !observer.run(waits).is_empty());
+    assert!(!creation.is_answered());
+    drop(appliers);
+    creation.wait().unwrap();
+    assert_eq!(observer.number("SELECT count(*) FROM public.booking"), 1);
+    ann.run("COMMIT");
 }
 
 #[test]
