@@ -63,6 +63,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [equal-rows](equal-rows.md): counting the equal rows of a table without a key, so that `SKIP LOCKED` hands them out one by one.
 - [lock-batches](lock-batches.md): one request for a statement's rows, and for the first free rows of `SKIP LOCKED`.
 - [lock-batches-rebuilt](lock-batches-rebuilt.md): those batches after the merge, and places for a batch that is run again.
+- [skip-locked-search](skip-locked-search.md): one request for the free rows of `SKIP LOCKED`.
 - [lock-leases](lock-leases.md): sparing a holder's statements the check of its locks.
 - [lock-queues](lock-queues.md): an applier behind a queue of clients, and members that took turns at lagging.
 - [table-locks](table-locks.md): migrations that lost sales, and moving a snapshot forward.
@@ -131,6 +132,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [where-the-time-goes](where-the-time-goes.md): a sale by phase, member and thread, beside the limit of the hardware.
 - [short-path](short-path.md): no round trip after a commit, statements that run beside their barriers, and where a sale's time goes.
 - [fewer-wake-ups](fewer-wake-ups.md): the allocator, shorter ways for locks and barriers, and why the serial stages are not the limit.
+- [cache-misses](cache-misses.md): prefetching, reusing recent blocks, and no pruning in lanes.
 - [gateway-cost](gateway-cost.md): what a sale costs in the gateway and the lane, the floor of that, and what did not lower it.
 - [cost-of-a-small-statement](cost-of-a-small-statement.md): the gateway's hop and the barriers, and their floor.
 - [kept-executors](kept-executors.md): not building a prepared statement's executor for every run.
