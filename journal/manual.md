@@ -50,7 +50,7 @@ for lack of the internet; the workflow passes `actionlint`.
 
 ## The second cut, for 0.2.0
 
-The manual had grown back to 34,000 words, and many sentences had been squeezed until only their writer could read them. The goal was 28,000, with room for new pages.
+The manual had grown back to 34,000 words, and many sentences had been squeezed until only their writer could read them. The goal was 28,000, with room for new pages. It came to 25,300 with them.
 
 | Option | Why, or why not |
 |---|---|
