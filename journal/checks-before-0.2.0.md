@@ -48,7 +48,7 @@ One is weaker than it was. On PostgreSQL 18 the protocol's fuzzer sends no Query
 
 ## Not tried
 
-- The mend of the hangs on PostgreSQL 18, and anything on 16 or 17.
+- Anything on PostgreSQL 16 or 17. The hangs' mend was later tried on 18 by somebody else: none in 20,000 timeouts, where the build before it had five.
 - A standby site at the group's full rate, or on separate machines.
 - Only read: the mends for a hidden table, for orphaned files and for missed upgrades, the allocator's recent blocks, and the prefetch.
 - Whether any test now covers `BEGIN ISOLATION LEVEL SERIALIZABLE` in a failed block, which the earlier check found missing.
