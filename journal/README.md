@@ -185,6 +185,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 
 ## Measurements on one machine
 
+- [release-0.2.0-measured](release-0.2.0-measured.md): every run behind the figures of this release.
 - [cheaper-sales-measured](cheaper-sales-measured.md): sales, enquiries, nine members, hot rows and contended workloads at `234b762d`, beside `a630f14d`, PostgreSQL 18 and Galera.
 - [older-figures](older-figures.md): loads, distant members, the surge and other work, on builds before `234b762d`.
 - [lane-and-crowds-measured](lane-and-crowds-measured.md): sales, hot rows, loads, slow links and the surge with lanes on, beside `a630f14d`.

@@ -1,7 +1,7 @@
 # Cheaper sales, measured
 
 Release builds of `234b762d` and of the last release, `a630f14d`, took turns on virtual machines of 32 EPYC cores that ran nothing else. Both came from `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 make build`, with no training.
-`234b762d` has neither replicas nor SERIALIZABLE. Nothing was tuned. Every run is listed, in its order. [The manual](../docs/performance.md#goals) sets the medians against the goals.
+`234b762d` has neither replicas nor SERIALIZABLE. Nothing was tuned. Every run is listed, in its order.
 
 **Other tenants of the host disturbed four of the new build's six rounds in part or whole, and one of the old build's.** So the first series was followed by a second, which notes the stolen time of each run.
 The manual takes Interlock's figures from the second series, and we chose that after seeing both. Over all six rounds, the median with 640 clients is 18,974 a second, with a p99 of 55 ms.

@@ -5,6 +5,7 @@
 ## Why the profile is in the repository
 
 [A trained build](gateway-cost.md#a-trained-build) sold 6 to 18% more, but only whoever ran a script got one.
+At `77fdf1a7` the profile [gained 16%](release-0.2.0-measured.md#sales), in the one round that was quiet for both builds.
 
 | Option | Verdict |
 |---|---|
