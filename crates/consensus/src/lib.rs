@@ -43,3 +43,7 @@ mod format_tests {
         interlock_golden::current::<Message>("consensus-message");
     }
 }
+
+pub static SW: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
+#[inline]
+pub fn sw(bit: u32) -> bool { SW.load(std::sync::atomic::Ordering::Relaxed) >> bit & 1 == 1 }

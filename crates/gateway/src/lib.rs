@@ -25,3 +25,11 @@ pub use config::{GatewayConfig, Limits, OtherDatabase, OtherDatabases, Tls};
 pub use pool::RESERVED_BACKENDS;
 pub use shell::{Draining, Freeze, Gateway, SAMPLE_PERIOD, StartError, Watchdog};
 pub use stats::{Cause, Histogram, PoolStats, Stage, Stats};
+
+#[inline]
+pub(crate) fn prefetch<T: ?Sized>(it: &T) {
+    let (start, bytes) = (std::ptr::from_ref(it).cast::<i8>(), size_of_val(it));
+    for at in (0..bytes.min(8192)).step_by(64) {
+        unsafe { std::arch::x86_64::_mm_prefetch::<3>(start.wrapping_add(at)) };
+    }
+}

@@ -3,11 +3,15 @@
 //! A sale makes hundreds of small blocks, many of which another thread frees. mimalloc is quicker at that, and
 //! keeps them on huge pages. But it holds on to large blocks, and a member counts on getting that memory back.
 
+mod recent;
+
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::c_long;
 
 use libmimalloc_sys::{mi_option_arena_reserve, mi_option_set};
 use mimalloc::MiMalloc;
+
+use self::recent::Size;
 
 /// Above this mimalloc gives each size half a megabyte at a time, in every thread.
 const SMALL_BYTES_MAX: usize = 8 << 10;
@@ -43,26 +47,43 @@ fn source(layout: Layout) -> &'static dyn GlobalAlloc {
 unsafe impl GlobalAlloc for BySize {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as the caller promises.
-        unsafe { source(layout).alloc(layout) }
+        Size::of(layout).map_or_else(|| unsafe { source(layout).alloc(layout) }, Size::take)
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: as the caller promises.
-        unsafe { source(layout).alloc_zeroed(layout) }
+        // SAFETY: as the caller promises, and the block is at least as large as was asked for.
+        unsafe {
+            let Some(size) = Size::of(layout) else { return source(layout).alloc_zeroed(layout) };
+            let block = size.take();
+            if !block.is_null() {
+                block.write_bytes(0, layout.size());
+            }
+            block
+        }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: as the caller promises.
-        unsafe { source(layout).dealloc(block, layout) }
+        unsafe {
+            match Size::of(layout) {
+                Some(size) => size.give_back(block),
+                None => source(layout).dealloc(block, layout),
+            }
+        }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
         // SAFETY: the caller promises that `bytes` makes a layout. The copy fits both blocks.
         unsafe {
-            if is_small(layout.size()) == is_small(bytes) {
-                return source(layout).realloc(block, layout, bytes);
+            let wanted = Layout::from_size_align_unchecked(bytes, layout.align());
+            match (Size::of(layout), Size::of(wanted)) {
+                (Some(old), Some(new)) if old == new => return block,
+                (None, None) if is_small(layout.size()) == is_small(bytes) => {
+                    return source(layout).realloc(block, layout, bytes);
+                }
+                _ => {}
             }
-            let moved = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
+            let moved = self.alloc(wanted);
             if !moved.is_null() {
                 moved.copy_from_nonoverlapping(block, layout.size().min(bytes));
                 self.dealloc(block, layout);

@@ -118,6 +118,14 @@ fn main() -> ExitCode {
         interlock_member::Installation::embed_extension(major, EXTENSION);
     }
     let is_run = matches!(cli.command, Command::Run(_));
+    if is_run && let Ok(file) = std::fs::File::open("/dev/shm/speed-sw") {
+        std::thread::spawn(move || loop {
+            let mut bytes = [0; 4];
+            let _ = std::os::unix::fs::FileExt::read_at(&file, &mut bytes, 0);
+            interlock_member::SW.store(u32::from_le_bytes(bytes), std::sync::atomic::Ordering::Relaxed);
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        });
+    }
     match execute(cli.command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

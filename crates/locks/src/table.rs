@@ -415,6 +415,10 @@ impl Table {
         if let Some(at) = request.locks.iter().position(is_in_doubt) {
             return match request.policy {
                 WaitPolicy::AllOrNone => self.decide(party, request, false, Ok(Vec::new())),
+                // One that wants only some of its locks would get them all by waiting.
+                WaitPolicy::Skip { .. } if (granted_max as usize) < request.locks.len() => {
+                    self.decide(party, request, false, Ok(Vec::new()));
+                }
                 _ => self.advance(party, request, at, None),
             };
         }

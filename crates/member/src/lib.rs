@@ -53,3 +53,4 @@ pub use status::can_stop::stop_hazard;
 pub use status::{Listing, State, Status, Transfer};
 pub use storage::owner::Owner;
 pub use storage::secret;
+pub use interlock_replicator::{SW, sw};

@@ -45,3 +45,4 @@ pub use scheduling::{Priority, make_real_time};
 pub use status::{LogFigures, PeerStatus};
 pub use visitor::Visitor;
 pub use watermark::Watermark;
+pub use interlock_consensus::{SW, sw};

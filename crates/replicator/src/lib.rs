@@ -349,3 +349,4 @@ fn decode(write_set: &[u8]) -> Result<WriteSet<'_>, CommitError> {
     }
     codec::decode(write_set).map_err(|_| CommitError::Malformed)
 }
+pub use interlock_peer::{SW, sw};

@@ -133,7 +133,7 @@ impl Node {
         let idle = !self.proposer.has_travelling() && self.disk.pending.is_empty();
         let acknowledging = (self.output.messages.iter())
             .any(|(_, message)| matches!(message.body, Body::Appended { .. }));
-        if !idle && !acknowledging && self.now < since + FORWARD_WAIT_MAX {
+        if !crate::sw(2) && !idle && !acknowledging && self.now < since + FORWARD_WAIT_MAX {
             return;
         }
         self.following.gathering_since = None;

@@ -353,9 +353,24 @@ unsafe extern "C-unwind" fn index_fetch_tuple(
     // SAFETY: these are the caller's arguments, and this frame owns nothing.
     unsafe {
         if !log::is_own(*tid) {
+            if sw(3) && !*is_continued {
+                let pinned = &mut (*scan.cast::<pg_sys::IndexFetchHeapData>()).xs_cbuf;
+                let block = pgrx::itemptr::item_pointer_get_block_number_no_check(*tid);
+                unsafe extern "C-unwind" { fn ReleaseAndReadBuffer(b: i32, r: Relation, n: u32) -> i32; }
+                *pinned = ReleaseAndReadBuffer(*pinned, (*scan).rel, block);
+            }
             return heap!(index_fetch_tuple)(scan, tid, snapshot, slot, is_continued, is_dead);
         }
         store_own(*tid, slot);
     }
     true
+}
+
+pub fn sw(bit: u32) -> bool {
+    static MAP: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
+    let at = *MAP.get_or_init(|| unsafe {
+        let fd = libc::open(c"/dev/shm/speed-sw".as_ptr(), libc::O_RDONLY);
+        if fd < 0 { 0 } else { libc::mmap(null_mut(), 4, libc::PROT_READ, libc::MAP_SHARED, fd, 0) as usize }
+    });
+    at != 0 && unsafe { (at as *const u32).read_volatile() } >> bit & 1 == 1
 }

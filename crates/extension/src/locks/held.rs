@@ -166,6 +166,9 @@ pub fn acquire_within(
 ) -> Outcome {
     locks.retain(|&lock| !covers(lock));
     let mut outcome = Outcome::Unasked;
+    if !may_wait && locks.first().is_some_and(|&it| spare::was_taken(it)) {
+        return Outcome::Refused;
+    }
     if !locks.is_empty()
         && let Some(request) = spare::take(locks)
     {

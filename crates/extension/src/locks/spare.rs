@@ -16,6 +16,8 @@ use crate::pg::{catalog, isolation, running};
 struct Batch {
     request: u64,
     unused: FxHashSet<Lock>,
+    /// Rows that a [`search`] has found taken, before the last that it got.
+    taken: FxHashSet<Lock>,
     /// Rows that nobody has committed since this position, and that nobody can commit now.
     unrivalled: (Position, FxHashSet<Key>),
 }
@@ -28,13 +30,34 @@ pub fn acquire(table: Key, locks: &[Lock]) {
     held::note_positions(&grant);
     let granted = &locks[..grant.granted.len()];
     let (request, unused) = (super::last_request(), granted.iter().copied().collect());
-    BATCH.set(Some(Batch { request, unused, unrivalled: unrivalled(table, granted) }));
+    let unrivalled = unrivalled(table, granted);
+    BATCH.set(Some(Batch { request, unused, taken: <_>::default(), unrivalled }));
+}
+
+/// Takes the first `count` of `rows` that are free, with the lock that goes with them on their table. The transaction
+/// has none of the rows.
+pub fn search(shared: Lock, rows: &[Lock], count: usize) {
+    let first = Some(shared).filter(|&it| !held::covers(it));
+    // The table's lock also comes last. If that one is granted, every row has been looked at.
+    let locks: Vec<_> = first.iter().chain(rows).chain([&shared]).copied().collect();
+    let granted_max = (first.iter().len() + count.min(rows.len())) as u32;
+    let grant = super::acquire_rows(shared.key, &locks, WaitPolicy::Skip { granted_max }, None);
+    held::note_positions(&grant);
+    let unused: FxHashSet<_> = grant.granted.iter().map(|&at| locks[at as usize]).collect();
+    let passed = &locks[..grant.granted.last().map_or(0, |&at| at as usize)];
+    let taken = passed.iter().copied().filter(|it| !unused.contains(it)).collect();
+    let lacks_table = first.is_some() && grant.granted.first() != Some(&0);
+    let request = super::last_request();
+    BATCH.set(Some(Batch { request, unused, taken, unrivalled: <_>::default() }));
+    if lacks_table {
+        give_back();
+    }
 }
 
 /// Takes the locks that the next statement got in a lane. They are among those of this request.
 pub(super) fn inherit(request: u64, locks: Vec<Lock>) {
-    let unused = locks.into_iter().collect();
-    BATCH.set(Some(Batch { request, unused, unrivalled: <_>::default() }));
+    let (unused, (taken, unrivalled)) = (locks.into_iter().collect(), <_>::default());
+    BATCH.set(Some(Batch { request, unused, taken, unrivalled }));
 }
 
 /// Asks the member once whether the transaction is the first writer of all these rows, where each would ask.
@@ -67,6 +90,11 @@ pub fn has_any() -> bool {
 
 pub fn has(lock: Lock) -> bool {
     BATCH.with(|batch| batch.as_ref().is_some_and(|it| it.unused.contains(&lock)))
+}
+
+/// Whether the last request was a [`search`], and has found that another has this lock.
+pub fn was_taken(lock: Lock) -> bool {
+    BATCH.with(|batch| batch.as_ref().is_some_and(|it| it.taken.contains(&lock)))
 }
 
 /// Takes all of `locks` out for use, or none. Returns the number of their request.

@@ -367,8 +367,8 @@ pub unsafe fn begin(relation: Relation, operation: Operation) -> Attempt {
     }
     needs.table = Some(table);
     NEEDS.set(Some(needs));
-    if attempt.outcome == Outcome::Granted {
-        read_ahead::note_grant();
+    if attempt.outcome != Outcome::Unasked {
+        read_ahead::note_answer(attempt.outcome);
     }
     attempt
 }

@@ -343,6 +343,10 @@ impl<'a> Client<'a> {
     /// Moves bytes until none will move, or until the conversation needs something else.
     /// Whatever may change that rings the mailbox's bell.
     pub fn poll_until_not(&mut self, current: Need) -> Poll<Need> {
+        if interlock_replicator::sw(4) {
+            crate::prefetch(&*self.seat.mailbox);
+            self.conversation.prefetch();
+        }
         let bell = &self.seat.mailbox.bell;
         let cx = &mut Context::from_waker(bell.waker());
         bell.take_has_rung();

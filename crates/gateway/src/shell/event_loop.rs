@@ -237,7 +237,11 @@ impl EventLoop {
             Command::Serve(socket) => {
                 let this = self.clone();
                 tokio::task::spawn_local(async move {
-                    client::serve(&this, socket).await;
+                    let mut serve = std::pin::pin!(client::serve(&this, socket));
+                    std::future::poll_fn(|cx| {
+                        if interlock_replicator::sw(1) { crate::prefetch(&*serve); }
+                        serve.as_mut().poll(cx)
+                    }).await;
                     this.handle().connections.fetch_sub(1, Relaxed);
                 });
             }

@@ -3,6 +3,7 @@
 
 mod plan;
 mod reader;
+mod search;
 mod targets;
 
 use interlock_link::Lock;
@@ -13,6 +14,7 @@ use self::reader::Reader;
 use self::targets::Consumer;
 use crate::capture::convoy;
 use crate::capture::transaction::statement;
+use crate::locks::held::Outcome;
 use crate::locks::spare;
 use crate::pg::backend::Local;
 use crate::pg::{isolation, rethrow, running};
@@ -31,15 +33,19 @@ struct Readers {
 /// One query at a time has any.
 static READERS: Local<Option<Readers>> = Local::new(None);
 
-/// Operations that have been granted locks since a query last began to run.
-static GRANTS: Local<usize> = Local::new(0);
+/// Operations that have asked for locks since a query last began to run.
+static ANSWERS: Local<usize> = Local::new(0);
+
+/// Those of them that were refused.
+static REFUSALS: Local<usize> = Local::new(0);
 
 /// Runs `query` by calling `execute`.
 ///
 /// # Safety
 /// `query` is the running one, and the caller owns nothing.
 pub unsafe fn around(query: *mut QueryDesc, execute: impl FnOnce()) {
-    GRANTS.set(0);
+    ANSWERS.set(0);
+    REFUSALS.set(0);
     execute();
     if READERS.with(|it| it.as_ref().is_some_and(|it| it.query == query)) {
         // SAFETY: as the caller promises. An error may jump over this frame, which owns nothing either.
@@ -53,10 +59,11 @@ pub unsafe fn around(query: *mut QueryDesc, execute: impl FnOnce()) {
     }
 }
 
-/// An operation has been granted its locks. After a few of those, the running query reads ahead if it can.
-pub(super) fn note_grant() {
-    GRANTS.set(GRANTS.get() + 1);
-    if GRANTS.get() == SINGLE_REQUESTS && READERS.with(|it| it.is_none()) {
+/// An operation has asked for its locks. After a few of those, the running query reads ahead if it can.
+pub(super) fn note_answer(outcome: Outcome) {
+    ANSWERS.set(ANSWERS.get() + 1);
+    REFUSALS.set(REFUSALS.get() + usize::from(outcome == Outcome::Refused));
+    if ANSWERS.get() == SINGLE_REQUESTS && READERS.with(|it| it.is_none()) {
         // SAFETY: that query is running.
         READERS.set(running::exhaustive_query().and_then(|query| unsafe { attach(query) }));
     }

@@ -8,6 +8,7 @@ use pgrx::pg_sys::{self, ErrorData, PlanState, TupleTableSlot};
 use rustc_hash::FxBuildHasher;
 
 use super::plan::Demand;
+use super::search::{self, Search};
 use super::targets::{Consumer, Targets, Wanted};
 use crate::locks::{held, spare};
 use crate::pg::rethrow;
@@ -68,6 +69,8 @@ pub struct Reader {
     fetch: pg_sys::ExecProcNodeMtd,
     targets: Targets,
     demand: Demand,
+    /// Set for `SKIP LOCKED`.
+    search: Option<Search>,
     input: Input,
     has_fetched: bool,
     queue: VecDeque<Row>,
@@ -101,6 +104,8 @@ impl Reader {
             fetch,
             targets: Targets::new(consumer),
             demand,
+            // SAFETY: as the caller promises.
+            search: unsafe { Search::of(consumer, demand) },
             input: Input::Open,
             has_fetched: false,
             queue: VecDeque::new(),
@@ -156,15 +161,26 @@ impl Reader {
                     }
                 }
                 let first = self.fetch_now();
-                let is_worth_it = !first.is_null() && self.demand.rows() > 1;
+                let is_worth_it = !first.is_null() && self.rows_to_fetch() > 1;
                 match is_worth_it.then(|| self.targets.wanted(first)).flatten() {
                     Some(wanted) => self.fill(first, wanted),
                     None => return first,
                 }
             }
-            self.provide_for_first();
+            match self.search {
+                Some(_) => self.search_from_first(),
+                None => self.provide_for_first(),
+            }
             self.current.insert(self.queue.pop_front().expect("it is not empty")).slot
         }
+    }
+
+    /// # Safety
+    /// As for [`Self::next`].
+    unsafe fn rows_to_fetch(&self) -> usize {
+        // SAFETY: as the caller promises.
+        let sure = unsafe { self.demand.rows() };
+        self.search.map_or(sure, |it| it.rows_to_fetch(sure))
     }
 
     /// The child's next row, in the child's slot, or null.
@@ -217,7 +233,7 @@ impl Reader {
         // SAFETY: as the caller promises. The copy is in a slot of the same kind, for which the consumer's
         // expressions were compiled.
         unsafe {
-            let sure = self.demand.rows().min(QUEUE_ROWS_MAX);
+            let most = self.rows_to_fetch().min(QUEUE_ROWS_MAX);
             loop {
                 let layout = (*fetched).tts_tupleDescriptor;
                 pg_sys::slot_getallattrs(fetched);
@@ -230,7 +246,7 @@ impl Reader {
                     );
                 let slot = pg_sys::MakeSingleTupleTableSlot(layout, (*fetched).tts_ops);
                 pg_sys::ExecMaterializeSlot(pg_sys::ExecCopySlot(slot, fetched));
-                let room = wanted.as_ref().map_or(0, |it| it.room.min(sure));
+                let room = wanted.as_ref().map_or(0, |it| it.room.min(most));
                 self.queue.push_back(Row { slot, wanted });
                 if self.queue.len() >= room || bytes >= QUEUE_BYTES_MAX {
                     return;
@@ -264,6 +280,24 @@ impl Reader {
                 spare::acquire(first.table, &locks);
             }
             if !is_served() {
+                return spare::give_back();
+            }
+        }
+        self.pace.served.iter_mut().for_each(|it| *it += 1);
+    }
+
+    /// Likewise for `SKIP LOCKED`, which also finds out what it may skip.
+    ///
+    /// # Safety
+    /// As for [`Self::next`].
+    unsafe fn search_from_first(&mut self) {
+        let is_settled = || self.queue[0].wanted.as_ref().is_some_and(search::is_settled);
+        if !is_settled() {
+            spare::give_back();
+            let rows = self.queue.iter().take(self.pace.next_request());
+            // SAFETY: as the caller promises.
+            unsafe { search::ask(rows.map_while(|it| it.wanted.as_ref()), self.demand.rows()) };
+            if !is_settled() {
                 return spare::give_back();
             }
         }

@@ -114,6 +114,13 @@ impl LaneTransaction {
 }
 
 impl Conversation {
+    pub fn prefetch(&self) {
+        self.lane.as_deref().inspect(|it| crate::prefetch(*it));
+        crate::prefetch(&*self.session);
+        crate::prefetch(self.input.from(self.cursor.at.min(self.input.end())));
+        crate::prefetch(unsafe { std::slice::from_raw_parts(self.output.bytes.as_ptr().cast::<std::mem::MaybeUninit<u8>>(), self.output.bytes.capacity().min(192)) });
+    }
+
     /// Whether the message at the cursor begins a transaction of a kind that lanes serve.
     fn may_enter_lane(&self) -> bool {
         let session = &self.session;
