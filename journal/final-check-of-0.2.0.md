@@ -111,4 +111,4 @@ pretix's migration ran past its 400 s in the default mode, so nothing more ran t
 - On the frozen code: real disks, a second load of sales beside the record, and the requests behind known bugs.
 - The seven scripts that need a build of `de37ec2`, `load-starves-the-log`, which needs idle cores, and `one-dead-server-keeps-sales-stopped-after-a-power-cut`, which stays by decision.
 - In the histories: a standby site, point-in-time recovery, `move-in`, a subscription, TLS, and PostgreSQL 16 to 18.
-- The README from a fresh clone, and the Debian package.
+- The README from a fresh clone, and the Debian package. [Others tried those](release-0.2.0.md#installing-and-upgrading).

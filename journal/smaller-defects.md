@@ -49,7 +49,7 @@ The worst are among the README's [known issues](../README.md#known-issues). Thes
 
 ## Slowness
 
-- **Under four times the peak, with kiosks, a hot train and a killed leader, [sales fall to two thirds of the peak](surge.md#at-full-size),** if the clients share the members' cores. Earlier clients fall behind, some refusals take 10 s, and the hot train sells under 40 seats a second.
+- **Under four times the peak, with kiosks, a hot train and a killed leader, [sales fall to half of the peak or less](../docs/performance.md#replicas-and-overload),** if the clients share the members' cores. Earlier clients fall behind, some refusals take 10 s, and the hot train sells under 40 seats a second.
 - With `interlock.locking` on, whole sales that [work for a few milliseconds before their hot row](bugs/convoy-serializes-slow-sales.md) do that one at a time. Sales of 3 ms lost two fifths of their rate on a busy machine. Do such work in an earlier statement.
 - A crowd at one row can hold up other sales if no value in their first statement tells them apart. Name the train there.
 - **Each insert of a loop or a pipeline pays a round trip for its barrier.** 10,000 into a table without a key took 4.2 s on a busy machine, against 0.08 s without barriers.
@@ -62,7 +62,7 @@ The worst are among the README's [known issues](../README.md#known-issues). Thes
 - [Clients that always try their hosts in one order](bugs/logins-refused-for-balance.md), as with libpq before 16, all stay on the first member that is up until it is overloaded.
 - **The default mode sells [0.63 times as many seats](../docs/performance.md) as `interlock.optimistic`.** From a contended quota it sold half as many, at `e8d02702`.
 - **With `interlock.locking` on, contended workloads ran at a quarter to three quarters of quorum PostgreSQL's rate** at `01c9ebf`, and a plain sale at about the default mode's rate at `e8d02702`.
-  [The figures](../docs/performance.md). On a row that moves with every commit, 60 clients commit two thirds of what two do.
+  [The figures](../docs/performance.md). On a row that moves with every commit, 60 clients committed two thirds of what two did, and [30 to 54% on a busy machine](final-check-of-0.2.0.md#reproductions).
 - **Four members at 24,000 sales a second had spells with a p99 of up to 6 s,** during [an hour's outage](separate-machine-runs.md) of the fifth. [The cause is not proved](bugs/slow-commit-delays-later-ones.md).
 - With data four times memory, the rate within 50 ms is 0.52 to 0.62 of what it is in memory, and a backlog is applied at 35 to 40% of its rate.
 - Beside an old snapshot, one member's rate still halved within 140 s on a busy machine, though sales no longer visit old versions. The cause is not known.
