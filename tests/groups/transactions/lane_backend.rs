@@ -146,8 +146,13 @@ impl Backend {
 
     /// Runs the statement that was last defined.
     pub fn run_once(&mut self) -> Result<Vec<u8>, Reason> {
-        let buffer = self.buffer.clone();
-        self.request(&Request::Run(Run {
+        self.run_ahead_of(&[])
+    }
+
+    /// The lane reads these requests along with the statement.
+    fn run_ahead_of(&mut self, requests: &[Request]) -> Result<Vec<u8>, Reason> {
+        let (buffer, mut out) = (self.buffer.clone(), Vec::new());
+        let run = Request::Run(Run {
             statement: self.statement,
             snapshot: self.snapshot,
             began: buffer.began,
@@ -160,7 +165,11 @@ impl Backend {
             locking: Default::default(),
             sequences: b"",
             written: buffer.written(),
-        }));
+        });
+        for request in [&run].into_iter().chain(requests) {
+            put_message(&mut out, MESSAGE_TYPE, &[&codec::encode(&(TICKET, request))]);
+        }
+        self.socket.write_all(&out).unwrap();
         match codec::decode(&self.receive(MESSAGE_TYPE)).unwrap() {
             (TICKET, Reply::Done(done)) => {
                 if !done.exported.is_empty() {
@@ -398,6 +407,26 @@ fn a_statement_whose_pages_are_on_disk_runs_in_the_lane_and_takes_effect_once() 
     let mut lane = Backend::open(&group, Some(Duty::Serve));
     assert_eq!(lane.value("UPDATE seat SET sold = sold + 1 WHERE id = $1 RETURNING sold"), "1");
     assert_eq!(lane.value("SELECT sum(sold * $1) FROM seat"), "1");
+}
+
+#[test]
+fn a_statement_that_is_put_aside_keeps_its_text_when_another_gets_its_number() {
+    let group = start();
+    group.run("CREATE TABLE booking (id serial PRIMARY KEY, seat int)");
+    let mut lane = Backend::open(&group, Some(Duty::Serve));
+    let define = |text: &'static str| Request::Define {
+        statement: u32::MAX,
+        text: text.as_bytes(),
+        parameter_types: vec![],
+    };
+    let replacement = [Request::Forget { statement: u32::MAX }, define("SELECT $1::int")];
+    lane.statement = u32::MAX;
+    wait_until("the lane answers the insert", || {
+        lane.request(&define("INSERT INTO booking (seat) VALUES ($1)"));
+        let Ok(messages) = lane.run_ahead_of(&replacement) else { return false };
+        assert!(messages.ends_with(b"INSERT 0 1\0"), "{}", messages.escape_ascii());
+        true
+    });
 }
 
 #[test]

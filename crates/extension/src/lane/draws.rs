@@ -162,7 +162,8 @@ impl Draws {
         let Some(Asked { number, sequence, seen, socket }) = self.asked else { return Vec::new() };
         let mut drawn = match socket.and_then(|_| locks::poll_answer(number).ok()) {
             Some(None) => {
-                let is_overdue = |it: &mut Waiter| admission::is_overdue(it.pending.arrived_at);
+                let is_overdue =
+                    |it: &mut Waiter| admission::is_overdue(it.pending.progress.arrived_at);
                 return self.waiters.extract_if(.., is_overdue).map(|it| it.pending).collect();
             }
             Some(Some(LockAnswer::Drawn(drawn))) => drawn,
@@ -174,14 +175,14 @@ impl Draws {
                 Drawn::Batch(batch) => {
                     let values = (0..wish.count).map_while(|_| batch.values.pop_front());
                     let sequence = sequence.into();
-                    pending.supply.values.extend(values.map(|value| Value {
+                    pending.progress.supply.values.extend(values.map(|value| Value {
                         sequence,
                         value,
                         seen,
                     }));
                 }
                 Drawn::Stale => self.stale = Some(sequence),
-                _ => pending.supply.has_failed = true,
+                _ => pending.progress.supply.has_failed = true,
             }
             pending
         };

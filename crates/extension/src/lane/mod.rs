@@ -18,6 +18,8 @@ mod transactions;
 mod wire;
 mod write_set;
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use interlock_link::lane::{Done, Duty, Locking, Needs, Reason, Reply, Request, Run, Ticket};
@@ -82,14 +84,27 @@ fn serve() -> ! {
 struct Pending {
     /// The encoded request.
     request: Vec<u8>,
+    progress: Progress,
+}
+
+/// What a `Run` keeps from one start to the next.
+struct Progress {
+    /// What its number meant when it arrived. The gateway may since have given that to another text.
+    statement: Rc<RefCell<Statement>>,
     supply: Supply,
     arrived_at: Duration,
     restarts: u32,
 }
 
+impl Progress {
+    fn new(statement: Rc<RefCell<Statement>>, arrived_at: Duration) -> Self {
+        Self { statement, supply: Supply::default(), arrived_at, restarts: 0 }
+    }
+}
+
 struct Lane {
     connection: Connection,
-    statements: FxHashMap<u32, Statement>,
+    statements: FxHashMap<u32, Rc<RefCell<Statement>>>,
     transactions: Transactions,
     attempts: Attempts,
     reads: disk::Reads<Pending>,
@@ -117,13 +132,12 @@ impl Lane {
     /// Runs the statements whose wait is over, and those that have arrived.
     fn serve_batch(&mut self) {
         for pending in self.reads.take_ready().into_iter().chain(self.draws.take_ready()) {
-            let Pending { request, supply, arrived_at, restarts } = pending;
-            self.answer(&request, supply, arrived_at, restarts + 1);
+            self.restart(pending);
         }
         let (input, arrived_at) = (self.connection.take_input(), now());
         let mut rest = &input[..];
         while let Some(request) = wire::take_message(&mut rest) {
-            self.answer(request, Supply::default(), arrived_at, 0);
+            self.answer(request, arrived_at);
         }
         let taken = input.len() - rest.len();
         self.connection.return_input(input, taken);
@@ -139,11 +153,12 @@ impl Lane {
         self.connection.wait(self.draws.socket(), limits.into_iter().flatten().min());
     }
 
-    fn answer(&mut self, request: &[u8], mut supply: Supply, arrived_at: Duration, restarts: u32) {
+    fn answer(&mut self, request: &[u8], arrived_at: Duration) {
         let (ticket, decoded) = codec::decode(request).expect("the gateway sends only requests");
         match decoded {
             Request::Define { statement, text, parameter_types } => {
-                self.statements.insert(statement, Statement::new(text, parameter_types));
+                let defined = Statement::new(text, parameter_types);
+                self.statements.insert(statement, Rc::new(defined.into()));
             }
             Request::Forget { statement } => drop(self.statements.remove(&statement)),
             Request::Release(ids) => ids.into_iter().for_each(|id| self.transactions.end(id)),
@@ -157,31 +172,48 @@ impl Lane {
                 };
                 self.connection.send(ticket, &reply);
             }
-            Request::Run(run) => {
-                let may_start =
-                    restarts == 0 || restarts < RESTARTS_MAX && !admission::is_overdue(arrived_at);
-                let outcome = require(may_start, Reason::Slow)
-                    .and_then(|()| self.run(ticket, run, &mut supply));
-                let pending =
-                    |supply| Pending { request: request.to_vec(), supply, arrived_at, restarts };
-                match outcome {
-                    Ok(()) => {}
-                    Err(Stop::NeedsPage(page)) => self.reads.push(page, pending(supply)),
-                    Err(Stop::NeedsValues(_)) if !run.may_draw => {
-                        self.connection.send(ticket, &Reply::FallBack(Reason::Draws, &[]));
-                    }
-                    Err(Stop::NeedsValues(wish)) => self.draws.push(wish, pending(supply)),
-                    Err(Stop::FallBack(reason)) => {
-                        self.connection.send(ticket, &Reply::FallBack(reason, &supply.export()));
-                    }
+            Request::Run(run) => match self.statements.get(&run.statement).cloned() {
+                Some(statement) => {
+                    let progress = Progress::new(statement, arrived_at);
+                    self.start(request, (ticket, run), progress);
                 }
+                None => self.connection.send(ticket, &Reply::FallBack(Reason::Error, &[])),
+            },
+        }
+    }
+
+    fn restart(&mut self, Pending { request, mut progress }: Pending) {
+        let Ok((ticket, Request::Run(run))) = codec::decode(&request) else {
+            unreachable!("only a run is put aside");
+        };
+        progress.restarts += 1;
+        self.start(&request, (ticket, run), progress);
+    }
+
+    /// Runs a statement from its beginning, and answers it or puts it aside.
+    fn start(&mut self, request: &[u8], (ticket, run): (Ticket, Run), mut progress: Progress) {
+        let Progress { statement, supply, arrived_at, restarts } = &mut progress;
+        let may_start =
+            *restarts == 0 || *restarts < RESTARTS_MAX && !admission::is_overdue(*arrived_at);
+        let outcome = require(may_start, Reason::Slow)
+            .and_then(|()| self.run(ticket, run, &mut statement.borrow_mut(), supply));
+        let pending = |progress| Pending { request: request.to_vec(), progress };
+        match outcome {
+            Ok(()) => {}
+            Err(Stop::NeedsPage(page)) => self.reads.push(page, pending(progress)),
+            Err(Stop::NeedsValues(_)) if !run.may_draw => {
+                self.connection.send(ticket, &Reply::FallBack(Reason::Draws, &[]));
+            }
+            Err(Stop::NeedsValues(wish)) => self.draws.push(wish, pending(progress)),
+            Err(Stop::FallBack(reason)) => {
+                self.connection.send(ticket, &Reply::FallBack(reason, &progress.supply.export()));
             }
         }
     }
 
     fn describe(&mut self, statement: u32, locking: Locking) -> Result<(), Stop> {
         let Self { statements, transactions, attempts, messages, .. } = self;
-        let statement = statements.get_mut(&statement).ok_or(Reason::Error)?;
+        let mut statement = statements.get(&statement).ok_or(Reason::Error)?.borrow_mut();
         let (_, snapshot) = transactions.find_or_begin(None).ok_or(Reason::Error)?;
         statement.check_not_refused(locking)?;
         attempts.run(statement.is_warm(), || {
@@ -192,9 +224,14 @@ impl Lane {
     }
 
     /// Runs a statement, and answers it if that succeeds.
-    fn run(&mut self, ticket: Ticket, run: Run, supply: &mut Supply) -> Result<(), Stop> {
-        let Self { statements, transactions, attempts, messages, parts, locks, .. } = self;
-        let statement = statements.get_mut(&run.statement).ok_or(Reason::Error)?;
+    fn run(
+        &mut self,
+        ticket: Ticket,
+        run: Run,
+        statement: &mut Statement,
+        supply: &mut Supply,
+    ) -> Result<(), Stop> {
+        let Self { transactions, attempts, messages, parts, locks, .. } = self;
         statement.check_not_refused(run.locking)?;
         // SAFETY: it only reads the clock.
         let started = unsafe { pg_sys::GetCurrentTimestamp() };
