@@ -17,7 +17,7 @@ PRODUCT = -p interlock $(if $(filter 15,$(PG)),-p interlock-extension)
 # changed since is compiled as if there were none. See journal/profile-guided-builds.md.
 PROFILE_FLAGS = -Cprofile-use=.cargo/release.profdata -Cllvm-args=-no-pgo-warn-mismatch
 
-.PHONY: build test check lints deny advisories test-programs release-programs test-debug test-lanes test-release record-formats audit demo package
+.PHONY: build test check lints deny advisories test-programs release-programs test-debug test-lanes test-versions test-release record-formats audit demo package
 
 ## Leaves target/release/interlock, and the extension beside it, ready to run.
 build:
@@ -34,7 +34,7 @@ test:
 	@scripts/install-nextest
 	@[ $(PG) = 15 ] || scripts/install-pgbackrest "$$($$(scripts/install-postgres $(PG)) --bindir)"
 	@$(MAKE) --no-print-directory --jobs=3 --keep-going lints test-programs release-programs
-	@$(MAKE) --no-print-directory --jobs=1 --keep-going test-debug test-lanes test-release
+	@$(MAKE) --no-print-directory --jobs=1 --keep-going test-debug test-lanes test-versions test-release
 
 ## Format, lints, the unit tests and a few stories of real groups: under a minute once it is built.
 check:
@@ -70,6 +70,10 @@ test-debug:
 
 test-lanes:
 	scripts/test-lanes
+
+# Every version that is offered starts a group and sells.
+test-versions:
+	for version in $(filter-out $(PG),15 16 17 18); do PG=$$version scripts/test versions::choice || exit; done
 
 # Link-time optimization can break what the extension does with PostgreSQL's symbols.
 test-release: release-programs

@@ -11,8 +11,13 @@ CREATE TABLE interlock.feed (
     pieces int8,
     bytes_before int8,
     bytes_after int8,
-    data bytea COMPRESSION lz4 NOT NULL
+    data bytea NOT NULL
 ) WITH (vacuum_truncate = false, toast_tuple_target = 8160);
+
+-- LZ4 is an option of PostgreSQL's build.
+UPDATE pg_attribute SET attcompression = 'l' FROM pg_settings
+WHERE (attrelid, attname, name) = ('interlock.feed'::regclass, 'data', 'default_toast_compression')
+  AND 'lz4' = ANY (enumvals);
 
 CREATE INDEX feed_order ON interlock.feed (id, number) WITH (deduplicate_items = off);
 

@@ -1,6 +1,6 @@
 //! One executable serves several major versions, and a group runs one of them.
 
-use interlock_tests::{Group, Machine, State, postgres_major, wait_until};
+use interlock_tests::{Group, Load, Machine, State, postgres_major, wait_until};
 use nix::sys::signal::Signal;
 
 /// Or the whole suite could pass on another version than the one that it was asked to try.
@@ -8,6 +8,24 @@ use nix::sys::signal::Signal;
 fn a_group_runs_the_version_that_the_tests_were_given() {
     let running = Group::start(1).session(1).number("SHOW server_version_num") / 10_000;
     assert_eq!(running, i64::from(postgres_major()));
+}
+
+/// `make test` runs this on every version. Not every build of PostgreSQL has the same options.
+#[test]
+fn a_group_starts_sells_and_feeds_a_slot() {
+    let group = Group::start(3);
+    let superuser = group.superuser(1);
+    superuser.run("SELECT pg_create_logical_replication_slot('sales', 'test_decoding')");
+    let load = Load::start(&group);
+    load.wait_for_commits_on(&group.members(), 20);
+    load.finish(&group);
+
+    let fed = "SELECT count(*) FROM pg_logical_slot_get_changes('sales', NULL, NULL) WHERE data ~ '^table'";
+    assert!(superuser.number(fed) >= 60);
+    let uses_lz4_if_it_can = "
+        SELECT (attcompression = 'l') = ('lz4' = ANY (enumvals)) FROM pg_attribute, pg_settings
+        WHERE (attrelid, attname, name) = ('interlock.feed'::regclass, 'data', 'default_toast_compression')";
+    assert_eq!(superuser.value(uses_lz4_if_it_can), "t");
 }
 
 #[test]

@@ -129,7 +129,9 @@ mod format_tests {
         // Formats 6 and 7 ran a `6-table-locks.sql` that also dropped two functions, which
         // `8-retired-functions.sql` brings back.
         let superseded = (6, 0x7ffd_dc05_21eb_e335_u64.to_be_bytes());
-        interlock_golden::values("extension-sql", digests.chain([superseded]));
+        // Release 0.2.0 ran a `10-feed.sql` with the same result, which failed without LZ4.
+        let needed_lz4 = (10, 0xeaca_1ad6_3285_3b24_u64.to_be_bytes());
+        interlock_golden::values("extension-sql", digests.chain([superseded, needed_lz4]));
     }
 
     #[test]
