@@ -58,6 +58,8 @@ struct Parts {
     failures: u64,
     stall: Option<Stall>,
     stalls: u64,
+    /// The log has yet to reach the format of the data directory's label.
+    is_founding: bool,
     capacity: Capacity,
     slots: crate::Slots,
     /// Rehearsed faults, which outlast the part that they were given to.
@@ -178,6 +180,15 @@ impl Member {
         }
     }
 
+    /// While this is set, the member does not call itself `online`.
+    pub fn set_founding(&self, is_founding: bool) {
+        self.parts.lock().is_founding = is_founding;
+    }
+
+    pub fn is_founding(&self) -> bool {
+        self.parts.lock().is_founding
+    }
+
     pub fn show_stall(&self, stall: Option<Stall>) {
         let mut parts = self.parts.lock();
         parts.stalls += u64::from(parts.stall.is_none() && stall.is_some());
@@ -221,6 +232,9 @@ impl Member {
             ),
             State::Online if parts.peer.as_ref().is_some_and(is_learner) => {
                 (State::Recovering, Some("waiting to be made a voter"))
+            }
+            State::Online if parts.is_founding => {
+                (State::Recovering, Some("bringing the group to its format"))
             }
             State::Lagging | State::Minority | State::Recovering
                 if parts.peer.as_ref().is_some_and(is_full) =>

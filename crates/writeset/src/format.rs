@@ -3,7 +3,7 @@
 //! formats/README.md says what a format covers, and how to add one.
 
 /// The newest format that this build knows.
-pub const FORMAT: u32 = 10;
+pub const FORMAT: u32 = 11;
 
 /// The first format that is upgraded while the group runs. A member brings an earlier one up to this
 /// when it starts, and only the log raises it further. It never changes.

@@ -3,7 +3,7 @@
 //! The archives in `tests/stored` were made by `record`, beside them.
 
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::process::Command;
 
@@ -11,7 +11,7 @@ use interlock_member::Config;
 use interlock_tests::{
     Group, Machine, MemberId, Session, State, eventually, interlock, processes_in, run, wait_until,
 };
-use interlock_writeset::FORMAT;
+use interlock_writeset::{FORMAT, FORMAT_ROLLING};
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
@@ -67,6 +67,21 @@ fn a_group_of_format_9_that_was_killed_opens_in_place_with_the_commits_in_its_lo
 #[test]
 fn a_group_of_format_10_that_was_killed_opens_in_place_with_the_commits_in_its_log() {
     let mut group = OldGroup::unpack("group-10");
+    group.start();
+    group.assert_whole_and_working();
+}
+
+#[test]
+fn a_group_of_format_10_keeps_that_format_until_it_is_finalized() {
+    let mut group = OldGroup::unpack("group-10");
+    group.start();
+    group.assert_holds(&group.contents);
+    let is_labeled = |it: &Machine, format| label(it).starts_with(&format!("format = {format}\n"));
+    assert!(group.machines.iter().all(|it| is_labeled(it, 10)));
+
+    assert_eq!(eventually(|| group.machines[0].admin().finalize_upgrade()).to, FORMAT);
+    wait_until("all are labeled", || group.machines.iter().all(|it| is_labeled(it, FORMAT)));
+    group.machines.iter_mut().for_each(kill);
     group.start();
     group.assert_whole_and_working();
 }
@@ -132,7 +147,7 @@ fn a_migration_that_is_interrupted_at_each_step_runs_again() {
         // The label is raised, and PostgreSQL has not started.
         set_in_postgres(machine, "shared_buffers", Some("none"));
         machine.interlock(&["run"]).fails_with("shared_buffers");
-        assert!(label(machine).starts_with(&format!("format = {FORMAT}\n")));
+        assert!(label(machine).starts_with(&format!("format = {FORMAT_ROLLING}\n")));
         set_in_postgres(machine, "shared_buffers", None);
 
         // Every script has run, and the transaction has not committed.
@@ -144,7 +159,8 @@ fn a_migration_that_is_interrupted_at_each_step_runs_again() {
         // It has committed, and the log has not been replayed: that takes the other members.
         let holder = start_and_hold_the_migration(machine);
         holder.run("COMMIT");
-        wait_until("it has committed", || holder.value(DATABASE_FORMAT) == FORMAT.to_string());
+        let format = FORMAT_ROLLING.to_string();
+        wait_until("it has committed", || holder.value(DATABASE_FORMAT) == format);
         kill(machine);
         set_in_postgres(machine, "post_auth_delay", None);
     }
@@ -152,7 +168,7 @@ fn a_migration_that_is_interrupted_at_each_step_runs_again() {
     // The log has been replayed, and the checkpoint is still the old one.
     group.start();
     group.machines.iter_mut().for_each(kill);
-    assert!(group.machines.iter().all(|it| checkpoint_format(it) != FORMAT));
+    assert!(group.machines.iter().all(|it| checkpoint_format(it) != FORMAT_ROLLING));
     group.start();
     group.assert_advises_on_keys();
     group.assert_whole_and_working();
@@ -161,7 +177,7 @@ fn a_migration_that_is_interrupted_at_each_step_runs_again() {
     let (writer, sessions) = (session(&group.machines[0]), group.sessions());
     wait_until("every member has saved a checkpoint", || {
         writer.run("UPDATE customer SET photo = repeat(random()::text, 1000)::bytea WHERE id = 1");
-        group.machines.iter().all(|it| checkpoint_format(it) == FORMAT)
+        group.machines.iter().all(|it| checkpoint_format(it) == FORMAT_ROLLING)
     });
     let contents = sessions[0].run(CONTENTS);
     group.machines.iter_mut().for_each(kill);
@@ -273,7 +289,9 @@ impl OldGroup {
             let mut config = Config::load(&from.join("interlock.toml")).unwrap();
             config.data_dir = machine.data_dir();
             config.runtime_dir = witnesses.path().to_owned();
-            config.http.admin_token_file = None;
+            fs::write(machine.path("token"), "a token for the stored group").unwrap();
+            fs::set_permissions(machine.path("token"), fs::Permissions::from_mode(0o600)).unwrap();
+            config.http.admin_token_file = Some(machine.path("token"));
             config.save(&machine.path("interlock.toml")).unwrap();
             allow_other_locales(&machine);
             machine

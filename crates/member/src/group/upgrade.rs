@@ -1,7 +1,7 @@
 //! Rolling upgrades of Interlock: raises the group's format, once every member's release supports it.
 
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use interlock_replicator::FORMAT_NEWEST;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,10 @@ pub const RELEASE: &str = match cfg!(feature = "next-release") {
 
 /// How often to look for a raise, while one is possible.
 const POLL: Duration = Duration::from_millis(200);
+const FOUNDING_POLL: Duration = Duration::from_millis(20);
+
+/// How long the other founders leave a new group's raise to its leader. A second raise does no harm.
+const LEADER_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The group's format before and after `interlock upgrade finalize`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,31 +70,57 @@ pub async fn finalize(member: &Member) -> Result<FormatRaise> {
         Error::Refused(format!("cannot finalize: {obstacle}. Start, upgrade or remove those first"))
     })?;
     if raise.to > raise.from {
-        // Once the script is in the log, its failure would stop every member.
-        let script = migrations::rehearse(&member.postgres.connect().await?, raise.to).await;
-        let script =
-            script.map_err(|error| Error::Failed(format!("{error}; nothing was finalized")))?;
-        replicator.raise_format(raise.to, &script).await.map_err(|error| {
-            Error::Failed(format!("{error}. It may yet take effect; run this command again"))
-        })?;
-        member.dir.raise_format(raise.to)?;
+        raise_to(member, raise.to).await?;
     }
     Ok(raise)
 }
 
-/// Labels the data directory with each format that the group goes on to, so that an older release
-/// refuses it untouched. A group that this release has founded is finalized without being told.
-pub async fn follow(member: &Member) -> Infallible {
+async fn raise_to(member: &Member, format: u32) -> Result<()> {
+    // Once the script is in the log, its failure would stop every member.
+    let script = migrations::rehearse(&member.postgres.connect().await?, format).await;
+    let script =
+        script.map_err(|error| Error::Failed(format!("{error}; nothing was finalized")))?;
+    member.replicator()?.raise_format(format, &script).await.map_err(|error| {
+        Error::Failed(format!("{error}. It may yet take effect; run this command again"))
+    })?;
+    member.dir.raise_format(format)
+}
+
+/// Brings a group that this release has founded to the format of its founders' labels. No older
+/// release can be among its members, so a majority will do.
+pub async fn finish_founding(member: &Member) -> Infallible {
+    let began = Instant::now();
     let step = async || {
-        let (format, label) = (member.replicator()?.format(), member.dir.format()?);
-        if format > label {
+        let (replicator, label) = (member.replicator()?, member.dir.format()?);
+        let leads = member.peer()?.status().borrow().leader == Some(member.config.id);
+        let may_raise = member.could_commit() && (leads || began.elapsed() > LEADER_PATIENCE);
+        if replicator.format() < label && may_raise && !replicator.is_replica() {
+            raise_to(member, label).await?;
+        }
+        if replicator.format() >= label {
+            replicator.synchronize().await.map_err(failed("catch up with the group"))?;
+            member.set_founding(false);
+        }
+        Ok::<_, Error>(())
+    };
+    while member.is_founding() {
+        let _ = step().await;
+        tokio::time::sleep(FOUNDING_POLL).await;
+    }
+    std::future::pending().await
+}
+
+/// Labels the data directory with each format that the group goes on to, so that an older release
+/// refuses it untouched.
+pub async fn follow(member: &Member) -> Infallible {
+    let step = || {
+        let format = member.replicator()?.format();
+        if format > member.dir.format()? {
             member.dir.raise_format(format)?;
-        } else if format < label && member.takes_writes() {
-            finalize(member).await?;
         }
         Ok::<_, Error>(format)
     };
-    while !step().await.is_ok_and(|format| format == FORMAT_NEWEST) {
+    while !step().is_ok_and(|format| format == FORMAT_NEWEST) {
         tokio::time::sleep(POLL).await;
     }
     std::future::pending().await

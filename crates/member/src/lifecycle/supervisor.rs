@@ -309,12 +309,14 @@ impl Supervisor {
                     Ok(replicator) => replicator,
                     Err(failure) => return Ok(failure),
                 };
+            member.set_founding(replicator.format() < member.dir.format()?);
             member.replace_replicator(Some(replicator.clone()));
             let other_databases = crate::migrations::maintenance::for_gateway(&member.postgres);
             member.gateway.attach(replicator.clone(), other_databases);
             member.serve();
             tokio::select! {
                 failure = replicator.failed() => Ok::<_, Error>(failure),
+                never = crate::group::upgrade::finish_founding(&member) => match never {},
                 never = crate::cron::keep_scheduling(&member) => match never {},
                 never = crate::lock_waits::keep_logging(&member) => match never {},
                 never = crate::group::slots::tend(&member) => match never {},
